@@ -1,0 +1,1 @@
+//! The words that phones and servers share.
