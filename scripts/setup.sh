@@ -1,0 +1,61 @@
+# shellcheck shell=bash
+# Finds or installs what a build needs. Each `need_` function does nothing on a machine that already has it.
+
+say() { printf '==> %s\n' "$*" >&2; }
+die() { printf 'error: %s\n' "$*" >&2; exit 1; }
+have() { command -v "$1" >/dev/null; }
+
+need_c_compiler() {
+  # macOS has a `cc` that only offers to install one.
+  cc --version >/dev/null 2>&1 && return
+  say "Installing a C compiler"
+  apt_install gcc libc6-dev || die "Troth needs a C compiler. Install one, then run this again.
+  Debian, Ubuntu:  sudo apt-get install gcc libc6-dev
+  Fedora:          sudo dnf install gcc
+  macOS:           xcode-select --install"
+}
+
+# Uses the machine's Rust if it is new enough. Otherwise adds one, and leaves the default and the shell's profile alone.
+need_rust() {
+  local wanted rustup_bin=${CARGO_HOME:-$HOME/.cargo}/bin
+  wanted=$(sed -n 's/^rust-version = "\(.*\)"/\1/p' "$(dirname "${BASH_SOURCE[0]}")/../Cargo.toml")
+  export PATH=$PATH:$rustup_bin
+  rust_is_at_least "$wanted" && return
+
+  # From here on, rustup's compiler must win over an old one from the system.
+  export PATH=$rustup_bin:$PATH RUSTUP_TOOLCHAIN=$wanted
+  rust_is_at_least "$wanted" && return
+  say "Installing Rust $wanted with rustup"
+  { have rustup || install_rustup; } && rustup toolchain install "$wanted" --profile minimal --no-self-update ||
+    die "Troth needs Rust $wanted or newer, and could not install it. Follow https://rustup.rs, then run this again."
+}
+
+need_linters() {
+  cargo fmt --version >/dev/null 2>&1 && cargo clippy --version >/dev/null 2>&1 && return
+  say "Installing rustfmt and clippy"
+  have rustup && rustup component add rustfmt clippy ||
+    die "The checks need rustfmt and clippy. Install them the way you installed Rust, then run this again."
+}
+
+rust_is_at_least() {
+  local found
+  found=$(RUSTUP_AUTO_INSTALL=0 rustc --version 2>/dev/null) && have cargo &&
+    [ "$(echo "$found" | cut -d. -f2)" -ge "$(echo "$1" | cut -d. -f2)" ]
+}
+
+install_rustup() {
+  local installer
+  have curl || apt_install curl ca-certificates || return
+  installer=$(curl --proto '=https' --tlsv1.2 --silent --show-error --fail https://sh.rustup.rs) || return
+  echo "$installer" | sh -s -- -y --no-modify-path --default-toolchain none
+}
+
+apt_install() {
+  local apt=(env DEBIAN_FRONTEND=noninteractive apt-get -qq)
+  have apt-get || return
+  if [ "$(id -u)" != 0 ]; then
+    have sudo || return
+    apt=(sudo "${apt[@]}")
+  fi
+  "${apt[@]}" update && "${apt[@]}" install --no-install-recommends "$@"
+}
