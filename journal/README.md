@@ -1,0 +1,17 @@
+# Journal
+
+Why Troth is as it is. Each entry records one decision as it stood when it was made: the problem, the options with their
+numbers, what failed, and the limits of what was measured.
+
+| Entry | Decision |
+|---|---|
+| [prior-art.md](prior-art.md) | What exists already, how fast it is, and 20 forgeries that a verifier must refuse |
+| [index.md](index.md) | A Patricia trie of summaries, with amount and time interleaved in the key |
+| [engine.md](engine.md) | Commonware for consensus, with blocks executed before the final vote |
+| [quorum.md](quorum.md) | 9 of 12 servers sign, because 7 is unsafe |
+| [signatures.md](signatures.md) | Ed25519 by the ZIP-215 rules, and BLAKE3 |
+| [store.md](store.md) | fjall, with snapshots opened only between commits |
+| [checks.md](checks.md) | What `./check` enforces, and how |
+
+A claim is *measured* (we ran it), *computed* (arithmetic or a model), *read* (in the source named), *second-hand*, or
+*recalled* (from memory, and not checked).
