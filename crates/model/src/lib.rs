@@ -1,1 +1,63 @@
-//! The words that phones and servers share.
+//! The words that phones and servers share, with their encodings and hashes.
+//!
+//! - What is stored: [`Value`]s in [`row`]s of [`Table`]s, listed in the [`Catalogue`].
+//! - What a trie commits to: the [`Summary`] of some rows, and their [`seal`].
+//! - What is asked: a [`Query`] of [`Scan`]s, and the [`Demand`] that a scan makes of its proof.
+//! - What is written: a [`Transaction`], which leaves a [`Receipt`].
+//! - What is agreed: a [`Header`], by the [`Committee`] of a [`Network`].
+//!
+//! Nothing here does I/O or reads a clock.
+
+mod catalogue;
+mod condition;
+mod datum;
+mod demand;
+mod expression;
+mod hash;
+mod header;
+mod judge;
+mod key;
+mod like;
+mod message;
+mod network;
+mod order;
+pub mod proof;
+mod query;
+mod receipt;
+pub mod row;
+pub mod seal;
+mod signing;
+pub mod state;
+mod summary;
+pub mod system;
+mod table;
+pub mod time;
+mod totals;
+mod transaction;
+mod value;
+mod version;
+pub mod wire;
+
+pub use catalogue::{Catalogue, Era, TableId, TrieId};
+pub use condition::{Comparison, Condition};
+pub use datum::Datum;
+pub use demand::{Demand, Need, Place};
+pub use expression::{Expression, Operator, Scalar, Undefined};
+pub use hash::{Domain, Hash, digest};
+pub use header::Header;
+pub use judge::Match;
+pub use key::{KEY_BYTES_MAX, Key, KeyPart, Term};
+pub use message::{FORMAT, Reply, Request, Submission};
+pub use network::{Committee, Founding, Network, ServerAddress};
+pub use order::{Cursor, Order, Rank, Sort};
+pub use query::{Link, Moment, Query, Rows, Scan, Versions};
+pub use receipt::{Ending, Receipt};
+pub use signing::{BadKey, PublicKey, SecretKey, Signature};
+pub use summary::{Bounds, Layout, Slot, Summary};
+pub use table::{Column, ColumnId, Index, Rule, RuleKind, Table};
+pub use time::{Period, Timestamp};
+pub use totals::{Group, Grouping, Measure, Tally, Totals};
+pub use transaction::{SignedTransaction, Statement, Transaction, TransactionId};
+pub use value::{Cell, Type, Value};
+pub use version::{Height, Version};
+pub use wire::Malformed;

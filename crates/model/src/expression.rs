@@ -1,0 +1,120 @@
+//! Arithmetic on one row, for SET, CHECK and conditions that compare more than a column with a constant.
+
+use crate::{Cell, ColumnId, Period, Value, row, wire};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::io;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
+pub enum Expression {
+    Column(ColumnId),
+    Value(Value),
+    Arithmetic(Operator, Box<Self>, Box<Self>),
+    /// The first second of the period that a time falls in.
+    StartOf(Period, Box<Self>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Operator {
+    Add,
+    Subtract,
+    Multiply,
+    /// Rounds towards zero.
+    Divide,
+    Remainder,
+}
+
+/// What an expression comes to. It is wider than a column, so that `a + b > c` is judged exactly.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Scalar<'a> {
+    Null,
+    Int(i128),
+    Bytes(&'a [u8]),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the arithmetic overflows or divides by zero")]
+pub struct Undefined;
+
+impl Expression {
+    pub fn evaluate<'a>(&'a self, row: &[Cell<'a>]) -> Result<Scalar<'a>, Undefined> {
+        match self {
+            Self::Column(column) => Ok(row::cell(row, *column).into()),
+            Self::Value(value) => Ok(value.cell().into()),
+            Self::Arithmetic(operator, left, right) => operator.apply(left.evaluate(row)?, right.evaluate(row)?),
+            Self::StartOf(period, time) => match time.evaluate(row)?.cell()? {
+                Cell::Null => Ok(Scalar::Null),
+                Cell::Int(seconds) => Ok(Scalar::Int(period.start(seconds).into())),
+                Cell::Bytes(_) => Err(Undefined),
+            },
+        }
+    }
+
+    /// How much work it is to evaluate.
+    pub fn size(&self) -> usize {
+        match self {
+            Self::Column(_) | Self::Value(_) => 1,
+            Self::Arithmetic(_, left, right) => 1 + left.size() + right.size(),
+            Self::StartOf(_, time) => 4 + time.size(),
+        }
+    }
+
+    pub(crate) fn read(reader: &mut impl io::Read, depth: usize) -> io::Result<Self> {
+        let depth = wire::deeper(depth)?;
+        Ok(match u8::deserialize_reader(reader)? {
+            0 => Self::Column(ColumnId::deserialize_reader(reader)?),
+            1 => Self::Value(Value::deserialize_reader(reader)?),
+            2 => Self::Arithmetic(
+                Operator::deserialize_reader(reader)?,
+                Self::read(reader, depth)?.into(),
+                Self::read(reader, depth)?.into(),
+            ),
+            3 => Self::StartOf(Period::deserialize_reader(reader)?, Self::read(reader, depth)?.into()),
+            _ => return Err(wire::invalid()),
+        })
+    }
+}
+
+impl BorshDeserialize for Expression {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Self::read(reader, 0)
+    }
+}
+
+impl Operator {
+    pub fn apply<'a>(self, left: Scalar<'a>, right: Scalar<'a>) -> Result<Scalar<'a>, Undefined> {
+        let (left, right) = match (left, right) {
+            (Scalar::Null, _) | (_, Scalar::Null) => return Ok(Scalar::Null),
+            (Scalar::Int(left), Scalar::Int(right)) => (left, right),
+            _ => return Err(Undefined),
+        };
+        let result = match self {
+            Self::Add => left.checked_add(right),
+            Self::Subtract => left.checked_sub(right),
+            Self::Multiply => left.checked_mul(right),
+            Self::Divide => left.checked_div(right),
+            Self::Remainder => left.checked_rem(right),
+        };
+        result.map(Scalar::Int).ok_or(Undefined)
+    }
+}
+
+impl<'a> Scalar<'a> {
+    /// Narrows it to what a column can hold.
+    pub fn cell(self) -> Result<Cell<'a>, Undefined> {
+        match self {
+            Self::Null => Ok(Cell::Null),
+            Self::Int(n) => n.try_into().map(Cell::Int).map_err(|_| Undefined),
+            Self::Bytes(bytes) => Ok(Cell::Bytes(bytes)),
+        }
+    }
+}
+
+impl<'a> From<Cell<'a>> for Scalar<'a> {
+    fn from(cell: Cell<'a>) -> Self {
+        match cell {
+            Cell::Null => Self::Null,
+            Cell::Int(n) => Self::Int(n.into()),
+            Cell::Bytes(bytes) => Self::Bytes(bytes),
+        }
+    }
+}

@@ -1,0 +1,47 @@
+//! BLAKE3, with one domain for each purpose.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+/// A BLAKE3 hash, shown in hex.
+#[derive(
+    Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Hash(#[serde(with = "hex")] pub [u8; 32]);
+
+/// Why something is hashed. No bytes can pass for another purpose: not a row for a branch, for one.
+#[derive(Clone, Copy, Debug)]
+pub enum Domain {
+    Leaf = 1,
+    Branch = 2,
+    Trie = 3,
+    Tries = 4,
+    Catalogue = 5,
+    State = 6,
+    Header = 7,
+    Body = 8,
+    Committee = 9,
+    Network = 10,
+    Transaction = 11,
+}
+
+/// The domain goes in BLAKE3's key, where it costs nothing. A prefix would push a branch into another block.
+#[inline]
+pub fn digest(domain: Domain, bytes: &[u8]) -> Hash {
+    let mut key = *b"troth hash domain, version 1:  ?";
+    key[31] = domain as u8;
+    Hash(blake3::keyed_hash(&key, bytes).into())
+}
+
+impl fmt::Display for Hash {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(&hex::encode(self.0))
+    }
+}
+
+impl fmt::Debug for Hash {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}

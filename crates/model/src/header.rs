@@ -1,0 +1,33 @@
+//! What a quorum signs.
+
+use crate::{Domain, Hash, Height, Timestamp, digest, wire};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// A block's header. Its hash is the block's name in consensus, so one certificate covers all of this.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Header {
+    pub network: Hash,
+    /// A span of blocks with one committee.
+    pub epoch: u64,
+    pub height: Height,
+    /// Later than the parent's.
+    pub time: Timestamp,
+    /// The round of consensus that made the block.
+    pub view: u64,
+    pub parent_view: u64,
+    /// The number of the server that proposed it.
+    pub leader: u16,
+    pub parent: Hash,
+    /// See [`crate::SignedTransaction::body_hash`].
+    pub body: Hash,
+    /// The root of the state after the block.
+    pub state: Hash,
+    /// The committee of the next epoch.
+    pub next_committee: Hash,
+}
+
+impl Header {
+    pub fn hash(&self) -> Hash {
+        digest(Domain::Header, &wire::encode(self))
+    }
+}

@@ -1,0 +1,107 @@
+//! What a summary reveals of a condition: which of true, false and unknown it could be for the rows below.
+//!
+//! The answer may include a truth that no row has, but it must never leave out one that some row has. Everything that
+//! a phone believes about hidden rows rests on that.
+
+use crate::{Bounds, Cell, Comparison, Condition, Summary, Value, like};
+use std::cmp::Ordering;
+
+/// How many of the rows below a node are wanted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Match {
+    None,
+    /// The summary cannot tell.
+    Some,
+    All,
+}
+
+#[derive(Clone, Copy)]
+struct Could {
+    be_true: bool,
+    be_false: bool,
+    be_unknown: bool,
+}
+
+impl Condition {
+    #[inline]
+    pub fn judge(&self, summary: &Summary) -> Match {
+        match self.could(summary) {
+            Could { be_true: false, .. } => Match::None,
+            Could { be_false: false, be_unknown: false, .. } => Match::All,
+            _ => Match::Some,
+        }
+    }
+
+    fn could(&self, summary: &Summary) -> Could {
+        let column = match self {
+            Self::And(parts) => return parts.iter().fold(Could::TRUE, |all, part| all.and(part.could(summary))),
+            Self::Or(parts) => {
+                return parts.iter().fold(Could::TRUE, |none, part| none.and(part.could(summary).not())).not();
+            }
+            Self::Not(inner) => return inner.could(summary).not(),
+            Self::Formula(..) => return Could::ANYTHING,
+            Self::Compare(_, _, Value::Null) => return Could::UNKNOWN,
+            Self::In(_, values) if values.is_empty() => return Could::TRUE.not(),
+            Self::Compare(column, ..) | Self::In(column, _) | Self::IsNull(column) | Self::Like(column, _) => *column,
+        };
+        let Some(bounds) = summary.bounds(column) else { return Could::ANYTHING };
+        let (has_nulls, has_values) = (bounds.nulls > 0, bounds.least != Cell::Null);
+        let for_values = match self {
+            Self::Compare(_, comparison, value) if has_values => compare(bounds, *comparison, value.cell()),
+            Self::In(_, values) if has_values => among(bounds, values),
+            Self::Like(_, pattern) if has_values => resembles(bounds, pattern),
+            Self::IsNull(_) => return Could { be_true: has_nulls, be_false: has_values, be_unknown: false },
+            _ => return Could::UNKNOWN,
+        };
+        Could { be_unknown: for_values.be_unknown || has_nulls, ..for_values }
+    }
+}
+
+#[inline]
+fn compare(bounds: &Bounds, comparison: Comparison, value: Cell) -> Could {
+    let (lowest, highest) = (bounds.least.cmp(&value), bounds.greatest.cmp(&value));
+    let straddles = lowest.is_lt() && highest.is_gt();
+    let truths =
+        [lowest, highest, if straddles { Ordering::Equal } else { lowest }].map(|found| comparison.holds(found));
+    Could { be_true: truths.contains(&true), be_false: truths.contains(&false), be_unknown: false }
+}
+
+fn among(bounds: &Bounds, values: &[Value]) -> Could {
+    let first_within = values.get(values.partition_point(|value| value.cell() < bounds.least));
+    let hit = first_within.is_some_and(|value| value.cell() <= bounds.greatest);
+    let miss = !hit || bounds.least != bounds.greatest;
+    // With a NULL in the list, a value that is not found is unknown, not false.
+    let lists_null = values[0] == Value::Null;
+    Could { be_true: hit, be_false: miss && !lists_null, be_unknown: miss && lists_null }
+}
+
+fn resembles(bounds: &Bounds, pattern: &str) -> Could {
+    let (Cell::Bytes(least), Cell::Bytes(greatest)) = (bounds.least, bounds.greatest) else { return Could::ANYTHING };
+    let (prefix, suffices) = like::prefix(pattern);
+    Could {
+        be_true: greatest >= prefix && (least < prefix || least.starts_with(prefix)),
+        be_false: !(suffices && least.starts_with(prefix) && greatest.starts_with(prefix)),
+        be_unknown: false,
+    }
+}
+
+impl Could {
+    const TRUE: Self = Self { be_true: true, be_false: false, be_unknown: false };
+    const UNKNOWN: Self = Self { be_true: false, be_false: false, be_unknown: true };
+    const ANYTHING: Self = Self { be_true: true, be_false: true, be_unknown: true };
+
+    #[inline]
+    fn and(self, other: Self) -> Self {
+        let not_false = |could: Self| could.be_true | could.be_unknown;
+        Self {
+            be_true: self.be_true & other.be_true,
+            be_false: self.be_false | other.be_false,
+            be_unknown: (self.be_unknown & not_false(other)) | (other.be_unknown & not_false(self)),
+        }
+    }
+
+    #[inline]
+    fn not(self) -> Self {
+        Self { be_true: self.be_false, be_false: self.be_true, ..self }
+    }
+}

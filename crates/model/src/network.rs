@@ -1,0 +1,85 @@
+//! How a network began, and so all that a phone must take on trust.
+
+use crate::{Domain, Hash, Header, Height, PublicKey, SignedTransaction, Timestamp, digest, wire};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+/// The servers that vote. A server's number is its place here, and the keys are sorted, as the engine sorts them.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Committee(pub Vec<PublicKey>);
+
+impl Committee {
+    /// How many servers may lie: f.
+    pub fn faults(&self) -> usize {
+        self.0.len().saturating_sub(1) / 3
+    }
+
+    /// n - f, so that any two quorums share an honest server. With 12 servers that is 9:
+    /// two sets of 2f + 1 = 7 might share only liars.
+    pub fn quorum(&self) -> usize {
+        self.0.len() - self.faults()
+    }
+
+    pub fn hash(&self) -> Hash {
+        digest(Domain::Committee, &wire::encode(self))
+    }
+}
+
+/// What the members agreed on before there was consensus. Its hash is the network's id.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Founding {
+    #[serde(rename = "time_ms")]
+    pub time: Timestamp,
+    pub committee: Committee,
+    /// The hash of the first catalogue.
+    pub catalogue: Hash,
+    /// The hash of the first tries.
+    pub tries: Hash,
+}
+
+impl Founding {
+    pub fn id(&self) -> Hash {
+        digest(Domain::Network, &wire::encode(self))
+    }
+
+    /// What the engine puts before all that it signs, so that no vote counts on another network.
+    pub fn namespace(&self) -> Vec<u8> {
+        [b"troth/".as_slice(), &self.id().0].concat()
+    }
+
+    /// The header at height 0.
+    pub fn header(&self) -> Header {
+        Header {
+            network: self.id(),
+            epoch: 0,
+            height: Height(0),
+            time: self.time,
+            view: 0,
+            parent_view: 0,
+            leader: 0,
+            parent: Hash::default(),
+            body: SignedTransaction::body_hash(&[]),
+            state: crate::state::root(self.catalogue, self.tries),
+            next_committee: self.committee.hash(),
+        }
+    }
+}
+
+/// The file `network.json`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Network {
+    /// Must be the id of the founding. It is here for people to compare.
+    pub id: Hash,
+    /// Where to ask. Addresses are not trusted.
+    pub servers: Vec<ServerAddress>,
+    pub founding: Founding,
+    /// The first catalogue, so that even a phone's first query takes one round trip.
+    #[serde(with = "hex")]
+    pub catalogue: Vec<u8>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServerAddress {
+    pub url: String,
+}

@@ -1,0 +1,134 @@
+//! Orders of rows, and places in them.
+
+use crate::{Cell, ColumnId, Match, Summary, Table, Value, Versions, row};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::cmp::{Ordering, Reverse};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Sort {
+    pub column: ColumnId,
+    pub descending: bool,
+    pub nulls_first: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Order(pub Vec<Sort>);
+
+/// Divides a table's rows in two: those up to and including `position` in `order`, and those after it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Cursor {
+    pub order: Order,
+    pub position: Vec<Value>,
+}
+
+/// A value as one [`Sort`] sees it: lesser ranks come first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Rank<'a> {
+    First,
+    Int(i64),
+    Ascending(&'a [u8]),
+    Descending(Reverse<&'a [u8]>),
+    Last,
+}
+
+impl Sort {
+    pub fn ascending(column: ColumnId) -> Self {
+        Self { column, descending: false, nulls_first: false }
+    }
+
+    pub fn descending(column: ColumnId) -> Self {
+        Self { column, descending: true, nulls_first: true }
+    }
+
+    #[inline]
+    pub fn rank<'a>(self, cell: Cell<'a>) -> Rank<'a> {
+        match cell {
+            Cell::Null if self.nulls_first => Rank::First,
+            Cell::Null => Rank::Last,
+            Cell::Int(n) => Rank::Int(if self.descending { !n } else { n }),
+            Cell::Bytes(bytes) if self.descending => Rank::Descending(Reverse(bytes)),
+            Cell::Bytes(bytes) => Rank::Ascending(bytes),
+        }
+    }
+
+    /// The values that come first and last among the rows of `summary`, or bounds on them.
+    #[inline]
+    pub fn ends<'a>(self, summary: &Summary<'a>) -> Option<(Cell<'a>, Cell<'a>)> {
+        let bounds = summary.bounds(self.column)?;
+        let (first, last) =
+            if self.descending { (bounds.greatest, bounds.least) } else { (bounds.least, bounds.greatest) };
+        Some(match bounds.nulls {
+            0 => (first, last),
+            _ if self.nulls_first => (Cell::Null, last),
+            _ => (first, Cell::Null),
+        })
+    }
+
+    /// No row of `summary` ranks before the first of these, nor after the second.
+    #[inline]
+    pub fn ranks<'a>(self, summary: &Summary<'a>) -> (Rank<'a>, Rank<'a>) {
+        self.ends(summary).map_or((Rank::First, Rank::Last), |(first, last)| (self.rank(first), self.rank(last)))
+    }
+}
+
+impl Order {
+    /// `sorts`, then whatever else it takes to tell rows apart. With no ties, a page stays small among equal values.
+    pub fn total(sorts: impl IntoIterator<Item = Sort>, table: &Table, versions: Versions) -> Self {
+        let version = (versions == Versions::All).then_some(&ColumnId::SINCE);
+        let identity = table.primary_key.iter().chain(version).copied().map(Sort::ascending);
+        let mut order = Vec::<Sort>::new();
+        for sort in sorts.into_iter().chain(identity) {
+            if order.iter().all(|earlier| earlier.column != sort.column) {
+                order.push(sort);
+            }
+        }
+        Self(order)
+    }
+
+    pub fn compare(&self, a: &[Value], b: &[Value]) -> Ordering {
+        let rank =
+            |sort: &Sort, row| sort.rank(<[Value]>::get(row, sort.column.index()).map_or(Cell::Null, Value::cell));
+        self.0.iter().map(|sort| rank(sort, a)).cmp(self.0.iter().map(|sort| rank(sort, b)))
+    }
+
+    pub fn position(&self, row: &[Cell]) -> Vec<Value> {
+        self.0.iter().map(|sort| row::cell(row, sort.column).to_value()).collect()
+    }
+}
+
+impl Cursor {
+    /// The most that the cursor at a piece's end may take, since the phone has to send it back.
+    pub const BYTES_MAX: usize = 2048;
+
+    /// Whether `row` comes no later than the cursor.
+    pub fn reaches(&self, row: &[Cell]) -> bool {
+        self.is_at_or_after(|sort| sort.rank(row::cell(row, sort.column)))
+    }
+
+    /// How many rows of `summary` come no later than the cursor.
+    #[inline]
+    pub fn judge(&self, summary: &Summary) -> Match {
+        if !self.is_at_or_after(|sort| sort.ranks(summary).0) {
+            Match::None
+        } else if self.is_at_or_after(|sort| sort.ranks(summary).1) {
+            Match::All
+        } else {
+            Match::Some
+        }
+    }
+
+    /// Whether this cursor is in the same order as `other`, and further along it.
+    pub fn passes(&self, other: &Self) -> bool {
+        self.order == other.order && self.ranks().gt(other.ranks())
+    }
+
+    pub fn ranks(&self) -> impl Iterator<Item = Rank<'_>> {
+        self.order.0.iter().zip(&self.position).map(|(sort, value)| sort.rank(value.cell()))
+    }
+
+    #[inline]
+    fn is_at_or_after<'a>(&self, rank: impl Fn(Sort) -> Rank<'a>) -> bool {
+        let mut orderings = self.order.0.iter().zip(self.ranks()).map(|(&sort, own)| own.cmp(&rank(sort)));
+        orderings.find(|ordering| ordering.is_ne()) != Some(Ordering::Less)
+    }
+}

@@ -1,0 +1,127 @@
+//! The proof of one piece of a scan: a [`PieceHead`], then for each era a pruned trie and its path to the state root.
+//!
+//! A pruned trie is its nodes in pre-order, flat, so that reading one needs no recursion. Each node's kind takes two bits. A byte holds the kinds of four nodes, lowest bits first, and is followed by what
+//! those nodes carry: a row's bytes, or a hash and a summary coded against the one before.
+
+use crate::{
+    Cursor, Layout, Malformed, Table, Value,
+    row::{self, Cells},
+    seal::HASH_BYTES,
+    summary::Coding,
+    wire::Reader,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use smallvec::{SmallVec, smallvec};
+
+/// The most nodes in all the proofs of one reply.
+pub const NODES_MAX: usize = 1 << 17;
+
+/// What the server chose. A bad choice costs bytes, never truth.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PieceHead {
+    /// Which of the table's indexes follows.
+    pub index: u8,
+    /// Where the piece ends, if the scan is too much for one reply.
+    pub end: Option<Cursor>,
+    /// The position of the last row within the limit, if the limit leaves any out.
+    pub last: Option<Vec<Value>>,
+}
+
+/// One node of a pruned trie.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Node<'a> {
+    /// The whole of a trie that has no rows.
+    Empty,
+    /// Its two subtrees follow.
+    Branch,
+    /// A leaf, shown.
+    Row(&'a [u8]),
+    /// A subtree or a leaf, hidden behind its seal.
+    Sealed(&'a [u8]),
+}
+
+pub struct ProofWriter<'a> {
+    layout: &'a Layout,
+    neighbour: SmallVec<[i64; 8]>,
+    out: &'a mut Vec<u8>,
+    kinds_at: usize,
+    nodes: usize,
+}
+
+impl<'a> ProofWriter<'a> {
+    pub fn new(layout: &'a Layout, out: &'a mut Vec<u8>) -> Self {
+        Self { layout, neighbour: smallvec![0; layout.slots.len()], out, kinds_at: 0, nodes: 0 }
+    }
+
+    #[inline]
+    pub fn write(&mut self, node: Node) -> Result<(), Malformed> {
+        if self.nodes.is_multiple_of(4) {
+            self.kinds_at = self.out.len();
+            self.out.push(0);
+        }
+        let kind = match node {
+            Node::Empty => 0,
+            Node::Branch => 1,
+            Node::Row(bytes) => {
+                self.out.extend_from_slice(bytes);
+                2
+            }
+            Node::Sealed(seal) => {
+                let mut seal = Reader(seal);
+                self.out.extend_from_slice(seal.take(HASH_BYTES)?);
+                self.layout.recode(Coding::Proof, &mut self.neighbour, &mut seal, self.out)?;
+                3
+            }
+        };
+        self.out[self.kinds_at] |= kind << (self.nodes % 4 * 2);
+        self.nodes += 1;
+        Ok(())
+    }
+}
+
+pub struct ProofReader<'a, 'r> {
+    table: &'r Table,
+    layout: &'r Layout,
+    neighbour: SmallVec<[i64; 8]>,
+    reader: &'r mut Reader<'a>,
+    kinds: u8,
+    nodes: usize,
+    seal: Vec<u8>,
+}
+
+impl<'a, 'r> ProofReader<'a, 'r> {
+    pub fn new(table: &'r Table, layout: &'r Layout, reader: &'r mut Reader<'a>) -> Self {
+        Self {
+            table,
+            layout,
+            neighbour: smallvec![0; layout.slots.len()],
+            reader,
+            kinds: 0,
+            nodes: 0,
+            seal: Vec::new(),
+        }
+    }
+
+    /// If the node is a row, it is also decoded into `row`.
+    #[inline]
+    pub fn read(&mut self, row: &mut Cells<'a>) -> Result<Node<'_>, Malformed> {
+        self.kinds = if self.nodes.is_multiple_of(4) { self.reader.byte()? } else { self.kinds >> 2 };
+        self.nodes += 1;
+        Ok(match self.kinds & 3 {
+            0 if self.nodes == 1 => Node::Empty,
+            0 => return Err(Malformed("proof: a branch lacks a child")),
+            1 => Node::Branch,
+            2 => Node::Row(self.reader.spanned(|reader| row::read(self.table, reader, row))?.1),
+            _ => {
+                self.seal.clear();
+                self.seal.extend_from_slice(self.reader.take(HASH_BYTES)?);
+                self.layout.recode(Coding::Plain, &mut self.neighbour, self.reader, &mut self.seal)?;
+                Node::Sealed(&self.seal)
+            }
+        })
+    }
+
+    pub fn finish(self) -> Result<(), Malformed> {
+        if self.kinds >> 2 == 0 { Ok(()) } else { Err(Malformed("proof: nodes follow its end")) }
+    }
+}

@@ -1,0 +1,106 @@
+//! What a phone asks of a server: not SQL, but a short chain of scans.
+//!
+//! A reply proves one *piece* of each scan: all that matches up to some cursor, or simply all. To go on, the phone adds
+//! that cursor to the scan's `after` and asks again, as of the same height. Each server cuts pieces along whichever
+//! order its index suits, so pieces from different servers still fit together without gap or overlap.
+
+use crate::{ColumnId, Comparison, Condition, Cursor, Height, Order, Sort, TableId, Timestamp, Totals, Value, system};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Query {
+    pub as_of: Moment,
+    pub scans: Vec<Scan>,
+}
+
+/// Which state the rows are to show.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Moment {
+    /// That of the header that proves them.
+    Now,
+    Height(Height),
+    /// That of the last block dated no later than this. The header must be dated later, or no such block is final yet.
+    Time(Timestamp),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Scan {
+    pub table: TableId,
+    pub versions: Versions,
+    pub condition: Condition,
+    /// More conditions, which the rows of earlier scans in the same reply decide.
+    pub links: Vec<Link>,
+    /// The pieces already seen: only rows after all of these are wanted.
+    pub after: Vec<Cursor>,
+    /// Present if the rows themselves are wanted.
+    pub rows: Option<Rows>,
+    /// Present if totals are wanted. They cover the whole piece, whatever the limit on rows.
+    pub totals: Option<Totals>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Versions {
+    /// The rows that were live at that moment.
+    Live,
+    /// Those, and every version that had been replaced by then. An `_until` after that moment reads as NULL.
+    All,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Rows {
+    /// See [`Order::total`].
+    pub order: Order,
+    /// Only the piece's first rows in that order are wanted.
+    pub limit: Option<u64>,
+}
+
+/// `column` holds a value that `source_column` holds in some row of the piece of the earlier scan `source`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Link {
+    pub column: ColumnId,
+    pub source: u8,
+    pub source_column: ColumnId,
+}
+
+impl Query {
+    pub const SCANS_MAX: usize = 8;
+}
+
+impl Rows {
+    /// Sorts `rows` and applies the limit.
+    pub fn arrange(&self, rows: &mut Vec<Vec<Value>>) {
+        rows.sort_by(|a, b| self.order.compare(a, b));
+        rows.truncate(self.limit.and_then(|limit| limit.try_into().ok()).unwrap_or(usize::MAX));
+    }
+}
+
+impl Scan {
+    /// Live rows that meet `condition`. Set `rows` or `totals` to say what is wanted of them.
+    pub fn new(table: TableId, condition: Condition) -> Self {
+        let (links, after) = (Vec::new(), Vec::new());
+        Self { table, versions: Versions::Live, condition, links, after, rows: None, totals: None }
+    }
+
+    /// The last header dated no later than `time`. It goes before a query's own scans to resolve [`Moment::Time`].
+    pub fn last_header_by(time: Timestamp) -> Self {
+        use system::headers;
+        let dated = Condition::Compare(headers::TIME_MS, Comparison::LessOrEqual, time.int().into());
+        let rows = Rows { order: Order(vec![Sort::descending(headers::HEIGHT)]), limit: Some(1) };
+        Self { rows: Some(rows), ..Self::new(headers::TABLE, dated) }
+    }
+
+    /// Leaves out the piece that ended at `cursor`.
+    pub fn resume(&mut self, cursor: Cursor) {
+        self.after.retain(|earlier| !cursor.passes(earlier));
+        self.after.push(cursor);
+    }
+
+    /// What the links come to, given the rows that each earlier scan found.
+    pub fn linked<'a>(&self, rows_of: impl Fn(usize) -> &'a [Vec<Value>]) -> Condition {
+        let condition = |link: &Link| {
+            let values = rows_of(link.source.into()).iter().filter_map(|row| row.get(link.source_column.index()));
+            Condition::among(link.column, values.filter(|value| **value != Value::Null).cloned().collect())
+        };
+        Condition::And(self.links.iter().map(condition).collect())
+    }
+}

@@ -1,0 +1,64 @@
+//! A row's bytes, which are the same on disk, on the wire and under the hash.
+//!
+//! First comes a varint with one bit for each column that is not NULL, then those columns: integers as zigzag
+//! varints, bytes after their length. A column added later is therefore NULL in every older row.
+
+use crate::{
+    Cell, ColumnId, Malformed, Table, Value,
+    wire::{self, Reader},
+};
+use smallvec::SmallVec;
+
+pub const BYTES_MAX: usize = 64 << 10;
+
+/// A decoded row, indexed by [`ColumnId`].
+pub type Cells<'a> = SmallVec<[Cell<'a>; 16]>;
+
+/// A column that the row does not have is NULL.
+#[inline]
+pub fn cell<'a>(row: &[Cell<'a>], column: ColumnId) -> Cell<'a> {
+    row.get(column.index()).copied().unwrap_or(Cell::Null)
+}
+
+pub fn cells(values: &[Value]) -> Cells<'_> {
+    values.iter().map(Value::cell).collect()
+}
+
+pub fn values(row: &[Cell]) -> Vec<Value> {
+    row.iter().map(|cell| cell.to_value()).collect()
+}
+
+pub fn encode(row: &[Cell]) -> Vec<u8> {
+    let mut out = Vec::with_capacity(8 * row.len());
+    wire::put_wide(&mut out, row.iter().rev().fold(0, |present, cell| present << 1 | u128::from(*cell != Cell::Null)));
+    for cell in row {
+        match cell {
+            Cell::Null => {}
+            Cell::Int(n) => wire::put_signed(&mut out, *n),
+            Cell::Bytes(bytes) => wire::put_bytes(&mut out, bytes),
+        }
+    }
+    out
+}
+
+/// Reads one row into `row`, replacing what it held.
+#[inline]
+pub fn read<'a>(table: &Table, reader: &mut Reader<'a>, row: &mut Cells<'a>) -> Result<(), Malformed> {
+    row.clear();
+    let mut present = reader.wide()?;
+    for column in &table.columns {
+        row.push(match present & 1 {
+            0 => Cell::Null,
+            _ if column.kind.holds_bytes() => Cell::Bytes(reader.bytes()?),
+            _ => Cell::Int(reader.signed()?),
+        });
+        present >>= 1;
+    }
+    if present == 0 { Ok(()) } else { Err(Malformed("row: it has more columns than its table")) }
+}
+
+pub fn decode<'a>(table: &Table, bytes: &'a [u8]) -> Result<Cells<'a>, Malformed> {
+    let (mut reader, mut row) = (Reader(bytes), Cells::new());
+    read(table, &mut reader, &mut row)?;
+    reader.finish().map(|()| row)
+}

@@ -1,0 +1,94 @@
+//! Ed25519, checked by the ZIP-215 rules.
+//!
+//! The consensus engine checks by those rules, so everyone must. Under a stricter set, one faulty signer could make a
+//! certificate that servers accept and phones refuse. They also make a batch agree with its signatures checked singly.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+#[derive(
+    Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct PublicKey(#[serde(with = "hex")] pub [u8; 32]);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Signature(pub [u8; 64]);
+
+#[derive(Clone)]
+pub struct SecretKey(SigningKey);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a key is one line of 64 hex digits")]
+pub struct BadKey;
+
+impl PublicKey {
+    pub fn signed(&self, message: &[u8], signature: &Signature) -> bool {
+        VerificationKey::try_from(self.0).is_ok_and(|key| key.verify(&signature.0.into(), message).is_ok())
+    }
+
+    /// Anyone can sign for a key of small order, so such keys are refused when they are registered.
+    pub fn is_weak(&self) -> bool {
+        CompressedEdwardsY(self.0).decompress().is_none_or(|point| point.is_small_order() || !point.is_torsion_free())
+    }
+
+    /// Whether every one is good. About twice as fast as checking each, and faster still when keys repeat.
+    pub fn all_signed<M: AsRef<[u8]>>(
+        items: impl IntoIterator<Item = (Self, M, Signature)>,
+        random: impl rand_core::CryptoRng,
+    ) -> bool {
+        let mut batch = batch::Verifier::new();
+        for (key, message, signature) in items {
+            batch.queue((VerificationKeyBytes::from(key.0), signature.0.into(), message.as_ref()));
+        }
+        batch.verify(random).is_ok()
+    }
+}
+
+impl SecretKey {
+    /// `seed` must be random and secret.
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self(seed.into())
+    }
+
+    pub fn seed(&self) -> [u8; 32] {
+        self.0.to_bytes()
+    }
+
+    /// Reads what a key file holds.
+    pub fn from_hex(text: &str) -> Result<Self, BadKey> {
+        hex::FromHex::from_hex(text.trim()).map(Self::from_seed).map_err(|_| BadKey)
+    }
+
+    pub fn to_hex(&self) -> String {
+        hex::encode(self.seed())
+    }
+
+    pub fn public(&self) -> PublicKey {
+        PublicKey(self.0.verification_key().into())
+    }
+
+    pub fn sign(&self, message: &[u8]) -> Signature {
+        Signature(self.0.sign(message).to_bytes())
+    }
+}
+
+impl fmt::Display for PublicKey {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(&hex::encode(self.0))
+    }
+}
+
+impl fmt::Debug for PublicKey {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+impl fmt::Debug for SecretKey {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "the secret key of {}", self.public())
+    }
+}

@@ -1,0 +1,219 @@
+//! What a node commits to about the rows below it: how many there are, and for some columns their bounds and sum.
+//!
+//! Summaries are kept and hashed as bytes, and decoded only to be judged. The bytes are the count, then for each slot:
+//!
+//! | Field | Present if |
+//! |---|---|
+//! | the number of NULLs | the column may be NULL |
+//! | the least value | some value is not NULL |
+//! | integers: greatest - least | two or more are not NULL |
+//! | integers: sum - least x their number | summed, and greatest > least |
+//! | bytes: the greatest value, or nothing if it is the least | some value is not NULL |
+
+use crate::{
+    Cell, ColumnId, Malformed, row,
+    wire::{self, Reader},
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// Which columns a trie summarises.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Layout {
+    pub slots: Vec<Slot>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Slot {
+    pub column: ColumnId,
+    pub nullable: bool,
+    /// For text and bytes: bounds longer than this are cut short, outwards.
+    pub bytes_kept: Option<u16>,
+    pub summed: bool,
+}
+
+/// A decoded summary. One is reused for many nodes of a trie.
+#[derive(Clone, Debug, Default)]
+pub struct Summary<'a> {
+    pub count: u64,
+    columns: Vec<Option<Bounds<'a>>>,
+}
+
+/// Every value that is not NULL lies in `least..=greatest`. Both are NULL if there is no such value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Bounds<'a> {
+    pub nulls: u64,
+    pub least: Cell<'a>,
+    pub greatest: Cell<'a>,
+    /// Meaningful only if the slot is summed. 128 bits hold the sum of 2^64 rows.
+    pub sum: i128,
+}
+
+impl<'a> Summary<'a> {
+    /// `None` if nothing is known of the column.
+    #[inline]
+    pub fn bounds(&self, column: ColumnId) -> Option<&Bounds<'a>> {
+        self.columns.get(column.index())?.as_ref()
+    }
+
+    #[inline]
+    pub(crate) fn set(&mut self, column: ColumnId, bounds: Option<Bounds<'a>>) {
+        if self.columns.len() <= column.index() {
+            self.columns.resize(column.index().max(15) + 1, None);
+        }
+        self.columns[column.index()] = bounds;
+    }
+}
+
+impl Layout {
+    pub fn slot(&self, column: ColumnId) -> Option<&Slot> {
+        self.slots.iter().find(|slot| slot.column == column)
+    }
+
+    /// Appends the summary of one row.
+    pub fn summarise(&self, row: &[Cell], out: &mut Vec<u8>) {
+        wire::put_varint(out, 1);
+        for slot in &self.slots {
+            let cell = row::cell(row, slot.column);
+            let mut bounds = Bounds { nulls: (cell == Cell::Null).into(), least: cell, greatest: cell, sum: 0 };
+            let above;
+            if let (Cell::Bytes(bytes), Some(kept)) = (cell, slot.bytes_kept.map(usize::from))
+                && bytes.len() > kept
+            {
+                above = just_above(bytes, kept);
+                (bounds.least, bounds.greatest) = (Cell::Bytes(&bytes[..kept]), Cell::Bytes(&above));
+            }
+            slot.write(1, &bounds, 0, out);
+        }
+    }
+
+    /// Appends the summary of the rows of both.
+    pub fn merge(&self, left: &[u8], right: &[u8], out: &mut Vec<u8>) -> Result<(), Malformed> {
+        let (mut left, mut right) = (Reader(left), Reader(right));
+        let (left_count, right_count) = (read_count(&mut left)?, read_count(&mut right)?);
+        let count = left_count.checked_add(right_count).ok_or(IMPOSSIBLE)?;
+        wire::put_varint(out, count);
+        for slot in &self.slots {
+            let bounds = slot.read(left_count, 0, &mut left)?.merge(&slot.read(right_count, 0, &mut right)?);
+            slot.write(count, &bounds, 0, out);
+        }
+        Ok(())
+    }
+
+    /// Decodes into a `summary` that has held no other layout's.
+    #[inline]
+    pub fn read<'a>(&self, reader: &mut Reader<'a>, summary: &mut Summary<'a>) -> Result<(), Malformed> {
+        summary.count = read_count(reader)?;
+        for slot in &self.slots {
+            summary.set(slot.column, Some(slot.read(summary.count, 0, reader)?));
+        }
+        Ok(())
+    }
+
+    /// Copies a summary from one coding to the other. In a proof, each least integer is written as its distance from
+    /// the same column's in the summary before, which `neighbour` remembers.
+    pub(crate) fn recode(
+        &self,
+        to: Coding,
+        neighbour: &mut [i64],
+        reader: &mut Reader,
+        out: &mut Vec<u8>,
+    ) -> Result<(), Malformed> {
+        let count = read_count(reader)?;
+        wire::put_varint(out, count);
+        for (slot, before) in self.slots.iter().zip(neighbour) {
+            let (read_base, write_base) = if to == Coding::Proof { (0, *before) } else { (*before, 0) };
+            let bounds = slot.read(count, read_base, reader)?;
+            slot.write(count, &bounds, write_base, out);
+            *before = bounds.least.int().unwrap_or(*before);
+        }
+        Ok(())
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Coding {
+    Plain,
+    Proof,
+}
+
+const IMPOSSIBLE: Malformed = Malformed("summary");
+
+#[inline]
+fn read_count(reader: &mut Reader) -> Result<u64, Malformed> {
+    Some(reader.varint()?).filter(|&count| count > 0).ok_or(IMPOSSIBLE)
+}
+
+/// A short string that sorts after `bytes`, which are longer than `kept`. It is longer than `kept` too.
+fn just_above(bytes: &[u8], kept: usize) -> Vec<u8> {
+    match bytes[kept..].iter().position(|&byte| byte != 0xff) {
+        Some(more) => [&bytes[..kept + more], &[0xff]].concat(),
+        None => bytes.to_vec(),
+    }
+}
+
+// Arithmetic here wraps. True summaries never overflow, and a false one is caught by its hash, not by a panic.
+impl Slot {
+    /// Whether some row holds this very bound, which one that was cut short may not be.
+    pub fn is_exact(&self, bound: Cell) -> bool {
+        bound.bytes().zip(self.bytes_kept).is_none_or(|(bytes, kept)| bytes.len() < kept.into())
+    }
+
+    #[inline(always)]
+    fn write(&self, count: u64, bounds: &Bounds, base: i64, out: &mut Vec<u8>) {
+        if self.nullable {
+            wire::put_varint(out, bounds.nulls);
+        }
+        let values = count - bounds.nulls;
+        match (bounds.least, bounds.greatest) {
+            (Cell::Int(least), Cell::Int(greatest)) => {
+                wire::put_signed(out, least.wrapping_sub(base));
+                if values > 1 {
+                    wire::put_varint(out, greatest.wrapping_sub(least) as u64);
+                }
+                if self.summed && greatest != least {
+                    wire::put_wide(out, bounds.sum.wrapping_sub(i128::from(least) * i128::from(values)) as u128);
+                }
+            }
+            (Cell::Bytes(least), Cell::Bytes(greatest)) => {
+                wire::put_bytes(out, least);
+                wire::put_bytes(out, if greatest == least { &[] } else { greatest });
+            }
+            _ => {}
+        }
+    }
+
+    #[inline(always)]
+    fn read<'a>(&self, count: u64, base: i64, reader: &mut Reader<'a>) -> Result<Bounds<'a>, Malformed> {
+        let nulls = if self.nullable { reader.varint()? } else { 0 };
+        let values = count.checked_sub(nulls).ok_or(IMPOSSIBLE)?;
+        if values == 0 {
+            return Ok(Bounds::all_null(count));
+        }
+        if self.bytes_kept.is_some() {
+            let (least, greatest) = (reader.bytes()?, reader.bytes()?);
+            let greatest = if greatest.is_empty() { least } else { greatest };
+            return Ok(Bounds { nulls, least: Cell::Bytes(least), greatest: Cell::Bytes(greatest), sum: 0 });
+        }
+        let least = reader.signed()?.wrapping_add(base);
+        let span = if values > 1 { reader.varint()? } else { 0 };
+        let excess = if self.summed && span > 0 { reader.wide()? } else { 0 };
+        let sum = (i128::from(least) * i128::from(values)).wrapping_add(excess as i128);
+        Ok(Bounds { nulls, least: Cell::Int(least), greatest: Cell::Int(least.wrapping_add(span as i64)), sum })
+    }
+}
+
+impl Bounds<'_> {
+    pub(crate) fn all_null(count: u64) -> Self {
+        Self { nulls: count, least: Cell::Null, greatest: Cell::Null, sum: 0 }
+    }
+
+    #[inline(always)]
+    fn merge(&self, other: &Self) -> Self {
+        let (least, greatest) = match (self.least, self.greatest, other.least, other.greatest) {
+            (Cell::Int(a), Cell::Int(b), Cell::Int(c), Cell::Int(d)) => (Cell::Int(a.min(c)), Cell::Int(b.max(d))),
+            (Cell::Null, _, least, greatest) | (least, greatest, Cell::Null, _) => (least, greatest),
+            (a, b, c, d) => (a.min(c), b.max(d)),
+        };
+        Self { nulls: self.nulls + other.nulls, least, greatest, sum: self.sum.wrapping_add(other.sum) }
+    }
+}

@@ -1,0 +1,73 @@
+//! The tables that the network writes itself. Their rows are proven like any others.
+
+use crate::{Column, ColumnId, Rule, RuleKind, Table, Type};
+
+/// No declared table's name starts with this.
+pub const PREFIX: &str = "troth_";
+
+/// One row for each included transaction. Its `_since` is that of the rows the transaction wrote.
+pub mod receipts {
+    use crate::{ColumnId, TableId};
+    pub const TABLE: TableId = TableId(0);
+    pub const EXPIRY_MS: ColumnId = ColumnId(2);
+    pub const ID: ColumnId = ColumnId(3);
+    pub const MEMBER: ColumnId = ColumnId(4);
+    pub const KEY: ColumnId = ColumnId(5);
+    pub const AT: ColumnId = ColumnId(6);
+    pub const ENDING: ColumnId = ColumnId(7);
+    pub const REASON: ColumnId = ColumnId(8);
+}
+
+/// Every header but the newest.
+pub mod headers {
+    use crate::{ColumnId, TableId};
+    pub const TABLE: TableId = TableId(1);
+    pub const HEIGHT: ColumnId = ColumnId(2);
+    pub const TIME_MS: ColumnId = ColumnId(3);
+    pub const HEADER: ColumnId = ColumnId(4);
+}
+
+/// The keys that may sign transactions, and for which member.
+pub mod keys {
+    use crate::{ColumnId, TableId};
+    pub const TABLE: TableId = TableId(2);
+    pub const KEY: ColumnId = ColumnId(2);
+    pub const MEMBER: ColumnId = ColumnId(3);
+}
+
+pub fn tables() -> Vec<Table> {
+    let integer = |name| Column::required(name, Type::Integer);
+    let bytes = |name| Column::required(name, Type::Bytes);
+    let labels = ["committed", "aborted", "rejected"].map(String::from).to_vec();
+
+    // The expiry comes first in the key so that new receipts land near one edge of the trie.
+    let mut receipts = table(
+        "receipts",
+        [
+            integer("expiry_ms"),
+            bytes("id"),
+            integer("member"),
+            bytes("key"),
+            Column::required("at", Type::Time),
+            Column::required("ending", Type::Enum { name: "troth_ending".into(), labels }),
+            Column::optional("reason", Type::Text { chars_max: None }),
+        ],
+    );
+    receipts.set_primary_key(&[receipts::EXPIRY_MS, receipts::ID], &[]);
+    receipts.add_index("troth_receipts_by_version", "_since", &[ColumnId::SINCE]);
+
+    let mut headers = table("headers", [integer("height"), integer("time_ms"), bytes("header")]);
+    headers.set_primary_key(&[headers::HEIGHT], &[headers::TIME_MS]);
+
+    let mut keys = table("keys", [bytes("key"), integer("member")]);
+    keys.set_primary_key(&[keys::KEY], &[]);
+
+    vec![receipts, headers, keys]
+}
+
+fn table<const N: usize>(name: &str, columns: [Column; N]) -> Table {
+    let mut table = Table::new(&format!("{PREFIX}{name}"));
+    table.columns.extend(columns);
+    table.rules.push(Rule { name: format!("{}_system", table.name), kind: RuleKind::System });
+    table
+}

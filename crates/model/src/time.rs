@@ -1,0 +1,163 @@
+//! Time, always in UTC. Tables hold seconds; headers and expiries hold milliseconds.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use jiff::{ToSpan, civil, tz::Offset};
+use serde::{Deserialize, Serialize};
+use std::{ops::RangeInclusive, time::Duration};
+
+/// The times that a table can hold: 0001-01-01 to 9998-12-31.
+pub const SECONDS: RangeInclusive<i64> = -62_135_596_800..=253_370_764_799;
+
+/// Unix milliseconds.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct Timestamp(pub u64);
+
+impl Timestamp {
+    #[must_use]
+    pub fn after(self, wait: Duration) -> Self {
+        Self(self.0.saturating_add(wait.as_millis().try_into().unwrap_or(u64::MAX)))
+    }
+
+    /// Zero if `earlier` is in fact later.
+    pub fn since(self, earlier: Self) -> Duration {
+        Duration::from_millis(self.0.saturating_sub(earlier.0))
+    }
+
+    /// As a column holds it.
+    pub fn int(self) -> i64 {
+        self.0.try_into().unwrap_or(i64::MAX)
+    }
+}
+
+/// A calendar period. Weeks start on Monday.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Period {
+    Hour,
+    Day,
+    Week,
+    Month,
+    Quarter,
+    Year,
+}
+
+const HOUR: i64 = 3600;
+const DAY: i64 = 24 * HOUR;
+
+impl Period {
+    /// The first second of the period that holds `seconds`.
+    pub fn start(self, seconds: i64) -> i64 {
+        let seconds = clamp(seconds);
+        let months = match self {
+            Self::Hour => return seconds - seconds.rem_euclid(HOUR),
+            Self::Day => return seconds - seconds.rem_euclid(DAY),
+            Self::Week => return seconds - (seconds + 3 * DAY).rem_euclid(7 * DAY),
+            Self::Month => 1,
+            Self::Quarter => 3,
+            Self::Year => 12,
+        };
+        let date = date_of(seconds);
+        seconds_at(civil::date(date.year(), date.month() - (date.month() - 1) % months, 1))
+    }
+
+    /// The first second of the period after the one that holds `seconds`.
+    pub fn next(self, seconds: i64) -> i64 {
+        let start = self.start(seconds);
+        let months = match self {
+            Self::Hour => return start + HOUR,
+            Self::Day => return start + DAY,
+            Self::Week => return start + 7 * DAY,
+            Self::Month => 1,
+            Self::Quarter => 3,
+            Self::Year => 12,
+        };
+        seconds_at(date_of(start).saturating_add(months.months()))
+    }
+
+    /// Numbers the periods in order, with no gaps, so that neighbours share a subtree in an index.
+    pub(crate) fn number(self, seconds: i64) -> i64 {
+        let months = || {
+            let date = date_of(seconds);
+            i64::from(date.year()) * 12 + i64::from(date.month() - 1)
+        };
+        match self {
+            Self::Hour => seconds.div_euclid(HOUR),
+            Self::Day => seconds.div_euclid(DAY),
+            Self::Week => self.start(seconds).div_euclid(7 * DAY),
+            Self::Month => months(),
+            Self::Quarter => months() / 3,
+            Self::Year => months() / 12,
+        }
+    }
+}
+
+/// Reads `2026-03-01`, RFC 3339 (UTC if it has no offset) or unix seconds.
+/// A fraction of a second is refused: dropping it would change what a comparison means.
+pub fn parse(text: &str) -> Option<i64> {
+    let seconds = text.parse().ok().or_else(|| {
+        let instant = text.parse::<jiff::Timestamp>().ok();
+        let instant = instant.or_else(|| Offset::UTC.to_timestamp(text.parse().ok()?).ok())?;
+        (instant.subsec_nanosecond() == 0).then(|| instant.as_second())
+    })?;
+    SECONDS.contains(&seconds).then_some(seconds)
+}
+
+/// RFC 3339.
+pub fn format(seconds: i64) -> String {
+    instant(seconds).to_string()
+}
+
+fn clamp(seconds: i64) -> i64 {
+    seconds.clamp(*SECONDS.start(), *SECONDS.end())
+}
+
+fn instant(seconds: i64) -> jiff::Timestamp {
+    jiff::Timestamp::from_second(clamp(seconds)).expect("SECONDS lies within the calendar")
+}
+
+fn date_of(seconds: i64) -> civil::Date {
+    Offset::UTC.to_datetime(instant(seconds)).date()
+}
+
+fn seconds_at(date: civil::Date) -> i64 {
+    date.duration_since(civil::date(1970, 1, 1)).as_secs()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn times_are_read_in_three_ways() {
+        for text in ["2026-03-01", "2026-03-01T00:00:00Z", "2026-03-01 01:00:00+01", "2026-03-01 00:00", "1772323200"] {
+            assert_eq!(parse(text), Some(1_772_323_200), "{text}");
+        }
+        for text in ["", "March", "2026-02-30", "2026-03-01T00:00:00.5Z", "99999999999999"] {
+            assert_eq!(parse(text), None, "{text}");
+        }
+    }
+
+    #[test]
+    fn periods_follow_the_calendar() {
+        let at = parse("2024-02-29T13:14:15Z").unwrap();
+        let span = |period: Period| (format(period.start(at)), format(period.next(at)));
+        assert_eq!(span(Period::Week), ("2024-02-26T00:00:00Z".into(), "2024-03-04T00:00:00Z".into()));
+        assert_eq!(span(Period::Month), ("2024-02-01T00:00:00Z".into(), "2024-03-01T00:00:00Z".into()));
+        assert_eq!(span(Period::Quarter), ("2024-01-01T00:00:00Z".into(), "2024-04-01T00:00:00Z".into()));
+        assert_eq!(Period::Year.next(i64::MAX), SECONDS.end() + 1);
+        assert_eq!(Period::Week.start(i64::MIN), *SECONDS.start());
+    }
+}

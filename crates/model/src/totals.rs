@@ -1,0 +1,126 @@
+//! Counts, sums and extremes of groups of rows, from the rows themselves or from a summary of them.
+
+use crate::{Cell, ColumnId, Layout, Period, Summary, Value, row};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// What to add up. The number of rows in each group always comes too.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Totals {
+    pub group_by: Vec<Grouping>,
+    pub measures: Vec<Measure>,
+}
+
+/// A column, or the start of the period that its time falls in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Grouping {
+    pub column: ColumnId,
+    pub period: Option<Period>,
+}
+
+/// Each passes over NULLs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Measure {
+    Count(ColumnId),
+    Sum(ColumnId),
+    Min(ColumnId),
+    Max(ColumnId),
+}
+
+/// The totals of one or more rows: one tally for each measure.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Group {
+    pub rows: u64,
+    pub tallies: Vec<Tally>,
+}
+
+/// A measure of some rows. A sum or an extreme of nothing but NULLs is NULL.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Tally {
+    Count(u64),
+    Sum(Option<i128>),
+    Min(Value),
+    Max(Value),
+}
+
+impl Totals {
+    /// The group that `row` belongs to, and what it adds.
+    pub fn of_row(&self, row: &[Cell]) -> (Vec<Value>, Group) {
+        let key = self.group_by.iter().map(|by| by.of(row::cell(row, by.column)).to_value()).collect();
+        let tallies = self.measures.iter().map(|measure| measure.of_row(row)).collect();
+        (key, Group { rows: 1, tallies })
+    }
+
+    /// Whether the rows of `summary` are all of one group, and it gives every measure of them exactly.
+    pub fn follow_from(&self, layout: &Layout, summary: &Summary) -> bool {
+        self.group_by.iter().all(|by| by.of_summary(summary).is_some())
+            && self.measures.iter().all(|measure| measure.of_summary(layout, summary).is_some())
+    }
+
+    /// That group, and what they add to it.
+    pub fn of_summary(&self, layout: &Layout, summary: &Summary) -> Option<(Vec<Value>, Group)> {
+        let key = self.group_by.iter().map(|by| by.of_summary(summary).map(Cell::to_value)).collect::<Option<_>>()?;
+        let tallies = self.measures.iter().map(|measure| measure.of_summary(layout, summary)).collect::<Option<_>>()?;
+        Some((key, Group { rows: summary.count, tallies }))
+    }
+}
+
+impl Grouping {
+    fn of(self, cell: Cell) -> Cell {
+        self.period.zip(cell.int()).map_or(cell, |(period, seconds)| Cell::Int(period.start(seconds)))
+    }
+
+    fn of_summary<'a>(self, summary: &Summary<'a>) -> Option<Cell<'a>> {
+        let bounds = summary.bounds(self.column)?;
+        let (least, greatest) = (self.of(bounds.least), self.of(bounds.greatest));
+        (least == greatest && (bounds.nulls == 0 || least == Cell::Null)).then_some(least)
+    }
+}
+
+impl Measure {
+    pub fn column(self) -> ColumnId {
+        let (Self::Count(column) | Self::Sum(column) | Self::Min(column) | Self::Max(column)) = self;
+        column
+    }
+
+    fn of_row(self, row: &[Cell]) -> Tally {
+        let cell = row::cell(row, self.column());
+        match self {
+            Self::Count(_) => Tally::Count((cell != Cell::Null).into()),
+            Self::Sum(_) => Tally::Sum(cell.int().map(i128::from)),
+            Self::Min(_) => Tally::Min(cell.to_value()),
+            Self::Max(_) => Tally::Max(cell.to_value()),
+        }
+    }
+
+    fn of_summary(self, layout: &Layout, summary: &Summary) -> Option<Tally> {
+        let (slot, bounds) = (layout.slot(self.column())?, summary.bounds(self.column())?);
+        match self {
+            Self::Count(_) => Some(Tally::Count(summary.count - bounds.nulls)),
+            Self::Sum(_) if bounds.least.int().is_none() => Some(Tally::Sum(None)),
+            Self::Sum(_) => (slot.summed || bounds.least == bounds.greatest).then_some(Tally::Sum(Some(bounds.sum))),
+            Self::Min(_) => slot.is_exact(bounds.least).then(|| Tally::Min(bounds.least.to_value())),
+            Self::Max(_) => slot.is_exact(bounds.greatest).then(|| Tally::Max(bounds.greatest.to_value())),
+        }
+    }
+}
+
+// A proof is added up before its root is checked, so these wrap rather than panic. True totals never do either.
+impl Group {
+    pub fn merge(&mut self, other: Self) {
+        self.rows = self.rows.wrapping_add(other.rows);
+        self.tallies.iter_mut().zip(other.tallies).for_each(|(tally, more)| tally.merge(more));
+    }
+}
+
+impl Tally {
+    pub fn merge(&mut self, other: Self) {
+        match (self, other) {
+            (Self::Count(count), Self::Count(more)) => *count = count.wrapping_add(more),
+            (Self::Sum(sum), Self::Sum(Some(more))) => *sum = Some(sum.unwrap_or(0).wrapping_add(more)),
+            (_, Self::Min(Value::Null) | Self::Max(Value::Null)) => {}
+            (Self::Min(least), Self::Min(value)) if *least == Value::Null || value < *least => *least = value,
+            (Self::Max(greatest), Self::Max(value)) if value > *greatest => *greatest = value,
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! What a member signs to change the tables.
+
+use crate::{
+    ColumnId, Condition, Domain, Expression, Hash, Malformed, PublicKey, SecretKey, Signature, TableId, Timestamp,
+    Value, digest,
+    wire::{self, Reader},
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::{fmt, sync::Arc, time::Duration};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Transaction {
+    pub signer: PublicKey,
+    /// Random, so that two payments that look alike are two transactions.
+    pub salt: [u8; 16],
+    /// No block dated after this may include it.
+    pub expiry: Timestamp,
+    /// All take effect, or none.
+    pub statements: Vec<Statement>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Statement {
+    /// Each row has a value for every declared column.
+    Insert {
+        table: TableId,
+        rows: Vec<Vec<Value>>,
+    },
+    Update {
+        table: TableId,
+        set: Vec<(ColumnId, Expression)>,
+        condition: Condition,
+    },
+    Delete {
+        table: TableId,
+        condition: Condition,
+    },
+}
+
+/// Names a transaction, and says where its receipt is: receipts are sorted by expiry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct TransactionId {
+    pub expiry: Timestamp,
+    /// Covers the network and the whole transaction, but not the signature, of which there can be many.
+    pub hash: Hash,
+}
+
+/// A transaction with a signature that may not have been checked yet. Cloning one is cheap.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SignedTransaction(Arc<Signed>);
+
+#[derive(Debug, PartialEq, Eq)]
+struct Signed {
+    transaction: Transaction,
+    signature: Signature,
+    id: TransactionId,
+    bytes: Vec<u8>,
+}
+
+impl Transaction {
+    /// A block may include a transaction only if it expires within this long of the block's time.
+    pub const LIFE_MAX: Duration = Duration::from_secs(3600);
+
+    pub fn sign(self, network: Hash, key: &SecretKey) -> SignedTransaction {
+        let mut bytes = wire::encode(&self);
+        let id = self.id(network, &bytes);
+        let signature = key.sign(&id.message());
+        wire::put(&mut bytes, &signature);
+        SignedTransaction(Arc::new(Signed { transaction: self, signature, id, bytes }))
+    }
+
+    fn id(&self, network: Hash, bytes: &[u8]) -> TransactionId {
+        TransactionId { expiry: self.expiry, hash: digest(Domain::Transaction, &[&network.0, bytes].concat()) }
+    }
+}
+
+impl SignedTransaction {
+    pub const BYTES_MAX: usize = 512 << 10;
+
+    pub fn decode(network: Hash, bytes: &[u8]) -> Result<Self, Malformed> {
+        if bytes.len() > Self::BYTES_MAX {
+            return Err(Malformed("transaction: it is over 512 KiB, so split it"));
+        }
+        let mut reader = Reader(bytes);
+        let (transaction, signed_bytes) = reader.spanned(|reader| reader.get::<Transaction>("transaction"))?;
+        let signature = reader.get("signature")?;
+        reader.finish()?;
+        let id = transaction.id(network, signed_bytes);
+        Ok(Self(Arc::new(Signed { transaction, signature, id, bytes: bytes.to_vec() })))
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        &self.0.bytes
+    }
+
+    pub fn id(&self) -> TransactionId {
+        self.0.id
+    }
+
+    pub fn transaction(&self) -> &Transaction {
+        &self.0.transaction
+    }
+
+    pub fn is_signed(&self) -> bool {
+        self.transaction().signer.signed(&self.id().message(), &self.0.signature)
+    }
+
+    /// Checks many at once. If the answer is no, [`Self::is_signed`] tells which.
+    pub fn all_signed<'a>(all: impl IntoIterator<Item = &'a Self>, random: impl rand_core::CryptoRng) -> bool {
+        let items = all.into_iter().map(|Self(one)| (one.transaction.signer, one.id.message(), one.signature));
+        PublicKey::all_signed(items, random)
+    }
+
+    /// What a header's `body` holds: the hash of each transaction's hash and signature, in order.
+    pub fn body_hash(transactions: &[Self]) -> Hash {
+        let mut bytes = Vec::with_capacity(96 * transactions.len());
+        transactions.iter().for_each(|Self(one)| wire::put(&mut bytes, &(one.id.hash, one.signature)));
+        digest(Domain::Body, &bytes)
+    }
+}
+
+impl TransactionId {
+    /// What the signer signs.
+    fn message(&self) -> Vec<u8> {
+        [b"troth transaction ".as_slice(), &self.hash.0].concat()
+    }
+}
+
+/// The expiry and then the hash, in hex.
+impl fmt::Display for TransactionId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{:016x}{}", self.expiry.0, self.hash)
+    }
+}
+
+impl std::str::FromStr for TransactionId {
+    type Err = Malformed;
+
+    fn from_str(text: &str) -> Result<Self, Malformed> {
+        let parse = || {
+            let (expiry, hash) = text.split_at_checked(16)?;
+            let (expiry, hash) = (u64::from_str_radix(expiry, 16).ok()?, hex::FromHex::from_hex(hash).ok()?);
+            Some(Self { expiry: Timestamp(expiry), hash: Hash(hash) })
+        };
+        parse().ok_or(Malformed("transaction id: it is 80 hex digits"))
+    }
+}

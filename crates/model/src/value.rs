@@ -1,0 +1,184 @@
+//! What a column can hold. Below the schema there are only integers, bytes and NULL.
+
+use crate::{time, wire};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::io;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Type {
+    Integer,
+    /// Held as 0 or 1.
+    Boolean,
+    /// Held as unix seconds.
+    Time,
+    /// Held as the label's position, so labels sort as they were declared.
+    Enum {
+        name: String,
+        labels: Vec<String>,
+    },
+    /// UTF-8, sorted by its bytes.
+    Text {
+        chars_max: Option<u32>,
+    },
+    Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Value {
+    Null,
+    Int(i64),
+    Bytes(Vec<u8>),
+}
+
+/// A borrowed [`Value`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Cell<'a> {
+    Null,
+    Int(i64),
+    Bytes(&'a [u8]),
+}
+
+impl Type {
+    #[inline]
+    pub fn holds_bytes(&self) -> bool {
+        matches!(self, Self::Text { .. } | Self::Bytes)
+    }
+
+    /// Whether a column of this type may hold `cell`. NULL belongs to every type.
+    pub fn admits(&self, cell: Cell) -> bool {
+        match (self, cell) {
+            (_, Cell::Null) | (Self::Integer, Cell::Int(_)) | (Self::Bytes, Cell::Bytes(_)) => true,
+            (Self::Boolean, Cell::Int(n)) => n == 0 || n == 1,
+            (Self::Time, Cell::Int(seconds)) => time::SECONDS.contains(&seconds),
+            (Self::Enum { labels, .. }, Cell::Int(n)) => (0..labels.len() as i64).contains(&n),
+            (Self::Text { chars_max }, Cell::Bytes(bytes)) => {
+                str::from_utf8(bytes).is_ok_and(|text| chars_max.is_none_or(|max| text.chars().count() <= max as usize))
+            }
+            _ => false,
+        }
+    }
+
+    /// Reads a value as it is written in a CSV file or between SQL's quotes. The error says how to write one.
+    pub fn parse(&self, text: &str) -> Result<Value, String> {
+        let word = text.trim();
+        let among = |words: [&str; 5]| words.iter().any(|known| known.eq_ignore_ascii_case(word));
+        let value = match self {
+            Self::Integer => word.parse().ok().map(Value::Int),
+            Self::Boolean if among(["true", "t", "yes", "on", "1"]) => Some(Value::Int(1)),
+            Self::Boolean => among(["false", "f", "no", "off", "0"]).then_some(Value::Int(0)),
+            Self::Time => time::parse(word).map(Value::Int),
+            Self::Enum { labels, .. } => labels.iter().position(|label| label == text).map(|n| Value::Int(n as i64)),
+            Self::Text { .. } => Some(text.into()),
+            Self::Bytes => hex::decode(word.strip_prefix("\\x").unwrap_or(word)).ok().map(Value::Bytes),
+        };
+        value.ok_or_else(|| format!("{text:?} is not a {self}: write {}", self.spelling()))
+    }
+
+    fn spelling(&self) -> String {
+        match self {
+            Self::Integer => "a whole number that fits in 64 bits".into(),
+            Self::Boolean => "true or false".into(),
+            Self::Time => "whole seconds, as 2026-03-01, 2026-03-01T12:00:00Z or a unix time".into(),
+            Self::Enum { labels, .. } => format!("one of {}", labels.join(", ")),
+            Self::Text { .. } => "UTF-8".into(),
+            Self::Bytes => "hex digits, as \\x01ff".into(),
+        }
+    }
+}
+
+impl std::fmt::Display for Type {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        match self {
+            Self::Integer => f.write_str("BIGINT"),
+            Self::Boolean => f.write_str("BOOLEAN"),
+            Self::Time => f.write_str("TIMESTAMPTZ"),
+            Self::Enum { name, .. } => f.write_str(name),
+            Self::Text { chars_max: None } => f.write_str("TEXT"),
+            Self::Text { chars_max: Some(max) } => write!(f, "VARCHAR({max})"),
+            Self::Bytes => f.write_str("BYTEA"),
+        }
+    }
+}
+
+impl Value {
+    #[inline]
+    pub fn cell(&self) -> Cell<'_> {
+        match self {
+            Self::Null => Cell::Null,
+            Self::Int(n) => Cell::Int(*n),
+            Self::Bytes(bytes) => Cell::Bytes(bytes),
+        }
+    }
+}
+
+impl<'a> Cell<'a> {
+    #[inline]
+    pub fn to_value(self) -> Value {
+        match self {
+            Self::Null => Value::Null,
+            Self::Int(n) => Value::Int(n),
+            Self::Bytes(bytes) => Value::Bytes(bytes.to_vec()),
+        }
+    }
+
+    #[inline]
+    pub fn int(self) -> Option<i64> {
+        if let Self::Int(n) = self { Some(n) } else { None }
+    }
+
+    #[inline]
+    pub fn bytes(self) -> Option<&'a [u8]> {
+        if let Self::Bytes(bytes) = self { Some(bytes) } else { None }
+    }
+}
+
+impl From<i64> for Value {
+    fn from(n: i64) -> Self {
+        Self::Int(n)
+    }
+}
+
+impl From<&str> for Value {
+    fn from(text: &str) -> Self {
+        Self::Bytes(text.into())
+    }
+}
+
+/// Values are most of a block, so an integer takes only the bytes that it needs:
+/// tags 0 to 8 give that length, and the zigzag bytes follow, lowest first.
+const NULL_TAG: u8 = 9;
+const BYTES_TAG: u8 = 10;
+
+impl BorshSerialize for Value {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self {
+            Self::Null => NULL_TAG.serialize(writer),
+            Self::Bytes(bytes) => (BYTES_TAG, bytes).serialize(writer),
+            Self::Int(n) => {
+                let zigzag = ((n << 1) ^ (n >> 63)) as u64;
+                let length = 8 - zigzag.leading_zeros() as usize / 8;
+                (length as u8).serialize(writer)?;
+                writer.write_all(&zigzag.to_le_bytes()[..length])
+            }
+        }
+    }
+}
+
+impl BorshDeserialize for Value {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        match u8::deserialize_reader(reader)? {
+            NULL_TAG => Ok(Self::Null),
+            BYTES_TAG => Vec::deserialize_reader(reader).map(Self::Bytes),
+            length @ 0..=8 => {
+                let (mut bytes, length) = ([0; 8], usize::from(length));
+                reader.read_exact(&mut bytes[..length])?;
+                if bytes[..length].last() == Some(&0) {
+                    return Err(wire::invalid());
+                }
+                let zigzag = u64::from_le_bytes(bytes);
+                Ok(Self::Int((zigzag >> 1) as i64 ^ -((zigzag & 1) as i64)))
+            }
+            _ => Err(wire::invalid()),
+        }
+    }
+}
