@@ -1,0 +1,20 @@
+//! Openhand's ledger, the writes that extend it and the questions that donors ask of it, all from one seed.
+//!
+//! Row `n`, write `n` and question `n` are pure functions of the seed and `n`. So they can be made on any number of
+//! cores or machines, and a checker can make any of them again instead of storing it.
+//!
+//! Recorded baselines ran exactly this work, and a test pins it. New kinds of work must leave it as it is.
+
+mod calendar;
+mod dice;
+mod entry;
+mod ledger;
+mod question;
+#[cfg(test)]
+mod tests;
+
+pub use entry::{Entry, Fund, Kind, Memo};
+pub use ledger::{CHARITIES, Ledger, Scale, Write};
+pub use question::{Class, PAGE_ROWS, Question, result_bytes};
+
+pub(crate) use dice::{Dice, Stream};

@@ -1,0 +1,228 @@
+//! The rows that a network is founded with, and the writes that follow.
+//!
+//! Rows are numbered in the order of their writing, and that number is their id. The first ones open the funds.
+
+use super::{
+    Dice, Entry, Fund, Kind, Memo, Stream,
+    calendar::{Calendar, DAY},
+    dice::Zipf,
+};
+use rayon::prelude::*;
+
+pub const CHARITIES: u16 = 40;
+
+const ROWS_PER_DONOR: u64 = 250;
+const CATEGORIES: u64 = 12;
+const COUNTRIES: u64 = 60;
+/// Donors are numbered from 1. Party 0 gives the opening grants.
+const FIRST_PAYEE: u64 = 100_000_000;
+const PAYEES: u64 = 20_000;
+/// Nearly six sigmas above the median payment. With a greatest payment, a grant can be known to be enough.
+const AMOUNT_MAX: i64 = 100_000_000;
+
+/// How large a ledger is, and where it stands in time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Scale {
+    /// The entries at the founding. There are never fewer than two for each fund.
+    pub rows: u64,
+    pub rows_per_month: u64,
+    pub funds: u64,
+    /// The date, in unix seconds, that the calendar has reached at the founding.
+    pub today: i64,
+}
+
+impl Scale {
+    /// Openhand's own proportions: fewer rows make fewer months, not thinner ones.
+    ///
+    /// Whatever the size, the month being written holds 8M rows if there are that many. Were the calendar counted from
+    /// the first row, 25M or 100M rows would end just inside a new month, and half of all questions would be easy.
+    pub fn full(rows: u64) -> Self {
+        const DECEMBER_30_2026_AT_22: i64 = 1_798_668_000;
+        Self { rows, rows_per_month: 8_300_000, funds: 2_000, today: DECEMBER_30_2026_AT_22 }
+    }
+
+    /// Thin months and one fund for each charity, for the demo and for tests.
+    pub fn thin(months: u64, rows_per_month: u64, today: i64) -> Self {
+        Self { rows: months * rows_per_month, rows_per_month, funds: CHARITIES.into(), today }
+    }
+}
+
+#[derive(Debug)]
+pub struct Ledger {
+    pub(super) seed: u64,
+    pub(super) scale: Scale,
+    pub(super) calendar: Calendar,
+    pub(super) popularity: Zipf,
+}
+
+/// One signed transaction of one row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Write {
+    Insert(Entry),
+    /// Gives a row of the founding a new amount. This is the row as it then stands.
+    Correct(Entry),
+}
+
+/// What the thing with some number is.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Role {
+    Grant,
+    Ordinary,
+    Reversal,
+    /// A write that makes no row, and so leaves its id unused.
+    Correction,
+}
+
+impl Ledger {
+    pub fn new(seed: u64, scale: Scale) -> Self {
+        let scale = Scale { rows: scale.rows.max(2 * scale.funds), ..scale };
+        Self { seed, scale, calendar: Calendar::new(&scale), popularity: Zipf::new(scale.funds) }
+    }
+
+    pub fn seed(&self) -> u64 {
+        self.seed
+    }
+
+    pub fn scale(&self) -> Scale {
+        self.scale
+    }
+
+    /// Fund 0 is the busiest.
+    pub fn funds(&self) -> impl Iterator<Item = Fund> {
+        (0..self.scale.funds).map(|id| {
+            let grant = self.entry(id);
+            Fund { id: grant.fund, charity: grant.charity, name: format!("Relief fund {id}"), budget: grant.amount }
+        })
+    }
+
+    /// The entries at the founding, in the order of their ids.
+    pub fn entries(&self) -> impl IndexedParallelIterator<Item = Entry> {
+        (0..self.scale.rows as usize).into_par_iter().map(|id| self.entry(id as u64))
+    }
+
+    /// The `n`th write after the founding.
+    pub fn write(&self, n: u64) -> Write {
+        let id = self.scale.rows + n;
+        if self.role(id) != Role::Correction {
+            return Write::Insert(self.entry(id));
+        }
+        let mut dice = Dice::new(self.seed, Stream::Entry, id);
+        let old = self.ordinary_before(self.scale.rows, &mut dice);
+        Write::Correct(Entry { amount: amount(old.kind, &mut dice), ..old })
+    }
+
+    /// The row with this id, as it was first written.
+    pub fn entry(&self, id: u64) -> Entry {
+        let mut dice = Dice::new(self.seed, Stream::Entry, id);
+        match self.role(id) {
+            Role::Grant => self.grant(id, &mut dice),
+            Role::Reversal => {
+                let old = self.ordinary_before(id, &mut dice);
+                let (at, memo) = (self.date(id, &mut dice).max(old.at), Memo::Reversal { of: old.id });
+                Entry { id: id as i64, amount: -old.amount, at, memo, ..old }
+            }
+            Role::Ordinary | Role::Correction => self.ordinary(id, &mut dice),
+        }
+    }
+
+    pub(super) fn role(&self, id: u64) -> Role {
+        match Dice::new(self.seed, Stream::Role, id).below(100) {
+            _ if id < self.scale.funds => Role::Grant,
+            // The first row after the grants has nothing to reverse.
+            0 if id > self.scale.funds => Role::Reversal,
+            1 | 2 if id >= self.scale.rows => Role::Correction,
+            _ => Role::Ordinary,
+        }
+    }
+
+    pub(super) fn donor(&self, dice: &mut Dice) -> i64 {
+        1 + dice.below(self.scale.rows.div_ceil(ROWS_PER_DONOR)) as i64
+    }
+
+    /// Payments average 69.30 a row and donations 43.66. A grant covers the fund's share of the payments alone, until
+    /// a year after the founding, and two payments of the greatest size besides.
+    fn grant(&self, fund: u64, dice: &mut Dice) -> Entry {
+        let rows = self.popularity.share(fund) * (self.scale.rows + 12 * self.scale.rows_per_month) as f64;
+        let amount = rounded(7_000 * rows as i64 + 2 * AMOUNT_MAX);
+        let (id, at) = (fund as i64, self.calendar.time_of(0));
+        let (kind, memo) = (Kind::Donation, Memo::Grant);
+        Entry { charity: owner(id), fund: id, kind, amount, at, party: 0, memo, ..self.ordinary(fund, dice) }
+    }
+
+    fn ordinary(&self, id: u64, dice: &mut Dice) -> Entry {
+        let fund = self.popularity.draw(dice) as i64;
+        let (kind, party) = match dice.percent(85) {
+            true => (Kind::Donation, self.donor(dice)),
+            false => (Kind::Payment, (FIRST_PAYEE + dice.below(PAYEES)) as i64),
+        };
+        Entry {
+            id: id as i64,
+            charity: owner(fund),
+            fund,
+            kind,
+            amount: amount(kind, dice),
+            at: self.date(id, dice),
+            party,
+            category: dice.below(CATEGORIES) as i64,
+            country: dice.below(COUNTRIES) as i64,
+            memo: Memo::Drawn(kind, dice.next()),
+        }
+    }
+
+    fn ordinary_before(&self, end: u64, dice: &mut Dice) -> Entry {
+        loop {
+            let id = dice.within(self.scale.funds..end);
+            if self.role(id) == Role::Ordinary {
+                return self.entry(id);
+            }
+        }
+    }
+
+    /// A back-dated row is 1 to 90 days late, but never older than the ledger.
+    fn date(&self, id: u64, dice: &mut Dice) -> i64 {
+        let now = self.calendar.time_of(id);
+        match dice.percent(15) {
+            true => now - dice.log_uniform(DAY, 90 * DAY) % (now - self.calendar.time_of(0) + 1),
+            false => now,
+        }
+    }
+}
+
+impl Write {
+    /// The row as the write leaves it. Its charity must sign.
+    pub fn entry(&self) -> &Entry {
+        let (Self::Insert(entry) | Self::Correct(entry)) = self;
+        entry
+    }
+
+    pub fn sql(&self) -> String {
+        let Entry { id, charity, fund, kind, amount, at, party, category, country, memo } = self.entry();
+        match self {
+            Self::Insert(_) => format!(
+                "INSERT INTO entries VALUES ({id}, {charity}, {fund}, '{kind}', {amount}, {at}, {party}, {category}, \
+                 {country}, '{}')",
+                memo.text()
+            ),
+            Self::Correct(_) => format!("UPDATE entries SET amount = {amount} WHERE id = {id}"),
+        }
+    }
+}
+
+fn owner(fund: i64) -> i64 {
+    fund % i64::from(CHARITIES)
+}
+
+fn amount(kind: Kind, dice: &mut Dice) -> i64 {
+    let exact = match kind {
+        Kind::Donation => dice.lognormal(2_500.0, 1.2),
+        Kind::Payment => dice.lognormal(15_000.0, 1.5),
+    };
+    let exact = (exact as i64).clamp(1, AMOUNT_MAX);
+    if dice.percent(50) { rounded(exact) } else { exact }
+}
+
+/// The nearest amount with no cents and two significant digits: 7.00, 25.00, 1,200.00.
+fn rounded(cents: i64) -> i64 {
+    let step = 10i64.pow(cents.ilog10().max(3) - 1);
+    ((cents + step / 2) / step * step).max(step)
+}
