@@ -97,8 +97,10 @@ impl Order {
 }
 
 impl Cursor {
-    /// The most that the cursor at a piece's end may take, since the phone has to send it back.
-    pub const BYTES_MAX: usize = 2048;
+    /// Whether it may end a piece: it has a value for each sort, and is short enough for the phone to send back.
+    pub fn is_well_formed(&self) -> bool {
+        self.position.len() == self.order.0.len() && crate::wire::encode(self).len() <= 2048
+    }
 
     /// Whether `row` comes no later than the cursor.
     pub fn reaches(&self, row: &[Cell]) -> bool {

@@ -29,15 +29,15 @@ pub struct PieceHead {
 
 /// One node of a pruned trie.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Node<'a> {
+pub enum Node<'row, 'seal> {
     /// The whole of a trie that has no rows.
     Empty,
     /// Its two subtrees follow.
     Branch,
     /// A leaf, shown.
-    Row(&'a [u8]),
+    Row(&'row [u8]),
     /// A subtree or a leaf, hidden behind its seal.
-    Sealed(&'a [u8]),
+    Sealed(&'seal [u8]),
 }
 
 pub struct ProofWriter<'a> {
@@ -104,7 +104,7 @@ impl<'a, 'r> ProofReader<'a, 'r> {
 
     /// If the node is a row, it is also decoded into `row`.
     #[inline]
-    pub fn read(&mut self, row: &mut Cells<'a>) -> Result<Node<'_>, Malformed> {
+    pub fn read(&mut self, row: &mut Cells<'a>) -> Result<Node<'a, '_>, Malformed> {
         self.kinds = if self.nodes.is_multiple_of(4) { self.reader.byte()? } else { self.kinds >> 2 };
         self.nodes += 1;
         Ok(match self.kinds & 3 {

@@ -1,0 +1,73 @@
+//! Checking the proofs of one reply.
+
+use crate::{Certified, Piece, Rejection, Verified, piece::Proofs};
+use troth_model::{
+    Catalogue, Condition, Demand, Height, Malformed, Moment, Query, Receipt, Scan, Timestamp, TransactionId, row,
+    system::headers,
+};
+
+/// What one reply shows.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Findings {
+    /// The height whose state the rows are.
+    pub as_of: Height,
+    /// One for each scan of the query.
+    pub pieces: Vec<Piece>,
+}
+
+/// Checks `proofs` as the answer to `asked`, which must be what *we* asked, never a server's echo of it.
+///
+/// `catalogue` need not be trusted beforehand: success proves it too, since the state root commits to it.
+pub fn verify(
+    asked: &Query,
+    header: &Certified,
+    catalogue: &Catalogue,
+    proofs: &[u8],
+) -> Result<Verified<Findings>, Rejection> {
+    if asked.scans.is_empty() {
+        return Err(Malformed("query: it has no scan").into());
+    }
+    let (height, time) = (header.header().height, header.header().time);
+    let mut proofs = Proofs::new(proofs, catalogue, header.header().state);
+    let as_of = match asked.as_of {
+        Moment::Now => height,
+        Moment::Height(past) if past <= height => past,
+        Moment::Time(past) if past < time => height_at(past, &mut proofs)?,
+        _ => return Err(Rejection::NotYet(height)),
+    };
+
+    let mut pieces = Vec::<Piece>::with_capacity(asked.scans.len());
+    for scan in &asked.scans {
+        // A join's condition comes from rows that are already verified, so the server cannot steer it.
+        let linked = scan.linked(|source| pieces.get(source).map_or(&[], |piece| &piece.rows));
+        pieces.push(proofs.next_piece(Demand::new(scan, linked, (as_of < height).then_some(as_of)))?);
+    }
+    proofs.finish()?;
+    Ok(Verified::new(Findings { as_of, pieces }, header.clone()))
+}
+
+/// Checks the answer to [`Receipt::query`]. `None` proves that no block up to this header includes the transaction.
+pub fn receipt(
+    id: TransactionId,
+    header: &Certified,
+    catalogue: &Catalogue,
+    proofs: &[u8],
+) -> Result<Verified<Option<Receipt>>, Rejection> {
+    let findings = verify(&Receipt::query(id), header, catalogue, proofs)?;
+    let found = only_row(&findings.pieces[0])?.map(|row| Receipt::from_row(&row).ok_or(Malformed("receipt")));
+    Ok(Verified::new(found.transpose()?, header.clone()))
+}
+
+fn height_at(time: Timestamp, proofs: &mut Proofs) -> Result<Height, Rejection> {
+    let piece = proofs.next_piece(Demand::new(&Scan::last_header_by(time), Condition::TRUE, None))?;
+    let height = only_row(&piece)?.and_then(|header| row::cell(&header, headers::HEIGHT).int());
+    Ok(Height(height.ok_or(Rejection::BeforeFounding)? as u64))
+}
+
+/// The result of a lookup. It must come whole, or a server could end the piece just short of the row.
+fn only_row(piece: &Piece) -> Result<Option<row::Cells<'_>>, Malformed> {
+    match piece.end {
+        None => Ok(piece.rows.first().map(|values| row::cells(values))),
+        Some(_) => Err(Malformed("proof: a lookup was cut into pages")),
+    }
+}

@@ -1,0 +1,21 @@
+//! The verifier: everything that a phone believes passes through here.
+//!
+//! Read it in this order.
+//! 1. [`Trust`] checks that a quorum signed a header, which makes it [`Certified`].
+//! 2. [`verify`] checks a reply's proofs against that header, and finds what they show.
+//! 3. `piece` does so for one scan: it rebuilds a trie's root and holds every sealed subtree to the one rule,
+//!    [`troth_model::Demand::need`].
+//!
+//! It knows hashes and summaries, never keys. It does no I/O, and no input makes it panic.
+
+mod certificate;
+mod findings;
+mod piece;
+mod rejection;
+mod verified;
+
+pub use certificate::{Certified, Trust};
+pub use findings::{Findings, receipt, verify};
+pub use piece::{Cost, Piece};
+pub use rejection::Rejection;
+pub use verified::Verified;

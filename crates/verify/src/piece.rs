@@ -1,0 +1,209 @@
+//! Checking one piece of a scan.
+//!
+//! The proof is the trie with most subtrees replaced by their seals. Rebuilding the root shows that the rows and the
+//! seals are real. Holding each seal to the one rule shows that no wanted row hides behind one.
+
+use crate::Rejection;
+use std::collections::BTreeMap;
+use troth_model::{
+    Catalogue, Cursor, Demand, Era, Group, Hash, Layout, Malformed, Need, Place, Summary, Table, TrieId, Value,
+    proof::{NODES_MAX, Node, PieceHead, ProofReader},
+    row::{self, Cells},
+    seal, state,
+    wire::Reader,
+};
+
+/// All that a scan asks for, from its `after` cursors up to `end`.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Piece {
+    /// Whole rows, hidden columns first, in the scan's order and within its limit.
+    pub rows: Vec<Vec<Value>>,
+    /// The totals of each group that has a row in the piece.
+    pub groups: BTreeMap<Vec<Value>, Group>,
+    /// Where the piece ends. `None` if nothing of the scan remains.
+    pub end: Option<Cursor>,
+    pub cost: Cost,
+}
+
+/// What a piece's proof was made of.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Cost {
+    /// Which of the table's indexes the server chose.
+    pub index: u8,
+    /// Rows sent, whether wanted or not.
+    pub rows: usize,
+    pub seals: usize,
+    pub bytes: usize,
+}
+
+/// The proofs of one reply that are still to be checked.
+pub(crate) struct Proofs<'a> {
+    reader: Reader<'a>,
+    catalogue: &'a Catalogue,
+    state_root: Hash,
+    nodes_left: usize,
+}
+
+impl<'a> Proofs<'a> {
+    pub fn new(bytes: &'a [u8], catalogue: &'a Catalogue, state_root: Hash) -> Self {
+        Self { reader: Reader(bytes), catalogue, state_root, nodes_left: NODES_MAX }
+    }
+
+    pub fn next_piece(&mut self, mut demand: Demand) -> Result<Piece, Rejection> {
+        let (scan, bytes_before) = (demand.scan, self.reader.0.len());
+        let index = self.read_head(&mut demand)?;
+        let table = self.catalogue.table(scan.table).ok_or(Malformed("query: it names no table"))?;
+        let layouts = table.indexes.get(usize::from(index)).ok_or(Malformed("proof: it names no index"))?;
+
+        let mut found = Found { demand: &demand, shown: Vec::new(), piece: Piece::default() };
+        for &era in demand.eras() {
+            let root = self.rebuild(table, layouts.layout(era), era, &mut found)?;
+            self.check_root(TrieId { table: scan.table, index, era }, &root)?;
+        }
+
+        let mut piece = found.into_piece(table)?;
+        piece.cost = Cost { index, bytes: bytes_before - self.reader.0.len(), ..piece.cost };
+        Ok(Piece { end: demand.end, ..piece })
+    }
+
+    pub fn finish(self) -> Result<(), Malformed> {
+        self.reader.finish()
+    }
+
+    /// Takes the server's word on where the piece and the page end. The rule then holds it to that word.
+    fn read_head(&mut self, demand: &mut Demand) -> Result<u8, Rejection> {
+        let PieceHead { index, end, last } = self.reader.get("head of a proof")?;
+        if let Some(end) = &end {
+            if !end.is_well_formed() {
+                return Err(Malformed("cursor").into());
+            }
+            if demand.scan.after.iter().any(|seen| seen.order == end.order && !end.passes(seen)) {
+                return Err(Rejection::NoProgress);
+            }
+        }
+        demand.end = end;
+        // The order is the query's own. Only the place in it is the server's.
+        demand.last = match (last, &demand.scan.rows) {
+            (None, _) => None,
+            (Some(position), Some(rows)) if rows.limit.is_some() => {
+                Some(Cursor { order: rows.order.clone(), position })
+            }
+            (Some(_), _) => return Err(Malformed("proof: it limits a scan that has no limit").into()),
+        };
+        Ok(index)
+    }
+
+    /// Reads a pruned trie, hands its rows and seals to `found`, and returns its root's seal.
+    fn rebuild(
+        &mut self,
+        table: &Table,
+        layout: &Layout,
+        era: Era,
+        found: &mut Found<'a, '_>,
+    ) -> Result<Vec<u8>, Rejection> {
+        let mut nodes = ProofReader::new(table, layout, &mut self.reader);
+        let (mut row, mut parent) = (Cells::new(), Vec::new());
+        // The seals that await a sibling, end to end; and for each open branch, where its children's seals start.
+        let mut seals = Vec::with_capacity(2048);
+        let mut branches = Vec::<(usize, Option<usize>)>::with_capacity(64);
+        loop {
+            self.nodes_left = self.nodes_left.checked_sub(1).ok_or(Malformed("proof: it has too many nodes"))?;
+            match nodes.read(&mut row)? {
+                Node::Empty => {}
+                Node::Branch => {
+                    branches.push((seals.len(), None));
+                    continue;
+                }
+                Node::Row(bytes) => {
+                    seal::leaf(layout, bytes, &row, &mut seals);
+                    found.row(bytes, &mut row);
+                }
+                Node::Sealed(seal) => {
+                    seals.extend_from_slice(seal);
+                    found.seal(layout, era, seal)?;
+                }
+            }
+            while let Some(&(left, Some(right))) = branches.last() {
+                seal::branch(layout, &seals[left..], right - left, &mut parent)?;
+                seals.truncate(left);
+                seals.append(&mut parent);
+                branches.pop();
+            }
+            let Some((_, right)) = branches.last_mut() else { break };
+            *right = Some(seals.len());
+        }
+        nodes.finish()?;
+        Ok(seals)
+    }
+
+    /// Ties the trie to the signed header, as this very index of this very table.
+    fn check_root(&mut self, trie: TrieId, root: &[u8]) -> Result<(), Rejection> {
+        let path =
+            (0..state::path_length(self.catalogue.trie_count())).map(|_| self.reader.get("path to the state root"));
+        let path = path.collect::<Result<Vec<Hash>, _>>()?;
+        let tries = state::climb(state::trie_hash(root), self.catalogue.position(trie), &path);
+        if state::root(self.catalogue.hash(), tries) == self.state_root { Ok(()) } else { Err(Rejection::WrongRoot) }
+    }
+}
+
+/// What a piece's proof has shown so far. None of it is believed until the roots check out.
+struct Found<'a, 'd> {
+    demand: &'d Demand<'d>,
+    /// Still as bytes: a forged row should cost no memory.
+    shown: Vec<&'a [u8]>,
+    piece: Piece,
+}
+
+impl<'a> Found<'a, '_> {
+    fn row(&mut self, bytes: &'a [u8], row: &mut Cells) {
+        self.piece.cost.rows += 1;
+        self.demand.view_row(row);
+        match self.demand.place(row) {
+            Place::Outside => return,
+            Place::Counted => {}
+            Place::Shown => self.shown.push(bytes),
+        }
+        self.count(self.demand.scan.totals.as_ref().map(|totals| totals.of_row(row)));
+    }
+
+    fn seal(&mut self, layout: &Layout, era: Era, seal: &[u8]) -> Result<(), Rejection> {
+        self.piece.cost.seals += 1;
+        let mut summary = Summary::default();
+        layout.read(&mut Reader(seal::summary(seal)), &mut summary)?;
+        self.demand.view_summary(era, &mut summary);
+        match self.demand.need(layout, &summary) {
+            Need::Nothing => {}
+            Need::Summary => {
+                self.count(self.demand.scan.totals.as_ref().and_then(|totals| totals.of_summary(layout, &summary)))
+            }
+            // Otherwise a server could drop one payment, and the root would still match.
+            Need::Open | Need::Everything => return Err(Rejection::Incomplete { hidden: summary.count }),
+        }
+        Ok(())
+    }
+
+    fn count(&mut self, rows: Option<(Vec<Value>, Group)>) {
+        let Some((key, more)) = rows else { return };
+        match self.piece.groups.get_mut(&key) {
+            Some(group) => group.merge(more),
+            None => drop(self.piece.groups.insert(key, more)),
+        }
+    }
+
+    fn into_piece(mut self, table: &Table) -> Result<Piece, Rejection> {
+        let Some(wanted) = &self.demand.scan.rows else { return Ok(self.piece) };
+        // Rows after `last` were left sealed, which is fair only if the page is already full.
+        if let (Some(_), Some(limit)) = (&self.demand.last, wanted.limit)
+            && (self.shown.len() as u64) < limit
+        {
+            return Err(Rejection::ShortPage { got: self.shown.len(), limit });
+        }
+        for bytes in self.shown {
+            let mut row = row::decode(table, bytes)?;
+            self.demand.view_row(&mut row);
+            self.piece.rows.push(row::values(&row));
+        }
+        wanted.arrange(&mut self.piece.rows);
+        Ok(self.piece)
+    }
+}

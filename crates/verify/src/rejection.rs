@@ -1,0 +1,39 @@
+//! Why something was not believed.
+
+use troth_model::{Hash, Height, Malformed};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Rejection {
+    #[error("the network file is damaged: {0}; get a new copy from someone you trust")]
+    BadNetwork(&'static str),
+
+    #[error(transparent)]
+    Malformed(#[from] Malformed),
+
+    #[error("the header is of another network, {0}")]
+    OtherNetwork(Hash),
+    #[error("the header is of epoch {0}, whose committee this client does not know")]
+    OtherEpoch(u64),
+    #[error("the certificate is for another header")]
+    OtherHeader,
+    #[error("the certificate has {got} signers, and a quorum is {quorum}")]
+    TooFewSigners { got: usize, quorum: usize },
+    #[error("server {0} did not sign the certificate that names it")]
+    BadSignature(usize),
+
+    #[error("the rows are not those that the signed header commits to")]
+    WrongRoot,
+    #[error("the proof hides {hidden} row(s) that may belong in the answer")]
+    Incomplete { hidden: u64 },
+    #[error("the page stops after {got} of {limit} rows, without proving that there are no more")]
+    ShortPage { got: usize, limit: u64 },
+    #[error("the page ends no further on than the one before")]
+    NoProgress,
+
+    /// Not a lie: the server may be behind, or the query may ask about the future.
+    #[error("the query asks about a moment that height {0} has not reached")]
+    NotYet(Height),
+    /// Not a lie either.
+    #[error("the query asks about a time before the network was founded")]
+    BeforeFounding,
+}
