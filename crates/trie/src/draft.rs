@@ -1,0 +1,97 @@
+//! A version of a trie, and the making of the next.
+
+use crate::{
+    Layer, Node, Pages, Shape, StoreError, Walk,
+    merge::{Change, Edit},
+    page::Page,
+    tree::Tree,
+};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex},
+};
+
+/// One version of a trie: a link to its top page, or nothing if it is empty.
+#[derive(Clone, Debug, Default)]
+pub struct Root(Option<Arc<Page>>);
+
+impl Root {
+    /// Empty if the trie is.
+    pub fn seal(&self) -> &[u8] {
+        self.0.as_ref().map_or(&[], |link| link.root().seal())
+    }
+
+    pub fn node(&self) -> Option<Node<'_>> {
+        self.0.as_ref().map(|link| link.root().into())
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        self.0.as_ref().map_or_else(Vec::new, |link| link.encode())
+    }
+
+    pub fn decode(shape: &Shape, bytes: &[u8]) -> Result<Self, StoreError> {
+        Ok(Self(if bytes.is_empty() { None } else { Some(Page::decode(shape, bytes)?.into()) }))
+    }
+}
+
+/// A trie that is being changed. Changes wait until something scans it, which for most tries is never: they are then
+/// all applied together at the end, in parallel. After an error, drop it.
+pub struct Draft<'a> {
+    shape: &'a Shape,
+    pages: &'a Pages,
+    tree: Option<Tree>,
+    waiting: BTreeMap<Vec<u8>, Option<Arc<[u8]>>>,
+    layer: Mutex<Layer>,
+}
+
+impl<'a> Draft<'a> {
+    pub fn new(shape: &'a Shape, pages: &'a Pages, root: &Root) -> Self {
+        Self { shape, pages, tree: root.0.clone().map(Tree::whole), waiting: BTreeMap::new(), layer: Mutex::default() }
+    }
+
+    /// Puts `row` under `key`, which must be its key in this trie, or deletes what is there.
+    pub fn set(&mut self, key: Vec<u8>, row: Option<Arc<[u8]>>) {
+        self.waiting.insert(key, row);
+    }
+
+    /// The same for many, whose keys are sorted and distinct.
+    pub fn set_sorted(&mut self, mut changes: Vec<Change>) -> Result<(), StoreError> {
+        self.catch_up()?;
+        let edit = Edit { shape: self.shape, pages: self.pages, layer: &self.layer };
+        self.tree = edit.merge(self.tree.take(), &mut changes, 0)?;
+        Ok(())
+    }
+
+    pub fn get(&self, key: &[u8]) -> Result<Option<Arc<[u8]>>, StoreError> {
+        if let Some(row) = self.waiting.get(key) {
+            return Ok(row.clone());
+        }
+        let walk = Walk::new(self.shape, self.pages);
+        Ok(walk.find(self.tree.as_ref().map(Node::from), key)?.map(Arc::from))
+    }
+
+    /// The top of the trie with every change so far. Its summaries are current, but new nodes have no hashes yet.
+    pub fn node(&mut self) -> Result<Option<Node<'_>>, StoreError> {
+        self.catch_up()?;
+        Ok(self.tree.as_ref().map(Node::from))
+    }
+
+    pub fn seal(mut self) -> Result<(Root, Layer), StoreError> {
+        self.catch_up()?;
+        if let Some(tree) = &mut self.tree {
+            Edit { shape: self.shape, pages: self.pages, layer: &self.layer }.pack(tree)?;
+        }
+        // The root keeps a link of its own, not a place in the page that the link happened to be in.
+        let root =
+            self.tree.as_ref().and_then(Tree::link).map(|link| Page::link_to(link, link.body(), link.bit()).into());
+        Ok((Root(root), self.layer.into_inner().expect("no holder panics")))
+    }
+
+    fn catch_up(&mut self) -> Result<(), StoreError> {
+        if self.waiting.is_empty() {
+            return Ok(());
+        }
+        let changes = std::mem::take(&mut self.waiting).into_iter().collect();
+        self.set_sorted(changes)
+    }
+}

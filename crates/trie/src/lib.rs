@@ -1,0 +1,27 @@
+//! Binary Patricia tries whose nodes commit to a summary of the rows below them.
+//!
+//! A trie's shape depends only on its keys. So nothing is ever rebalanced, a bulk load equals the same rows inserted
+//! one by one, and subtrees can be changed and hashed side by side.
+//!
+//! A [`Root`] names one immutable version of a trie, whose pages are found through [`Pages`]. A [`Walk`] reads it.
+//! A [`Draft`] changes it, and is sealed into a new root and a [`Layer`] of new pages, which in time reach a [`Store`].
+
+mod bits;
+mod disk;
+mod draft;
+mod merge;
+mod pack;
+mod page;
+mod pages;
+mod shape;
+mod store;
+mod tree;
+mod walk;
+
+pub use disk::DiskStore;
+pub use draft::{Draft, Root};
+pub use merge::Change;
+pub use pages::{Layer, Pages};
+pub use shape::Shape;
+pub use store::{MemoryStore, Snapshot, Store, StoreError, Write};
+pub use walk::{Node, Opened, Walk};

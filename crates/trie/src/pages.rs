@@ -1,0 +1,111 @@
+//! Finding the pages of one version of the state.
+//!
+//! The store overwrites pages in place, and lags some seconds behind. So a version is a snapshot of the store, under
+//! the layers that later blocks wrote. Decoded pages are cached by their *hash*: every version can share the cache, and
+//! nothing in it is ever stale.
+
+use crate::{
+    Shape, Snapshot, StoreError, Write,
+    page::{At, Page},
+};
+use foldhash::HashMap;
+use quick_cache::{Weighter, sync::Cache};
+use std::sync::Arc;
+use troth_model::{Hash, TrieId, seal};
+
+pub(crate) type PageName = (TrieId, Hash);
+
+#[derive(Clone)]
+pub struct Pages {
+    cache: Arc<Cache<PageName, Arc<Page>, ByMemory>>,
+    saved: Arc<dyn Snapshot>,
+    /// Oldest first.
+    unsaved: Vec<Arc<Layer>>,
+}
+
+/// What one block did to the pages.
+#[derive(Debug, Default)]
+pub struct Layer {
+    pub(crate) writes: HashMap<Vec<u8>, Option<Vec<u8>>>,
+    pub(crate) replaced: Vec<PageName>,
+}
+
+impl Pages {
+    pub fn new(saved: Arc<dyn Snapshot>, cache_bytes: u64) -> Self {
+        let cache = Cache::with_weighter((cache_bytes / 4096).max(1) as usize, cache_bytes, ByMemory);
+        Self { cache: cache.into(), saved, unsaved: Vec::new() }
+    }
+
+    /// Another version, which shares this one's cache.
+    #[must_use]
+    pub fn with(&self, saved: Arc<dyn Snapshot>, unsaved: Vec<Arc<Layer>>) -> Self {
+        Self { cache: self.cache.clone(), saved, unsaved }
+    }
+
+    pub fn saved(&self) -> &Arc<dyn Snapshot> {
+        &self.saved
+    }
+
+    pub fn unsaved(&self) -> &[Arc<Layer>] {
+        &self.unsaved
+    }
+
+    /// Frees the cache of the pages that `layer` replaced, once few will ask for them again.
+    pub fn forget_replaced(&self, layer: &Layer) {
+        layer.replaced.iter().for_each(|name| drop(self.cache.remove(name)));
+    }
+
+    #[inline]
+    pub(crate) fn follow(&self, shape: &Shape, link: At) -> Result<Arc<Page>, StoreError> {
+        self.cache.get(&(shape.id, seal::hash(link.seal()))).map_or_else(|| self.load(shape, link), Ok)
+    }
+
+    pub(crate) fn remember(&self, trie: TrieId, page: Arc<Page>) {
+        self.cache.insert((trie, seal::hash(page.root().seal())), page);
+    }
+
+    fn load(&self, shape: &Shape, link: At) -> Result<Arc<Page>, StoreError> {
+        let address = link.address(shape.id);
+        let page = match self.unsaved.iter().rev().find_map(|layer| layer.writes.get(&address)) {
+            Some(bytes) => bytes.as_deref().map(|bytes| Page::decode(shape, bytes)),
+            None => self.saved.get(&address)?.map(|bytes| Page::decode(shape, &bytes)),
+        };
+        // The link's seal comes down from the state root, so a page that matches it is the right one, undamaged.
+        let Some(page) = page.transpose()?.filter(|page| page.root().seal() == link.seal()) else {
+            return Err(StoreError::Damaged(format!("a page of table {} is missing or altered", shape.table.name)));
+        };
+        let page = Arc::new(page);
+        self.remember(shape.id, page.clone());
+        Ok(page)
+    }
+}
+
+impl Layer {
+    /// Adds the layer of another trie.
+    pub fn absorb(&mut self, other: Self) {
+        self.writes.extend(other.writes);
+        self.replaced.extend(other.replaced);
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.writes.iter().map(|(address, page)| address.len() + page.as_ref().map_or(0, Vec::len)).sum()
+    }
+
+    /// What `layers` come to, oldest first, sorted by address. A page that was written many times is saved once.
+    pub fn net_writes<'a>(layers: impl IntoIterator<Item = &'a Self>) -> Vec<Write<'a>> {
+        let writes = layers.into_iter().flat_map(|layer| &layer.writes);
+        let newest: HashMap<_, _> = writes.map(|(address, page)| (address.as_slice(), page.as_deref())).collect();
+        let mut writes = Vec::from_iter(newest);
+        writes.sort_unstable_by_key(|&(address, _)| address);
+        writes
+    }
+}
+
+#[derive(Clone)]
+struct ByMemory;
+
+impl Weighter<PageName, Arc<Page>> for ByMemory {
+    fn weight(&self, _: &PageName, page: &Arc<Page>) -> u64 {
+        (page.memory() + size_of::<PageName>()) as u64
+    }
+}

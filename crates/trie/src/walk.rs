@@ -1,0 +1,110 @@
+//! Reading a trie, a node at a time, without seeing where its pages end.
+
+use crate::{
+    Pages, Shape, StoreError, bits,
+    page::{At, Kind, Page},
+    tree::{New, Parts, Tree},
+};
+use std::sync::Arc;
+use troth_model::seal;
+use typed_arena::Arena;
+
+/// Keeps alive the pages that one reader has touched, so that nodes can be plain references.
+pub struct Walk<'a> {
+    shape: &'a Shape,
+    pages: &'a Pages,
+    touched: Arena<Arc<Page>>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Node<'a>(Place<'a>);
+
+#[derive(Clone, Copy)]
+enum Place<'a> {
+    Stored(At<'a>),
+    New(&'a New),
+}
+
+pub enum Opened<'a> {
+    Row(&'a [u8]),
+    Branch { bit: usize, left: Node<'a>, right: Node<'a> },
+}
+
+impl<'a> Walk<'a> {
+    pub fn new(shape: &'a Shape, pages: &'a Pages) -> Self {
+        Self { shape, pages, touched: Arena::with_capacity(32) }
+    }
+
+    pub fn shape(&self) -> &'a Shape {
+        self.shape
+    }
+
+    /// Known without reading the node's page.
+    #[inline]
+    pub fn summary<'n>(&self, node: Node<'n>) -> &'n [u8] {
+        match node.0 {
+            Place::Stored(node) => seal::summary(node.seal()),
+            Place::New(new) => new.summary(self.shape),
+        }
+    }
+
+    #[inline]
+    pub fn open<'n>(&'n self, node: Node<'n>) -> Result<Opened<'n>, StoreError> {
+        let node = match node.0 {
+            Place::Stored(link) if link.kind() == Kind::Link => {
+                self.touched.alloc(self.pages.follow(self.shape, link)?).root()
+            }
+            Place::Stored(node) => node,
+            Place::New(New { parts: Parts::Row { row, .. }, .. }) => return Ok(Opened::Row(row)),
+            Place::New(New { parts: Parts::Branch { bit, left, right }, .. }) => {
+                return Ok(Opened::Branch { bit: *bit, left: left.into(), right: right.into() });
+            }
+        };
+        if node.kind() == Kind::Row {
+            return Ok(Opened::Row(node.body()));
+        }
+        let (left, right) = node.children();
+        Ok(Opened::Branch { bit: node.bit(), left: left.into(), right: right.into() })
+    }
+
+    /// The row with this key.
+    pub fn find<'n>(&'n self, top: Option<Node<'n>>, key: &[u8]) -> Result<Option<&'n [u8]>, StoreError> {
+        let Some(mut node) = top else { return Ok(None) };
+        loop {
+            if matches!(node.0, Place::Stored(link) if link.kind() == Kind::Link && bits::fork(link.body(), key) < link.bit())
+            {
+                return Ok(None);
+            }
+            match self.open(node)? {
+                Opened::Branch { bit, left, right } => node = if bits::is_set(key, bit) { right } else { left },
+                Opened::Row(row) => return Ok((self.shape.key_of(row)? == key).then_some(row)),
+            }
+        }
+    }
+}
+
+impl<'a> Node<'a> {
+    /// # Panics
+    /// If the node is new in a draft. Proofs are made from sealed tries only.
+    #[inline]
+    pub fn seal(self) -> &'a [u8] {
+        let Place::Stored(node) = self.0 else { panic!("a draft's new nodes have no hashes yet") };
+        node.seal()
+    }
+}
+
+impl<'a> From<At<'a>> for Node<'a> {
+    #[inline]
+    fn from(node: At<'a>) -> Self {
+        Self(Place::Stored(node))
+    }
+}
+
+impl<'a> From<&'a Tree> for Node<'a> {
+    fn from(tree: &'a Tree) -> Self {
+        match tree {
+            Tree::Stored(page, index) => At { page, index: *index }.into(),
+            Tree::New(new) => Self(Place::New(new)),
+        }
+    }
+}

@@ -1,0 +1,197 @@
+//! The trie against a plain sorted map.
+
+use proptest::prelude::*;
+use std::{collections::BTreeMap, sync::Arc};
+use troth_model::{
+    Cell, Column, ColumnId, Era, Key, KeyPart, Summary, Table, TableId, Term, TrieId, Type, row, wire::Reader,
+};
+use troth_trie::{DiskStore, Draft, Layer, MemoryStore, Node, Opened, Pages, Root, Shape, Store, StoreError, Walk};
+
+const NAME: ColumnId = ColumnId(2);
+const AMOUNT: ColumnId = ColumnId(3);
+
+/// Rows of (name, amount, padding), in the order of their names.
+fn shape() -> Shape {
+    let mut table = Table::new("t");
+    table.add_column(Column::required("name", Type::Bytes));
+    table.add_column(Column::optional("amount", Type::Integer));
+    table.add_column(Column::required("padding", Type::Bytes));
+    table.set_primary_key(&[NAME], &[AMOUNT]);
+    let key = Key::new(&table, vec![KeyPart::One(Term::Column(NAME))]);
+    Shape { id: TrieId { table: TableId(3), index: 0, era: Era::Live }, table, key }
+}
+
+/// A name, with an amount and a length of padding, or nothing to delete it.
+type Write = (Vec<u8>, Option<(Option<i64>, usize)>);
+type Plain = BTreeMap<Vec<u8>, (Option<i64>, usize)>;
+
+fn entry(shape: &Shape, (name, content): &Write) -> (Vec<u8>, Option<Arc<[u8]>>) {
+    let (amount, padding) = content.unwrap_or_default();
+    let padding = vec![7; padding];
+    let cells =
+        [Cell::Int(0), Cell::Null, Cell::Bytes(name), amount.map_or(Cell::Null, Cell::Int), Cell::Bytes(&padding)];
+    (shape.key.of(&cells, Era::Live), content.map(|_| row::encode(&cells).into()))
+}
+
+/// A trie with no cache, so that every page comes back from its bytes.
+struct Saved<S> {
+    shape: Shape,
+    store: S,
+    root: Root,
+}
+
+impl<S: Store> Saved<S> {
+    fn new(store: S) -> Self {
+        Self { shape: shape(), store, root: Root::default() }
+    }
+
+    fn pages(&self) -> Pages {
+        Pages::new(self.store.snapshot(), 0)
+    }
+
+    fn block(&mut self, writes: &[Write]) {
+        let pages = self.pages();
+        let mut draft = Draft::new(&self.shape, &pages, &self.root);
+        writes.iter().map(|write| entry(&self.shape, write)).for_each(|(key, row)| draft.set(key, row));
+        let (root, layer) = draft.seal().unwrap();
+        self.store.commit(&Layer::net_writes([&layer])).unwrap();
+        self.root = Root::decode(&self.shape, &root.encode()).unwrap();
+    }
+
+    fn rows(&self) -> Result<Vec<Vec<u8>>, StoreError> {
+        rows(&Walk::new(&self.shape, &self.pages()), self.root.node())
+    }
+}
+
+fn rows(walk: &Walk, top: Option<Node>) -> Result<Vec<Vec<u8>>, StoreError> {
+    let (mut rows, mut ahead) = (Vec::new(), Vec::from_iter(top));
+    while let Some(node) = ahead.pop() {
+        match walk.open(node)? {
+            Opened::Row(row) => rows.push(row.to_vec()),
+            Opened::Branch { left, right, .. } => ahead.extend([right, left]),
+        }
+    }
+    Ok(rows)
+}
+
+fn apply(plain: &mut Plain, (name, content): &Write) {
+    match content {
+        Some(content) => plain.insert(name.clone(), *content),
+        None => plain.remove(name),
+    };
+}
+
+fn writes_of(plain: &Plain) -> Vec<Write> {
+    plain.iter().map(|(name, content)| (name.clone(), Some(*content))).collect()
+}
+
+fn assert_agrees(walk: &Walk, top: Option<Node>, plain: &Plain) {
+    let expected =
+        writes_of(plain).iter().map(|write| entry(walk.shape(), write).1.unwrap().to_vec()).collect::<Vec<_>>();
+    assert_eq!(rows(walk, top).unwrap(), expected);
+
+    let Some(top) = top else { return };
+    let mut summary = Summary::default();
+    walk.shape().layout().read(&mut Reader(walk.summary(top)), &mut summary).unwrap();
+    let (bounds, amounts) = (summary.bounds(AMOUNT).unwrap(), || plain.values().filter_map(|(amount, _)| *amount));
+    assert_eq!((summary.count, bounds.nulls), (plain.len() as u64, (plain.len() - amounts().count()) as u64));
+    assert_eq!((bounds.least.int(), bounds.greatest.int()), (amounts().min(), amounts().max()));
+    assert_eq!(bounds.sum, amounts().map(i128::from).sum::<i128>());
+}
+
+/// Few names, many of them prefixes of others; and rows heavy enough for three levels of pages.
+fn blocks() -> impl Strategy<Value = Vec<Vec<Write>>> {
+    let name = prop::collection::vec(prop::sample::select(vec![0, 1, 0x80, 0xff]), 0..5);
+    let content = (any::<Option<i64>>(), prop_oneof![0..40usize, 0..3000usize]);
+    let block = (0.1..0.95, 0..200usize).prop_flat_map(move |(share_kept, most)| {
+        prop::collection::vec((name.clone(), prop::option::weighted(share_kept, content.clone())), 0..=most)
+    });
+    prop::collection::vec(block, 1..10)
+}
+
+proptest! {
+    #[test]
+    fn it_agrees_with_a_sorted_map_after_every_block(blocks in blocks()) {
+        let (mut trie, mut plain) = (Saved::new(MemoryStore::default()), Plain::new());
+        for block in &blocks {
+            trie.block(block);
+            block.iter().for_each(|write| apply(&mut plain, write));
+            assert_agrees(&Walk::new(&trie.shape, &trie.pages()), trie.root.node(), &plain);
+        }
+    }
+
+    #[test]
+    fn a_draft_is_current_after_every_write(blocks in blocks()) {
+        let (mut trie, mut plain) = (Saved::new(MemoryStore::default()), Plain::new());
+        trie.block(&blocks[0]);
+        blocks[0].iter().for_each(|write| apply(&mut plain, write));
+        let pages = trie.pages();
+        let mut draft = Draft::new(&trie.shape, &pages, &trie.root);
+        for (n, write) in blocks[1..].concat().iter().enumerate() {
+            let (key, row) = entry(&trie.shape, write);
+            assert_eq!(draft.get(&key).unwrap(), entry(&trie.shape, &(write.0.clone(), plain.get(&write.0).copied())).1);
+            draft.set(key, row);
+            apply(&mut plain, write);
+            if n % 23 < 2 {
+                assert_agrees(&Walk::new(&trie.shape, &pages), draft.node().unwrap(), &plain);
+            }
+        }
+    }
+
+    /// The stores are compared too, so no page is ever left behind.
+    #[test]
+    fn the_same_rows_give_the_same_root_however_they_came(blocks in blocks(), random in any::<prop::sample::Index>()) {
+        let [mut by_blocks, mut in_bulk, mut shuffled] = [(); 3].map(|()| Saved::new(MemoryStore::default()));
+        let mut plain = Plain::new();
+        blocks.iter().for_each(|block| by_blocks.block(block));
+        blocks.iter().flatten().for_each(|write| apply(&mut plain, write));
+        let mut writes = writes_of(&plain);
+        in_bulk.block(&writes);
+        writes.sort_by_key(|(name, _)| troth_model::digest(troth_model::Domain::Leaf, &[name, &random.index(256).to_be_bytes()[..]].concat()));
+        writes.chunks(1 + random.index(20)).for_each(|block| shuffled.block(block));
+        for other in [by_blocks, shuffled] {
+            assert_eq!(other.root.seal(), in_bulk.root.seal());
+            assert!(other.store.entries() == in_bulk.store.entries());
+        }
+    }
+}
+
+fn numbered(count: u32) -> Vec<Write> {
+    (0..count).map(|n| (n.to_be_bytes().to_vec(), Some((Some(n.into()), 30)))).collect()
+}
+
+#[test]
+fn an_old_version_can_be_read_after_its_pages_are_overwritten_on_disk() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut trie = Saved::new(DiskStore::open(folder.path()).unwrap());
+    trie.block(&numbered(5000));
+    let (old_pages, old_root, old_rows) = (trie.pages(), trie.root.clone(), trie.rows().unwrap());
+    trie.block(&numbered(5000).into_iter().step_by(3).map(|(name, _)| (name, None)).collect::<Vec<_>>());
+    assert_eq!(rows(&Walk::new(&trie.shape, &old_pages), old_root.node()).unwrap(), old_rows);
+    assert_eq!(trie.rows().unwrap().len(), 3333);
+}
+
+#[test]
+fn a_damaged_page_is_noticed() {
+    let mut trie = Saved::new(MemoryStore::default());
+    trie.block(&numbered(500));
+    for (address, page) in trie.store.entries().iter() {
+        let mut damaged = page.to_vec();
+        damaged[20] ^= 1;
+        trie.store.commit(&[(address, Some(&damaged))]).unwrap();
+        assert!(matches!(trie.rows(), Err(StoreError::Damaged(_))));
+        trie.store.commit(&[(address, Some(page))]).unwrap();
+    }
+    assert_eq!(trie.rows().unwrap().len(), 500);
+}
+
+#[test]
+fn the_deepest_path_does_not_exhaust_the_stack() {
+    let lone_bit =
+        |bit: usize| (0..440).map(|byte| if byte == bit / 8 { 0xff ^ (0x80 >> (bit % 8)) } else { 0xff }).collect();
+    let writes: Vec<Write> = (0..8 * 440).map(|bit| (lone_bit(bit), Some((None, 0)))).collect();
+    let mut trie = Saved::new(MemoryStore::default());
+    trie.block(&writes);
+    trie.block(&writes[3000..]);
+    assert_eq!(trie.rows().unwrap().len(), writes.len());
+}
