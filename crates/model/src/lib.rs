@@ -17,7 +17,7 @@ mod hash;
 mod header;
 mod judge;
 mod key;
-mod like;
+pub mod like;
 mod message;
 mod network;
 mod order;

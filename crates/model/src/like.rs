@@ -1,7 +1,7 @@
 //! SQL's LIKE, on UTF-8 bytes.
 
 /// Takes at most pattern x text steps: only the latest `%` is ever retried.
-pub(crate) fn matches(pattern: &str, mut text: &[u8]) -> bool {
+pub fn matches(pattern: &str, mut text: &[u8]) -> bool {
     let mut pattern = pattern.as_bytes();
     let mut retry = None;
     loop {

@@ -1,0 +1,119 @@
+//! Looks up names and checks types.
+
+mod call;
+mod group;
+mod select;
+mod value;
+mod write;
+
+use std::ops::Range;
+
+use troth_model::{Catalogue, Column, ColumnId, Datum, Table, TableId};
+
+use crate::error::{Checked, one_of};
+use crate::syntax::{Name, Statement};
+use crate::{Aggregate, Command};
+
+pub use call::{period, period_name};
+
+pub fn command(statement: &Statement, parameters: &[Datum], catalogue: &Catalogue) -> Checked<Command> {
+    let binder = Binder::new(parameters);
+    Ok(match statement {
+        Statement::Select(select) => Command::Select(binder.select(select, catalogue)?),
+        Statement::Explain(select) => Command::Explain(binder.select(select, catalogue)?),
+        Statement::Insert(insert) => Command::Write(binder.insert(insert, catalogue)?),
+        Statement::Update(update) => Command::Write(binder.update(update, catalogue)?),
+        Statement::Delete(delete) => Command::Write(binder.delete(delete, catalogue)?),
+        Statement::Begin => Command::Begin,
+        Statement::Commit => Command::Commit,
+        Statement::Rollback => Command::Rollback,
+    })
+}
+
+/// What the names in an expression can mean.
+pub struct Binder<'a> {
+    parameters: &'a [Datum],
+    tables: Vec<Named<'a>>,
+    /// Those met so far, or `None` where none is allowed. Each has a slot after the tables' own.
+    aggregates: Option<Vec<Aggregate>>,
+    depth: usize,
+    /// BETWEEN and IN bind their left side more than once, so short text could otherwise take endless work.
+    work: usize,
+}
+
+/// A table, as one statement calls it.
+struct Named<'a> {
+    name: &'a str,
+    table: &'a Table,
+    slots: Range<usize>,
+}
+
+impl<'a> Binder<'a> {
+    pub fn new(parameters: &'a [Datum]) -> Binder<'a> {
+        Binder { parameters, tables: Vec::new(), aggregates: None, depth: 0, work: 0 }
+    }
+
+    /// Makes the table's columns visible, and returns their slots.
+    pub fn see(&mut self, name: &'a str, table: &'a Table) -> Range<usize> {
+        let slots = self.width()..self.width() + table.columns.len();
+        self.tables.push(Named { name, table, slots: slots.clone() });
+        slots
+    }
+
+    fn width(&self) -> usize {
+        self.tables.last().map_or(0, |last| last.slots.end)
+    }
+
+    /// The tables that a column written with this qualifier could be in.
+    fn tables_called(&self, qualifier: Option<&Name>) -> Checked<&[Named<'a>]> {
+        let Some(Name { text, span }) = qualifier else { return Ok(&self.tables) };
+        let found = self.tables.iter().find(|named| named.name == text).map(std::slice::from_ref);
+        let known = self.tables.iter().map(|named| named.name);
+        found.ok_or_else(|| span.mistake(format!("no table is called `{text}` here"), one_of(known)))
+    }
+
+    fn column(&self, qualifier: Option<&Name>, Name { text, span }: &Name) -> Checked<(usize, &'a Column)> {
+        let tables = self.tables_called(qualifier)?;
+        let mut found = tables.iter().filter_map(|named| Some((named, named.table.column(text)?.index())));
+        match (found.next(), found.next()) {
+            (Some((named, index)), None) => Ok((named.slots.start + index, &named.table.columns[index])),
+            (Some((one, _)), Some((other, _))) => {
+                let mend = format!("write {}.{text} or {}.{text}", one.name, other.name);
+                Err(span.mistake(format!("more than one table has a column `{text}`"), mend))
+            }
+            (None, _) if tables.is_empty() => {
+                Err(span.mistake(format!("`{text}` is not a constant"), "put text in single quotes"))
+            }
+            (None, _) => {
+                let known = tables.iter().flat_map(|named| named.table.declared()).map(|column| column.name.as_str());
+                Err(span.mistake(format!("there is no column `{text}`"), one_of(known)))
+            }
+        }
+    }
+}
+
+pub fn find_table<'a>(tables: &'a [Table], Name { text, span }: &Name) -> Checked<(TableId, &'a Table)> {
+    let found = (0..).map(TableId).zip(tables).find(|(_, table)| table.name == *text);
+    let known = tables.iter().rev().map(|table| table.name.as_str());
+    found.ok_or_else(|| span.mistake(format!("there is no table `{text}`"), one_of(known)))
+}
+
+/// A declared column: the hidden ones are the network's to write.
+pub fn find_column(table: &Table, Name { text, span }: &Name) -> Checked<ColumnId> {
+    let known = table.declared().iter().map(|column| column.name.as_str());
+    let found = table.column(text).filter(|column| column.index() >= ColumnId::HIDDEN);
+    found.ok_or_else(|| span.mistake(format!("{} declares no column `{text}`", table.name), one_of(known)))
+}
+
+/// Several declared columns, none twice.
+pub fn find_columns<'n>(table: &Table, names: impl IntoIterator<Item = &'n Name>) -> Checked<Vec<ColumnId>> {
+    let mut columns = Vec::new();
+    for name in names {
+        let column = find_column(table, name)?;
+        if columns.contains(&column) {
+            return Err(name.span.mistake(format!("`{}` is named twice", name.text), "name it once"));
+        }
+        columns.push(column);
+    }
+    Ok(columns)
+}

@@ -1,0 +1,220 @@
+//! A SELECT as a plan that is right but plain: every scan takes its whole table. `pushdown` then makes it cheap.
+
+use troth_model::{Catalogue, ColumnId, Condition, Height, Moment, Query, Scan, Timestamp, Versions, wire};
+
+use super::{Binder, find_table};
+use crate::error::{Checked, Span};
+use crate::syntax::{self, Expr, Form, Item, Select, SystemTime};
+use crate::{Aggregation, Formula, Heading, Join, Kind, Operand, Plan, SortKey, Source, Window, pushdown};
+
+/// One scan of a query is kept for finding the height of a time.
+const TABLES_MAX: usize = Query::SCANS_MAX - 1;
+
+/// For the select list, GROUP BY and ORDER BY. PostgreSQL's limit is about the same.
+const LIST_MAX: usize = 1600;
+
+/// Half of a request, which leaves room for cursors and the keys of joins.
+const SCANS_BYTES_MAX: usize = troth_model::Request::BYTES_MAX / 2;
+
+impl<'a> Binder<'a> {
+    pub(super) fn select(mut self, select: &'a Select, catalogue: &'a Catalogue) -> Checked<Plan> {
+        let mut plan = Plan {
+            as_of: Moment::Now,
+            sources: Vec::new(),
+            filter: Formula::TRUE,
+            aggregation: None,
+            windows: Vec::new(),
+            outputs: Vec::new(),
+            headings: Vec::new(),
+            distinct: select.distinct,
+            order: Vec::new(),
+            read_in_order: false,
+            offset: self.count(select.offset.as_ref())?.unwrap_or(0),
+            limit: self.count(select.limit.as_ref())?,
+        };
+        self.source(&select.from, None, catalogue, &mut plan)?;
+        for join in &select.joins {
+            self.source(&join.source, Some(join), catalogue, &mut plan)?;
+        }
+        plan.filter = select.filter.as_ref().map_or(Ok(Formula::TRUE), |filter| self.condition(filter))?;
+        self.results(select, &mut plan)?;
+
+        let tables: Vec<_> = self.tables.iter().map(|named| named.table).collect();
+        pushdown::push(&mut plan, tables).map_err(|pushdown::NoKey(source)| {
+            select.joins[source - 1].on.span.mistake("this join has no pair of equal columns", "write ON b.x = a.y")
+        })?;
+        if plan.sources.iter().map(|source| wire::encode(&source.scan).len()).sum::<usize>() > SCANS_BYTES_MAX {
+            return Err(select.span.mistake("the conditions are too long to send", "ask in several queries"));
+        }
+        Ok(plan)
+    }
+
+    fn count(&mut self, expr: Option<&Expr>) -> Checked<Option<u64>> {
+        let Some(expr) = expr else { return Ok(None) };
+        match Binder::new(self.parameters).constant(expr, &Kind::INTEGER)? {
+            Operand::Null => Ok(None),
+            Operand::Int(n @ 0..) => Ok(Some(n.try_into().unwrap_or(u64::MAX))),
+            _ => Err(expr.span.mistake("this is negative", "write 0 or more")),
+        }
+    }
+
+    fn source(
+        &mut self,
+        written: &'a syntax::Source,
+        join: Option<&syntax::Join>,
+        catalogue: &'a Catalogue,
+        plan: &mut Plan,
+    ) -> Checked<()> {
+        let (id, table) = find_table(catalogue.tables(), &written.table)?;
+        let name = written.alias.as_ref().unwrap_or(&written.table);
+        if self.tables_called(Some(name)).is_ok() {
+            return Err(name
+                .span
+                .mistake(format!("two tables are called `{}`", name.text), "give one an alias with AS"));
+        }
+        if plan.sources.len() == TABLES_MAX {
+            return Err(name.span.mistake(format!("a query reads at most {TABLES_MAX} tables"), "join fewer"));
+        }
+        let mut scan = Scan::new(id, Condition::TRUE);
+        match &written.time {
+            None => {}
+            Some(SystemTime::All) => scan.versions = Versions::All,
+            Some(SystemTime::AsOfHeight(height)) => {
+                let moment = self.count(Some(height))?.map(|height| Moment::Height(Height(height)));
+                set_moment(plan, moment, height.span)?;
+            }
+            Some(SystemTime::AsOfTime(time)) => {
+                let seconds = Binder::new(self.parameters).constant(time, &Kind::TIME)?.to_value();
+                let seconds = seconds.and_then(|seconds| u64::try_from(seconds.cell().int()?).ok());
+                set_moment(
+                    plan,
+                    seconds.map(|seconds| Moment::Time(Timestamp(seconds.saturating_mul(1000)))),
+                    time.span,
+                )?;
+            }
+        }
+        let slots = self.see(&name.text, table);
+        let on = join.map_or(Ok(Formula::TRUE), |join| self.condition(&join.on))?;
+        let join = Join { keys: Vec::new(), on, left: join.is_some_and(|join| join.left) };
+        plan.sources.push(Source { name: table.name.clone(), scan, slots, join });
+        Ok(())
+    }
+
+    /// The select list, GROUP BY, HAVING and ORDER BY.
+    fn results(&mut self, select: &Select, plan: &mut Plan) -> Checked<()> {
+        self.aggregates = Some(Vec::new());
+        let mut spans = Vec::new();
+        for item in &select.items {
+            let span = self.item(item, plan)?;
+            spans.resize(plan.outputs.len(), span);
+            if plan.outputs.len().max(select.group_by.len()).max(select.order_by.len()) > LIST_MAX {
+                return Err(select.span.mistake(format!("a list has more than {LIST_MAX} entries"), "shorten it"));
+            }
+        }
+        for order in &select.order_by {
+            let by = match output_named(&order.by, plan)? {
+                Some(output) => output,
+                None => self.value(&order.by, &Kind::TEXT)?.0,
+            };
+            if select.distinct && !plan.outputs.contains(&by) {
+                return Err(order.by.span.mistake("DISTINCT rows have no such value to sort by", "select it too"));
+            }
+            let nulls_first = order.nulls_first.unwrap_or(order.descending);
+            plan.order.push(SortKey { by, descending: order.descending, nulls_first });
+        }
+        let mut having = select.having.as_ref().map_or(Ok(Formula::TRUE), |having| self.condition(having))?;
+        let aggregates = self.aggregates.take().unwrap_or_default();
+        if aggregates.is_empty() && select.group_by.is_empty() && select.having.is_none() {
+            return Ok(());
+        }
+
+        let keys = select.group_by.iter().map(|key| self.group_key(key, plan)).collect::<Checked<_>>()?;
+        let mut groups = Aggregation { keys, aggregates, having: Formula::TRUE };
+        let windows = plan.windows.iter_mut().map(|window| (&mut window.aggregate.argument, spans[window.output]));
+        let order = plan.order.iter_mut().zip(&select.order_by).map(|(key, order)| (&mut key.by, order.by.span));
+        let formulas = plan.outputs.iter_mut().zip(spans.iter().copied()).chain(windows).chain(order);
+        for (formula, span) in formulas.chain(select.having.as_ref().map(|written| (&mut having, written.span))) {
+            self.regroup(formula, span, &mut groups, &plan.sources)?;
+        }
+        plan.aggregation = Some(Aggregation { having, ..groups });
+        Ok(())
+    }
+
+    fn item(&mut self, item: &Item, plan: &mut Plan) -> Checked<Span> {
+        let (value, alias) = match item {
+            Item::Value { value, alias } => (value, alias),
+            Item::Star { table, span } => {
+                for named in self.tables_called(table.as_ref())? {
+                    plan.outputs.extend(named.slots.clone().skip(ColumnId::HIDDEN).map(Formula::Slot));
+                    let declared = named.table.declared().iter();
+                    plan.headings.extend(
+                        declared
+                            .map(|column| Heading { name: column.name.clone(), kind: Kind::Of(column.kind.clone()) }),
+                    );
+                }
+                return Ok(*span);
+            }
+        };
+        let (formula, kind) = match &value.form {
+            Form::Call(call) if call.over_all => {
+                let (aggregate, kind) = self.aggregate(call, value.span)?;
+                plan.windows.push(Window { output: plan.outputs.len(), aggregate });
+                (Formula::Constant(Operand::Null), kind)
+            }
+            _ => self.value(value, &Kind::TEXT)?,
+        };
+        let name = match (alias, &value.form) {
+            (Some(name), _) | (None, Form::Column { name, .. } | Form::Call(syntax::Call { function: name, .. })) => {
+                &name.text
+            }
+            _ => "?column?",
+        };
+        plan.outputs.push(formula);
+        plan.headings.push(Heading { name: name.to_owned(), kind });
+        Ok(value.span)
+    }
+
+    /// Unlike in ORDER BY, a table's column goes before an alias of the same name.
+    fn group_key(&mut self, key: &Expr, plan: &Plan) -> Checked<Formula> {
+        let is_column = matches!(&key.form, Form::Column { table, name } if self.column(table.as_ref(), name).is_ok());
+        let output = if is_column { None } else { output_named(key, plan)? };
+        match output {
+            Some(output) if output.reads_only(&|slot| slot < self.width()) => Ok(output),
+            Some(_) => Err(key.span.mistake("rows cannot be grouped by an aggregate", "group by columns or periods")),
+            None => Ok(self.value(key, &Kind::TEXT)?.0),
+        }
+    }
+}
+
+/// A query shows one height, so an AS OF on any table is the whole query's.
+fn set_moment(plan: &mut Plan, moment: Option<Moment>, span: Span) -> Checked<()> {
+    let moment = moment
+        .ok_or_else(|| span.mistake("the network has no such moment", "write a height, or a time since it began"))?;
+    if ![Moment::Now, moment].contains(&plan.as_of) {
+        return Err(span.mistake("all the tables of a query are read at one height", "give AS OF once"));
+    }
+    plan.as_of = moment;
+    Ok(())
+}
+
+/// The output that `expr` means, if it is a number or a bare name from the select list.
+fn output_named(expr: &Expr, plan: &Plan) -> Checked<Option<Formula>> {
+    match &expr.form {
+        Form::Integer(number) => {
+            let output = usize::try_from(*number).ok().and_then(|number| plan.outputs.get(number.checked_sub(1)?));
+            let mend = || format!("count from 1 to {}", plan.outputs.len());
+            output.cloned().map(Some).ok_or_else(|| expr.span.mistake(format!("there is no column {number}"), mend()))
+        }
+        Form::Column { table: None, name } => {
+            let named = plan.headings.iter().zip(&plan.outputs).filter(|(heading, _)| heading.name == name.text);
+            let mut outputs = named.map(|(_, output)| output);
+            let first = outputs.next();
+            if outputs.any(|other| Some(other) != first) {
+                let problem = format!("more than one selected column is called `{}`", name.text);
+                return Err(name.span.mistake(problem, "use its number, or its table's name"));
+            }
+            Ok(first.cloned())
+        }
+        _ => Ok(None),
+    }
+}

@@ -1,0 +1,117 @@
+//! INSERT, UPDATE and DELETE. Servers run these, so each must fit what a statement can say.
+
+use troth_model::{
+    Catalogue, Column, ColumnId, Condition, Expression, RuleKind, Statement, Table, TableId, Type, Value,
+};
+
+use super::{Binder, find_columns, find_table};
+use crate::error::{Checked, Mistake, Span};
+use crate::pushdown::Lowering;
+use crate::syntax::{Assigned, Delete, Expr, Insert, Name, Update};
+use crate::{Formula, Kind, Operand};
+
+impl<'a> Binder<'a> {
+    pub(super) fn insert(mut self, insert: &Insert, catalogue: &Catalogue) -> Checked<Statement> {
+        let (id, table) = writable(catalogue, &insert.table)?;
+        let columns: Vec<usize> = match &insert.columns {
+            Some(names) => find_columns(table, names)?.iter().map(|column| column.index() - ColumnId::HIDDEN).collect(),
+            None => (0..table.declared().len()).collect(),
+        };
+        let mut rows = Vec::with_capacity(insert.rows.len());
+        for (values, span) in &insert.rows {
+            // Without a list of columns, the last ones may be left to their defaults.
+            if values.len() > columns.len() || (values.len() < columns.len() && insert.columns.is_some()) {
+                let problem = format!("this row has {} values for {} columns", values.len(), columns.len());
+                return Err(span.mistake(problem, "give one value for each column"));
+            }
+            let mut given = vec![None; table.declared().len()];
+            columns.iter().zip(values).for_each(|(&column, value)| given[column] = Some(value));
+            let row = table.declared().iter().zip(given).map(|(column, given)| match given {
+                Some(Assigned::Value(value)) => self.stored(value, column),
+                Some(Assigned::Default(span)) => default_of(column, *span),
+                None => default_of(column, *span),
+            });
+            rows.push(row.collect::<Checked<_>>()?);
+        }
+        Ok(Statement::Insert { table: id, rows })
+    }
+
+    pub(super) fn update(mut self, update: &Update, catalogue: &'a Catalogue) -> Checked<Statement> {
+        let (id, table) = writable(catalogue, &update.table)?;
+        self.see(&table.name, table);
+        let columns = find_columns(table, update.set.iter().map(|(name, _)| name))?;
+        let set = columns
+            .into_iter()
+            .zip(&update.set)
+            .map(|(id, (_, assigned))| Ok((id, self.assigned(assigned, &table.columns[id.index()])?)));
+        Ok(Statement::Update {
+            table: id,
+            set: set.collect::<Checked<_>>()?,
+            condition: self.filter(update.filter.as_ref())?,
+        })
+    }
+
+    pub(super) fn delete(mut self, delete: &Delete, catalogue: &'a Catalogue) -> Checked<Statement> {
+        let (id, table) = writable(catalogue, &delete.table)?;
+        self.see(&table.name, table);
+        Ok(Statement::Delete { table: id, condition: self.filter(delete.filter.as_ref())? })
+    }
+
+    /// A condition on the one table in sight, which servers are to judge.
+    pub fn filter(&mut self, filter: Option<&Expr>) -> Checked<Condition> {
+        let Some(filter) = filter else { return Ok(Condition::TRUE) };
+        Lowering(0..self.width()).condition(&self.condition(filter)?).ok_or_else(|| beyond_servers(filter.span))
+    }
+
+    /// A constant that `column` can hold.
+    pub fn stored(&mut self, expr: &Expr, column: &Column) -> Checked<Value> {
+        fitting(&self.constant(expr, &Kind::Of(column.kind.clone()))?, column, expr.span)
+    }
+
+    fn assigned(&mut self, assigned: &Assigned, column: &Column) -> Checked<Expression> {
+        let expr = match assigned {
+            Assigned::Default(span) => return default_of(column, *span).map(Expression::Value),
+            Assigned::Value(expr) => expr,
+        };
+        match self.of_kind(expr, &Kind::Of(column.kind.clone()))? {
+            Formula::Constant(constant) => fitting(&constant, column, expr.span).map(Expression::Value),
+            formula => Lowering(0..self.width()).expression(&formula).ok_or_else(|| beyond_servers(expr.span)),
+        }
+    }
+}
+
+fn writable<'a>(catalogue: &'a Catalogue, name: &Name) -> Checked<(TableId, &'a Table)> {
+    let (id, table) = find_table(catalogue.tables(), name)?;
+    if table.rules.iter().any(|rule| rule.kind == RuleKind::System) {
+        return Err(name.span.mistake(format!("only the network writes to {}", table.name), "read it with SELECT"));
+    }
+    Ok((id, table))
+}
+
+fn default_of(column: &Column, span: Span) -> Checked<Value> {
+    if column.default == Value::Null && !column.nullable {
+        return Err(span.mistake(format!("`{}` has no default and may not be NULL", column.name), "give it a value"));
+    }
+    Ok(column.default.clone())
+}
+
+fn fitting(constant: &Operand, Column { name, kind, nullable, .. }: &Column, span: Span) -> Checked<Value> {
+    if constant.is_null() && !nullable {
+        return Err(span.mistake(format!("`{name}` may not be NULL"), "give it a value"));
+    }
+    constant.to_value().filter(|value| kind.admits(value.cell())).ok_or_else(|| {
+        let mend = match kind {
+            Type::Text { .. } => "shorten it",
+            Type::Time => "write a time between the years 1 and 9998",
+            _ => "write a number that fits in 64 bits",
+        };
+        span.mistake(format!("this does not fit `{name}`, which is of type {kind}"), mend)
+    })
+}
+
+fn beyond_servers(span: Span) -> Mistake {
+    span.mistake(
+        "servers cannot work this out",
+        "use columns, constants and arithmetic, without CASE, coalesce, abs or round",
+    )
+}

@@ -1,0 +1,87 @@
+//! What is wrong with a piece of SQL, where, and how to mend it.
+
+use std::ops::Range;
+
+/// SQL that was refused. Nothing of it has been sent or applied.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("line {line}, column {column}: {problem}; {mend}")]
+pub struct SqlError {
+    /// The bytes of the text that are at fault. Empty when something is missing at the end.
+    pub span: Range<usize>,
+    /// Where the span starts, counted from 1.
+    pub line: usize,
+    /// In characters, counted from 1.
+    pub column: usize,
+    pub problem: String,
+    pub mend: String,
+}
+
+/// A stretch of the text, in bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Span {
+    pub start: usize,
+    pub end: usize,
+}
+
+impl Span {
+    pub fn to(self, last: Span) -> Span {
+        Span { start: self.start, end: last.end }
+    }
+
+    pub fn mistake(self, problem: impl Into<String>, mend: impl Into<String>) -> Mistake {
+        Mistake { span: self, problem: problem.into(), mend: mend.into() }
+    }
+
+    /// Expressions are walked by recursion on a phone's small stack, and a server decodes none much deeper than this.
+    pub fn check_depth(self, depth: usize) -> Checked<()> {
+        const DEPTH_MAX: usize = troth_model::wire::NESTING_MAX - 16;
+        if depth > DEPTH_MAX {
+            let problem = format!("this expression is nested more than {DEPTH_MAX} deep");
+            return Err(self.mistake(problem, "drop brackets, or use IN for a long list"));
+        }
+        Ok(())
+    }
+}
+
+impl From<Range<usize>> for Span {
+    fn from(bytes: Range<usize>) -> Span {
+        Span { start: bytes.start, end: bytes.end }
+    }
+}
+
+/// An [`SqlError`] whose lines have not been counted yet.
+#[derive(Debug)]
+pub(crate) struct Mistake {
+    span: Span,
+    problem: String,
+    mend: String,
+}
+
+pub(crate) type Checked<T> = Result<T, Mistake>;
+
+impl Mistake {
+    pub fn within(self, text: &str) -> SqlError {
+        let before = text.get(..self.span.start).unwrap_or(text);
+        SqlError {
+            span: self.span.start..self.span.end,
+            line: before.matches('\n').count() + 1,
+            column: before.chars().rev().take_while(|&letter| letter != '\n').count() + 1,
+            problem: self.problem,
+            mend: self.mend,
+        }
+    }
+}
+
+/// Text to quote in a message: a megabyte of input must not become a megabyte of error.
+pub(crate) fn excerpt(text: &str) -> String {
+    match text.char_indices().nth(48) {
+        Some((end, _)) => format!("{}…", &text[..end]),
+        None => text.to_owned(),
+    }
+}
+
+/// The mend for a name that is not one of `known`.
+pub(crate) fn one_of<'a>(known: impl IntoIterator<Item = &'a str>) -> String {
+    let known: Vec<&str> = known.into_iter().collect();
+    if known.is_empty() { "declare it first".to_owned() } else { format!("use one of: {}", known.join(", ")) }
+}

@@ -1,0 +1,120 @@
+//! CREATE TYPE, CREATE TABLE and CREATE INDEX, as PostgreSQL writes them, and `OWNED BY`.
+
+use winnow::Parser;
+use winnow::combinator::{alt, opt, preceded, repeat};
+
+use super::expression::{sum, type_name, value};
+use super::statement::order;
+use super::token::Kind;
+use super::{
+    Input, Parsed, bracketed, column_name, column_names, eat, list, name, need, next, of_kind, since, symbol,
+    table_name,
+};
+use crate::syntax::{ColumnDefinition, Constraint, CreateIndex, CreateTable, Definition, Name, Rule};
+
+pub fn definition(input: &mut Input) -> Parsed<Definition> {
+    let kinds = alt((table.map(Definition::Table), index.map(Definition::Index), enumeration));
+    preceded("create", need(kinds, "TABLE, INDEX or TYPE")).parse_next(input)
+}
+
+fn enumeration(input: &mut Input) -> Parsed<Definition> {
+    let name = preceded("type", table_name).parse_next(input)?;
+    let label = need(of_kind(Kind::Text), "a label in single quotes")
+        .map(|label| Name { text: label.unquoted(), span: label.span });
+    let labels = need(bracketed(list(label)), "the labels, in brackets");
+    Ok(Definition::Enumeration { name, labels: preceded((symbol("AS"), symbol("ENUM")), labels).parse_next(input)? })
+}
+
+fn table(input: &mut Input) -> Parsed<CreateTable> {
+    let (_, if_not_exists, name, ()) = ("table", if_not_exists, table_name, symbol("(")).parse_next(input)?;
+    let mut table = CreateTable { name, if_not_exists, columns: Vec::new(), constraints: Vec::new() };
+    loop {
+        if let Some(constraint) = opt(|input: &mut Input| constraint(input, None)).parse_next(input)? {
+            table.constraints.push(constraint);
+        } else {
+            let (name, of_type) = (column_name, type_name).parse_next(input)?;
+            while let Some(constraint) = opt(|input: &mut Input| constraint(input, Some(&name))).parse_next(input)? {
+                table.constraints.push(constraint);
+            }
+            table.columns.push(ColumnDefinition { name, of_type });
+        }
+        if !eat(input, ",") {
+            need(")", "`,`, `)` or one of NOT NULL, DEFAULT, PRIMARY KEY and CHECK").parse_next(input)?;
+            return Ok(table);
+        }
+    }
+}
+
+/// A constraint beside a column, or one that stands alone.
+fn constraint(input: &mut Input, beside: Option<&Name>) -> Parsed<Constraint> {
+    let start = next(input).span;
+    let name = opt(preceded("constraint", need(name, "the constraint's name"))).parse_next(input)?;
+    let rule = |input: &mut Input| match beside {
+        Some(column) => column_rule(input, column),
+        None => table_rule(input),
+    };
+    let rule = if name.is_some() { need(rule, "a constraint").parse_next(input) } else { rule(input) }?;
+    Ok(Constraint { name, rule, span: since(start, input) })
+}
+
+fn column_rule(input: &mut Input, column: &Name) -> Parsed<Rule> {
+    alt((
+        ("not", symbol("NULL")).map(|_| Rule::Nullable(column.clone(), false)),
+        "null".map(|_| Rule::Nullable(column.clone(), true)),
+        preceded("default", sum).map(|default| Rule::Default(column.clone(), default)),
+        ("primary", symbol("KEY")).map(|_| Rule::PrimaryKey { columns: vec![column.clone()], include: Vec::new() }),
+        "unique".map(|_| Rule::Unique(vec![column.clone()])),
+        references.map(|(table, references)| Rule::ForeignKey { columns: vec![column.clone()], table, references }),
+        check,
+    ))
+    .parse_next(input)
+}
+
+fn table_rule(input: &mut Input) -> Parsed<Rule> {
+    let columns = || need(column_names, "columns, in brackets");
+    let foreign_key = preceded(("foreign", symbol("KEY")), (columns(), need(references, "REFERENCES")));
+    alt((
+        preceded(("primary", symbol("KEY")), (columns(), include))
+            .map(|(columns, include)| Rule::PrimaryKey { columns, include }),
+        preceded("unique", columns()).map(Rule::Unique),
+        foreign_key.map(|(columns, (table, references))| Rule::ForeignKey { columns, table, references }),
+        preceded(("owned", "by"), need(bracketed(column_name), "a column, in brackets")).map(Rule::OwnedBy),
+        check,
+    ))
+    .parse_next(input)
+}
+
+fn check(input: &mut Input) -> Parsed<Rule> {
+    preceded("check", need(bracketed(value), "a condition, in brackets")).map(Rule::Check).parse_next(input)
+}
+
+fn references(input: &mut Input) -> Parsed<(Name, Option<Vec<Name>>)> {
+    let target = preceded("references", (table_name, opt(column_names))).parse_next(input)?;
+    let refusal = alt(("restrict".void(), ("no", "action").void()));
+    let action =
+        ("on", alt(("delete", "update")), need(refusal, "RESTRICT or NO ACTION: no write spreads to other rows"));
+    repeat::<_, _, (), _, _>(0.., action).parse_next(input)?;
+    Ok(target)
+}
+
+fn index(input: &mut Input) -> Parsed<CreateIndex> {
+    let unique = eat(input, "unique");
+    let (_, _, if_not_exists, name) = ("index", opt("concurrently"), if_not_exists, opt(name)).parse_next(input)?;
+    let table = preceded((symbol("ON"), opt("only")), table_name).parse_next(input)?;
+    opt(("using", need("btree", "btree: every index is ordered"))).parse_next(input)?;
+    // A trie is read from either end, so ASC, DESC and NULLS FIRST change nothing.
+    let key = need(bracketed(list(order.map(|order| order.by))), "the key, in brackets").parse_next(input)?;
+    let include = include(input)?;
+    if *next(input) == "where" {
+        return Err(next(input).span.mistake("an index holds every row of its table", "drop the WHERE").into());
+    }
+    Ok(CreateIndex { name, if_not_exists, unique, table, key, include })
+}
+
+fn include(input: &mut Input) -> Parsed<Vec<Name>> {
+    Ok(opt(preceded("include", need(column_names, "columns, in brackets"))).parse_next(input)?.unwrap_or_default())
+}
+
+fn if_not_exists(input: &mut Input) -> Parsed<bool> {
+    Ok(opt(("if", "not", symbol("EXISTS"))).parse_next(input)?.is_some())
+}

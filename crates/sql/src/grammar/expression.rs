@@ -1,0 +1,235 @@
+//! Expressions, from the loosest operator to the tightest, with PostgreSQL's precedence.
+
+use troth_model::{Comparison, Operator};
+use winnow::Parser;
+use winnow::combinator::{alt, opt, preceded, repeat};
+use winnow::stream::Stream;
+
+use super::token::Kind;
+use super::{Input, Parsed, Stop, bracketed, column_name, eat, list, name, need, next, of_kind, since, symbol};
+use crate::error::excerpt;
+use crate::syntax::{Call, Expr, Form, Name, TypeName};
+
+/// An expression that must come next.
+pub fn value(input: &mut Input) -> Parsed<Expr> {
+    nested(input, |input| chain(input, "or", Form::Or, |input| chain(input, "and", Form::And, negation)))
+}
+
+/// A list is flat, so a thousand ORs are no deeper than one.
+fn chain(
+    input: &mut Input,
+    word: &str,
+    form: fn(Vec<Expr>) -> Form,
+    part: fn(&mut Input) -> Parsed<Expr>,
+) -> Parsed<Expr> {
+    let first = part(input)?;
+    if *next(input) != word {
+        return Ok(first);
+    }
+    let (start, mut parts) = (first.span, vec![first]);
+    while eat(input, word) {
+        parts.push(part(input)?);
+    }
+    Ok(Expr { form: form(parts), span: since(start, input) })
+}
+
+fn negation(input: &mut Input) -> Parsed<Expr> {
+    let start = next(input).span;
+    if eat(input, "not") {
+        let form = Form::Not(Box::new(nested(input, negation)?));
+        return Ok(Expr { form, span: since(start, input) });
+    }
+    let tested = comparison(input)?;
+    if !eat(input, "is") {
+        return Ok(tested);
+    }
+    let negated = eat(input, "not");
+    need("null", "NULL or NOT NULL").parse_next(input)?;
+    Ok(negated_if(negated, Expr { form: Form::IsNull(Box::new(tested)), span: since(start, input) }))
+}
+
+fn comparison(input: &mut Input) -> Parsed<Expr> {
+    use Comparison::*;
+    let left = membership(input)?;
+    let comparison = match next(input).text {
+        "=" => Equal,
+        "<>" | "!=" => NotEqual,
+        "<" => Less,
+        "<=" => LessOrEqual,
+        ">" => Greater,
+        ">=" => GreaterOrEqual,
+        _ => return Ok(left),
+    };
+    input.next_token();
+    let right = membership(input)?;
+    Ok(Expr { span: left.span.to(right.span), form: Form::Compare(comparison, Box::new([left, right])) })
+}
+
+fn membership(input: &mut Input) -> Parsed<Expr> {
+    let left = sum(input)?;
+    let (start, before) = (left.span, input.checkpoint());
+    let negated = eat(input, "not");
+    let form = if eat(input, "between") {
+        let (least, (), greatest) = (sum, symbol("AND"), sum).parse_next(input)?;
+        Form::Between(Box::new([left, least, greatest]))
+    } else if eat(input, "in") {
+        Form::In(Box::new(left), need(bracketed(list(value)), "a list in brackets").parse_next(input)?)
+    } else if eat(input, "like") {
+        let (pattern, escape) = (sum, opt(preceded("escape", sum))).parse_next(input)?;
+        Form::Like { value: Box::new(left), pattern: Box::new(pattern), escape: escape.map(Box::new) }
+    } else {
+        input.reset(&before);
+        return Ok(left);
+    };
+    Ok(negated_if(negated, Expr { form, span: since(start, input) }))
+}
+
+/// Arithmetic alone. After DEFAULT it leaves the NOT of NOT NULL untaken.
+pub fn sum(input: &mut Input) -> Parsed<Expr> {
+    use Operator::*;
+    operations(input, &[("+", Add), ("-", Subtract)], |input| {
+        operations(input, &[("*", Multiply), ("/", Divide), ("%", Remainder)], signed)
+    })
+}
+
+fn operations(
+    input: &mut Input,
+    operators: &[(&str, Operator)],
+    operand: fn(&mut Input) -> Parsed<Expr>,
+) -> Parsed<Expr> {
+    let depth = input.state;
+    let mut left = operand(input)?;
+    while let Some(&(_, operator)) = operators.iter().find(|(text, _)| eat(input, text)) {
+        deepen(input)?;
+        let right = operand(input)?;
+        left = Expr { span: left.span.to(right.span), form: Form::Arithmetic(operator, Box::new([left, right])) };
+    }
+    input.state = depth;
+    Ok(left)
+}
+
+fn signed(input: &mut Input) -> Parsed<Expr> {
+    let start = next(input).span;
+    let operator = match next(input).text {
+        "-" => Operator::Subtract,
+        "+" => Operator::Add,
+        _ => return cast(input),
+    };
+    input.next_token();
+    let operands = [Expr { form: Form::Integer(0), span: start }, nested(input, signed)?];
+    Ok(Expr { form: Form::Arithmetic(operator, Box::new(operands)), span: since(start, input) })
+}
+
+fn cast(input: &mut Input) -> Parsed<Expr> {
+    let start = next(input).span;
+    let atom = Expr { form: atom(input)?, span: since(start, input) };
+    Ok(match opt(preceded("::", type_name)).parse_next(input)? {
+        Some(to) => Expr { form: Form::Cast(Box::new(atom), to), span: since(start, input) },
+        None => atom,
+    })
+}
+
+fn atom(input: &mut Input) -> Parsed<Form> {
+    let token = next(input);
+    let wrong = |what: &str, mend: &str| token.span.mistake(format!("{} is not {what}", excerpt(token.text)), mend);
+    let literal = match token.kind {
+        Kind::Text => Form::Text(token.unquoted()),
+        Kind::Number => Form::Integer(
+            token
+                .text
+                .parse()
+                .map_err(|_| wrong("a whole number that fits", "write digits alone, and money in its smallest unit"))?,
+        ),
+        Kind::Hex => Form::Bytes(
+            hex::decode(&token.text[2..token.text.len() - 1])
+                .map_err(|_| wrong("hex", "write two digits for each byte"))?,
+        ),
+        Kind::Parameter => Form::Parameter(token.text[1..].parse().map_err(|_| wrong("a parameter", "count from $1"))?),
+        Kind::Word if *token == "null" => Form::Null,
+        Kind::Word if *token == "true" => Form::Boolean(true),
+        Kind::Word if *token == "false" => Form::Boolean(false),
+        _ => {
+            let forms = (bracketed(value).map(|inner| inner.form), case, cast_call, typed_text, named);
+            return need(alt(forms), "a value or a column").parse_next(input);
+        }
+    };
+    input.next_token();
+    Ok(literal)
+}
+
+fn case(input: &mut Input) -> Parsed<Form> {
+    if !eat(input, "case") {
+        return Err(Stop::Miss);
+    }
+    let branch = ("when", value, symbol("THEN"), value).map(|(_, when, (), then)| (when, then));
+    let branches = need(repeat(1.., branch), "WHEN and a condition").parse_next(input)?;
+    let (otherwise, ()) = (opt(preceded("else", value)), symbol("END")).parse_next(input)?;
+    Ok(Form::Case { branches, otherwise: otherwise.map(Box::new) })
+}
+
+fn cast_call(input: &mut Input) -> Parsed<Form> {
+    let (value, (), to) = preceded("cast", bracketed((value, symbol("AS"), type_name))).parse_next(input)?;
+    Ok(Form::Cast(Box::new(value), to))
+}
+
+/// `TIMESTAMPTZ '2026-03-01'`
+fn typed_text(input: &mut Input) -> Parsed<Form> {
+    if !["timestamptz", "timestamp", "date"].iter().any(|word| next(input) == word) {
+        return Err(Stop::Miss);
+    }
+    let (to, text) = (type_name, of_kind(Kind::Text)).parse_next(input)?;
+    Ok(Form::Cast(Box::new(Expr { form: Form::Text(text.unquoted()), span: text.span }), to))
+}
+
+/// A column or a call.
+fn named(input: &mut Input) -> Parsed<Form> {
+    let first = name(input)?;
+    if eat(input, ".") {
+        return Ok(Form::Column { table: Some(first), name: column_name(input)? });
+    }
+    if !eat(input, "(") {
+        return Ok(Form::Column { table: None, name: first });
+    }
+    let distinct = eat(input, "distinct");
+    let arguments = match next(input).text {
+        "*" if !distinct => input.next_token().and(None),
+        ")" => Some(Vec::new()),
+        _ => Some(list(value).parse_next(input)?),
+    };
+    symbol(")").parse_next(input)?;
+    let over_all = eat(input, "over");
+    if over_all {
+        need(("(", ")"), "`()`: the only window is all the rows that match").parse_next(input)?;
+    }
+    Ok(Form::Call(Call { function: first, arguments, distinct, over_all }))
+}
+
+pub fn type_name(input: &mut Input) -> Parsed<TypeName> {
+    let Name { mut text, span } = preceded(opt(("public", ".")), need(name, "a type")).parse_next(input)?;
+    if text == "character" && eat(input, "varying") {
+        text = "varchar".to_owned();
+    }
+    let number = of_kind(Kind::Number).verify_map(|token| token.text.parse().ok());
+    let length = opt(preceded("(", (need(number, "a length"), opt((",", of_kind(Kind::Number))), symbol(")"))));
+    let length = length.map(|found| found.map(|(length, ..)| length)).parse_next(input)?;
+    if text == "timestamp" && (eat(input, "with") || eat(input, "without")) {
+        (symbol("TIME"), symbol("ZONE")).parse_next(input)?;
+    }
+    Ok(TypeName { name: Name { text, span: since(span, input) }, length })
+}
+
+fn negated_if(negated: bool, inner: Expr) -> Expr {
+    if negated { Expr { span: inner.span, form: Form::Not(Box::new(inner)) } } else { inner }
+}
+
+fn nested(input: &mut Input, rule: fn(&mut Input) -> Parsed<Expr>) -> Parsed<Expr> {
+    deepen(input)?;
+    let inner = rule(input)?;
+    input.state -= 1;
+    Ok(inner)
+}
+
+fn deepen(input: &mut Input) -> Parsed<()> {
+    input.state += 1;
+    Ok(next(input).span.check_depth(input.state)?)
+}

@@ -1,0 +1,254 @@
+//! Text to [`syntax`](crate::syntax). What the grammar does not understand, it refuses.
+//!
+//! A rule that does not apply *misses*, and the next alternative is tried. Once a keyword has settled which rule
+//! applies, the rest is wrapped in [`need`], and a miss there becomes the error that the writer sees.
+
+mod definition;
+mod expression;
+mod statement;
+mod token;
+
+use winnow::Parser;
+use winnow::combinator::{opt, preceded, terminated};
+use winnow::error::ParserError;
+use winnow::stream::{Stateful, Stream, TokenSlice};
+use winnow::token::any;
+
+use self::token::{Kind, Token};
+use crate::TEXT_BYTES_MAX;
+use crate::error::{Checked, Mistake, Span, excerpt};
+use crate::syntax::{Definition, Expr, Name, Statement};
+
+/// PostgreSQL's limit.
+const NAME_BYTES_MAX: usize = 63;
+
+/// Words that are names only inside double quotes. PostgreSQL reserves each of them too.
+const RESERVED: [&str; 52] = [
+    "all",
+    "and",
+    "as",
+    "asc",
+    "case",
+    "cast",
+    "check",
+    "constraint",
+    "create",
+    "cross",
+    "default",
+    "desc",
+    "distinct",
+    "else",
+    "end",
+    "except",
+    "false",
+    "fetch",
+    "for",
+    "foreign",
+    "from",
+    "full",
+    "group",
+    "having",
+    "ilike",
+    "in",
+    "inner",
+    "intersect",
+    "into",
+    "is",
+    "join",
+    "left",
+    "like",
+    "limit",
+    "natural",
+    "not",
+    "null",
+    "offset",
+    "on",
+    "or",
+    "order",
+    "primary",
+    "references",
+    "returning",
+    "right",
+    "select",
+    "then",
+    "true",
+    "union",
+    "using",
+    "when",
+    "where",
+];
+
+pub fn statement(text: &str) -> Checked<Statement> {
+    whole(text, |input| {
+        let one = need(statement::statement, "SELECT, INSERT, UPDATE, DELETE, EXPLAIN, BEGIN, COMMIT or ROLLBACK");
+        terminated(one, opt(";")).parse_next(input)
+    })
+}
+
+pub fn definitions(text: &str) -> Checked<Vec<Definition>> {
+    whole(text, |input| {
+        let mut definitions = Vec::new();
+        loop {
+            while eat(input, ";") {}
+            if next(input).kind == Kind::End {
+                return Ok(definitions);
+            }
+            definitions
+                .push(need(definition::definition, "CREATE TABLE, CREATE INDEX or CREATE TYPE").parse_next(input)?);
+            if next(input).kind != Kind::End {
+                symbol(";").parse_next(input)?;
+            }
+        }
+    })
+}
+
+/// Expressions with commas between them.
+pub fn expressions(text: &str) -> Checked<Vec<Expr>> {
+    whole(text, |input| list(expression::value).parse_next(input))
+}
+
+fn whole<T>(text: &str, rule: impl FnOnce(&mut Input) -> Parsed<T>) -> Checked<T> {
+    if text.len() > TEXT_BYTES_MAX {
+        let problem = format!("the text is longer than {TEXT_BYTES_MAX} bytes");
+        return Err(Span::default().mistake(problem, "send it as several statements"));
+    }
+    let tokens = token::tokens(text)?;
+    let mut input = Stateful { input: TokenSlice::new(&tokens), state: 0 };
+    match rule(&mut input) {
+        Ok(parsed) if next(&input).kind == Kind::End => Ok(parsed),
+        Ok(_) | Err(Stop::Miss) => Err(expected(&input, "the end of the statement")),
+        Err(Stop::Wrong(mistake)) => Err(*mistake),
+    }
+}
+
+/// The tokens that remain, and how deeply the expression being read is nested.
+type Input<'t> = Stateful<TokenSlice<'t, Token<'t>>, usize>;
+type Parsed<T> = Result<T, Stop>;
+
+#[derive(Debug)]
+enum Stop {
+    Miss,
+    Wrong(Box<Mistake>),
+}
+
+impl From<Mistake> for Stop {
+    fn from(mistake: Mistake) -> Stop {
+        Stop::Wrong(Box::new(mistake))
+    }
+}
+
+impl<I: Stream> ParserError<I> for Stop {
+    type Inner = Stop;
+
+    fn from_input(_: &I) -> Stop {
+        Stop::Miss
+    }
+
+    fn is_backtrack(&self) -> bool {
+        matches!(self, Stop::Miss)
+    }
+
+    fn into_inner(self) -> Result<Stop, Stop> {
+        Ok(self)
+    }
+}
+
+fn need<'t, T>(mut rule: impl Parser<Input<'t>, T, Stop>, what: &'static str) -> impl Parser<Input<'t>, T, Stop> {
+    move |input: &mut Input<'t>| opt(rule.by_ref()).parse_next(input)?.ok_or_else(|| expected(input, what).into())
+}
+
+/// A keyword or symbol that must come next.
+fn symbol<'t>(text: &'static str) -> impl Parser<Input<'t>, (), Stop> {
+    move |input: &mut Input<'t>| {
+        if eat(input, text) { Ok(()) } else { Err(expected(input, &format!("`{text}`")).into()) }
+    }
+}
+
+/// Takes a keyword or symbol if it comes next.
+fn eat(input: &mut Input, text: &str) -> bool {
+    *next(input) == text && input.next_token().is_some()
+}
+
+/// One or more, with commas between.
+fn list<'t, T>(mut item: impl Parser<Input<'t>, T, Stop>) -> impl Parser<Input<'t>, Vec<T>, Stop> {
+    move |input: &mut Input<'t>| {
+        let mut items = vec![item.parse_next(input)?];
+        while eat(input, ",") {
+            items.push(item.parse_next(input)?);
+        }
+        Ok(items)
+    }
+}
+
+fn bracketed<'t, T>(inside: impl Parser<Input<'t>, T, Stop>) -> impl Parser<Input<'t>, T, Stop> {
+    preceded("(", terminated(inside, symbol(")")))
+}
+
+fn of_kind<'t>(kind: Kind) -> impl Parser<Input<'t>, &'t Token<'t>, Stop> {
+    any.verify(move |token: &&Token| token.kind == kind)
+}
+
+fn name(input: &mut Input) -> Parsed<Name> {
+    let token = next(input);
+    let text = match token.kind {
+        Kind::Word if !RESERVED.iter().any(|word| token == word) => token.text.to_ascii_lowercase(),
+        Kind::QuotedName => token.unquoted(),
+        _ => return Err(Stop::Miss),
+    };
+    if !(1..=NAME_BYTES_MAX).contains(&text.len()) {
+        return Err(token
+            .span
+            .mistake("this name is empty or too long", format!("use 1 to {NAME_BYTES_MAX} bytes"))
+            .into());
+    }
+    input.next_token();
+    Ok(Name { text, span: token.span })
+}
+
+fn column_name(input: &mut Input) -> Parsed<Name> {
+    need(name, "a column's name").parse_next(input)
+}
+
+fn column_names(input: &mut Input) -> Parsed<Vec<Name>> {
+    bracketed(list(column_name)).parse_next(input)
+}
+
+/// Everything lives in one schema, which PostgreSQL's tools call `public`.
+fn table_name(input: &mut Input) -> Parsed<Name> {
+    preceded(opt(("public", ".")), need(name, "a table's name")).parse_next(input)
+}
+
+fn next<'t>(input: &Input<'t>) -> &'t Token<'t> {
+    input.peek_token().expect("no rule takes the token that ends the list")
+}
+
+/// From `start` to the last token taken.
+fn since(start: Span, input: &Input) -> Span {
+    input.input.previous_tokens().next().map_or(start, |last| start.to(last.span))
+}
+
+fn expected(input: &Input, what: &str) -> Mistake {
+    let found = next(input);
+    let problem = match found.kind {
+        Kind::End => "the statement ends too soon".to_owned(),
+        _ => format!("`{}` is not understood here", excerpt(found.text)),
+    };
+    let lacking = LACKING.iter().find(|(word, _)| found == word);
+    found.span.mistake(problem, lacking.map_or_else(|| format!("expected {what}"), |(_, mend)| (*mend).to_owned()))
+}
+
+/// SQL that people reach for and Troth lacks, by the word at which the grammar stops.
+const LACKING: [(&str, &str); 12] = [
+    ("select", "there are no subqueries, and each statement ends with `;`: use a join, or two statements"),
+    ("with", "there are no subqueries: use a join, or two statements"),
+    ("union", "ask each query by itself, or join their conditions with OR"),
+    ("except", "use a LEFT JOIN, and keep the rows where it found nothing"),
+    ("intersect", "use a JOIN"),
+    ("right", "swap the tables and use LEFT JOIN"),
+    ("full", "only JOIN and LEFT JOIN can be proven"),
+    ("cross", "join on equal columns: JOIN b ON b.x = a.y"),
+    ("natural", "name the columns: JOIN b ON b.x = a.y"),
+    ("ilike", "use LIKE, which tells upper case from lower"),
+    ("returning", "read the rows back with SELECT"),
+    ("fetch", "use LIMIT"),
+];

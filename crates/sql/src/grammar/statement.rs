@@ -1,0 +1,136 @@
+//! Queries, writes, and the words that begin and end a transaction.
+
+use winnow::Parser;
+use winnow::combinator::{alt, opt, preceded, repeat, terminated};
+
+use super::expression::{sum, value};
+use super::{
+    Input, Parsed, bracketed, column_name, column_names, eat, list, name, need, next, since, symbol, table_name,
+};
+use crate::syntax::{
+    Assigned, Delete, Expr, Insert, Item, Join, Name, Order, Select, Source, Statement, SystemTime, Update,
+};
+
+pub fn statement(input: &mut Input) -> Parsed<Statement> {
+    let noise = || opt(alt(("transaction", "work")));
+    // Every transaction is serializable, so to ask for that changes nothing.
+    let serializable = opt(("isolation", "level", "serializable"));
+    alt((
+        select.map(Statement::Select),
+        preceded("explain", need(select, "SELECT")).map(Statement::Explain),
+        insert.map(Statement::Insert),
+        update.map(Statement::Update),
+        delete.map(Statement::Delete),
+        (alt(("begin", "start")), noise(), serializable).map(|_| Statement::Begin),
+        (alt(("commit", "end")), noise()).map(|_| Statement::Commit),
+        (alt(("rollback", "abort")), noise()).map(|_| Statement::Rollback),
+    ))
+    .parse_next(input)
+}
+
+fn select(input: &mut Input) -> Parsed<Select> {
+    let start = next(input).span;
+    let distinct = |input: &mut Input| -> Parsed<bool> { Ok(!eat(input, "all") && eat(input, "distinct")) };
+    let distinct = preceded("select", distinct).parse_next(input)?;
+    let items = list(item).parse_next(input)?;
+    let from = preceded(symbol("FROM"), source).parse_next(input)?;
+    if *next(input) == "," {
+        return Err(next(input).span.mistake("tables cannot be listed", "write JOIN b ON b.x = a.y").into());
+    }
+    let joins = repeat(0.., join).parse_next(input)?;
+    let filter = filter(input)?;
+    let group_by = opt(preceded(("group", symbol("BY")), list(value))).parse_next(input)?.unwrap_or_default();
+    let having = opt(preceded("having", value)).parse_next(input)?;
+    let order_by = opt(preceded(("order", symbol("BY")), list(order))).parse_next(input)?.unwrap_or_default();
+    // LIMIT and OFFSET may come in either order.
+    let mut offset = opt(preceded("offset", sum));
+    let early_offset = offset.parse_next(input)?;
+    let limit = opt(preceded("limit", alt(("all".map(|_| None), sum.map(Some))))).parse_next(input)?.flatten();
+    let offset = if early_offset.is_some() { early_offset } else { offset.parse_next(input)? };
+    Ok(Select {
+        distinct,
+        items,
+        from,
+        joins,
+        filter,
+        group_by,
+        having,
+        order_by,
+        limit,
+        offset,
+        span: since(start, input),
+    })
+}
+
+fn item(input: &mut Input) -> Parsed<Item> {
+    let start = next(input).span;
+    if let Some(table) = opt(terminated(opt(terminated(name, ".")), "*")).parse_next(input)? {
+        return Ok(Item::Star { table, span: since(start, input) });
+    }
+    Ok(Item::Value { value: value(input)?, alias: alias(input)? })
+}
+
+fn alias(input: &mut Input) -> Parsed<Option<Name>> {
+    opt(alt((preceded("as", need(name, "a name, in double quotes if it is a keyword")), name))).parse_next(input)
+}
+
+fn source(input: &mut Input) -> Parsed<Source> {
+    let (table, time, alias) = (table_name, opt(system_time), alias).parse_next(input)?;
+    // The standard puts the alias last, but many people put it first.
+    let time = if time.is_some() { time } else { opt(system_time).parse_next(input)? };
+    Ok(Source { table, alias, time })
+}
+
+fn system_time(input: &mut Input) -> Parsed<SystemTime> {
+    let as_of = || {
+        let moment = alt((preceded("height", sum).map(SystemTime::AsOfHeight), sum.map(SystemTime::AsOfTime)));
+        preceded(("as", "of"), moment)
+    };
+    let choice = need(alt(("all".map(|_| SystemTime::All), as_of())), "AS OF HEIGHT n, AS OF 'time' or ALL");
+    alt((preceded(("for", symbol("SYSTEM_TIME")), choice), as_of())).parse_next(input)
+}
+
+fn join(input: &mut Input) -> Parsed<Join> {
+    let left = ("left", opt("outer"), symbol("JOIN")).value(true);
+    let left = alt((left, ("inner", symbol("JOIN")).value(false), "join".value(false))).parse_next(input)?;
+    let (source, (), on) = (source, symbol("ON"), value).parse_next(input)?;
+    Ok(Join { left, source, on })
+}
+
+fn filter(input: &mut Input) -> Parsed<Option<Expr>> {
+    opt(preceded("where", value)).parse_next(input)
+}
+
+pub fn order(input: &mut Input) -> Parsed<Order> {
+    let by = value(input)?;
+    let descending = !eat(input, "asc") && eat(input, "desc");
+    let place = need(alt(("first".value(true), "last".value(false))), "FIRST or LAST");
+    Ok(Order { by, descending, nulls_first: opt(preceded("nulls", place)).parse_next(input)? })
+}
+
+fn insert(input: &mut Input) -> Parsed<Insert> {
+    let table = preceded(("insert", symbol("INTO")), table_name).parse_next(input)?;
+    let columns = opt(column_names).parse_next(input)?;
+    let row = |input: &mut Input| {
+        let start = next(input).span;
+        let values = need(bracketed(list(assigned)), "a row's values, in brackets").parse_next(input)?;
+        Ok((values, since(start, input)))
+    };
+    Ok(Insert { table, columns, rows: preceded(symbol("VALUES"), list(row)).parse_next(input)? })
+}
+
+fn update(input: &mut Input) -> Parsed<Update> {
+    let table = preceded("update", table_name).parse_next(input)?;
+    let set = preceded(symbol("SET"), list((column_name, preceded(symbol("="), assigned)))).parse_next(input)?;
+    Ok(Update { table, set, filter: filter(input)? })
+}
+
+fn assigned(input: &mut Input) -> Parsed<Assigned> {
+    let span = next(input).span;
+    if eat(input, "default") { Ok(Assigned::Default(span)) } else { value(input).map(Assigned::Value) }
+}
+
+fn delete(input: &mut Input) -> Parsed<Delete> {
+    let table = preceded(("delete", symbol("FROM")), table_name).parse_next(input)?;
+    Ok(Delete { table, filter: filter(input)? })
+}

@@ -1,0 +1,57 @@
+//! SQL text to what the rest of Troth speaks. It runs on the phone, or a server could answer another question.
+//!
+//! Text goes through three stages:
+//! 1. `grammar` reads it into `syntax`, and refuses what it does not understand.
+//! 2. `bind` looks up names and checks types, which gives [`Formula`]s.
+//! 3. `pushdown` moves all that it soundly can into scans, where summaries prove it cheaply. What is left of the
+//!    [`Plan`] is done on the phone.
+//!
+//! A [`Schema`] reads schema files into a catalogue, and a [`Splitter`] cuts a stream of text into statements.
+
+mod bind;
+mod error;
+mod formula;
+mod grammar;
+mod operand;
+mod plan;
+mod pushdown;
+mod schema;
+mod split;
+mod syntax;
+
+use troth_model::{Catalogue, Datum, Key, Statement, Table};
+
+pub use error::SqlError;
+pub use formula::Formula;
+pub use operand::{Kind, Operand};
+pub use plan::{Aggregate, Aggregation, Function, Heading, Join, Plan, SortKey, Source, Window};
+pub use schema::Schema;
+pub use split::Splitter;
+
+/// The longest statement or schema file.
+pub const TEXT_BYTES_MAX: usize = 1 << 20;
+
+/// What one statement asks for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Command {
+    Select(Plan),
+    Explain(Plan),
+    Write(Statement),
+    Begin,
+    Commit,
+    Rollback,
+}
+
+/// Reads one statement, with or without its `;`. `$1` is the first of `parameters`.
+/// A parameter that is text takes the type of what it meets, as a quoted literal does.
+pub fn parse(text: &str, parameters: &[Datum], catalogue: &Catalogue) -> Result<Command, SqlError> {
+    let command = grammar::statement(text).and_then(|statement| bind::command(&statement, parameters, catalogue));
+    command.map_err(|mistake| mistake.within(text))
+}
+
+/// Reads the `key` of one of the table's indexes.
+pub fn index_key(text: &str, table: &Table) -> Result<Key, SqlError> {
+    let written = if text.is_empty() { Ok(Vec::new()) } else { grammar::expressions(text) };
+    let parts = written.and_then(|written| schema::key::parts(&written, table));
+    parts.map(|parts| Key::new(table, parts)).map_err(|mistake| mistake.within(text))
+}

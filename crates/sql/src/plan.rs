@@ -1,0 +1,126 @@
+//! A SELECT, ready to run: the scans to have proven, and what the phone then does with their rows.
+
+use std::ops::Range;
+
+use troth_model::{ColumnId, Moment, Scan};
+
+use crate::{Formula, Kind};
+
+/// The fields are in the order in which rows meet them.
+///
+/// Up to `aggregation`, a formula reads a *joined row*: every table's columns, side by side. After it, a formula reads
+/// a group's aggregates followed by its keys.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Plan {
+    pub as_of: Moment,
+    /// In the order in which they are read. Never empty.
+    pub sources: Vec<Source>,
+    /// The part of WHERE that no scan could take.
+    pub filter: Formula,
+    pub aggregation: Option<Aggregation>,
+    pub windows: Vec<Window>,
+    /// One for each heading. A window's is NULL until its total is known.
+    pub outputs: Vec<Formula>,
+    pub headings: Vec<Heading>,
+    pub distinct: bool,
+    /// What the phone sorts by. Empty if no order is asked for, or if the only scan's order is all it takes.
+    pub order: Vec<SortKey>,
+    /// Whether the first source is read in its scan's order, so that rows from a later batch of it sort later.
+    pub read_in_order: bool,
+    pub offset: u64,
+    pub limit: Option<u64>,
+}
+
+/// One table of the FROM clause.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Source {
+    pub name: String,
+    /// If it asks for totals and no rows, each group stands for its rows: it is read as one row that holds only the
+    /// grouped columns, and counts as many times as it has rows.
+    pub scan: Scan,
+    /// Where its columns lie in a joined row.
+    pub slots: Range<usize>,
+    pub join: Join,
+}
+
+/// How a source's rows meet the joined rows so far. The first source has no keys.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Join {
+    /// Each column of this source must equal that slot of the joined row.
+    pub keys: Vec<(ColumnId, usize)>,
+    /// The part of ON that is neither a key nor in the scan.
+    pub on: Formula,
+    /// Whether a joined row that meets none goes on, with NULLs.
+    pub left: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Aggregation {
+    /// With no keys there is exactly one group, even of no rows.
+    pub keys: Vec<Formula>,
+    pub aggregates: Vec<Aggregate>,
+    pub having: Formula,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Aggregate {
+    pub function: Function,
+    /// For `COUNT(*)`, a constant.
+    pub argument: Formula,
+    pub distinct: bool,
+    /// Which measures of a scan's totals stand in for the argument. A mean has two: the sum, then the count.
+    pub measures: Range<usize>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Function {
+    Count,
+    Sum,
+    Min,
+    Max,
+    Mean,
+}
+
+/// `aggregate OVER ()`: a total of all the rows, shown on each.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Window {
+    pub output: usize,
+    pub aggregate: Aggregate,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Heading {
+    pub name: String,
+    pub kind: Kind,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SortKey {
+    pub by: Formula,
+    pub descending: bool,
+    pub nulls_first: bool,
+}
+
+impl Plan {
+    /// How many slots a joined row has.
+    pub fn width(&self) -> usize {
+        self.sources.iter().map(|source| source.slots.len()).sum()
+    }
+
+    /// Whether the windows' totals are proven by the only scan, beside its rows. Otherwise the phone adds them up.
+    pub fn totals_come_with_rows(&self) -> bool {
+        self.sources[0].scan.rows.is_some() && self.sources[0].scan.totals.is_some()
+    }
+
+    /// How many rows, from the first, decide the answer.
+    pub fn rows_needed(&self) -> Option<u64> {
+        self.limit.map(|limit| limit.saturating_add(self.offset))
+    }
+}
+
+impl Source {
+    /// The column of this source that lies at `slot`.
+    pub fn column_at(&self, slot: usize) -> Option<ColumnId> {
+        self.slots.contains(&slot).then(|| ColumnId((slot - self.slots.start) as u8))
+    }
+}

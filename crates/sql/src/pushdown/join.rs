@@ -1,0 +1,107 @@
+//! Decides where each part of WHERE and ON is applied, and which table is read first.
+
+use std::mem;
+
+use troth_model::{ColumnId, Comparison, Condition, Table, Type, system};
+
+use super::Lowering;
+use crate::{Formula, Operand, Plan, Source};
+
+/// The source at this place in the FROM clause is not joined on equal columns.
+pub struct NoKey(pub usize);
+
+pub fn place_conditions(plan: &mut Plan, tables: &mut Vec<&Table>) -> Result<(), NoKey> {
+    let mut filters = Vec::new();
+    mem::replace(&mut plan.filter, Formula::TRUE).split_into(&mut filters);
+    for n in 1..plan.sources.len() {
+        let (earlier, [source, ..]) = plan.sources.split_at_mut(n) else { unreachable!("n is in range") };
+        let mut on = Vec::new();
+        mem::replace(&mut source.join.on, Formula::TRUE).split_into(&mut on);
+        if !on.iter().any(|part| key(part, source, earlier).is_some()) {
+            return Err(NoKey(n));
+        }
+        // If WHERE drops every row that found no partner, the join may as well be an inner one.
+        let drops_unmatched =
+            |part: &Formula| part.reads_only(&|slot| source.slots.contains(&slot)) && !part.holds(&[] as &[Operand]);
+        source.join.left &= !filters.iter().any(drops_unmatched);
+        if source.join.left {
+            on.retain(|part| !take_condition(source, part) && !take_key(source, earlier, part));
+            source.join.on = Formula::And(on);
+        } else {
+            filters.extend(on);
+        }
+    }
+
+    copy_across_keys(&mut filters);
+    filters.retain(|part| !plan.sources.iter_mut().any(|source| !source.join.left && take_condition(source, part)));
+    if plan.sources.iter().all(|source| !source.join.left) {
+        start_with_narrowest(&mut plan.sources, tables, &filters);
+    }
+    for n in 1..plan.sources.len() {
+        let (earlier, [source, ..]) = plan.sources.split_at_mut(n) else { unreachable!("n is in range") };
+        filters.retain(|part| source.join.left || !take_key(source, earlier, part));
+    }
+    plan.filter = Formula::And(filters);
+    Ok(())
+}
+
+fn take_condition(source: &mut Source, part: &Formula) -> bool {
+    let Condition::And(conditions) = &mut source.scan.condition else { unreachable!("a scan starts as TRUE") };
+    let lowered = Lowering(source.slots.clone()).condition(part);
+    lowered.map(|condition| conditions.push(condition)).is_some()
+}
+
+fn take_key(source: &mut Source, earlier: &[Source], part: &Formula) -> bool {
+    key(part, source, earlier).map(|key| source.join.keys.push(key)).is_some()
+}
+
+/// If `part` says that a column of `source` equals one of an earlier source: that column, and the other's slot.
+fn key(part: &Formula, source: &Source, earlier: &[Source]) -> Option<(ColumnId, usize)> {
+    equal_slots(part)?.into_iter().find_map(|(own, other)| {
+        source.column_at(own).filter(|_| earlier.iter().any(|source| source.slots.contains(&other))).zip(Some(other))
+    })
+}
+
+/// Both ways round.
+fn equal_slots(part: &Formula) -> Option<[(usize, usize); 2]> {
+    let Formula::Compare(Comparison::Equal, sides) = part else { return None };
+    let [Formula::Slot(a), Formula::Slot(b)] = **sides else { return None };
+    Some([(a, b), (b, a)])
+}
+
+/// `a.x = b.y AND b.y = 7` implies `a.x = 7`, which spares reading all of `a`.
+fn copy_across_keys(filters: &mut Vec<Formula>) {
+    let pairs = filters.iter().filter_map(equal_slots).flatten().take(2 * troth_model::Query::SCANS_MAX);
+    let copies = pairs.filter_map(|(from, to)| {
+        let pins = |part: &&Formula| matches!(part, Formula::Compare(Comparison::Equal, _) if matches!(part.parts(), [Formula::Slot(slot), Formula::Constant(_)] if *slot == from));
+        let mut copy = filters.iter().find(pins)?.clone();
+        copy.parts_mut()[0] = Formula::Slot(to);
+        Some(copy)
+    });
+    filters.extend(copies.collect::<Vec<_>>());
+}
+
+/// A phone has no statistics, so tables are read as written unless the conditions plainly favour a later one.
+fn start_with_narrowest(sources: &mut [Source], tables: &mut [&Table], filters: &[Formula]) {
+    let narrowest = (0..sources.len()).rev().max_by_key(|&n| narrowness(&sources[n], tables[n]));
+    for n in 0..sources.len() {
+        let is_joined = |next: &usize| filters.iter().any(|part| key(part, &sources[*next], &sources[..n]).is_some());
+        let next = if n == 0 { narrowest } else { (n..sources.len()).find(is_joined) };
+        let next = next.expect("every source is joined to an earlier one, so all are connected");
+        sources[n..=next].rotate_right(1);
+        tables[n..=next].rotate_right(1);
+    }
+}
+
+/// Whether some column of many values is pinned to few, and whether there is any condition at all.
+fn narrowness(source: &Source, table: &Table) -> (bool, bool) {
+    let (mut pinned, mut conditioned) = (false, false);
+    source.scan.condition.for_each_conjunct(&mut |condition| {
+        conditioned = true;
+        if let Condition::Compare(column, Comparison::Equal, _) | Condition::In(column, _) = condition {
+            pinned |= !matches!(table.columns[column.index()].kind, Type::Boolean | Type::Enum { .. });
+        }
+    });
+    // The network's own tables grow with every block, and are indexed for little but being joined to.
+    (pinned && !table.name.starts_with(system::PREFIX), conditioned)
+}

@@ -1,0 +1,137 @@
+//! A formula in the smaller language that scans and statements speak, if it can be said there.
+
+use std::ops::Range;
+
+use troth_model::{ColumnId, Comparison, Condition, Expression, Operator, Value};
+
+use crate::{Formula, Operand};
+
+/// A longer list on anything but a column would repeat that expression too often, and is left to the phone.
+const SPELT_OUT_MAX: usize = 128;
+
+/// The slots of the one table that the result may mention.
+pub struct Lowering(pub Range<usize>);
+
+impl Lowering {
+    pub fn condition(&self, formula: &Formula) -> Option<Condition> {
+        let all = |parts: &[Formula]| parts.iter().map(|part| self.condition(part)).collect::<Option<_>>();
+        Some(match formula {
+            Formula::And(parts) => Condition::And(all(parts)?),
+            Formula::Or(parts) => Condition::Or(all(parts)?),
+            Formula::Not(inner) => Condition::Not(Box::new(self.condition(inner)?)),
+            Formula::Slot(_) => Condition::equal(self.column(formula)?, Value::Int(1)),
+            Formula::Constant(constant) => match constant.truth() {
+                Some(true) => Condition::TRUE,
+                Some(false) => Condition::Or(Vec::new()),
+                None => Condition::equal(ColumnId::SINCE, Value::Null),
+            },
+            Formula::IsNull(value) => Condition::IsNull(self.column(value)?),
+            Formula::Like(text, pattern) => Condition::Like(self.column(text)?, pattern.clone()),
+            Formula::In(value, list) => self.among(value, list)?,
+            Formula::Compare(comparison, sides) => match &**sides {
+                [value, Formula::Constant(constant)] => self.compare(value, *comparison, constant)?,
+                [Formula::Constant(constant), value] => self.compare(value, mirrored(*comparison), constant)?,
+                [left, right] => Condition::Formula(self.expression(left)?, *comparison, self.expression(right)?),
+            },
+            _ => return None,
+        })
+    }
+
+    pub fn expression(&self, formula: &Formula) -> Option<Expression> {
+        let inner = |part| self.expression(part).map(Box::new);
+        Some(match formula {
+            Formula::Slot(_) => Expression::Column(self.column(formula)?),
+            Formula::Constant(constant) => Expression::Value(constant.to_value()?),
+            Formula::Arithmetic(operator, sides) => {
+                Expression::Arithmetic(*operator, inner(&sides[0])?, inner(&sides[1])?)
+            }
+            Formula::StartOf(period, time) => Expression::StartOf(*period, inner(time)?),
+            // A boolean is held as 0 or 1.
+            Formula::Not(truth) => {
+                Expression::Arithmetic(Operator::Subtract, Box::new(Expression::Value(1.into())), inner(truth)?)
+            }
+            _ => return None,
+        })
+    }
+
+    /// The column that `formula` is, if it is just that.
+    pub fn column(&self, formula: &Formula) -> Option<ColumnId> {
+        let Formula::Slot(slot) = formula else { return None };
+        self.0.contains(slot).then(|| ColumnId((slot - self.0.start) as u8))
+    }
+
+    fn among(&self, value: &Formula, list: &[Operand]) -> Option<Condition> {
+        if let Some((column, values)) = self.column(value).zip(list.iter().map(Operand::to_value).collect()) {
+            return Some(Condition::among(column, values));
+        }
+        let equalities = list.iter().map(|constant| self.compare(value, Comparison::Equal, constant));
+        (list.len() <= SPELT_OUT_MAX).then(|| equalities.collect::<Option<_>>().map(Condition::Or))?
+    }
+
+    fn compare(&self, value: &Formula, comparison: Comparison, constant: &Operand) -> Option<Condition> {
+        if let Some((column, constant)) = self.column(value).zip(constant.to_value()) {
+            return Some(Condition::Compare(column, comparison, constant));
+        }
+        let range = if let Operand::Int(n) = constant { self.range(value, comparison, *n) } else { None };
+        range.or_else(|| {
+            Some(Condition::Formula(self.expression(value)?, comparison, Expression::Value(constant.to_value()?)))
+        })
+    }
+
+    /// `month(at) = '2026-03-01'` and `height(_since) > 7` are ranges of their columns, and summaries prune those.
+    fn range(&self, value: &Formula, comparison: Comparison, n: i128) -> Option<Condition> {
+        let (reaches, passes) = (self.at_least(value, n)?, self.at_least(value, n.checked_add(1)?)?);
+        let not = |condition| Condition::Not(Box::new(condition));
+        let short_of = |condition| match condition {
+            Condition::Compare(column, Comparison::GreaterOrEqual, edge) => {
+                Condition::Compare(column, Comparison::Less, edge)
+            }
+            other => not(other),
+        };
+        Some(match comparison {
+            Comparison::Less => short_of(reaches),
+            Comparison::LessOrEqual => short_of(passes),
+            Comparison::Equal => Condition::And(vec![reaches, short_of(passes)]),
+            Comparison::NotEqual => Condition::Or(vec![short_of(reaches), passes]),
+            Comparison::GreaterOrEqual => reaches,
+            Comparison::Greater => passes,
+        })
+    }
+
+    /// `value >= n` as a bound on one column, if `value` never falls as that column rises.
+    fn at_least(&self, value: &Formula, n: i128) -> Option<Condition> {
+        let narrowed = |n: i128| n.clamp(i64::MIN.into(), i64::MAX.into()) as i64;
+        let (column, edge) = match value {
+            Formula::StartOf(period, time) => {
+                let start = period.start(narrowed(n));
+                // Only a time is sure to lie within the calendar, but an integer outside it is clamped to its ends.
+                if !troth_model::time::SECONDS.contains(&narrowed(n).saturating_sub(1))
+                    || period.next(start) > *troth_model::time::SECONDS.end()
+                {
+                    return None;
+                }
+                (self.column(time)?, if n == start.into() { start } else { period.next(start) }.into())
+            }
+            // Division rounds towards zero, so this holds only because versions are never negative.
+            Formula::Arithmetic(Operator::Divide, sides) => match (self.column(&sides[0])?, &sides[1]) {
+                (column @ (ColumnId::SINCE | ColumnId::UNTIL), Formula::Constant(Operand::Int(divisor @ 1..))) => {
+                    (column, n.saturating_mul(*divisor))
+                }
+                _ => return None,
+            },
+            _ => (self.column(value)?, n),
+        };
+        let comparison = if edge > i64::MAX.into() { Comparison::Greater } else { Comparison::GreaterOrEqual };
+        Some(Condition::Compare(column, comparison, narrowed(edge).into()))
+    }
+}
+
+fn mirrored(comparison: Comparison) -> Comparison {
+    match comparison {
+        Comparison::Less => Comparison::Greater,
+        Comparison::LessOrEqual => Comparison::GreaterOrEqual,
+        Comparison::GreaterOrEqual => Comparison::LessOrEqual,
+        Comparison::Greater => Comparison::Less,
+        Comparison::Equal | Comparison::NotEqual => comparison,
+    }
+}

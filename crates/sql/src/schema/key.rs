@@ -1,0 +1,78 @@
+//! An index's key: from syntax to parts, and back to the text that the catalogue keeps.
+
+use troth_model::{KeyPart, Table, Term, Type};
+
+use crate::bind::{Binder, period};
+use crate::error::Checked;
+use crate::syntax::{Call, Expr, Form};
+use crate::{Formula, Kind};
+
+/// Each part takes at least nine of a key's bytes, and there must be room for text and the primary key.
+const PARTS_MAX: usize = 16;
+
+pub fn parts(written: &[Expr], table: &Table) -> Checked<Vec<KeyPart>> {
+    if let Some(extra) = written.get(PARTS_MAX) {
+        return Err(extra.span.mistake(format!("a key has at most {PARTS_MAX} parts"), "move the rest to INCLUDE"));
+    }
+    let part = |written: &Expr| match called(written) {
+        Some(("interleave", [first, second])) => Ok(KeyPart::Interleave(axis(first, table)?, axis(second, table)?)),
+        _ => term(written, table).map(KeyPart::One),
+    };
+    written.iter().map(part).collect()
+}
+
+/// Spelt one way, so that the catalogue's hash does not depend on how the file was laid out.
+pub fn text(parts: &[KeyPart], table: &Table) -> String {
+    let spelt = |term: Term| {
+        let name = &table.columns[term.column().index()].name;
+        let is_plain = matches!(crate::grammar::expressions(name).as_deref(), Ok([Expr { form: Form::Column { name: read, .. }, .. }]) if read.text == *name);
+        let column = if is_plain { name.clone() } else { format!("\"{}\"", name.replace('"', "\"\"")) };
+        match term {
+            Term::Column(_) => column,
+            Term::Period(period, _) => format!("{}({column})", crate::bind::period_name(period)),
+            Term::Magnitude(_) => format!("magnitude({column})"),
+        }
+    };
+    let parts = parts.iter().map(|part| match *part {
+        KeyPart::One(term) => spelt(term),
+        KeyPart::Interleave(first, second) => format!("interleave({}, {})", spelt(first), spelt(second)),
+    });
+    parts.collect::<Vec<_>>().join(", ")
+}
+
+fn axis(written: &Expr, table: &Table) -> Checked<Term> {
+    let term = term(written, table)?;
+    if table.columns[term.column().index()].kind.holds_bytes() {
+        return Err(written.span.mistake("only numbers and times can be interleaved", "give it a part of its own"));
+    }
+    Ok(term)
+}
+
+fn term(written: &Expr, table: &Table) -> Checked<Term> {
+    let mut binder = Binder::new(&[]);
+    let columns = crate::pushdown::Lowering(binder.see(&table.name, table));
+    let of_type = |formula: &Formula, kind: Type| {
+        columns.column(formula).filter(|column| table.columns[column.index()].kind == kind)
+    };
+    let term = match called(written) {
+        Some(("magnitude", [number])) => {
+            of_type(&binder.value(number, &Kind::TEXT)?.0, Type::Integer).map(Term::Magnitude)
+        }
+        Some((name, _)) if name != "date_trunc" && period(name).is_none() => None,
+        _ => match binder.value(written, &Kind::TEXT)?.0 {
+            Formula::StartOf(period, time) => of_type(&time, Type::Time).map(|column| Term::Period(period, column)),
+            other => columns.column(&other).map(Term::Column),
+        },
+    };
+    let mend = "use a column, month(time) or another period, magnitude(integer), or interleave of two of those";
+    term.ok_or_else(|| written.span.mistake("an index cannot be ordered by this", mend))
+}
+
+fn called(written: &Expr) -> Option<(&str, &[Expr])> {
+    match &written.form {
+        Form::Call(Call { function, arguments: Some(arguments), distinct: false, over_all: false }) => {
+            Some((&function.text, arguments))
+        }
+        _ => None,
+    }
+}

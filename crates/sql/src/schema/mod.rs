@@ -1,0 +1,160 @@
+//! Schema files to a catalogue. A constraint that servers could not enforce is refused, never ignored.
+
+pub mod key;
+mod table;
+
+use troth_model::{Catalogue, ColumnId, KeyPart, Table, Term, Type, system, wire};
+
+use crate::bind::find_table;
+use crate::error::{Checked, Span};
+use crate::syntax::{CreateIndex, Definition, Name, TypeName};
+use crate::{SqlError, bind, grammar};
+
+/// A catalogue in the making. Later files may use the types and tables of earlier ones.
+#[derive(Clone, Debug)]
+pub struct Schema {
+    tables: Vec<Table>,
+    enumerations: Vec<Type>,
+}
+
+impl Default for Schema {
+    fn default() -> Schema {
+        Schema { tables: system::tables(), enumerations: Vec::new() }
+    }
+}
+
+impl Schema {
+    pub fn new() -> Schema {
+        Schema::default()
+    }
+
+    /// Adds all of one file's definitions, or none.
+    pub fn read(&mut self, text: &str) -> Result<(), SqlError> {
+        *self = self.clone().with(text).map_err(|mistake| mistake.within(text))?;
+        Ok(())
+    }
+
+    pub fn finish(self) -> Catalogue {
+        Catalogue::new(self.tables)
+    }
+
+    fn with(mut self, text: &str) -> Checked<Schema> {
+        for definition in grammar::definitions(text)? {
+            let name = match &definition {
+                Definition::Enumeration { name, labels } => self.create_enumeration(name, labels).map(|()| name),
+                Definition::Table(table) => self.create_table(table).map(|()| &table.name),
+                Definition::Index(index) => self.create_index(index).map(|()| &index.table),
+            }?;
+            if wire::encode(&self.tables).len() > Catalogue::BYTES_MAX {
+                return Err(name.span.mistake("the schema has grown too large to send to a phone", "declare less"));
+            }
+        }
+        Ok(self)
+    }
+
+    fn create_enumeration(&mut self, name: &Name, written: &[Name]) -> Checked<()> {
+        let as_type = TypeName { name: name.clone(), length: None };
+        if self.find_type(&as_type).is_ok() {
+            return Err(taken("type", name));
+        }
+        let mut seen = std::collections::BTreeSet::new();
+        if let Some(repeated) = written.iter().find(|label| !seen.insert(&label.text)) {
+            return Err(taken("label", repeated));
+        }
+        let labels = written.iter().map(|label| label.text.clone()).collect();
+        self.enumerations.push(Type::Enum { name: name.text.clone(), labels });
+        Ok(())
+    }
+
+    fn find_type(&self, written: &TypeName) -> Checked<Type> {
+        let is_named = |kind: &&Type| matches!(kind, Type::Enum { name, .. } if *name == written.name.text);
+        self.enumerations.iter().find(is_named).cloned().map_or_else(|| built_in_type(written), Ok)
+    }
+
+    fn create_index(&mut self, index: &CreateIndex) -> Checked<()> {
+        if let Some(name) = index.name.as_ref().filter(|name| self.has_index(&name.text)) {
+            return if index.if_not_exists { Ok(()) } else { Err(taken("index", name)) };
+        }
+        let (id, table) = find_table(&self.tables, &index.table)?;
+        refuse_system_name(&index.table)?;
+        let mut table = table.clone();
+        let parts = key::parts(&index.key, &table)?;
+        let include = bind::find_columns(&table, &index.include)?;
+        let name = self.add_index(&mut table, index.name.as_ref(), &parts, &include, index.table.span)?;
+        if index.unique {
+            let columns = parts.iter().zip(&index.key).map(|(part, written)| match part {
+                KeyPart::One(Term::Column(column)) => Ok(*column),
+                _ => Err(written.span.mistake("only plain columns can be unique", "drop UNIQUE")),
+            });
+            let kind = troth_model::RuleKind::Unique(columns.collect::<Checked<_>>()?);
+            table.rules.push(troth_model::Rule { name, kind });
+        }
+        self.tables[usize::from(id.0)] = table;
+        Ok(())
+    }
+
+    /// Returns the index's name.
+    fn add_index(
+        &self,
+        table: &mut Table,
+        name: Option<&Name>,
+        parts: &[KeyPart],
+        include: &[ColumnId],
+        span: Span,
+    ) -> Checked<String> {
+        if table.indexes.len() == Catalogue::INDEXES_MAX {
+            return Err(span.mistake(format!("a table has at most {} indexes", Catalogue::INDEXES_MAX), "drop one"));
+        }
+        let mut columns: Vec<_> = parts.iter().flat_map(|part| part.terms()).map(Term::column).collect();
+        let is_taken = |name: &str| self.has_index(name) || table.indexes.iter().any(|index| index.name == name);
+        let name = match name {
+            Some(name) if is_taken(&name.text) => return Err(taken("index", name)),
+            Some(name) => name.text.clone(),
+            None => fresh_name(table, &columns, "idx", is_taken),
+        };
+        columns.extend(include);
+        table.add_index(&name, &key::text(parts, table), &columns);
+        Ok(name)
+    }
+
+    fn has_index(&self, name: &str) -> bool {
+        self.tables.iter().flat_map(|table| &table.indexes).any(|index| index.name == name)
+    }
+}
+
+/// Every integer is 64 bits wide, and every time is in UTC.
+pub fn built_in_type(TypeName { name, length }: &TypeName) -> Checked<Type> {
+    let mend = match (name.text.as_str(), length) {
+        ("bigint" | "int8" | "integer" | "int" | "int4" | "smallint" | "int2", None) => return Ok(Type::Integer),
+        ("text", None) | ("varchar", None | Some(1..)) => return Ok(Type::Text { chars_max: *length }),
+        ("boolean" | "bool", None) => return Ok(Type::Boolean),
+        ("timestamptz" | "timestamp", None | Some(0)) => return Ok(Type::Time),
+        ("bytea", None) => return Ok(Type::Bytes),
+        ("serial" | "bigserial" | "smallserial", _) => "use BIGINT: writers choose their own ids",
+        ("numeric" | "decimal" | "real" | "double" | "float" | "float4" | "float8" | "money", _) => {
+            "use BIGINT, and count in the smallest unit"
+        }
+        _ => "use BIGINT, TEXT, VARCHAR(n), BOOLEAN, TIMESTAMPTZ, BYTEA, or an enumeration declared before",
+    };
+    Err(name.span.mistake(format!("the type `{}` is not one that a column can have", name.text), mend))
+}
+
+/// As PostgreSQL would name it: `entries_fund_idx`, then `entries_fund_idx1`.
+fn fresh_name(table: &Table, columns: &[ColumnId], suffix: &str, is_taken: impl Fn(&str) -> bool) -> String {
+    let columns: String = columns.iter().map(|column| format!("_{}", table.columns[column.index()].name)).collect();
+    let stem = format!("{}{columns}_{suffix}", table.name);
+    let mut names = std::iter::once(stem.clone()).chain((1..).map(|n| format!("{stem}{n}")));
+    names.find(|name| !is_taken(name)).expect("the names never run out")
+}
+
+fn refuse_system_name(name: &Name) -> Checked<()> {
+    if name.text.starts_with(system::PREFIX) {
+        let problem = format!("tables whose names start with {} are the network's own", system::PREFIX);
+        return Err(name.span.mistake(problem, "use another name"));
+    }
+    Ok(())
+}
+
+fn taken(what: &str, name: &Name) -> crate::error::Mistake {
+    name.span.mistake(format!("the {what} `{}` exists already", crate::error::excerpt(&name.text)), "use another name")
+}

@@ -1,0 +1,215 @@
+//! What the text says, before any name is looked up. Whatever an error may point at carries its span.
+
+use troth_model::{Comparison, Operator};
+
+use crate::error::Span;
+
+/// Folded to lower case unless it was quoted.
+#[derive(Clone, Debug)]
+pub struct Name {
+    pub text: String,
+    pub span: Span,
+}
+
+#[derive(Debug)]
+pub enum Statement {
+    Select(Select),
+    Explain(Select),
+    Insert(Insert),
+    Update(Update),
+    Delete(Delete),
+    Begin,
+    Commit,
+    Rollback,
+}
+
+#[derive(Debug)]
+pub struct Select {
+    pub distinct: bool,
+    pub items: Vec<Item>,
+    pub from: Source,
+    pub joins: Vec<Join>,
+    pub filter: Option<Expr>,
+    pub group_by: Vec<Expr>,
+    pub having: Option<Expr>,
+    pub order_by: Vec<Order>,
+    pub limit: Option<Expr>,
+    pub offset: Option<Expr>,
+    pub span: Span,
+}
+
+#[derive(Debug)]
+pub enum Item {
+    /// `*` or `table.*`
+    Star {
+        table: Option<Name>,
+        span: Span,
+    },
+    Value {
+        value: Expr,
+        alias: Option<Name>,
+    },
+}
+
+#[derive(Debug)]
+pub struct Source {
+    pub table: Name,
+    pub alias: Option<Name>,
+    pub time: Option<SystemTime>,
+}
+
+#[derive(Debug)]
+pub enum SystemTime {
+    AsOfHeight(Expr),
+    AsOfTime(Expr),
+    All,
+}
+
+#[derive(Debug)]
+pub struct Join {
+    pub left: bool,
+    pub source: Source,
+    pub on: Expr,
+}
+
+#[derive(Debug)]
+pub struct Order {
+    pub by: Expr,
+    pub descending: bool,
+    pub nulls_first: Option<bool>,
+}
+
+#[derive(Debug)]
+pub struct Insert {
+    pub table: Name,
+    pub columns: Option<Vec<Name>>,
+    pub rows: Vec<(Vec<Assigned>, Span)>,
+}
+
+#[derive(Debug)]
+pub struct Update {
+    pub table: Name,
+    pub set: Vec<(Name, Assigned)>,
+    pub filter: Option<Expr>,
+}
+
+#[derive(Debug)]
+pub enum Assigned {
+    Default(Span),
+    Value(Expr),
+}
+
+#[derive(Debug)]
+pub struct Delete {
+    pub table: Name,
+    pub filter: Option<Expr>,
+}
+
+#[derive(Debug)]
+pub struct Expr {
+    pub form: Form,
+    pub span: Span,
+}
+
+#[derive(Debug)]
+pub enum Form {
+    Null,
+    Boolean(bool),
+    Integer(i128),
+    /// Quoted text, which takes its type from what it meets.
+    Text(String),
+    Bytes(Vec<u8>),
+    /// Counted from 1, as written.
+    Parameter(usize),
+    Column {
+        table: Option<Name>,
+        name: Name,
+    },
+    Arithmetic(Operator, Box<[Expr; 2]>),
+    Compare(Comparison, Box<[Expr; 2]>),
+    /// The value, the least and the greatest.
+    Between(Box<[Expr; 3]>),
+    In(Box<Expr>, Vec<Expr>),
+    Like {
+        value: Box<Expr>,
+        pattern: Box<Expr>,
+        escape: Option<Box<Expr>>,
+    },
+    IsNull(Box<Expr>),
+    Not(Box<Expr>),
+    And(Vec<Expr>),
+    Or(Vec<Expr>),
+    Case {
+        branches: Vec<(Expr, Expr)>,
+        otherwise: Option<Box<Expr>>,
+    },
+    Cast(Box<Expr>, TypeName),
+    Call(Call),
+}
+
+#[derive(Debug)]
+pub struct Call {
+    pub function: Name,
+    /// `None` for `(*)`.
+    pub arguments: Option<Vec<Expr>>,
+    pub distinct: bool,
+    /// Followed by `OVER ()`.
+    pub over_all: bool,
+}
+
+#[derive(Debug)]
+pub struct TypeName {
+    /// Names of several words are shortened: `character varying` is `varchar`.
+    pub name: Name,
+    pub length: Option<u32>,
+}
+
+#[derive(Debug)]
+pub enum Definition {
+    Enumeration { name: Name, labels: Vec<Name> },
+    Table(CreateTable),
+    Index(CreateIndex),
+}
+
+#[derive(Debug)]
+pub struct CreateTable {
+    pub name: Name,
+    pub if_not_exists: bool,
+    pub columns: Vec<ColumnDefinition>,
+    /// Those written beside a column too, with that column filled in.
+    pub constraints: Vec<Constraint>,
+}
+
+#[derive(Debug)]
+pub struct ColumnDefinition {
+    pub name: Name,
+    pub of_type: TypeName,
+}
+
+#[derive(Debug)]
+pub struct Constraint {
+    pub name: Option<Name>,
+    pub rule: Rule,
+    pub span: Span,
+}
+
+#[derive(Debug)]
+pub enum Rule {
+    Nullable(Name, bool),
+    Default(Name, Expr),
+    PrimaryKey { columns: Vec<Name>, include: Vec<Name> },
+    Unique(Vec<Name>),
+    Check(Expr),
+    ForeignKey { columns: Vec<Name>, table: Name, references: Option<Vec<Name>> },
+    OwnedBy(Name),
+}
+
+#[derive(Debug)]
+pub struct CreateIndex {
+    pub name: Option<Name>,
+    pub if_not_exists: bool,
+    pub unique: bool,
+    pub table: Name,
+    pub key: Vec<Expr>,
+    pub include: Vec<Name>,
+}

@@ -1,0 +1,123 @@
+//! Schema files as people write them, and the mistakes that they make.
+
+use troth_model::{Catalogue, ColumnId, KeyPart, Period, RuleKind, TableId, Term, Type, Value};
+use troth_sql::{Schema, index_key};
+
+fn catalogue(files: &[&str]) -> Catalogue {
+    let mut schema = Schema::new();
+    files.iter().for_each(|text| schema.read(text).unwrap_or_else(|error| panic!("{error}")));
+    schema.finish()
+}
+
+#[test]
+fn the_example_has_its_audit_index_and_its_rules() {
+    let catalogue = catalogue(&[include_str!("../../../examples/openhand/schema.sql")]);
+    let (_, entries) = catalogue.find("entries").unwrap();
+    let column = |name| entries.column(name).unwrap();
+    let keys: Vec<&str> = entries.indexes.iter().map(|index| index.key.as_str()).collect();
+    assert_eq!(keys, ["", "fund, kind, month(at), interleave(magnitude(amount), at)", "party, at"]);
+    assert_eq!(
+        index_key(keys[1], entries).unwrap().parts().collect::<Vec<_>>(),
+        [
+            KeyPart::One(Term::Column(column("fund"))),
+            KeyPart::One(Term::Column(column("kind"))),
+            KeyPart::One(Term::Period(Period::Month, column("at"))),
+            KeyPart::Interleave(Term::Magnitude(column("amount")), Term::Column(column("at"))),
+            KeyPart::One(Term::Column(column("id"))),
+        ]
+    );
+    let (_, funds) = catalogue.find("funds").unwrap();
+    let rules: Vec<&str> = funds.rules.iter().map(|rule| rule.name.as_str()).collect();
+    assert_eq!(rules, ["funds_budget_check", "funds_charity_owner"]);
+}
+
+#[test]
+fn postgresql_is_read_as_people_write_it() {
+    let first = r#"
+        /* shelves /* nested */ first */
+        create type public.mood as enum ('sad', 'it''s ok');
+        CREATE TABLE IF NOT EXISTS public."Shelves" (
+            room INT NOT NULL, place int8, "Label" character varying(12) NULL DEFAULT 'none'::text UNIQUE,
+            CONSTRAINT shelves_pk PRIMARY KEY (room, place) INCLUDE ("Label")
+        );;
+        CREATE TABLE IF NOT EXISTS "Shelves" (other TEXT PRIMARY KEY)"#;
+    let second = r#"
+        CREATE TABLE books (
+            id BIGINT PRIMARY KEY, -- chosen by the writer
+            owned BOOLEAN DEFAULT FALSE NOT NULL, mood mood DEFAULT 'it''s ok', "order" INTEGER DEFAULT -1 NOT NULL,
+            added timestamp with time zone DEFAULT '1970-01-02', cover BYTEA DEFAULT '\x01ff',
+            sequel BIGINT REFERENCES books ON DELETE RESTRICT, place BIGINT, room BIGINT,
+            CONSTRAINT on_shelf FOREIGN KEY (place, room) REFERENCES "Shelves" (place, room),
+            CHECK (sequel <> id AND room BETWEEN 1 AND 9)
+        );
+        CREATE INDEX ON books USING btree ("order" DESC NULLS LAST, date_trunc('year', added)) INCLUDE (room);
+        CREATE UNIQUE INDEX IF NOT EXISTS one_cover ON books (cover);
+        CREATE INDEX IF NOT EXISTS one_cover ON books (room);"#;
+    let catalogue = catalogue(&[first, second]);
+
+    let (shelves_id, shelves) = catalogue.find("Shelves").unwrap();
+    assert_eq!(shelves.declared().iter().map(|column| column.nullable).collect::<Vec<_>>(), [false, false, true]);
+    assert_eq!(shelves.declared()[2].kind, Type::Text { chars_max: Some(12) });
+    assert_eq!(shelves.indexes[1].key, r#""Label""#);
+
+    let (books_id, books) = catalogue.find("books").unwrap();
+    let defaults: Vec<Value> = books.declared()[1..6].iter().map(|column| column.default.clone()).collect();
+    assert_eq!(defaults, [0.into(), 1.into(), (-1).into(), 86_400.into(), Value::Bytes(vec![1, 255])]);
+    let indexes: Vec<_> = books.indexes.iter().map(|index| (index.name.as_str(), index.key.as_str())).collect();
+    assert_eq!(indexes, [("books_pkey", ""), ("books_order_added_idx", r#""order", year(added)"#), ("one_cover", "cover")]);
+    let references = |names: &[&str], parent: TableId| RuleKind::References {
+        columns: names.iter().map(|name| books.column(name).unwrap()).collect::<Vec<ColumnId>>(),
+        parent,
+    };
+    assert_eq!(books.rules[0].kind, references(&["sequel"], books_id));
+    assert_eq!(books.rules[1].kind, references(&["room", "place"], shelves_id));
+    assert_eq!(books.rules[3].kind, RuleKind::Unique(vec![books.column("cover").unwrap()]));
+    for table in catalogue.tables() {
+        table.indexes.iter().for_each(|index| drop(index_key(&index.key, table).unwrap()));
+    }
+}
+
+#[test]
+fn what_cannot_be_enforced_is_refused_at_its_place() {
+    for (text, place, says) in [
+        ("CREATE TABLE u (a BIGINT)", "u", "no primary key"),
+        ("CREATE TABLE u (a SERIAL PRIMARY KEY)", "SERIAL", "writers choose"),
+        ("CREATE TABLE u (a NUMERIC(12, 2) PRIMARY KEY)", "NUMERIC(12, 2)", "smallest unit"),
+        ("CREATE TABLE u (a INT PRIMARY KEY, b INT PRIMARY KEY)", "PRIMARY KEY", "one primary key"),
+        ("CREATE TABLE u (a INT PRIMARY KEY, A TEXT)", "A", "exists already"),
+        ("CREATE TABLE u (a INT PRIMARY KEY NULL)", "NULL", "may not be NULL"),
+        ("CREATE TABLE u (_since INT PRIMARY KEY)", "_since", "exists already"),
+        ("CREATE TABLE u (a INT PRIMARY KEY, b TIMESTAMPTZ DEFAULT now())", "now()", "no function"),
+        ("CREATE TABLE u (a INT PRIMARY KEY, b VARCHAR(2) DEFAULT 'abc')", "'abc'", "does not fit"),
+        ("CREATE TABLE u (a INT PRIMARY KEY CHECK (abs(a) > 1))", "abs(a) > 1", "servers cannot"),
+        ("CREATE TABLE u (a INT PRIMARY KEY REFERENCES t ON DELETE CASCADE)", "CASCADE", "RESTRICT"),
+        ("CREATE TABLE u (a INT PRIMARY KEY REFERENCES t (n))", "REFERENCES t (n)", "primary key of t"),
+        ("CREATE TABLE u (a TEXT PRIMARY KEY REFERENCES t)", "REFERENCES t", "same types"),
+        ("CREATE TABLE u (a TEXT PRIMARY KEY, OWNED BY (a))", "a", "member's number"),
+        ("CREATE TABLE u (a INT PRIMARY KEY) PARTITION BY RANGE (a)", "PARTITION", "expected `;`"),
+        ("CREATE TABLE troth_more (a INT PRIMARY KEY)", "troth_more", "network's own"),
+        ("CREATE TABLE t (a INT PRIMARY KEY)", "t", "exists already"),
+        ("CREATE INDEX ON t (n) WHERE n > 0", "WHERE", "every row"),
+        ("CREATE INDEX ON t USING hash (n)", "hash", "btree"),
+        ("CREATE INDEX ON t (lower(s))", "lower(s)", "cannot be ordered"),
+        ("CREATE INDEX ON t (month(n))", "month(n)", "cannot be ordered"),
+        ("CREATE INDEX ON t (interleave(n, s))", "s", "only numbers"),
+        ("CREATE UNIQUE INDEX ON t (magnitude(n))", "magnitude(n)", "plain columns"),
+        ("CREATE TYPE e AS ENUM ('a', 'a')", "'a'", "exists already"),
+        ("DROP TABLE t", "DROP", "CREATE TABLE"),
+    ] {
+        let mut schema = Schema::new();
+        schema.read("CREATE TABLE t (id BIGINT PRIMARY KEY, n BIGINT, s TEXT)").unwrap();
+        let error = schema.read(text).expect_err(text);
+        assert_eq!(&text[error.span.clone()], place, "{text}: {error}");
+        assert!(error.to_string().contains(says), "{text}: {error}");
+    }
+}
+
+#[test]
+fn a_file_with_a_mistake_adds_nothing() {
+    let mut schema = Schema::new();
+    let error = schema.read("CREATE TABLE t (id BIGINT PRIMARY KEY);\n-- é\nCREATE INDEX é ON t (nope);").unwrap_err();
+    assert_eq!(error.to_string(), "line 3, column 22: there is no column `nope`; use one of: id");
+    assert!(schema.finish().find("t").is_none());
+}
