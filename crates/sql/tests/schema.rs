@@ -64,7 +64,10 @@ fn postgresql_is_read_as_people_write_it() {
     let defaults: Vec<Value> = books.declared()[1..6].iter().map(|column| column.default.clone()).collect();
     assert_eq!(defaults, [0.into(), 1.into(), (-1).into(), 86_400.into(), Value::Bytes(vec![1, 255])]);
     let indexes: Vec<_> = books.indexes.iter().map(|index| (index.name.as_str(), index.key.as_str())).collect();
-    assert_eq!(indexes, [("books_pkey", ""), ("books_order_added_idx", r#""order", year(added)"#), ("one_cover", "cover")]);
+    assert_eq!(
+        indexes,
+        [("books_pkey", ""), ("books_order_added_idx", r#""order", year(added)"#), ("one_cover", "cover")]
+    );
     let references = |names: &[&str], parent: TableId| RuleKind::References {
         columns: names.iter().map(|name| books.column(name).unwrap()).collect::<Vec<ColumnId>>(),
         parent,

@@ -4,7 +4,8 @@ use std::sync::LazyLock;
 
 use proptest::prelude::*;
 use troth_model::{
-    Catalogue, ColumnId, Comparison, Condition, Datum, Expression, Measure, Operator, Sort, Statement, Value, time, wire,
+    Catalogue, ColumnId, Comparison, Condition, Datum, Expression, Measure, Operator, Sort, Statement, Value, time,
+    wire,
 };
 use troth_sql::{Command, Formula, Plan, Schema, Splitter, TEXT_BYTES_MAX, parse};
 
@@ -29,20 +30,28 @@ fn column(table: &str, name: &str) -> ColumnId {
 
 #[test]
 fn an_insert_fills_in_defaults() {
-    let rows = vec![
-        vec![1.into(), 2.into(), "it's".into(), 0.into()],
-        vec![i64::MIN.into(), 2.into(), "".into(), 0.into()],
-    ];
+    let rows =
+        vec![vec![1.into(), 2.into(), "it's".into(), 0.into()], vec![i64::MIN.into(), 2.into(), "".into(), 0.into()]];
     let insert = Command::Write(Statement::Insert { table: CATALOGUE.find("funds").unwrap().0, rows });
-    assert_eq!(command("insert into FUNDS (name, id, charity) values ('it''s', 1, 1+1), (DEFAULT, -9223372036854775808, '2');"), insert);
+    assert_eq!(
+        command(
+            "insert into FUNDS (name, id, charity) values ('it''s', 1, 1+1), (DEFAULT, -9223372036854775808, '2');"
+        ),
+        insert
+    );
     assert_eq!(command("INSERT INTO funds VALUES (1, 2, 'it''s'), (-9223372036854775808, 2)"), insert);
 }
 
 #[test]
 fn an_update_is_worked_out_by_servers() {
     let (budget, id) = (column("funds", "budget"), column("funds", "id"));
-    let less = Expression::Arithmetic(Operator::Subtract, Expression::Column(budget).into(), Expression::Value(500.into()).into());
-    let (table, condition) = (CATALOGUE.find("funds").unwrap().0, Condition::Compare(id, Comparison::Greater, 7.into()));
+    let less = Expression::Arithmetic(
+        Operator::Subtract,
+        Expression::Column(budget).into(),
+        Expression::Value(500.into()).into(),
+    );
+    let (table, condition) =
+        (CATALOGUE.find("funds").unwrap().0, Condition::Compare(id, Comparison::Greater, 7.into()));
     let update = Statement::Update { table, set: vec![(budget, less)], condition };
     assert_eq!(command("UPDATE funds SET budget = budget - 5 * 100 WHERE 7 < funds.id"), Command::Write(update));
 }
@@ -56,7 +65,8 @@ fn transactions_begin_and_end() {
 #[test]
 fn times_and_parameters_are_read_by_what_they_meet() {
     let expected = command("DELETE FROM entries WHERE at >= 1772323200 AND kind = 'payment'");
-    for time in ["'2026-03-01'", "'2026-03-01T01:00:00+01:00'", "TIMESTAMPTZ '2026-03-01'", "'1772323200'::timestamptz"] {
+    for time in ["'2026-03-01'", "'2026-03-01T01:00:00+01:00'", "TIMESTAMPTZ '2026-03-01'", "'1772323200'::timestamptz"]
+    {
         assert_eq!(command(&format!("DELETE FROM entries WHERE at >= {time} AND kind = 'payment'")), expected);
     }
     let text = |text: &str| Datum::Text(text.into());
@@ -75,7 +85,8 @@ fn a_page_and_its_total_are_one_scan() {
     let [fund, at, amount, id] = ["fund", "at", "amount", "id"].map(|name| column("entries", name));
     let scan = &plan.sources[0].scan;
     let edge = |comparison, day| Condition::Compare(at, comparison, time::parse(day).unwrap().into());
-    let march = Condition::And(vec![edge(Comparison::GreaterOrEqual, "2026-03-01"), edge(Comparison::Less, "2026-04-01")]);
+    let march =
+        Condition::And(vec![edge(Comparison::GreaterOrEqual, "2026-03-01"), edge(Comparison::Less, "2026-04-01")]);
     assert_eq!(scan.condition, Condition::And(vec![Condition::equal(fund, 7.into()), march]));
     let rows = scan.rows.as_ref().unwrap();
     assert_eq!((&rows.order.0[..], rows.limit), (&[Sort::descending(amount), Sort::ascending(id)][..], Some(120)));
@@ -90,7 +101,10 @@ fn a_join_starts_from_the_table_that_is_pinned_down() {
     assert_eq!(order(join), ["entries", "funds"]);
     assert_eq!(order(&format!("{join} WHERE f.name = 'x' AND e.kind = 'payment'")), ["funds", "entries"]);
     let pinned = plan(&format!("{join} WHERE f.id = 7"));
-    assert_eq!(pinned.sources[0].scan.condition, Condition::And(vec![Condition::equal(column("entries", "fund"), Value::Int(7))]));
+    assert_eq!(
+        pinned.sources[0].scan.condition,
+        Condition::And(vec![Condition::equal(column("entries", "fund"), Value::Int(7))])
+    );
 }
 
 #[test]
@@ -146,18 +160,23 @@ fn an_error_points_at_the_mistake_and_says_how_to_mend_it() {
 
 #[test]
 fn deep_and_long_text_is_refused_before_it_costs_much() {
-    let refusal = |condition: String| parse(&format!("SELECT * FROM funds WHERE {condition}"), &[], &CATALOGUE).unwrap_err().problem;
+    let refusal = |condition: String| {
+        parse(&format!("SELECT * FROM funds WHERE {condition}"), &[], &CATALOGUE).unwrap_err().problem
+    };
     for deep in ["(", "NOT ", "- ", "id + ", "abs("] {
         assert!(refusal(deep.repeat(100_000)).contains("nested"), "{deep}");
     }
-    assert!(refusal(format!("{}id > 0{}", "(".repeat(40), ") BETWEEN false AND true".repeat(40))).contains("intricate"));
+    assert!(
+        refusal(format!("{}id > 0{}", "(".repeat(40), ") BETWEEN false AND true".repeat(40))).contains("intricate")
+    );
     assert!(refusal(" ".repeat(TEXT_BYTES_MAX)).contains("longer"));
     assert!(refusal(format!("name = '{}'", "x".repeat(200_000))).contains("too long to send"));
 }
 
 #[test]
 fn the_deepest_condition_that_is_accepted_is_one_that_servers_decode() {
-    let nested = |depth| format!("SELECT * FROM entries WHERE {}month(at) NOT BETWEEN 0 AND 86400", "NOT ".repeat(depth));
+    let nested =
+        |depth| format!("SELECT * FROM entries WHERE {}month(at) NOT BETWEEN 0 AND 86400", "NOT ".repeat(depth));
     let deepest = (0..100).rfind(|&depth| parse(&nested(depth), &[], &CATALOGUE).is_ok()).unwrap();
     let condition = plan(&nested(deepest)).sources.remove(0).scan.condition;
     assert_eq!(wire::decode(&wire::encode(&condition), usize::MAX, "condition"), Ok(condition));

@@ -9,6 +9,7 @@ use troth_model::{
 /// What one reply shows.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Findings {
+    pub asked: Query,
     /// The height whose state the rows are.
     pub as_of: Height,
     /// One for each scan of the query.
@@ -43,7 +44,7 @@ pub fn verify(
         pieces.push(proofs.next_piece(Demand::new(scan, linked, (as_of < height).then_some(as_of)))?);
     }
     proofs.finish()?;
-    Ok(Verified::new(Findings { as_of, pieces }, header.clone()))
+    Ok(Verified::new(Findings { asked: asked.clone(), as_of, pieces }, header.clone()))
 }
 
 /// Checks the answer to [`Receipt::query`]. `None` proves that no block up to this header includes the transaction.

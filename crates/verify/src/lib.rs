@@ -5,15 +5,18 @@
 //! 2. [`verify`] checks a reply's proofs against that header, and finds what they show.
 //! 3. `piece` does so for one scan: it rebuilds a trie's root and holds every sealed subtree to the one rule,
 //!    [`troth_model::Demand::need`].
+//! 4. An [`Answer`] puts the pieces of many replies together into the rows of one SELECT.
 //!
 //! It knows hashes and summaries, never keys. It does no I/O, and no input makes it panic.
 
+mod answer;
 mod certificate;
 mod findings;
 mod piece;
 mod rejection;
 mod verified;
 
+pub use answer::{Answer, AnswerBudget, AnswerError};
 pub use certificate::{Certified, Trust};
 pub use findings::{Findings, receipt, verify};
 pub use piece::{Cost, Piece};

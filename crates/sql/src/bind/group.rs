@@ -16,8 +16,8 @@ impl Binder<'_> {
     ) -> Checked<()> {
         let first_key = groups.aggregates.len();
         if let Formula::Constant(_) = formula {
- return Ok(());
- }
+            return Ok(());
+        }
         if let Some(key) = groups.keys.iter().position(|key| key == formula) {
             *formula = Formula::Slot(first_key + key);
             return Ok(());

@@ -1,0 +1,117 @@
+//! GROUP BY and aggregates, from rows and from the totals that summaries proved.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+
+use troth_model::{Group, Operator, Tally, Undefined};
+use troth_sql::{Aggregate, Aggregation, Function, Operand};
+
+use super::Row;
+
+#[derive(Debug, Default)]
+pub struct Groups(BTreeMap<Vec<Operand>, Vec<Total>>);
+
+/// One aggregate of the rows so far.
+#[derive(Clone, Debug)]
+pub struct Total {
+    count: u64,
+    /// The sum, the least or the greatest. NULL until a value has been met.
+    value: Operand,
+    /// For DISTINCT, the values met.
+    seen: BTreeSet<Operand>,
+}
+
+impl Groups {
+    pub fn add(&mut self, Aggregation { keys, aggregates, .. }: &Aggregation, row: &Row) -> Result<(), Undefined> {
+        let key = keys.iter().map(|key| key.evaluate(&row.values)).collect::<Result<_, _>>()?;
+        let totals = self.0.entry(key).or_insert_with(|| vec![Total::NONE; aggregates.len()]);
+        totals
+            .iter_mut()
+            .zip(aggregates)
+            .try_for_each(|(total, aggregate)| total.add(aggregate, &row.values, row.group.as_ref()))
+    }
+
+    /// Each group's aggregates and then its keys, in the order of the keys.
+    pub fn finish(mut self, aggregation: &Aggregation) -> impl Iterator<Item = Result<Vec<Operand>, Undefined>> {
+        if aggregation.keys.is_empty() && self.0.is_empty() {
+            self.0.insert(Vec::new(), vec![Total::NONE; aggregation.aggregates.len()]);
+        }
+        self.0.into_iter().map(|(key, totals)| {
+            let results = totals.iter().zip(&aggregation.aggregates).map(|(total, aggregate)| total.result(aggregate));
+            results.chain(key.into_iter().map(Ok)).collect()
+        })
+    }
+
+    /// Roughly the memory that they take.
+    pub fn bytes(&self) -> usize {
+        let group = |(key, totals): (&Vec<Operand>, &Vec<Total>)| {
+            64 + bytes_of(key) + totals.iter().map(Total::bytes).sum::<usize>()
+        };
+        self.0.iter().map(group).sum()
+    }
+}
+
+impl Total {
+    pub const NONE: Total = Total { count: 0, value: Operand::Null, seen: BTreeSet::new() };
+
+    /// Adds one row, or all the rows of the `group` that it stands for.
+    pub fn add(
+        &mut self,
+        aggregate: &Aggregate,
+        row: &[impl Clone + Into<Operand>],
+        group: Option<&Group>,
+    ) -> Result<(), Undefined> {
+        if let Some(group) = group.filter(|_| !aggregate.measures.is_empty()) {
+            return group.tallies[aggregate.measures.clone()].iter().try_for_each(|tally| match tally {
+                Tally::Count(count) => self.count_in(*count),
+                Tally::Sum(sum) => self.take_in(aggregate.function, sum.map_or(Operand::Null, Operand::Int)),
+                Tally::Min(value) | Tally::Max(value) => self.take_in(aggregate.function, value.clone().into()),
+            });
+        }
+        let mut value = aggregate.argument.evaluate(row)?;
+        if value.is_null() || (aggregate.distinct && !self.seen.insert(value.clone())) {
+            return Ok(());
+        }
+        let times = group.filter(|_| !aggregate.distinct).map_or(1, |group| group.rows);
+        if matches!(aggregate.function, Function::Sum | Function::Mean) {
+            value = value.apply(Operator::Multiply, &Operand::Int(times.into()))?;
+        }
+        self.count_in(times)?;
+        self.take_in(aggregate.function, value)
+    }
+
+    pub fn result(&self, aggregate: &Aggregate) -> Result<Operand, Undefined> {
+        match aggregate.function {
+            Function::Count => Ok(Operand::Int(self.count.into())),
+            Function::Sum | Function::Min | Function::Max => Ok(self.value.clone()),
+            Function::Mean => self.value.apply(Operator::Divide, &Operand::Fraction(self.count.into(), 1)),
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        mem::size_of::<Total>() + bytes_of(self.seen.iter().chain([&self.value]))
+    }
+
+    fn count_in(&mut self, rows: u64) -> Result<(), Undefined> {
+        self.count = self.count.checked_add(rows).ok_or(Undefined)?;
+        Ok(())
+    }
+
+    fn take_in(&mut self, function: Function, value: Operand) -> Result<(), Undefined> {
+        let so_far = mem::replace(&mut self.value, Operand::Null);
+        self.value = match function {
+            _ if value.is_null() => so_far,
+            Function::Count => so_far,
+            _ if so_far.is_null() => value,
+            Function::Sum | Function::Mean => so_far.apply(Operator::Add, &value)?,
+            Function::Min => so_far.min(value),
+            Function::Max => so_far.max(value),
+        };
+        Ok(())
+    }
+}
+
+pub fn bytes_of<'a>(operands: impl IntoIterator<Item = &'a Operand>) -> usize {
+    let text = |operand: &Operand| if let Operand::Bytes(bytes) = operand { bytes.len() } else { 0 };
+    operands.into_iter().map(|operand| mem::size_of::<Operand>() + text(operand)).sum()
+}

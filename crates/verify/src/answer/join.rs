@@ -1,0 +1,122 @@
+//! Joins. The rows in hand decide the next table's condition, so a server can neither steer a join nor thin it.
+//!
+//! Links let the server work that condition out itself, and then the whole join is one reply. If a linked piece is cut
+//! short, its batch waits, and asks for the rest with the keys spelt out.
+
+use std::collections::BTreeMap;
+
+use troth_model::{Condition, Cursor, Link, Request, Scan, Value, wire};
+use troth_sql::{Plan, Source};
+
+use super::{AnswerBudget, AnswerError, Row};
+use crate::Piece;
+
+/// Joined rows that await their partners in one table.
+#[derive(Debug)]
+pub struct Batch {
+    /// That table's place among the plan's sources.
+    pub source: usize,
+    rows: Vec<Row>,
+    /// For each row, whether it has met a partner.
+    matched: Vec<bool>,
+    /// Where the pieces so far have ended.
+    ends: Vec<Cursor>,
+}
+
+impl Batch {
+    pub fn new(source: usize, rows: Vec<Row>) -> Batch {
+        Batch { source, matched: vec![false; rows.len()], rows, ends: Vec::new() }
+    }
+
+    /// Joins the batch with one piece of its table.
+    pub fn meet(&mut self, mut piece: Piece, plan: &Plan, budget: AnswerBudget) -> Result<Vec<Row>, AnswerError> {
+        let (source, end) = (&plan.sources[self.source], piece.end.take());
+        let partners = Row::all_of(piece, source);
+        let mut by_key = BTreeMap::<_, Vec<&Row>>::new();
+        for partner in &partners {
+            let key = key(partner, source.join.keys.iter().map(|(column, _)| column.index()));
+            key.into_iter().for_each(|key| by_key.entry(key).or_default().push(partner));
+        }
+
+        let (mut joined, mut excess_bytes) = (Vec::new(), 0);
+        let unmultiplied = self.rows.len() + partners.len();
+        for (row, matched) in self.rows.iter().zip(&mut self.matched) {
+            let key = key(row, source.join.keys.iter().map(|&(_, slot)| slot));
+            let pairs =
+                key.and_then(|key| by_key.get(&key)).into_iter().flatten().map(|partner| row.beside(partner, source));
+            for pair in pairs.filter(|pair| source.join.on.holds(&pair.values)) {
+                // Many rows on both sides of one key multiply, far beyond the size of the reply.
+                if joined.len() >= unmultiplied {
+                    excess_bytes += pair.bytes();
+                    budget.allow_memory(excess_bytes)?;
+                }
+                *matched = true;
+                joined.push(pair);
+            }
+            // Only the last piece can prove that a row has no partner.
+            if source.join.left && !*matched && end.is_none() {
+                joined.push(row.clone());
+            }
+        }
+        if let Some(end) = end {
+            self.ends.retain(|earlier| !end.passes(earlier));
+            self.ends.push(end);
+        }
+        Ok(joined)
+    }
+
+    fn scans(&self, plan: &Plan) -> Vec<Scan> {
+        let scan = joined_scan(self.source, self.source, &self.rows, plan).expect("it needs no links");
+        followed_by_links(Scan { after: self.ends.clone(), ..scan }, self.source, &self.rows, plan)
+    }
+
+    fn halve(&mut self) -> Batch {
+        let half = self.rows.len() / 2;
+        let (rows, matched) = (self.rows.split_off(half), self.matched.split_off(half));
+        Batch { source: self.source, rows, matched, ends: self.ends.clone() }
+    }
+}
+
+/// What the last batch needs next. It is first halved until its keys fit in a request.
+pub fn scans_for_last(waiting: &mut Vec<Batch>, plan: &Plan) -> Vec<Scan> {
+    while let Some(batch) = waiting.last_mut() {
+        let scans = batch.scans(plan);
+        if batch.rows.len() == 1 || wire::encode(&scans).len() <= Request::BYTES_MAX * 3 / 4 {
+            return scans;
+        }
+        let half = batch.halve();
+        waiting.push(half);
+    }
+    Vec::new()
+}
+
+/// `scan`, which is of the source `first`, and then the scans of as many later sources as can be linked to it.
+pub fn followed_by_links(scan: Scan, first: usize, rows: &[Row], plan: &Plan) -> Vec<Scan> {
+    let followers = (first + 1..plan.sources.len()).map_while(|source| joined_scan(source, first, rows, plan));
+    [scan].into_iter().chain(followers).collect()
+}
+
+/// The scan of `source`, in a query that starts at the source `first`. Keys from before that are spelt out from `rows`.
+fn joined_scan(source: usize, first: usize, rows: &[Row], plan: &Plan) -> Option<Scan> {
+    let Source { scan, join, .. } = &plan.sources[source];
+    let (mut conditions, mut links) = (vec![scan.condition.clone()], Vec::new());
+    for &(column, slot) in &join.keys {
+        let in_query =
+            (0..).zip(&plan.sources[first..]).find_map(|(n, earlier)| Some((n, earlier, earlier.column_at(slot)?)));
+        match in_query {
+            // A link leads from rows, and a source that is read as groups has none.
+            Some((_, earlier, _)) if earlier.scan.rows.is_none() => return None,
+            Some((source, _, source_column)) => links.push(Link { column, source, source_column }),
+            None => {
+                let values = rows.iter().map(|row| &row.values[slot]).filter(|value| **value != Value::Null);
+                conditions.push(Condition::among(column, values.cloned().collect()));
+            }
+        }
+    }
+    Some(Scan { condition: Condition::And(conditions), links, ..scan.clone() })
+}
+
+/// `None` if any part is NULL, which equals nothing.
+fn key(row: &Row, places: impl Iterator<Item = usize>) -> Option<Vec<&Value>> {
+    places.map(|place| row.values.get(place).filter(|value| **value != Value::Null)).collect()
+}

@@ -1,0 +1,227 @@
+//! Puts verified pieces together into the rows of one SELECT.
+//!
+//! Rows flow one way: `reader` takes the first table's, `join` adds each further table's, `groups` adds them up, and
+//! `output` sorts them and cuts the page. A row leaves only once no later piece could change it or come before it.
+//! Every query after the first is pinned to the first reply's height, so writes meanwhile change nothing.
+
+mod budget;
+mod explain;
+mod groups;
+mod join;
+mod output;
+mod reader;
+mod row;
+
+use troth_model::{Catalogue, Datum, Height, Moment, Query, Undefined};
+use troth_sql::{Heading, Plan};
+
+pub use self::budget::AnswerBudget;
+use self::explain::Explanation;
+use self::groups::Groups;
+use self::join::Batch;
+use self::output::Output;
+use self::reader::Reader;
+use self::row::Row;
+use crate::{Findings, Piece, Verified};
+
+/// One SELECT, on its way to being answered.
+///
+/// Ask any server [`Self::next_query`], verify the reply, and [`Self::accept`] it, until there is no next query.
+/// A reply that fails to verify never gets here, so it changes nothing, and another server can be asked the same.
+#[derive(Debug)]
+pub struct Answer {
+    plan: Plan,
+    budget: AnswerBudget,
+    query: Option<Query>,
+    as_of: Option<Height>,
+    /// Once this is set the answer can never be completed.
+    failure: Option<AnswerError>,
+    reader: Reader,
+    /// Joined rows that await pieces of a later table. The last batch is served first, which keeps them few.
+    waiting: Vec<Batch>,
+    groups: Groups,
+    output: Output,
+    /// Bytes of proof since a row last became final.
+    fruitless_bytes: u64,
+    explanation: Option<Explanation>,
+}
+
+/// Why an answer was given up. None of these is a server's fault, so asking another will not help.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AnswerError {
+    #[error(
+        "the query took over {0} bytes of proof without yielding a row, which is this client's budget; \
+         narrow it by indexed columns, or use EXPLAIN to see why it is costly"
+    )]
+    TooCostly(u64),
+    #[error(
+        "the query needs over {0} bytes of memory to sort, group or join, which is this client's budget; \
+         narrow it, add a LIMIT, or order by columns of the first table"
+    )]
+    TooLarge(usize),
+    #[error("{0}; guard it with CASE")]
+    Undefined(#[from] Undefined),
+    /// The caller's mistake. It leaves the answer as it was.
+    #[error("these findings answer another query than the one that was asked")]
+    NotAsked,
+}
+
+impl Answer {
+    pub fn new(plan: Plan, budget: AnswerBudget) -> Answer {
+        let mut answer = Answer {
+            budget,
+            query: None,
+            as_of: None,
+            failure: None,
+            reader: Reader::new(&plan),
+            waiting: Vec::new(),
+            groups: Groups::default(),
+            output: Output::new(&plan),
+            fruitless_bytes: 0,
+            explanation: None,
+            plan,
+        };
+        answer.query = answer.ask();
+        answer
+    }
+
+    /// For EXPLAIN: asks the same queries, but its rows say how each table was proven, and what that cost.
+    pub fn explaining(plan: Plan, budget: AnswerBudget, catalogue: &Catalogue) -> Answer {
+        let explanation = Some(Explanation::new(&plan, catalogue));
+        Answer { explanation, ..Answer::new(plan, budget) }
+    }
+
+    /// Reads at `height`, as a transaction's reads must, unless the query names a moment itself.
+    #[must_use]
+    pub fn pinned_at(mut self, height: Height) -> Answer {
+        if let Some(Query { as_of: moment @ Moment::Now, .. }) = &mut self.query {
+            *moment = Moment::Height(height);
+        }
+        self
+    }
+
+    pub fn columns(&self) -> &[Heading] {
+        self.explanation.as_ref().map_or(&self.plan.headings, |explanation| &explanation.headings)
+    }
+
+    /// The height whose state the rows show. It is known once a reply has been accepted.
+    pub fn as_of(&self) -> Option<Height> {
+        self.as_of
+    }
+
+    /// `None` if and only if the answer is complete.
+    pub fn next_query(&self) -> Option<&Query> {
+        self.query.as_ref()
+    }
+
+    /// The rows that have become final since the last call. They are the last only once there is no next query.
+    pub fn take_rows(&mut self) -> Vec<Vec<Datum>> {
+        let rows = self.output.take();
+        match &mut self.explanation {
+            Some(explanation) if self.query.is_none() => explanation.take(&self.plan),
+            Some(_) => Vec::new(),
+            None => rows,
+        }
+    }
+
+    pub fn accept(&mut self, findings: Verified<Findings>) -> Result<(), AnswerError> {
+        let Findings { asked, as_of, pieces } = findings.into_inner();
+        // A late reply to an earlier page is genuine too, and would count its rows twice.
+        if self.query.as_ref() != Some(&asked) {
+            return Err(AnswerError::NotAsked);
+        }
+        if self.failure.is_none() {
+            self.as_of = Some(as_of);
+            self.failure = self.advance(pieces).err();
+        }
+        self.failure.clone().map_or(Ok(()), Err)
+    }
+
+    fn advance(&mut self, pieces: Vec<Piece>) -> Result<(), AnswerError> {
+        let first_source = self.waiting.last().map_or(0, |batch| batch.source);
+        self.fruitless_bytes += budget::charge(&pieces);
+        self.explanation.iter_mut().for_each(|explanation| explanation.record(first_source, &pieces));
+
+        let rows = self.join(pieces)?;
+        let shown_before = self.output.shown();
+        self.conclude(rows)?;
+        if self.output.shown() > shown_before {
+            self.fruitless_bytes = 0;
+        }
+
+        let mut query = self.ask();
+        if self.explanation.as_mut().is_some_and(|explanation| explanation.ends_early(query.is_some())) {
+            query = None;
+        }
+        if query.is_some() {
+            self.budget.allow_proof(self.fruitless_bytes)?;
+            self.budget.allow_memory(self.groups.bytes() + self.output.bytes())?;
+        }
+        self.query = query;
+        Ok(())
+    }
+
+    /// Takes rows through as many tables as the reply has pieces for, and returns those that came through all.
+    fn join(&mut self, pieces: Vec<Piece>) -> Result<Vec<Row>, AnswerError> {
+        let mut finished = Vec::new();
+        for piece in pieces {
+            let (source, rows) = match self.waiting.pop() {
+                None => (0, self.reader.read(piece, &self.plan, self.budget)),
+                Some(mut batch) => {
+                    let (source, is_last) = (batch.source, piece.end.is_none());
+                    let rows = batch.meet(piece, &self.plan, self.budget)?;
+                    self.waiting.extend((!is_last).then_some(batch));
+                    (source, rows)
+                }
+            };
+            if rows.is_empty() || source + 1 == self.plan.sources.len() {
+                finished = rows;
+                break;
+            }
+            self.waiting.push(Batch::new(source + 1, rows));
+        }
+        Ok(finished)
+    }
+
+    /// Filters, groups, sorts and shows joined rows.
+    fn conclude(&mut self, rows: Vec<Row>) -> Result<(), Undefined> {
+        let plan = &self.plan;
+        if let Some(totals) = self.reader.take_page_totals() {
+            self.output.add_totals(plan, &totals)?;
+        }
+        for row in rows.iter().filter(|row| plan.filter.holds(&row.values)) {
+            match &plan.aggregation {
+                Some(aggregation) => self.groups.add(aggregation, row)?,
+                None => self.output.add(plan, &row.values)?,
+            }
+        }
+
+        let all_read = self.reader.is_done() && self.waiting.is_empty();
+        if let Some(aggregation) = plan.aggregation.as_ref().filter(|_| all_read) {
+            for group in std::mem::take(&mut self.groups).finish(aggregation) {
+                let group = group?;
+                if aggregation.having.holds(&group) {
+                    self.output.add(plan, &group)?;
+                }
+            }
+        }
+        let nothing_sorts_earlier = plan.order.is_empty() || (plan.read_in_order && self.waiting.is_empty());
+        let totals_known = plan.windows.is_empty() || (plan.totals_come_with_rows() && !self.reader.is_totalling());
+        self.output.trim(plan);
+        if all_read || (nothing_sorts_earlier && totals_known) { self.output.release(plan) } else { Ok(()) }
+    }
+
+    fn ask(&mut self) -> Option<Query> {
+        let lacking = self.output.lacking(&self.plan);
+        // Even LIMIT 0 takes one reply, so that it is answered at a proven height.
+        if self.as_of.is_some() && (lacking == Some(0) || (self.reader.is_done() && self.waiting.is_empty())) {
+            return None;
+        }
+        let scans = if self.waiting.is_empty() {
+            self.reader.scans(&self.plan, self.output.released())
+        } else {
+            join::scans_for_last(&mut self.waiting, &self.plan)
+        };
+        Some(Query { as_of: self.as_of.map_or(self.plan.as_of, Moment::Height), scans })
+    }
+}

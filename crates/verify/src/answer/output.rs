@@ -1,0 +1,137 @@
+//! The last steps: the select list, totals OVER (), DISTINCT, ORDER BY, OFFSET and LIMIT.
+
+use std::cmp::Ordering;
+use std::collections::BTreeSet;
+use std::mem;
+
+use troth_model::{Datum, Group, Undefined};
+use troth_sql::{Operand, Plan, SortKey};
+
+use super::groups::{Total, bytes_of};
+
+#[derive(Debug)]
+pub struct Output {
+    /// One for each of the plan's windows.
+    totals: Vec<Total>,
+    /// For DISTINCT, the rows met.
+    seen: BTreeSet<Vec<Operand>>,
+    /// Rows whose place or totals may still change.
+    held: Vec<Held>,
+    /// How many rows have got their place, also those that OFFSET skips.
+    released: u64,
+    shown: u64,
+    ready: Vec<Vec<Datum>>,
+}
+
+#[derive(Debug)]
+struct Held {
+    sort_keys: Vec<Operand>,
+    row: Vec<Datum>,
+}
+
+impl Output {
+    pub fn new(plan: &Plan) -> Output {
+        let totals = vec![Total::NONE; plan.windows.len()];
+        Output { totals, seen: BTreeSet::new(), held: Vec::new(), released: 0, shown: 0, ready: Vec::new() }
+    }
+
+    pub fn released(&self) -> u64 {
+        self.released
+    }
+
+    pub fn shown(&self) -> u64 {
+        self.shown
+    }
+
+    /// How many more rows it takes to reach the limit.
+    pub fn lacking(&self, plan: &Plan) -> Option<u64> {
+        plan.rows_needed().map(|needed| needed - self.released)
+    }
+
+    pub fn take(&mut self) -> Vec<Vec<Datum>> {
+        mem::take(&mut self.ready)
+    }
+
+    /// Counts the rows of a piece towards the windows, from the totals that came with it.
+    pub fn add_totals(&mut self, plan: &Plan, all: &Group) -> Result<(), Undefined> {
+        self.count(plan, &[] as &[Operand], Some(all))
+    }
+
+    pub fn add(&mut self, plan: &Plan, row: &[impl Clone + Into<Operand>]) -> Result<(), Undefined> {
+        if !plan.totals_come_with_rows() {
+            self.count(plan, row, None)?;
+        }
+        let values = plan.outputs.iter().map(|output| output.evaluate(row));
+        if plan.distinct && !self.seen.insert(values.clone().collect::<Result<_, _>>()?) {
+            return Ok(());
+        }
+        let mut shown = Vec::with_capacity(plan.headings.len());
+        for (value, heading) in values.zip(&plan.headings) {
+            shown.push(heading.kind.show(value?));
+        }
+        let sort_keys = plan.order.iter().map(|key| key.by.evaluate(row)).collect::<Result<_, _>>()?;
+        self.held.push(Held { sort_keys, row: shown });
+        Ok(())
+    }
+
+    /// Sorts the rows held, and forgets those that can no longer come within the limit.
+    pub fn trim(&mut self, plan: &Plan) {
+        self.held.sort_by(|a, b| compare(&plan.order, &a.sort_keys, &b.sort_keys));
+        self.held.truncate(self.lacking(plan).and_then(|rows| rows.try_into().ok()).unwrap_or(usize::MAX));
+    }
+
+    /// Makes the trimmed rows final. The caller knows that the totals are whole, and that no later row sorts earlier.
+    pub fn release(&mut self, plan: &Plan) -> Result<(), Undefined> {
+        let totals = plan.windows.iter().zip(&self.totals).map(|(window, total)| {
+            Ok((window.output, plan.headings[window.output].kind.show(total.result(&window.aggregate)?)))
+        });
+        let totals: Vec<_> = totals.collect::<Result<_, _>>()?;
+        for Held { mut row, .. } in self.held.drain(..) {
+            self.released += 1;
+            if self.released > plan.offset {
+                totals.iter().for_each(|(output, total)| row[*output] = total.clone());
+                self.ready.push(row);
+                self.shown += 1;
+            }
+        }
+        Ok(())
+    }
+
+    /// Roughly the memory taken by all that is not yet final.
+    pub fn bytes(&self) -> usize {
+        let text = |datum: &Datum| match datum {
+            Datum::Text(text) => text.len(),
+            Datum::Bytes(bytes) => bytes.len(),
+            _ => 0,
+        };
+        let held = |Held { sort_keys, row }: &Held| {
+            mem::size_of::<Held>()
+                + bytes_of(sort_keys)
+                + mem::size_of_val(&**row)
+                + row.iter().map(text).sum::<usize>()
+        };
+        let (seen, totals) = (self.seen.iter().map(bytes_of), self.totals.iter().map(Total::bytes));
+        self.held.iter().map(held).chain(seen).chain(totals).sum()
+    }
+
+    fn count(
+        &mut self,
+        plan: &Plan,
+        row: &[impl Clone + Into<Operand>],
+        group: Option<&Group>,
+    ) -> Result<(), Undefined> {
+        self.totals
+            .iter_mut()
+            .zip(&plan.windows)
+            .try_for_each(|(total, window)| total.add(&window.aggregate, row, group))
+    }
+}
+
+fn compare(order: &[SortKey], a: &[Operand], b: &[Operand]) -> Ordering {
+    let mut orderings = order.iter().zip(a.iter().zip(b)).map(|(key, (a, b))| {
+        // An operand's own order puts NULL first.
+        let reversed = if a.is_null() || b.is_null() { !key.nulls_first } else { key.descending };
+        if reversed { b.cmp(a) } else { a.cmp(b) }
+    });
+    orderings.find(|ordering| ordering.is_ne()).unwrap_or(Ordering::Equal)
+}
