@@ -51,9 +51,18 @@ impl Sort {
         }
     }
 
+    /// The value that has `rank`.
+    pub fn cell<'a>(self, rank: Rank<'a>) -> Cell<'a> {
+        match rank {
+            Rank::First | Rank::Last => Cell::Null,
+            Rank::Int(n) => Cell::Int(if self.descending { !n } else { n }),
+            Rank::Ascending(bytes) | Rank::Descending(Reverse(bytes)) => Cell::Bytes(bytes),
+        }
+    }
+
     /// The values that come first and last among the rows of `summary`, or bounds on them.
     #[inline]
-    pub fn ends<'a>(self, summary: &Summary<'a>) -> Option<(Cell<'a>, Cell<'a>)> {
+    fn ends<'a>(self, summary: &Summary<'a>) -> Option<(Cell<'a>, Cell<'a>)> {
         let bounds = summary.bounds(self.column)?;
         let (first, last) =
             if self.descending { (bounds.greatest, bounds.least) } else { (bounds.least, bounds.greatest) };

@@ -53,6 +53,12 @@ impl<'a> ProofWriter<'a> {
         Self { layout, neighbour: smallvec![0; layout.slots.len()], out, kinds_at: 0, nodes: 0 }
     }
 
+    /// The length of the buffer that is being written to.
+    #[inline]
+    pub fn length(&self) -> usize {
+        self.out.len()
+    }
+
     #[inline]
     pub fn write(&mut self, node: Node) -> Result<(), Malformed> {
         if self.nodes.is_multiple_of(4) {

@@ -1,0 +1,57 @@
+//! Which transactions a block may include. One that may not leaves no receipt, so strangers cannot fill the state.
+
+use crate::State;
+use troth_model::{
+    Cell, Era, PublicKey, SignedTransaction, TableId, Timestamp, Transaction, TransactionId, row,
+    system::{keys, receipts},
+};
+use troth_trie::StoreError;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Inadmissible {
+    #[error("the transaction has expired")]
+    Expired,
+    #[error("the transaction expires more than an hour from now; check the signer's clock")]
+    ExpiresTooLate,
+    #[error("the key that signed the transaction is not a member's")]
+    UnknownKey,
+    #[error("the transaction is already included")]
+    AlreadyIncluded,
+    #[error("the block is full")]
+    BlockFull,
+}
+
+impl State {
+    /// Whether the next block, if dated `time`, may include `transaction`, and if so for which member it speaks.
+    pub fn admits(&self, transaction: &SignedTransaction, time: Timestamp) -> Result<Result<i64, Inadmissible>, StoreError> {
+        let id = transaction.id();
+        Ok(if id.expiry < time {
+            Err(Inadmissible::Expired)
+        } else if id.expiry > time.after(Transaction::LIFE_MAX) {
+            Err(Inadmissible::ExpiresTooLate)
+        } else if self.has_receipt(id)? {
+            Err(Inadmissible::AlreadyIncluded)
+        } else {
+            self.member(&transaction.transaction().signer)?.ok_or(Inadmissible::UnknownKey)
+        })
+    }
+
+    pub fn has_receipt(&self, id: TransactionId) -> Result<bool, StoreError> {
+        let row = [Cell::Null, Cell::Null, Cell::Int(id.expiry.int()), Cell::Bytes(&id.hash.0)];
+        Ok(self.look_up(receipts::TABLE, &row, |_| Some(()))?.is_some())
+    }
+
+    fn member(&self, key: &PublicKey) -> Result<Option<i64>, StoreError> {
+        self.look_up(keys::TABLE, &[Cell::Null, Cell::Null, Cell::Bytes(&key.0)], |row| row::cell(row, keys::MEMBER).int())
+    }
+
+    /// Reads the live row that has the primary key of `like`.
+    fn look_up<T>(&self, table: TableId, like: &[Cell], read: impl Fn(&[Cell]) -> Option<T>) -> Result<Option<T>, StoreError> {
+        let position = self.0.schema.primary(table);
+        let walk = self.walk(position);
+        let Some(bytes) = walk.find(self.0.roots[position].node(), &walk.shape().key.of(like, Era::Live))? else {
+            return Ok(None);
+        };
+        Ok(read(&row::decode(&walk.shape().table, bytes)?))
+    }
+}

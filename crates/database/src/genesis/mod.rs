@@ -1,0 +1,191 @@
+//! The first state, built outside consensus from rows in any order, in bounded memory.
+//!
+//! Rows are sorted on disk for each index, and then go through the same merge as any block's, a chunk at a time.
+
+mod sorter;
+
+use crate::{
+    State,
+    execute::{
+        rules,
+        tables::{self, Failure, Tables},
+    },
+    schema::Schema,
+    state::{CATALOGUE_KEY, HEAD_KEY},
+};
+use rayon::prelude::*;
+use sorter::{Rows, Sorter};
+use std::{
+    io,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+use troth_model::{
+    Catalogue, Cell, Era, Height, PublicKey, RuleKind, TableId, Value, Version,
+    row::{self, Cells},
+    system::keys,
+};
+use troth_trie::{Change, Draft, Layer, Pages, Root, Store, StoreError};
+
+/// Rows are sorted in memory, and spilled, once they and their keys take about this much.
+const HELD_BYTES_MAX: usize = 192 << 20;
+const HELD_BYTES_A_ROW: usize = 128;
+/// Sorted rows go into a trie in chunks of about this size.
+const CHUNK_BYTES: usize = 16 << 20;
+const CACHE_BYTES: u64 = 64 << 20;
+
+pub struct Genesis {
+    store: Arc<dyn Store>,
+    schema: Arc<Schema>,
+    scratch: PathBuf,
+    /// For each table, the rows not yet sorted.
+    held: Vec<Rows>,
+    held_bytes: usize,
+    /// One for each of the schema's shapes.
+    sorters: Vec<Sorter>,
+    entries: u64,
+    report: Box<dyn Fn(u64, u64) + Send + Sync>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum GenesisError {
+    #[error("{0}")]
+    Rule(String),
+    #[error("could not sort the rows on disk: {0}; check the free space")]
+    Scratch(#[from] io::Error),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+impl Genesis {
+    /// `store` is empty. Large loads put nameless files in the folder `scratch`, about as large as the result.
+    pub fn new(store: Arc<dyn Store>, catalogue: Catalogue, scratch: &Path) -> Result<Self, GenesisError> {
+        let schema = Schema::new(catalogue)?;
+        let held = schema.catalogue.tables().iter().map(|_| Rows::default()).collect();
+        let sorters = schema.shapes.iter().map(|_| Sorter::default()).collect();
+        let (schema, scratch, report) = (schema.into(), scratch.into(), Box::new(|_, _| ()));
+        Ok(Self { store, schema, scratch, held, held_bytes: 0, sorters, entries: 0, report })
+    }
+
+    pub fn catalogue(&self) -> &Catalogue {
+        &self.schema.catalogue
+    }
+
+    /// Has [`Self::finish`] report how much of how much it has done.
+    pub fn on_progress(&mut self, report: impl Fn(u64, u64) + Send + Sync + 'static) {
+        self.report = Box::new(report);
+    }
+
+    pub fn add_key(&mut self, member: i64, key: PublicKey) -> Result<(), GenesisError> {
+        if key.is_weak() {
+            return Err(GenesisError::Rule(format!("the key of member {member} is one that anyone could sign for")));
+        }
+        self.hold(keys::TABLE, &[Cell::Int(0), Cell::Null, Cell::Bytes(&key.0), Cell::Int(member)])
+    }
+
+    /// `values` are the declared columns. Rules between rows are checked by [`Self::finish`].
+    pub fn insert(&mut self, id: TableId, values: impl AsRef<[Value]>) -> Result<(), GenesisError> {
+        let (table, values) = (self.catalogue().table(id).expect("the caller found the table"), values.as_ref());
+        let row: Cells = [Cell::Int(0), Cell::Null].into_iter().chain(values.iter().map(Value::cell)).collect();
+        let checked = rules::is_writable(table).and_then(|()| rules::has_every_column(table, values));
+        checked.and_then(|()| rules::is_sound(table, &row)).map_err(GenesisError::Rule)?;
+        self.hold(id, &row)
+    }
+
+    fn hold(&mut self, table: TableId, row: &[Cell]) -> Result<(), GenesisError> {
+        let bytes = row::encode(row);
+        self.held[usize::from(table.0)].push(&bytes);
+        self.held_bytes += bytes.len() + HELD_BYTES_A_ROW;
+        self.entries += self.schema.indexes(table, Era::Live).count() as u64;
+        if self.held_bytes > HELD_BYTES_MAX { self.sort_held(true) } else { Ok(()) }
+    }
+
+    fn sort_held(&mut self, spill: bool) -> Result<(), GenesisError> {
+        let scratch = spill.then_some(self.scratch.as_path());
+        let live = self.sorters.par_iter_mut().zip(&self.schema.shapes).filter(|(_, shape)| shape.id.era == Era::Live);
+        live.try_for_each(|(sorter, shape)| {
+            let key = |bytes: &[u8]| tables::key_within_bounds(shape, &row::decode(&shape.table, bytes).map_err(StoreError::from)?).map_err(GenesisError::Rule);
+            sorter.add_run(&self.held[usize::from(shape.id.table.0)], key, scratch)
+        })?;
+        self.held.fill_with(Rows::default);
+        self.held_bytes = 0;
+        Ok(())
+    }
+
+    /// Builds and saves the state. The store holds no state unless this succeeds.
+    pub fn finish(mut self) -> Result<State, GenesisError> {
+        self.sort_held(false)?;
+        let (pages, done) = (Pages::new(self.store.snapshot(), CACHE_BYTES), AtomicU64::new(0));
+        let roots = (0..self.sorters.len()).into_par_iter().with_max_len(1).map(|position| self.build(position, &pages, &done));
+        let roots = roots.collect::<Result<_, _>>()?;
+        let state = State::new(Height(0), self.schema.clone(), roots, pages.with(self.store.snapshot(), Vec::new()), Vec::new());
+        self.check_between_rows(&state)?;
+        self.store.commit(&[(CATALOGUE_KEY, Some(state.catalogue().bytes())), (HEAD_KEY, Some(&state.head()))])?;
+        Ok(state)
+    }
+
+    fn build(&self, position: usize, pages: &Pages, done: &AtomicU64) -> Result<Root, GenesisError> {
+        let (shape, mut root) = (&self.schema.shapes[position], Root::default());
+        let mut last_key = Vec::new();
+        self.for_each_chunk(position, |chunk| {
+            // Only a primary key can repeat: every other key ends in it.
+            let keys_before = [&last_key].into_iter().chain(chunk.iter().map(|(key, _)| key));
+            if let Some((_, (_, Some(bytes)))) = keys_before.zip(&chunk).find(|(before, (key, _))| *before == key) {
+                let row = row::decode(&shape.table, bytes).map_err(StoreError::from)?;
+                return Err(GenesisError::Rule(rules::repeated_primary_key(&shape.table, &row)));
+            }
+            last_key = chunk.last().map(|(key, _)| key.clone()).unwrap_or_default();
+
+            let (pages, count) = (pages.with(self.store.snapshot(), Vec::new()), chunk.len() as u64);
+            let mut draft = Draft::new(shape, &pages, &root);
+            draft.set_sorted(chunk)?;
+            let layer;
+            (root, layer) = draft.seal()?;
+            self.store.commit(&Layer::net_writes([&layer]))?;
+            (self.report)(done.fetch_add(count, Ordering::Relaxed) + count, self.entries);
+            Ok(())
+        })?;
+        Ok(root)
+    }
+
+    fn check_between_rows(&self, state: &State) -> Result<(), GenesisError> {
+        for (id, table) in (0..).map(TableId).zip(state.catalogue().tables()) {
+            if !table.rules.iter().any(|rule| matches!(rule.kind, RuleKind::Unique(_) | RuleKind::References { .. })) {
+                continue;
+            }
+            let check = |tables: &mut Tables, bytes: &Arc<[u8]>| {
+                tables.begin(Version::default(), u64::MAX);
+                rules::fits_among_others(tables, id, &row::decode(table, bytes)?)
+            };
+            self.for_each_chunk(self.schema.primary(id), |chunk| {
+                let rows = chunk.par_iter().filter_map(|(_, row)| row.as_ref());
+                rows.try_for_each_init(|| Tables::new(state), check).map_err(|failure| match failure {
+                    Failure::Rejected(reason) => GenesisError::Rule(reason),
+                    Failure::Store(error) => error.into(),
+                })
+            })?;
+        }
+        Ok(())
+    }
+
+    /// The next chunk is read while `use_chunk` works on this one.
+    fn for_each_chunk(
+        &self,
+        position: usize,
+        mut use_chunk: impl FnMut(Vec<Change>) -> Result<(), GenesisError> + Send,
+    ) -> Result<(), GenesisError> {
+        let shape = &self.schema.shapes[position];
+        let key = |bytes: &[u8]| Ok(shape.key.of(&row::decode(&shape.table, bytes).map_err(io::Error::other)?, Era::Live));
+        let mut sorted = self.sorters[position].sorted(key)?;
+        let mut chunk = sorted.next_chunk(CHUNK_BYTES)?;
+        while !chunk.is_empty() {
+            let (next, used) = rayon::join(|| sorted.next_chunk(CHUNK_BYTES), || use_chunk(chunk));
+            used?;
+            chunk = next?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,19 @@
+//! Executes blocks and proves queries, deterministically. It knows nothing of consensus or sockets.
+//!
+//! [`Genesis`] builds the first [`State`]. A [`Database`] executes a block on one state to make the next, and saves
+//! those that consensus has finalised. A state never changes, so [`State::prove`] waits for nothing.
+
+mod choose;
+mod database;
+mod execute;
+mod genesis;
+mod prove;
+mod schema;
+mod state;
+
+pub use database::Database;
+pub use execute::{Executed, Inadmissible};
+pub use genesis::{Genesis, GenesisError};
+pub use prove::{Budget, ProveError};
+pub use state::State;
+pub use troth_trie::StoreError;

@@ -1,0 +1,90 @@
+//! Proving a query, scan by scan. This mirrors `troth_verify::verify`.
+
+mod piece;
+mod prune;
+mod search;
+
+use crate::State;
+use piece::{Gathered, Piece};
+use troth_model::{
+    Condition, Demand, Height, Moment, Query, Reply, Request, Scan, Timestamp,
+    proof::NODES_MAX,
+    system::headers,
+    wire::{self, Reader},
+};
+use troth_trie::StoreError;
+
+/// How much a server means to spend on one reply. A scan that needs more is answered in pieces.
+#[derive(Clone, Copy, Debug)]
+pub struct Budget {
+    pub nodes: usize,
+    pub bytes: usize,
+}
+
+impl Budget {
+    pub const DEFAULT: Self = Self { nodes: 50_000, bytes: 2 << 20 };
+    /// What a phone will read, less room for the header and a catalogue.
+    const UTMOST: Self = Self { nodes: NODES_MAX, bytes: Reply::BYTES_MAX - (2 << 20) };
+
+    pub(crate) fn share(self, among: usize) -> Self {
+        Self { nodes: self.nodes / among, bytes: self.bytes / among }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ProveError {
+    #[error("the query cannot be answered: {0}")]
+    Unanswerable(&'static str),
+    #[error("the query asks about a moment that height {0} has not reached")]
+    NotYet(Height),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+impl State {
+    /// Appends the whole reply to `out`. `head` is the [`Reply::head`] of this state's header.
+    pub fn prove(&self, request: &Request, head: &[u8], out: &mut Vec<u8>) -> Result<(), ProveError> {
+        self.prove_within(Budget::DEFAULT, request, head, out)
+    }
+
+    pub fn prove_within(&self, budget: Budget, request: &Request, head: &[u8], out: &mut Vec<u8>) -> Result<(), ProveError> {
+        let Query { as_of, scans } = &request.query;
+        if !(1..=Query::SCANS_MAX).contains(&scans.len()) {
+            return Err(ProveError::Unanswerable("it has no scan, or too many"));
+        }
+        let as_of_time = matches!(as_of, Moment::Time(_));
+        let (budget, utmost) = (budget.share(scans.len()), Budget::UTMOST.share(scans.len() + usize::from(as_of_time)));
+
+        out.extend_from_slice(head);
+        let is_known = request.catalogue == self.catalogue().hash();
+        wire::put_bytes(out, if is_known { &[] } else { self.catalogue().bytes() });
+        let as_of = match *as_of {
+            Moment::Now => self.height(),
+            Moment::Height(past) if past <= self.height() => past,
+            Moment::Time(past) if past < time_in(head)? => self.prove_height_at(past, utmost, out)?,
+            _ => return Err(ProveError::NotYet(self.height())),
+        };
+
+        let mut gathered = Vec::<Gathered>::new();
+        for (n, scan) in scans.iter().enumerate() {
+            let linked = scan.linked(|source| gathered.get(source).map_or(&[], Vec::as_slice));
+            let demand = Demand::new(scan, linked, (as_of < self.height()).then_some(as_of));
+            let gathers = scans[n + 1..].iter().flat_map(|later| &later.links).any(|link| usize::from(link.source) == n);
+            gathered.push(Piece { state: self, demand, gathers }.prove(budget, utmost, out)?);
+        }
+        Ok(())
+    }
+
+    fn prove_height_at(&self, time: Timestamp, budget: Budget, out: &mut Vec<u8>) -> Result<Height, ProveError> {
+        let scan = Scan::last_header_by(time);
+        let piece = Piece { state: self, demand: Demand::new(&scan, Condition::TRUE, None), gathers: true };
+        let rows = piece.prove(budget, budget, out)?;
+        let height = rows.first().and_then(|header| header[headers::HEIGHT.index()].cell().int());
+        Ok(Height(height.ok_or(ProveError::Unanswerable("it asks about a time before the network was founded"))? as u64))
+    }
+}
+
+fn time_in(head: &[u8]) -> Result<Timestamp, StoreError> {
+    Ok(Reader(head).get::<(u8, troth_model::Header)>("head of a reply")?.1.time)
+}
+

@@ -1,0 +1,135 @@
+//! Proving one piece of a scan: choose an index, decide how far the piece goes, and prune by the one rule.
+
+use super::{Budget, ProveError, prune, search};
+use crate::{State, choose};
+use troth_model::{Cursor, Demand, Era, Layout, Malformed, Order, Scan, Sort, Summary, Value, proof::PieceHead, wire::{self, Reader}};
+use troth_trie::{Node, StoreError, Walk};
+
+/// Why one attempt at a piece ended early.
+pub enum Stop {
+    OverBudget,
+    Store(StoreError),
+}
+
+/// The rows of a piece, if a later scan needs them.
+pub type Gathered = Vec<Vec<Value>>;
+
+/// The most comparisons and measures that one scan may ask for at each node.
+const SCAN_SIZE_MAX: usize = 2048;
+
+pub struct Piece<'a> {
+    pub state: &'a State,
+    pub demand: Demand<'a>,
+    /// Whether to return the rows as well.
+    pub gathers: bool,
+}
+
+impl<'a> Piece<'a> {
+    /// Tries the whole scan first. Failing that, it cuts a piece along the query's own order, so that the phone can
+    /// pass rows on as they come; or along the index's; or at last along the primary key, which always makes progress.
+    pub fn prove(mut self, budget: Budget, utmost: Budget, out: &mut Vec<u8>) -> Result<Gathered, ProveError> {
+        let (state, scan) = (self.state, self.demand.scan);
+        let table = state.catalogue().table(scan.table).ok_or(ProveError::Unanswerable("it names no table"))?;
+        let size = size_of_scan(scan);
+        if size > SCAN_SIZE_MAX {
+            return Err(ProveError::Unanswerable("it has too many conditions; split it"));
+        }
+        let budget = Budget { nodes: budget.nodes * 32 / size.max(32), ..budget };
+        let index = choose::index(state, scan, self.demand.conditions()[1]);
+
+        let is_limited = scan.rows.as_ref().is_some_and(|rows| rows.limit.is_some());
+        if scan.after.is_empty() || is_limited {
+            let whole = self.attempt(index, None, budget, out);
+            if let Some(rows) = unless_over_budget(whole)? {
+                return Ok(rows);
+            }
+        }
+
+        let key = &state.0.schema.shapes[state.0.schema.position(scan.table, index, Era::Live)].key;
+        let by_index = Order::total(key.columns().map(Sort::ascending), table, scan.versions);
+        let by_primary_key = Order::total([], table, scan.versions);
+        let roomy = Budget { nodes: utmost.nodes.min(2 * budget.nodes), bytes: utmost.bytes.min(2 * budget.bytes) };
+        let by_query = scan.rows.iter().map(|rows| (index, &rows.order, roomy));
+        for (index, order, limit) in by_query.chain([(index, &by_index, roomy), (0, &by_primary_key, utmost)]) {
+            (self.demand.end, self.demand.last) = (None, None);
+            let end = search::end_of_piece(&self.tries(index), &self.demand, order, budget, limit);
+            if let Some(rows) = unless_over_budget(end.and_then(|end| self.attempt(index, end, limit, out)))? {
+                return Ok(rows);
+            }
+        }
+        Err(ProveError::Unanswerable("even one page of it is too large"))
+    }
+
+    /// Writes the piece that ends at `end`, or nothing.
+    fn attempt(&mut self, index: u8, end: Option<Cursor>, budget: Budget, out: &mut Vec<u8>) -> Result<Gathered, Stop> {
+        (self.demand.end, self.demand.last) = (end, None);
+        let tries = self.tries(index);
+        self.demand.last = search::last_within_limit(&tries, &self.demand, budget)?;
+
+        let (start, mut gathered) = (out.len(), Gathered::new());
+        let last = self.demand.last.as_ref().map(|last| last.position.clone());
+        wire::put(out, &PieceHead { index, end: self.demand.end.clone(), last });
+        let mut left = Budget { bytes: start + budget.bytes, ..budget };
+        for trie in &tries {
+            let gathered = self.gathers.then_some(&mut gathered);
+            prune::write(trie, &self.demand, &mut left, gathered, out).inspect_err(|_| out.truncate(start))?;
+            self.state.0.tries.path(trie.position).for_each(|sibling| out.extend_from_slice(&sibling.0));
+        }
+        self.demand.scan.rows.iter().for_each(|rows| rows.arrange(&mut gathered));
+        Ok(gathered)
+    }
+
+    fn tries(&self, index: u8) -> Vec<Trie<'a>> {
+        let (state, table) = (self.state, self.demand.scan.table);
+        let open = |&era| {
+            let position = state.0.schema.position(table, index, era);
+            let walk = state.walk(position);
+            Trie { layout: walk.shape().layout(), walk, top: state.0.roots[position].node(), era, position }
+        };
+        self.demand.eras().iter().map(open).collect()
+    }
+}
+
+/// One of the tries that a piece covers.
+pub struct Trie<'a> {
+    pub walk: Walk<'a>,
+    pub top: Option<Node<'a>>,
+    pub layout: &'a Layout,
+    era: Era,
+    position: usize,
+}
+
+impl Trie<'_> {
+    #[inline]
+    pub fn read<'n>(&self, node: Node<'n>, demand: &Demand, summary: &mut Summary<'n>) -> Result<(), Malformed> {
+        self.layout.read(&mut Reader(self.walk.summary(node)), summary)?;
+        demand.view_summary(self.era, summary);
+        Ok(())
+    }
+}
+
+fn size_of_scan(scan: &Scan) -> usize {
+    let sorts = scan.after.iter().map(|cursor| &cursor.order).chain(scan.rows.iter().map(|rows| &rows.order));
+    let totals = scan.totals.iter().map(|totals| totals.group_by.len() + totals.measures.len());
+    scan.condition.size() + 16 * scan.links.len() + sorts.map(|order| 1 + order.0.len()).chain(totals).sum::<usize>()
+}
+
+fn unless_over_budget<T>(attempt: Result<T, Stop>) -> Result<Option<T>, StoreError> {
+    match attempt {
+        Ok(done) => Ok(Some(done)),
+        Err(Stop::OverBudget) => Ok(None),
+        Err(Stop::Store(error)) => Err(error),
+    }
+}
+
+impl From<StoreError> for Stop {
+    fn from(error: StoreError) -> Self {
+        Self::Store(error)
+    }
+}
+
+impl From<Malformed> for Stop {
+    fn from(error: Malformed) -> Self {
+        Self::Store(error.into())
+    }
+}
