@@ -5,7 +5,9 @@
 //! which IEEE 754 fixes to the bit.
 
 use crate::State;
-use troth_model::{Cell, ColumnId, Comparison, Condition, Era, KeyPart, Layout, Period, Scan, Summary, Term, Value, wire::Reader};
+use troth_model::{
+    Cell, ColumnId, Comparison, Condition, Era, KeyPart, Layout, Period, Scan, Summary, Term, Value, wire::Reader,
+};
 use troth_trie::Shape;
 
 /// The cost, in rows, of reaching one more run of neighbouring rows.
@@ -14,7 +16,9 @@ const RUN_COST: f64 = 4.0;
 /// `implied` is any further condition that the rows must meet. The scan's table exists.
 pub fn index(state: &State, scan: &Scan, implied: &Condition) -> u8 {
     let mut conjuncts = Vec::with_capacity(8);
-    [&scan.condition, implied].into_iter().for_each(|condition| condition.for_each_conjunct(&mut |part| conjuncts.push(part)));
+    [&scan.condition, implied]
+        .into_iter()
+        .for_each(|condition| condition.for_each_conjunct(&mut |part| conjuncts.push(part)));
     let mut best = (f64::INFINITY, 0);
     for position in state.0.schema.indexes(scan.table, Era::Live) {
         let (shape, mut summary) = (&state.0.schema.shapes[position], Summary::default());
@@ -74,7 +78,8 @@ fn is_prunable(layout: &Layout, scan: &Scan, conjuncts: &[&Condition]) -> bool {
     let has = |column| layout.slot(column).is_some() || column == ColumnId::UNTIL;
     conjuncts.iter().all(|part| tests_only(part, &has))
         && scan.totals.iter().all(|totals| {
-            totals.group_by.iter().all(|by| has(by.column)) && totals.measures.iter().all(|measure| has(measure.column()))
+            totals.group_by.iter().all(|by| has(by.column))
+                && totals.measures.iter().all(|measure| has(measure.column()))
         })
 }
 
@@ -82,7 +87,10 @@ fn tests_only(condition: &Condition, has: &impl Fn(ColumnId) -> bool) -> bool {
     match condition {
         Condition::And(parts) | Condition::Or(parts) => parts.iter().all(|part| tests_only(part, has)),
         Condition::Not(inner) => tests_only(inner, has),
-        Condition::Compare(column, ..) | Condition::In(column, _) | Condition::IsNull(column) | Condition::Like(column, _) => has(*column),
+        Condition::Compare(column, ..)
+        | Condition::In(column, _)
+        | Condition::IsNull(column)
+        | Condition::Like(column, _) => has(*column),
         Condition::Formula(..) => false,
     }
 }

@@ -3,10 +3,7 @@
 //! Saving lags some seconds behind, so that a page which every block rewrites reaches the disk once. Nothing is at risk
 //! meanwhile: the block log is durable first, and a restart executes its newest blocks again.
 
-use crate::{
-    Executed, State, execute,
-    state::HEAD_KEY,
-};
+use crate::{Executed, State, execute, state::HEAD_KEY};
 use std::sync::{Arc, Mutex, MutexGuard};
 use troth_model::{Hash, Header, Height, SignedTransaction, Timestamp};
 use troth_trie::{Layer, Snapshot, Store, StoreError};

@@ -32,7 +32,13 @@ pub(crate) struct Inner {
 }
 
 impl State {
-    pub(crate) fn new(height: Height, schema: Arc<Schema>, roots: Vec<Root>, pages: Pages, mut lineage: Vec<Hash>) -> Self {
+    pub(crate) fn new(
+        height: Height,
+        schema: Arc<Schema>,
+        roots: Vec<Root>,
+        pages: Pages,
+        mut lineage: Vec<Hash>,
+    ) -> Self {
         let tries = Tries::new(&roots.iter().map(|root| state::trie_hash(root.seal())).collect::<Vec<_>>());
         lineage.resize(pages.unsaved().len(), state::root(schema.catalogue.hash(), tries.hash()));
         Self(Arc::new(Inner { height, schema, roots, tries, pages, lineage }))

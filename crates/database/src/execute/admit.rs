@@ -23,7 +23,11 @@ pub enum Inadmissible {
 
 impl State {
     /// Whether the next block, if dated `time`, may include `transaction`, and if so for which member it speaks.
-    pub fn admits(&self, transaction: &SignedTransaction, time: Timestamp) -> Result<Result<i64, Inadmissible>, StoreError> {
+    pub fn admits(
+        &self,
+        transaction: &SignedTransaction,
+        time: Timestamp,
+    ) -> Result<Result<i64, Inadmissible>, StoreError> {
         let id = transaction.id();
         Ok(if id.expiry < time {
             Err(Inadmissible::Expired)
@@ -42,11 +46,18 @@ impl State {
     }
 
     fn member(&self, key: &PublicKey) -> Result<Option<i64>, StoreError> {
-        self.look_up(keys::TABLE, &[Cell::Null, Cell::Null, Cell::Bytes(&key.0)], |row| row::cell(row, keys::MEMBER).int())
+        self.look_up(keys::TABLE, &[Cell::Null, Cell::Null, Cell::Bytes(&key.0)], |row| {
+            row::cell(row, keys::MEMBER).int()
+        })
     }
 
     /// Reads the live row that has the primary key of `like`.
-    fn look_up<T>(&self, table: TableId, like: &[Cell], read: impl Fn(&[Cell]) -> Option<T>) -> Result<Option<T>, StoreError> {
+    fn look_up<T>(
+        &self,
+        table: TableId,
+        like: &[Cell],
+        read: impl Fn(&[Cell]) -> Option<T>,
+    ) -> Result<Option<T>, StoreError> {
         let position = self.0.schema.primary(table);
         let walk = self.walk(position);
         let Some(bytes) = walk.find(self.0.roots[position].node(), &walk.shape().key.of(like, Era::Live))? else {

@@ -31,7 +31,12 @@ pub struct Executed {
     pub left_out: Vec<(usize, Inadmissible)>,
 }
 
-pub fn block(parent: &State, parent_header: &Header, time: Timestamp, candidates: &[SignedTransaction]) -> Result<Executed, StoreError> {
+pub fn block(
+    parent: &State,
+    parent_header: &Header,
+    time: Timestamp,
+    candidates: &[SignedTransaction],
+) -> Result<Executed, StoreError> {
     let height = parent.height().next();
     let admit = |candidate| read_ahead(parent, candidate).and_then(|()| parent.admits(candidate, time));
     let members = candidates.par_iter().with_min_len(16).map(admit).collect::<Result<Vec<_>, _>>()?;
@@ -39,7 +44,8 @@ pub fn block(parent: &State, parent_header: &Header, time: Timestamp, candidates
     let mut tables = Tables::new(parent);
     let (mut included, mut left_out, mut work) = (BTreeSet::new(), Vec::new(), 0);
     for (n, (candidate, member)) in candidates.iter().zip(members).enumerate() {
-        let position = u16::try_from(included.len()).ok().filter(|_| work < BLOCK_WORK_MAX).ok_or(Inadmissible::BlockFull);
+        let position =
+            u16::try_from(included.len()).ok().filter(|_| work < BLOCK_WORK_MAX).ok_or(Inadmissible::BlockFull);
         let (member, position) = match member.and_then(|member| Ok((member, position?))) {
             Ok(admitted) if included.insert(candidate.id()) => admitted,
             refused => {
@@ -50,7 +56,8 @@ pub fn block(parent: &State, parent_header: &Header, time: Timestamp, candidates
 
         let (transaction, version) = (candidate.transaction(), Version::new(height, position));
         tables.begin(version, TRANSACTION_WORK_MAX);
-        let ran = transaction.statements.iter().try_for_each(|statement| statement::run(&mut tables, member, statement));
+        let ran =
+            transaction.statements.iter().try_for_each(|statement| statement::run(&mut tables, member, statement));
         let ending = match ran {
             Ok(()) => Ending::Committed,
             Err(Failure::Store(error)) => return Err(error),

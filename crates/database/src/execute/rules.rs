@@ -35,8 +35,14 @@ pub fn is_sound(table: &Table, row: &[Cell]) -> Result<(), String> {
         }
     }
     // As in SQL, a CHECK that comes out unknown is met.
-    match table.rules.iter().find(|rule| matches!(&rule.kind, RuleKind::Check(check) if check.truth(row) == Some(false))) {
-        Some(rule) => Err(format!("{}: the row with {} fails this CHECK", rule.name, describe(table, &table.primary_key, row))),
+    match table
+        .rules
+        .iter()
+        .find(|rule| matches!(&rule.kind, RuleKind::Check(check) if check.truth(row) == Some(false)))
+    {
+        Some(rule) => {
+            Err(format!("{}: the row with {} fails this CHECK", rule.name, describe(table, &table.primary_key, row)))
+        }
         None => Ok(()),
     }
 }
@@ -70,7 +76,11 @@ pub fn fits_among_others(tables: &mut Tables, id: TableId, row: &[Cell]) -> Resu
         if let RuleKind::References { parent, .. } = rule.kind {
             let parent_table = tables.table(parent)?;
             let mut like = Cells::from_elem(Cell::Null, parent_table.columns.len());
-            parent_table.primary_key.iter().zip(columns).for_each(|(to, &from)| like[to.index()] = row::cell(row, from));
+            parent_table
+                .primary_key
+                .iter()
+                .zip(columns)
+                .for_each(|(to, &from)| like[to.index()] = row::cell(row, from));
             if tables.get(parent, &like)?.is_none() {
                 return Err(broken(&format!("no row of {} goes with", parent_table.name)));
             }
@@ -92,7 +102,10 @@ pub fn leaves_no_orphan(tables: &mut Tables, id: TableId, row: &[Cell]) -> Resul
                 && !tables.select(child_id, &holding(columns, &table.primary_key, row), 1)?.is_empty()
             {
                 let key = describe(table, &table.primary_key, row);
-                return Err(Failure::Rejected(format!("{}: rows of {} still refer to the row with {key}", rule.name, child.name)));
+                return Err(Failure::Rejected(format!(
+                    "{}: rows of {} still refer to the row with {key}",
+                    rule.name, child.name
+                )));
             }
         }
     }

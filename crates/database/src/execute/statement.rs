@@ -12,7 +12,9 @@ use troth_model::{
 
 /// Nothing about the statement is taken on trust: its signer may have made it by hand.
 pub fn run(tables: &mut Tables, member: i64, statement: &Statement) -> Result<(), Failure> {
-    let (Statement::Insert { table: id, .. } | Statement::Update { table: id, .. } | Statement::Delete { table: id, .. }) = *statement;
+    let (Statement::Insert { table: id, .. }
+    | Statement::Update { table: id, .. }
+    | Statement::Delete { table: id, .. }) = *statement;
     let (table, since) = (tables.table(id)?, Cell::Int(tables.version().0));
     tables.charge(1)?;
     rules::is_writable(table).map_err(Failure::Rejected)?;
@@ -39,7 +41,12 @@ fn inserted<'a>(table: &Table, since: Cell<'a>, values: &'a [Value]) -> Result<C
     Ok([since, Cell::Null].into_iter().chain(values.iter().map(Value::cell)).collect())
 }
 
-fn updated<'a>(table: &Table, since: Cell<'a>, set: &'a [(ColumnId, Expression)], bytes: &'a [u8]) -> Result<Cells<'a>, Failure> {
+fn updated<'a>(
+    table: &Table,
+    since: Cell<'a>,
+    set: &'a [(ColumnId, Expression)],
+    bytes: &'a [u8],
+) -> Result<Cells<'a>, Failure> {
     let old = row::decode(table, bytes)?;
     let mut new = old.clone();
     new[ColumnId::SINCE.index()] = since;
@@ -48,7 +55,8 @@ fn updated<'a>(table: &Table, since: Cell<'a>, set: &'a [(ColumnId, Expression)]
             return Err(Failure::Rejected(format!("column number {} of {} cannot be set", id.0, table.name)));
         };
         let value = value.evaluate(&old).and_then(|value| value.cell());
-        new[id.index()] = value.map_err(|error| Failure::Rejected(format!("{}.{}: {error}", table.name, column.name)))?;
+        new[id.index()] =
+            value.map_err(|error| Failure::Rejected(format!("{}.{}: {error}", table.name, column.name)))?;
     }
     Ok(new)
 }

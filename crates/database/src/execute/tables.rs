@@ -6,8 +6,8 @@ use crate::{State, choose, schema::Schema};
 use rayon::prelude::*;
 use std::sync::Arc;
 use troth_model::{
-    Cell, ColumnId, Comparison, Condition, Era, KEY_BYTES_MAX, Malformed, Match, Order, Rows, Scan, Summary, Table, TableId,
-    Version,
+    Cell, ColumnId, Comparison, Condition, Era, KEY_BYTES_MAX, Malformed, Match, Order, Rows, Scan, Summary, Table,
+    TableId, Version,
     row::{self, Cells},
     wire::Reader,
 };
@@ -103,7 +103,14 @@ impl<'a> Tables<'a> {
         }
     }
 
-    fn change(&mut self, table: TableId, era: Era, row: &[Cell], old: Option<&Arc<[u8]>>, new: Option<Arc<[u8]>>) -> Result<(), Failure> {
+    fn change(
+        &mut self,
+        table: TableId,
+        era: Era,
+        row: &[Cell],
+        old: Option<&Arc<[u8]>>,
+        new: Option<Arc<[u8]>>,
+    ) -> Result<(), Failure> {
         for position in self.schema().indexes(table, era) {
             self.work.charge(ROW_WORK + new.as_ref().map_or(0, |bytes| bytes.len() as u64 / 64))?;
             let key = key_within_bounds(&self.schema().shapes[position], row).map_err(Failure::Rejected)?;
@@ -130,7 +137,8 @@ impl<'a> Tables<'a> {
             return Ok(Vec::from_iter(is_selected.then_some(bytes)));
         }
 
-        let scan = Scan { rows: Some(Rows { order: Order(Vec::new()), limit: None }), ..Scan::new(id, Condition::TRUE) };
+        let scan =
+            Scan { rows: Some(Rows { order: Order(Vec::new()), limit: None }), ..Scan::new(id, Condition::TRUE) };
         let position = self.schema().position(id, choose::index(self.parent, &scan, condition), Era::Live);
         let walk = self.parent.walk(position);
         let (mut found, mut summary) = (Vec::new(), Summary::default());

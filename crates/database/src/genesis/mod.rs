@@ -107,7 +107,10 @@ impl Genesis {
         let scratch = spill.then_some(self.scratch.as_path());
         let live = self.sorters.par_iter_mut().zip(&self.schema.shapes).filter(|(_, shape)| shape.id.era == Era::Live);
         live.try_for_each(|(sorter, shape)| {
-            let key = |bytes: &[u8]| tables::key_within_bounds(shape, &row::decode(&shape.table, bytes).map_err(StoreError::from)?).map_err(GenesisError::Rule);
+            let key = |bytes: &[u8]| {
+                tables::key_within_bounds(shape, &row::decode(&shape.table, bytes).map_err(StoreError::from)?)
+                    .map_err(GenesisError::Rule)
+            };
             sorter.add_run(&self.held[usize::from(shape.id.table.0)], key, scratch)
         })?;
         self.held.fill_with(Rows::default);
@@ -119,9 +122,16 @@ impl Genesis {
     pub fn finish(mut self) -> Result<State, GenesisError> {
         self.sort_held(false)?;
         let (pages, done) = (Pages::new(self.store.snapshot(), CACHE_BYTES), AtomicU64::new(0));
-        let roots = (0..self.sorters.len()).into_par_iter().with_max_len(1).map(|position| self.build(position, &pages, &done));
+        let roots =
+            (0..self.sorters.len()).into_par_iter().with_max_len(1).map(|position| self.build(position, &pages, &done));
         let roots = roots.collect::<Result<_, _>>()?;
-        let state = State::new(Height(0), self.schema.clone(), roots, pages.with(self.store.snapshot(), Vec::new()), Vec::new());
+        let state = State::new(
+            Height(0),
+            self.schema.clone(),
+            roots,
+            pages.with(self.store.snapshot(), Vec::new()),
+            Vec::new(),
+        );
         self.check_between_rows(&state)?;
         self.store.commit(&[(CATALOGUE_KEY, Some(state.catalogue().bytes())), (HEAD_KEY, Some(&state.head()))])?;
         Ok(state)
@@ -178,7 +188,8 @@ impl Genesis {
         mut use_chunk: impl FnMut(Vec<Change>) -> Result<(), GenesisError> + Send,
     ) -> Result<(), GenesisError> {
         let shape = &self.schema.shapes[position];
-        let key = |bytes: &[u8]| Ok(shape.key.of(&row::decode(&shape.table, bytes).map_err(io::Error::other)?, Era::Live));
+        let key =
+            |bytes: &[u8]| Ok(shape.key.of(&row::decode(&shape.table, bytes).map_err(io::Error::other)?, Era::Live));
         let mut sorted = self.sorters[position].sorted(key)?;
         let mut chunk = sorted.next_chunk(CHUNK_BYTES)?;
         while !chunk.is_empty() {

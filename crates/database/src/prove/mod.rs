@@ -47,7 +47,13 @@ impl State {
         self.prove_within(Budget::DEFAULT, request, head, out)
     }
 
-    pub fn prove_within(&self, budget: Budget, request: &Request, head: &[u8], out: &mut Vec<u8>) -> Result<(), ProveError> {
+    pub fn prove_within(
+        &self,
+        budget: Budget,
+        request: &Request,
+        head: &[u8],
+        out: &mut Vec<u8>,
+    ) -> Result<(), ProveError> {
         let Query { as_of, scans } = &request.query;
         if !(1..=Query::SCANS_MAX).contains(&scans.len()) {
             return Err(ProveError::Unanswerable("it has no scan, or too many"));
@@ -69,7 +75,8 @@ impl State {
         for (n, scan) in scans.iter().enumerate() {
             let linked = scan.linked(|source| gathered.get(source).map_or(&[], Vec::as_slice));
             let demand = Demand::new(scan, linked, (as_of < self.height()).then_some(as_of));
-            let gathers = scans[n + 1..].iter().flat_map(|later| &later.links).any(|link| usize::from(link.source) == n);
+            let gathers =
+                scans[n + 1..].iter().flat_map(|later| &later.links).any(|link| usize::from(link.source) == n);
             gathered.push(Piece { state: self, demand, gathers }.prove(budget, utmost, out)?);
         }
         Ok(())
@@ -80,11 +87,14 @@ impl State {
         let piece = Piece { state: self, demand: Demand::new(&scan, Condition::TRUE, None), gathers: true };
         let rows = piece.prove(budget, budget, out)?;
         let height = rows.first().and_then(|header| header[headers::HEIGHT.index()].cell().int());
-        Ok(Height(height.ok_or(ProveError::Unanswerable("it asks about a time before the network was founded"))? as u64))
+        Ok(
+            Height(
+                height.ok_or(ProveError::Unanswerable("it asks about a time before the network was founded"))? as u64
+            ),
+        )
     }
 }
 
 fn time_in(head: &[u8]) -> Result<Timestamp, StoreError> {
     Ok(Reader(head).get::<(u8, troth_model::Header)>("head of a reply")?.1.time)
 }
-

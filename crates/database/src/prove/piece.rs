@@ -2,7 +2,11 @@
 
 use super::{Budget, ProveError, prune, search};
 use crate::{State, choose};
-use troth_model::{Cursor, Demand, Era, Layout, Malformed, Order, Scan, Sort, Summary, Value, proof::PieceHead, wire::{self, Reader}};
+use troth_model::{
+    Cursor, Demand, Era, Layout, Malformed, Order, Scan, Sort, Summary, Value,
+    proof::PieceHead,
+    wire::{self, Reader},
+};
 use troth_trie::{Node, StoreError, Walk};
 
 /// Why one attempt at a piece ended early.

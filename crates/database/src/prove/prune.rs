@@ -20,7 +20,13 @@ enum Known {
 }
 
 /// Stops once `left.nodes` are used up, or `out` is longer than `left.bytes`.
-pub fn write(trie: &Trie, demand: &Demand, left: &mut Budget, mut gathered: Option<&mut Gathered>, out: &mut Vec<u8>) -> Result<(), Stop> {
+pub fn write(
+    trie: &Trie,
+    demand: &Demand,
+    left: &mut Budget,
+    mut gathered: Option<&mut Gathered>,
+    out: &mut Vec<u8>,
+) -> Result<(), Stop> {
     let mut writer = ProofWriter::new(trie.layout, out);
     let Some(top) = trie.top else {
         left.nodes = left.nodes.checked_sub(1).ok_or(Stop::OverBudget)?;

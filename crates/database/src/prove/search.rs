@@ -37,7 +37,13 @@ pub fn last_within_limit(tries: &[Trie], demand: &Demand, budget: Budget) -> Res
 ///
 /// Subtrees that straddle the last piece's end have to be opened again. If they alone take half of `limit`, the index
 /// does not suit the order.
-pub fn end_of_piece(tries: &[Trie], demand: &Demand, order: &Order, budget: Budget, limit: Budget) -> Result<Option<Cursor>, Stop> {
+pub fn end_of_piece(
+    tries: &[Trie],
+    demand: &Demand,
+    order: &Order,
+    budget: Budget,
+    limit: Budget,
+) -> Result<Option<Cursor>, Stop> {
     let is_summarised = |trie: &Trie| order.0.iter().all(|sort| trie.layout.slot(sort.column).is_some());
     if order.0.is_empty() || !tries.iter().all(is_summarised) {
         return Err(Stop::OverBudget);
@@ -88,7 +94,8 @@ struct Candidate<'a> {
 impl<'a> Frontier<'a> {
     fn new(tries: &'a [Trie<'a>], demand: &'a Demand<'a>, order: &'a Order) -> Result<Self, Stop> {
         let (heap, reached) = (BinaryHeap::with_capacity(64), Vec::with_capacity(256));
-        let mut frontier = Self { demand, order, heap, reached, summary: Summary::default(), row: Cells::new(), nodes: 0, bytes: 0 };
+        let mut frontier =
+            Self { demand, order, heap, reached, summary: Summary::default(), row: Cells::new(), nodes: 0, bytes: 0 };
         for trie in tries {
             trie.top.map(|top| frontier.reach(trie, top, Match::Some)).transpose()?;
         }
@@ -140,6 +147,8 @@ impl<'a> Frontier<'a> {
     /// The cursor at the candidate's ranks.
     fn start_of(&self, candidate: &Candidate) -> Result<Cursor, Stop> {
         let position = self.order.0.iter().zip(&candidate.ranks).map(|(sort, &rank)| sort.cell(rank).to_value());
-        Some(Cursor { order: self.order.clone(), position: position.collect() }).filter(Cursor::is_well_formed).ok_or(Stop::OverBudget)
+        Some(Cursor { order: self.order.clone(), position: position.collect() })
+            .filter(Cursor::is_well_formed)
+            .ok_or(Stop::OverBudget)
     }
 }

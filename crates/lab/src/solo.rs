@@ -1,0 +1,191 @@
+//! One database, and a committee whose keys it holds: real blocks, certificates and proofs, with no consensus and no
+//! sockets. It is for tests and measurements, so it panics where a server would report.
+
+use std::{path::Path, sync::Arc, time::Duration};
+use troth_database::{Budget, Database, Genesis, GenesisError, Inadmissible, ProveError, State};
+use troth_model::{
+    Catalogue, Committee, Ending, Founding, Header, Network, Query, Receipt, Reply, Request, SecretKey,
+    SignedTransaction, Statement, Timestamp, Transaction, TransactionId, wire,
+};
+use troth_sql::{Command, Schema};
+use troth_trie::{MemoryStore, Store};
+use troth_verify::{Certified, Findings, Rejection, Trust, Verified};
+
+pub struct Solo {
+    /// Make it small to force many pages.
+    pub budget: Budget,
+    pub network: Network,
+    pub trust: Trust,
+    pub database: Database,
+    state: State,
+    header: Header,
+    /// The newest header, once there is a block.
+    certified: Option<Certified>,
+    head: Vec<u8>,
+    servers: Vec<SecretKey>,
+    salt: u128,
+}
+
+impl Solo {
+    pub const SERVERS: u8 = 12;
+    pub const MEMBERS: u8 = 40;
+    pub const FOUNDED: Timestamp = Timestamp(1_800_000_000_000);
+    pub const BLOCK_INTERVAL: Duration = Duration::from_millis(250);
+
+    /// Empty tables, in memory.
+    pub fn new(schema: &str) -> Self {
+        Self::with_rows(schema, |_| Ok(())).expect("there is no row to break a rule")
+    }
+
+    pub fn with_rows(
+        schema: &str,
+        rows: impl FnOnce(&mut Genesis) -> Result<(), GenesisError>,
+    ) -> Result<Self, GenesisError> {
+        let mut tables = Schema::new();
+        tables.read(schema).unwrap_or_else(|error| panic!("{error}"));
+        Self::found(tables.finish(), Arc::new(MemoryStore::default()), &std::env::temp_dir(), 64 << 20, rows)
+    }
+
+    /// It starts at height 1, since the first state has no certificate.
+    pub fn found(
+        catalogue: Catalogue,
+        store: Arc<dyn Store>,
+        scratch: &Path,
+        cache_bytes: u64,
+        rows: impl FnOnce(&mut Genesis) -> Result<(), GenesisError>,
+    ) -> Result<Self, GenesisError> {
+        let mut genesis = Genesis::new(store.clone(), catalogue.clone(), scratch)?;
+        (0..Self::MEMBERS).try_for_each(|member| genesis.add_key(member.into(), Self::key(member).public()))?;
+        rows(&mut genesis)?;
+        genesis.finish()?;
+        let (database, state) = Database::open(store, cache_bytes)?;
+
+        let mut servers: Vec<_> = (0..Self::SERVERS).map(|n| SecretKey::from_seed([200 + n; 32])).collect();
+        servers.sort_by_key(SecretKey::public);
+        let committee = Committee(servers.iter().map(SecretKey::public).collect());
+        let founding = Founding { time: Self::FOUNDED, committee, catalogue: catalogue.hash(), tries: state.tries() };
+        let header = founding.header();
+        let network =
+            Network { id: founding.id(), servers: Vec::new(), founding, catalogue: catalogue.bytes().to_vec() };
+        let trust = Trust::new(&network).expect("the founding is sound");
+        let (budget, head) = (Budget::DEFAULT, Vec::new());
+        let mut solo =
+            Self { budget, network, trust, database, state, header, certified: None, head, servers, salt: 0 };
+        solo.commit(&[]);
+        Ok(solo)
+    }
+
+    pub fn key(member: u8) -> SecretKey {
+        SecretKey::from_seed([member; 32])
+    }
+
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    pub fn header(&self) -> &Header {
+        &self.header
+    }
+
+    pub fn catalogue(&self) -> &Catalogue {
+        self.state.catalogue()
+    }
+
+    /// Reads INSERTs, UPDATEs and DELETEs, parted by `;`.
+    pub fn statements(&self, sql: &str) -> Vec<Statement> {
+        let mut splitter = troth_sql::Splitter::new();
+        splitter.push(sql);
+        splitter.finish();
+        let statement = |text: String| match troth_sql::parse(&text, &[], self.catalogue()) {
+            Ok(Command::Write(statement)) => statement,
+            other => panic!("{text} is not a write: {other:?}"),
+        };
+        std::iter::from_fn(|| splitter.next_statement()).map(statement).collect()
+    }
+
+    /// A transaction that expires in a minute.
+    pub fn sign(&mut self, key: &SecretKey, statements: Vec<Statement>) -> SignedTransaction {
+        self.salt += 1;
+        let (salt, expiry) = (self.salt.to_be_bytes(), self.header.time.after(Duration::from_secs(60)));
+        Transaction { signer: key.public(), salt, expiry, statements }.sign(self.network.id, key)
+    }
+
+    /// Makes and certifies a block. Returns the candidates that it could not include.
+    pub fn commit(&mut self, candidates: &[SignedTransaction]) -> Vec<(usize, Inadmissible)> {
+        let (parent, time) = (&self.header, self.header.time.after(Self::BLOCK_INTERVAL));
+        let executed = self.database.execute(&self.state, parent, time, candidates).expect("the store works");
+        let is_included = |&(n, _): &(usize, _)| executed.left_out.binary_search_by_key(&n, |(out, _)| *out).is_err();
+        let included: Vec<_> = candidates.iter().cloned().enumerate().filter(is_included).map(|(_, one)| one).collect();
+        self.header = Header {
+            height: parent.height.next(),
+            time,
+            view: parent.view + 1,
+            parent_view: parent.view,
+            parent: parent.hash(),
+            body: SignedTransaction::body_hash(&included),
+            state: executed.state.root(),
+            ..parent.clone()
+        };
+        self.database.finalize(&executed.state);
+        self.state = executed.state;
+
+        let certificate = self.certificate(&self.header, "_FINALIZE", &[0, 1, 2, 3, 4, 5, 6, 7, 8]);
+        self.head = Reply::head(&self.header, &certificate);
+        self.certified = Some(self.trust.certify(self.header.clone(), &certificate).expect("a quorum signed"));
+        executed.left_out
+    }
+
+    /// Runs `sql` as one transaction, in a block of its own, and returns how it is proven to have ended.
+    pub fn write(&mut self, member: u8, sql: &str) -> Ending {
+        let transaction = self.sign(&Self::key(member), self.statements(sql));
+        assert_eq!(self.commit(std::slice::from_ref(&transaction)), []);
+        self.receipt(transaction.id()).expect("it was included").ending
+    }
+
+    pub fn receipt(&self, id: TransactionId) -> Option<Receipt> {
+        let bytes = self.reply_within(Budget::DEFAULT, &Receipt::query(id)).expect("a lookup is answerable");
+        let reply = Reply::decode(&bytes).expect("an honest reply");
+        let header = self.certified.as_ref().expect("there is a block");
+        troth_verify::receipt(id, header, self.catalogue(), reply.proofs).expect("an honest proof").into_inner()
+    }
+
+    /// The engine's encoding of the votes of one `kind` by `signers`, who may be too few.
+    pub fn certificate(&self, header: &Header, kind: &str, signers: &[usize]) -> Vec<u8> {
+        let (mut certificate, mut vote) = (Vec::new(), Vec::new());
+        [header.epoch, header.view, header.parent_view].into_iter().for_each(|n| wire::put_varint(&mut certificate, n));
+        certificate.extend(header.hash().0);
+        wire::put_bytes(&mut vote, &[&self.network.founding.namespace(), kind.as_bytes()].concat());
+        vote.extend(&certificate);
+        certificate.extend(u64::from(Self::SERVERS).to_be_bytes());
+        certificate.extend(signers.iter().fold(0u16, |bits, signer| bits | 1 << signer).to_le_bytes());
+        wire::put_varint(&mut certificate, signers.len() as u64);
+        certificate.extend(signers.iter().flat_map(|&signer| self.servers[signer].sign(&vote).0));
+        certificate
+    }
+
+    /// What a server would send.
+    pub fn reply(&self, query: &Query) -> Result<Vec<u8>, ProveError> {
+        self.reply_within(self.budget, query)
+    }
+
+    fn reply_within(&self, budget: Budget, query: &Query) -> Result<Vec<u8>, ProveError> {
+        let request = Request { floor: self.header.height, catalogue: self.catalogue().hash(), query: query.clone() };
+        let mut reply = Vec::with_capacity(16 << 10);
+        self.state.prove_within(budget, &request, &self.head, &mut reply).map(|()| reply)
+    }
+
+    /// What a phone would make of `reply`, whoever made it. The newest certificate is not checked again.
+    pub fn check(&self, query: &Query, reply: &[u8]) -> Result<Verified<Findings>, Rejection> {
+        let Reply { header, certificate, catalogue, proofs } = Reply::decode(reply)?;
+        let known = self.certified.clone().filter(|_| reply.starts_with(&self.head));
+        let header = known.map_or_else(|| self.trust.certify(header, certificate), Ok)?;
+        let sent = (!catalogue.is_empty()).then(|| Catalogue::decode(catalogue)).transpose()?;
+        troth_verify::verify(query, &header, sent.as_ref().unwrap_or(self.catalogue()), proofs)
+    }
+
+    /// One honest reply, verified.
+    pub fn ask(&self, query: &Query) -> Verified<Findings> {
+        let reply = self.reply(query).unwrap_or_else(|error| panic!("{error}: {query:?}"));
+        self.check(query, &reply).unwrap_or_else(|error| panic!("an honest reply was refused: {error}: {query:?}"))
+    }
+}
