@@ -14,7 +14,7 @@ mod question;
 mod tests;
 
 pub use entry::{Entry, Fund, Kind, Memo};
-pub use ledger::{CHARITIES, Ledger, Scale, Write};
+pub use ledger::{Ledger, Scale, Write};
 pub use question::{Class, PAGE_ROWS, Question, result_bytes};
 
 pub(crate) use dice::{Dice, Stream};

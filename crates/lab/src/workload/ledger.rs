@@ -7,9 +7,8 @@ use super::{
     calendar::{Calendar, DAY},
     dice::Zipf,
 };
+use crate::openhand::MEMBERS;
 use rayon::prelude::*;
-
-pub const CHARITIES: u16 = 40;
 
 const ROWS_PER_DONOR: u64 = 250;
 const CATEGORIES: u64 = 12;
@@ -43,7 +42,7 @@ impl Scale {
 
     /// Thin months and one fund for each charity, for the demo and for tests.
     pub fn thin(months: u64, rows_per_month: u64, today: i64) -> Self {
-        Self { rows: months * rows_per_month, rows_per_month, funds: CHARITIES.into(), today }
+        Self { rows: months * rows_per_month, rows_per_month, funds: MEMBERS.into(), today }
     }
 }
 
@@ -209,7 +208,7 @@ impl Write {
 }
 
 fn owner(fund: i64) -> i64 {
-    fund % i64::from(CHARITIES)
+    fund % i64::from(MEMBERS)
 }
 
 fn amount(kind: Kind, dice: &mut Dice) -> i64 {
