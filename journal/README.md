@@ -11,6 +11,7 @@ numbers, what failed, and the limits of what was measured.
 | [quorum.md](quorum.md) | 9 of 12 servers sign, because 7 is unsafe |
 | [signatures.md](signatures.md) | Ed25519 by the ZIP-215 rules, and BLAKE3 |
 | [store.md](store.md) | fjall, with snapshots opened only between commits |
+| [sql.md](sql.md) | A small grammar, totals as weighted rows, and order in bounded memory |
 | [checks.md](checks.md) | What `./check` enforces, and how |
 
 A claim is *measured* (we ran it), *computed* (arithmetic or a model), *read* (in the source named), *second-hand*, or

@@ -8,4 +8,4 @@ pub mod openhand;
 mod solo;
 pub mod workload;
 
-pub use solo::Solo;
+pub use solo::{Selected, Solo};

@@ -4,12 +4,12 @@
 use std::{path::Path, sync::Arc, time::Duration};
 use troth_database::{Budget, Database, Genesis, GenesisError, Inadmissible, ProveError, State};
 use troth_model::{
-    Catalogue, Committee, Ending, Founding, Header, Network, Query, Receipt, Reply, Request, SecretKey,
+    Catalogue, Committee, Datum, Ending, Founding, Header, Network, Query, Receipt, Reply, Request, SecretKey,
     SignedTransaction, Statement, Timestamp, Transaction, TransactionId, wire,
 };
 use troth_sql::{Command, Schema};
 use troth_trie::{MemoryStore, Store};
-use troth_verify::{Certified, Findings, Rejection, Trust, Verified};
+use troth_verify::{Answer, AnswerBudget, Certified, Findings, Rejection, Trust, Verified};
 
 pub struct Solo {
     /// Make it small to force many pages.
@@ -188,4 +188,33 @@ impl Solo {
         let reply = self.reply(query).unwrap_or_else(|error| panic!("{error}: {query:?}"));
         self.check(query, &reply).unwrap_or_else(|error| panic!("an honest reply was refused: {error}: {query:?}"))
     }
+
+    /// Starts on a SELECT or an EXPLAIN, for a caller who will ask each page itself.
+    pub fn answer(&self, sql: &str, budget: AnswerBudget) -> Answer {
+        match troth_sql::parse(sql, &[], self.catalogue()) {
+            Ok(Command::Select(plan)) => Answer::new(plan, budget),
+            Ok(Command::Explain(plan)) => Answer::explaining(plan, budget, self.catalogue()),
+            other => panic!("{sql} is not a query: {other:?}"),
+        }
+    }
+
+    /// The whole of an answer, from honest replies.
+    pub fn select(&self, sql: &str) -> Selected {
+        let (mut answer, mut replies, mut bytes) = (self.answer(sql, AnswerBudget::default()), 0, 0);
+        while let Some(query) = answer.next_query() {
+            let findings = self.ask(query);
+            replies += 1;
+            bytes += self.head.len() + findings.pieces.iter().map(|piece| piece.cost.bytes).sum::<usize>();
+            answer.accept(findings).unwrap_or_else(|error| panic!("{sql}: {error}"));
+        }
+        Selected { rows: answer.take_rows(), replies, bytes }
+    }
+}
+
+/// An answer's rows, and what they took.
+pub struct Selected {
+    pub rows: Vec<Vec<Datum>>,
+    pub replies: usize,
+    /// Of headers, certificates and proofs.
+    pub bytes: usize,
 }

@@ -75,6 +75,9 @@ impl Rows {
 }
 
 impl Scan {
+    /// Servers refuse a scan of a greater [`Self::size`].
+    pub const SIZE_MAX: usize = 2048;
+
     /// Live rows that meet `condition`. Set `rows` or `totals` to say what is wanted of them.
     pub fn new(table: TableId, condition: Condition) -> Self {
         let (links, after) = (Vec::new(), Vec::new());
@@ -87,6 +90,15 @@ impl Scan {
         let dated = Condition::Compare(headers::TIME_MS, Comparison::LessOrEqual, time.int().into());
         let rows = Rows { order: Order(vec![Sort::descending(headers::HEIGHT)]), limit: Some(1) };
         Self { rows: Some(rows), ..Self::new(headers::TABLE, dated) }
+    }
+
+    /// Roughly how many comparisons and measures it takes at each node.
+    pub fn size(&self) -> usize {
+        let sorts = self.after.iter().map(|cursor| &cursor.order).chain(self.rows.iter().map(|rows| &rows.order));
+        let totals = self.totals.iter().map(|totals| totals.group_by.len() + totals.measures.len());
+        self.condition.size()
+            + 16 * self.links.len()
+            + sorts.map(|order| 1 + order.0.len()).chain(totals).sum::<usize>()
     }
 
     /// Leaves out the piece that ended at `cursor`.

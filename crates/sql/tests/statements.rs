@@ -171,6 +171,7 @@ fn deep_and_long_text_is_refused_before_it_costs_much() {
     );
     assert!(refusal(" ".repeat(TEXT_BYTES_MAX)).contains("longer"));
     assert!(refusal(format!("name = '{}'", "x".repeat(200_000))).contains("too long to send"));
+    assert!(refusal(["id = 1"; 2000].join(" OR ")).contains("too long to send"));
 }
 
 #[test]

@@ -18,9 +18,6 @@ pub enum Stop {
 /// The rows of a piece, if a later scan needs them.
 pub type Gathered = Vec<Vec<Value>>;
 
-/// The most comparisons and measures that one scan may ask for at each node.
-const SCAN_SIZE_MAX: usize = 2048;
-
 pub struct Piece<'a> {
     pub state: &'a State,
     pub demand: Demand<'a>,
@@ -34,8 +31,8 @@ impl<'a> Piece<'a> {
     pub fn prove(mut self, budget: Budget, utmost: Budget, out: &mut Vec<u8>) -> Result<Gathered, ProveError> {
         let (state, scan) = (self.state, self.demand.scan);
         let table = state.catalogue().table(scan.table).ok_or(ProveError::Unanswerable("it names no table"))?;
-        let size = size_of_scan(scan);
-        if size > SCAN_SIZE_MAX {
+        let size = scan.size();
+        if size > Scan::SIZE_MAX {
             return Err(ProveError::Unanswerable("it has too many conditions; split it"));
         }
         let budget = Budget { nodes: budget.nodes * 32 / size.max(32), ..budget };
@@ -110,12 +107,6 @@ impl Trie<'_> {
         demand.view_summary(self.era, summary);
         Ok(())
     }
-}
-
-fn size_of_scan(scan: &Scan) -> usize {
-    let sorts = scan.after.iter().map(|cursor| &cursor.order).chain(scan.rows.iter().map(|rows| &rows.order));
-    let totals = scan.totals.iter().map(|totals| totals.group_by.len() + totals.measures.len());
-    scan.condition.size() + 16 * scan.links.len() + sorts.map(|order| 1 + order.0.len()).chain(totals).sum::<usize>()
 }
 
 fn unless_over_budget<T>(attempt: Result<T, Stop>) -> Result<Option<T>, StoreError> {

@@ -13,7 +13,8 @@ const TABLES_MAX: usize = Query::SCANS_MAX - 1;
 /// For the select list, GROUP BY and ORDER BY. PostgreSQL's limit is about the same.
 const LIST_MAX: usize = 1600;
 
-/// Half of a request, which leaves room for cursors and the keys of joins.
+/// Half of what a server takes, which leaves room for cursors and the keys of joins.
+const SCAN_SIZE_MAX: usize = Scan::SIZE_MAX / 2;
 const SCANS_BYTES_MAX: usize = troth_model::Request::BYTES_MAX / 2;
 
 impl<'a> Binder<'a> {
@@ -43,8 +44,14 @@ impl<'a> Binder<'a> {
         pushdown::push(&mut plan, tables).map_err(|pushdown::NoKey(source)| {
             select.joins[source - 1].on.span.mistake("this join has no pair of equal columns", "write ON b.x = a.y")
         })?;
-        if plan.sources.iter().map(|source| wire::encode(&source.scan).len()).sum::<usize>() > SCANS_BYTES_MAX {
-            return Err(select.span.mistake("the conditions are too long to send", "ask in several queries"));
+        let scans = plan.sources.iter().map(|source| &source.scan);
+        if scans.clone().any(|scan| scan.size() > SCAN_SIZE_MAX)
+            || scans.map(|scan| wire::encode(scan).len()).sum::<usize>() > SCANS_BYTES_MAX
+        {
+            return Err(select.span.mistake(
+                "the conditions are too long to send",
+                "use IN for a list of values, or ask in several queries",
+            ));
         }
         Ok(plan)
     }
