@@ -1,0 +1,51 @@
+//! Checks each header's signatures once.
+//!
+//! They cost ten times what a page's proof does, and every reply for a quarter of a second has the same header.
+
+use std::sync::RwLock;
+use troth_model::{Header, Height, Network};
+use troth_verify::{Certified, Rejection, Trust};
+
+/// How many of the latest heights are kept.
+const RECENT: usize = 64;
+
+/// A network's [`Trust`], and the headers that it certified lately. Any number of clients may share one.
+#[derive(Debug)]
+pub struct Certifier {
+    trust: Trust,
+    recent: [RwLock<Option<Certified>>; RECENT],
+}
+
+impl Certifier {
+    pub fn new(network: &Network) -> Result<Self, Rejection> {
+        Ok(Self { trust: Trust::new(network)?, recent: [const { RwLock::new(None) }; RECENT] })
+    }
+
+    pub fn trust(&self) -> &Trust {
+        &self.trust
+    }
+
+    /// A header that is already known keeps the certificate that it first came with, and this one is not read.
+    pub fn certify(&self, header: Header, certificate: &[u8]) -> Result<Certified, Rejection> {
+        let height = header.height;
+        if let Some(known) = self.known_at(height).filter(|known| *known.header() == header) {
+            return Ok(known);
+        }
+        let certified = self.trust.certify(header, certificate)?;
+        let mut slot = self.slot(height).write().expect("nothing panics under this lock");
+        // The first header at a height stays, so that a second is seen to be a fork.
+        if slot.as_ref().is_none_or(|kept| kept.header().height < height) {
+            *slot = Some(certified.clone());
+        }
+        Ok(certified)
+    }
+
+    pub(crate) fn known_at(&self, height: Height) -> Option<Certified> {
+        let slot = self.slot(height).read().expect("nothing panics under this lock");
+        slot.as_ref().filter(|kept| kept.header().height == height).cloned()
+    }
+
+    fn slot(&self, height: Height) -> &RwLock<Option<Certified>> {
+        &self.recent[(height.0 % RECENT as u64) as usize]
+    }
+}

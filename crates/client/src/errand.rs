@@ -1,0 +1,206 @@
+//! One question, taken from server to server until a reply is accepted or time runs out.
+//!
+//! A server that fails is followed by another at once. One that is late is not given up on, since the fault may lie in
+//! the phone's own link, but another is asked as well. The first acceptable reply wins.
+
+use crate::{Accepted, Client, Error, Failure, Failures, Fault, Now, Question, Warrant};
+use bytes::Bytes;
+use std::time::Duration;
+use troth_model::{Height, Reply};
+use troth_verify::{Rejection, Verified};
+
+/// A server that failed is left alone for about one block, and then for twice as long each time.
+const PAUSE: Duration = Duration::from_millis(250);
+const PAUSE_MAX: Duration = Duration::from_secs(2);
+
+#[derive(Debug)]
+pub struct Errand<Q> {
+    question: Q,
+    /// This and all other times are by the steady clock.
+    deadline: Duration,
+    patience: Duration,
+    next_call_at: Duration,
+    /// One for each server asked so far, in the order of their latest calls.
+    attempts: Vec<Attempt>,
+}
+
+#[derive(Debug)]
+pub enum Event {
+    /// The errand is new, or the time that it was waiting for has come.
+    Wake,
+    /// A call has ended. Report each exactly once.
+    Returned { server: usize, result: Result<Delivery, Fault> },
+}
+
+/// An HTTP reply with status 200.
+#[derive(Debug)]
+pub struct Delivery {
+    pub body: Bytes,
+    pub wire_bytes: u64,
+}
+
+#[derive(Debug)]
+#[must_use]
+pub enum Step<T> {
+    /// Start the call, if there is one. Step again when any call ends, or else at `until`.
+    Wait { call: Option<Call>, until: Duration },
+    /// Drop the calls that remain, and store the client's [`crate::Memory`] before handing this over.
+    Done(Result<Accepted<Verified<T>>, Error>),
+}
+
+/// An HTTP POST. End it with [`Fault::Silent`] after [`Self::TIME_MAX`], and with [`Fault::Endless`] after
+/// [`Reply::BYTES_MAX`].
+#[derive(Debug)]
+pub struct Call {
+    pub server: usize,
+    pub path: &'static str,
+    pub body: Vec<u8>,
+}
+
+#[derive(Debug)]
+struct Attempt {
+    server: usize,
+    tries: u32,
+    state: State,
+    /// How its last call ended, if one has.
+    fault: Option<Fault>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum State {
+    Called { floor: Height },
+    Paused { until: Duration },
+    GivenUp,
+}
+
+impl Call {
+    pub const TIME_MAX: Duration = Duration::from_secs(15);
+}
+
+impl<Q: Question> Errand<Q> {
+    pub fn new(question: Q, client: &Client, now: Now) -> Self {
+        // However short the timeout, the last server must get its turn after all the others stayed silent.
+        let turn = client.limits.timeout / (client.choice.servers() as u32 + 2);
+        Self {
+            question,
+            deadline: now.steady.saturating_add(client.limits.timeout),
+            patience: Q::patience(&client.limits).min(turn),
+            next_call_at: now.steady,
+            attempts: Vec::new(),
+        }
+    }
+
+    pub fn step(&mut self, client: &mut Client, now: Now, event: Event) -> Step<Q::Answer> {
+        if let Event::Returned { server, result } = event {
+            match result.and_then(|delivery| self.accept(client, now, server, delivery)) {
+                Ok(accepted) => return Step::Done(Ok(accepted)),
+                Err(fault) => self.fail(client, now, server, fault),
+            }
+        }
+
+        let given_up = self.attempts.iter().filter(|attempt| attempt.state == State::GivenUp).count();
+        if let Some(fork) = &client.memory().fork {
+            Step::Done(Err(fork.clone().into()))
+        } else if given_up == client.choice.servers() {
+            Step::Done(Err(Error::Refused(Failures(self.failures(client, now)))))
+        } else if now.steady >= self.deadline {
+            Step::Done(Err(Error::Timeout(Failures(self.failures(client, now)))))
+        } else {
+            let call = (now.steady >= self.next_call_at).then(|| self.call(client, now)).flatten();
+            Step::Wait { call, until: self.next_call_at.min(self.deadline) }
+        }
+    }
+
+    fn call(&mut self, client: &mut Client, now: Now) -> Option<Call> {
+        let tries = |server| match self.attempts.iter().find(|attempt| attempt.server == server) {
+            None => Some(0),
+            Some(&Attempt { tries, state: State::Paused { until }, .. }) if until <= now.steady => Some(tries),
+            Some(_) => None,
+        };
+        let Some(server) = client.choice.pick(now.steady, tries) else {
+            self.next_call_at = self.attempts.iter().filter_map(Attempt::paused_until).min().unwrap_or(self.deadline);
+            return None;
+        };
+
+        let (floor, catalogue) = (client.memory().floor(), client.memory().catalogue().hash());
+        let earlier = self.attempts.extract_if(.., |attempt| attempt.server == server).next();
+        let (tries, fault) = earlier.map_or((0, None), |earlier| (earlier.tries, earlier.fault));
+        self.attempts.push(Attempt { server, tries: tries + 1, state: State::Called { floor }, fault });
+        self.next_call_at = now.steady + self.patience;
+        Some(Call { server, path: Q::PATH, body: self.question.encode(floor, catalogue) })
+    }
+
+    fn accept(
+        &mut self,
+        client: &mut Client,
+        now: Now,
+        server: usize,
+        Delivery { body, wire_bytes }: Delivery,
+    ) -> Result<Accepted<Verified<Q::Answer>>, Fault> {
+        let (place, floor) = self.called(server);
+        let reply = Reply::decode(&body).map_err(Rejection::from)?;
+        let proofs = body.slice_ref(reply.proofs);
+        let value = client.accept(&self.question, reply, floor, now)?;
+        let as_of = self.question.settle(&value)?;
+
+        // A server that was called after the winner has not had its chance to be late.
+        let later = self.attempts.split_off(place).into_iter().skip(1);
+        self.attempts.extend(later.filter(|attempt| attempt.fault.is_some()));
+        let failures = self.failures(client, now);
+        if Q::is_scant(&value) {
+            client.choice.failed(server, &Fault::Silent, now.steady);
+        } else {
+            client.choice.prefer(server);
+        }
+
+        let header = value.header().clone();
+        let age = now.wall.since(header.header().time);
+        Ok(Accepted {
+            value,
+            warrant: Warrant { as_of, header, age, wire_bytes, replies: 1, server, failures },
+            proofs,
+        })
+    }
+
+    fn fail(&mut self, client: &mut Client, now: Now, server: usize, fault: Fault) {
+        let (place, _) = self.called(server);
+        let attempt = &mut self.attempts[place];
+        self.next_call_at = now.steady;
+        if fault == Fault::Overtaken {
+            // The server did as it was asked, so it may be asked again at once, with the new floor.
+            attempt.state = State::Paused { until: now.steady };
+        } else {
+            client.choice.failed(server, &fault, now.steady);
+            let pause = PAUSE.saturating_mul(2u32.saturating_pow(attempt.tries - 1)).min(PAUSE_MAX);
+            attempt.state = if fault.may_pass() { State::Paused { until: now.steady + pause } } else { State::GivenUp };
+        }
+        attempt.fault = Some(fault);
+    }
+
+    /// Ends every attempt. A server that has yet to say anything was too slow.
+    fn failures(&mut self, client: &mut Client, now: Now) -> Vec<Failure> {
+        let end = |Attempt { server, fault, .. }| {
+            let fault = fault.unwrap_or_else(|| {
+                client.choice.failed(server, &Fault::Silent, now.steady);
+                Fault::Silent
+            });
+            Failure { server, fault }
+        };
+        self.attempts.drain(..).map(end).collect()
+    }
+
+    /// Where the server stands among the attempts, and the floor that its call named.
+    fn called(&self, server: usize) -> (usize, Height) {
+        let mut calls = self.attempts.iter().enumerate().filter_map(|(place, attempt)| match attempt.state {
+            State::Called { floor } if attempt.server == server => Some((place, floor)),
+            _ => None,
+        });
+        calls.next().expect("the transport returned a call that was not made")
+    }
+}
+
+impl Attempt {
+    fn paused_until(&self) -> Option<Duration> {
+        if let State::Paused { until } = self.state { Some(until) } else { None }
+    }
+}

@@ -1,0 +1,132 @@
+//! What went wrong, and whose fault it is. A server that lags is not a liar.
+
+use std::{fmt, time::Duration};
+use troth_model::{Height, Reply};
+use troth_verify::{AnswerError, Certified, Rejection};
+
+/// Why there is no answer.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// Asking again later may help.
+    #[error("no acceptable reply came in time: {0}")]
+    Timeout(Failures),
+    /// Every server lied, or refused for good.
+    #[error("no server gave an acceptable reply: {0}")]
+    Refused(Failures),
+    #[error(transparent)]
+    Fork(#[from] Fork),
+    /// The replies were true, and the fault lies in the query.
+    #[error(transparent)]
+    Answer(#[from] AnswerError),
+    /// What was seen could not be read or stored, so no answer may be handed over.
+    #[error("{0}")]
+    Home(String),
+}
+
+/// Two certified headers at one height, which takes more liars than the network can bear.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error(
+    "the servers signed two different headers at height {}, {} and {}, so this client accepts nothing more from \
+     them; show this to the network's members",
+    .first.header().height, .first.hash(), .second.hash()
+)]
+pub struct Fork {
+    pub first: Certified,
+    pub second: Certified,
+}
+
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error("the transaction takes {bytes} bytes, and the most is 512 KiB; split it into several")]
+pub struct TooLarge {
+    pub bytes: usize,
+}
+
+/// What each server that was asked did last.
+#[derive(Clone, Debug)]
+pub struct Failures(pub Vec<Failure>);
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[error("server {server} {fault}")]
+pub struct Failure {
+    /// Its place among the addresses that the client was given.
+    pub server: usize,
+    pub fault: Fault,
+}
+
+/// What one server did wrong. Each reads on from "server 3".
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum Fault {
+    #[error("could not be reached ({0})")]
+    Unreachable(String),
+    #[error("did not reply in time")]
+    Silent,
+    #[error("sent more than the {} MiB that a reply may take", Reply::BYTES_MAX >> 20)]
+    Endless,
+    /// Make this with [`Fault::refusal`].
+    #[error("refused ({status}: {detail})")]
+    Refused { status: u16, detail: String },
+    #[error("{}: {}", if self.is_lie() { "lied" } else { "had no answer" }, .0)]
+    Rejected(#[from] Rejection),
+    #[error("answered at height {got}, but this client has already seen {seen}")]
+    Stale { got: Height, seen: Height },
+    #[error(
+        "answered at height {height}, which by this device's clock is {} s old, and the limit is {} s",
+        .age.as_secs(), .max_age.as_secs_f64()
+    )]
+    TooOld { height: Height, age: Duration, max_age: Duration },
+    /// Nobody's fault.
+    #[error("answered, but a newer header had come meanwhile")]
+    Overtaken,
+    #[error("proved that no block includes the transaction yet")]
+    Pending,
+    #[error("sent a second header for one height")]
+    Forked,
+}
+
+impl Error {
+    pub fn failures(&self) -> &[Failure] {
+        match self {
+            Self::Timeout(failures) | Self::Refused(failures) => &failures.0,
+            Self::Fork(_) | Self::Answer(_) | Self::Home(_) => &[],
+        }
+    }
+}
+
+impl Fault {
+    /// A reply with an HTTP status other than 200. `detail` is a stranger's text, so it is cut short and made inert.
+    pub fn refusal(status: u16, detail: &str) -> Self {
+        Self::Refused { status, detail: detail.chars().filter(|letter| !letter.is_control()).take(300).collect() }
+    }
+
+    /// Whether no honest server could have done this.
+    pub fn is_lie(&self) -> bool {
+        match self {
+            Self::Rejected(Rejection::NotYet(_) | Rejection::BeforeFounding | Rejection::OtherEpoch(_)) => false,
+            Self::Rejected(_) | Self::Endless => true,
+            _ => false,
+        }
+    }
+
+    /// Whether asking the same server again might end differently.
+    pub(crate) fn may_pass(&self) -> bool {
+        match self {
+            Self::Refused { status, .. } => matches!(status, 408 | 429 | 500..),
+            Self::Rejected(rejection) => matches!(rejection, Rejection::NotYet(_)),
+            _ => !self.is_lie(),
+        }
+    }
+}
+
+/// Servers that failed alike are named together.
+impl fmt::Display for Failures {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let mut failures: Vec<_> = self.0.iter().map(|failure| (failure.fault.to_string(), failure.server)).collect();
+        failures.sort();
+        for (n, alike) in failures.chunk_by(|a, b| a.0 == b.0).enumerate() {
+            let servers: Vec<String> = alike.iter().map(|(_, server)| server.to_string()).collect();
+            let (separator, plural) = (if n > 0 { "; " } else { "" }, if servers.len() > 1 { "s" } else { "" });
+            write!(f, "{separator}server{plural} {} {}", servers.join(", "), alike[0].0)?;
+        }
+        Ok(())
+    }
+}

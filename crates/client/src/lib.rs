@@ -1,0 +1,35 @@
+//! The light client: whom to ask, what to accept, and what to remember.
+//!
+//! The core does no I/O. The time and randomness come in as arguments, and what to send goes out as a value.
+//! - A [`Client`] decides whether a reply is acceptable, and holds the [`Memory`] that must outlive it.
+//! - An [`Errand`] takes one [`Question`] from server to server until a reply is accepted or time runs out.
+//! - A [`Reading`] puts an answer together from its replies, and a [`Session`] a transaction from its statements.
+//!
+//! The default feature, `native`, drives that core with tokio, HTTP and files: start from its `Phone`.
+
+mod certifier;
+mod choice;
+mod client;
+mod errand;
+mod error;
+mod memory;
+#[cfg(feature = "native")]
+mod native;
+mod question;
+mod reading;
+mod session;
+#[cfg(test)]
+mod tests;
+mod warrant;
+
+pub use certifier::Certifier;
+pub use client::{Client, Limits, Now};
+pub use errand::{Call, Delivery, Errand, Event, Step};
+pub use error::{Error, Failure, Failures, Fault, Fork, TooLarge};
+pub use memory::Memory;
+#[cfg(feature = "native")]
+pub use native::{Phone, Selected, ServerStatus, Servers, SetupError};
+pub use question::{Outcome, Question};
+pub use reading::Reading;
+pub use session::{Action, Invalid, Session};
+pub use warrant::{Accepted, Warrant};

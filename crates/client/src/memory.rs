@@ -1,0 +1,84 @@
+//! What a client must not forget.
+
+use crate::{Certifier, Fork};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::sync::Arc;
+use troth_model::{Catalogue, FORMAT, Hash, Header, Height, Malformed, wire};
+use troth_verify::{Certified, Rejection};
+
+/// Store this whenever it changes, and before handing over the answer that changed it. Otherwise a crash would let a
+/// server show this client an older state than it has already seen.
+#[derive(Clone, Debug)]
+pub struct Memory {
+    pub(crate) newest: Option<Certified>,
+    pub(crate) catalogue: Arc<Catalogue>,
+    pub(crate) fork: Option<Fork>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Stored {
+    format: u8,
+    newest: Option<Signed>,
+    /// Absent while it is the network's first.
+    catalogue: Option<Vec<u8>>,
+    fork: Option<(Signed, Signed)>,
+}
+
+type Signed = (Header, Vec<u8>);
+
+impl Memory {
+    pub const BYTES_MAX: usize = Catalogue::BYTES_MAX + (64 << 10);
+
+    pub(crate) fn blank(certifier: &Certifier) -> Self {
+        Self { newest: None, catalogue: certifier.trust().catalogue().clone(), fork: None }
+    }
+
+    /// No answer from below this height is accepted.
+    pub fn floor(&self) -> Height {
+        self.newest.as_ref().map_or(Height(0), |newest| newest.header().height)
+    }
+
+    /// The catalogue under the newest header.
+    pub fn catalogue(&self) -> &Arc<Catalogue> {
+        &self.catalogue
+    }
+
+    pub fn encode(&self, certifier: &Certifier) -> Vec<u8> {
+        let signed = |header: &Certified| (header.header().clone(), header.certificate().to_vec());
+        let is_changed = self.catalogue.hash() != certifier.trust().catalogue().hash();
+        wire::encode(&Stored {
+            format: FORMAT,
+            newest: self.newest.as_ref().map(signed),
+            catalogue: is_changed.then(|| self.catalogue.bytes().to_vec()),
+            fork: self.fork.as_ref().map(|fork| (signed(&fork.first), signed(&fork.second))),
+        })
+    }
+
+    /// Headers are certified again, which refuses those that are damaged or of another network.
+    pub fn decode(bytes: &[u8], certifier: &Certifier) -> Result<Self, Rejection> {
+        let stored: Stored = wire::decode(bytes, Self::BYTES_MAX, "record of what was seen")?;
+        if stored.format != FORMAT {
+            return Err(Malformed("record of what was seen: it is in another format").into());
+        }
+        let certify = |(header, certificate): Signed| certifier.certify(header, &certificate);
+        let mut memory = Self { newest: stored.newest.map(certify).transpose()?, ..Self::blank(certifier) };
+        if let Some(catalogue) = stored.catalogue {
+            memory.catalogue = Catalogue::decode(&catalogue)?.into();
+        }
+        if let Some((first, second)) = stored.fork {
+            memory.fork = Some(Fork { first: certify(first)?, second: certify(second)? });
+        }
+        Ok(memory)
+    }
+
+    /// The header's hash fixes the catalogue, and which servers signed it makes no difference.
+    fn essence(&self) -> (Option<Hash>, bool) {
+        (self.newest.as_ref().map(Certified::hash), self.fork.is_some())
+    }
+}
+
+impl PartialEq for Memory {
+    fn eq(&self, other: &Self) -> bool {
+        self.essence() == other.essence()
+    }
+}

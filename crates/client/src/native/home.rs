@@ -1,0 +1,71 @@
+//! A client's [`Memory`], kept in a folder that several processes may share.
+
+use crate::{Certifier, Client, Error, Memory};
+use std::{
+    fs::{self, File},
+    io::{self, Read, Write},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+#[derive(Debug)]
+pub(super) struct Home {
+    dir: PathBuf,
+    /// Named after the network, so that one home serves many.
+    file: PathBuf,
+    certifier: Arc<Certifier>,
+}
+
+impl Home {
+    pub fn open(dir: &Path, certifier: Arc<Certifier>) -> Result<Self, Error> {
+        let home = Self { dir: dir.into(), file: dir.join(format!("{}.seen", certifier.trust().id())), certifier };
+        fs::create_dir_all(dir).map_err(|error| home.unusable(error))?;
+        Ok(home)
+    }
+
+    /// Runs `act` on a client that knows all that the home does, and stores what it learnt before returning.
+    /// The lock spans both, so processes that share a home accept replies in one order, as if they were one client.
+    pub fn with<T>(&self, client: &mut Client, act: impl FnOnce(&mut Client) -> T) -> Result<T, Error> {
+        let _lock = self.lock().map_err(|error| self.unusable(error))?;
+        let stored = self.load()?;
+        client.recall(stored.clone());
+        let result = act(client);
+        if *client.memory() != stored {
+            self.store(client.memory()).map_err(|error| self.unusable(error))?;
+        }
+        Ok(result)
+    }
+
+    fn lock(&self) -> io::Result<File> {
+        let lock = File::options().create(true).append(true).open(self.file.with_extension("lock"))?;
+        lock.lock().map(|()| lock)
+    }
+
+    fn load(&self) -> Result<Memory, Error> {
+        let mut bytes = Vec::new();
+        match File::open(&self.file).and_then(|file| file.take(Memory::BYTES_MAX as u64 + 1).read_to_end(&mut bytes)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Memory::blank(&self.certifier)),
+            Err(error) => Err(self.unusable(error)),
+            // Starting afresh without a word would lower the floor.
+            Ok(_) => Memory::decode(&bytes, &self.certifier).map_err(|rejection| {
+                let file = self.file.display();
+                Error::Home(format!("{file} is damaged ({rejection}); delete it to forget what this client has seen"))
+            }),
+        }
+    }
+
+    /// A crash at any point leaves the old file or the new one, whole.
+    fn store(&self, memory: &Memory) -> io::Result<()> {
+        let draft = self.file.with_extension("draft");
+        let mut file = File::create(&draft)?;
+        file.write_all(&memory.encode(&self.certifier))?;
+        file.sync_all()?;
+        fs::rename(draft, &self.file)?;
+        File::open(&self.dir)?.sync_all()
+    }
+
+    fn unusable(&self, error: io::Error) -> Error {
+        let dir = self.dir.display();
+        Error::Home(format!("cannot keep what this client has seen in {dir}: {error}; mend that, or use another home"))
+    }
+}

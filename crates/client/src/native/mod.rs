@@ -1,0 +1,8 @@
+//! The core, driven by tokio, HTTP and files. Every future here needs a tokio runtime.
+
+mod home;
+mod phone;
+mod servers;
+
+pub use phone::{Phone, Selected};
+pub use servers::{ServerStatus, Servers, SetupError};

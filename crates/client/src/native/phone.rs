@@ -1,0 +1,131 @@
+//! A client with its clocks, its connections and its home.
+
+use super::{Servers, home::Home};
+use crate::{Accepted, Client, Errand, Error, Event, Limits, Now, Outcome, Question, Reading, Step, TooLarge, Warrant};
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use std::{
+    path::Path,
+    sync::{Arc, Mutex, MutexGuard},
+    time::SystemTime,
+};
+use tokio::time::Instant;
+use troth_model::{Catalogue, Datum, Header, Height, Query, SecretKey, SignedTransaction, Statement, Timestamp};
+use troth_sql::{Command, Heading, Plan};
+use troth_verify::{Findings, Verified};
+
+/// One light client. It is cheap to make, and its requests may overlap.
+#[derive(Debug)]
+pub struct Phone {
+    servers: Servers,
+    client: Mutex<Client>,
+    home: Option<Home>,
+    started: Instant,
+}
+
+/// A whole answer.
+#[derive(Debug)]
+pub struct Selected {
+    pub columns: Vec<Heading>,
+    pub rows: Vec<Vec<Datum>>,
+    pub warrant: Warrant,
+}
+
+impl Phone {
+    /// A phone that has seen nothing, and keeps what it sees only in memory.
+    pub fn new(servers: &Servers, limits: Limits) -> Self {
+        let client = Client::new(servers.certifier.clone(), servers.urls().len(), limits, rand::random());
+        Self { servers: servers.clone(), client: Mutex::new(client), home: None, started: Instant::now() }
+    }
+
+    /// Keeps what it sees in `dir`, and knows what was seen there before.
+    /// Each new header then blocks the thread for one small synchronous write.
+    pub fn with_home(self, dir: &Path) -> Result<Self, Error> {
+        let home = Home::open(dir, self.servers.certifier.clone())?;
+        home.with(&mut self.client(), |_| ())?;
+        Ok(Self { home: Some(home), ..self })
+    }
+
+    /// Asks this server first, for as long as it serves well.
+    pub fn prefer(&self, server: usize) {
+        self.client().prefer(server);
+    }
+
+    /// The newest catalogue that was proven to this phone. SQL is read against it.
+    pub fn catalogue(&self) -> Arc<Catalogue> {
+        self.client().memory().catalogue().clone()
+    }
+
+    /// Holds every row in memory. For an answer of any size, use a [`Reading`] and [`Self::ask`].
+    pub async fn select(&self, plan: Plan) -> Result<Selected, Error> {
+        let (mut reading, mut rows) = (Reading::new(plan), Vec::new());
+        while let Some(query) = reading.next_query() {
+            let page = self.ask(query).await?;
+            rows.append(&mut reading.accept(page)?);
+        }
+        let columns = reading.columns().to_vec();
+        Ok(Selected { columns, rows, warrant: reading.finish() })
+    }
+
+    /// The header at `height`, proven under a later one. `None` unless there is a later one.
+    pub async fn past_header(&self, height: Height) -> Result<Option<Header>, Error> {
+        let sql = "SELECT header FROM troth_headers WHERE height = $1";
+        let Ok(Command::Select(plan)) = troth_sql::parse(sql, &[Datum::Integer(height.0.into())], &self.catalogue())
+        else {
+            return Ok(None);
+        };
+        Ok(match self.select(plan).await?.rows.concat().as_slice() {
+            [Datum::Bytes(header)] => borsh::from_slice(header).ok(),
+            _ => None,
+        })
+    }
+
+    /// One reply's worth of `query`.
+    pub async fn ask(&self, query: &Query) -> Result<Accepted<Verified<Findings>>, Error> {
+        self.run(query.clone()).await
+    }
+
+    pub fn sign(&self, key: &SecretKey, statements: Vec<Statement>) -> Result<SignedTransaction, TooLarge> {
+        self.client().sign(key, statements, self.now(), rand::random())
+    }
+
+    /// However often a transaction is submitted, it applies at most once.
+    pub async fn submit(&self, transaction: &SignedTransaction) -> Outcome {
+        self.run(transaction.clone()).await.into()
+    }
+
+    async fn run<Q: Question>(&self, question: Q) -> Result<Accepted<Verified<Q::Answer>>, Error> {
+        let mut errand = Errand::new(question, &self.client(), self.now());
+        let (mut calls, mut event) = (FuturesUnordered::new(), Event::Wake);
+        loop {
+            let (call, until) = match self.with_client(|client| errand.step(client, self.now(), event))? {
+                Step::Done(result) => return result,
+                Step::Wait { call, until } => (call, self.started + until),
+            };
+            if let Some(call) = call {
+                calls.push(async { Event::Returned { server: call.server, result: self.servers.call(call).await } });
+            }
+            event = if calls.is_empty() {
+                tokio::time::sleep_until(until).await;
+                Event::Wake
+            } else {
+                tokio::time::timeout_at(until, calls.next()).await.ok().flatten().unwrap_or(Event::Wake)
+            };
+        }
+    }
+
+    fn with_client<T>(&self, act: impl FnOnce(&mut Client) -> T) -> Result<T, Error> {
+        match &self.home {
+            Some(home) => home.with(&mut self.client(), act),
+            None => Ok(act(&mut self.client())),
+        }
+    }
+
+    fn client(&self) -> MutexGuard<'_, Client> {
+        self.client.lock().expect("the client panicked")
+    }
+
+    fn now(&self) -> Now {
+        let wall = Timestamp(0).after(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+        Now { wall, steady: self.started.elapsed() }
+    }
+}

@@ -1,0 +1,141 @@
+//! HTTP to a network's servers, over connections that stay open.
+
+use crate::{Call, Certifier, Delivery, Fault};
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
+use hyper::{Request, StatusCode, Uri, http::response::Parts};
+use hyper_util::{
+    client::legacy::{self, connect::HttpConnector},
+    rt::{TokioExecutor, TokioTimer},
+};
+use serde::Deserialize;
+use std::{error::Error, sync::Arc, time::Duration};
+use troth_model::{Catalogue, Height, Network, Reply};
+use troth_verify::Rejection;
+
+const STATUS_TIME_MAX: Duration = Duration::from_secs(2);
+
+/// All that the phones of one process can share: connections, and the work of checking certificates.
+/// Cloning it is cheap.
+#[derive(Clone, Debug)]
+pub struct Servers {
+    pub(super) certifier: Arc<Certifier>,
+    servers: Arc<[Server]>,
+}
+
+/// Each has its own pool of connections, and so its own lock.
+#[derive(Debug)]
+struct Server {
+    url: String,
+    pool: legacy::Client<HttpConnector, Full<Bytes>>,
+}
+
+/// What a server says of itself. It is not proven.
+#[derive(Clone, Copy, Debug, Deserialize)]
+pub struct ServerStatus {
+    pub ready: bool,
+    pub height: Option<Height>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum SetupError {
+    #[error(transparent)]
+    Network(#[from] Rejection),
+    #[error("there is no server to ask; list at least one")]
+    NoServers,
+    #[error("{0:?} is not a server's address; write it as http://HOST:PORT")]
+    Url(String),
+}
+
+/// The part of an RFC 9457 error that is meant for people.
+#[derive(Deserialize)]
+struct Problem {
+    detail: String,
+}
+
+impl Servers {
+    /// Connects to nothing yet.
+    pub fn new(network: &Network) -> Result<Self, SetupError> {
+        if network.servers.is_empty() {
+            return Err(SetupError::NoServers);
+        }
+        let servers = network.servers.iter().map(|address| Server::new(&address.url)).collect::<Result<_, _>>()?;
+        Ok(Self { certifier: Certifier::new(network)?.into(), servers })
+    }
+
+    /// The network's first catalogue.
+    pub fn catalogue(&self) -> &Arc<Catalogue> {
+        self.certifier.trust().catalogue()
+    }
+
+    pub fn urls(&self) -> impl ExactSizeIterator<Item = &str> {
+        self.servers.iter().map(|server| server.url.as_str())
+    }
+
+    pub async fn status(&self, server: usize) -> Result<ServerStatus, Fault> {
+        let server = &self.servers[server];
+        let request = Request::get(format!("{}/v1/status", server.url)).body(Full::default());
+        let Delivery { body, .. } = server.exchange(request, STATUS_TIME_MAX).await?;
+        serde_json::from_slice(&body).map_err(|_| Fault::Unreachable("what answered is not a Troth server".into()))
+    }
+
+    pub(super) async fn call(&self, call: Call) -> Result<Delivery, Fault> {
+        let server = &self.servers[call.server];
+        let request = Request::post([&server.url, call.path].concat()).body(call.body.into());
+        server.exchange(request, Call::TIME_MAX).await
+    }
+}
+
+impl Server {
+    fn new(url: &str) -> Result<Self, SetupError> {
+        let is_sound = |uri: Uri| uri.scheme_str() == Some("http") && uri.host().is_some() && uri.query().is_none();
+        if !url.parse().is_ok_and(is_sound) {
+            return Err(SetupError::Url(url.into()));
+        }
+        let mut connector = HttpConnector::new();
+        connector.set_nodelay(true);
+        let pool = legacy::Client::builder(TokioExecutor::new()).pool_timer(TokioTimer::new()).build(connector);
+        Ok(Self { url: url.trim_end_matches('/').into(), pool })
+    }
+
+    async fn exchange(
+        &self,
+        request: hyper::http::Result<Request<Full<Bytes>>>,
+        time_max: Duration,
+    ) -> Result<Delivery, Fault> {
+        let exchange = async {
+            let request = request.map_err(|error| unreachable(&error))?;
+            let (head, body) = self.pool.request(request).await.map_err(|error| unreachable(&error))?.into_parts();
+            let body = match Limited::new(body, Reply::BYTES_MAX).collect().await {
+                Ok(body) => body.to_bytes(),
+                Err(error) if error.is::<LengthLimitError>() => return Err(Fault::Endless),
+                Err(error) => return Err(unreachable(&*error)),
+            };
+            match head.status {
+                StatusCode::OK => Ok(Delivery { wire_bytes: (head_bytes(&head) + body.len()) as u64, body }),
+                status => Err(refusal(status, &body)),
+            }
+        };
+        tokio::time::timeout(time_max, exchange).await.unwrap_or(Err(Fault::Silent))
+    }
+}
+
+/// The innermost cause is the one that says something, such as "Connection refused".
+fn unreachable(mut error: &dyn Error) -> Fault {
+    while let Some(cause) = error.source() {
+        error = cause;
+    }
+    Fault::Unreachable(error.to_string())
+}
+
+fn refusal(status: StatusCode, body: &[u8]) -> Fault {
+    match serde_json::from_slice(body) {
+        Ok(Problem { detail }) => Fault::refusal(status.as_u16(), &detail),
+        Err(_) => Fault::refusal(status.as_u16(), status.canonical_reason().unwrap_or("no reason given")),
+    }
+}
+
+fn head_bytes(head: &Parts) -> usize {
+    let fields = head.headers.iter().map(|(name, value)| name.as_str().len() + value.len() + ": \r\n".len());
+    "HTTP/1.1 200 OK\r\n\r\n".len() + fields.sum::<usize>()
+}

@@ -1,0 +1,118 @@
+//! The two things that a phone asks: "what does this query find?" and "how did this transaction end?"
+
+use crate::{Accepted, Error, Fault, Limits, Warrant};
+use std::time::Duration;
+use troth_model::{Catalogue, Hash, Height, Query, Receipt, Request, SignedTransaction, Submission};
+use troth_verify::{Certified, Findings, Rejection, Verified};
+
+/// A page that is cut short before this many bytes is suspect.
+const PAGE_BYTES_MIN: usize = 8 << 10;
+
+/// What an [`crate::Errand`] carries.
+pub trait Question {
+    type Answer;
+
+    /// Where to POST it, under a server's URL.
+    const PATH: &str;
+
+    fn encode(&self, floor: Height, catalogue: Hash) -> Vec<u8>;
+
+    fn patience(limits: &Limits) -> Duration;
+
+    fn check(
+        &self,
+        header: &Certified,
+        catalogue: &Catalogue,
+        proofs: &[u8],
+    ) -> Result<Verified<Self::Answer>, Rejection>;
+
+    /// The height whose state the answer shows, or why the question is still open though the reply was true.
+    fn settle(&self, answer: &Verified<Self::Answer>) -> Result<Height, Fault>;
+
+    /// Whether the answer is good, but the next question had better go to another server.
+    fn is_scant(_answer: &Self::Answer) -> bool {
+        false
+    }
+}
+
+/// How a transaction ended. A server's word is never an outcome: each of these is proven, or else `Unknown`.
+#[derive(Debug)]
+#[must_use]
+pub enum Outcome {
+    /// A block includes it. The receipt says whether it committed.
+    Included { receipt: Receipt, warrant: Warrant },
+    /// No block includes it, and none ever can.
+    Expired(Warrant),
+    /// It may have committed, or may yet. Submitting the same signed transaction again is safe.
+    Unknown(Error),
+}
+
+impl Question for Query {
+    type Answer = Findings;
+
+    const PATH: &str = "/v1/query";
+
+    fn encode(&self, floor: Height, catalogue: Hash) -> Vec<u8> {
+        Request { floor, catalogue, query: self.clone() }.encode()
+    }
+
+    fn patience(limits: &Limits) -> Duration {
+        limits.patience
+    }
+
+    fn check(&self, header: &Certified, catalogue: &Catalogue, proofs: &[u8]) -> Result<Verified<Findings>, Rejection> {
+        troth_verify::verify(self, header, catalogue, proofs)
+    }
+
+    fn settle(&self, findings: &Verified<Findings>) -> Result<Height, Fault> {
+        Ok(findings.as_of)
+    }
+
+    /// A server could make an answer last for ever without lying, by sending one row a page.
+    fn is_scant(Findings { pieces, .. }: &Findings) -> bool {
+        let bytes: usize = pieces.iter().map(|piece| piece.cost.bytes).sum();
+        bytes < PAGE_BYTES_MIN && pieces.iter().any(|piece| piece.end.is_some())
+    }
+}
+
+impl Question for SignedTransaction {
+    type Answer = Option<Receipt>;
+
+    const PATH: &str = "/v1/submit";
+
+    fn encode(&self, floor: Height, catalogue: Hash) -> Vec<u8> {
+        let request = Request { floor, catalogue, query: Receipt::query(self.id()) };
+        Submission { transaction: self.bytes().to_vec(), request }.encode()
+    }
+
+    fn patience(limits: &Limits) -> Duration {
+        limits.write_patience
+    }
+
+    fn check(
+        &self,
+        header: &Certified,
+        catalogue: &Catalogue,
+        proofs: &[u8],
+    ) -> Result<Verified<Option<Receipt>>, Rejection> {
+        troth_verify::receipt(self.id(), header, catalogue, proofs)
+    }
+
+    /// Headers' times only rise, so once one is dated after the expiry, "not yet" has become "never".
+    fn settle(&self, receipt: &Verified<Option<Receipt>>) -> Result<Height, Fault> {
+        let header = receipt.header().header();
+        if receipt.is_some() || header.time > self.id().expiry { Ok(header.height) } else { Err(Fault::Pending) }
+    }
+}
+
+impl From<Result<Accepted<Verified<Option<Receipt>>>, Error>> for Outcome {
+    fn from(ending: Result<Accepted<Verified<Option<Receipt>>>, Error>) -> Self {
+        match ending {
+            Ok(Accepted { value, warrant, .. }) => match value.into_inner() {
+                Some(receipt) => Self::Included { receipt, warrant },
+                None => Self::Expired(warrant),
+            },
+            Err(error) => Self::Unknown(error),
+        }
+    }
+}

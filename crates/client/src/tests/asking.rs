@@ -1,0 +1,116 @@
+//! Whom a client asks, and when it stops.
+
+use super::stage::*;
+use crate::{Client, Error, Fault, Limits, Outcome};
+use std::{collections::BTreeSet, time::Duration};
+use troth_model::{SecretKey, SignedTransaction, Submission, Timestamp, system};
+
+/// One of each way to be useless.
+fn bad(stage: &Stage, kind: usize) -> Response {
+    match kind {
+        0 => silent(),
+        1 => forged(stage.honest(2)),
+        2 => soon(b"<html>".into()),
+        3 => failing(Fault::refusal(400, "no")),
+        4 => failing(Fault::refusal(503, "behind")),
+        5 => failing(Fault::Endless),
+        _ => soon(stage.reply(Script { time: Timestamp(0), ..Script::at(1) })),
+    }
+}
+
+#[test]
+fn one_honest_server_is_enough_however_short_the_timeout() {
+    let stage = Stage::new();
+    for seed in 0..96 {
+        let limits = Limits { timeout: Duration::from_secs(2), ..Limits::default() };
+        let mut client = Client::new(stage.certifier().into(), SERVERS, limits, seed);
+        // Seven rounds have one kind of bad server, and the eighth has them all.
+        let (honest, round) = (seed as usize % SERVERS, seed as usize / SERVERS);
+        let kind = |server| if round == 7 { server % 7 } else { round };
+        let ran = run(&mut client, query(), |call, _| match call.server {
+            server if server == honest => stage.honest(2),
+            server => bad(&stage, kind(server)),
+        });
+
+        let warrant = ran.result.unwrap_or_else(|error| panic!("seed {seed}: {error}")).warrant;
+        assert_eq!((warrant.server, warrant.failures.len()), (honest, ran.asked.len() - 1), "seed {seed}");
+        assert_eq!(run(&mut client, query(), |_, _| stage.honest(2)).asked, [honest], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_slow_link_is_not_mistaken_for_a_dead_server() {
+    let stage = Stage::new();
+    let ran = run(&mut stage.client(SERVERS, 0), query(), |_, _| (Duration::from_secs(3), stage.honest(1).1));
+    let warrant = ran.result.unwrap().warrant;
+    assert_eq!((warrant.server, warrant.failures, ran.took), (ran.asked[0], Vec::new(), Duration::from_secs(3)));
+}
+
+#[test]
+fn phones_spread_over_the_servers_and_ask_only_one() {
+    let stage = Stage::new();
+    let asked: Vec<_> = (0..100)
+        .flat_map(|seed| run(&mut stage.client(SERVERS, seed), query(), |_, _| stage.honest(1)).asked)
+        .collect();
+    assert_eq!((asked.len(), BTreeSet::from_iter(asked).len()), (100, SERVERS));
+}
+
+#[test]
+fn a_liar_is_asked_last() {
+    let stage = Stage::new();
+    for seed in 0..10 {
+        let mut client = stage.client(SERVERS, seed);
+        client.prefer(4);
+        run(&mut client, query(), |call, _| if call.server == 4 { forged(stage.honest(1)) } else { stage.honest(1) });
+        let asked = run(&mut client, query(), |_, _| failing(Fault::refusal(400, "no"))).asked;
+        assert_eq!(asked.iter().position(|&server| server == 4), Some(SERVERS - 1));
+    }
+}
+
+#[test]
+fn without_an_honest_server_the_error_names_each_failure() {
+    let stage = Stage::new();
+    let refused = run(&mut stage.client(3, 0), query(), |call, _| match call.server {
+        1 => failing(Fault::refusal(400, "go \x1b[2Jaway")),
+        _ => forged(stage.honest(1)),
+    });
+    assert_eq!(refused.took, Duration::from_millis(150));
+    assert_eq!(
+        refused.result.unwrap_err().to_string(),
+        "no server gave an acceptable reply: servers 0, 2 lied: the rows are not those that the signed header \
+         commits to; server 1 refused (400: go [2Jaway)"
+    );
+
+    let late = run(&mut stage.client(2, 0), query(), |call, _| [silent(), bad(&stage, 4)][call.server].clone());
+    assert_eq!(late.took, Limits::default().timeout);
+    assert!((8..20).contains(&late.asked.len()), "a busy server is asked again, but not hammered: {:?}", late.asked);
+    assert_eq!(
+        late.result.unwrap_err().to_string(),
+        "no acceptable reply came in time: server 0 did not reply in time; server 1 refused (503: behind)"
+    );
+}
+
+/// Submits a transaction to servers that swallow it, and truthfully prove that it is not there.
+fn swallowed(timeout: Duration) -> (SignedTransaction, Outcome) {
+    let stage = Stage::new();
+    let mut client = Client::new(stage.certifier().into(), SERVERS, Limits { timeout, ..Limits::default() }, 0);
+    let signed = client.sign(&SecretKey::from_seed([7; 32]), Vec::new(), now(Duration::ZERO), [0; 16]).unwrap();
+    let ran = run(&mut client, signed.clone(), |call, now| {
+        assert_eq!(Submission::decode(&call.body).unwrap().transaction, signed.bytes(), "it is never signed again");
+        let (height, table) = (now.steady.as_millis() as u64, system::receipts::TABLE);
+        soon(stage.reply(Script { time: now.wall, table, ..Script::at(height) }))
+    });
+    assert_eq!(BTreeSet::from_iter(ran.asked).len(), SERVERS);
+    (signed, ran.result.into())
+}
+
+#[test]
+fn a_write_is_unknown_until_its_absence_is_proven_after_its_expiry() {
+    let (_, Outcome::Unknown(Error::Timeout(failures))) = swallowed(Duration::from_secs(59)) else {
+        panic!("it might still have been included");
+    };
+    assert!(failures.0.iter().all(|failure| failure.fault == Fault::Pending));
+
+    let (signed, Outcome::Expired(warrant)) = swallowed(Duration::from_secs(70)) else { panic!("it has expired") };
+    assert!(warrant.header.header().time > signed.id().expiry);
+}

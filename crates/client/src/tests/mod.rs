@@ -1,0 +1,7 @@
+//! The client against scripted servers. Their signatures and proofs are real; their time is not.
+
+mod accepting;
+mod asking;
+#[cfg(feature = "native")]
+mod native;
+mod stage;

@@ -1,0 +1,88 @@
+//! The phone over real sockets and files.
+
+use super::stage::*;
+use crate::{Error, Fault, Limits, Phone, Servers};
+use std::time::Duration;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpListener,
+};
+use troth_model::{Height, Network, Reply, ServerAddress};
+
+const LIMITS: Limits = Limits {
+    timeout: Duration::from_secs(60),
+    max_age: Duration::MAX,
+    patience: Duration::from_secs(60),
+    write_patience: Duration::from_secs(60),
+};
+
+fn http(length: usize, body: &[u8]) -> Vec<u8> {
+    [format!("HTTP/1.1 200 OK\r\ncontent-length: {length}\r\n\r\n").as_bytes(), body].concat()
+}
+
+fn honest(stage: &Stage, height: u64) -> Vec<u8> {
+    let reply = stage.reply(Script::at(height));
+    http(reply.len(), &reply)
+}
+
+/// A phone whose one server takes one connection, and answers its requests with `responses` in turn.
+async fn phone(stage: &Stage, responses: Vec<Vec<u8>>) -> Phone {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(async move {
+        let (mut socket, _) = listener.accept().await?;
+        for response in responses {
+            let mut request = Vec::new();
+            while !request.ends_with(&troth_model::wire::encode(&query())) {
+                request.push(socket.read_u8().await?);
+            }
+            socket.write_all(&response).await?;
+        }
+        socket.read_u8().await
+    });
+    Phone::new(
+        &Servers::new(&Network { servers: vec![ServerAddress { url }], ..stage.network.clone() }).unwrap(),
+        LIMITS,
+    )
+}
+
+#[tokio::test]
+async fn one_connection_carries_many_replies_and_every_byte_is_counted() {
+    let stage = Stage::new();
+    let phone = phone(&stage, vec![honest(&stage, 1), honest(&stage, 2)]).await;
+    for height in [1, 2] {
+        let warrant = phone.ask(&query()).await.unwrap().warrant;
+        assert_eq!((warrant.as_of, warrant.wire_bytes), (Height(height), honest(&stage, height).len() as u64));
+    }
+}
+
+#[tokio::test]
+async fn an_endless_reply_is_cut_off() {
+    let phone = phone(&Stage::new(), vec![http(1 << 40, &vec![0; Reply::BYTES_MAX + 1])]).await;
+    assert_eq!(phone.ask(&query()).await.unwrap_err().failures()[0].fault, Fault::Endless);
+}
+
+#[tokio::test]
+async fn phones_that_share_a_home_share_a_floor() {
+    let (stage, home) = (Stage::new(), tempfile::tempdir().unwrap());
+    let behind = phone(&stage, vec![honest(&stage, 4), honest(&stage, 6)]).await.with_home(home.path()).unwrap();
+    let ahead = phone(&stage, vec![honest(&stage, 5)]).await.with_home(home.path()).unwrap();
+    ahead.ask(&query()).await.unwrap();
+    assert_eq!(behind.ask(&query()).await.unwrap().warrant.as_of, Height(6));
+}
+
+#[tokio::test]
+async fn an_answer_whose_header_cannot_be_stored_is_withheld() {
+    let (stage, home) = (Stage::new(), tempfile::tempdir().unwrap());
+    let phone = phone(&stage, vec![honest(&stage, 1)]).await.with_home(home.path()).unwrap();
+    std::fs::create_dir(home.path().join(format!("{}.draft", stage.network.id))).unwrap();
+    assert!(matches!(phone.ask(&query()).await, Err(Error::Home(_))));
+}
+
+#[tokio::test]
+async fn a_damaged_home_is_not_taken_for_an_empty_one() {
+    let (stage, home) = (Stage::new(), tempfile::tempdir().unwrap());
+    std::fs::write(home.path().join(format!("{}.seen", stage.network.id)), []).unwrap();
+    let error = phone(&stage, Vec::new()).await.with_home(home.path()).unwrap_err();
+    assert!(error.to_string().contains(".seen is damaged"), "{error}");
+}

@@ -1,0 +1,174 @@
+//! A network of twelve keys whose tables are all empty, and a clock that jumps from one event to the next.
+
+use crate::{Accepted, Call, Certifier, Client, Delivery, Errand, Error, Event, Fault, Limits, Now, Question, Step};
+use std::time::Duration;
+use troth_model::{
+    Catalogue, Committee, Condition, Era, Founding, Hash, Header, Height, Moment, Network, Order, Query, Reply, Rows,
+    Scan, SecretKey, Table, TableId, Timestamp, TrieId,
+    proof::{Node, PieceHead, ProofWriter},
+    state::{self, Tries},
+    system, wire,
+};
+use troth_verify::Verified;
+
+pub const START: Timestamp = Timestamp(1_800_000_000_000);
+pub const SERVERS: usize = 12;
+
+pub struct Stage {
+    pub network: Network,
+    keys: Vec<SecretKey>,
+}
+
+/// What goes into a reply. The default is an honest answer to [`query`].
+#[derive(Clone)]
+pub struct Script {
+    pub height: u64,
+    pub time: Timestamp,
+    pub signers: usize,
+    pub table: TableId,
+    pub catalogue: Catalogue,
+}
+
+/// How long a scripted server takes, and what it then returns.
+pub type Response = (Duration, Result<Vec<u8>, Fault>);
+
+pub struct Run<T> {
+    pub result: Result<Accepted<Verified<T>>, Error>,
+    pub asked: Vec<usize>,
+    pub took: Duration,
+}
+
+impl Stage {
+    pub fn new() -> Self {
+        let mut keys: Vec<_> = (0..SERVERS as u8).map(|n| SecretKey::from_seed([n; 32])).collect();
+        keys.sort_by_key(SecretKey::public);
+        let catalogue = Catalogue::new(system::tables());
+        let committee = Committee(keys.iter().map(SecretKey::public).collect());
+        let founding =
+            Founding { time: START, committee, catalogue: catalogue.hash(), tries: tries(&catalogue).hash() };
+        let network = Network { id: founding.id(), servers: Vec::new(), founding, catalogue: catalogue.bytes().into() };
+        Self { network, keys }
+    }
+
+    pub fn certifier(&self) -> Certifier {
+        Certifier::new(&self.network).unwrap()
+    }
+
+    pub fn client(&self, servers: usize, seed: u64) -> Client {
+        Client::new(self.certifier().into(), servers, Limits::default(), seed)
+    }
+
+    pub fn reply(&self, Script { height, time, signers, table, catalogue }: Script) -> Vec<u8> {
+        let (founding, tries) = (&self.network.founding, tries(&catalogue));
+        let state = state::root(catalogue.hash(), tries.hash());
+        let header = Header { height: Height(height), time, state, ..founding.header() };
+
+        let mut proofs = wire::encode(&PieceHead::default());
+        let layout = catalogue.table(table).unwrap().indexes[0].layout(Era::Live);
+        ProofWriter::new(layout, &mut proofs).write(Node::Empty).unwrap();
+        let position = catalogue.position(TrieId { table, index: 0, era: Era::Live });
+        proofs.extend(tries.path(position).flat_map(|hash| hash.0));
+
+        let certificate = self.certificate(header.hash(), signers);
+        let catalogue = if catalogue.hash() == founding.catalogue { &[] } else { catalogue.bytes() };
+        Reply { header, certificate: &certificate, catalogue, proofs: &proofs }.encode()
+    }
+
+    pub fn honest(&self, height: u64) -> Response {
+        soon(self.reply(Script::at(height)))
+    }
+
+    fn certificate(&self, header: Hash, signers: usize) -> Vec<u8> {
+        let proposal = [[0, 0, 0].as_slice(), &header.0].concat();
+        let mut vote = Vec::new();
+        wire::put_bytes(&mut vote, &[&self.network.founding.namespace(), b"_FINALIZE".as_slice()].concat());
+        vote.extend(&proposal);
+        let bits = (1u16 << signers) - 1;
+        let mut bytes =
+            [&proposal[..], &(SERVERS as u64).to_be_bytes(), &bits.to_le_bytes(), &[signers as u8]].concat();
+        bytes.extend(self.keys[..signers].iter().flat_map(|key| key.sign(&vote).0));
+        bytes
+    }
+}
+
+impl Script {
+    pub fn at(height: u64) -> Self {
+        let catalogue = Catalogue::new(system::tables());
+        Self { height, time: START, signers: 9, table: system::keys::TABLE, catalogue }
+    }
+}
+
+fn tries(catalogue: &Catalogue) -> Tries {
+    Tries::new(&vec![state::trie_hash(&[]); catalogue.trie_count()])
+}
+
+pub fn wider_catalogue() -> Catalogue {
+    let extra = Table { name: "extra".into(), ..system::tables().remove(2) };
+    Catalogue::new([system::tables(), vec![extra]].concat())
+}
+
+pub fn query() -> Query {
+    let rows = Some(Rows { order: Order(Vec::new()), limit: None });
+    Query { as_of: Moment::Now, scans: vec![Scan { rows, ..Scan::new(system::keys::TABLE, Condition::TRUE) }] }
+}
+
+pub fn now(steady: Duration) -> Now {
+    Now { wall: START.after(steady), steady }
+}
+
+pub fn soon(reply: Vec<u8>) -> Response {
+    (Duration::from_millis(50), Ok(reply))
+}
+
+pub fn silent() -> Response {
+    (Call::TIME_MAX, Err(Fault::Silent))
+}
+
+pub fn failing(fault: Fault) -> Response {
+    (Duration::from_millis(50), Err(fault))
+}
+
+/// Spoils the proof, and leaves the header and its certificate good.
+pub fn forged((delay, reply): Response) -> Response {
+    let mut reply = reply.unwrap();
+    *reply.last_mut().unwrap() ^= 1;
+    (delay, Ok(reply))
+}
+
+pub fn returned(server: usize, reply: Result<Vec<u8>, Fault>) -> Event {
+    let deliver = |body: Vec<u8>| Delivery { wire_bytes: body.len() as u64, body: body.into() };
+    Event::Returned { server, result: reply.map(deliver) }
+}
+
+/// Runs one errand to its end. `servers` is given each call, and the time at which it was made.
+pub fn run<Q: Question>(
+    client: &mut Client,
+    question: Q,
+    mut servers: impl FnMut(&Call, Now) -> Response,
+) -> Run<Q::Answer> {
+    let (mut clock, mut event) = (Duration::ZERO, Event::Wake);
+    let (mut errand, mut asked, mut under_way) = (Errand::new(question, client, now(clock)), Vec::new(), Vec::new());
+    loop {
+        let (call, until) = match errand.step(client, now(clock), event) {
+            Step::Done(result) => return Run { result, asked, took: clock },
+            Step::Wait { call, until } => (call, until),
+        };
+        assert!(until > clock, "the errand would spin");
+        if let Some(call) = call {
+            let (delay, reply) = servers(&call, now(clock));
+            asked.push(call.server);
+            under_way.push((clock + delay, returned(call.server, reply)));
+            under_way.sort_by_key(|(at, _)| std::cmp::Reverse(*at));
+        }
+        (clock, event) = under_way.pop_if(|(at, _)| *at <= until).unwrap_or((until, Event::Wake));
+    }
+}
+
+impl<T> Run<T> {
+    /// The fault of the one server that failed.
+    pub fn fault(&self) -> Fault {
+        let failures = self.result.as_ref().map_or_else(Error::failures, |accepted| &accepted.warrant.failures);
+        let [failure] = failures else { panic!("expected one failure, and got {failures:?}") };
+        failure.fault.clone()
+    }
+}

@@ -1,0 +1,49 @@
+//! What comes with every answer: why to believe it, and what it cost.
+
+use crate::Failure;
+use bytes::Bytes;
+use std::time::Duration;
+use troth_model::Height;
+use troth_verify::Certified;
+
+/// What one acceptable reply showed.
+#[derive(Debug)]
+pub struct Accepted<T> {
+    pub value: T,
+    pub warrant: Warrant,
+    /// As they came, so that they can be saved and checked again.
+    pub proofs: Bytes,
+}
+
+#[derive(Clone, Debug)]
+pub struct Warrant {
+    /// The height whose state the answer shows.
+    pub as_of: Height,
+    /// The header that proved the answer, or its last page.
+    pub header: Certified,
+    /// How old that header was when it was accepted.
+    pub age: Duration,
+    /// The accepted replies in full, HTTP's own lines included.
+    pub wire_bytes: u64,
+    pub replies: u32,
+    /// Who sent the last of them.
+    pub server: usize,
+    /// The servers that lied or failed on the way, each once.
+    pub failures: Vec<Failure>,
+}
+
+impl Warrant {
+    /// The warrant of an answer whose next page came with `next`.
+    #[must_use]
+    pub fn followed_by(self, mut next: Self) -> Self {
+        for failure in self.failures {
+            match next.failures.iter_mut().find(|later| later.server == failure.server) {
+                Some(later) if failure.fault.is_lie() => *later = failure,
+                Some(_) => {}
+                None => next.failures.push(failure),
+            }
+        }
+        let (wire_bytes, replies) = (self.wire_bytes + next.wire_bytes, self.replies + next.replies);
+        Self { as_of: self.as_of, wire_bytes, replies, ..next }
+    }
+}
