@@ -3,7 +3,9 @@
 //! - [`openhand`]: the example's tables and members.
 //! - [`workload`]: Openhand's rows, writes and questions, from a seed.
 //! - [`Solo`]: one database with real proofs, and no consensus.
+//! - [`forgery`]: replies that lie.
 
+pub mod forgery;
 pub mod openhand;
 mod solo;
 pub mod workload;

@@ -28,6 +28,8 @@ pub struct Solo {
 
 impl Solo {
     pub const SERVERS: u8 = 12;
+    /// The servers that sign each header.
+    pub const QUORUM: [usize; 9] = [0, 1, 2, 3, 4, 5, 6, 7, 8];
     pub const MEMBERS: u8 = 40;
     pub const FOUNDED: Timestamp = Timestamp(1_800_000_000_000);
     pub const BLOCK_INTERVAL: Duration = Duration::from_millis(250);
@@ -129,7 +131,7 @@ impl Solo {
         self.database.finalize(&executed.state);
         self.state = executed.state;
 
-        let certificate = self.certificate(&self.header, "_FINALIZE", &[0, 1, 2, 3, 4, 5, 6, 7, 8]);
+        let certificate = self.certificate(&self.header, "_FINALIZE", &Self::QUORUM);
         self.head = Reply::head(&self.header, &certificate);
         self.certified = Some(self.trust.certify(self.header.clone(), &certificate).expect("a quorum signed"));
         executed.left_out

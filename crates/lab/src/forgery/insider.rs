@@ -1,0 +1,193 @@
+//! A server with no scruples, and the plain truth to hold its replies against.
+//!
+//! It builds every trie again from the rows, in the most obvious way. So it needs nothing of the real prover, and
+//! can make the choices that the real one never would.
+
+use super::{Forgery, Node, PieceProof, Pruned};
+use crate::Solo;
+use std::collections::BTreeMap;
+use troth_model::{
+    Cell, ColumnId, Condition, Cursor, Demand, Era, Group, Height, Moment, Need, Order, Query, Rows, Scan, Summary,
+    TableId, Value, Version, Versions,
+    proof::PieceHead,
+    row, seal,
+    state::{self, Tries},
+    system::headers,
+    wire::Reader,
+};
+use troth_verify::{Findings, Piece, Rejection, Verified};
+
+/// For tables small enough that one reply holds each.
+pub struct Insider<'a> {
+    pub solo: &'a Solo,
+    /// For each table, every version of every row.
+    rows: Vec<Vec<Vec<Value>>>,
+    /// In the catalogue's order, with nothing sealed.
+    tries: Vec<Pruned<'a>>,
+    /// A reply with no pieces yet.
+    blank: Forgery<'a>,
+}
+
+impl<'a> Insider<'a> {
+    pub fn new(solo: &'a Solo) -> Self {
+        let catalogue = solo.catalogue();
+        let everything = |table| {
+            let rows = Some(Rows { order: Order(Vec::new()), limit: None });
+            let scan = Scan { versions: Versions::All, rows, ..Scan::new(TableId(table), Condition::TRUE) };
+            solo.ask(&Query { as_of: Moment::Now, scans: vec![scan] }).into_inner().pieces.remove(0).rows
+        };
+        let rows: Vec<_> = (0..catalogue.tables().len() as u16).map(everything).collect();
+
+        let mut tries = Vec::new();
+        for id in catalogue.tries() {
+            let mut trie = Pruned::blank(catalogue, id).expect("the catalogue lists it");
+            let key = troth_sql::index_key(&trie.table.indexes[usize::from(id.index)].key, trie.table);
+            let key = key.expect("the database has read it");
+            let rows = rows[usize::from(id.table.0)].iter().map(|values| row::cells(values));
+            let rows = rows.filter(|row| (row::cell(row, ColumnId::UNTIL) == Cell::Null) == (id.era == Era::Live));
+            let mut keyed: Vec<_> = rows.map(|row| (key.of(&row, id.era), row::encode(&row))).collect();
+            keyed.sort();
+            grow(&keyed, &mut trie.nodes);
+            tries.push(trie);
+        }
+        let all = Tries::new(&tries.iter().map(|trie| state::trie_hash(&trie.seal_of(0))).collect::<Vec<_>>());
+        assert_eq!(all.hash(), solo.state().tries(), "these rows make the state");
+        tries.iter_mut().enumerate().for_each(|(position, trie)| trie.path = all.path(position).collect());
+
+        let header = solo.header().clone();
+        let certificate = solo.certificate(&header, "_FINALIZE", &Solo::QUORUM);
+        Self { solo, rows, tries, blank: Forgery { header, certificate, catalogue: Vec::new(), pieces: Vec::new() } }
+    }
+
+    /// What the real prover sends.
+    pub fn honest(&self, query: &Query) -> Forgery<'a> {
+        let reply = self.solo.reply(query).expect("the query can be answered");
+        Forgery::read(query, self.solo.catalogue(), &reply).expect("an honest reply decodes")
+    }
+
+    /// A reply whose pieces have the heads that `choose` gives, and which seals all that the rule then allows.
+    pub fn prove(&self, query: &Query, mut choose: impl FnMut(&Scan) -> PieceHead) -> Forgery<'a> {
+        let (mut forgery, as_of) = (self.blank.clone(), self.as_of(query.as_of));
+        if let Moment::Time(time) = query.as_of {
+            let scan = Scan::last_header_by(time);
+            forgery.pieces.push(self.prune(Demand::new(&scan, Condition::TRUE, None), choose(&scan)));
+        }
+        let mut pieces = Vec::<Piece>::new();
+        for scan in &query.scans {
+            let (head, past) = (choose(scan), Some(as_of).filter(|&as_of| as_of < forgery.header.height));
+            let linked = scan.linked(|source| pieces.get(source).map_or(&[], |piece| &piece.rows));
+            pieces.push(self.scan(scan, as_of, &pieces, head.end.clone()));
+            forgery.pieces.push(self.prune(Demand::new(scan, linked, past), head));
+        }
+        forgery
+    }
+
+    /// The same reply with nothing sealed.
+    pub fn opened(&self, forgery: &Forgery<'a>) -> Forgery<'a> {
+        let mut opened = forgery.clone();
+        for trie in opened.pieces.iter_mut().flat_map(|piece| &mut piece.tries) {
+            let whole = self.tries.iter().find(|whole| std::ptr::eq(whole.layout, trie.layout));
+            trie.clone_from(whole.expect("it is of this catalogue"));
+        }
+        opened
+    }
+
+    /// What a phone makes of `reply`. Panics if it believes anything that a plain scan does not show.
+    pub fn check(&self, query: &Query, reply: &[u8]) -> Result<Verified<Findings>, Rejection> {
+        let findings = self.solo.check(query, reply)?;
+        assert_eq!(findings.header().header(), self.solo.header(), "another header was believed");
+        assert_eq!(findings.as_of, self.as_of(query.as_of), "another height was believed: {query:?}");
+        assert_eq!(findings.pieces.len(), query.scans.len());
+        for (n, (scan, piece)) in query.scans.iter().zip(&findings.pieces).enumerate() {
+            let truth = self.scan(scan, findings.as_of, &findings.pieces[..n], piece.end.clone());
+            assert_eq!(*piece, Piece { cost: piece.cost, ..truth }, "a lie was believed: {query:?}");
+        }
+        Ok(findings)
+    }
+
+    /// Every version of every row of `table`.
+    pub fn rows(&self, table: TableId) -> &[Vec<Value>] {
+        &self.rows[usize::from(table.0)]
+    }
+
+    fn as_of(&self, moment: Moment) -> Height {
+        match moment {
+            Moment::Now => self.blank.header.height,
+            Moment::Height(height) => height,
+            Moment::Time(time) => {
+                let is_dated = |header: &&Vec<Value>| header[headers::TIME_MS.index()] <= time.int().into();
+                Height(self.rows(headers::TABLE).iter().filter(is_dated).count().saturating_sub(1) as u64)
+            }
+        }
+    }
+
+    /// Looks at each row in turn. It uses no summary, and nothing of [`Demand`].
+    fn scan(&self, scan: &Scan, as_of: Height, earlier: &[Piece], end: Option<Cursor>) -> Piece {
+        let (mut rows, mut groups) = (Vec::new(), BTreeMap::<_, Group>::new());
+        let (since, until, horizon) = (ColumnId::SINCE.index(), ColumnId::UNTIL.index(), Version::end_of(as_of).0);
+        for mut values in self.rows(scan.table).iter().filter(|row| row[since] <= horizon.into()).cloned() {
+            if values[until] > horizon.into() {
+                values[until] = Value::Null;
+            }
+            let row = row::cells(&values);
+            let is_linked = scan.links.iter().all(|link| {
+                let sources = earlier.get(usize::from(link.source)).map_or(&[][..], |piece| &piece.rows);
+                let own = row::cell(&row, link.column);
+                own != Cell::Null
+                    && sources.iter().any(|source| row::cell(&row::cells(source), link.source_column) == own)
+            });
+            let is_seen = scan.after.iter().any(|seen| seen.reaches(&row));
+            let is_visible = scan.versions == Versions::All || values[until] == Value::Null;
+            if is_visible
+                && is_linked
+                && !is_seen
+                && scan.condition.selects(&row)
+                && end.iter().all(|end| end.reaches(&row))
+            {
+                if let Some((key, group)) = scan.totals.as_ref().map(|totals| totals.of_row(&row)) {
+                    groups.entry(key).and_modify(|all| all.merge(group.clone())).or_insert(group);
+                }
+                rows.extend(scan.rows.is_some().then(|| values.clone()));
+            }
+        }
+        scan.rows.iter().for_each(|wanted| wanted.arrange(&mut rows));
+        Piece { rows, groups, end, ..Piece::default() }
+    }
+
+    fn prune(&self, mut demand: Demand, head: PieceHead) -> PieceProof<'a> {
+        let order = demand.scan.rows.as_ref().map(|rows| rows.order.clone());
+        demand.last = order.zip(head.last.clone()).map(|(order, position)| Cursor { order, position });
+        demand.end = head.end.clone();
+        let trie = |&era| {
+            let id = troth_model::TrieId { table: demand.scan.table, index: head.index, era };
+            let (mut trie, mut at) = (self.tries[self.solo.catalogue().position(id)].clone(), 0);
+            while at < trie.nodes.len() && trie.nodes[at] != Node::Empty {
+                let (seal, mut summary) = (trie.seal_of(at), Summary::default());
+                trie.layout.read(&mut Reader(seal::summary(&seal)), &mut summary).expect("a true seal decodes");
+                demand.view_summary(era, &mut summary);
+                if matches!(demand.need(trie.layout, &summary), Need::Nothing | Need::Summary) {
+                    trie.seal(at);
+                }
+                at += 1;
+            }
+            trie
+        };
+        PieceProof { tries: demand.eras().iter().map(trie).collect(), head }
+    }
+}
+
+/// Appends the Patricia trie of rows that are sorted by key: each branch is the first bit at which its keys differ.
+fn grow(keyed: &[(Vec<u8>, Vec<u8>)], nodes: &mut Vec<Node>) {
+    match keyed {
+        [] => nodes.push(Node::Empty),
+        [(_, row)] => nodes.push(Node::Row(row.clone())),
+        [(first, _), .., (last, _)] => {
+            let byte = first.iter().zip(last).position(|(a, b)| a != b).expect("no key is a prefix of another");
+            let bit = 1 << (first[byte] ^ last[byte]).ilog2();
+            let (left, right) = keyed.split_at(keyed.partition_point(|(key, _)| key[byte] & bit == 0));
+            nodes.push(Node::Branch);
+            grow(left, nodes);
+            grow(right, nodes);
+        }
+    }
+}
