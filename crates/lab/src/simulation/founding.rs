@@ -1,0 +1,57 @@
+//! The small network that a simulation starts from.
+
+use rand::RngExt;
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+use troth_database::Genesis;
+use troth_model::{
+    Catalogue, Column, Committee, Founding, Network, SecretKey, SignedTransaction, Statement, Table, TableId,
+    Timestamp, Transaction, Type, system,
+};
+use troth_trie::MemoryStore;
+
+const NOTE_LIFE: Duration = Duration::from_secs(120);
+
+pub struct Founded {
+    pub network: Network,
+    pub server_keys: Vec<SecretKey>,
+    pub first_state: Arc<MemoryStore>,
+    member: SecretKey,
+    notes: TableId,
+}
+
+impl Founded {
+    pub fn new(servers: usize, random: &mut impl rand::Rng) -> Self {
+        let member = SecretKey::from_seed(random.random());
+        let mut server_keys: Vec<_> = (0..servers).map(|_| SecretKey::from_seed(random.random())).collect();
+        server_keys.sort_by_key(SecretKey::public);
+
+        let mut table = Table::new("notes");
+        let id = table.add_column(Column::required("id", Type::Integer));
+        table.set_primary_key(&[id], &[]);
+        let catalogue = Catalogue::new(system::tables().into_iter().chain([table]).collect());
+        let (notes, _) = catalogue.find("notes").expect("it was just added");
+
+        let (first_state, scratch) = (Arc::new(MemoryStore::default()), tempfile::tempdir().expect("a scratch folder"));
+        let mut genesis =
+            Genesis::new(first_state.clone(), catalogue.clone(), scratch.path()).expect("the table is sound");
+        genesis.add_key(0, member.public()).expect("the key is sound");
+        let founding = Founding {
+            time: Timestamp(0),
+            committee: Committee(server_keys.iter().map(SecretKey::public).collect()),
+            catalogue: catalogue.hash(),
+            tries: genesis.finish().expect("memory does not fail").tries(),
+        };
+        let network = Network { id: founding.id(), servers: Vec::new(), founding, catalogue: catalogue.bytes().into() };
+        Self { network, server_keys, first_state, member, notes }
+    }
+
+    pub fn note(&self, id: i64, now: SystemTime) -> SignedTransaction {
+        let expiry = Timestamp(0).after(now.duration_since(UNIX_EPOCH).unwrap_or_default() + NOTE_LIFE);
+        let statements = vec![Statement::Insert { table: self.notes, rows: vec![vec![id.into()]] }];
+        Transaction { signer: self.member.public(), salt: [0; 16], expiry, statements }
+            .sign(self.network.id, &self.member)
+    }
+}

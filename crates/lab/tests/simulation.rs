@@ -1,0 +1,189 @@
+//! The real server, in simulated time. Every receipt here is checked by the phone's verifier.
+
+use std::time::Duration;
+use troth_lab::simulation::Simulation;
+use troth_model::{Ending, Header, Height, Receipt, SignedTransaction};
+use troth_server::{Error, Refusal};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Sends a new note to `server`, and waits for the proof that it committed.
+async fn commit(simulation: &Simulation, server: usize, id: i64) -> Receipt {
+    let service = simulation.service(server);
+    service.reached(Height(0)).await;
+    let note = simulation.note(id);
+    service.offer(note.clone()).await.unwrap();
+    committed(simulation, server, &note).await
+}
+
+async fn committed(simulation: &Simulation, server: usize, note: &SignedTransaction) -> Receipt {
+    simulation.service(server).settled(note.id()).await.unwrap();
+    let receipt = simulation.receipt(server, note.id()).unwrap().into_inner().expect("it was included");
+    assert_eq!(receipt.ending, Ending::Committed);
+    receipt
+}
+
+/// Checks that the first answer of each server, whenever that comes, shows every one of `receipts`.
+async fn assert_kept(simulation: &Simulation, servers: impl Iterator<Item = usize>, receipts: &[Receipt]) {
+    for server in servers {
+        simulation.service(server).reached(Height(0)).await;
+        for receipt in receipts {
+            assert_eq!(simulation.receipt(server, receipt.id).unwrap().as_ref(), Some(receipt), "server {server}");
+        }
+    }
+}
+
+fn height(simulation: &Simulation, server: usize) -> u64 {
+    simulation.service(server).newest().unwrap().header.height.0
+}
+
+/// The header that proved each of twelve notes, each sent to one server and read from another.
+fn headers_of_a_run(seed: u64) -> Vec<Header> {
+    Simulation::run(seed, 12, async |simulation| {
+        let mut headers = Vec::new();
+        for server in 0..12 {
+            let receipt = commit(simulation, server, server as i64).await;
+            let reader = (server + 5) % 12;
+            simulation.service(reader).reached(receipt.version.height()).await;
+            let read = simulation.receipt(reader, receipt.id).unwrap();
+            assert_eq!(*read, Some(receipt));
+            assert!(read.header().signers().len() >= 9);
+            headers.push(read.header().header().clone());
+        }
+        headers
+    })
+}
+
+#[test]
+fn twelve_servers_commit_and_one_seed_gives_the_same_headers_twice() {
+    let headers = headers_of_a_run(1);
+    assert_eq!(headers, headers_of_a_run(1));
+    let times = |headers: &[Header]| headers.iter().map(|header| header.time).collect::<Vec<_>>();
+    assert_ne!(times(&headers), times(&headers_of_a_run(2)));
+}
+
+#[test]
+fn idle_servers_make_four_blocks_a_second() {
+    Simulation::run(3, 4, async |simulation| {
+        let first = simulation.service(0).reached(Height(2)).await.header.height.0;
+        simulation.wait(10 * SECOND).await;
+        let made = height(simulation, 0) - first;
+        assert!((39..=41).contains(&made), "{made} blocks");
+    });
+}
+
+#[test]
+fn a_transaction_outlives_the_server_that_took_it_and_applies_once_however_often_it_is_sent() {
+    Simulation::run(4, 4, async |simulation| {
+        // Server 0 has just led, so it dies before it could propose the note itself.
+        let mut newest = simulation.service(0).reached(Height(4)).await;
+        while newest.header.leader != 0 {
+            newest = simulation.service(0).reached(newest.header.height.next()).await;
+        }
+        let note = simulation.note(1);
+        simulation.service(0).offer(note.clone()).await.unwrap();
+        simulation.wait(Duration::from_millis(10)).await;
+        simulation.kill(0).await;
+        let receipt = committed(simulation, 1, &note).await;
+
+        for server in 1..4 {
+            simulation.service(server).offer(note.clone()).await.unwrap();
+        }
+        simulation.wait(5 * SECOND).await;
+        assert_kept(simulation, 1..4, &[receipt]).await;
+        assert!((1..4).all(|server| simulation.service(server).pending() == 0));
+    });
+}
+
+#[test]
+fn nothing_commits_without_a_quorum_and_nothing_taken_is_lost() {
+    Simulation::run(5, 12, async |simulation| {
+        commit(simulation, 0, 1).await;
+        for server in 9..12 {
+            simulation.cut_off(server).await;
+        }
+        commit(simulation, 0, 2).await;
+
+        simulation.cut_off(8).await;
+        simulation.wait(SECOND).await;
+        let (stuck, note) = (height(simulation, 0), simulation.note(3));
+        // Its gossip reaches nobody.
+        simulation.service(11).offer(note.clone()).await.unwrap();
+        simulation.wait(10 * SECOND).await;
+        assert_eq!(height(simulation, 0), stuck);
+
+        for server in 8..12 {
+            simulation.reconnect(server).await;
+        }
+        committed(simulation, 0, &note).await;
+    });
+}
+
+#[test]
+fn a_restarted_server_answers_nothing_until_it_has_caught_up() {
+    Simulation::run(6, 4, async |simulation| {
+        let before = commit(simulation, 3, 1).await;
+        simulation.kill(3).await;
+        // More blocks than the log delivers without an acknowledgement.
+        simulation.wait(30 * SECOND).await;
+        let missed = commit(simulation, 0, 2).await;
+
+        simulation.cut_off(3).await;
+        simulation.start(3).await;
+        simulation.wait(3 * SECOND).await;
+        assert!(matches!(simulation.receipt(3, before.id), Err(Refusal::CatchingUp)));
+        simulation.reconnect(3).await;
+        assert_kept(simulation, 3..4, &[before, missed]).await;
+
+        // Now the quorum needs its vote.
+        simulation.kill(0).await;
+        commit(simulation, 3, 3).await;
+    });
+}
+
+#[test]
+fn every_confirmed_write_survives_killing_all_servers_at_any_point_of_a_round() {
+    Simulation::run(7, 4, async |simulation| {
+        let mut receipts = Vec::new();
+        for round in 0..12 {
+            receipts.push(commit(simulation, round % 4, round as i64).await);
+            simulation.wait(Duration::from_millis(23 * round as u64)).await;
+            for server in 0..4 {
+                simulation.kill(server).await;
+            }
+            for server in 0..4 {
+                simulation.start(server).await;
+            }
+            assert_kept(simulation, 0..4, &receipts).await;
+        }
+    });
+}
+
+#[test]
+fn a_full_disk_stops_a_server_which_loses_nothing() {
+    Simulation::run(8, 4, async |simulation| {
+        simulation.set_disk_full(2, true);
+        let unsaved = commit(simulation, 2, 1).await;
+        let failure = simulation.failure(2).await;
+        assert!(matches!(failure, Error::Store(_)), "{failure}");
+        let missed = commit(simulation, 0, 2).await;
+
+        simulation.set_disk_full(2, false);
+        simulation.start(2).await;
+        assert_kept(simulation, 2..3, &[unsaved, missed]).await;
+    });
+}
+
+#[test]
+fn a_forged_transaction_is_refused_and_does_not_block_the_true_one() {
+    Simulation::run(9, 4, async |simulation| {
+        simulation.service(0).reached(Height(0)).await;
+        let note = simulation.note(1);
+        let mut bytes = note.bytes().to_vec();
+        *bytes.iter_mut().nth_back(8).unwrap() ^= 1;
+        let forged = SignedTransaction::decode(simulation.network().id, &bytes).unwrap();
+        assert!(matches!(simulation.service(0).offer(forged).await, Err(Refusal::BadSignature)));
+        simulation.service(0).offer(note.clone()).await.unwrap();
+        committed(simulation, 0, &note).await;
+    });
+}

@@ -1,0 +1,84 @@
+//! The engine's two questions: what shall we propose, and may we vote to finalise this?
+//!
+//! The waiting is done here, and the rest is the executor's. The engine drops either question at any moment, once its
+//! round is over.
+
+use commonware_consensus::marshal::ancestry::Ancestry;
+use commonware_cryptography::Digested;
+use commonware_runtime::Clock;
+use futures::StreamExt;
+use std::{future, time::Duration};
+
+use super::{Block, Scheme, Slot};
+use crate::{
+    Runtime,
+    execution::{Mailbox, Verdict},
+    runtime::now,
+};
+
+/// How far ahead of its own clock a voter lets a block's date be.
+const CLOCK_SKEW_MAX: Duration = Duration::from_millis(500);
+const RETRY: Duration = Duration::from_millis(50);
+
+#[derive(Clone)]
+pub struct Application {
+    pub executor: Mailbox,
+    pub block_interval: Duration,
+}
+
+impl<R: Runtime> commonware_consensus::Application<R> for Application {
+    type SigningScheme = Scheme;
+    type Context = Slot;
+    type Block = Block;
+    type Input = ();
+
+    async fn propose(
+        &mut self,
+        (runtime, slot): (R, Slot),
+        ancestry: impl Ancestry<Block>,
+        (): (),
+    ) -> Option<Digested<Block>> {
+        let parent_time = ancestry.peek()?.inner().header().time;
+        // Never more than one interval, or a leader who dates its block ahead could make the next one time out.
+        let wait = parent_time.after(self.block_interval).since(now(&runtime)).min(self.block_interval);
+        let due = runtime.current() + wait;
+        if !self.is_valid(&runtime, ancestry).await? {
+            return None;
+        }
+        runtime.sleep_until(due).await;
+        self.executor.build(slot).await
+    }
+
+    async fn verify(&mut self, (runtime, _): (R, Slot), ancestry: impl Ancestry<Block>) -> bool {
+        let verdict = async {
+            // "No" must be every honest server's answer for ever, so a block from the future is waited out instead.
+            let time = ancestry.peek()?.inner().header().time;
+            while time.since(now(&runtime)) > CLOCK_SKEW_MAX {
+                runtime.sleep(RETRY).await;
+            }
+            self.is_valid(&runtime, ancestry).await
+        };
+        match verdict.await {
+            Some(valid) => valid,
+            None => future::pending().await,
+        }
+    }
+}
+
+impl Application {
+    /// Has the newest block of `ancestry` executed, after any ancestors whose states the executor lacks, as it does
+    /// after a restart. `None` means that the server is stopping.
+    async fn is_valid(&self, clock: &impl Clock, ancestry: impl Ancestry<Block>) -> Option<bool> {
+        // Taking a block, unlike peeking, starts the engine reading its parent, which is seldom needed.
+        let mut branch = vec![ancestry.peek()?.clone()];
+        let mut older = ancestry.skip(1);
+        loop {
+            match self.executor.judge(branch.clone()).await? {
+                Verdict::Valid => return Some(true),
+                Verdict::Invalid => return Some(false),
+                Verdict::NeedsParent => branch.insert(0, older.next().await?),
+                Verdict::NotYet => clock.sleep(RETRY).await,
+            }
+        }
+    }
+}

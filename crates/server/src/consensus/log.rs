@@ -1,0 +1,123 @@
+//! The block log. A block is on disk here before this server's final vote, so it is also the state's write-ahead log.
+
+use commonware_broadcast::buffered;
+use commonware_codec::Encode;
+use commonware_consensus::{
+    marshal::{self, resolver, standard::Standard},
+    types::{self, Epoch},
+};
+use commonware_cryptography::certificate::{ConstantProvider, Verifier};
+use commonware_p2p::{Blocker, Provider, Receiver, Sender};
+use commonware_parallel::Sequential;
+use commonware_runtime::Handle;
+use commonware_storage::{
+    archive::{self, prunable},
+    translator::EightCap,
+};
+use commonware_utils::{NZDuration, NZU64, NZUsize};
+use std::num::NonZeroUsize;
+use troth_model::{Header, Height};
+
+use super::{Block, FETCH_RETRY, LARGE_BUFFER_BYTES, MAILBOX_SIZE, SMALL_BUFFER_BYTES, Scheme, Seat, VIEWS_KEPT};
+use crate::{Error, PeerKey, Runtime, execution, settings::millis};
+
+/// The log delivers no further block while this many wait for their states to be saved.
+pub const UNSAVED_BLOCKS_MAX: NonZeroUsize = NZUsize!(64);
+
+type Mailbox = marshal::core::Mailbox<Scheme, Standard<Block>>;
+
+#[derive(Clone)]
+pub struct Log(Mailbox);
+
+impl Log {
+    /// Opens the log, and starts to deliver final blocks to `executor`, from about where it last saved.
+    pub async fn start<R: Runtime>(
+        runtime: &R,
+        seat: &Seat,
+        executor: execution::Mailbox,
+        peers: impl Provider<PublicKey = PeerKey>,
+        blocker: impl Blocker<PublicKey = PeerKey>,
+        [proposed, missing]: [(impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>); 2],
+    ) -> Result<(Self, [Handle<()>; 2]), Error> {
+        let unreadable = |cause: archive::Error| Error::Failed(format!("the block log cannot be opened: {cause}"));
+        let config = archive(seat, "certificates", Scheme::certificate_codec_config_unbounded());
+        let certificates = prunable::Archive::init(runtime.child("certificates"), config).await.map_err(unreadable)?;
+        let config = archive(seat, "blocks", seat.chain.clone());
+        let blocks = prunable::Archive::init(runtime.child("blocks"), config).await.map_err(unreadable)?;
+        let config = marshal::Config {
+            provider: ConstantProvider::<_, Epoch>::new(seat.scheme.clone()),
+            epocher: seat.epochs.clone(),
+            start: marshal::Start::Genesis(seat.first_block.clone()),
+            partition_prefix: seat.partition("marshal"),
+            mailbox_size: MAILBOX_SIZE,
+            view_retention: VIEWS_KEPT,
+            prunable_items_per_section: NZU64!(64),
+            page_cache: seat.pages.clone(),
+            replay_buffer: LARGE_BUFFER_BYTES,
+            key_write_buffer: SMALL_BUFFER_BYTES,
+            value_write_buffer: LARGE_BUFFER_BYTES,
+            block_codec_config: seat.chain.clone(),
+            max_repair: NZUsize!(32),
+            max_pending_acks: UNSAVED_BLOCKS_MAX,
+            strategy: Sequential,
+        };
+        let (marshal, mailbox, _) =
+            marshal::core::Actor::init(runtime.child("marshal"), certificates, blocks, config).await;
+
+        let config = buffered::Config {
+            public_key: seat.key.clone(),
+            mailbox_size: MAILBOX_SIZE,
+            deque_size: 4,
+            priority: false,
+            codec_config: seat.chain.clone(),
+            peer_provider: peers.clone(),
+            strategy: Sequential,
+        };
+        let (broadcast, received) = buffered::Engine::new(runtime.child("broadcast"), config);
+
+        let config = resolver::p2p::Config {
+            public_key: seat.key.clone(),
+            peer_provider: peers,
+            blocker,
+            mailbox_size: MAILBOX_SIZE,
+            fetch_timeout: NZDuration!(millis(seat.timing.fetch_timeout_ms)),
+            fetch_retry_delay: FETCH_RETRY,
+            priority_requests: false,
+            priority_responses: false,
+        };
+        let backfill = resolver::p2p::init(runtime.child("backfill"), config, missing);
+
+        Ok((Self(mailbox), [marshal.start(executor, received, backfill), broadcast.start(proposed)]))
+    }
+
+    pub async fn header(&self, height: Height) -> Option<Header> {
+        Some(self.0.get_block(types::Height::new(height.0)).await?.inner().header().clone())
+    }
+
+    /// The certificate as phones read it. A block that became final through a descendant has none of its own.
+    pub async fn certificate(&self, height: Height) -> Option<Vec<u8>> {
+        Some(self.0.get_finalization(types::Height::new(height.0)).await?.encode().into())
+    }
+
+    pub(super) fn mailbox(&self) -> Mailbox {
+        self.0.clone()
+    }
+}
+
+fn archive<C>(seat: &Seat, name: &str, codec_config: C) -> prunable::Config<EightCap, C> {
+    let name = seat.partition(name);
+    prunable::Config {
+        translator: EightCap,
+        metadata_partition: format!("{name}-metadata"),
+        key_partition: format!("{name}-keys"),
+        key_page_cache: seat.pages.clone(),
+        value_partition: format!("{name}-values"),
+        compression: None,
+        codec_config,
+        // About an hour of blocks. Every section keeps its files open.
+        items_per_section: NZU64!(1 << 14),
+        key_write_buffer: SMALL_BUFFER_BYTES,
+        value_write_buffer: LARGE_BUFFER_BYTES,
+        replay_buffer: LARGE_BUFFER_BYTES,
+    }
+}

@@ -1,0 +1,49 @@
+//! Why a server could not be founded or started, or had to stop.
+
+use std::{io, net::SocketAddr, path::PathBuf};
+use troth_database::GenesisError;
+use troth_model::{Height, PublicKey};
+use troth_trie::StoreError;
+
+use crate::BadSetting;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("cannot {action} {}: {cause}", path.display())]
+    File { action: &'static str, path: PathBuf, cause: io::Error },
+    #[error("{}: {problem}", path.display())]
+    BadFile { path: PathBuf, problem: String },
+    #[error(transparent)]
+    BadSetting(#[from] BadSetting),
+    #[error("`{0}` is not an address; write HOST:PORT, such as 10.0.0.7:7000 or db.example.org:7000")]
+    BadAddress(String),
+    #[error("the address {0} is given twice; each server needs two ports of its own")]
+    RepeatedAddress(String),
+    #[error("a committee needs 1 to 65,535 servers, whose keys are valid, distinct and in order")]
+    BadCommittee,
+    #[error("the key {0} is not in this network's committee; use the key that was made for this server")]
+    Outsider(PublicKey),
+    #[error("{} is not empty; name a new folder for a new network", .0.display())]
+    NotEmpty(PathBuf),
+    #[error("a server is already running in {}; stop it first (its process id is in the file `pid`)", .0.display())]
+    AlreadyRunning(PathBuf),
+    #[error(
+        "{} is missing; this server has lost its data and its record of what it signed, so it must not vote again",
+        .0.display()
+    )]
+    DataMissing(PathBuf),
+    #[error("cannot listen on {address}: {cause}; free the port, or change `{setting}` in settings.toml")]
+    Listen { setting: &'static str, address: SocketAddr, cause: io::Error },
+    #[error("the system refused threads or signals: {0}")]
+    System(io::Error),
+    #[error("the first state cannot be built: {0}")]
+    Genesis(#[from] GenesisError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error("the state at height {0} does not belong with the block log; they must come from one copy of one network")]
+    Mismatched(Height),
+    #[error("the network finalised block {height}, but here {problem}; this server's data or version is wrong")]
+    Diverged { height: Height, problem: String },
+    #[error("the server stopped because a part of it failed: {0}")]
+    Failed(String),
+}

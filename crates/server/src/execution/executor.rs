@@ -1,0 +1,159 @@
+//! Judges, builds and applies blocks. It never waits.
+
+use commonware_cryptography::Digested;
+use commonware_runtime::Clock;
+use std::{collections::BTreeSet, time::Duration};
+use troth_database::{Database, Inadmissible, State};
+use troth_model::{Hash, Header, Height, SignedTransaction, Timestamp};
+
+use super::{
+    BlockSize,
+    states::{Executed, States},
+    validity::{self, Flaw},
+};
+use crate::{
+    Error, Runtime,
+    consensus::{Block, Slot},
+    pending::Pending,
+    runtime::now,
+    signatures,
+};
+
+pub struct Executor {
+    server: u16,
+    database: Database,
+    states: States,
+    pending: Pending,
+    block_size: BlockSize,
+    /// Of the newest block known to be final, which may be far ahead of the last one applied.
+    final_height: Height,
+    final_view: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Valid,
+    Invalid,
+    /// Ask again, with the parent of the oldest block too.
+    NeedsParent,
+    /// The branch starts among the final blocks, but not at the last one applied. Either this server is behind, or the
+    /// branch is abandoned.
+    NotYet,
+}
+
+impl Executor {
+    /// `state` is the last one saved, and `header` is its block's.
+    pub fn new(
+        server: u16,
+        database: Database,
+        header: Header,
+        state: State,
+        pending: Pending,
+        block_size: BlockSize,
+    ) -> Self {
+        let (final_height, final_view) = (header.height, header.view);
+        Self { server, database, states: States::new(header, state), pending, block_size, final_height, final_view }
+    }
+
+    pub fn note_final(&mut self, height: Height, view: u64) {
+        self.final_height = self.final_height.max(height);
+        self.final_view = self.final_view.max(view);
+    }
+
+    /// Judges the last block of `branch`, in which each block is the parent of the next.
+    pub fn judge(&mut self, branch: &[Digested<Block>], runtime: &mut impl Runtime) -> Result<Verdict, Error> {
+        let known = branch.iter().rposition(|block| self.states.get(block.inner().header().hash()).is_some());
+        for block in branch[known.map_or(0, |known| known + 1)..].iter().map(Digested::inner) {
+            let header = block.header();
+            if self.states.get(header.parent).is_none() {
+                // Final blocks come by delivery. Fetching them here too would hold a long absence's worth in memory.
+                let parent_is_final = header.height <= self.final_height.next();
+                return Ok(if parent_is_final { Verdict::NotYet } else { Verdict::NeedsParent });
+            }
+            let unchecked: Vec<_> = block.transactions().iter().filter(|&one| !self.pending.holds(one)).collect();
+            let flaw = match signatures::check_each(&unchecked, runtime).contains(&false) {
+                true => Some(Flaw::Signature),
+                false => self.execute(block, runtime)?,
+            };
+            if let Some(flaw) = flaw {
+                tracing::warn!(leader = header.leader, view = header.view, "refused a block: {flaw}");
+                return Ok(Verdict::Invalid);
+            }
+        }
+        Ok(Verdict::Valid)
+    }
+
+    /// Builds on a parent that was judged valid, unless the chain has moved past it since.
+    pub fn build(&mut self, slot: Slot, clock: &impl Clock) -> Result<Option<Digested<Block>>, Error> {
+        let (view, parent_view, parent_hash) = (slot.round.view().get(), slot.parent.0.get(), Hash(slot.parent.1.0));
+        let Some(parent) = self.states.get(parent_hash) else { return Ok(None) };
+        let began = now(clock);
+        let time = began.max(parent.header.time.after(Duration::from_millis(1)));
+        let bytes = self.block_size.bytes(view.saturating_sub(self.final_view));
+        // Those in an ancestor stay pending, because the ancestor may yet be abandoned.
+        let mut transactions = self.pending.oldest(bytes, &self.states.unfinished_transactions(parent_hash));
+
+        let outcome = self.database.execute(&parent.state, &parent.header, time, &transactions)?;
+        let hopeless = outcome.left_out.iter().filter(|(_, why)| *why != Inadmissible::BlockFull);
+        self.pending.remove(hopeless.map(|&(place, _)| &transactions[place]));
+        let left_out: BTreeSet<_> = outcome.left_out.iter().map(|&(place, _)| transactions[place].id()).collect();
+        transactions.retain(|transaction| !left_out.contains(&transaction.id()));
+
+        let header = Header {
+            epoch: slot.round.epoch().get(),
+            height: parent.header.height.next(),
+            time,
+            view,
+            parent_view,
+            leader: self.server,
+            parent: parent_hash,
+            body: SignedTransaction::body_hash(&transactions),
+            state: outcome.state.root(),
+            ..parent.header
+        };
+        let block = Block::new(header, transactions, slot.leader);
+        self.keep(Executed::new(block.inner(), outcome.state), began, clock);
+        Ok(Some(block))
+    }
+
+    /// Applies the next final block, whose signatures a quorum has checked, and returns the state after it.
+    pub fn apply(&mut self, block: &Block, clock: &impl Clock) -> Result<Option<State>, Error> {
+        let (header, applied) = (block.header(), self.states.last_final().header.height);
+        if header.height <= applied {
+            return Ok(None); // It was saved, but the server stopped before the log had noted that.
+        }
+        if header.height != applied.next() {
+            return Err(Error::Mismatched(applied));
+        }
+        if self.states.get(header.hash()).is_none()
+            && let Some(flaw) = self.execute(block, clock)?
+        {
+            return Err(Error::Diverged { height: header.height, problem: flaw.to_string() });
+        }
+        self.states.finalize(header.hash());
+        self.note_final(header.height, header.view);
+        self.pending.remove(block.transactions());
+        self.pending.expire(header.time);
+        let state = &self.states.last_final().state;
+        self.database.finalize(state);
+        Ok(Some(state.clone()))
+    }
+
+    /// Keeps the state after `block`, unless it has a flaw.
+    fn execute(&mut self, block: &Block, clock: &impl Clock) -> Result<Option<Flaw>, Error> {
+        let Some(parent) = self.states.get(block.header().parent) else { return Ok(Some(Flaw::Parent)) };
+        let began = now(clock);
+        let state = validity::execute(&self.database, parent, block)?;
+        Ok(state.map(|state| self.keep(Executed::new(block, state), began, clock)).err())
+    }
+
+    fn keep(&mut self, block: Executed, began: Timestamp, clock: &impl Clock) {
+        let took = now(clock).since(began);
+        tracing::debug!(height = %block.header.height, transactions = block.transactions.len(), ?took, "executed");
+        self.block_size.observe(took);
+        self.states.insert(block);
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,170 @@
+use commonware_cryptography::{Digestible, blake3::Digest};
+use commonware_runtime::{
+    Runner,
+    deterministic::{self, Context},
+};
+use std::sync::Arc;
+use troth_database::Genesis;
+use troth_model::{Catalogue, Committee, Founding, SecretKey, Transaction, system};
+use troth_trie::MemoryStore;
+
+use super::*;
+use crate::{
+    PeerKey, peer_keys,
+    pending::tests::{forged, transaction},
+};
+use commonware_consensus::types::{Epoch, Round, View};
+
+const SOON: u64 = 60_000;
+
+/// A server at height 0, whose one member signs every [`transaction`]. Its clock starts at 0.
+struct Fixture {
+    executor: Executor,
+    first: Digested<Block>,
+    leader: PeerKey,
+}
+
+fn test(story: impl FnOnce(&mut Context)) {
+    deterministic::Runner::seeded(0).start(|mut runtime| async move { story(&mut runtime) });
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let (store, scratch) = (Arc::new(MemoryStore::default()), tempfile::tempdir().unwrap());
+        let catalogue = Catalogue::new(system::tables().to_vec());
+        let mut genesis = Genesis::new(store.clone(), catalogue.clone(), scratch.path()).unwrap();
+        genesis.add_key(0, transaction(0).transaction().signer).unwrap();
+        let tries = genesis.finish().unwrap().tries();
+        let committee = Committee(vec![SecretKey::from_seed([1; 32]).public()]);
+        let leader = peer_keys(&committee).unwrap()[0].clone();
+        let header = Founding { time: Timestamp(0), committee, catalogue: catalogue.hash(), tries }.header();
+
+        let (database, state) = Database::open(store, 1 << 20).unwrap();
+        let block_size = BlockSize::new(1 << 20, Duration::from_secs(1), 0);
+        let executor = Executor::new(0, database, header.clone(), state, Pending::new(1 << 20), block_size);
+        Self { executor, first: Block::new(header, Vec::new(), leader.clone()), leader }
+    }
+
+    /// Adds `arrivals` to those pending, unchecked, and leads round `view`.
+    fn lead(
+        &mut self,
+        view: u64,
+        parent: &Digested<Block>,
+        arrivals: &[SignedTransaction],
+        clock: &Context,
+    ) -> Digested<Block> {
+        arrivals.iter().for_each(|transaction| _ = self.executor.pending.add(transaction));
+        let parent: (View, Digest) = (View::new(parent.inner().header().view), parent.digest());
+        let slot = Slot { round: Round::new(Epoch::zero(), View::new(view)), leader: self.leader.clone(), parent };
+        self.executor.build(slot, clock).unwrap().unwrap()
+    }
+
+    fn judge(&mut self, branch: &[&Digested<Block>], runtime: &mut Context) -> Verdict {
+        self.executor.judge(&branch.iter().copied().cloned().collect::<Vec<_>>(), runtime).unwrap()
+    }
+
+    fn altered(&self, block: &Digested<Block>, body: &[SignedTransaction], alter: fn(&mut Header)) -> Digested<Block> {
+        let mut header = Header { body: SignedTransaction::body_hash(body), ..block.inner().header().clone() };
+        alter(&mut header);
+        Block::new(header, body.to_vec(), self.leader.clone())
+    }
+}
+
+#[test]
+fn a_block_with_any_flaw_gets_no_vote() {
+    test(|runtime| {
+        let (mut leader, mut voter, good) = (Fixture::new(), Fixture::new(), transaction(SOON));
+        let block = leader.lead(1, &voter.first, std::slice::from_ref(&good), runtime);
+        // The voter has had the true transaction by gossip, which must not excuse the forged one.
+        voter.executor.pending.add(&good);
+        let stranger = SecretKey::from_seed([9; 32]);
+        let by_stranger = Transaction { signer: stranger.public(), ..good.transaction().clone() };
+
+        // No inadmissible transaction changes the state, so each of these blocks has the right root.
+        let with = |extra| leader.altered(&block, &[good.clone(), extra], |_| {});
+        let where_header = |alter| leader.altered(&block, std::slice::from_ref(&good), alter);
+        for (flaw, flawed) in [
+            ("a bad signature", leader.altered(&block, &[forged(&good)], |_| {})),
+            ("a repeated transaction", with(good.clone())),
+            ("an expired transaction", with(transaction(0))),
+            ("a distant expiry", with(transaction(4_000_000))),
+            ("a stranger's transaction", with(by_stranger.sign(Hash::default(), &stranger))),
+            ("a wrong state root", where_header(|header| header.state.0[0] ^= 1)),
+            ("another network", where_header(|header| header.network.0[0] ^= 1)),
+            ("another committee", where_header(|header| header.next_committee.0[0] ^= 1)),
+            ("a wrong height", where_header(|header| header.height = Height(2))),
+        ] {
+            assert_eq!(voter.judge(&[&flawed], runtime), Verdict::Invalid, "{flaw}");
+        }
+        assert_eq!(voter.judge(&[&block], runtime), Verdict::Valid);
+    });
+}
+
+#[test]
+fn time_must_rise() {
+    test(|runtime| {
+        let (mut leader, mut voter) = (Fixture::new(), Fixture::new());
+        let block = leader.lead(1, &voter.first, &[], runtime);
+        let back_dated = leader.altered(&block, &[], |header| header.time = Timestamp(0));
+        let flaw = voter.executor.execute(back_dated.inner(), runtime).unwrap();
+        assert!(matches!(flaw, Some(Flaw::Time)), "{flaw:?}");
+    });
+}
+
+#[test]
+fn a_transaction_is_proposed_once_on_each_branch_and_forgotten_once_final() {
+    test(|runtime| {
+        let (mut leader, payment) = (Fixture::new(), [transaction(SOON)]);
+        let first = leader.first.clone();
+        let abandoned = leader.lead(1, &first, &payment, runtime);
+        let its_child = leader.lead(2, &abandoned, &[], runtime);
+        let rival = leader.lead(3, &first, &[], runtime);
+        assert_eq!(abandoned.inner().transactions(), payment);
+        assert_eq!(its_child.inner().transactions(), []);
+        assert_eq!(rival.inner().transactions(), payment);
+
+        leader.executor.apply(rival.inner(), runtime).unwrap();
+        assert_eq!(leader.executor.pending.len(), 0);
+        assert_eq!(leader.judge(&[&its_child], runtime), Verdict::NotYet);
+    });
+}
+
+#[test]
+fn a_leader_drops_what_no_block_may_include() {
+    test(|runtime| {
+        let (mut leader, mut voter) = (Fixture::new(), Fixture::new());
+        let block = leader.lead(1, &voter.first, &[transaction(0), transaction(SOON)], runtime);
+        assert_eq!(block.inner().transactions(), [transaction(SOON)]);
+        assert_eq!(leader.executor.pending.len(), 1);
+        assert_eq!(voter.judge(&[&block], runtime), Verdict::Valid);
+    });
+}
+
+#[test]
+fn a_restarted_voter_waits_for_final_ancestors_and_asks_for_the_rest() {
+    test(|runtime| {
+        let (mut leader, mut voter) = (Fixture::new(), Fixture::new());
+        let one = leader.lead(1, &voter.first, &[transaction(SOON)], runtime);
+        let two = leader.lead(2, &one, &[transaction(SOON + 1)], runtime);
+        let three = leader.lead(3, &two, &[transaction(SOON + 2)], runtime);
+
+        voter.executor.note_final(Height(1), 1);
+        assert_eq!(voter.judge(&[&three], runtime), Verdict::NeedsParent);
+        assert_eq!(voter.judge(&[&two, &three], runtime), Verdict::NotYet);
+        assert!(voter.executor.apply(one.inner(), runtime).unwrap().is_some());
+        assert!(voter.executor.apply(one.inner(), runtime).unwrap().is_none());
+        assert_eq!(voter.judge(&[&two, &three], runtime), Verdict::Valid);
+    });
+}
+
+#[test]
+fn a_final_block_that_does_not_fit_stops_the_server() {
+    test(|runtime| {
+        let (mut leader, mut voter) = (Fixture::new(), Fixture::new());
+        let one = leader.lead(1, &voter.first, &[], runtime);
+        let two = leader.lead(2, &one, &[], runtime);
+        let wrong = leader.altered(&one, &[], |header| header.state.0[0] ^= 1);
+        assert!(matches!(voter.executor.apply(two.inner(), runtime), Err(Error::Mismatched(Height(0)))));
+        assert!(matches!(voter.executor.apply(wrong.inner(), runtime), Err(Error::Diverged { .. })));
+    });
+}

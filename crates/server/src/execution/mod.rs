@@ -1,0 +1,71 @@
+//! Executes blocks: those to propose, those to vote on, and final ones that this server has not seen before.
+//!
+//! One task does all of it, a job at a time, and keeps the state after each block. So no block is executed twice, and
+//! a round that ends halfway through a job leaves nothing half done. See `journal/speculative-states.md`.
+
+mod block_size;
+mod executor;
+mod mailbox;
+mod saver;
+mod states;
+mod validity;
+
+pub use block_size::BlockSize;
+pub use executor::{Executor, Verdict};
+pub use mailbox::{Jobs, Mailbox, mailbox};
+pub use saver::{Saving, saver};
+
+use commonware_consensus::marshal::Update;
+use troth_model::{Height, Timestamp};
+
+use crate::{
+    Error, Runtime, Service,
+    consensus::{Block, Log},
+};
+use mailbox::Job;
+
+/// Takes the engine's jobs to the executor, and its final states to the service and the saver.
+pub struct Worker {
+    pub executor: Executor,
+    pub log: Log,
+    pub service: Service,
+    pub saving: Saving,
+    pub started: Timestamp,
+}
+
+impl Worker {
+    /// Blocks its thread while it executes.
+    pub async fn run(mut self, mut runtime: impl Runtime, Jobs(mut jobs): Jobs) -> Result<(), Error> {
+        while let Some(job) = jobs.recv().await {
+            match job {
+                Job::Judge(branch, reply) if !reply.is_closed() => {
+                    let _ = reply.send(self.executor.judge(&branch, &mut runtime)?);
+                }
+                Job::Build(slot, reply) if !reply.is_closed() => {
+                    let _ = reply.send(self.executor.build(*slot, &runtime)?);
+                }
+                Job::Judge(..) | Job::Build(..) => {} // Its round is over.
+                Job::Follow(Update::Tip(round, height, _)) => {
+                    self.executor.note_final(Height(height.get()), round.view().get());
+                }
+                Job::Follow(Update::Block(block, acknowledgement)) => {
+                    self.apply(block.inner(), &runtime).await?;
+                    self.saving.then_acknowledge(acknowledgement, &runtime).await;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn apply(&mut self, block: &Block, runtime: &impl Runtime) -> Result<(), Error> {
+        let header = block.header();
+        // Only a block dated after the start shows that the server has caught up on what it missed.
+        if let Some(state) = self.executor.apply(block, runtime)?
+            && header.time > self.started
+            && let Some(certificate) = self.log.certificate(header.height).await
+        {
+            self.service.publish(header.clone(), &certificate, state);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,135 @@
+//! A server's folder.
+//!
+//! ```text
+//! settings.toml   addresses, timing and limits
+//! key             its signing key, which only the owner may read
+//! network.json    the network that it belongs to
+//! pid             its process id, while it runs
+//! data/state/     the tries
+//! data/log/       the engine's blocks, certificates and votes
+//! ```
+
+use serde::{Deserialize, Serialize};
+use std::{
+    fmt::Display,
+    fs::{self, File, OpenOptions, TryLockError},
+    io::{self, Write},
+    net::SocketAddr,
+    os::unix::fs::OpenOptionsExt,
+    path::{Path, PathBuf},
+};
+use troth_model::{Network, SecretKey};
+
+use super::address::Address;
+use crate::{Error, Limits, Timing};
+
+const SETTINGS: &str = "settings.toml";
+const KEY: &str = "key";
+const NETWORK: &str = "network.json";
+const PID: &str = "pid";
+pub const STATE: &str = "data/state";
+pub const LOG: &str = "data/log";
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Settings {
+    pub http_listen: SocketAddr,
+    pub peer_listen: SocketAddr,
+    /// Where each server of the committee is reached, in order, this one included.
+    pub peers: Vec<Address>,
+    #[serde(default)]
+    pub timing: Timing,
+    #[serde(default)]
+    pub limits: Limits,
+}
+
+/// All that a folder holds but its data.
+pub struct Folder {
+    pub settings: Settings,
+    pub key: SecretKey,
+    pub network: Network,
+}
+
+/// Held by the one process that runs a folder's server. The system releases it however that process ends.
+pub struct Claim {
+    _lock: File,
+    pid: PathBuf,
+}
+
+impl Folder {
+    pub fn read(dir: &Path) -> Result<Self, Error> {
+        let settings: Settings = parse(&dir.join(SETTINGS), |text| toml::from_str(text))?;
+        let key = parse(&dir.join(KEY), SecretKey::from_hex)?;
+        let network: Network = parse(&dir.join(NETWORK), |text| serde_json::from_str(text))?;
+
+        settings.timing.check().and(settings.limits.check()).map_err(bad_file(&dir.join(SETTINGS)))?;
+        if network.id != network.founding.id() {
+            return Err(bad_file(&dir.join(NETWORK))("its id is not that of its founding; copy the file afresh"));
+        }
+        let (peers, servers) = (settings.peers.len(), network.founding.committee.0.len());
+        if peers != servers {
+            let problem = format!("`peers` has {peers} addresses; give one for each of the {servers} servers");
+            return Err(bad_file(&dir.join(SETTINGS))(problem));
+        }
+        match ["data", STATE, LOG].map(|part| dir.join(part)).into_iter().find(|part| !part.is_dir()) {
+            Some(part) => Err(Error::DataMissing(part)),
+            None => Ok(Self { settings, key, network }),
+        }
+    }
+
+    pub fn write(&self, dir: &Path) -> Result<(), Error> {
+        let log = dir.join(LOG);
+        fs::create_dir_all(&log).map_err(cannot("create", &log))?;
+        let settings = toml::to_string_pretty(&self.settings).expect("settings are plain data");
+        create(&dir.join(SETTINGS), &settings, 0o644)?;
+        write_key(&dir.join(KEY), &self.key)?;
+        write_network(dir, &self.network)
+    }
+}
+
+impl Claim {
+    pub fn take(dir: &Path) -> Result<Self, Error> {
+        let lock = File::open(dir).map_err(cannot("open", dir))?;
+        match lock.try_lock() {
+            Ok(()) => {}
+            Err(TryLockError::WouldBlock) => return Err(Error::AlreadyRunning(dir.into())),
+            Err(TryLockError::Error(cause)) => return Err(cannot("lock", dir)(cause)),
+        }
+        let pid = dir.join(PID);
+        fs::write(&pid, format!("{}\n", std::process::id())).map_err(cannot("write", &pid))?;
+        Ok(Self { _lock: lock, pid })
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        // A stale file does no harm: it is the lock that says whether a server is running.
+        drop(fs::remove_file(&self.pid));
+    }
+}
+
+pub fn write_key(path: &Path, key: &SecretKey) -> Result<(), Error> {
+    create(path, &(key.to_hex() + "\n"), 0o600)
+}
+
+pub fn write_network(dir: &Path, network: &Network) -> Result<(), Error> {
+    let text = serde_json::to_string_pretty(network).expect("a network is plain data");
+    create(&dir.join(NETWORK), &(text + "\n"), 0o644)
+}
+
+pub fn cannot(action: &'static str, path: &Path) -> impl FnOnce(io::Error) -> Error {
+    move |cause| Error::File { action, path: path.into(), cause }
+}
+
+fn bad_file<P: Display>(path: &Path) -> impl FnOnce(P) -> Error {
+    move |problem| Error::BadFile { path: path.into(), problem: problem.to_string() }
+}
+
+fn parse<T, P: Display>(path: &Path, parse: impl FnOnce(&str) -> Result<T, P>) -> Result<T, Error> {
+    parse(&fs::read_to_string(path).map_err(cannot("read", path))?).map_err(bad_file(path))
+}
+
+fn create(path: &Path, text: &str, mode: u32) -> Result<(), Error> {
+    let file = OpenOptions::new().write(true).create_new(true).mode(mode).open(path);
+    file.and_then(|mut file| file.write_all(text.as_bytes())).map_err(cannot("write", path))
+}

@@ -1,0 +1,110 @@
+//! The [`Service`] over HTTP.
+
+mod problem;
+
+use axum::{
+    Json, Router,
+    body::{Body, Bytes},
+    extract::State,
+    routing::{get, post},
+    serve::ListenerExt,
+};
+use serde::{Deserialize, Serialize};
+use std::{io, net::SocketAddr, time::Duration};
+use tokio::{
+    net::{TcpListener, TcpSocket},
+    time::{Instant, timeout, timeout_at},
+};
+use troth_model::{Hash, Height, Request, SignedTransaction, Submission, Timestamp};
+
+use crate::{Refusal, Service, Timing, settings::millis};
+
+/// What `GET /v1/status` says. It is a server's own word, for operators and scripts: nothing proves it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    pub server: u16,
+    /// Whether it has caught up since it started. Until then it has no header to tell of.
+    pub ready: bool,
+    pub height: Option<Height>,
+    pub time_ms: Option<Timestamp>,
+    pub header: Option<Hash>,
+    /// How many transactions wait for a block.
+    pub pending: usize,
+}
+
+#[derive(Clone)]
+struct Api {
+    service: Service,
+    server: u16,
+    floor_wait: Duration,
+    receipt_wait: Duration,
+}
+
+pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    // When a server dies its phones all turn to the others at once, and a connection that overflows waits a second.
+    socket.listen(4096)
+}
+
+pub async fn serve(listener: TcpListener, service: Service, server: u16, timing: Timing) -> io::Result<()> {
+    let (floor_wait, receipt_wait) = (millis(timing.floor_wait_ms), millis(timing.receipt_wait_ms));
+    let routes = Router::new()
+        .route("/v1/query", post(query))
+        .route("/v1/submit", post(submit))
+        .route("/v1/status", get(status))
+        .fallback(problem::no_such_path)
+        .method_not_allowed_fallback(problem::wrong_method)
+        .with_state(Api { service, server, floor_wait, receipt_wait });
+    // It can fail only on a connection that is already closed.
+    let listener = listener.tap_io(|connection| drop(connection.set_nodelay(true)));
+    axum::serve(listener, routes.into_make_service()).await
+}
+
+async fn query(State(api): State<Api>, body: Body) -> Result<Vec<u8>, Refusal> {
+    api.answer(&Request::decode(&read(body, Request::BYTES_MAX).await?)?).await
+}
+
+/// Answers the submission's request once the transaction has settled, or after a while in any case.
+async fn submit(State(api): State<Api>, body: Body) -> Result<Vec<u8>, Refusal> {
+    let Submission { transaction, request } = Submission::decode(&read(body, Submission::BYTES_MAX).await?)?;
+    let transaction = SignedTransaction::decode(api.service.network(), &transaction)?;
+    let id = transaction.id();
+    api.service.offer(transaction).await?;
+    timeout(api.receipt_wait, api.service.settled(id)).await.unwrap_or(Ok(()))?;
+    api.answer(&request).await
+}
+
+async fn status(State(api): State<Api>) -> Json<Status> {
+    let newest = api.service.newest().ok();
+    let header = newest.as_ref().map(|newest| &newest.header);
+    Json(Status {
+        server: api.server,
+        ready: header.is_some(),
+        height: header.map(|header| header.height),
+        time_ms: header.map(|header| header.time),
+        header: header.map(|header| header.hash()),
+        pending: api.service.pending(),
+    })
+}
+
+impl Api {
+    /// Servers learn of a block at slightly different times, so a phone is often just ahead of an honest one.
+    async fn answer(&self, request: &Request) -> Result<Vec<u8>, Refusal> {
+        let (mut answer, mut deadline) = (self.service.answer(request), None);
+        while let Err(Refusal::Behind(height)) = answer {
+            let deadline = *deadline.get_or_insert_with(|| Instant::now() + self.floor_wait);
+            if timeout_at(deadline, self.service.reached(height.next())).await.is_err() {
+                break;
+            }
+            answer = self.service.answer(request);
+        }
+        answer
+    }
+}
+
+async fn read(body: Body, bytes_max: usize) -> Result<Bytes, Refusal> {
+    // The only other failure is a broken connection, on which no reply will be read.
+    axum::body::to_bytes(body, bytes_max).await.map_err(|_| Refusal::TooLarge(bytes_max))
+}

@@ -1,0 +1,45 @@
+//! Errors in the form of RFC 9457. Programs may rely on `code`; `detail` is for people.
+
+use axum::{
+    http::{HeaderValue, StatusCode, header},
+    response::{IntoResponse, Response},
+};
+use serde_json::json;
+
+use crate::Refusal;
+
+const ENDPOINTS: &str = "use POST /v1/query, POST /v1/submit or GET /v1/status";
+
+impl IntoResponse for Refusal {
+    fn into_response(self) -> Response {
+        let (status, code) = match self {
+            Self::Malformed(_) => (StatusCode::BAD_REQUEST, "malformed"),
+            Self::TooLarge(_) => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
+            Self::BadSignature => (StatusCode::BAD_REQUEST, "bad_signature"),
+            Self::Inadmissible(_) => (StatusCode::BAD_REQUEST, "inadmissible"),
+            Self::Unanswerable(_) => (StatusCode::BAD_REQUEST, "unanswerable"),
+            Self::Busy => (StatusCode::TOO_MANY_REQUESTS, "busy"),
+            Self::CatchingUp => (StatusCode::SERVICE_UNAVAILABLE, "catching_up"),
+            Self::Behind(_) => (StatusCode::SERVICE_UNAVAILABLE, "behind"),
+            Self::Stopping => (StatusCode::SERVICE_UNAVAILABLE, "stopping"),
+        };
+        problem(status, code, &self.to_string())
+    }
+}
+
+pub async fn no_such_path() -> Response {
+    problem(StatusCode::NOT_FOUND, "no_such_path", ENDPOINTS)
+}
+
+pub async fn wrong_method() -> Response {
+    problem(StatusCode::METHOD_NOT_ALLOWED, "wrong_method", ENDPOINTS)
+}
+
+fn problem(status: StatusCode, code: &str, detail: &str) -> Response {
+    let body = json!({ "status": status.as_u16(), "title": status.canonical_reason(), "code": code, "detail": detail });
+    let mut response = (status, [(header::CONTENT_TYPE, "application/problem+json")], body.to_string()).into_response();
+    if matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) {
+        response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
+    }
+    response
+}

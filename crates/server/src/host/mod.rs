@@ -1,0 +1,12 @@
+//! The edge of the server: its folder, its sockets, its threads and its signals.
+
+mod address;
+mod folder;
+mod found;
+mod http;
+mod peers;
+mod run;
+
+pub use found::{Addresses, Plan, found};
+pub use http::Status;
+pub use run::run;

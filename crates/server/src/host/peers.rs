@@ -1,0 +1,51 @@
+//! Encrypted TCP connections to the committee, on which each server is known by its key.
+
+use commonware_cryptography::ChaCha20Poly1305;
+use commonware_p2p::{AddressableManager, authenticated::lookup};
+use commonware_runtime::{Handle, Supervisor, tokio::Context};
+use commonware_stream::{cups, sake};
+use commonware_utils::{NZUsize, ordered::Map};
+use std::time::Duration;
+
+use super::{address::Address, folder::Folder};
+use crate::{CHANNELS, Error, Links, PeerKey, consensus, message_bytes_max, peer_keys};
+
+/// A connection that has carried nothing for this long, not even a ping, is dialled afresh.
+pub const SILENCE_MAX: Duration = Duration::from_secs(10);
+
+type Oracle = lookup::Oracle<PeerKey>;
+type TcpLinks = Links<lookup::Sender<PeerKey, Context>, lookup::Receiver<PeerKey>, Oracle, Oracle>;
+
+pub fn connect(runtime: &Context, folder: &Folder) -> Result<(TcpLinks, Handle<()>), Error> {
+    let Folder { settings, key, network } = folder;
+    let servers = peer_keys(&network.founding.committee)?;
+    let handshake = sake::Sake {
+        signer: consensus::signer(key),
+        synchrony_bound: Duration::from_secs(5),
+        max_handshake_age: Duration::from_secs(10),
+        version: sake::Version::V1,
+    };
+    // The engine's "recommended" settings suit an open network: no private addresses, and a minute between dials.
+    let closed_network = lookup::Config::local(
+        cups::Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1),
+        &network.founding.namespace(),
+        settings.peer_listen,
+        NZUsize!(servers.len()),
+        message_bytes_max(&network.founding)?,
+        NZUsize!(1024),
+    );
+    let config = lookup::Config {
+        bypass_ip_check: true,
+        dial_frequency: Duration::from_millis(50),
+        dial_timeout: Duration::from_secs(3),
+        ping_frequency: SILENCE_MAX / 4,
+        tracked_peer_sets: NZUsize!(1),
+        // A blocked server counts as a fault, so one that has been mended must not stay blocked for long.
+        block_duration: Duration::from_secs(60),
+        ..closed_network
+    };
+    let (mut connections, mut oracle) = lookup::Network::new(runtime.child("network"), config);
+    oracle.track(0, Map::from_iter_dedup(servers.into_iter().zip(settings.peers.iter().map(Address::for_engine))));
+    let channels = CHANNELS.map(|(channel, quota)| connections.register(channel, quota));
+    Ok((Links { channels, peers: oracle.clone(), blocker: oracle }, connections.start()))
+}

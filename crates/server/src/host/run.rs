@@ -1,0 +1,79 @@
+//! Runs the server of one folder.
+
+use commonware_runtime::{Runner, Supervisor, tokio as engine};
+use std::{
+    any::Any,
+    io,
+    net::{SocketAddr, TcpListener},
+    panic::{self, AssertUnwindSafe},
+    path::Path,
+    sync::Arc,
+};
+use tokio::signal::unix::{SignalKind, signal};
+use troth_trie::DiskStore;
+
+use super::{
+    folder::{self, Claim, Folder},
+    http, peers,
+};
+use crate::{Error, Server};
+
+/// Runs the server in `dir` until SIGTERM or SIGINT, or until it fails. It must not be called from an async task.
+pub fn run(dir: &Path) -> Result<(), Error> {
+    let folder = Folder::read(dir)?;
+    let _claim = Claim::take(dir)?;
+    let Folder { settings, key, network } = &folder;
+    // Each phone's connection is an open file, and the usual allowance is 1,024.
+    rlimit::increase_nofile_limit(u64::MAX).map_err(Error::System)?;
+
+    // Phones have threads of their own, so that they and consensus cannot hold each other up.
+    let phones = tokio::runtime::Builder::new_multi_thread().thread_name("http").enable_all().build();
+    let phones = phones.map_err(Error::System)?;
+    let (asked_to_stop, listener) = {
+        let _within = phones.enter();
+        (stop_signal()?, http::listen(settings.http_listen).map_err(taken("http_listen", settings.http_listen))?)
+    };
+    // The engine would panic on a port in use, so try it first.
+    TcpListener::bind(settings.peer_listen).map_err(taken("peer_listen", settings.peer_listen))?;
+
+    let store = Arc::new(DiskStore::open(&dir.join(folder::STATE))?);
+    let server = Server::open(&network.founding, key, store, settings.timing, settings.limits)?;
+    phones.spawn(http::serve(listener, server.service(), server.number(), settings.timing));
+
+    let config = engine::Config::new()
+        .with_storage_directory(dir.join(folder::LOG))
+        .with_read_write_timeout(peers::SILENCE_MAX)
+        .with_catch_panics(false);
+    let serve = |runtime: engine::Context| async move {
+        let (links, connections) = peers::connect(&runtime, &folder)?;
+        tokio::select! {
+            Err(failure) = server.run(runtime.child("server"), links) => Err(failure),
+            _ = connections => Err(Error::Failed("the connections to peers ended".into())),
+            () = asked_to_stop => Ok(()),
+        }
+    };
+    // The engine reports a failed write or sync by panicking, once it has ended all its tasks.
+    panic::catch_unwind(AssertUnwindSafe(|| engine::Runner::new(config).start(serve)))
+        .unwrap_or_else(|panic| Err(Error::Failed(message(&*panic).into())))
+}
+
+fn stop_signal() -> Result<impl Future<Output = ()> + use<>, Error> {
+    let mut terminate = signal(SignalKind::terminate()).map_err(Error::System)?;
+    let mut interrupt = signal(SignalKind::interrupt()).map_err(Error::System)?;
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+        tracing::info!("stopping");
+    })
+}
+
+fn taken(setting: &'static str, address: SocketAddr) -> impl FnOnce(io::Error) -> Error {
+    move |cause| Error::Listen { setting, address, cause }
+}
+
+fn message(panic: &(dyn Any + Send)) -> &str {
+    let owned = panic.downcast_ref::<String>().map(String::as_str);
+    owned.or_else(|| panic.downcast_ref::<&str>().copied()).unwrap_or("it gave no reason")
+}

@@ -1,0 +1,33 @@
+//! A server: agrees on blocks with its peers, takes transactions, and answers queries with proofs.
+//!
+//! ```text
+//! phones ─▶ Service ─▶ gossip ─▶ pending ─▶ execution ◀─▶ consensus ◀─▶ peers
+//!              ▲                               │  │           │
+//!              └──── newest certified state ───┘  ▼           ▼
+//!                                               store     block log
+//! ```
+//!
+//! The core, [`Server`], has no threads, files, sockets or clocks of its own. It takes them from a [`Runtime`], its
+//! [`Links`] and a store, so the same code runs in a deterministic simulation. The host gives it real ones: [`found`]
+//! writes the folders of a new network, and [`run`] runs the server of one folder.
+
+mod consensus;
+mod error;
+mod execution;
+mod gossip;
+mod host;
+mod links;
+mod pending;
+mod runtime;
+mod server;
+mod service;
+mod settings;
+mod signatures;
+
+pub use error::Error;
+pub use host::{Addresses, Plan, Status, found, run};
+pub use links::{CHANNELS, Links, PeerKey, message_bytes_max, peer_keys};
+pub use runtime::Runtime;
+pub use server::Server;
+pub use service::{Newest, Refusal, Service};
+pub use settings::{BadSetting, Limits, Timing};

@@ -1,0 +1,51 @@
+//! How a server reaches its peers, on a real network or a simulated one.
+
+use commonware_codec::DecodeExt;
+use commonware_consensus::marshal::{self, standard::Standard};
+use commonware_p2p::Channel;
+use commonware_runtime::Quota;
+use commonware_utils::{NZU32, ordered::Set};
+use troth_model::{Committee, Founding};
+
+use crate::{
+    Error,
+    consensus::{Block, Chain, Scheme},
+};
+
+/// A server's public key, as the engine holds it.
+pub type PeerKey = commonware_cryptography::ed25519::PublicKey;
+
+/// The number of each channel, and how many messages a peer may send on it.
+pub const CHANNELS: [(Channel, Quota); 6] = [
+    (0, Quota::per_second(NZU32!(256))), // votes
+    (1, Quota::per_second(NZU32!(256))), // certificates
+    (2, Quota::per_second(NZU32!(256))), // missing certificates
+    (3, Quota::per_second(NZU32!(32))),  // proposed blocks
+    (4, Quota::per_second(NZU32!(64))),  // missing blocks
+    (5, Quota::per_second(NZU32!(128))), // transactions
+];
+
+pub struct Links<Sender, Receiver, Peers, Blocker> {
+    /// One for each of [`CHANNELS`], in order.
+    pub channels: [(Sender, Receiver); CHANNELS.len()],
+    /// Says who the peers are.
+    pub peers: Peers,
+    /// Cuts off a peer that is caught lying.
+    pub blocker: Blocker,
+}
+
+/// The committee's keys. The engine numbers them in sorted order, which must therefore be the committee's order too.
+pub fn peer_keys(committee: &Committee) -> Result<Set<PeerKey>, Error> {
+    let Committee(keys) = committee;
+    if !(1..=usize::from(u16::MAX)).contains(&keys.len()) || !keys.is_sorted_by(|a, b| a < b) {
+        return Err(Error::BadCommittee);
+    }
+    let keys: Result<Vec<_>, _> = keys.iter().map(|key| PeerKey::decode(key.0.to_vec())).collect();
+    keys.map(Set::from_iter_dedup).map_err(|_| Error::BadCommittee)
+}
+
+/// The longest message that the network must carry: a full block with its certificate.
+pub fn message_bytes_max(founding: &Founding) -> Result<u32, Error> {
+    let chain = Chain::new(founding)?;
+    Ok(marshal::max_payload_size::<Standard<Block>, Scheme>(chain.servers.len() as u32, &chain) as u32)
+}

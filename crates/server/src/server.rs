@@ -1,0 +1,114 @@
+//! The parts of a server, started together and stopped together.
+
+use commonware_p2p::{Blocker, Provider, Receiver, Sender};
+use futures::future;
+use std::{convert::Infallible, sync::Arc};
+use troth_database::{Database, State};
+use troth_model::{Founding, SecretKey};
+use troth_trie::Store;
+
+use crate::{
+    Error, Limits, Links, PeerKey, Runtime, Service, Timing,
+    consensus::{Log, Seat},
+    execution::{self, BlockSize, Executor, Worker},
+    gossip::Gossip,
+    pending::Pending,
+    runtime::now,
+    service::Inbox,
+    settings::millis,
+};
+
+pub struct Server {
+    seat: Seat,
+    faults: usize,
+    timing: Timing,
+    limits: Limits,
+    database: Database,
+    saved: State,
+    pending: Pending,
+    service: Service,
+    inbox: Inbox,
+}
+
+impl Server {
+    /// `store` holds the network's first state, or whatever this server last saved.
+    pub fn open(
+        founding: &Founding,
+        key: &SecretKey,
+        store: Arc<dyn Store>,
+        timing: Timing,
+        limits: Limits,
+    ) -> Result<Self, Error> {
+        timing.check()?;
+        limits.check()?;
+        let seat = Seat::new(founding, key, timing)?;
+        let (database, saved) = Database::open(store, limits.cache_bytes)?;
+        let pending = Pending::new(limits.pending_bytes);
+        let (service, inbox) = Service::new(founding.id(), pending.clone());
+        let faults = founding.committee.faults();
+        Ok(Self { seat, faults, timing, limits, database, saved, pending, service, inbox })
+    }
+
+    pub fn number(&self) -> u16 {
+        self.seat.number
+    }
+
+    /// It refuses everything until the server is running and has caught up.
+    pub fn service(&self) -> Service {
+        self.service.clone()
+    }
+
+    /// Runs until some part fails, and says why. Ending the task that runs this is as safe as a crash.
+    pub async fn run<R: Runtime>(
+        self,
+        runtime: R,
+        links: Links<
+            impl Sender<PublicKey = PeerKey>,
+            impl Receiver<PublicKey = PeerKey>,
+            impl Provider<PublicKey = PeerKey>,
+            impl Blocker<PublicKey = PeerKey>,
+        >,
+    ) -> Result<Infallible, Error> {
+        let Self { seat, faults, timing, limits, database, saved, pending, service, inbox } = self;
+        let Inbox { offers, mut failures } = inbox;
+        let Links { channels, peers, blocker } = links;
+        let [votes, certificates, missing_certificates, blocks, missing_blocks, (gossip_out, gossip_in)] = channels;
+        let started = now(&runtime);
+
+        let (mailbox, jobs) = execution::mailbox();
+        let (log, [marshal, broadcast]) =
+            Log::start(&runtime, &seat, mailbox.clone(), peers, blocker.clone(), [blocks, missing_blocks]).await?;
+        // Before any vote: a state that is ahead of the log means that the record of this server's votes is lost too.
+        let header = log.header(saved.height()).await.filter(|header| header.state == saved.root());
+        let header = header.ok_or(Error::Mismatched(saved.height()))?;
+        tracing::info!(server = seat.number, height = %header.height, "started");
+        let simplex = seat.vote(&runtime, &log, mailbox, blocker, [votes, certificates, missing_certificates]);
+
+        let (saving, saver) = execution::saver(database.clone(), millis(timing.save_interval_ms), limits.unsaved_bytes);
+        let gossip =
+            Gossip { service: service.clone(), pending: pending.clone(), interval: millis(timing.gossip_interval_ms) };
+        let gossip_too = gossip.clone();
+        let block_size = BlockSize::new(limits.block_bytes, millis(timing.leader_timeout_ms), faults);
+        let executor = Executor::new(seat.number, database, header, saved, pending, block_size);
+        let worker = Worker { executor, log, service, saving, started };
+
+        // These four block, so each has a thread to itself and none holds up the engine.
+        let thread = |name| runtime.child(name).dedicated();
+        let executor = thread("executor").spawn(|runtime| worker.run(runtime, jobs));
+        let saver = thread("saver").spawn(|runtime| saver.run(runtime));
+        let phones = thread("phones").spawn(|runtime| gossip.take_from_phones(runtime, offers, gossip_out));
+        let peers = thread("peers").spawn(|runtime| gossip_too.take_from_peers(runtime, gossip_in));
+
+        // When one part fails others soon end too, so those that can say why are heard first.
+        tokio::select! {
+            biased;
+            Some(failure) = failures.recv() => Err(failure.into()),
+            Ok(Err(failure)) = saver => Err(failure),
+            Ok(Err(failure)) = executor => Err(failure),
+            (_, part, _) = future::select_all([simplex, marshal, broadcast, phones, peers]) => {
+                let part = ["voting", "the block log", "broadcast", "gossip out", "gossip in"][part];
+                Err(Error::Failed(format!("{part} ended")))
+            }
+        }
+    }
+}

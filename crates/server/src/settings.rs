@@ -1,0 +1,108 @@
+//! What an operator may change. Nothing here decides whether a block is valid, so servers need not agree on it.
+
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+use crate::consensus::BODY_BYTES_MAX;
+
+/// How long things may take, in milliseconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Timing {
+    /// The time between blocks, idle or not.
+    pub block_interval_ms: u32,
+    /// A round is given up if its leader has proposed nothing by then.
+    pub leader_timeout_ms: u32,
+    /// A round is given up if its block has not been executed and voted for by then.
+    pub round_timeout_ms: u32,
+    /// A leader that has been silent this long is skipped without waiting.
+    pub silence_timeout_ms: u32,
+    /// A peer that has not supplied a missing block or certificate by then is passed over.
+    pub fetch_timeout_ms: u32,
+    /// Transactions gather this long before they are checked and passed on together.
+    pub gossip_interval_ms: u32,
+    /// The longest that the state on disk lags behind the block log.
+    pub save_interval_ms: u32,
+    /// How long a query waits for this server to reach the height that the phone has seen.
+    pub floor_wait_ms: u32,
+    /// How long the reply to a transaction waits for its receipt.
+    pub receipt_wait_ms: u32,
+}
+
+impl Default for Timing {
+    fn default() -> Self {
+        Self {
+            block_interval_ms: 250,
+            leader_timeout_ms: 750,
+            round_timeout_ms: 1500,
+            silence_timeout_ms: 2000,
+            fetch_timeout_ms: 2000,
+            gossip_interval_ms: 20,
+            save_interval_ms: 3000,
+            floor_wait_ms: 500,
+            receipt_wait_ms: 3000,
+        }
+    }
+}
+
+/// How much may be held, in bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// The transactions in a block that this server proposes.
+    pub block_bytes: usize,
+    /// The transactions that wait for a block.
+    pub pending_bytes: usize,
+    /// The pages kept in memory for reading.
+    pub cache_bytes: u64,
+    /// Changed pages are saved early once they reach this, and execution waits for the disk at twice this.
+    pub unsaved_bytes: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { block_bytes: 2 << 20, pending_bytes: 32 << 20, cache_bytes: 256 << 20, unsaved_bytes: 128 << 20 }
+    }
+}
+
+/// A setting that breaks a rule.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadSetting {
+    #[error("{0} must be greater than {1}")]
+    TooSmall(&'static str, &'static str),
+    #[error("limits.block_bytes must be at most {BODY_BYTES_MAX}")]
+    BlockTooLarge,
+}
+
+impl Timing {
+    pub(crate) fn check(&self) -> Result<(), BadSetting> {
+        let zero = ("0", 0);
+        let interval = ("timing.block_interval_ms", self.block_interval_ms);
+        let leader = ("timing.leader_timeout_ms", self.leader_timeout_ms);
+        let round = ("timing.round_timeout_ms", self.round_timeout_ms);
+        let silence = ("timing.silence_timeout_ms", self.silence_timeout_ms);
+        let fetch = ("timing.fetch_timeout_ms", self.fetch_timeout_ms);
+        let gossip = ("timing.gossip_interval_ms", self.gossip_interval_ms);
+        let rules = [(leader, interval), (round, leader), (silence, round), (fetch, zero), (gossip, zero)];
+        match rules.into_iter().find(|(greater, lesser)| greater.1 <= lesser.1) {
+            Some((greater, lesser)) => Err(BadSetting::TooSmall(greater.0, lesser.0)),
+            None => Ok(()),
+        }
+    }
+}
+
+impl Limits {
+    pub(crate) fn check(&self) -> Result<(), BadSetting> {
+        if self.block_bytes > BODY_BYTES_MAX {
+            return Err(BadSetting::BlockTooLarge);
+        }
+        if self.unsaved_bytes == 0 {
+            return Err(BadSetting::TooSmall("limits.unsaved_bytes", "0"));
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn millis(setting_ms: u32) -> Duration {
+    Duration::from_millis(setting_ms.into())
+}
