@@ -21,7 +21,7 @@ pub fn put(out: &mut Vec<u8>, value: &impl BorshSerialize) {
     value.serialize(out).expect("writing to memory cannot fail");
 }
 
-#[inline]
+#[inline(always)]
 pub fn put_varint(out: &mut Vec<u8>, mut n: u64) {
     while n >= 0x80 {
         out.push(n as u8 | 0x80);
@@ -30,7 +30,7 @@ pub fn put_varint(out: &mut Vec<u8>, mut n: u64) {
     out.push(n as u8);
 }
 
-#[inline]
+#[inline(always)]
 pub fn put_wide(out: &mut Vec<u8>, mut n: u128) {
     while n > u64::MAX.into() {
         out.push(n as u8 | 0x80);
@@ -40,12 +40,12 @@ pub fn put_wide(out: &mut Vec<u8>, mut n: u128) {
 }
 
 /// Zigzag coding keeps small negative numbers short.
-#[inline]
+#[inline(always)]
 pub fn put_signed(out: &mut Vec<u8>, n: i64) {
     put_varint(out, ((n << 1) ^ (n >> 63)) as u64);
 }
 
-#[inline]
+#[inline(always)]
 pub fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
     put_varint(out, bytes.len() as u64);
     out.extend_from_slice(bytes);
@@ -59,17 +59,17 @@ const CUT_SHORT: Malformed = Malformed("data: it ends too soon");
 const BAD_NUMBER: Malformed = Malformed("number");
 
 impl<'a> Reader<'a> {
-    #[inline]
+    #[inline(always)]
     pub fn take(&mut self, count: usize) -> Result<&'a [u8], Malformed> {
         self.0.split_off(..count).ok_or(CUT_SHORT)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn byte(&mut self) -> Result<u8, Malformed> {
         self.0.split_off_first().copied().ok_or(CUT_SHORT)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn varint(&mut self) -> Result<u64, Malformed> {
         let mut n = 0;
         for shift in (0..63).step_by(7) {
@@ -82,7 +82,7 @@ impl<'a> Reader<'a> {
         if self.byte()? == 1 { Ok(n | 1 << 63) } else { Err(BAD_NUMBER) }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn wide(&mut self) -> Result<u128, Malformed> {
         let mut n = 0;
         for shift in (0..126).step_by(7) {
@@ -98,13 +98,13 @@ impl<'a> Reader<'a> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn signed(&mut self) -> Result<i64, Malformed> {
         let n = self.varint()?;
         Ok((n >> 1) as i64 ^ -((n & 1) as i64))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn bytes(&mut self) -> Result<&'a [u8], Malformed> {
         let count = self.varint()?;
         self.take(count.try_into().map_err(|_| CUT_SHORT)?)
@@ -115,7 +115,7 @@ impl<'a> Reader<'a> {
     }
 
     /// Runs `read`, and returns the bytes that it consumed beside its result.
-    #[inline]
+    #[inline(always)]
     pub fn spanned<T>(
         &mut self,
         read: impl FnOnce(&mut Self) -> Result<T, Malformed>,

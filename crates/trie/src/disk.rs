@@ -1,13 +1,15 @@
 //! The store on disk, in fjall. `journal/store.md` says why.
 
-use crate::{Snapshot, Store, StoreError, Write};
+use crate::{Load, Snapshot, Store, StoreError, Write};
 use fjall::{
     CompressionType, Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable,
-    config::{CompressionPolicy, PinningPolicy},
+    config::{CompressionPolicy, PartitioningPolicy, PinningPolicy},
 };
 use std::{
     path::Path,
     sync::{Arc, Mutex},
+    thread,
+    time::Duration,
 };
 
 /// Pages have their own cache, so fjall's is mostly for its index blocks.
@@ -26,7 +28,8 @@ impl DiskStore {
         let database = Database::builder(folder)
             .cache_size(CACHE_BYTES)
             .journal_compression(CompressionType::None)
-            .worker_threads(2)
+            // fjall's first worker spins while it waits to hand a compaction to another, so one must be free.
+            .worker_threads(4)
             .open()?;
         // Most of a page is hashes or packed numbers, which do not compress.
         let options = || {
@@ -34,6 +37,8 @@ impl DiskStore {
                 .expect_point_read_hits(true)
                 .data_block_compression_policy(CompressionPolicy::disabled())
                 .filter_block_pinning_policy(PinningPolicy::all(true))
+                // A file's whole index is 600 KB, too much to read for one page.
+                .index_block_partitioning_policy(PartitioningPolicy::all(true))
         };
         Ok(Self { pages: database.keyspace("pages", options)?, database, turn: Mutex::new(()) })
     }
@@ -55,6 +60,38 @@ impl Store for DiskStore {
     fn snapshot(&self) -> Arc<dyn Snapshot> {
         let _turn = self.turn.lock().expect("no holder panics");
         Arc::new(DiskSnapshot { snapshot: self.database.snapshot(), pages: self.pages.clone() })
+    }
+
+    fn load(&self) -> Result<Box<dyn Load + '_>, StoreError> {
+        // fjall does not export the type of an ingestion, so only a closure can hold one.
+        let mut ingestion = Some(self.pages.start_ingestion()?);
+        let write = move |entry: Option<(&[u8], &[u8])>| match entry {
+            Some((key, value)) => ingestion.as_mut().map_or(Ok(()), |ingestion| ingestion.write(key, value)),
+            None => ingestion.take().map_or(Ok(()), |ingestion| ingestion.finish()),
+        };
+        Ok(Box::new(DiskLoad { store: self, write }))
+    }
+}
+
+/// Writes sorted files directly, with no journal. `write` takes `None` as the end.
+struct DiskLoad<'a, W> {
+    store: &'a DiskStore,
+    write: W,
+}
+
+impl<W: FnMut(Option<(&[u8], &[u8])>) -> fjall::Result<()>> Load for DiskLoad<'_, W> {
+    fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), StoreError> {
+        Ok((self.write)(Some((key, value)))?)
+    }
+
+    fn finish(mut self: Box<Self>) -> Result<(), StoreError> {
+        let _turn = self.store.turn.lock().expect("no holder panics");
+        (self.write)(None)?;
+        // fjall moves a lone load down its levels as it is, but would rewrite two that it found together.
+        (0..200)
+            .take_while(|_| self.store.pages.l0_table_count() > 0)
+            .for_each(|_| thread::sleep(Duration::from_millis(1)));
+        Ok(())
     }
 }
 

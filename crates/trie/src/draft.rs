@@ -55,7 +55,7 @@ impl<'a> Draft<'a> {
     }
 
     /// The same for many, whose keys are sorted and distinct.
-    pub fn set_sorted(&mut self, mut changes: Vec<Change>) -> Result<(), StoreError> {
+    pub(crate) fn set_sorted(&mut self, mut changes: Vec<Change>) -> Result<(), StoreError> {
         self.catch_up()?;
         let edit = Edit { shape: self.shape, pages: self.pages, layer: &self.layer };
         self.tree = edit.merge(self.tree.take(), &mut changes, 0)?;

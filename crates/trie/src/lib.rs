@@ -7,6 +7,7 @@
 //! A [`Draft`] changes it, and is sealed into a new root and a [`Layer`] of new pages, which in time reach a [`Store`].
 
 mod bits;
+mod bulk;
 mod disk;
 mod draft;
 mod merge;
@@ -18,10 +19,11 @@ mod store;
 mod tree;
 mod walk;
 
+pub use bulk::Bulk;
 pub use disk::DiskStore;
 pub use draft::{Draft, Root};
 pub use merge::Change;
 pub use pages::{Layer, Pages};
 pub use shape::Shape;
-pub use store::{MemoryStore, Snapshot, Store, StoreError, Write};
+pub use store::{Load, MemoryStore, Snapshot, Store, StoreError, Write};
 pub use walk::{Node, Opened, Walk};

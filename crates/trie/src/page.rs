@@ -27,6 +27,11 @@ pub fn level(weight: u32) -> u8 {
     ((weight - 1) / LEAF_PAGE_BYTES).checked_ilog2().map_or(0, |order| 1 + order / FAN_OUT_BITS) as u8
 }
 
+/// The level of the page at an [`At::address`].
+pub fn level_in(address: &[u8]) -> u8 {
+    address[4]
+}
+
 /// Nodes in post-order, so that every subtree is one run of `nodes` and one run of `bytes`.
 #[derive(Debug, Default)]
 pub struct Page {

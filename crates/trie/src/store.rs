@@ -15,10 +15,40 @@ pub trait Store: Send + Sync {
 
     /// Shows whole commits only, and never changes.
     fn snapshot(&self) -> Arc<dyn Snapshot>;
+
+    /// Starts a commit that comes in key order, and that a store on disk need not hold in memory.
+    /// Several may be under way, over separate ranges of keys.
+    fn load(&self) -> Result<Box<dyn Load + '_>, StoreError> {
+        Ok(Box::new(HeldLoad { store: self, entries: Vec::new() }))
+    }
+}
+
+pub trait Load {
+    /// `key` comes after all before it.
+    fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), StoreError>;
+
+    fn finish(self: Box<Self>) -> Result<(), StoreError>;
 }
 
 pub trait Snapshot: Send + Sync {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError>;
+}
+
+struct HeldLoad<'a, S: ?Sized> {
+    store: &'a S,
+    entries: Vec<(Vec<u8>, Vec<u8>)>,
+}
+
+impl<S: Store + ?Sized> Load for HeldLoad<'_, S> {
+    fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), StoreError> {
+        assert!(self.entries.last().is_none_or(|(before, _)| before.as_slice() < key), "a load's keys ascend");
+        self.entries.push((key.into(), value.into()));
+        Ok(())
+    }
+
+    fn finish(self: Box<Self>) -> Result<(), StoreError> {
+        self.store.commit(&self.entries.iter().map(|(key, value)| (&key[..], Some(&value[..]))).collect::<Vec<_>>())
+    }
 }
 
 /// A fault of this machine, never of a peer or a client.

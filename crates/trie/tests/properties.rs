@@ -5,7 +5,9 @@ use std::{collections::BTreeMap, sync::Arc};
 use troth_model::{
     Cell, Column, ColumnId, Era, Key, KeyPart, Summary, Table, TableId, Term, TrieId, Type, row, wire::Reader,
 };
-use troth_trie::{DiskStore, Draft, Layer, MemoryStore, Node, Opened, Pages, Root, Shape, Store, StoreError, Walk};
+use troth_trie::{
+    Bulk, DiskStore, Draft, Layer, MemoryStore, Node, Opened, Pages, Root, Shape, Store, StoreError, Walk,
+};
 
 const NAME: ColumnId = ColumnId(2);
 const AMOUNT: ColumnId = ColumnId(3);
@@ -146,7 +148,11 @@ proptest! {
         blocks.iter().for_each(|block| by_blocks.block(block));
         blocks.iter().flatten().for_each(|write| apply(&mut plain, write));
         let mut writes = writes_of(&plain);
-        in_bulk.block(&writes);
+        let mut bulk = Bulk::new(&in_bulk.shape, &in_bulk.store);
+        for chunk in writes.chunks(1 + random.index(60)) {
+            bulk.append(chunk.iter().map(|write| entry(&in_bulk.shape, write)).collect()).unwrap();
+        }
+        in_bulk.root = bulk.finish().unwrap();
         writes.sort_by_key(|(name, _)| troth_model::digest(troth_model::Domain::Leaf, &[name, &random.index(256).to_be_bytes()[..]].concat()));
         writes.chunks(1 + random.index(20)).for_each(|block| shuffled.block(block));
         for other in [by_blocks, shuffled] {

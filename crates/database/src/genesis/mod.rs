@@ -1,6 +1,6 @@
 //! The first state, built outside consensus from rows in any order, in bounded memory.
 //!
-//! Rows are sorted on disk for each index, and then go through the same merge as any block's, a chunk at a time.
+//! Rows are sorted on disk for each index, and each trie is then built from left to right.
 
 mod sorter;
 
@@ -16,25 +16,29 @@ use crate::{
 use rayon::prelude::*;
 use sorter::{Rows, Sorter};
 use std::{
-    io,
+    io, iter,
     path::{Path, PathBuf},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
+        mpsc,
     },
+    thread,
 };
 use troth_model::{
     Catalogue, Cell, Era, Height, PublicKey, RuleKind, TableId, Value, Version,
     row::{self, Cells},
     system::keys,
 };
-use troth_trie::{Change, Draft, Layer, Pages, Root, Store, StoreError};
+use troth_trie::{Bulk, Change, Pages, Root, Store, StoreError};
 
 /// Rows are sorted in memory, and spilled, once they and their keys take about this much.
 const HELD_BYTES_MAX: usize = 192 << 20;
 const HELD_BYTES_A_ROW: usize = 128;
 /// Sorted rows go into a trie in chunks of about this size.
 const CHUNK_BYTES: usize = 16 << 20;
+/// Half of them are histories, which start empty.
+const TRIES_AT_ONCE: usize = 12;
 const CACHE_BYTES: u64 = 64 << 20;
 
 pub struct Genesis {
@@ -121,25 +125,26 @@ impl Genesis {
     /// Builds and saves the state. The store holds no state unless this succeeds.
     pub fn finish(mut self) -> Result<State, GenesisError> {
         self.sort_held(false)?;
-        let (pages, done) = (Pages::new(self.store.snapshot(), CACHE_BYTES), AtomicU64::new(0));
-        let roots =
-            (0..self.sorters.len()).into_par_iter().with_max_len(1).map(|position| self.build(position, &pages, &done));
-        let roots = roots.collect::<Result<_, _>>()?;
-        let state = State::new(
-            Height(0),
-            self.schema.clone(),
-            roots,
-            pages.with(self.store.snapshot(), Vec::new()),
-            Vec::new(),
-        );
+        let (genesis, done, mut roots) = (&self, &AtomicU64::new(0), Vec::new());
+        for positions in Vec::from_iter(0..self.sorters.len()).chunks(TRIES_AT_ONCE) {
+            thread::scope(|scope| {
+                let builds = Vec::from_iter(
+                    positions.iter().map(|&position| scope.spawn(move || genesis.build(position, done))),
+                );
+                roots.extend(builds.into_iter().map(|build| build.join().expect("a build does not panic")));
+            });
+        }
+        let (roots, pages) =
+            (roots.into_iter().collect::<Result<_, _>>()?, Pages::new(self.store.snapshot(), CACHE_BYTES));
+        let state = State::new(Height(0), self.schema.clone(), roots, pages, Vec::new());
         self.check_between_rows(&state)?;
         self.store.commit(&[(CATALOGUE_KEY, Some(state.catalogue().bytes())), (HEAD_KEY, Some(&state.head()))])?;
         Ok(state)
     }
 
-    fn build(&self, position: usize, pages: &Pages, done: &AtomicU64) -> Result<Root, GenesisError> {
-        let (shape, mut root) = (&self.schema.shapes[position], Root::default());
-        let mut last_key = Vec::new();
+    fn build(&self, position: usize, done: &AtomicU64) -> Result<Root, GenesisError> {
+        let shape = &self.schema.shapes[position];
+        let (mut bulk, mut last_key) = (Bulk::new(shape, self.store.as_ref()), Vec::new());
         self.for_each_chunk(position, |chunk| {
             // Only a primary key can repeat: every other key ends in it.
             let keys_before = [&last_key].into_iter().chain(chunk.iter().map(|(key, _)| key));
@@ -149,16 +154,12 @@ impl Genesis {
             }
             last_key = chunk.last().map(|(key, _)| key.clone()).unwrap_or_default();
 
-            let (pages, count) = (pages.with(self.store.snapshot(), Vec::new()), chunk.len() as u64);
-            let mut draft = Draft::new(shape, &pages, &root);
-            draft.set_sorted(chunk)?;
-            let layer;
-            (root, layer) = draft.seal()?;
-            self.store.commit(&Layer::net_writes([&layer]))?;
+            let count = chunk.len() as u64;
+            bulk.append(chunk)?;
             (self.report)(done.fetch_add(count, Ordering::Relaxed) + count, self.entries);
             Ok(())
         })?;
-        Ok(root)
+        Ok(bulk.finish()?)
     }
 
     fn check_between_rows(&self, state: &State) -> Result<(), GenesisError> {
@@ -185,18 +186,19 @@ impl Genesis {
     fn for_each_chunk(
         &self,
         position: usize,
-        mut use_chunk: impl FnMut(Vec<Change>) -> Result<(), GenesisError> + Send,
+        mut use_chunk: impl FnMut(Vec<Change>) -> Result<(), GenesisError>,
     ) -> Result<(), GenesisError> {
         let shape = &self.schema.shapes[position];
         let key =
             |bytes: &[u8]| Ok(shape.key.of(&row::decode(&shape.table, bytes).map_err(io::Error::other)?, Era::Live));
         let mut sorted = self.sorters[position].sorted(key)?;
-        let mut chunk = sorted.next_chunk(CHUNK_BYTES)?;
-        while !chunk.is_empty() {
-            let (next, used) = rayon::join(|| sorted.next_chunk(CHUNK_BYTES), || use_chunk(chunk));
-            used?;
-            chunk = next?;
-        }
-        Ok(())
+        let chunks = iter::from_fn(move || {
+            Some(sorted.next_chunk(CHUNK_BYTES)).filter(|chunk| !chunk.as_ref().is_ok_and(Vec::is_empty))
+        });
+        thread::scope(|scope| {
+            let (sender, receiver) = mpsc::sync_channel(0);
+            scope.spawn(move || chunks.map(|chunk| sender.send(chunk)).take_while(Result::is_ok).count());
+            receiver.into_iter().try_for_each(|chunk| use_chunk(chunk?))
+        })
     }
 }
