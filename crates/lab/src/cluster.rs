@@ -1,0 +1,157 @@
+//! A network on one machine, with one process for each server. All of this blocks: call it outside any tokio runtime.
+//!
+//! Each server's stdin is a pipe from this process, and the server stops when the pipe closes. So none is left behind
+//! however this process ends, even by SIGKILL.
+
+mod ports;
+
+pub use ports::{PEER_PORT_OFFSET, Ports, loopback};
+
+use crate::Interrupt;
+use std::{
+    fs::{self, File},
+    io,
+    path::{Path, PathBuf},
+    process::{Child, Command, ExitStatus, Stdio},
+    thread,
+    time::{Duration, Instant},
+};
+use troth_client::{Servers, SetupError};
+use troth_model::Network;
+
+const POLL: Duration = Duration::from_millis(50);
+/// A server that has not stopped by then is killed, which costs it nothing but a slower start.
+const STOP_TIME_MAX: Duration = Duration::from_secs(3);
+
+/// The running servers of a founded network. Dropping it stops them.
+#[derive(Debug)]
+pub struct Cluster {
+    binary: PathBuf,
+    dir: PathBuf,
+    network: Network,
+    processes: Vec<Option<Child>>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ClusterError {
+    #[error("cannot listen on {address}: {reason}; stop whatever uses that port, or choose another")]
+    Port { address: String, reason: io::Error },
+    #[error("a local cluster has 1 to {PEER_PORT_OFFSET} servers, and its first port is from 1 to 65436")]
+    Size,
+    #[error("cannot use {}: {reason}", .path.display())]
+    File { path: PathBuf, reason: io::Error },
+    #[error(transparent)]
+    Network(#[from] SetupError),
+    #[error(transparent)]
+    Stopped(#[from] Stopped),
+    #[error("interrupted")]
+    Interrupted,
+}
+
+/// A server that ended without being asked to.
+#[derive(Debug, thiserror::Error)]
+#[error("server {server} stopped ({status}); {} ends: {last_words}", .log.display())]
+pub struct Stopped {
+    pub server: usize,
+    pub status: ExitStatus,
+    pub log: PathBuf,
+    pub last_words: String,
+}
+
+impl Cluster {
+    /// Runs `binary serve` on each server's folder in `dir`. Server N logs to `server-N/log`.
+    pub fn start(binary: &Path, dir: &Path) -> Result<Self, ClusterError> {
+        let path = dir.join("network.json");
+        let read = || Ok(serde_json::from_slice(&fs::read(&path)?)?);
+        let network: Network = read().map_err(unusable(&path))?;
+        // Otherwise whatever holds a port might be taken for a server that is ready.
+        for server in &network.servers {
+            ports::check_free(server.url.trim_start_matches("http://"))?;
+        }
+
+        let processes = network.servers.iter().map(|_| None).collect();
+        let mut cluster = Self { binary: binary.into(), dir: dir.into(), network, processes };
+        for server in 0..cluster.processes.len() {
+            cluster.restart(server)?;
+        }
+        Ok(cluster)
+    }
+
+    /// Returns once every running server says that it has caught up, which needs a quorum to be running.
+    pub fn wait_until_ready(&mut self, interrupt: &Interrupt) -> Result<(), ClusterError> {
+        let runtime =
+            tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(unusable(&self.dir))?;
+        let servers = Servers::new(&self.network)?;
+        for server in 0..self.processes.len() {
+            while self.pid(server).is_some() && !runtime.block_on(servers.status(server)).is_ok_and(|is| is.ready) {
+                thread::sleep(POLL);
+                if interrupt.happened() {
+                    return Err(ClusterError::Interrupted);
+                }
+                if let Some(stopped) = self.next_stopped() {
+                    return Err(stopped.into());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn network(&self) -> &Network {
+        &self.network
+    }
+
+    /// `None` once the server is known to have ended.
+    pub fn pid(&self, server: usize) -> Option<u32> {
+        self.processes[server].as_ref().map(Child::id)
+    }
+
+    /// With SIGKILL, as in a crash. The process is gone when this returns.
+    pub fn kill(&mut self, server: usize) {
+        if let Some(mut process) = self.processes[server].take() {
+            // Either fails only if the process is already gone.
+            let _ = process.kill();
+            let _ = process.wait();
+        }
+    }
+
+    /// Starts the server from its disk, killing it first if it runs.
+    pub fn restart(&mut self, server: usize) -> Result<(), ClusterError> {
+        self.kill(server);
+        let (folder, log) = (self.folder(server), self.folder(server).join("log"));
+        let log = File::options().create(true).append(true).open(&log).map_err(unusable(&log))?;
+        let mut command = Command::new(&self.binary);
+        command.args(["serve", "--tethered"]).arg(folder).stdin(Stdio::piped()).stdout(Stdio::null()).stderr(log);
+        self.processes[server] = Some(command.spawn().map_err(unusable(&self.binary))?);
+        Ok(())
+    }
+
+    /// A server that has ended by itself, or was killed by someone else. Each is reported once.
+    pub fn next_stopped(&mut self) -> Option<Stopped> {
+        let mut processes = self.processes.iter_mut().enumerate();
+        let (server, status) = processes.find_map(|(n, process)| Some((n, process.as_mut()?.try_wait().ok()??)))?;
+        self.processes[server] = None;
+        let log = self.folder(server).join("log");
+        let last_words = fs::read_to_string(&log).unwrap_or_default().lines().last().unwrap_or_default().into();
+        Some(Stopped { server, status, log, last_words })
+    }
+
+    fn folder(&self, server: usize) -> PathBuf {
+        self.dir.join(format!("server-{server}"))
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.processes.iter_mut().flatten().for_each(|process| process.stdin = None);
+        let asked = Instant::now();
+        let is_running = |process: &mut Child| matches!(process.try_wait(), Ok(None));
+        while asked.elapsed() < STOP_TIME_MAX && self.processes.iter_mut().flatten().any(is_running) {
+            thread::sleep(POLL);
+        }
+        (0..self.processes.len()).for_each(|server| self.kill(server));
+    }
+}
+
+fn unusable(path: &Path) -> impl FnOnce(io::Error) -> ClusterError {
+    move |reason| ClusterError::File { path: path.into(), reason }
+}
