@@ -1,0 +1,160 @@
+//! `troth cluster up` and `troth cluster init`.
+
+mod csv;
+mod load;
+
+use crate::{files, show};
+use anyhow::{Context, Result, anyhow, ensure};
+use load::Load;
+use std::{
+    io::{self, Write},
+    path::{Path, PathBuf},
+    process::ExitCode,
+    thread,
+    time::Duration,
+};
+use troth_lab::{
+    Interrupt,
+    cluster::{self, Cluster, PEER_PORT_OFFSET},
+    openhand,
+};
+use troth_model::{Catalogue, Network};
+use troth_server::{Addresses, Plan};
+use troth_sql::Schema;
+
+const SERVERS: usize = 12;
+const PORT: u16 = 7400;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Run a network on this machine until Ctrl-C. It is founded on first use, and resumed afterwards
+    Up(Up),
+    /// Found a network for separate machines: write one folder to copy to each, and run there with `troth serve`
+    Init(Init),
+}
+
+#[derive(clap::Args)]
+struct Up {
+    /// Where the network keeps everything
+    dir: PathBuf,
+    /// How many servers [default: 12]
+    #[arg(long, value_name = "N")]
+    servers: Option<usize>,
+    /// The first of the 100 ports that it may use [default: 7400]
+    #[arg(long, value_name = "FIRST")]
+    port: Option<u16>,
+    #[command(flatten)]
+    contents: Contents,
+}
+
+#[derive(clap::Args)]
+struct Init {
+    /// Where to write network.json, the members' keys and the servers' folders
+    dir: PathBuf,
+    /// Where phones reach a server, on port 7400 unless given. Its peers reach it 50 ports above. Give one for each
+    #[arg(long = "server", value_name = "HOST[:PORT]", required = true, value_delimiter = ',', value_parser = addresses)]
+    servers: Vec<Addresses>,
+    #[command(flatten)]
+    contents: Contents,
+}
+
+/// The state at height 0.
+#[derive(clap::Args)]
+struct Contents {
+    /// CREATE statements, in place of Openhand's tables. May be repeated
+    #[arg(long, value_name = "FILE")]
+    schema: Vec<PathBuf>,
+    /// A table's first rows, under a header line. May be repeated
+    ///
+    /// A column that the file lacks takes its default. An empty field is NULL; in a column that is NOT NULL it is the
+    /// default, or else empty text. "" is always empty text.
+    #[arg(long, value_name = "TABLE=CSV")]
+    load: Vec<Load>,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let interrupt = Interrupt::watch()?;
+    match args.command {
+        Command::Up(args) => up(&args, &interrupt),
+        Command::Init(args) => init(args, &interrupt),
+    }?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn up(Up { dir, servers, port, contents }: &Up, interrupt: &Interrupt) -> Result<()> {
+    let network_file = dir.join("network.json");
+    if !network_file.exists() {
+        found(dir, cluster::loopback(port.unwrap_or(PORT), servers.unwrap_or(SERVERS))?, contents, interrupt)?;
+    } else if servers.is_some() || port.is_some() || !contents.schema.is_empty() || !contents.load.is_empty() {
+        show::note(&format!("Resuming {} as it was founded: the options only shape a new network.", dir.display()));
+    }
+
+    let mut cluster = Cluster::start(&std::env::current_exe()?, dir)?;
+    cluster.wait_until_ready(interrupt)?;
+    let servers = show::count(cluster.network().servers.len() as u64, "server");
+    writeln!(io::stdout(), "ready: {servers}; try `troth sql --network {}`", network_file.display())?;
+
+    while !interrupt.happened() {
+        match cluster.next_stopped() {
+            Some(stopped) if !interrupt.happened() => {
+                let (server, dir) = (stopped.server, dir.display());
+                show::note(&stopped.to_string());
+                show::note(&format!("Start it again with `troth serve {dir}/server-{server}`."));
+            }
+            _ => thread::sleep(Duration::from_millis(20)),
+        }
+    }
+    Ok(())
+}
+
+fn init(Init { dir, servers, contents }: Init, interrupt: &Interrupt) -> Result<()> {
+    let network = found(&dir, servers, &contents, interrupt)?;
+    let mut out = io::stdout();
+    writeln!(out, "founded network {}", network.id)?;
+    for (n, server) in network.servers.iter().enumerate() {
+        writeln!(out, "{}/server-{n} serves {}", dir.display(), server.url)?;
+    }
+    show::note("Move each folder to its machine, and run `troth serve` on it there. Give phones network.json.");
+    Ok(())
+}
+
+fn found(dir: &Path, servers: Vec<Addresses>, contents: &Contents, interrupt: &Interrupt) -> Result<Network> {
+    let catalogue = catalogue(&contents.schema)?;
+    let sources = contents.load.iter().map(|load| load.open(&catalogue)).collect::<Result<Vec<_>>>()?;
+    let progress = load::progress_bar(&sources);
+    let (members, member_name) = (openhand::MEMBERS, openhand::MEMBER_NAME.into());
+    let plan = Plan { catalogue: catalogue.clone(), members, member_name, servers };
+    troth_server::found(dir, plan, |genesis| {
+        sources.into_iter().try_for_each(|source| source.pour(genesis, &progress, interrupt))?;
+        load::follow(genesis, &progress);
+        anyhow::Ok(())
+    })
+}
+
+fn catalogue(schema_files: &[PathBuf]) -> Result<Catalogue> {
+    if schema_files.is_empty() {
+        return Ok(openhand::catalogue());
+    }
+    let mut schema = Schema::new();
+    for path in schema_files {
+        schema.read(&files::text(path)?).with_context(|| path.display().to_string())?;
+    }
+    Ok(schema.finish())
+}
+
+fn addresses(text: &str) -> Result<Addresses> {
+    let (host, port) = match text.rsplit_once(':') {
+        Some((host, port)) if !text.ends_with(']') => (host, port.parse().ok()),
+        _ => (text, Some(PORT)),
+    };
+    let ports = port.filter(|&port| port > 0).and_then(|port: u16| Some((port, port.checked_add(PEER_PORT_OFFSET)?)));
+    let (http, peer) = ports.ok_or_else(|| anyhow!("write HOST or HOST:PORT, with a port from 1 to 65485"))?;
+    ensure!(!host.is_empty() && !host.contains('/'), "write HOST or HOST:PORT, without http://");
+    Ok(Addresses { http: format!("{host}:{http}"), peer: format!("{host}:{peer}") })
+}

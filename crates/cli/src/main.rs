@@ -1,0 +1,51 @@
+//! `troth`. Data goes to stdout; notes, progress and errors go to stderr.
+
+mod cluster;
+mod files;
+mod serve;
+mod show;
+mod sql;
+mod status;
+mod verify;
+
+use clap::Parser;
+use std::{io, process::ExitCode};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// What a shell reports for a process that SIGPIPE ended.
+const BROKEN_PIPE: u8 = 141;
+
+/// A SQL database shared by parties who distrust each other, where the client checks every answer.
+#[derive(Parser)]
+#[command(name = "troth", version)]
+enum Command {
+    /// Ask and write in SQL, believing only what is proven
+    Sql(sql::Args),
+    /// Check a saved answer again, without asking any server
+    Verify(verify::Args),
+    /// Show what each server says of itself
+    Status(status::Args),
+    /// Found a network, or run one on this machine
+    Cluster(cluster::Args),
+    /// Run one server
+    Serve(serve::Args),
+}
+
+fn main() -> ExitCode {
+    let result = match Command::parse() {
+        Command::Sql(args) => sql::run(args),
+        Command::Verify(args) => verify::run(args),
+        Command::Status(args) => status::run(args),
+        Command::Cluster(args) => cluster::run(args),
+        Command::Serve(args) => serve::run(args),
+    };
+    result.unwrap_or_else(|error| {
+        if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
+            return BROKEN_PIPE.into();
+        }
+        show::complain("error", &format!("{error:#}"));
+        ExitCode::FAILURE
+    })
+}

@@ -1,0 +1,37 @@
+//! `troth serve`.
+
+use anyhow::Result;
+use signal_hook::{consts::SIGTERM, low_level::raise};
+use std::{
+    io::{self, IsTerminal},
+    path::PathBuf,
+    process::ExitCode,
+    thread,
+};
+use tracing_subscriber::EnvFilter;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The server's folder, such as DIR/server-0
+    dir: PathBuf,
+    /// What to log to stderr
+    #[arg(long, env = "TROTH_LOG", value_name = "FILTER", default_value = "warn,troth=info")]
+    log: String,
+    /// Also stop when stdin closes, and so when the process that started this one ends
+    #[arg(long)]
+    tethered: bool,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let log = tracing_subscriber::fmt().with_env_filter(EnvFilter::try_new(&args.log)?);
+    log.with_writer(io::stderr).with_ansi(io::stderr().is_terminal()).init();
+    if args.tethered {
+        thread::spawn(|| {
+            // An error also means that the other end is gone.
+            let _ = io::copy(&mut io::stdin(), &mut io::sink());
+            raise(SIGTERM)
+        });
+    }
+    troth_server::run(&args.dir)?;
+    Ok(ExitCode::SUCCESS)
+}

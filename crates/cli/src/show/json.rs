@@ -1,0 +1,73 @@
+//! One line of JSON for each statement. Integers and times are exact numbers, however large.
+
+use super::{Report, Sheet, Style};
+use serde_json::{Value, json};
+use std::io::{self, Write};
+use troth_client::Warrant;
+use troth_model::{Datum, Ending};
+
+pub fn print(report: Report) -> io::Result<()> {
+    let status = report.status();
+    let fields = match report {
+        Report::Verified { sheet, warrant } => return verified(sheet, &warrant),
+        Report::Ok => vec![],
+        Report::Included { receipt, warrant, block } => vec![
+            ("id", json!(receipt.id.to_string())),
+            ("height", json!(receipt.version.height())),
+            ("position", json!(receipt.version.position())),
+            ("header", json!(block)),
+            ("proven_at", json!(warrant.as_of)),
+            (
+                "reason",
+                match receipt.ending {
+                    Ending::Committed => Value::Null,
+                    Ending::Aborted(reason) | Ending::Rejected(reason) => json!(reason),
+                },
+            ),
+        ],
+        Report::Expired { id, .. } => vec![("id", json!(id.to_string()))],
+        Report::Unknown { id, reason } => vec![("id", json!(id.to_string())), ("reason", json!(reason))],
+        Report::Invalid { reason, .. } | Report::Refused { reason } | Report::Timeout { reason } => {
+            vec![("reason", json!(reason))]
+        }
+    };
+    writeln!(io::stdout(), "{}}}", opening(status, &fields))
+}
+
+fn verified(sheet: Sheet, warrant: &Warrant) -> io::Result<()> {
+    let fields = [
+        ("as_of", json!(warrant.as_of)),
+        ("height", json!(warrant.header.header().height)),
+        ("header", json!(warrant.header.hash())),
+        ("age_ms", json!(warrant.age.as_millis() as u64)),
+        ("signers", json!(warrant.header.signers())),
+        ("wire_bytes", json!(warrant.wire_bytes)),
+        ("columns", json!(sheet.columns)),
+    ];
+    write!(io::stdout(), "{},\"rows\":[", opening("verified", &fields))?;
+    sheet.print(Style::default())?;
+    writeln!(io::stdout(), "]}}")
+}
+
+/// An object without its closing brace, since rows that do not fit in memory may follow.
+fn opening(status: &str, fields: &[(&str, Value)]) -> String {
+    let fields: String = fields.iter().map(|(name, value)| format!(",\"{name}\":{value}")).collect();
+    format!("{{\"status\":\"{status}\"{fields}")
+}
+
+pub fn row(row: &[Datum], is_first: bool, out: &mut impl Write) -> io::Result<()> {
+    out.write_all(if is_first { b"[" } else { b",[" })?;
+    for (n, datum) in row.iter().enumerate() {
+        if n > 0 {
+            out.write_all(b",")?;
+        }
+        match datum {
+            Datum::Null => out.write_all(b"null")?,
+            Datum::Time(seconds) => write!(out, "{seconds}")?,
+            Datum::Integer(_) | Datum::Boolean(_) | Datum::Mean { .. } => write!(out, "{datum}")?,
+            Datum::Text(text) => serde_json::to_writer(&mut *out, text)?,
+            Datum::Bytes(_) => serde_json::to_writer(&mut *out, &datum.to_string())?,
+        }
+    }
+    out.write_all(b"]")
+}

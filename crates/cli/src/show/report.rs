@@ -1,0 +1,163 @@
+//! How one statement ended.
+
+use super::{Format, Sheet, Style, complain, count, inert, note, number};
+use console::{measure_text_width, style};
+use std::{
+    fmt::Display,
+    io::{self, Write},
+};
+use troth_client::{Error, Warrant};
+use troth_model::{Ending, Hash, Receipt, TransactionId};
+use troth_sql::SqlError;
+
+pub enum Report {
+    Verified {
+        sheet: Sheet,
+        warrant: Warrant,
+    },
+    Ok,
+    Included {
+        receipt: Receipt,
+        warrant: Warrant,
+        /// The hash of the header at the receipt's height, which may be older than the one that proved it.
+        block: Option<Hash>,
+    },
+    Expired {
+        id: TransactionId,
+    },
+    Unknown {
+        id: TransactionId,
+        reason: String,
+    },
+    Invalid {
+        reason: String,
+        /// The SQL at fault, underlined.
+        excerpt: Option<String>,
+    },
+    Refused {
+        reason: String,
+    },
+    Timeout {
+        reason: String,
+    },
+}
+
+impl Report {
+    /// For `--help`.
+    pub const EXIT_CODES: &str = "\
+Exit codes, of which the highest counts:
+  0  every statement was verified, ok or committed
+  1  a statement was invalid, or a file could not be used
+  2  the command line is wrong
+  3  a write was aborted, rejected or expired: it is proven to have changed nothing
+  4  time ran out, or a write's outcome is unknown
+  5  an answer was refused";
+
+    pub fn invalid(reason: impl Display) -> Self {
+        Self::Invalid { reason: reason.to_string(), excerpt: None }
+    }
+
+    pub fn bad_sql(sql: &str, error: &SqlError) -> Self {
+        Self::Invalid { reason: error.to_string(), excerpt: underline(sql, error) }
+    }
+
+    pub fn status(&self) -> &'static str {
+        match self {
+            Self::Verified { .. } => "verified",
+            Self::Ok => "ok",
+            Self::Included { receipt, .. } => match receipt.ending {
+                Ending::Committed => "committed",
+                Ending::Aborted(_) => "aborted",
+                Ending::Rejected(_) => "rejected",
+            },
+            Self::Expired { .. } => "expired",
+            Self::Unknown { .. } => "unknown",
+            Self::Invalid { .. } => "invalid",
+            Self::Refused { .. } => "refused",
+            Self::Timeout { .. } => "timeout",
+        }
+    }
+
+    pub fn exit_code(&self) -> u8 {
+        match self {
+            Self::Verified { .. } | Self::Ok => 0,
+            Self::Included { receipt, .. } if receipt.ending == Ending::Committed => 0,
+            Self::Invalid { .. } => 1,
+            Self::Included { .. } | Self::Expired { .. } => 3,
+            Self::Unknown { .. } | Self::Timeout { .. } => 4,
+            Self::Refused { .. } => 5,
+        }
+    }
+
+    pub fn print(self, format: Format, layout: Style) -> io::Result<()> {
+        if let Self::Verified { warrant, .. } | Self::Included { warrant, .. } = &self {
+            let lies = warrant.failures.iter().filter(|failure| failure.fault.is_lie());
+            lies.for_each(|lie| note(&format!("Caught: {lie}. Server {} answered instead.", warrant.server)));
+        }
+        match format {
+            Format::Json => super::json::print(self),
+            // Only rows belong in a CSV file.
+            Format::Csv => self.print_words(layout)?.map_or(Ok(()), |line| writeln!(io::stderr(), "{line}")),
+            Format::Table => {
+                self.print_words(layout)?.map_or(Ok(()), |line| writeln!(io::stdout(), "{}", style(line).green()))
+            }
+        }
+    }
+
+    /// Prints the rows or the complaint. Returns the line that ends a statement that went well.
+    fn print_words(self, layout: Style) -> io::Result<Option<String>> {
+        let status = self.status();
+        let complaint = match self {
+            Self::Verified { sheet, warrant } => {
+                let footer = super::warrant(sheet.rows, &warrant);
+                return sheet.print(layout).map(|()| Some(footer));
+            }
+            Self::Ok => return Ok(Some(status.into())),
+            Self::Included { receipt, warrant, .. } => {
+                let signers = count(warrant.header.signers().len() as u64, "signer");
+                let proof = format!("height {} · {signers}", number(receipt.version.height().0));
+                match receipt.ending {
+                    Ending::Committed => return Ok(Some(format!("{status} · {proof}"))),
+                    Ending::Aborted(reason) | Ending::Rejected(reason) => {
+                        format!("{}\nNothing was changed · {proof}", inert(&reason))
+                    }
+                }
+            }
+            Self::Expired { id } => {
+                format!("no block includes transaction {id}, and none ever can; it is safe to redo")
+            }
+            Self::Unknown { id, reason } => format!(
+                "{reason}\nIt may have committed, or may yet. Before you redo it, look for its receipt:\n  \
+                 SELECT ending FROM troth_receipts WHERE expiry_ms = {} AND id = '\\x{}';",
+                id.expiry.0, id.hash
+            ),
+            Self::Invalid { reason, excerpt: Some(excerpt) } => format!("{reason}\n{excerpt}"),
+            Self::Invalid { reason, .. } | Self::Refused { reason } | Self::Timeout { reason } => reason,
+        };
+        complain(status, &complaint);
+        Ok(None)
+    }
+}
+
+impl From<Error> for Report {
+    fn from(error: Error) -> Self {
+        let reason = error.to_string();
+        if let Error::Timeout(_) = error { Self::Timeout { reason } } else { Self::Refused { reason } }
+    }
+}
+
+/// The line at fault, cut down to what lies near the fault, with carets under that.
+fn underline(sql: &str, SqlError { span, .. }: &SqlError) -> Option<String> {
+    const NEAR: usize = 40;
+    let plain = |text: &str| -> Vec<char> { inert(&text.trim_end_matches('\r').replace('\t', " ")).chars().collect() };
+    let before = plain(sql.get(..span.start)?.rsplit('\n').next()?);
+    let onward = plain(sql.get(span.start..)?.split('\n').next()?);
+    let fault = plain(sql.get(span.clone())?.split('\n').next()?);
+
+    let dots = |is_cut| if is_cut { "…" } else { "" };
+    let start = before.len().saturating_sub(NEAR);
+    let before = format!("{}{}", dots(start > 0), String::from_iter(&before[start..]));
+    let onward = format!("{}{}", String::from_iter(onward.iter().take(NEAR)), dots(onward.len() > NEAR));
+    let carets = measure_text_width(&String::from_iter(fault.iter().take(NEAR))).max(1);
+    Some(format!("  {before}{onward}\n  {}{}", " ".repeat(measure_text_width(&before)), "^".repeat(carets)))
+}

@@ -1,0 +1,80 @@
+//! `\d`, `\dt` and `\di`. They ask no server: the catalogue is already proven.
+
+use crate::show::{self, Format, Sheet, Style, inert};
+use std::io::{self, Write};
+use troth_model::{Catalogue, ColumnId, Datum, Index, Rule, RuleKind, Table, Value, system};
+
+pub fn tables(catalogue: &Catalogue) -> io::Result<()> {
+    let row = |table: &Table| {
+        let columns: Vec<_> = table.declared().iter().map(|column| column.name.as_str()).collect();
+        [table.name.clone(), columns.join(", ")]
+    };
+    print(["table", "columns"], declared_first(catalogue).map(row))
+}
+
+pub fn indexes(catalogue: &Catalogue) -> io::Result<()> {
+    let rows = declared_first(catalogue).flat_map(|table| {
+        table.indexes.iter().map(|index| [table.name.clone(), index.name.clone(), key(table, index)])
+    });
+    print(["table", "index", "ordered by"], rows)
+}
+
+pub fn table(catalogue: &Catalogue, name: &str) -> io::Result<()> {
+    let Some((_, table)) = catalogue.find(name.trim_matches('"')).or_else(|| catalogue.find(&name.to_lowercase()))
+    else {
+        show::complain("invalid", &format!(r"there is no table {name}; \dt lists them"));
+        return Ok(());
+    };
+    let rows = table.declared().iter().map(|column| {
+        let default = match (&column.default, Datum::new(&column.kind, column.default.cell())) {
+            (Value::Null, _) => String::new(),
+            (_, Datum::Text(text)) => format!("'{text}'"),
+            (_, other) => other.to_string(),
+        };
+        let kind = match &column.kind {
+            troth_model::Type::Enum { name, labels } => format!("{name} ({})", labels.join(", ")),
+            kind => kind.to_string(),
+        };
+        [column.name.clone(), kind, if column.nullable { "" } else { "not null" }.into(), default]
+    });
+    print(["column", "type", "nullable", "default"], rows)?;
+    list("Indexes", table.indexes.iter().map(|index| format!("{} ({})", index.name, key(table, index))))?;
+    list("Rules", table.rules.iter().map(|each| format!("{}: {}", each.name, rule(each, table, catalogue))))
+}
+
+fn declared_first(catalogue: &Catalogue) -> impl Iterator<Item = &Table> {
+    let (system, declared) = catalogue.tables().split_at(system::tables().len());
+    declared.iter().chain(system)
+}
+
+fn key(table: &Table, index: &Index) -> String {
+    if index.key.is_empty() { names(table, &table.primary_key) } else { index.key.clone() }
+}
+
+fn rule(rule: &Rule, table: &Table, catalogue: &Catalogue) -> String {
+    match &rule.kind {
+        RuleKind::System => "only the network writes here".into(),
+        RuleKind::OwnedBy(column) => format!("a member writes only rows whose {} is its own", names(table, &[*column])),
+        RuleKind::Check(_) => "a CHECK on each row".into(),
+        RuleKind::Unique(columns) => format!("UNIQUE ({})", names(table, columns)),
+        RuleKind::References { columns, parent } => {
+            let parent = catalogue.table(*parent).map_or("", |parent| &parent.name);
+            format!("FOREIGN KEY ({}) REFERENCES {parent}", names(table, columns))
+        }
+    }
+}
+
+fn names(table: &Table, columns: &[ColumnId]) -> String {
+    columns.iter().map(|column| table.columns[column.index()].name.as_str()).collect::<Vec<_>>().join(", ")
+}
+
+fn print<const N: usize>(columns: [&str; N], mut rows: impl Iterator<Item = [String; N]>) -> io::Result<()> {
+    let mut sheet = Sheet::new(Format::Table, columns);
+    rows.try_for_each(|row| sheet.push(&row.map(Datum::Text)))?;
+    sheet.print(Style { expanded: false, paged: true })
+}
+
+fn list(title: &str, lines: impl Iterator<Item = String>) -> io::Result<()> {
+    let lines: String = lines.map(|line| format!("  {}\n", inert(&line))).collect();
+    if lines.is_empty() { Ok(()) } else { write!(io::stdout(), "{title}:\n{lines}") }
+}

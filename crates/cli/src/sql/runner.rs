@@ -1,0 +1,131 @@
+//! Runs one statement after another on a phone.
+
+use crate::{
+    show::{Format, Report, Sheet},
+    verify::Archive,
+};
+use anyhow::{Context, Result};
+use futures_util::future::OptionFuture;
+use std::{cell::RefCell, sync::Arc};
+use tokio::{
+    runtime::Runtime,
+    signal::unix::{Signal, SignalKind, signal},
+};
+use troth_client::{Action, Error, Invalid, Outcome, Phone, Reading, Session, Warrant};
+use troth_model::{Catalogue, Datum, Hash, Height, SecretKey, Statement};
+
+const NO_ROOM: &str = "cannot hold the rows in a temporary file; set TMPDIR to a folder with room";
+
+pub struct Runner {
+    pub format: Format,
+    pub key: Option<SecretKey>,
+    pub parameters: Vec<String>,
+    pub archive: Option<Archive>,
+    phone: Phone,
+    session: Session,
+    runtime: Runtime,
+    /// Present if Ctrl-C ends only the statement, and not the process.
+    ctrl_c: RefCell<Option<Signal>>,
+}
+
+impl Runner {
+    pub fn new(phone: Phone, format: Format) -> Result<Self> {
+        // A worker notices connections closing while this thread waits for input.
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+        let (key, parameters, archive, session, ctrl_c) = Default::default();
+        Ok(Self { format, key, parameters, archive, phone, session, runtime, ctrl_c })
+    }
+
+    /// From now on Ctrl-C cancels a statement. Any that came before this call is forgotten.
+    pub fn listen_for_ctrl_c(&mut self) -> Result<()> {
+        let _runtime = self.runtime.enter();
+        self.ctrl_c.replace(Some(signal(SignalKind::interrupt())?));
+        Ok(())
+    }
+
+    pub fn catalogue(&self) -> Arc<Catalogue> {
+        self.phone.catalogue()
+    }
+
+    pub fn is_in_transaction(&self) -> bool {
+        self.session.is_in_transaction()
+    }
+
+    /// An error is this machine's, such as a full disk. All else is in the report.
+    pub fn run(&mut self, sql: &str) -> Result<Report> {
+        let parameters: Vec<_> = self.parameters.iter().cloned().map(Datum::Text).collect();
+        match self.session.read(sql, &parameters, &self.phone.catalogue()) {
+            Ok(Action::Nothing) => Ok(Report::Ok),
+            Ok(Action::Read(reading)) => self.read(sql, *reading),
+            Ok(Action::Commit(statements)) => Ok(self.commit(statements)),
+            Err(Invalid::Sql(error)) => Ok(Report::bad_sql(sql, &error)),
+            Err(invalid) => Ok(Report::invalid(invalid)),
+        }
+    }
+
+    /// Stands in for a statement that could not be read.
+    pub fn refuse(&mut self, reason: &str) -> Report {
+        self.session.spoil();
+        Report::invalid(reason)
+    }
+
+    fn read(&mut self, sql: &str, mut reading: Reading) -> Result<Report> {
+        let mut sheet = Sheet::new(self.format, reading.columns().iter().map(|column| &column.name));
+        let mut draft = self.archive.as_ref().map(|archive| archive.draft(sql, &self.parameters)).transpose()?;
+        while let Some(query) = reading.next_query() {
+            let page = match self.wait(self.phone.ask(query)) {
+                Some(Ok(page)) => page,
+                Some(Err(error)) => return Ok(error.into()),
+                None => return Ok(Report::Timeout { reason: "cancelled".into() }),
+            };
+            draft.iter_mut().try_for_each(|draft| draft.add(&page, &self.catalogue()))?;
+            match reading.accept(page) {
+                Ok(rows) => rows.iter().try_for_each(|row| sheet.push(row)).context(NO_ROOM)?,
+                Err(error) => return Ok(Error::from(error).into()),
+            }
+        }
+        if let (Some(archive), Some(draft)) = (&mut self.archive, draft) {
+            archive.keep(draft)?;
+        }
+        Ok(Report::Verified { sheet, warrant: reading.finish() })
+    }
+
+    fn commit(&self, statements: Vec<Statement>) -> Report {
+        let Some(key) = &self.key else {
+            return Report::invalid("a write must be signed; give a member's key with --key FILE");
+        };
+        let signed = match self.phone.sign(key, statements) {
+            Ok(signed) => signed,
+            Err(too_large) => return Report::invalid(too_large),
+        };
+        match self.wait(self.phone.submit(&signed)) {
+            Some(Outcome::Included { receipt, warrant }) => {
+                let block = (self.format == Format::Json).then(|| self.block(receipt.version.height(), &warrant));
+                Report::Included { receipt, warrant, block: block.flatten() }
+            }
+            Some(Outcome::Expired(_)) => Report::Expired { id: signed.id() },
+            Some(Outcome::Unknown(error)) => Report::Unknown { id: signed.id(), reason: error.to_string() },
+            None => Report::Unknown { id: signed.id(), reason: "cancelled after it was sent".into() },
+        }
+    }
+
+    /// The hash of the header at `height`. A receipt is nearly always proven under that one or the next.
+    fn block(&self, height: Height, Warrant { header, .. }: &Warrant) -> Option<Hash> {
+        match header.header().height {
+            proven_at if proven_at == height => Some(header.hash()),
+            proven_at if proven_at == height.next() => Some(header.header().parent),
+            _ => Some(self.wait(self.phone.past_header(height))?.ok()??.hash()),
+        }
+    }
+
+    /// `None` if the user pressed Ctrl-C first.
+    fn wait<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        let mut ctrl_c = self.ctrl_c.borrow_mut();
+        self.runtime.block_on(async {
+            tokio::select! {
+                done = work => Some(done),
+                Some(_) = OptionFuture::from(ctrl_c.as_mut().map(Signal::recv)) => None,
+            }
+        })
+    }
+}

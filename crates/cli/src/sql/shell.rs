@@ -1,0 +1,133 @@
+//! `troth sql` at a terminal. It follows psql, which people's fingers know.
+
+use super::{Runner, complete::Names, describe};
+use crate::show::{self, Style};
+use anyhow::Result;
+use rustyline::{CompletionType, Config, Editor, error::ReadlineError, history::FileHistory};
+use std::{
+    io::{self, Write},
+    ops::ControlFlow,
+    path::Path,
+    process::ExitCode,
+    time::Instant,
+};
+use troth_model::Network;
+use troth_sql::Splitter;
+
+const HELP: &str = r"Statements end with a semicolon. Tab completes names, and Ctrl-C cancels.
+
+  SELECT ...           ask, and check the proof
+  EXPLAIN SELECT ...   show which index answered, and what the proof was made of
+  INSERT, UPDATE, DELETE, BEGIN, COMMIT, ROLLBACK
+                       write, signing with --key
+
+  \d TABLE   a table's columns, indexes and rules
+  \dt, \d    list the tables
+  \di        list the indexes
+  \x         switch between tables and one line for each column
+  \timing    switch the timing of statements on or off
+  \?         this help
+  \q         quit
+
+Long answers go through $PAGER, or else less. Set PAGER to nothing to stop that.";
+
+struct Shell {
+    runner: Runner,
+    style: Style,
+    is_timing: bool,
+}
+
+pub fn run(runner: Runner, network: &Network, home: &Path) -> Result<ExitCode> {
+    let config = Config::builder().max_history_size(1000)?.completion_type(CompletionType::List).build();
+    let mut editor = Editor::<Names, FileHistory>::with_config(config)?;
+    editor.set_helper(Some(Names::new(&runner.catalogue())));
+    // The shell is still of use without its history, which a first run lacks anyway.
+    let history = home.join("history");
+    let _ = editor.load_history(&history);
+
+    let Network { id, founding, .. } = network;
+    let (servers, quorum) = (founding.committee.0.len(), founding.committee.quorum());
+    let greeting = format!("Every answer is checked here, against a header that {quorum} of {servers} servers signed.");
+    writeln!(io::stdout(), "Troth, on network {:.12}. Type \\? for help.\n{greeting}\n", id.to_string())?;
+
+    let mut shell = Shell { runner, style: Style { expanded: false, paged: true }, is_timing: false };
+    let (mut splitter, mut entry) = (Splitter::new(), String::new());
+    loop {
+        let line = match editor.readline(&shell.prompt(&splitter)) {
+            Ok(line) => line,
+            Err(ReadlineError::Interrupted) => {
+                (splitter, entry) = Default::default();
+                continue;
+            }
+            Err(ReadlineError::Eof) => break,
+            Err(error) => return Err(error.into()),
+        };
+        let is_command = !splitter.is_mid_statement() && is_command(&line);
+        if !is_command {
+            splitter.push(&format!("{line}\n"));
+        }
+        entry = format!("{entry}\n{line}");
+        if !splitter.is_mid_statement() {
+            editor.add_history_entry(std::mem::take(&mut entry).trim())?;
+            let _ = editor.append_history(&history);
+        }
+        if is_command && shell.obey(&line)?.is_break() {
+            break;
+        }
+        while let Some(statement) = splitter.next_statement() {
+            shell.run(&statement)?;
+        }
+    }
+    if shell.runner.is_in_transaction() {
+        show::note("The open transaction was not sent.");
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn is_command(line: &str) -> bool {
+    line.trim_start().starts_with('\\') || ["help", "quit", "exit"].contains(&line.trim().trim_end_matches(';'))
+}
+
+impl Shell {
+    fn prompt(&self, splitter: &Splitter) -> String {
+        let statement = if splitter.is_mid_statement() { "-" } else { "=" };
+        format!("troth{statement}{}> ", if self.runner.is_in_transaction() { "*" } else { "" })
+    }
+
+    fn run(&mut self, statement: &str) -> Result<()> {
+        self.runner.listen_for_ctrl_c()?;
+        let started = Instant::now();
+        let report = self.runner.run(statement)?;
+        let took = started.elapsed();
+        report.print(self.runner.format, self.style)?;
+        if self.is_timing {
+            writeln!(io::stdout(), "Time: {:.1} ms", took.as_secs_f64() * 1000.0)?;
+        }
+        Ok(writeln!(io::stdout())?)
+    }
+
+    fn obey(&mut self, line: &str) -> Result<ControlFlow<()>> {
+        let catalogue = self.runner.catalogue();
+        match line.trim().trim_end_matches(';').split_whitespace().collect::<Vec<_>>()[..] {
+            [r"\q" | "quit" | "exit"] => return Ok(ControlFlow::Break(())),
+            [r"\?" | r"\h" | "help"] => writeln!(io::stdout(), "{HELP}")?,
+            [r"\d" | r"\dt"] => describe::tables(&catalogue)?,
+            [r"\di"] => describe::indexes(&catalogue)?,
+            [r"\d" | r"\d+", name] => describe::table(&catalogue, name)?,
+            [r"\x", ref setting @ ..] => switch("Expanded display", &mut self.style.expanded, setting)?,
+            [r"\timing", ref setting @ ..] => switch("Timing", &mut self.is_timing, setting)?,
+            _ => show::complain("invalid", &format!(r"there is no command {}; \? lists them", line.trim())),
+        }
+        writeln!(io::stdout())?;
+        Ok(ControlFlow::Continue(()))
+    }
+}
+
+fn switch(name: &str, is_on: &mut bool, setting: &[&str]) -> io::Result<()> {
+    match setting {
+        [] => *is_on = !*is_on,
+        [word @ ("on" | "off")] => *is_on = *word == "on",
+        _ => show::complain("invalid", "write on, off or nothing"),
+    }
+    writeln!(io::stdout(), "{name} is {}.", if *is_on { "on" } else { "off" })
+}

@@ -1,0 +1,56 @@
+//! `troth status`. What a server says of itself is not proven.
+
+use crate::{
+    files,
+    show::{self, Format, Sheet},
+};
+use anyhow::Result;
+use futures_util::future::join_all;
+use serde_json::json;
+use std::{
+    io::{self, Write},
+    path::PathBuf,
+    process::ExitCode,
+};
+use troth_client::{Fault, ServerStatus, Servers};
+use troth_model::Datum;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The network's network.json
+    #[arg(long, env = "TROTH_NETWORK", value_name = "FILE")]
+    network: PathBuf,
+    #[arg(long, value_enum, default_value_t)]
+    format: Format,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let servers = Servers::new(&files::network(&args.network)?)?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let statuses = runtime.block_on(join_all((0..servers.urls().len()).map(|server| servers.status(server))));
+    let statuses = servers.urls().zip(&statuses);
+
+    if args.format == Format::Json {
+        let servers: Vec<_> = statuses.map(|(url, status)| object(url, status.as_ref().ok())).collect();
+        writeln!(io::stdout(), "{}", json!({ "servers": servers }))?;
+    } else {
+        let mut sheet = Sheet::new(args.format, ["server", "url", "height", "state"]);
+        statuses.zip(0..).try_for_each(|((url, status), server)| sheet.push(&row(server, url, status)))?;
+        sheet.print(show::Style::default())?;
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn object(url: &str, status: Option<&ServerStatus>) -> serde_json::Value {
+    let (ready, height) = status.map_or((false, None), |status| (status.ready, status.height));
+    json!({ "url": url, "up": status.is_some(), "ready": ready, "height": height })
+}
+
+fn row(server: i128, url: &str, status: &Result<ServerStatus, Fault>) -> [Datum; 4] {
+    let (height, state) = match status {
+        Ok(status) => (status.height, if status.ready { "ready" } else { "catching up" }.into()),
+        Err(fault) => (None, fault.to_string()),
+    };
+    let height = height.map_or(Datum::Null, |height| Datum::Integer(height.0.into()));
+    [Datum::Integer(server), Datum::Text(url.into()), height, Datum::Text(state)]
+}

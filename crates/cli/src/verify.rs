@@ -1,0 +1,173 @@
+//! `troth verify`, and the files that `troth sql --save` writes for it.
+//!
+//! Such a file is lines of JSON: for each answer, its SQL and then every reply. It holds no rows. They are worked out
+//! again from the proofs, so there is nothing in it to believe.
+
+use crate::{
+    files,
+    show::{self, Format, Report, Sheet, Style},
+};
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+use std::{
+    fs::File,
+    io::{self, BufRead, BufReader, Read, Seek, Write},
+    path::PathBuf,
+    process::ExitCode,
+    time::SystemTime,
+};
+use tempfile::SpooledTempFile;
+use troth_client::{Accepted, Action, Session, Warrant};
+use troth_model::{Catalogue, Datum, Hash, Network, Query, Reply, Timestamp, time};
+use troth_verify::{Findings, Trust, Verified};
+
+const LINE_BYTES_MAX: u64 = 3 * Reply::BYTES_MAX as u64;
+
+#[derive(clap::Args)]
+#[command(after_help = "The exit code is 0 if every answer in the file is proven, and 5 if one is refused.")]
+pub struct Args {
+    /// What `troth sql --save` wrote
+    file: PathBuf,
+    /// The network's network.json, from someone you trust
+    #[arg(long, env = "TROTH_NETWORK", value_name = "FILE")]
+    network: PathBuf,
+    #[arg(long, value_enum, default_value_t)]
+    format: Format,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+enum Line {
+    Query { sql: String, parameters: Vec<String> },
+    Reply(#[serde(with = "hex")] Vec<u8>),
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let trust = Trust::new(&files::network(&args.network)?)?;
+    let mut lines = Lines { input: BufReader::new(files::open(&args.file)?), number: 0 };
+    loop {
+        let report = check(&mut lines, &trust, args.format).unwrap_or_else(|error| Report::Refused {
+            reason: format!("{}, line {}: {error:#}", args.file.display(), lines.number),
+        });
+        let exit_code = report.exit_code();
+        report.print(args.format, Style::default())?;
+        if exit_code != 0 || lines.input.fill_buf()?.is_empty() {
+            return Ok(exit_code.into());
+        }
+    }
+}
+
+/// Checks the next answer as a phone would have, except that it may be of any age.
+fn check(lines: &mut Lines, trust: &Trust, format: Format) -> Result<Report> {
+    let Some(Line::Query { sql, parameters }) = lines.next()? else { bail!("a query should start here") };
+    let mut reply = lines.next_reply()?;
+    // The first reply proves the catalogue that gives the SQL its meaning.
+    let catalogue = catalogue(&Reply::decode(&reply)?, trust)?;
+    let values: Vec<_> = parameters.iter().cloned().map(Datum::Text).collect();
+    let Action::Read(mut reading) = Session::default().read(&sql, &values, &catalogue)? else {
+        bail!("the query is not a SELECT")
+    };
+
+    let mut sheet = Sheet::new(format, reading.columns().iter().map(|column| &column.name));
+    while let Some(query) = reading.next_query() {
+        let page = page(query, reply, trust)?;
+        reading.accept(page)?.iter().try_for_each(|row| sheet.push(row))?;
+        reply = if reading.next_query().is_some() { lines.next_reply()? } else { Vec::new() };
+    }
+    let warrant = reading.finish();
+
+    sql.lines().for_each(show::note);
+    parameters.iter().zip(1..).for_each(|(value, n)| show::note(&format!("${n} = {value:?}")));
+    show::note(&format!("Proven under a header of {}:", time::format(warrant.header.header().time.int() / 1000)));
+    Ok(Report::Verified { sheet, warrant })
+}
+
+fn page(query: &Query, bytes: Vec<u8>, trust: &Trust) -> Result<Accepted<Verified<Findings>>> {
+    let reply = Reply::decode(&bytes)?;
+    let header = trust.certify(reply.header.clone(), reply.certificate)?;
+    let value = troth_verify::verify(query, &header, &catalogue(&reply, trust)?, reply.proofs)?;
+    let age = Timestamp(0).after(SystemTime::UNIX_EPOCH.elapsed()?).since(reply.header.time);
+    let (as_of, wire_bytes) = (value.as_of, bytes.len() as u64);
+    let warrant = Warrant { as_of, header, age, wire_bytes, replies: 1, server: 0, failures: Vec::new() };
+    Ok(Accepted { value, warrant, proofs: reply.proofs.to_vec().into() })
+}
+
+fn catalogue(reply: &Reply, trust: &Trust) -> Result<Catalogue> {
+    Ok(if reply.catalogue.is_empty() {
+        Catalogue::clone(trust.catalogue())
+    } else {
+        Catalogue::decode(reply.catalogue)?
+    })
+}
+
+struct Lines {
+    input: BufReader<File>,
+    number: u64,
+}
+
+impl Lines {
+    fn next(&mut self) -> Result<Option<Line>> {
+        let mut line = Vec::new();
+        self.number += 1;
+        self.input.by_ref().take(LINE_BYTES_MAX).read_until(b'\n', &mut line)?;
+        ensure!((line.len() as u64) < LINE_BYTES_MAX, "the line is longer than any reply");
+        let parse = || serde_json::from_slice(&line).ok().context("`troth sql --save` did not write this");
+        (!line.is_empty()).then(parse).transpose()
+    }
+
+    fn next_reply(&mut self) -> Result<Vec<u8>> {
+        let Some(Line::Reply(bytes)) = self.next()? else { bail!("the answer is not complete: a reply is missing") };
+        Ok(bytes)
+    }
+}
+
+/// The file of `--save`. It is not touched until an answer is whole.
+pub struct Archive {
+    path: PathBuf,
+    first_catalogue: Hash,
+    file: Option<File>,
+}
+
+/// An answer that is not whole yet.
+pub struct Draft {
+    spool: SpooledTempFile,
+    first_catalogue: Hash,
+}
+
+impl Archive {
+    pub fn new(path: PathBuf, network: &Network) -> Self {
+        Self { path, first_catalogue: network.founding.catalogue, file: None }
+    }
+
+    pub fn draft(&self, sql: &str, parameters: &[String]) -> Result<Draft> {
+        let mut draft = Draft { spool: SpooledTempFile::new(1 << 20), first_catalogue: self.first_catalogue };
+        draft.write(&Line::Query { sql: sql.into(), parameters: parameters.into() })?;
+        Ok(draft)
+    }
+
+    pub fn keep(&mut self, mut draft: Draft) -> Result<()> {
+        let mut keep = || {
+            let file = match &mut self.file {
+                Some(file) => file,
+                none => none.insert(File::create(&self.path)?),
+            };
+            draft.spool.rewind()?;
+            io::copy(&mut draft.spool, file)
+        };
+        keep().map(drop).with_context(|| format!("cannot save the answer in {}", self.path.display()))
+    }
+}
+
+impl Draft {
+    /// Writes the reply anew, since the server's own may lean on a certificate or a catalogue that the phone held.
+    pub fn add(&mut self, page: &Accepted<Verified<Findings>>, catalogue: &Catalogue) -> Result<()> {
+        let (header, certificate) = (page.warrant.header.header().clone(), page.warrant.header.certificate());
+        let catalogue = if catalogue.hash() == self.first_catalogue { &[] } else { catalogue.bytes() };
+        self.write(&Line::Reply(Reply { header, certificate, catalogue, proofs: &page.proofs }.encode()))
+    }
+
+    fn write(&mut self, line: &Line) -> Result<()> {
+        let line = serde_json::to_string(line)? + "\n";
+        self.spool.write_all(line.as_bytes()).context("cannot hold the proofs in a temporary file; set TMPDIR")
+    }
+}

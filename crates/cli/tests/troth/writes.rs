@@ -1,0 +1,105 @@
+//! Every write ends in a way that is proven, and applies once or not at all.
+
+use crate::harness::*;
+use serde_json::json;
+use std::time::UNIX_EPOCH;
+use troth_client::Outcome;
+use troth_model::{Ending, Receipt, Statement, Timestamp, Transaction};
+use troth_sql::Command;
+
+#[test]
+fn rows_are_updated_and_deleted() {
+    let site = Site::openhand(4);
+    let script = [
+        &payment(1, 1, 7, 10),
+        &payment(2, 1, 7, 20),
+        "UPDATE entries SET amount = amount + 5, memo = 'mended' WHERE id = 1;",
+        "DELETE FROM entries WHERE amount = 20;",
+    ];
+    assert_eq!(site.sql(&script.concat()).statuses(), ["committed"; 4]);
+    assert_eq!(site.rows("SELECT id, amount, memo, at FROM entries"), json!([[1, 15, "mended", 1_773_446_400]]));
+}
+
+#[test]
+fn a_charity_cannot_write_the_rows_of_another() {
+    let site = Site::openhand(4);
+    for sql in [
+        &payment(1, 2, 8, 10),
+        "UPDATE funds SET name = 'Mine' WHERE id = 8",
+        "UPDATE funds SET charity = 2 WHERE id = 7",
+        "DELETE FROM funds",
+    ] {
+        let line = site.sql(sql).expect("rejected");
+        let (id, height) = (line["id"].as_str().unwrap(), &line["height"]);
+        let receipt = site.rows(&format!("SELECT ending, reason FROM troth_receipts WHERE id = '\\x{}'", &id[16..]));
+        assert_eq!(receipt, json!([["rejected", line["reason"]]]), "{sql} at {height}");
+    }
+    assert_eq!(site.rows("SELECT charity, name FROM funds ORDER BY id"), json!([[1, "Wells"], [2, "Schools"]]));
+    assert_eq!(site.rows("SELECT id FROM entries"), json!([]));
+}
+
+#[test]
+fn a_transaction_is_all_or_nothing() {
+    let site = Site::openhand(4);
+    let run = |statements: &[&str]| site.sql(&format!("BEGIN; {}", statements.concat())).statuses();
+    let (first, second) = (payment(1, 1, 7, 10), payment(2, 1, 7, 20));
+
+    assert_eq!(run(&[&first, "ROLLBACK;", "COMMIT;"]), ["ok", "ok", "ok", "invalid"]);
+    assert_eq!(run(&[&first, "INSERT nonsense;", &second, "COMMIT;"]), ["ok", "ok", "invalid", "ok", "invalid"]);
+    assert_eq!(run(&[&first, "BEGIN;", "COMMIT;"]), ["ok", "ok", "invalid", "invalid"]);
+    assert_eq!(run(&[&first, "SELECT id FROM funds;", "COMMIT;"]), ["ok", "ok", "invalid", "invalid"]);
+    assert_eq!(run(&[&first, &payment(2, 2, 8, 20), "COMMIT;"]), ["ok", "ok", "ok", "rejected"]);
+    assert_eq!(run(&[&first]), ["ok", "ok"]);
+    assert_eq!(site.rows("SELECT id FROM entries"), json!([]));
+
+    assert_eq!(run(&[&first, &second, "COMMIT;"]), ["ok", "ok", "ok", "committed"]);
+    assert_eq!(site.rows("SELECT id FROM entries ORDER BY id"), json!([[1], [2]]));
+}
+
+#[tokio::test]
+async fn a_signed_transaction_applies_once_however_often_it_is_sent() {
+    let site = Site::openhand(4);
+    let phone = site.phone();
+    let signed = phone.sign(&site.key(), raise_budget(&site)).unwrap();
+    let send_to = async |server| {
+        let phone = site.phone();
+        phone.prefer(server);
+        committed(phone.submit(&signed).await)
+    };
+    let (first, second) = tokio::join!(send_to(0), send_to(1));
+    assert_eq!([second, send_to(2).await], [first.clone(), first.clone()]);
+
+    // The same words signed again are another transaction.
+    let other = committed(phone.submit(&phone.sign(&site.key(), raise_budget(&site)).unwrap()).await);
+    assert_eq!(send_to(3).await, first);
+    let as_of = other.version.height();
+    site.sql(&payment(1, 1, 7, 10)).expect("committed");
+    assert_eq!(site.rows("SELECT budget FROM funds WHERE id = 7"), json!([[10]]));
+    assert_eq!(phone.past_header(as_of).await.unwrap().map(|header| header.height), Some(as_of));
+}
+
+#[tokio::test]
+async fn a_transaction_that_comes_too_late_is_proven_to_have_expired() {
+    let site = Site::openhand(4);
+    let (key, expiry) = (site.key(), Timestamp(0).after(UNIX_EPOCH.elapsed().unwrap()));
+    site.sql(&payment(1, 1, 7, 10)).expect("committed");
+    site.sql(&payment(2, 1, 7, 10)).expect("committed");
+
+    let late = Transaction { signer: key.public(), salt: [0; 16], expiry, statements: raise_budget(&site) };
+    let outcome = site.phone().submit(&late.sign(site.network().id, &key)).await;
+    assert!(matches!(outcome, Outcome::Expired(_)), "{outcome:?}");
+    assert_eq!(site.rows("SELECT budget FROM funds WHERE id = 7"), json!([[0]]));
+}
+
+pub fn raise_budget(site: &Site) -> Vec<Statement> {
+    let sql = "UPDATE funds SET budget = budget + 5 WHERE id = 7";
+    let Ok(Command::Write(statement)) = troth_sql::parse(sql, &[], &site.phone().catalogue()) else { panic!("{sql}") };
+    vec![statement]
+}
+
+fn committed(outcome: Outcome) -> Receipt {
+    match outcome {
+        Outcome::Included { receipt, .. } if receipt.ending == Ending::Committed => receipt,
+        other => panic!("{other:?}"),
+    }
+}
