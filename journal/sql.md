@@ -19,7 +19,8 @@ phone, so a missing optimisation costs bytes and never truth. The tests ask each
 **A group is a row that counts many times.** The first idea was a list of shapes whose totals can be pushed down: one
 table; a parent joined to its children; and so on. One rule covers them all: a scan groups by every column that anything
 else reads, and each group goes through joins and filters as a single weighted row. `DISTINCT`, `count(DISTINCT x)`,
-`sum(CASE …)` and sums by fund name need no code of their own.
+`sum(CASE …)` and sums by fund name need no code of their own. Links at first led only from rows, so
+`entries JOIN funds … GROUP BY name` took a second reply; they now lead from a group's key too.
 
 **Rounds, for order in bounded memory.** The options, when the server cuts pieces along another order than the query's:
 
@@ -38,8 +39,12 @@ price is that a page past the end has no row to carry the total.
 
 **The budget counts proof since the last final row**, not in all, since a cap on the total would cap the result.
 
+## What it costs
+*Measured* natively on a busy machine, as medians of 20,000 runs of a 100-row page with its totals: 11 microseconds to
+parse and plan, 144 to check the proof, and 48 to make the final rows. A special path for plain columns brought the last
+to 42, and was not kept.
+
 ## Limits
 - Groups and orders by expressions are held in memory, and refused beyond it. They could be done in rounds too.
 - The phone has no statistics, so the order of a join is a guess from the shape of the conditions.
-- Links lead only from rows. `entries JOIN funds … GROUP BY name` reads entries as groups, and so takes a second reply.
 - `OVER ()` on a join is added up on the phone, from all the rows.

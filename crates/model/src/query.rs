@@ -55,6 +55,7 @@ pub struct Rows {
 }
 
 /// `column` holds a value that `source_column` holds in some row of the piece of the earlier scan `source`.
+/// If that scan asks only for totals, its groups serve as its rows: see [`Totals::key_as_row`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Link {
     pub column: ColumnId,
@@ -99,6 +100,11 @@ impl Scan {
         self.condition.size()
             + 16 * self.links.len()
             + sorts.map(|order| 1 + order.0.len()).chain(totals).sum::<usize>()
+    }
+
+    /// Its totals, if it asks for nothing else.
+    pub fn only_totals(&self) -> Option<&Totals> {
+        self.totals.as_ref().filter(|_| self.rows.is_none())
     }
 
     /// Leaves out the piece that ended at `cursor`.

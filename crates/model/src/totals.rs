@@ -50,6 +50,13 @@ impl Totals {
         (key, Group { rows: 1, tallies })
     }
 
+    /// A row that holds a group's key in the grouped columns, and NULL in the others.
+    pub fn key_as_row(&self, key: &[Value]) -> Vec<Value> {
+        let mut row = vec![Value::Null; self.group_by.iter().map(|by| by.column.index() + 1).max().unwrap_or(0)];
+        self.group_by.iter().zip(key).for_each(|(by, value)| row[by.column.index()].clone_from(value));
+        row
+    }
+
     /// Whether the rows of `summary` are all of one group, and it gives every measure of them exactly.
     pub fn follow_from(&self, layout: &Layout, summary: &Summary) -> bool {
         self.group_by.iter().all(|by| by.of_summary(summary).is_some())

@@ -74,7 +74,8 @@ impl Type {
         value.ok_or_else(|| format!("{text:?} is not a {self}: write {}", self.spelling()))
     }
 
-    fn spelling(&self) -> String {
+    /// How to write a value of this type.
+    pub fn spelling(&self) -> String {
         match self {
             Self::Integer => "a whole number that fits in 64 bits".into(),
             Self::Boolean => "true or false".into(),

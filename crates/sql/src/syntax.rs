@@ -69,7 +69,8 @@ pub enum SystemTime {
 pub struct Join {
     pub left: bool,
     pub source: Source,
-    pub on: Expr,
+    /// `None` after a comma, when WHERE says how the tables meet.
+    pub on: Option<Expr>,
 }
 
 #[derive(Debug)]

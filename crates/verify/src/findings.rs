@@ -1,9 +1,10 @@
 //! Checking the proofs of one reply.
 
 use crate::{Certified, Piece, Rejection, Verified, piece::Proofs};
+use std::borrow::Cow;
 use troth_model::{
-    Catalogue, Condition, Demand, Height, Malformed, Moment, Query, Receipt, Scan, Timestamp, TransactionId, row,
-    system::headers,
+    Catalogue, Condition, Demand, Height, Malformed, Moment, Query, Receipt, Scan, Timestamp, TransactionId, Value,
+    row, system::headers,
 };
 
 /// What one reply shows.
@@ -40,7 +41,8 @@ pub fn verify(
     let mut pieces = Vec::<Piece>::with_capacity(asked.scans.len());
     for scan in &asked.scans {
         // A join's condition comes from rows that are already verified, so the server cannot steer it.
-        let linked = scan.linked(|source| pieces.get(source).map_or(&[], |piece| &piece.rows));
+        let earlier: Vec<_> = pieces.iter().zip(&asked.scans).map(|(piece, scan)| rows_to_link(piece, scan)).collect();
+        let linked = scan.linked(|source| earlier.get(source).map_or(&[], |rows| rows));
         pieces.push(proofs.next_piece(Demand::new(scan, linked, (as_of < height).then_some(as_of)))?);
     }
     proofs.finish()?;
@@ -57,6 +59,13 @@ pub fn receipt(
     let findings = verify(&Receipt::query(id), header, catalogue, proofs)?;
     let found = only_row(&findings.pieces[0])?.map(|row| Receipt::from_row(&row).ok_or(Malformed("receipt")));
     Ok(Verified::new(found.transpose()?, header.clone()))
+}
+
+fn rows_to_link<'a>(piece: &'a Piece, scan: &Scan) -> Cow<'a, [Vec<Value>]> {
+    match scan.only_totals() {
+        Some(totals) => piece.groups.keys().map(|key| totals.key_as_row(key)).collect(),
+        None => Cow::Borrowed(&piece.rows),
+    }
 }
 
 fn height_at(time: Timestamp, proofs: &mut Proofs) -> Result<Height, Rejection> {

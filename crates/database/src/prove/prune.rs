@@ -40,7 +40,13 @@ pub fn write(
             trie.read(node, demand, &mut summary)?;
             let in_piece = if known == Known::InPiece { Match::All } else { demand.in_piece(&summary) };
             known = match demand.need_given(in_piece, trie.layout, &summary) {
-                Need::Nothing | Need::Summary => {
+                need @ (Need::Nothing | Need::Summary) => {
+                    if let (Need::Summary, Some(gathered), Some(totals)) =
+                        (need, &mut gathered, demand.scan.only_totals())
+                    {
+                        gathered
+                            .extend(totals.of_summary(trie.layout, &summary).map(|(key, _)| totals.key_as_row(&key)));
+                    }
                     writer.write(proof::Node::Sealed(node.seal()))?;
                     continue;
                 }
@@ -59,7 +65,11 @@ pub fn write(
                 let Some(gathered) = &mut gathered else { continue };
                 let mut row = row::decode(&trie.walk.shape().table, bytes)?;
                 demand.view_row(&mut row);
-                gathered.extend((demand.place(&row) == Place::Shown).then(|| row::values(&row)));
+                match (demand.place(&row), demand.scan.only_totals()) {
+                    (Place::Shown, _) => gathered.push(row::values(&row)),
+                    (Place::Counted, Some(totals)) => gathered.push(totals.key_as_row(&totals.of_row(&row).0)),
+                    _ => {}
+                }
             }
         }
     }

@@ -179,6 +179,11 @@ fn a_group_in_a_join_counts_for_all_its_rows() {
         "SELECT name, max(amount) FROM pots p JOIN gifts ON pot = p.id GROUP BY p.id",
         "water 300; wells -40; water 7",
     );
+    expect(
+        &mut solo,
+        "SELECT name, min(note) FROM gifts, pots WHERE pot = pots.id GROUP BY 1",
+        "water 50% now; wells thanks",
+    );
     expect(&mut solo, "SELECT count(*), sum(a.amount) FROM gifts a JOIN gifts b ON a.size = b.size", "20 1868");
 }
 

@@ -100,6 +100,7 @@ fn summaries_answer_in_one_small_reply() {
         ("SELECT DISTINCT fund FROM entries", 2500),
         ("SELECT month(at), kind, sum(amount) FROM entries WHERE fund = 3 GROUP BY 1, 2", 2500),
         ("SELECT name, sum(amount) FROM funds f LEFT JOIN entries ON fund = f.id GROUP BY name", 3000),
+        ("SELECT name, sum(amount) FROM entries JOIN funds f ON fund = f.id GROUP BY name", 3000),
         ("SELECT e.*, name FROM entries e JOIN funds f ON f.id = fund WHERE party = 7 ORDER BY at DESC LIMIT 5", 4000),
         (
             "SELECT e.id FROM entries e JOIN funds f ON f.id = fund WHERE name = 'fund 1' ORDER BY amount DESC LIMIT 5",

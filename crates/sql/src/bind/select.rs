@@ -37,12 +37,14 @@ impl<'a> Binder<'a> {
         for join in &select.joins {
             self.source(&join.source, Some(join), catalogue, &mut plan)?;
         }
-        plan.filter = select.filter.as_ref().map_or(Ok(Formula::TRUE), |filter| self.condition(filter))?;
+        plan.filter = self.optional(select.filter.as_ref())?;
         self.results(select, &mut plan)?;
 
         let tables: Vec<_> = self.tables.iter().map(|named| named.table).collect();
         pushdown::push(&mut plan, tables).map_err(|pushdown::NoKey(source)| {
-            select.joins[source - 1].on.span.mistake("this join has no pair of equal columns", "write ON b.x = a.y")
+            let join = &select.joins[source - 1];
+            let span = join.on.as_ref().map_or(join.source.table.span, |on| on.span);
+            span.mistake("this table is not joined to an earlier one on equal columns", "write JOIN b ON b.x = a.y")
         })?;
         let scans = plan.sources.iter().map(|source| &source.scan);
         if scans.clone().any(|scan| scan.size() > SCAN_SIZE_MAX)
@@ -54,6 +56,10 @@ impl<'a> Binder<'a> {
             ));
         }
         Ok(plan)
+    }
+
+    fn optional(&mut self, condition: Option<&Expr>) -> Checked<Formula> {
+        condition.map_or(Ok(Formula::TRUE), |condition| self.condition(condition))
     }
 
     fn count(&mut self, expr: Option<&Expr>) -> Checked<Option<u64>> {
@@ -101,7 +107,7 @@ impl<'a> Binder<'a> {
             }
         }
         let slots = self.see(&name.text, table);
-        let on = join.map_or(Ok(Formula::TRUE), |join| self.condition(&join.on))?;
+        let on = self.optional(join.and_then(|join| join.on.as_ref()))?;
         let join = Join { keys: Vec::new(), on, left: join.is_some_and(|join| join.left) };
         plan.sources.push(Source { name: table.name.clone(), scan, slots, join });
         Ok(())
@@ -129,7 +135,7 @@ impl<'a> Binder<'a> {
             let nulls_first = order.nulls_first.unwrap_or(order.descending);
             plan.order.push(SortKey { by, descending: order.descending, nulls_first });
         }
-        let mut having = select.having.as_ref().map_or(Ok(Formula::TRUE), |having| self.condition(having))?;
+        let mut having = self.optional(select.having.as_ref())?;
         let aggregates = self.aggregates.take().unwrap_or_default();
         if aggregates.is_empty() && select.group_by.is_empty() && select.having.is_none() {
             return Ok(());

@@ -1,9 +1,9 @@
 //! The types of expressions. As in PostgreSQL, quoted text and NULL take the type of what they meet.
 
-use troth_model::{Comparison, Datum, Operator, Type, like};
+use troth_model::{Comparison, Datum, Operator, Period, Type, like};
 
 use super::Binder;
-use crate::error::{Checked, Span, excerpt};
+use crate::error::{Checked, Mistake, Span, excerpt};
 use crate::syntax::{Expr, Form};
 use crate::{Formula, Kind, Operand, TEXT_BYTES_MAX, schema};
 
@@ -60,7 +60,7 @@ impl Binder<'_> {
             Form::Cast(value, to) => {
                 let kind = Kind::Of(if to.name.text == "date" { Type::Time } else { schema::built_in_type(to)? });
                 let cast = self.of_kind(value, &kind)?;
-                let day = |time| Formula::StartOf(troth_model::Period::Day, Box::new(time));
+                let day = |time| Formula::StartOf(Period::Day, Box::new(time));
                 return Ok((if to.name.text == "date" { day(cast) } else { cast }, kind));
             }
             Form::Compare(comparison, sides) => self.compare(&sides[0], *comparison, &sides[1])?,
@@ -215,9 +215,8 @@ fn literal(datum: &Datum, hint: &Kind, span: Span) -> Checked<Typed> {
 
 fn quoted(text: &str, hint: &Kind, span: Span) -> Checked<Typed> {
     let kind = if let Kind::Of(kind) = hint { kind } else { &Type::Integer };
-    let value = kind.parse(text).map_err(|error| {
-        let mend = error.rsplit_once(": write ").map_or("", |(_, spelling)| spelling);
-        span.mistake(format!("'{}' is not of type {kind}", excerpt(text)), format!("write {mend}"))
+    let value = kind.parse(text).map_err(|_| {
+        span.mistake(format!("'{}' is not of type {kind}", excerpt(text)), format!("write {}", kind.spelling()))
     })?;
     Ok((Formula::Constant(value.into()), Kind::Of(kind.clone())))
 }
@@ -257,7 +256,7 @@ fn with_backslashes(written: &str, escape: &str) -> Option<String> {
     Some(pattern)
 }
 
-fn mismatch(span: Span, found: &Kind, wanted: &Kind) -> crate::error::Mistake {
+fn mismatch(span: Span, found: &Kind, wanted: &Kind) -> Mistake {
     let mend = match wanted {
         Kind::Of(Type::Boolean) => "write a condition, true or false",
         Kind::Of(Type::Text { .. } | Type::Enum { .. }) => "write text, in single quotes",

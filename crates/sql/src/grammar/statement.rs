@@ -34,9 +34,6 @@ fn select(input: &mut Input) -> Parsed<Select> {
     let distinct = preceded("select", distinct).parse_next(input)?;
     let items = list(item).parse_next(input)?;
     let from = preceded(symbol("FROM"), source).parse_next(input)?;
-    if *next(input) == "," {
-        return Err(next(input).span.mistake("tables cannot be listed", "write JOIN b ON b.x = a.y").into());
-    }
     let joins = repeat(0.., join).parse_next(input)?;
     let filter = filter(input)?;
     let group_by = opt(preceded(("group", symbol("BY")), list(value))).parse_next(input)?.unwrap_or_default();
@@ -91,10 +88,13 @@ fn system_time(input: &mut Input) -> Parsed<SystemTime> {
 }
 
 fn join(input: &mut Input) -> Parsed<Join> {
+    if eat(input, ",") {
+        return Ok(Join { left: false, source: source(input)?, on: None });
+    }
     let left = ("left", opt("outer"), symbol("JOIN")).value(true);
     let left = alt((left, ("inner", symbol("JOIN")).value(false), "join".value(false))).parse_next(input)?;
     let (source, (), on) = (source, symbol("ON"), value).parse_next(input)?;
-    Ok(Join { left, source, on })
+    Ok(Join { left, source, on: Some(on) })
 }
 
 fn filter(input: &mut Input) -> Parsed<Option<Expr>> {

@@ -17,7 +17,8 @@ pub fn place_conditions(plan: &mut Plan, tables: &mut Vec<&Table>) -> Result<(),
         let (earlier, [source, ..]) = plan.sources.split_at_mut(n) else { unreachable!("n is in range") };
         let mut on = Vec::new();
         mem::replace(&mut source.join.on, Formula::TRUE).split_into(&mut on);
-        if !on.iter().any(|part| key(part, source, earlier).is_some()) {
+        let in_where = filters.iter().filter(|_| !source.join.left);
+        if !on.iter().chain(in_where).any(|part| key(part, source, earlier).is_some()) {
             return Err(NoKey(n));
         }
         // If WHERE drops every row that found no partner, the join may as well be an inner one.
@@ -73,7 +74,10 @@ fn equal_slots(part: &Formula) -> Option<[(usize, usize); 2]> {
 fn copy_across_keys(filters: &mut Vec<Formula>) {
     let pairs = filters.iter().filter_map(equal_slots).flatten().take(2 * troth_model::Query::SCANS_MAX);
     let copies = pairs.filter_map(|(from, to)| {
-        let pins = |part: &&Formula| matches!(part, Formula::Compare(Comparison::Equal, _) if matches!(part.parts(), [Formula::Slot(slot), Formula::Constant(_)] if *slot == from));
+        let pins = |part: &&Formula| match (part, part.parts()) {
+            (Formula::Compare(Comparison::Equal, _), [Formula::Slot(slot), Formula::Constant(_)]) => *slot == from,
+            _ => false,
+        };
         let mut copy = filters.iter().find(pins)?.clone();
         copy.parts_mut()[0] = Formula::Slot(to);
         Some(copy)

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use troth_model::time::SECONDS;
 use troth_model::{ColumnId, Comparison, Condition, Expression, Operator, Value};
 
 use crate::{Formula, Operand};
@@ -102,15 +103,11 @@ impl Lowering {
     fn at_least(&self, value: &Formula, n: i128) -> Option<Condition> {
         let narrowed = |n: i128| n.clamp(i64::MIN.into(), i64::MAX.into()) as i64;
         let (column, edge) = match value {
-            Formula::StartOf(period, time) => {
-                let start = period.start(narrowed(n));
-                // Only a time is sure to lie within the calendar, but an integer outside it is clamped to its ends.
-                if !troth_model::time::SECONDS.contains(&narrowed(n).saturating_sub(1))
-                    || period.next(start) > *troth_model::time::SECONDS.end()
-                {
-                    return None;
-                }
-                (self.column(time)?, if n == start.into() { start } else { period.next(start) }.into())
+            // Periods are clamped at the calendar's ends, so the first and the last have no sharp edge.
+            Formula::StartOf(period, time)
+                if (*SECONDS.start() + 1..=period.start(*SECONDS.end())).contains(&narrowed(n)) =>
+            {
+                (self.column(time)?, period.next(narrowed(n) - 1).into())
             }
             // Division rounds towards zero, so this holds only because versions are never negative.
             Formula::Arithmetic(Operator::Divide, sides) => match (self.column(&sides[0])?, &sides[1]) {

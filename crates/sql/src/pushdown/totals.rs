@@ -28,7 +28,7 @@ pub fn want_groups(plan: &mut Plan, tables: &[&Table]) {
         let mut aggregates = aggregation.aggregates.clone();
         let totals = totals_for(source, plan, &aggregation.keys, &mut aggregates);
         let is_grouped_by = |&column: &ColumnId| totals.group_by.contains(&Grouping { column, period: None });
-        // Groups of one row each would gain nothing, and only rows can be linked to within a reply.
+        // Groups of one row each would gain nothing.
         (!table.primary_key.iter().all(is_grouped_by)).then_some((n, totals, aggregates))
     });
     let Some((n, totals, aggregates)) = candidates.max_by_key(|(_, totals, _)| totals.measures.len()) else { return };

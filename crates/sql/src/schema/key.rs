@@ -2,10 +2,11 @@
 
 use troth_model::{KeyPart, Table, Term, Type};
 
-use crate::bind::{Binder, period};
+use crate::bind::{Binder, period, period_name};
 use crate::error::Checked;
+use crate::pushdown::Lowering;
 use crate::syntax::{Call, Expr, Form};
-use crate::{Formula, Kind};
+use crate::{Formula, Kind, grammar};
 
 /// Each part takes at least nine of a key's bytes, and there must be room for text and the primary key.
 const PARTS_MAX: usize = 16;
@@ -24,12 +25,10 @@ pub fn parts(written: &[Expr], table: &Table) -> Checked<Vec<KeyPart>> {
 /// Spelt one way, so that the catalogue's hash does not depend on how the file was laid out.
 pub fn text(parts: &[KeyPart], table: &Table) -> String {
     let spelt = |term: Term| {
-        let name = &table.columns[term.column().index()].name;
-        let is_plain = matches!(crate::grammar::expressions(name).as_deref(), Ok([Expr { form: Form::Column { name: read, .. }, .. }]) if read.text == *name);
-        let column = if is_plain { name.clone() } else { format!("\"{}\"", name.replace('"', "\"\"")) };
+        let column = quoted_if_needed(&table.columns[term.column().index()].name);
         match term {
             Term::Column(_) => column,
-            Term::Period(period, _) => format!("{}({column})", crate::bind::period_name(period)),
+            Term::Period(period, _) => format!("{}({column})", period_name(period)),
             Term::Magnitude(_) => format!("magnitude({column})"),
         }
     };
@@ -38,6 +37,13 @@ pub fn text(parts: &[KeyPart], table: &Table) -> String {
         KeyPart::Interleave(first, second) => format!("interleave({}, {})", spelt(first), spelt(second)),
     });
     parts.collect::<Vec<_>>().join(", ")
+}
+
+fn quoted_if_needed(name: &str) -> String {
+    match grammar::expressions(name).as_deref() {
+        Ok([Expr { form: Form::Column { name: read, .. }, .. }]) if read.text == name => name.to_owned(),
+        _ => format!("\"{}\"", name.replace('"', "\"\"")),
+    }
 }
 
 fn axis(written: &Expr, table: &Table) -> Checked<Term> {
@@ -50,7 +56,7 @@ fn axis(written: &Expr, table: &Table) -> Checked<Term> {
 
 fn term(written: &Expr, table: &Table) -> Checked<Term> {
     let mut binder = Binder::new(&[]);
-    let columns = crate::pushdown::Lowering(binder.see(&table.name, table));
+    let columns = Lowering(binder.see(&table.name, table));
     let of_type = |formula: &Formula, kind: Type| {
         columns.column(formula).filter(|column| table.columns[column.index()].kind == kind)
     };

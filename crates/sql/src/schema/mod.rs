@@ -3,10 +3,12 @@
 pub mod key;
 mod table;
 
-use troth_model::{Catalogue, ColumnId, KeyPart, Table, Term, Type, system, wire};
+use std::collections::BTreeSet;
+
+use troth_model::{Catalogue, ColumnId, KeyPart, Rule, RuleKind, Table, Term, Type, system, wire};
 
 use crate::bind::find_table;
-use crate::error::{Checked, Span};
+use crate::error::{Checked, Mistake, Span, excerpt};
 use crate::syntax::{CreateIndex, Definition, Name, TypeName};
 use crate::{SqlError, bind, grammar};
 
@@ -57,7 +59,7 @@ impl Schema {
         if self.find_type(&as_type).is_ok() {
             return Err(taken("type", name));
         }
-        let mut seen = std::collections::BTreeSet::new();
+        let mut seen = BTreeSet::new();
         if let Some(repeated) = written.iter().find(|label| !seen.insert(&label.text)) {
             return Err(taken("label", repeated));
         }
@@ -86,8 +88,8 @@ impl Schema {
                 KeyPart::One(Term::Column(column)) => Ok(*column),
                 _ => Err(written.span.mistake("only plain columns can be unique", "drop UNIQUE")),
             });
-            let kind = troth_model::RuleKind::Unique(columns.collect::<Checked<_>>()?);
-            table.rules.push(troth_model::Rule { name, kind });
+            let kind = RuleKind::Unique(columns.collect::<Checked<_>>()?);
+            table.rules.push(Rule { name, kind });
         }
         self.tables[usize::from(id.0)] = table;
         Ok(())
@@ -155,6 +157,6 @@ fn refuse_system_name(name: &Name) -> Checked<()> {
     Ok(())
 }
 
-fn taken(what: &str, name: &Name) -> crate::error::Mistake {
-    name.span.mistake(format!("the {what} `{}` exists already", crate::error::excerpt(&name.text)), "use another name")
+fn taken(what: &str, name: &Name) -> Mistake {
+    name.span.mistake(format!("the {what} `{}` exists already", excerpt(&name.text)), "use another name")
 }

@@ -66,7 +66,7 @@ impl Batch {
     }
 
     fn scans(&self, plan: &Plan) -> Vec<Scan> {
-        let scan = joined_scan(self.source, self.source, &self.rows, plan).expect("it needs no links");
+        let scan = joined_scan(self.source, self.source, &self.rows, plan);
         followed_by_links(Scan { after: self.ends.clone(), ..scan }, self.source, &self.rows, plan)
     }
 
@@ -90,30 +90,27 @@ pub fn scans_for_last(waiting: &mut Vec<Batch>, plan: &Plan) -> Vec<Scan> {
     Vec::new()
 }
 
-/// `scan`, which is of the source `first`, and then the scans of as many later sources as can be linked to it.
+/// `scan`, which is of the source `first`, and then the scans of the later sources, linked to it.
 pub fn followed_by_links(scan: Scan, first: usize, rows: &[Row], plan: &Plan) -> Vec<Scan> {
-    let followers = (first + 1..plan.sources.len()).map_while(|source| joined_scan(source, first, rows, plan));
+    let followers = (first + 1..plan.sources.len()).map(|source| joined_scan(source, first, rows, plan));
     [scan].into_iter().chain(followers).collect()
 }
 
 /// The scan of `source`, in a query that starts at the source `first`. Keys from before that are spelt out from `rows`.
-fn joined_scan(source: usize, first: usize, rows: &[Row], plan: &Plan) -> Option<Scan> {
+fn joined_scan(source: usize, first: usize, rows: &[Row], plan: &Plan) -> Scan {
     let Source { scan, join, .. } = &plan.sources[source];
     let (mut conditions, mut links) = (vec![scan.condition.clone()], Vec::new());
     for &(column, slot) in &join.keys {
-        let in_query =
-            (0..).zip(&plan.sources[first..]).find_map(|(n, earlier)| Some((n, earlier, earlier.column_at(slot)?)));
-        match in_query {
-            // A link leads from rows, and a source that is read as groups has none.
-            Some((_, earlier, _)) if earlier.scan.rows.is_none() => return None,
-            Some((source, _, source_column)) => links.push(Link { column, source, source_column }),
+        let mut in_query = (0..).zip(&plan.sources[first..]);
+        match in_query.find_map(|(n, earlier)| Some((n, earlier.column_at(slot)?))) {
+            Some((source, source_column)) => links.push(Link { column, source, source_column }),
             None => {
                 let values = rows.iter().map(|row| &row.values[slot]).filter(|value| **value != Value::Null);
                 conditions.push(Condition::among(column, values.cloned().collect()));
             }
         }
     }
-    Some(Scan { condition: Condition::And(conditions), links, ..scan.clone() })
+    Scan { condition: Condition::And(conditions), links, ..scan.clone() }
 }
 
 /// `None` if any part is NULL, which equals nothing.

@@ -88,7 +88,8 @@ impl Reader {
         if plan.read_in_order {
             rows = self.settle(rows, end.as_ref(), budget);
         }
-        rows.iter_mut().for_each(|row| row.widen(source, plan.width()));
+        let width = plan.width();
+        rows.iter_mut().for_each(|row| row.widen(source, width));
         self.yielded += rows.len() as u64;
         rows
     }

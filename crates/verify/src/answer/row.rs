@@ -18,15 +18,14 @@ pub struct Row {
 impl Row {
     /// A piece's rows as they are in their table, or its groups if rows were not asked for.
     pub fn all_of(piece: Piece, source: &Source) -> Vec<Row> {
-        let Some(totals) = source.scan.totals.as_ref().filter(|_| source.scan.rows.is_none()) else {
-            return piece.rows.into_iter().map(|values| Row { values, group: None }).collect();
-        };
-        let as_row = |(key, group): (Vec<Value>, Group)| {
-            let mut values = vec![Value::Null; source.slots.len()];
-            totals.group_by.iter().zip(key).for_each(|(by, value)| values[by.column.index()] = value);
-            Row { values, group: Some(group) }
-        };
-        piece.groups.into_iter().map(as_row).collect()
+        match source.scan.only_totals() {
+            Some(totals) => {
+                let as_row =
+                    |(key, group): (Vec<Value>, Group)| Row { values: totals.key_as_row(&key), group: Some(group) };
+                piece.groups.into_iter().map(as_row).collect()
+            }
+            None => piece.rows.into_iter().map(|values| Row { values, group: None }).collect(),
+        }
     }
 
     /// Moves a table's row to its slots in a joined row of `width`.
