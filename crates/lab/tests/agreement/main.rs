@@ -1,0 +1,48 @@
+//! Random schemas, data, writes and queries agree with SQLite, now and at past heights.
+//!
+//! A seed makes a `case`: a `schema`, its first rows, and then `write`s and `query`s. Each is written in both
+//! `dialects`, and goes to a real database and to its `mirror` in SQLite. The database's answers take the phone's whole
+//! path: text, plan, pieces, proofs, verifier. See journal/agreement.md.
+//!
+//! `TROTH_QUERIES` sets how many queries to ask, and `TROTH_SEED` the first seed.
+
+mod case;
+mod coverage;
+mod dialects;
+mod dice;
+mod exact;
+mod expected;
+mod expression;
+mod from;
+mod mirror;
+mod query;
+mod schema;
+mod values;
+mod write;
+
+use coverage::Coverage;
+use rayon::prelude::*;
+
+const QUERIES_IN_CI: u64 = 3000;
+
+#[test]
+fn answers_and_rejections_agree_with_sqlite() {
+    let (first, queries) = (setting("TROTH_SEED", 0), setting("TROTH_QUERIES", QUERIES_IN_CI));
+    let seeds = Vec::from_iter(first..first + queries.div_ceil(case::QUERIES));
+    let run = |&seed: &u64| std::panic::catch_unwind(|| case::run(seed)).map_err(|_| seed);
+    let cases: Vec<_> = seeds.par_iter().with_max_len(1).map(run).collect();
+
+    let coverage: Coverage = cases.iter().flatten().sum();
+    println!("{coverage}");
+    let replay =
+        |seed| format!("TROTH_SEED={seed} TROTH_QUERIES={} cargo test -p troth-lab --test agreement\n", case::QUERIES);
+    let failures: String = cases.iter().filter_map(|case| case.as_ref().err()).map(replay).collect();
+    assert!(failures.is_empty(), "some cases disagree. To replay them:\n{failures}");
+    if queries >= QUERIES_IN_CI {
+        coverage.assert_nothing_was_missed();
+    }
+}
+
+fn setting(name: &str, default: u64) -> u64 {
+    std::env::var(name).map_or(default, |text| text.parse().unwrap_or_else(|_| panic!("{name} must be a number")))
+}
