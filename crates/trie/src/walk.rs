@@ -6,7 +6,7 @@ use crate::{
     tree::{New, Parts, Tree},
 };
 use std::sync::Arc;
-use troth_model::{seal, wire::Reader};
+use troth_model::seal;
 use typed_arena::Arena;
 
 /// Keeps alive the pages that one reader has touched, so that nodes can be plain references.
@@ -65,15 +65,6 @@ impl<'a> Walk<'a> {
         }
         let (left, right) = node.children();
         Ok(Opened::Branch { bit: node.bit(), left: left.into(), right: right.into() })
-    }
-
-    /// The node's row, if it is a leaf. No other node's page is read.
-    #[inline]
-    pub fn row<'n>(&'n self, node: Node<'n>) -> Result<Option<&'n [u8]>, StoreError> {
-        if Reader(self.summary(node)).varint()? > 1 {
-            return Ok(None);
-        }
-        Ok(if let Opened::Row(row) = self.open(node)? { Some(row) } else { None })
     }
 
     /// The row with this key.
