@@ -96,8 +96,9 @@ fn up(Up { dir, servers, port, contents }: &Up, interrupt: &Interrupt) -> Result
     }
 
     let mut cluster = Cluster::start(&std::env::current_exe()?, dir)?;
-    cluster.wait_until_ready(interrupt)?;
     let servers = show::count(cluster.network().servers.len() as u64, "server");
+    show::note(&format!("Starting {servers}, with logs in {}/server-N/log. Ctrl-C stops them.", dir.display()));
+    cluster.wait_until_ready(interrupt)?;
     writeln!(io::stdout(), "ready: {servers}; try `troth sql --network {}`", network_file.display())?;
 
     while !interrupt.happened() {

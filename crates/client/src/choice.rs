@@ -8,6 +8,7 @@ use std::time::Duration;
 
 const AVOID_AFTER_FAILURE: Duration = Duration::from_secs(10);
 const AVOID_AFTER_LIE: Duration = Duration::from_secs(600);
+const PAGE_BYTES_MIN: usize = 16 << 10;
 
 #[derive(Debug)]
 pub(crate) struct Choice {
@@ -43,8 +44,41 @@ impl Choice {
     }
 
     pub fn failed(&mut self, server: usize, fault: &Fault, now: Duration) {
-        let until = now + if fault.is_lie() { AVOID_AFTER_LIE } else { AVOID_AFTER_FAILURE };
+        self.avoid(server, now + if fault.is_lie() { AVOID_AFTER_LIE } else { AVOID_AFTER_FAILURE });
+    }
+
+    /// A server could make an answer last for ever without lying: one row a page, padded or not with seals that nobody
+    /// needs. So each page is asked of a server drawn anew, and one that sends very little is avoided.
+    pub fn cut_short(&mut self, server: usize, bytes: usize, now: Duration) {
+        self.avoid(server, if bytes < PAGE_BYTES_MIN { now + AVOID_AFTER_FAILURE } else { now });
+    }
+
+    fn avoid(&mut self, server: usize, until: Duration) {
         self.avoided_until[server] = self.avoided_until[server].max(until);
         self.favourite.take_if(|favourite| *favourite == server);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Who sends 100 pages in a row, if each server's pages take `bytes`.
+    fn senders(bytes: impl Fn(usize) -> usize) -> Vec<usize> {
+        let mut choice = Choice::new(4, 0);
+        let page = |_| {
+            let server = choice.pick(Duration::ZERO, |_| Some(0)).unwrap();
+            choice.cut_short(server, bytes(server), Duration::ZERO);
+            server
+        };
+        (0..100).map(page).collect()
+    }
+
+    #[test]
+    fn no_server_can_hold_on_to_a_long_answer() {
+        let count = |senders: &[usize], server| senders.iter().filter(|&&sender| sender == server).count();
+        let all_large = senders(|_| 1 << 20);
+        assert!((0..4).all(|server| count(&all_large, server) < 50));
+        assert!(count(&senders(|server| if server == 2 { 1 << 20 } else { 100 }), 2) >= 97);
     }
 }

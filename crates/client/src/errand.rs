@@ -147,8 +147,8 @@ impl<Q: Question> Errand<Q> {
         let later = self.attempts.split_off(place).into_iter().skip(1);
         self.attempts.extend(later.filter(|attempt| attempt.fault.is_some()));
         let failures = self.failures(client, now);
-        if Q::is_scant(&value) {
-            client.choice.failed(server, &Fault::Silent, now.steady);
+        if Q::is_cut_short(&value) {
+            client.choice.cut_short(server, proofs.len(), now.steady);
         } else {
             client.choice.prefer(server);
         }

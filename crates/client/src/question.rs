@@ -5,9 +5,6 @@ use std::time::Duration;
 use troth_model::{Catalogue, Hash, Height, Query, Receipt, Request, SignedTransaction, Submission};
 use troth_verify::{Certified, Findings, Rejection, Verified};
 
-/// A page that is cut short before this many bytes is suspect.
-const PAGE_BYTES_MIN: usize = 8 << 10;
-
 /// What an [`crate::Errand`] carries.
 pub trait Question {
     type Answer;
@@ -29,8 +26,8 @@ pub trait Question {
     /// The height whose state the answer shows, or why the question is still open though the reply was true.
     fn settle(&self, answer: &Verified<Self::Answer>) -> Result<Height, Fault>;
 
-    /// Whether the answer is good, but the next question had better go to another server.
-    fn is_scant(_answer: &Self::Answer) -> bool {
+    /// Whether the server left part of the answer for another reply.
+    fn is_cut_short(_answer: &Self::Answer) -> bool {
         false
     }
 }
@@ -68,10 +65,8 @@ impl Question for Query {
         Ok(findings.as_of)
     }
 
-    /// A server could make an answer last for ever without lying, by sending one row a page.
-    fn is_scant(Findings { pieces, .. }: &Findings) -> bool {
-        let bytes: usize = pieces.iter().map(|piece| piece.cost.bytes).sum();
-        bytes < PAGE_BYTES_MIN && pieces.iter().any(|piece| piece.end.is_some())
+    fn is_cut_short(findings: &Findings) -> bool {
+        findings.pieces.iter().any(|piece| piece.end.is_some())
     }
 }
 

@@ -58,6 +58,11 @@ impl Splitter {
         self.begun || !matches!(self.within, Within::Code | Within::LineComment)
     }
 
+    /// Whether the text so far ends inside a quoted string or name.
+    pub fn is_in_quotes(&self) -> bool {
+        matches!(self.within, Within::Quotes(_))
+    }
+
     /// The input has ended: a last statement needs no `;`, and becomes the last of [`Self::next_statement`].
     pub fn finish(&mut self) {
         let unfinished = self.is_mid_statement();

@@ -10,7 +10,7 @@ pub fn print(report: Report) -> io::Result<()> {
     let status = report.status();
     let fields = match report {
         Report::Verified { sheet, warrant } => return verified(sheet, &warrant),
-        Report::Ok => vec![],
+        Report::Ok | Report::Cancelled => vec![],
         Report::Included { receipt, warrant, block } => vec![
             ("id", json!(receipt.id.to_string())),
             ("height", json!(receipt.version.height())),

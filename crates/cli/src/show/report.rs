@@ -40,6 +40,8 @@ pub enum Report {
     Timeout {
         reason: String,
     },
+    /// By Ctrl-C in the shell.
+    Cancelled,
 }
 
 impl Report {
@@ -75,6 +77,7 @@ Exit codes, of which the highest counts:
             Self::Invalid { .. } => "invalid",
             Self::Refused { .. } => "refused",
             Self::Timeout { .. } => "timeout",
+            Self::Cancelled => "cancelled",
         }
     }
 
@@ -84,7 +87,7 @@ Exit codes, of which the highest counts:
             Self::Included { receipt, .. } if receipt.ending == Ending::Committed => 0,
             Self::Invalid { .. } => 1,
             Self::Included { .. } | Self::Expired { .. } => 3,
-            Self::Unknown { .. } | Self::Timeout { .. } => 4,
+            Self::Unknown { .. } | Self::Timeout { .. } | Self::Cancelled => 4,
             Self::Refused { .. } => 5,
         }
     }
@@ -131,6 +134,7 @@ Exit codes, of which the highest counts:
                  SELECT ending FROM troth_receipts WHERE expiry_ms = {} AND id = '\\x{}';",
                 id.expiry.0, id.hash
             ),
+            Self::Cancelled => "no rows are shown, since they might not be all".into(),
             Self::Invalid { reason, excerpt: Some(excerpt) } => format!("{reason}\n{excerpt}"),
             Self::Invalid { reason, .. } | Self::Refused { reason } | Self::Timeout { reason } => reason,
         };

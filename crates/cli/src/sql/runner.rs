@@ -76,7 +76,7 @@ impl Runner {
             let page = match self.wait(self.phone.ask(query)) {
                 Some(Ok(page)) => page,
                 Some(Err(error)) => return Ok(error.into()),
-                None => return Ok(Report::Timeout { reason: "cancelled".into() }),
+                None => return Ok(Report::Cancelled),
             };
             draft.iter_mut().try_for_each(|draft| draft.add(&page, &self.catalogue()))?;
             match reading.accept(page) {

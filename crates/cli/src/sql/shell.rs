@@ -62,17 +62,17 @@ pub fn run(runner: Runner, network: &Network, home: &Path) -> Result<ExitCode> {
             Err(ReadlineError::Eof) => break,
             Err(error) => return Err(error.into()),
         };
-        let is_command = !splitter.is_mid_statement() && is_command(&line);
-        if !is_command {
-            splitter.push(&format!("{line}\n"));
+        if is_command(&line, &splitter) {
+            remember(&mut editor, &line, &history)?;
+            match shell.obey(&line)? {
+                ControlFlow::Break(()) => break,
+                ControlFlow::Continue(()) => continue,
+            }
         }
+        splitter.push(&format!("{line}\n"));
         entry = format!("{entry}\n{line}");
         if !splitter.is_mid_statement() {
-            editor.add_history_entry(std::mem::take(&mut entry).trim())?;
-            let _ = editor.append_history(&history);
-        }
-        if is_command && shell.obey(&line)?.is_break() {
-            break;
+            remember(&mut editor, &std::mem::take(&mut entry), &history)?;
         }
         while let Some(statement) = splitter.next_statement() {
             shell.run(&statement)?;
@@ -84,13 +84,25 @@ pub fn run(runner: Runner, network: &Network, home: &Path) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn is_command(line: &str) -> bool {
-    line.trim_start().starts_with('\\') || ["help", "quit", "exit"].contains(&line.trim().trim_end_matches(';'))
+fn is_command(line: &str, splitter: &Splitter) -> bool {
+    let line = line.trim().trim_end_matches(';');
+    let is_word = ["help", "quit", "exit"].contains(&line);
+    (line.starts_with('\\') && !splitter.is_in_quotes()) || (is_word && !splitter.is_mid_statement())
+}
+
+fn remember(editor: &mut Editor<Names, FileHistory>, entry: &str, history: &Path) -> Result<()> {
+    editor.add_history_entry(entry.trim())?;
+    let _ = editor.append_history(history);
+    Ok(())
 }
 
 impl Shell {
     fn prompt(&self, splitter: &Splitter) -> String {
-        let statement = if splitter.is_mid_statement() { "-" } else { "=" };
+        let statement = match (splitter.is_in_quotes(), splitter.is_mid_statement()) {
+            (true, _) => "'",
+            (_, true) => "-",
+            _ => "=",
+        };
         format!("troth{statement}{}> ", if self.runner.is_in_transaction() { "*" } else { "" })
     }
 
