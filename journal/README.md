@@ -15,6 +15,7 @@ numbers, what failed, and the limits of what was measured.
 | [store.md](store.md) | fjall, with snapshots opened only between commits |
 | [sql.md](sql.md) | A small grammar, totals as weighted rows, and order in bounded memory |
 | [checks.md](checks.md) | What `./check` enforces, and how |
+| [benchmark.md](benchmark.md) | Open-loop load from a seed, with a sample of answers checked by plain loops |
 
 A claim is *measured* (we ran it), *computed* (arithmetic or a model), *read* (in the source named), *second-hand*, or
 *recalled* (from memory, and not checked).

@@ -115,7 +115,11 @@ fn up(Up { dir, servers, port, contents }: &Up, interrupt: &Interrupt) -> Result
 }
 
 fn init(Init { dir, servers, contents }: Init, interrupt: &Interrupt) -> Result<()> {
-    let network = found(&dir, servers, &contents, interrupt)?;
+    describe(&dir, &found(&dir, servers, &contents, interrupt)?)
+}
+
+/// Says what to do with a network that was founded for separate machines.
+pub fn describe(dir: &Path, network: &Network) -> Result<()> {
     let mut out = io::stdout();
     writeln!(out, "founded network {}", network.id)?;
     for (n, server) in network.servers.iter().enumerate() {
@@ -149,7 +153,7 @@ fn catalogue(schema_files: &[PathBuf]) -> Result<Catalogue> {
     Ok(schema.finish())
 }
 
-fn addresses(text: &str) -> Result<Addresses> {
+pub fn addresses(text: &str) -> Result<Addresses> {
     let (host, port) = match text.rsplit_once(':') {
         Some((host, port)) if !text.ends_with(']') => (host, port.parse().ok()),
         _ => (text, Some(PORT)),

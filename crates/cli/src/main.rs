@@ -1,6 +1,8 @@
 //! `troth`. Data goes to stdout; notes, progress and errors go to stderr.
 
+mod bench;
 mod cluster;
+mod demo;
 mod files;
 mod serve;
 mod show;
@@ -21,6 +23,8 @@ const BROKEN_PIPE: u8 = 141;
 #[derive(Parser)]
 #[command(name = "troth", version)]
 enum Command {
+    /// Start 12 servers with sample data, and watch a phone prove an answer and catch liars
+    Demo,
     /// Ask and write in SQL, believing only what is proven
     Sql(sql::Args),
     /// Check a saved answer again, without asking any server
@@ -31,15 +35,19 @@ enum Command {
     Cluster(cluster::Args),
     /// Run one server
     Serve(serve::Args),
+    /// Offer Openhand's work to a cluster, check the answers and measure the waits
+    Bench(bench::Args),
 }
 
 fn main() -> ExitCode {
     let result = match Command::parse() {
+        Command::Demo => demo::run(),
         Command::Sql(args) => sql::run(args),
         Command::Verify(args) => verify::run(args),
         Command::Status(args) => status::run(args),
         Command::Cluster(args) => cluster::run(args),
         Command::Serve(args) => serve::run(args),
+        Command::Bench(args) => bench::run(args),
     };
     result.unwrap_or_else(|error| {
         if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {

@@ -8,7 +8,7 @@ mod words;
 
 pub use report::Report;
 pub use sheet::Sheet;
-pub use words::{count, inert, number, warrant};
+pub use words::{bytes, count, duration, inert, number, warrant};
 
 use std::io::{self, Write};
 

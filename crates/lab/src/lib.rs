@@ -4,16 +4,22 @@
 //! - [`workload`]: Openhand's rows, writes and questions, from a seed.
 //! - [`simulation`]: real servers in simulated time, from a seed.
 //! - [`cluster`]: a network on one machine, with one process for each server.
+//! - [`Sandbox`]: such a network, founded with the workload and gone when dropped.
+//! - [`bench`](mod@bench): load on a schedule, measured and checked.
 //! - [`Solo`]: one database with real proofs, and no consensus.
-//! - [`forgery`]: replies that lie.
+//! - [`forgery`]: replies that lie, and [`liar`]: a proxy that tells them to real clients.
 
+pub mod bench;
 pub mod cluster;
 pub mod forgery;
 mod interrupt;
+pub mod liar;
 pub mod openhand;
+mod sandbox;
 pub mod simulation;
 mod solo;
 pub mod workload;
 
 pub use interrupt::Interrupt;
+pub use sandbox::Sandbox;
 pub use solo::{Selected, Solo};

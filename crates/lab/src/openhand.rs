@@ -1,15 +1,108 @@
-//! Openhand, the example: its tables and its members.
+//! Openhand, the example: its tables and members, founded from a [`Ledger`], and asked and written to in SQL.
 
-use troth_model::Catalogue;
-use troth_sql::Schema;
+use crate::{Interrupt, cluster::ClusterError, workload::Ledger};
+use rayon::prelude::*;
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+use troth_client::{Outcome, Phone, Selected, TooLarge};
+use troth_database::GenesisError;
+use troth_model::{Catalogue, Network, SecretKey};
+use troth_server::{Addresses, Plan};
+use troth_sql::{Command, Schema, SqlError};
 
 pub const SCHEMA: &str = include_str!("../../../examples/openhand/schema.sql");
 pub const MEMBERS: u16 = 40;
 /// What Openhand calls a member.
 pub const MEMBER_NAME: &str = "charity";
 
+#[derive(Debug, thiserror::Error)]
+pub enum OpenhandError {
+    #[error(transparent)]
+    Server(#[from] troth_server::Error),
+    #[error(transparent)]
+    Database(#[from] GenesisError),
+    #[error(transparent)]
+    Cluster(#[from] ClusterError),
+    #[error("cannot make a temporary folder: {0}; set TMPDIR to a folder with room")]
+    Scratch(io::Error),
+    #[error("cannot read the key in {}: {why}", .path.display())]
+    Key { path: PathBuf, why: String },
+    #[error(transparent)]
+    Sql(#[from] SqlError),
+    #[error("the statement is not a {0}")]
+    NotA(&'static str),
+    #[error(transparent)]
+    TooLarge(#[from] TooLarge),
+    #[error(transparent)]
+    Unanswered(#[from] troth_client::Error),
+    #[error("interrupted")]
+    Interrupted,
+}
+
 pub fn catalogue() -> Catalogue {
     let mut schema = Schema::new();
     schema.read(SCHEMA).expect("the example is valid");
     schema.finish()
+}
+
+/// Writes the folders of a network whose first state is `ledger`.
+pub fn found(
+    dir: &Path,
+    ledger: &Ledger,
+    servers: Vec<Addresses>,
+    interrupt: &Interrupt,
+) -> Result<Network, OpenhandError> {
+    const BATCH: u64 = 1 << 16;
+    let plan = Plan { catalogue: catalogue(), members: MEMBERS, member_name: MEMBER_NAME.into(), servers };
+    troth_server::found(dir, plan, |genesis| {
+        let [funds, entries] =
+            ["funds", "entries"].map(|name| genesis.catalogue().find(name).expect("it is declared").0);
+        ledger.funds().try_for_each(|fund| genesis.insert(funds, fund.values()))?;
+        let rows = ledger.scale().rows;
+        for first in (0..rows).step_by(BATCH as usize) {
+            if interrupt.happened() {
+                return Err(OpenhandError::Interrupted);
+            }
+            let batch = (first..rows.min(first + BATCH)).into_par_iter().map(|id| ledger.entry(id).values());
+            batch.collect::<Vec<_>>().iter().try_for_each(|values| genesis.insert(entries, values))?;
+        }
+        Ok(())
+    })
+}
+
+pub async fn ask(phone: &Phone, sql: &str) -> Result<Selected, OpenhandError> {
+    match troth_sql::parse(sql, &[], &phone.catalogue())? {
+        Command::Select(plan) => Ok(phone.select(plan).await?),
+        _ => Err(OpenhandError::NotA("query")),
+    }
+}
+
+pub async fn write(phone: &Phone, key: &SecretKey, sql: &str) -> Result<Outcome, OpenhandError> {
+    match troth_sql::parse(sql, &[], &phone.catalogue())? {
+        Command::Write(statement) => Ok(phone.submit(&phone.sign(key, vec![statement])?).await),
+        _ => Err(OpenhandError::NotA("write")),
+    }
+}
+
+/// Every charity's signing key.
+#[derive(Clone, Debug)]
+pub struct Keys(Arc<[SecretKey]>);
+
+impl Keys {
+    pub fn read(dir: &Path) -> Result<Self, OpenhandError> {
+        let read = |charity| {
+            let path = dir.join(format!("{MEMBER_NAME}-{charity}.key"));
+            let text = fs::read_to_string(&path).map_err(|error| error.to_string());
+            let key = text.and_then(|text| SecretKey::from_hex(&text).map_err(|error| error.to_string()));
+            key.map_err(|why| OpenhandError::Key { path, why })
+        };
+        (0..MEMBERS).map(read).collect::<Result<_, _>>().map(Self)
+    }
+
+    pub fn of(&self, charity: i64) -> &SecretKey {
+        &self.0[charity as usize]
+    }
 }

@@ -2,6 +2,10 @@
 
 mod answers;
 mod bad_input;
+mod bench;
+mod demo;
 mod faults;
 mod harness;
+mod liars;
+mod sandbox;
 mod writes;

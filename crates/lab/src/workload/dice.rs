@@ -11,6 +11,8 @@ pub(crate) enum Stream {
     Role = 1,
     Entry = 2,
     Question = 3,
+    QuestionArrival = 4,
+    WriteArrival = 5,
 }
 
 pub(crate) struct Dice(u64);

@@ -5,13 +5,15 @@ use super::{
     calendar::{DAY, span},
     ledger::Role,
 };
+use serde::Serialize;
 use std::{fmt, ops::Range, str::FromStr};
 use troth_model::{Datum, Period, time};
 
 /// How many rows a phone shows at once.
 pub const PAGE_ROWS: usize = 100;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "lowercase")]
 pub enum Class {
     Page,
     Mine,

@@ -1,0 +1,149 @@
+//! `troth bench`.
+
+mod summary;
+
+use crate::{
+    cluster, files,
+    show::{self, Format},
+};
+use anyhow::Result;
+use clap::value_parser;
+use std::{
+    io::{self, Write},
+    path::{Path, PathBuf},
+    process::ExitCode,
+    time::Instant,
+};
+use troth_lab::{
+    Interrupt, Sandbox,
+    bench::{self, Load, Report},
+    openhand::{self, Keys},
+    workload::{Class, Ledger, Scale},
+};
+use troth_server::Addresses;
+
+#[derive(clap::Args)]
+#[command(after_help = "A local run keeps its data under TMPDIR, and removes it.\n\
+    The exit code is 1 if an answer was wrong or the run could not be made. Failed requests are only counted.")]
+pub struct Args {
+    /// Entries at the founding. Openhand writes 8,300,000 a month
+    #[arg(long, value_name = "N", default_value_t = 1_000_000, value_parser = value_parser!(u64).range(4_000..=10_000_000_000))]
+    rows: u64,
+    /// Servers to start on this machine
+    #[arg(long, value_name = "N", default_value_t = 12, conflicts_with_all = ["found", "network"])]
+    servers: usize,
+    /// Openhand's peak is 50,000
+    #[arg(long, value_name = "N", default_value_t = 2_000, value_parser = value_parser!(u64).range(..=RATE_MAX))]
+    queries_per_s: u64,
+    /// Each is one signed transaction. Openhand's peak is 5,000
+    #[arg(long, value_name = "N", default_value_t = 200, value_parser = value_parser!(u64).range(..=RATE_MAX))]
+    rows_per_s: u64,
+    /// How long to measure
+    #[arg(long, value_name = "N", default_value_t = 30, value_parser = value_parser!(u64).range(1..=SECONDS_MAX))]
+    seconds: u64,
+    /// How long to offer the same load beforehand
+    #[arg(long, value_name = "SECONDS", default_value_t = 5, value_parser = value_parser!(u64).range(..=SECONDS_MAX))]
+    warm_up: u64,
+    /// Decides every row, write and query, and when each is due [default: a new one]
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+    /// A mix of queries that never changes, so that versions can be compared
+    #[arg(long, value_enum, default_value_t = Work::Baseline2)]
+    work: Work,
+    /// Only these, in their usual proportions: page, mine, free, total, row, whole
+    #[arg(long, value_name = "CLASS", value_delimiter = ',', conflicts_with = "work")]
+    classes: Vec<Class>,
+    #[arg(long, value_enum, default_value_t)]
+    format: Format,
+    #[command(flatten)]
+    elsewhere: Elsewhere,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Servers on other machines")]
+struct Elsewhere {
+    /// Run nothing, but found a network with these rows, as `troth cluster init` does
+    #[arg(long, value_name = "DIR", requires_all = ["addresses", "seed"], conflicts_with = "network")]
+    found: Option<PathBuf>,
+    /// With --found: where phones reach a server. Give one for each
+    #[arg(long = "server", value_name = "HOST[:PORT]", value_delimiter = ',', value_parser = cluster::addresses, requires = "found")]
+    addresses: Vec<Addresses>,
+    /// Load a network made by --found, given the same --seed and --rows. It must not have been written to
+    #[arg(long, value_name = "FILE", requires_all = ["keys", "seed"])]
+    network: Option<PathBuf>,
+    /// With --network: the folder of the charities' keys
+    #[arg(long, value_name = "DIR", requires = "network")]
+    keys: Option<PathBuf>,
+}
+
+const RATE_MAX: u64 = 10_000_000;
+const SECONDS_MAX: u64 = 7 * 86_400;
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Work {
+    /// Only row and whole, which need nothing but comparisons joined by AND
+    #[value(name = "baseline-1")]
+    Baseline1,
+    /// All six classes
+    #[value(name = "baseline-2")]
+    Baseline2,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let interrupt = Interrupt::watch()?;
+    // Short enough to type again, and to survive a JSON reader that has only doubles.
+    let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    let (ledger, load) = (Ledger::new(seed, Scale::full(args.rows)), args.load());
+    let report = match args.elsewhere {
+        Elsewhere { found: Some(dir), addresses, .. } => return found(&dir, &ledger, addresses, &interrupt),
+        Elsewhere { network: Some(network), keys: Some(keys), .. } => {
+            let (network, keys) = (files::network(&network)?, Keys::read(&keys)?);
+            announce(&load);
+            bench::remote(&network, keys, ledger, &load, &interrupt)?
+        }
+        _ => local(ledger, args.servers, &load, &interrupt)?,
+    };
+    match args.format {
+        Format::Json => writeln!(io::stdout(), "{}", serde_json::to_string(&report)?)?,
+        Format::Csv => summary::print_classes(&report, Format::Csv)?,
+        Format::Table => summary::print(&report)?,
+    }
+    Ok(if report.wrong == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+impl Args {
+    fn load(&self) -> Load {
+        let classes = match self.work {
+            _ if !self.classes.is_empty() => self.classes.clone(),
+            Work::Baseline1 => vec![Class::Row, Class::Whole],
+            Work::Baseline2 => Class::ALL.into(),
+        };
+        let Self { queries_per_s, rows_per_s, warm_up, seconds, .. } = *self;
+        Load { classes, queries_per_s, rows_per_s, warm_up_seconds: warm_up, seconds }
+    }
+}
+
+fn local(ledger: Ledger, servers: usize, load: &Load, interrupt: &Interrupt) -> Result<Report> {
+    let (rows, started) = (show::count(ledger.scale().rows, "row"), Instant::now());
+    show::note(&format!("Founding {} with {rows} from seed {}", show::count(servers as u64, "server"), ledger.seed()));
+    let sandbox = Sandbox::start(&std::env::current_exe()?, &ledger, servers, interrupt)?;
+    show::note(&format!("Ready in {} after {}", sandbox.dir().display(), show::duration(started.elapsed())));
+    announce(load);
+    Ok(bench::local(&sandbox, ledger, load, interrupt)?)
+}
+
+fn announce(Load { queries_per_s, rows_per_s, warm_up_seconds, seconds, .. }: &Load) {
+    let (queries, rows) = (show::number(*queries_per_s), show::number(*rows_per_s));
+    show::note(&format!(
+        "Offering {queries} queries and {rows} rows a second: {warm_up_seconds} s of warm-up, then {seconds} s measured"
+    ));
+}
+
+fn found(dir: &Path, ledger: &Ledger, addresses: Vec<Addresses>, interrupt: &Interrupt) -> Result<ExitCode> {
+    cluster::describe(dir, &openhand::found(dir, ledger, addresses, interrupt)?)?;
+    let (dir, seed, rows) = (dir.display(), ledger.seed(), ledger.scale().rows);
+    show::note(&format!(
+        "Then run `troth bench --network {dir}/network.json --keys {dir}/keys --seed {seed} --rows {rows}`."
+    ));
+    Ok(ExitCode::SUCCESS)
+}

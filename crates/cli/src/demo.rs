@@ -1,0 +1,77 @@
+//! `troth demo`: twelve servers, a payment, an audit and four lies, and then a network to play with.
+
+mod hints;
+mod story;
+mod voice;
+
+use anyhow::Result;
+use std::{process::ExitCode, sync::Arc, time::Duration};
+use story::Story;
+use tokio::{runtime::Runtime, time::MissedTickBehavior};
+use troth_client::{Limits, Phone, Servers};
+use troth_lab::{
+    Interrupt, Sandbox,
+    openhand::{self, Keys},
+    workload::{Entry, Ledger, Scale, Write},
+};
+
+const SERVERS: usize = 12;
+/// Enough to reach back over the whole of last March, whatever the date.
+const MONTHS: u64 = 13;
+const ROWS_PER_MONTH: u64 = 12_000;
+const WRITES_PER_S: u32 = 5;
+
+pub fn run() -> Result<ExitCode> {
+    let interrupt = Interrupt::watch()?;
+    // Ctrl-C is how the demo is meant to end, and whatever it cut short is no error.
+    play(&interrupt).or_else(|error| if interrupt.happened() { Ok(()) } else { Err(error) })?;
+    voice::heading("The servers have stopped, and their data is gone.");
+    Ok(ExitCode::SUCCESS)
+}
+
+fn play(interrupt: &Interrupt) -> Result<()> {
+    let ledger = Ledger::new(7, Scale::thin(MONTHS, ROWS_PER_MONTH, now()));
+    story::open(&ledger, SERVERS);
+    let binary = std::env::current_exe()?;
+    let sandbox = Sandbox::start(&binary, &ledger, SERVERS, interrupt)?;
+    let (story, phone) =
+        (Story::new(&sandbox, now()), Phone::new(&Servers::new(sandbox.network())?, Limits::default()));
+    let runtime = Runtime::new()?;
+    runtime.spawn(keep_writing(ledger, phone.into(), sandbox.keys().clone()));
+    runtime.block_on(async {
+        let whole_story = async {
+            let liar = story.tell(WRITES_PER_S).await?;
+            hints::give(&binary, &sandbox, &story, liar.url());
+            std::future::pending().await
+        };
+        tokio::select! {
+            failure = whole_story => failure,
+            () = until(interrupt) => Ok(()),
+        }
+    })
+}
+
+/// New rows are dated today, however long the demo is left running. A write that fails is let go, since the visitor
+/// is invited to kill servers.
+async fn keep_writing(ledger: Ledger, phone: Arc<Phone>, keys: Keys) {
+    let mut ticks = tokio::time::interval(Duration::from_secs(1) / WRITES_PER_S);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    for n in 0.. {
+        let Write::Insert(entry) = ledger.write(n) else { continue };
+        ticks.tick().await;
+        let (phone, key) = (phone.clone(), keys.of(entry.charity).clone());
+        let sql = Write::Insert(Entry { at: now(), ..entry }).sql();
+        tokio::spawn(async move { openhand::write(&phone, &key, &sql).await });
+    }
+}
+
+async fn until(interrupt: &Interrupt) {
+    while !interrupt.happened() {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
+/// Unix seconds.
+fn now() -> i64 {
+    std::time::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs() as i64)
+}

@@ -1,0 +1,62 @@
+//! The benchmark: that it runs, cleans up, and can tell a wrong answer.
+
+use crate::sandbox::{Run, four_servers, read_until, small_ledger};
+use serde_json::Value;
+use troth_lab::{
+    Interrupt,
+    bench::{self, BenchError, Load},
+    workload::Class,
+};
+
+fn load(rows_per_s: u64) -> Load {
+    Load { classes: Class::ALL.into(), queries_per_s: 100, rows_per_s, warm_up_seconds: 0, seconds: 2 }
+}
+
+#[test]
+fn a_short_run_reports_right_answers_of_every_class_and_cleans_up() {
+    let mut run = Run::start(
+        "bench --rows 50000 --servers 4 --queries-per-s 200 --rows-per-s 50 --warm-up 1 --seconds 4 --seed 1 --format json",
+    );
+    let line = read_until("{", &mut run.process.stdout).unwrap_or_else(|_| panic!("{}", run.complaint()));
+    assert!(run.wait().success(), "{line}");
+    let report: Value = serde_json::from_str(&line).unwrap();
+    for figure in ["queries_per_s", "rows_per_s", "query_p99_ms", "write_p99_ms", "server_cpu_s", "server_disk_bytes"] {
+        assert!(report[figure].as_f64() > Some(0.0), "{figure} in {line}");
+    }
+    for figure in ["failed", "wrong", "undecided", "servers_lost"] {
+        assert_eq!(report[figure], 0, "{figure} in {line}");
+    }
+    assert!(report["compared"].as_u64() > Some(900), "{line}");
+    assert_eq!(report["classes"].as_array().unwrap().len(), 6);
+}
+
+#[test]
+fn an_interrupted_run_cleans_up_and_reports_nothing() {
+    let mut run = Run::start("bench --rows 10000 --servers 4 --queries-per-s 50 --rows-per-s 5 --seconds 3600");
+    read_until("Offering", &mut run.process.stderr).unwrap();
+    let servers = run.server_pids();
+    assert_eq!(servers.len(), 4);
+    assert!(!run.interrupt(&servers).success());
+    assert_eq!(read_until("\n", &mut run.process.stdout), Err(String::new()));
+}
+
+/// Every answer is proven, but the network holds other rows than it should.
+#[test]
+fn answers_that_differ_from_the_plain_database_are_wrong() {
+    let report =
+        bench::local(&four_servers(&small_ledger(1)), small_ledger(2), &load(0), &Interrupt::default()).unwrap();
+    assert_eq!(report.failed, 0);
+    assert!(report.wrong > report.compared / 2, "{report:?}");
+}
+
+#[test]
+fn a_remote_network_must_hold_just_its_founding_rows() {
+    let sandbox = four_servers(&small_ledger(1));
+    let run = |seed| {
+        bench::remote(sandbox.network(), sandbox.keys().clone(), small_ledger(seed), &load(20), &Interrupt::default())
+    };
+    assert!(matches!(run(2), Err(BenchError::OtherLedger)));
+    let report = run(1).unwrap();
+    assert_eq!((report.failed, report.wrong), (0, 0));
+    assert!(matches!(run(1), Err(BenchError::Written)));
+}

@@ -1,0 +1,138 @@
+//! The benchmark: Openhand's work, offered on schedule to a cluster of real servers through the real client.
+//!
+//! `load` makes the requests, `record` notes how each ended, `plain` checks a sample of the answers, and `report` sums
+//! up. `journal/benchmark.md` says why it measures as it does.
+
+mod load;
+mod plain;
+mod record;
+mod report;
+mod schedule;
+mod spread;
+mod usage;
+
+pub use report::{ClassReport, Report, Requests, ServerCosts, WarmUp};
+pub use spread::Percentiles;
+
+use crate::{
+    Interrupt, Sandbox,
+    openhand::{self, Keys, OpenhandError},
+    workload::{Class, Ledger, Question},
+};
+use load::Crowd;
+use serde::Serialize;
+use std::{
+    io,
+    ops::Range,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+use tokio::runtime::Runtime;
+use troth_client::{Limits, Phone, Servers, SetupError};
+use troth_model::Network;
+use usage::Usage;
+
+/// The load to offer.
+#[derive(Clone, Debug, Serialize)]
+pub struct Load {
+    /// They keep their proportions to each other. There must be at least one.
+    pub classes: Vec<Class>,
+    pub queries_per_s: u64,
+    pub rows_per_s: u64,
+    pub warm_up_seconds: u64,
+    pub seconds: u64,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum BenchError {
+    #[error(transparent)]
+    Openhand(#[from] OpenhandError),
+    #[error(transparent)]
+    Setup(#[from] SetupError),
+    #[error("cannot start the phones: {0}")]
+    Phones(#[from] io::Error),
+    #[error("the network was not founded with this seed and this number of rows; give the ones that it was")]
+    OtherLedger,
+    #[error("the network has been written to since its founding, so answers cannot be checked; found a new one")]
+    Written,
+    #[error("interrupted")]
+    Interrupted,
+}
+
+impl Load {
+    /// The part of the run that is measured, in time since its start.
+    fn window(&self) -> Range<Duration> {
+        Duration::from_secs(self.warm_up_seconds)..Duration::from_secs(self.warm_up_seconds + self.seconds)
+    }
+}
+
+/// Runs against servers on this machine, and also reports what they used. Call it outside any async runtime.
+pub fn local(sandbox: &Sandbox, ledger: Ledger, load: &Load, interrupt: &Interrupt) -> Result<Report, BenchError> {
+    let (pids, keys) = (sandbox.pids(), sandbox.keys().clone());
+    let (report, used) = run(sandbox.network(), keys, ledger, load, &pids, interrupt)?;
+    let disks = (0..pids.len()).map(|server| usage::disk_bytes(&sandbox.dir().join(format!("server-{server}/data"))));
+    let costs = ServerCosts {
+        server_cpu_s: used.cpu_s,
+        server_memory_bytes: used.memory_bytes,
+        server_disk_bytes: disks.max().unwrap_or(0),
+        servers_lost: pids.len() - used.running,
+    };
+    Ok(Report { server_costs: Some(costs), ..report })
+}
+
+/// Runs against a network that was founded with `ledger` and has not been written to since.
+pub fn remote(
+    network: &Network,
+    keys: Keys,
+    ledger: Ledger,
+    load: &Load,
+    interrupt: &Interrupt,
+) -> Result<Report, BenchError> {
+    let phone = Phone::new(&Servers::new(network)?, Limits::default());
+    Runtime::new()?.block_on(check_untouched(&phone, &ledger))?;
+    Ok(run(network, keys, ledger, load, &[], interrupt)?.0)
+}
+
+async fn check_untouched(phone: &Phone, ledger: &Ledger) -> Result<(), BenchError> {
+    let rows = ledger.scale().rows;
+    let last = openhand::ask(phone, &Question::Row { id: rows as i64 - 1 }.sql()).await?;
+    let later = openhand::ask(phone, &format!("SELECT id FROM entries WHERE id >= {rows} LIMIT 1")).await?;
+    match (last.rows == [ledger.entry(rows - 1).shown()], later.rows.is_empty()) {
+        (true, true) => Ok(()),
+        (true, false) => Err(BenchError::Written),
+        (false, _) => Err(BenchError::OtherLedger),
+    }
+}
+
+/// Also returns what the processes `pids` used while it measured.
+fn run(
+    network: &Network,
+    keys: Keys,
+    ledger: Ledger,
+    load: &Load,
+    pids: &[u32],
+    interrupt: &Interrupt,
+) -> Result<(Report, Usage), BenchError> {
+    // Each request in flight holds a socket, and the usual limit is 1,024.
+    rlimit::increase_nofile_limit(u64::MAX)?;
+    let (runtime, ledger) = (Runtime::new()?, Arc::new(ledger));
+    let crowd = Crowd::new(ledger.clone(), load.clone(), &Servers::new(network)?, keys);
+    let (start, window) = (crowd.start(), load.window());
+    let meter = |moment: Instant| {
+        while Instant::now() < moment && !interrupt.happened() {
+            thread::sleep(Duration::from_millis(2));
+        }
+        [pids, &[std::process::id()]].map(Usage::of)
+    };
+    let (record, [servers_before, own_before], [servers, own]) = thread::scope(|scope| {
+        let record = scope.spawn(|| crowd.run(runtime.handle(), interrupt));
+        let (before, after) = (meter(start + window.start), meter(start + window.end));
+        (record.join().expect("the load panicked"), before, after)
+    });
+    if interrupt.happened() {
+        return Err(BenchError::Interrupted);
+    }
+    let report = Report::new(&ledger, load, network.servers.len(), record);
+    Ok((Report { load_cpu_s: own.since(own_before).cpu_s, ..report }, servers.since(servers_before)))
+}

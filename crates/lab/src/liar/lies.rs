@@ -1,0 +1,48 @@
+//! Well-formed lies. Each decodes as well as the truth, so only the verifier's reasoning can catch it.
+
+use crate::forgery::{Forgery, Pruned};
+use troth_model::{Catalogue, Cell, Comparison, Condition, Cursor, Moment, Query, Request, Value};
+
+/// Does something to the row at this place in a proof.
+pub type Edit = fn(&mut Pruned, usize);
+
+pub fn omit(trie: &mut Pruned, at: usize) {
+    trie.seal(at);
+}
+
+pub fn alter(trie: &mut Pruned, at: usize) {
+    trie.alter(at, |row| {
+        if let Some(Cell::Int(n)) = row.iter_mut().rfind(|cell| cell.int().is_some()) {
+            *n ^= 1;
+        }
+    });
+}
+
+/// The reply `truth`, with `edit` applied to the first live row that the first scan wants. `None` if it has none.
+pub fn with_one_row(edit: Edit, query: &Query, catalogue: &Catalogue, truth: &[u8]) -> Option<Vec<u8>> {
+    let (mut forgery, scan) = (Forgery::read(query, catalogue, truth).ok()?, query.scans.first()?);
+    // A query as of a time is answered with a header first.
+    let piece = forgery.pieces.get_mut(usize::from(matches!(query.as_of, Moment::Time(_))))?;
+    let order = scan.rows.as_ref().map(|rows| rows.order.clone());
+    let last = order.zip(piece.head.last.clone()).map(|(order, position)| Cursor { order, position });
+    let trie = piece.tries.first_mut()?;
+    let at = trie.find(|row| scan.condition.selects(row) && last.iter().all(|last| last.reaches(row)))?;
+    edit(trie, at);
+    Some(forgery.encode())
+}
+
+/// The same request, but with the first number that a column must equal raised by one.
+pub fn neighbour(mut request: Request) -> Request {
+    fn raise(condition: &mut Condition) -> bool {
+        match condition {
+            Condition::And(parts) => parts.iter_mut().any(raise),
+            Condition::Compare(_, Comparison::Equal, Value::Int(n)) => {
+                *n = n.wrapping_add(1);
+                true
+            }
+            _ => false,
+        }
+    }
+    request.query.scans.iter_mut().any(|scan| raise(&mut scan.condition));
+    request
+}

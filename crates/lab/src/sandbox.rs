@@ -1,0 +1,48 @@
+//! Openhand on this machine, for as long as one demo, benchmark or test needs it.
+
+use crate::{
+    Interrupt,
+    cluster::{self, Cluster, Ports},
+    openhand::{self, Keys, OpenhandError},
+    workload::Ledger,
+};
+use std::path::Path;
+use tempfile::TempDir;
+use troth_model::Network;
+
+/// A local cluster on free ports and in a temporary folder. Dropping it leaves no process and no file.
+pub struct Sandbox {
+    // Fields drop in this order, so the servers stop before their folders go.
+    cluster: Cluster,
+    keys: Keys,
+    dir: TempDir,
+    _ports: Ports,
+}
+
+impl Sandbox {
+    /// Returns once every server answers. `binary` is `troth`. Call it outside any async runtime.
+    pub fn start(binary: &Path, ledger: &Ledger, servers: usize, interrupt: &Interrupt) -> Result<Self, OpenhandError> {
+        let (dir, ports) = (TempDir::with_prefix("troth-").map_err(OpenhandError::Scratch)?, Ports::reserve()?);
+        openhand::found(dir.path(), ledger, cluster::loopback(ports.first(), servers)?, interrupt)?;
+        let keys = Keys::read(&dir.path().join("keys"))?;
+        let mut cluster = Cluster::start(binary, dir.path())?;
+        cluster.wait_until_ready(interrupt)?;
+        Ok(Self { cluster, keys, dir, _ports: ports })
+    }
+
+    pub fn dir(&self) -> &Path {
+        self.dir.path()
+    }
+
+    pub fn network(&self) -> &Network {
+        self.cluster.network()
+    }
+
+    pub fn keys(&self) -> &Keys {
+        &self.keys
+    }
+
+    pub fn pids(&self) -> Vec<u32> {
+        (0..self.network().servers.len()).filter_map(|server| self.cluster.pid(server)).collect()
+    }
+}
