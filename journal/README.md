@@ -14,6 +14,7 @@ numbers, what failed, and the limits of what was measured.
 | [signatures.md](signatures.md) | Ed25519 by the ZIP-215 rules, and BLAKE3 |
 | [store.md](store.md) | fjall, with snapshots opened only between commits |
 | [sql.md](sql.md) | A small grammar, totals as weighted rows, and order in bounded memory |
+| [client.md](client.md) | One server at a time and another when it is late; a floor on disk; answers shown whole or not at all |
 | [checks.md](checks.md) | What `./check` enforces, and how |
 | [benchmark.md](benchmark.md) | Open-loop load from a seed, with a sample of answers checked by plain loops |
 
