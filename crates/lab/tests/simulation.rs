@@ -132,8 +132,9 @@ fn a_restarted_server_answers_nothing_until_it_has_caught_up() {
         simulation.start(3).await;
         simulation.wait(3 * SECOND).await;
         assert!(matches!(simulation.receipt(3, before.id), Err(Refusal::CatchingUp)));
+        let missed_since = commit(simulation, 0, 4).await;
         simulation.reconnect(3).await;
-        assert_kept(simulation, 3..4, &[before, missed]).await;
+        assert_kept(simulation, 3..4, &[before, missed, missed_since]).await;
 
         // Now the quorum needs its vote.
         simulation.kill(0).await;

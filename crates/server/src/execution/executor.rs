@@ -55,6 +55,10 @@ impl Executor {
         Self { server, database, states: States::new(header, state), pending, block_size, final_height, final_view }
     }
 
+    pub fn final_height(&self) -> Height {
+        self.final_height
+    }
+
     pub fn note_final(&mut self, height: Height, view: u64) {
         self.final_height = self.final_height.max(height);
         self.final_view = self.final_view.max(view);

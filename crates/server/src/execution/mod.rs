@@ -16,7 +16,7 @@ pub use mailbox::{Jobs, Mailbox, mailbox};
 pub use saver::{Saving, saver};
 
 use commonware_consensus::marshal::Update;
-use troth_model::{Height, Timestamp};
+use troth_model::{Header, Height, Timestamp};
 
 use crate::{
     Error, Runtime, Service,
@@ -59,13 +59,17 @@ impl Worker {
 
     async fn apply(&mut self, block: &Block, runtime: &impl Runtime) -> Result<(), Error> {
         let header = block.header();
-        // Only a block dated after the start shows that the server has caught up on what it missed.
         if let Some(state) = self.executor.apply(block, runtime)?
-            && header.time > self.started
+            && (self.service.newest().is_ok() || self.is_caught_up(header))
             && let Some(certificate) = self.log.certificate(header.height).await
         {
             self.service.publish(header.clone(), &certificate, state);
         }
         Ok(())
+    }
+
+    /// The date matters because, just after a start, the newest block known may only be the newest on this disk.
+    fn is_caught_up(&self, applied: &Header) -> bool {
+        applied.time > self.started && applied.height >= self.executor.final_height()
     }
 }

@@ -37,6 +37,7 @@ pub fn connect(runtime: &Context, folder: &Folder) -> Result<(TcpLinks, Handle<(
     let config = lookup::Config {
         bypass_ip_check: true,
         dial_frequency: Duration::from_millis(50),
+        peer_connection_cooldown: Duration::from_millis(500),
         dial_timeout: Duration::from_secs(3),
         ping_frequency: SILENCE_MAX / 4,
         tracked_peer_sets: NZUsize!(1),

@@ -1,6 +1,6 @@
 //! Runs the server of one folder.
 
-use commonware_runtime::{Runner, Supervisor, tokio as engine};
+use commonware_runtime::{Runner, Spawner, Supervisor, tokio as engine};
 use std::{
     any::Any,
     io,
@@ -8,6 +8,7 @@ use std::{
     panic::{self, AssertUnwindSafe},
     path::Path,
     sync::Arc,
+    time::Duration,
 };
 use tokio::signal::unix::{SignalKind, signal};
 use troth_trie::DiskStore;
@@ -17,6 +18,8 @@ use super::{
     http, peers,
 };
 use crate::{Error, Server};
+
+const STOP_WAIT: Duration = Duration::from_secs(2);
 
 /// Runs the server in `dir` until SIGTERM or SIGINT, or until it fails. It must not be called from an async task.
 pub fn run(dir: &Path) -> Result<(), Error> {
@@ -49,7 +52,11 @@ pub fn run(dir: &Path) -> Result<(), Error> {
         tokio::select! {
             Err(failure) = server.run(runtime.child("server"), links) => Err(failure),
             _ = connections => Err(Error::Failed("the connections to peers ended".into())),
-            () = asked_to_stop => Ok(()),
+            () = asked_to_stop => {
+                // The log already holds all that matters, so this is a courtesy to the engine and may be cut short.
+                let _ = runtime.stop(0, Some(STOP_WAIT)).await;
+                Ok(())
+            }
         }
     };
     // The engine reports a failed write or sync by panicking, once it has ended all its tasks.
