@@ -40,7 +40,7 @@ impl<'a> Forgery<'a> {
         let reply = Reply::decode(reply)?;
         let mut proofs = Reader(reply.proofs);
         let mut piece = |scan: &Scan, is_past: bool| {
-            let head: PieceHead = proofs.get("head of a proof")?;
+            let head = PieceHead::read(&mut proofs)?;
             let eras = [Era::Live, Era::History].into_iter();
             let eras = eras.take(if is_past || scan.versions == Versions::All { 2 } else { 1 });
             let trie = |era| Pruned::read(catalogue, TrieId { table: scan.table, index: head.index, era }, &mut proofs);

@@ -39,9 +39,12 @@ impl Catalogue {
         Self { hash: digest(Domain::Catalogue, &bytes), tables, bytes }
     }
 
-    /// Use the result only once its hash is tied to a trusted state root.
+    /// Believe the result only once its hash is tied to a trusted state root. It is safe to read proofs by before that.
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
-        let tables = wire::decode(bytes, Self::BYTES_MAX, "catalogue")?;
+        let tables: Vec<Table> = wire::decode(bytes, Self::BYTES_MAX, "catalogue")?;
+        if !tables.iter().all(Table::is_within_bounds) {
+            return Err(Malformed("catalogue"));
+        }
         Ok(Self { tables, bytes: bytes.to_vec(), hash: digest(Domain::Catalogue, bytes) })
     }
 

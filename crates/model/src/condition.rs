@@ -105,7 +105,10 @@ impl Condition {
             Self::Not(inner) => 1 + inner.size(),
             Self::Compare(..) | Self::IsNull(_) => 1,
             Self::In(_, values) => (values.len() + 2).ilog2() as usize,
-            Self::Like(_, pattern) => 1 + pattern.len() / 4,
+            // What follows a `%` may be tried at every byte of the text.
+            Self::Like(_, pattern) => {
+                1 + pattern.len() / 4 + pattern.split_once('%').map_or(0, |(_, rest)| 4 * rest.len())
+            }
             Self::Formula(left, _, right) => left.size() + right.size(),
         }
     }

@@ -1,7 +1,8 @@
 //! The proof of one piece of a scan: a [`PieceHead`], then for each era a pruned trie and its path to the state root.
 //!
-//! A pruned trie is its nodes in pre-order, flat, so that reading one needs no recursion. Each node's kind takes two bits. A byte holds the kinds of four nodes, lowest bits first, and is followed by what
-//! those nodes carry: a row's bytes, or a hash and a summary coded against the one before.
+//! A pruned trie is its nodes in pre-order, flat, so that reading one needs no recursion. Each node's kind takes two
+//! bits. A byte holds the kinds of four nodes, lowest bits first, and is followed by what those nodes carry: a row's
+//! bytes, or a hash and a summary coded against the one before.
 
 use crate::{
     Cursor, Layout, Malformed, Table, Value,
@@ -13,8 +14,15 @@ use crate::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::{SmallVec, smallvec};
 
-/// The most nodes in all the proofs of one reply.
+/// The most nodes in all the proofs of one reply, each counted by its [`weight`].
 pub const NODES_MAX: usize = 1 << 17;
+
+/// A node with a long seal counts as several. Otherwise a server could forge one huge bound, and have the phone hash it
+/// again at each of 60,000 branches above.
+#[inline]
+pub fn weight(seal: &[u8]) -> usize {
+    1 + seal.len() / 1024
+}
 
 /// What the server chose. A bad choice costs bytes, never truth.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -25,6 +33,17 @@ pub struct PieceHead {
     pub end: Option<Cursor>,
     /// The position of the last row within the limit, if the limit leaves any out.
     pub last: Option<Vec<Value>>,
+}
+
+impl PieceHead {
+    /// Room for a cursor, and for a position that is a whole row.
+    const BYTES_MAX: usize = row::BYTES_MAX + 4096;
+
+    pub fn read(reader: &mut Reader) -> Result<Self, Malformed> {
+        let mut window = Reader(reader.0.get(..Self::BYTES_MAX).unwrap_or(reader.0));
+        let (head, bytes) = window.spanned(|window| window.get("head of a proof"))?;
+        reader.take(bytes.len()).map(|_| head)
+    }
 }
 
 /// One node of a pruned trie.

@@ -4,7 +4,9 @@
 //! that cursor to the scan's `after` and asks again, as of the same height. Each server cuts pieces along whichever
 //! order its index suits, so pieces from different servers still fit together without gap or overlap.
 
-use crate::{ColumnId, Comparison, Condition, Cursor, Height, Order, Sort, TableId, Timestamp, Totals, Value, system};
+use crate::{
+    ColumnId, Comparison, Condition, Cursor, Height, Order, Sort, Table, TableId, Timestamp, Totals, Value, system,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -76,8 +78,8 @@ impl Rows {
 }
 
 impl Scan {
-    /// Servers refuse a scan of a greater [`Self::size`].
     pub const SIZE_MAX: usize = 2048;
+    pub const LINKS_MAX: usize = 16;
 
     /// Live rows that meet `condition`. Set `rows` or `totals` to say what is wanted of them.
     pub fn new(table: TableId, condition: Condition) -> Self {
@@ -105,6 +107,15 @@ impl Scan {
     /// Its totals, if it asks for nothing else.
     pub fn only_totals(&self) -> Option<&Totals> {
         self.totals.as_ref().filter(|_| self.rows.is_none())
+    }
+
+    /// Servers refuse any other scan. Each link, sort and grouping has them copy a column's values.
+    pub fn is_within_bounds(&self) -> bool {
+        let columns = ColumnId::HIDDEN + Table::COLUMNS_MAX;
+        self.size() <= Self::SIZE_MAX
+            && self.links.len() <= Self::LINKS_MAX
+            && self.rows.iter().all(|rows| rows.order.0.len() <= columns)
+            && self.totals.iter().all(|totals| totals.group_by.len() <= columns)
     }
 
     /// Leaves out the piece that ended at `cursor`.

@@ -9,6 +9,8 @@
 //! | integers: greatest - least | two or more are not NULL |
 //! | integers: sum - least x their number | summed, and greatest > least |
 //! | bytes: the greatest value, or nothing if it is the least | some value is not NULL |
+//!
+//! A greatest value of [`TOP`] is written as its length alone.
 
 use crate::{
     Cell, ColumnId, Malformed, row,
@@ -80,7 +82,8 @@ impl Layout {
                 && bytes.len() > kept
             {
                 above = just_above(bytes, kept);
-                (bounds.least, bounds.greatest) = (Cell::Bytes(&bytes[..kept]), Cell::Bytes(&above));
+                (bounds.least, bounds.greatest) =
+                    (Cell::Bytes(&bytes[..kept]), Cell::Bytes(above.as_deref().unwrap_or(&TOP)));
             }
             slot.write(1, &bounds, 0, out);
         }
@@ -143,12 +146,14 @@ fn read_count(reader: &mut Reader) -> Result<u64, Malformed> {
     Some(reader.varint()?).filter(|&count| count > 0).ok_or(IMPOSSIBLE)
 }
 
-/// A short string that sorts after `bytes`, which are longer than `kept`. It is longer than `kept` too.
-fn just_above(bytes: &[u8], kept: usize) -> Vec<u8> {
-    match bytes[kept..].iter().position(|&byte| byte != 0xff) {
-        Some(more) => [&bytes[..kept + more], &[0xff]].concat(),
-        None => bytes.to_vec(),
-    }
+/// It sorts after all that a row can hold.
+static TOP: [u8; row::BYTES_MAX] = [0xff; row::BYTES_MAX];
+
+/// A string that sorts after `bytes` and is a little longer than `kept`, as they are. It is never much longer, or a
+/// writer could widen every summary above a row by filling the row with 0xff.
+fn just_above(bytes: &[u8], kept: usize) -> Option<Vec<u8>> {
+    let more = bytes[kept..].iter().chain(&[0]).take(8).position(|&byte| byte != 0xff)?;
+    Some([&bytes[..kept + more], &[0xff]].concat())
 }
 
 // Arithmetic here wraps. True summaries never overflow, and a false one is caught by its hash, not by a panic.
@@ -176,7 +181,9 @@ impl Slot {
             }
             (Cell::Bytes(least), Cell::Bytes(greatest)) => {
                 wire::put_bytes(out, least);
-                wire::put_bytes(out, if greatest == least { &[] } else { greatest });
+                let greatest = if greatest == least { &[] } else { greatest };
+                wire::put_varint(out, greatest.len() as u64);
+                out.extend_from_slice(if greatest.len() == TOP.len() { &[] } else { greatest });
             }
             _ => {}
         }
@@ -190,8 +197,12 @@ impl Slot {
             return Ok(Bounds::all_null(count));
         }
         if self.bytes_kept.is_some() {
-            let (least, greatest) = (reader.bytes()?, reader.bytes()?);
-            let greatest = if greatest.is_empty() { least } else { greatest };
+            let least = reader.bytes()?;
+            let greatest = match usize::try_from(reader.varint()?).map_err(|_| IMPOSSIBLE)? {
+                0 => least,
+                row::BYTES_MAX => &TOP,
+                length => reader.take(length)?,
+            };
             return Ok(Bounds { nulls, least: Cell::Bytes(least), greatest: Cell::Bytes(greatest), sum: 0 });
         }
         let least = reader.signed()?.wrapping_add(base);

@@ -137,6 +137,16 @@ impl Table {
         }
     }
 
+    /// Whether it has few enough columns, and no summary names one twice. These bound what one row costs to check.
+    pub(crate) fn is_within_bounds(&self) -> bool {
+        let is_sound = |Layout { slots }: &Layout| {
+            slots.is_sorted_by(|a, b| a.column < b.column)
+                && slots.iter().all(|slot| slot.column.index() < self.columns.len())
+        };
+        self.declared().len() <= Self::COLUMNS_MAX
+            && self.indexes.iter().all(|index| is_sound(&index.live) && is_sound(&index.history))
+    }
+
     pub fn column(&self, name: &str) -> Option<ColumnId> {
         self.columns.iter().position(|column| column.name == name).map(|n| ColumnId(n as u8))
     }

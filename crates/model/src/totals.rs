@@ -45,9 +45,12 @@ pub enum Tally {
 impl Totals {
     /// The group that `row` belongs to, and what it adds.
     pub fn of_row(&self, row: &[Cell]) -> (Vec<Value>, Group) {
-        let key = self.group_by.iter().map(|by| by.of(row::cell(row, by.column)).to_value()).collect();
         let tallies = self.measures.iter().map(|measure| measure.of_row(row)).collect();
-        (key, Group { rows: 1, tallies })
+        (self.key_of(row), Group { rows: 1, tallies })
+    }
+
+    pub fn key_of(&self, row: &[Cell]) -> Vec<Value> {
+        self.group_by.iter().map(|by| by.of(row::cell(row, by.column)).to_value()).collect()
     }
 
     /// A row that holds a group's key in the grouped columns, and NULL in the others.

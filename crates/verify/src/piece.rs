@@ -7,7 +7,7 @@ use crate::Rejection;
 use std::collections::BTreeMap;
 use troth_model::{
     Catalogue, Cursor, Demand, Era, Group, Hash, Layout, Malformed, Need, Place, Summary, Table, TrieId, Value,
-    proof::{NODES_MAX, Node, PieceHead, ProofReader},
+    proof::{self, NODES_MAX, Node, PieceHead, ProofReader},
     row::{self, Cells},
     seal, state,
     wire::Reader,
@@ -72,7 +72,7 @@ impl<'a> Proofs<'a> {
 
     /// Takes the server's word on where the piece and the page end. The rule then holds it to that word.
     fn read_head(&mut self, demand: &mut Demand) -> Result<u8, Rejection> {
-        let PieceHead { index, end, last } = self.reader.get("head of a proof")?;
+        let PieceHead { index, end, last } = PieceHead::read(&mut self.reader)?;
         if let Some(end) = &end {
             if !end.is_well_formed() {
                 return Err(Malformed("cursor").into());
@@ -106,12 +106,17 @@ impl<'a> Proofs<'a> {
         // The seals that await a sibling, end to end; and for each open branch, where its children's seals start.
         let mut seals = Vec::with_capacity(2048);
         let mut branches = Vec::<(usize, Option<usize>)>::with_capacity(64);
+        let mut spend = |nodes: usize| {
+            let left = self.nodes_left.checked_sub(nodes).ok_or(Malformed("proof: it has too many nodes"));
+            left.map(|left| self.nodes_left = left)
+        };
         loop {
-            self.nodes_left = self.nodes_left.checked_sub(1).ok_or(Malformed("proof: it has too many nodes"))?;
+            let start = seals.len();
             match nodes.read(&mut row)? {
                 Node::Empty => {}
                 Node::Branch => {
-                    branches.push((seals.len(), None));
+                    spend(1)?;
+                    branches.push((start, None));
                     continue;
                 }
                 Node::Row(bytes) => {
@@ -123,8 +128,10 @@ impl<'a> Proofs<'a> {
                     found.seal(layout, era, seal)?;
                 }
             }
+            spend(proof::weight(&seals[start..]))?;
             while let Some(&(left, Some(right))) = branches.last() {
                 seal::branch(layout, &seals[left..], right - left, &mut parent)?;
+                spend(proof::weight(&parent) - 1)?;
                 seals.truncate(left);
                 seals.append(&mut parent);
                 branches.pop();

@@ -133,6 +133,7 @@ impl<'a> Tables<'a> {
         if let Some(like) = pinned_primary_key(table, condition) {
             self.work.charge(step)?;
             let Some(bytes) = self.get(id, &like)? else { return Ok(Vec::new()) };
+            self.work.charge(step * (bytes.len() as u64 / 64))?;
             let is_selected = condition.selects(&row::decode(table, &bytes)?);
             return Ok(Vec::from_iter(is_selected.then_some(bytes)));
         }

@@ -58,6 +58,9 @@ impl State {
         if !(1..=Query::SCANS_MAX).contains(&scans.len()) {
             return Err(ProveError::Unanswerable("it has no scan, or too many"));
         }
+        if !scans.iter().all(Scan::is_within_bounds) {
+            return Err(ProveError::Unanswerable("it has too many conditions, links or sorts; split it"));
+        }
         let as_of_time = matches!(as_of, Moment::Time(_));
         let (budget, utmost) = (budget.share(scans.len()), Budget::UTMOST.share(scans.len() + usize::from(as_of_time)));
 

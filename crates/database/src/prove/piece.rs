@@ -3,7 +3,7 @@
 use super::{Budget, ProveError, prune, search};
 use crate::{State, choose};
 use troth_model::{
-    Cursor, Demand, Era, Layout, Malformed, Order, Scan, Sort, Summary, Value,
+    Cursor, Demand, Era, Layout, Malformed, Order, Sort, Summary, Value,
     proof::PieceHead,
     wire::{self, Reader},
 };
@@ -31,11 +31,9 @@ impl<'a> Piece<'a> {
     pub fn prove(mut self, budget: Budget, utmost: Budget, out: &mut Vec<u8>) -> Result<Gathered, ProveError> {
         let (state, scan) = (self.state, self.demand.scan);
         let table = state.catalogue().table(scan.table).ok_or(ProveError::Unanswerable("it names no table"))?;
-        let size = scan.size();
-        if size > Scan::SIZE_MAX {
-            return Err(ProveError::Unanswerable("it has too many conditions; split it"));
-        }
-        let budget = Budget { nodes: budget.nodes * 32 / size.max(32), ..budget };
+        // A large scan costs more at every node and at every byte of text, so it gets fewer of both.
+        let size = scan.size().max(32);
+        let budget = Budget { nodes: budget.nodes * 32 / size, bytes: budget.bytes * 32 / size };
         let index = choose::index(state, scan, self.demand.conditions()[1]);
 
         let is_limited = scan.rows.as_ref().is_some_and(|rows| rows.limit.is_some());

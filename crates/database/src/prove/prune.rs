@@ -35,7 +35,9 @@ pub fn write(
     let (mut ahead, mut summary) = (Vec::with_capacity(64), Summary::default());
     ahead.push((top, Known::Nothing));
     while let Some((node, mut known)) = ahead.pop() {
-        left.nodes = left.nodes.checked_sub(1).filter(|_| writer.length() <= left.bytes).ok_or(Stop::OverBudget)?;
+        let weight = proof::weight(node.seal());
+        left.nodes =
+            left.nodes.checked_sub(weight).filter(|_| writer.length() <= left.bytes).ok_or(Stop::OverBudget)?;
         if known != Known::Wanted {
             trie.read(node, demand, &mut summary)?;
             let in_piece = if known == Known::InPiece { Match::All } else { demand.in_piece(&summary) };
@@ -67,7 +69,7 @@ pub fn write(
                 demand.view_row(&mut row);
                 match (demand.place(&row), demand.scan.only_totals()) {
                     (Place::Shown, _) => gathered.push(row::values(&row)),
-                    (Place::Counted, Some(totals)) => gathered.push(totals.key_as_row(&totals.of_row(&row).0)),
+                    (Place::Counted, Some(totals)) => gathered.push(totals.key_as_row(&totals.key_of(&row))),
                     _ => {}
                 }
             }

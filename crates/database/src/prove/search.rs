@@ -7,7 +7,7 @@ use super::{
 use smallvec::SmallVec;
 use std::{cmp::Reverse, collections::BinaryHeap};
 use troth_model::{
-    Cursor, Demand, Match, Need, Order, Place, Rank, Summary,
+    Cursor, Demand, Match, Need, Order, Place, Rank, Summary, proof,
     row::{self, Cells},
     wire::Reader,
 };
@@ -28,9 +28,7 @@ pub fn last_within_limit(tries: &[Trie], demand: &Demand, budget: Budget) -> Res
         if best.len() == limit && best.peek().is_some_and(|last| ranks > *last) {
             break;
         }
-        if frontier.spent.nodes > budget.nodes {
-            return Err(Stop::OverBudget);
-        }
+        frontier.stay_within(budget)?;
         if first.rows > FEW_ROWS {
             frontier.open(first)?;
             continue;
@@ -45,6 +43,8 @@ pub fn last_within_limit(tries: &[Trie], demand: &Demand, budget: Budget) -> Res
                     continue;
                 }
             };
+            frontier.spent.bytes += bytes.len();
+            frontier.stay_within(budget)?;
             row::read(&first.trie.walk.shape().table, &mut Reader(bytes), &mut row)?;
             demand.view_row(&mut row);
             if first.in_piece == Match::All || demand.place(&row) != Place::Outside {
@@ -130,6 +130,10 @@ impl<'a> Frontier<'a> {
         Ok(frontier)
     }
 
+    fn stay_within(&self, budget: Budget) -> Result<(), Stop> {
+        if self.spent.nodes > budget.nodes || self.spent.bytes > budget.bytes { Err(Stop::OverBudget) } else { Ok(()) }
+    }
+
     fn pop(&mut self) -> Option<(Ranks<'a>, Subtree<'a>)> {
         self.heap.pop().map(|Reverse((ranks, place))| (ranks, self.reached[place]))
     }
@@ -147,7 +151,7 @@ impl<'a> Frontier<'a> {
 
     /// `above` is how much of the node's parent lies in the piece.
     fn reach(&mut self, trie: &'a Trie<'a>, node: Node<'a>, above: Match) -> Result<(), Stop> {
-        self.spent.nodes += 1;
+        self.spent.nodes += proof::weight(node.seal());
         trie.read(node, self.demand, &mut self.summary)?;
         let in_piece = if above == Match::All { above } else { self.demand.in_piece(&self.summary) };
         if matches!(self.demand.need_given(in_piece, trie.layout, &self.summary), Need::Nothing | Need::Summary) {

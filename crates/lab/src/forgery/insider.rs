@@ -72,11 +72,11 @@ impl<'a> Insider<'a> {
             let scan = Scan::last_header_by(time);
             forgery.pieces.push(self.prune(Demand::new(&scan, Condition::TRUE, None), choose(&scan)));
         }
-        let mut pieces = Vec::<Piece>::new();
+        let mut earlier = Vec::<Vec<Vec<Value>>>::new();
         for scan in &query.scans {
             let (head, past) = (choose(scan), Some(as_of).filter(|&as_of| as_of < forgery.header.height));
-            let linked = scan.linked(|source| pieces.get(source).map_or(&[], |piece| &piece.rows));
-            pieces.push(self.scan(scan, as_of, &pieces, head.end.clone()));
+            let linked = scan.linked(|source| earlier.get(source).map_or(&[], Vec::as_slice));
+            earlier.push(rows_to_link(scan, self.scan(scan, as_of, &earlier, head.end.clone())));
             forgery.pieces.push(self.prune(Demand::new(scan, linked, past), head));
         }
         forgery
@@ -98,9 +98,11 @@ impl<'a> Insider<'a> {
         assert_eq!(findings.header().header(), self.solo.header(), "another header was believed");
         assert_eq!(findings.as_of, self.as_of(query.as_of), "another height was believed: {query:?}");
         assert_eq!(findings.pieces.len(), query.scans.len());
-        for (n, (scan, piece)) in query.scans.iter().zip(&findings.pieces).enumerate() {
-            let truth = self.scan(scan, findings.as_of, &findings.pieces[..n], piece.end.clone());
-            assert_eq!(*piece, Piece { cost: piece.cost, ..truth }, "a lie was believed: {query:?}");
+        let mut earlier = Vec::new();
+        for (scan, piece) in query.scans.iter().zip(&findings.pieces) {
+            let truth = Piece { cost: piece.cost, ..self.scan(scan, findings.as_of, &earlier, piece.end.clone()) };
+            assert_eq!(*piece, truth, "a lie was believed: {query:?}");
+            earlier.push(rows_to_link(scan, truth));
         }
         Ok(findings)
     }
@@ -122,7 +124,7 @@ impl<'a> Insider<'a> {
     }
 
     /// Looks at each row in turn. It uses no summary, and nothing of [`Demand`].
-    fn scan(&self, scan: &Scan, as_of: Height, earlier: &[Piece], end: Option<Cursor>) -> Piece {
+    fn scan(&self, scan: &Scan, as_of: Height, earlier: &[Vec<Vec<Value>>], end: Option<Cursor>) -> Piece {
         let (mut rows, mut groups) = (Vec::new(), BTreeMap::<_, Group>::new());
         let (since, until, horizon) = (ColumnId::SINCE.index(), ColumnId::UNTIL.index(), Version::end_of(as_of).0);
         for mut values in self.rows(scan.table).iter().filter(|row| row[since] <= horizon.into()).cloned() {
@@ -131,7 +133,7 @@ impl<'a> Insider<'a> {
             }
             let row = row::cells(&values);
             let is_linked = scan.links.iter().all(|link| {
-                let sources = earlier.get(usize::from(link.source)).map_or(&[][..], |piece| &piece.rows);
+                let sources = earlier.get(usize::from(link.source)).map_or(&[][..], Vec::as_slice);
                 let own = row::cell(&row, link.column);
                 own != Cell::Null
                     && sources.iter().any(|source| row::cell(&row::cells(source), link.source_column) == own)
@@ -174,6 +176,10 @@ impl<'a> Insider<'a> {
         };
         PieceProof { tries: demand.eras().iter().map(trie).collect(), head }
     }
+}
+
+fn rows_to_link(scan: &Scan, piece: Piece) -> Vec<Vec<Value>> {
+    scan.only_totals().map_or(piece.rows, |totals| piece.groups.keys().map(|key| totals.key_as_row(key)).collect())
 }
 
 /// Appends the Patricia trie of rows that are sorted by key: each branch is the first bit at which its keys differ.

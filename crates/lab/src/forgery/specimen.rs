@@ -3,7 +3,6 @@
 
 use crate::Solo;
 use troth_model::{Ending, Query};
-use troth_sql::{Command, Plan};
 use troth_verify::{Answer, AnswerBudget};
 
 const SCHEMA: &str = "
@@ -33,7 +32,7 @@ pub const AUDIT: &str =
     "SELECT * FROM entries WHERE fund = 7 AND amount > 1000 AND at >= '2026-03-01' AND at < '2026-04-01'";
 
 /// Every kind of question.
-pub const QUESTIONS: [&str; 32] = [
+pub const QUESTIONS: [&str; 33] = [
     AUDIT,
     "SELECT * FROM entries WHERE id = 4",
     "SELECT * FROM entries WHERE id = 13",
@@ -58,6 +57,7 @@ pub const QUESTIONS: [&str; 32] = [
     "SELECT f.id, e.id FROM funds f LEFT JOIN entries e ON e.fund = f.id ORDER BY f.name LIMIT 6",
     "SELECT f.name, e.id FROM funds f JOIN entries e ON e.fund = f.id WHERE f.id < 9 ORDER BY e.amount LIMIT 3",
     "SELECT f.name, SUM(e.amount) FROM funds f JOIN entries e ON e.fund = f.id GROUP BY f.name ORDER BY 1",
+    "SELECT f.name, SUM(e.amount) FROM entries e JOIN funds f ON e.fund = f.id GROUP BY f.name ORDER BY 1",
     "SELECT a.id, f.id, b.id FROM entries a LEFT JOIN funds f ON a.fund = f.id LEFT JOIN entries b ON b.id = f.id",
     "SELECT * FROM entries AS OF HEIGHT 4 WHERE fund = 7 AND amount > 1000",
     "SELECT COUNT(*), SUM(amount) FROM entries AS OF HEIGHT 5 WHERE fund IN (7, 9)",
@@ -75,16 +75,13 @@ pub fn database() -> Solo {
     solo
 }
 
-pub fn plan(solo: &Solo, sql: &str) -> Plan {
-    match troth_sql::parse(&spelt_out(sql), &[], solo.catalogue()) {
-        Ok(Command::Select(plan)) => plan,
-        other => panic!("{sql} is not a query: {other:?}"),
-    }
+pub fn answer(solo: &Solo, sql: &str, budget: AnswerBudget) -> Answer {
+    solo.answer(&spelt_out(sql), budget)
 }
 
 /// What a phone first asks for `sql`.
 pub fn query(solo: &Solo, sql: &str) -> Query {
-    Answer::new(plan(solo, sql), AnswerBudget::default()).next_query().expect("it takes a reply").clone()
+    answer(solo, sql, AnswerBudget::default()).next_query().expect("it takes a reply").clone()
 }
 
 fn spelt_out(sql: &str) -> String {

@@ -1,5 +1,6 @@
 //! Lies that a phone must refuse. [`Insider::check`] also fails a test if one is believed.
 
+mod costly;
 mod plain;
 
 use std::sync::LazyLock;

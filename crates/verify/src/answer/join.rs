@@ -38,18 +38,16 @@ impl Batch {
             key.into_iter().for_each(|key| by_key.entry(key).or_default().push(partner));
         }
 
-        let (mut joined, mut excess_bytes) = (Vec::new(), 0);
-        let unmultiplied = self.rows.len() + partners.len();
+        let (mut joined, mut joined_bytes) = (Vec::new(), 0usize);
+        let bytes_in_hand = self.rows.iter().chain(&partners).map(Row::bytes).sum();
         for (row, matched) in self.rows.iter().zip(&mut self.matched) {
             let key = key(row, source.join.keys.iter().map(|&(_, slot)| slot));
             let pairs =
                 key.and_then(|key| by_key.get(&key)).into_iter().flatten().map(|partner| row.beside(partner, source));
             for pair in pairs.filter(|pair| source.join.on.holds(&pair.values)) {
-                // Many rows on both sides of one key multiply, far beyond the size of the reply.
-                if joined.len() >= unmultiplied {
-                    excess_bytes += pair.bytes();
-                    budget.allow_memory(excess_bytes)?;
-                }
+                // A row is copied for each of its partners, which can multiply far beyond the size of the reply.
+                joined_bytes += pair.bytes();
+                budget.allow_memory(joined_bytes.saturating_sub(bytes_in_hand))?;
                 *matched = true;
                 joined.push(pair);
             }

@@ -1,0 +1,82 @@
+//! Replies that are meant to exhaust a phone before it finds out that they are false.
+
+use crate::*;
+use std::iter::repeat_n;
+use troth_lab::forgery::{Node, specimen::AUDIT};
+use troth_model::{Era, Layout, Malformed, Reply, Slot, Table, Value, proof::NODES_MAX, row, seal, wire};
+
+const TOO_MUCH: Malformed = Malformed("proof: it has too many nodes");
+
+/// `leaves` under branches that each have one of them on the right, so that the first lies at the bottom.
+fn chain(leaves: Vec<Node>) -> Vec<Node> {
+    repeat_n(Node::Branch, leaves.len() - 1).chain(leaves).collect()
+}
+
+#[test]
+fn a_proof_may_have_only_so_many_nodes() {
+    let with_nodes = |count: usize| {
+        refusal_of(AUDIT, |forgery| {
+            let at = place_of(forgery, 3);
+            forgery.trie().nodes = chain(vec![forgery.trie().nodes[at].clone(); count.div_ceil(2)]);
+        })
+    };
+    assert_eq!(with_nodes(NODES_MAX - 1), Rejection::WrongRoot);
+    assert_eq!(with_nodes(NODES_MAX + 1), TOO_MUCH.into());
+}
+
+/// Each branch above the long bound would copy and hash it again: 250 GB in all.
+#[test]
+fn one_long_bound_cannot_be_merged_again_and_again() {
+    let refused = refusal_of("SELECT * FROM troth_keys WHERE key = x'00'", |forgery| {
+        let key = [Cell::Int(0), Cell::Null, Cell::Bytes(&[1]), Cell::Int(0)];
+        let mut long = Vec::new();
+        seal::leaf(forgery.trie().layout, &[], &key, &mut long);
+        long.pop();
+        wire::put_bytes(&mut long, &vec![2; 4 << 20]);
+        let rows = repeat_n(Node::Row(row::encode(&key)), 60_000);
+        forgery.trie().nodes = chain([Node::Sealed(long)].into_iter().chain(rows).collect());
+    });
+    assert_eq!(refused, TOO_MUCH.into());
+}
+
+/// A byte on the wire would be 24 in memory.
+#[test]
+fn a_head_cannot_be_as_long_as_a_reply() {
+    let refused = refusal_of("SELECT * FROM entries LIMIT 1", |forgery| {
+        forgery.pieces[0].head.last = Some(vec![Value::Null; Reply::BYTES_MAX - 4096]);
+    });
+    assert_eq!(refused, Malformed("head of a proof").into());
+}
+
+/// A catalogue is used before the root proves it. With these, a row of one byte would cost a megabyte.
+#[test]
+fn a_false_catalogue_cannot_make_small_rows_costly() {
+    let with_entries = |edit: &dyn Fn(&Table) -> Vec<u8>| {
+        let (entries, catalogue) = (SOLO.catalogue().find("entries").unwrap().1, SOLO.catalogue().bytes());
+        let old = wire::encode(entries);
+        let at = catalogue.windows(old.len()).position(|bytes| bytes == old).unwrap();
+        let forged = [&catalogue[..at], &edit(entries), &catalogue[at + old.len()..]].concat();
+        refusal_of(AUDIT, |forgery| forgery.catalogue = forged)
+    };
+    let with_columns = |count| {
+        with_entries(&|table| {
+            let mut table = table.clone();
+            table.columns.resize(count, table.columns[1].clone());
+            wire::encode(&table)
+        })
+    };
+    let with_slots = |slots: Vec<Slot>| {
+        with_entries(&|Table { name, columns, primary_key, indexes, rules }| {
+            let index = (&indexes[0].name, "", Layout { slots: slots.clone() }, indexes[0].layout(Era::History));
+            wire::encode(&(name, columns, primary_key, vec![index; indexes.len()], rules))
+        })
+    };
+    let slot = |column| Slot { column: ColumnId(column), nullable: true, bytes_kept: None, summed: false };
+
+    let unsound = Rejection::from(Malformed("catalogue"));
+    assert_eq!(with_columns(128), Rejection::WrongRoot);
+    assert_eq!(with_columns(129), unsound);
+    assert_eq!(with_slots(vec![slot(2); 60_000]), unsound);
+    assert_eq!(with_slots(vec![slot(2), slot(7)]), unsound);
+    assert_ne!(with_slots(vec![slot(2), slot(6)]), unsound);
+}
