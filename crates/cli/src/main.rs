@@ -4,6 +4,7 @@ mod bench;
 mod cluster;
 mod demo;
 mod files;
+mod measure;
 mod serve;
 mod show;
 mod sql;
@@ -37,6 +38,8 @@ enum Command {
     Serve(serve::Args),
     /// Offer Openhand's work to a cluster, check the answers and measure the waits
     Bench(bench::Args),
+    /// Measure one server's database alone: its load, disk, blocks and replies
+    Measure(measure::Args),
 }
 
 fn main() -> ExitCode {
@@ -48,6 +51,7 @@ fn main() -> ExitCode {
         Command::Cluster(args) => cluster::run(args),
         Command::Serve(args) => serve::run(args),
         Command::Bench(args) => bench::run(args),
+        Command::Measure(args) => measure::run(args),
     };
     result.unwrap_or_else(|error| {
         if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {

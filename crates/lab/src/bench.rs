@@ -1,8 +1,9 @@
 //! The benchmark: Openhand's work, offered on schedule to a cluster of real servers through the real client.
 //!
 //! `load` makes the requests, `record` notes how each ended, `plain` checks a sample of the answers, and `report` sums
-//! up. `journal/benchmark.md` says why it measures as it does.
+//! up. `journal/benchmark.md` says why it measures as it does. [`Alone`] measures one database with no cluster.
 
+mod alone;
 mod load;
 mod plain;
 mod record;
@@ -11,6 +12,7 @@ mod schedule;
 mod spread;
 mod usage;
 
+pub use alone::{Alone, BLOCK_ROWS, Costs};
 pub use report::{ClassReport, Report, Requests, ServerCosts, WarmUp};
 pub use spread::Percentiles;
 

@@ -8,7 +8,7 @@ use std::{
     sync::Arc,
 };
 use troth_client::{Outcome, Phone, Selected, TooLarge};
-use troth_database::GenesisError;
+use troth_database::{Genesis, GenesisError};
 use troth_model::{Catalogue, Network, SecretKey};
 use troth_server::{Addresses, Plan};
 use troth_sql::{Command, Schema, SqlError};
@@ -55,22 +55,23 @@ pub fn found(
     servers: Vec<Addresses>,
     interrupt: &Interrupt,
 ) -> Result<Network, OpenhandError> {
-    const BATCH: u64 = 1 << 16;
     let plan = Plan { catalogue: catalogue(), members: MEMBERS, member_name: MEMBER_NAME.into(), servers };
-    troth_server::found(dir, plan, |genesis| {
-        let [funds, entries] =
-            ["funds", "entries"].map(|name| genesis.catalogue().find(name).expect("it is declared").0);
-        ledger.funds().try_for_each(|fund| genesis.insert(funds, fund.values()))?;
-        let rows = ledger.scale().rows;
-        for first in (0..rows).step_by(BATCH as usize) {
-            if interrupt.happened() {
-                return Err(OpenhandError::Interrupted);
-            }
-            let batch = (first..rows.min(first + BATCH)).into_par_iter().map(|id| ledger.entry(id).values());
-            batch.collect::<Vec<_>>().iter().try_for_each(|values| genesis.insert(entries, values))?;
+    troth_server::found(dir, plan, |genesis| fill(genesis, ledger, interrupt))
+}
+
+pub(crate) fn fill(genesis: &mut Genesis, ledger: &Ledger, interrupt: &Interrupt) -> Result<(), OpenhandError> {
+    const BATCH: u64 = 1 << 16;
+    let [funds, entries] = ["funds", "entries"].map(|name| genesis.catalogue().find(name).expect("it is declared").0);
+    ledger.funds().try_for_each(|fund| genesis.insert(funds, fund.values()))?;
+    let rows = ledger.scale().rows;
+    for first in (0..rows).step_by(BATCH as usize) {
+        if interrupt.happened() {
+            return Err(OpenhandError::Interrupted);
         }
-        Ok(())
-    })
+        let batch = (first..rows.min(first + BATCH)).into_par_iter().map(|id| ledger.entry(id).values());
+        batch.collect::<Vec<_>>().iter().try_for_each(|values| genesis.insert(entries, values))?;
+    }
+    Ok(())
 }
 
 pub async fn ask(phone: &Phone, sql: &str) -> Result<Selected, OpenhandError> {

@@ -49,18 +49,18 @@ impl Solo {
     }
 
     /// It starts at height 1, since the first state has no certificate.
-    pub fn found(
+    pub fn found<E: From<GenesisError>>(
         catalogue: Catalogue,
         store: Arc<dyn Store>,
         scratch: &Path,
         cache_bytes: u64,
-        rows: impl FnOnce(&mut Genesis) -> Result<(), GenesisError>,
-    ) -> Result<Self, GenesisError> {
+        rows: impl FnOnce(&mut Genesis) -> Result<(), E>,
+    ) -> Result<Self, E> {
         let mut genesis = Genesis::new(store.clone(), catalogue.clone(), scratch)?;
         (0..Self::MEMBERS).try_for_each(|member| genesis.add_key(member.into(), Self::key(member).public()))?;
         rows(&mut genesis)?;
         genesis.finish()?;
-        let (database, state) = Database::open(store, cache_bytes)?;
+        let (database, state) = Database::open(store, cache_bytes).map_err(GenesisError::from)?;
 
         let mut servers: Vec<_> = (0..Self::SERVERS).map(|n| SecretKey::from_seed([200 + n; 32])).collect();
         servers.sort_by_key(SecretKey::public);

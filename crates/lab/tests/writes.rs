@@ -150,7 +150,9 @@ fn a_transaction_applies_once_and_only_in_its_time() {
 fn a_restart_finds_the_last_save_and_reaches_the_same_root() {
     let folder = tempfile::tempdir().unwrap();
     let open = || Arc::new(DiskStore::open(folder.path()).unwrap());
-    let mut solo = Solo::found(Solo::new(SCHEMA).catalogue().clone(), open(), folder.path(), 0, |_| Ok(())).unwrap();
+    let mut solo =
+        Solo::found(Solo::new(SCHEMA).catalogue().clone(), open(), folder.path(), 0, |_| Ok::<_, GenesisError>(()))
+            .unwrap();
     let mut unsaved = Vec::new();
     for block in 0..30 {
         let rows: Vec<_> = (0..100).map(|n| format!("({}, 1, {})", n * 100 + block, n * block)).collect();
@@ -179,8 +181,10 @@ fn a_restart_finds_the_last_save_and_reaches_the_same_root() {
 #[test]
 fn an_abandoned_fork_stays_whole_after_its_rival_is_saved() {
     let catalogue = Solo::new(SCHEMA).catalogue().clone();
-    let mut solo =
-        Solo::found(catalogue, Arc::new(MemoryStore::default()), &std::env::temp_dir(), 0, |_| Ok(())).unwrap();
+    let mut solo = Solo::found(catalogue, Arc::new(MemoryStore::default()), &std::env::temp_dir(), 0, |_| {
+        Ok::<_, GenesisError>(())
+    })
+    .unwrap();
     solo.write(1, "INSERT INTO accounts (id, owner) VALUES (1, 1)");
     solo.database.save().unwrap();
     let (header, later) = (solo.header().clone(), solo.header().time.after(Duration::from_secs(1)));
