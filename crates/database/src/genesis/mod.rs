@@ -123,6 +123,7 @@ impl Genesis {
     }
 
     /// Builds and saves the state. The store holds no state unless this succeeds.
+    /// It waits for rayon's threads, so it must not be called from one.
     pub fn finish(mut self) -> Result<State, GenesisError> {
         self.sort_held(false)?;
         let (genesis, done, mut roots) = (&self, &AtomicU64::new(0), Vec::new());

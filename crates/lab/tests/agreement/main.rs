@@ -21,16 +21,15 @@ mod values;
 mod write;
 
 use coverage::Coverage;
-use rayon::prelude::*;
+use std::{iter, ops::Range, panic, sync::Mutex, thread};
 
 const QUERIES_IN_CI: u64 = 3000;
+const CASES_AT_ONCE: usize = 8;
 
 #[test]
 fn answers_and_rejections_agree_with_sqlite() {
     let (first, queries) = (setting("TROTH_SEED", 0), setting("TROTH_QUERIES", QUERIES_IN_CI));
-    let seeds = Vec::from_iter(first..first + queries.div_ceil(case::QUERIES));
-    let run = |&seed: &u64| std::panic::catch_unwind(|| case::run(seed)).map_err(|_| seed);
-    let cases: Vec<_> = seeds.par_iter().with_max_len(1).map(run).collect();
+    let cases = run_cases(first..first + queries.div_ceil(case::QUERIES));
 
     let coverage: Coverage = cases.iter().flatten().sum();
     println!("{coverage}");
@@ -41,6 +40,17 @@ fn answers_and_rejections_agree_with_sqlite() {
     if queries >= QUERIES_IN_CI {
         coverage.assert_nothing_was_missed();
     }
+}
+
+/// Each case's coverage, or its seed if it failed. They stay off rayon's threads, which a founding waits for.
+fn run_cases(seeds: Range<u64>) -> Vec<Result<Coverage, u64>> {
+    let seeds = Mutex::new(seeds);
+    let run = |seed| panic::catch_unwind(|| case::run(seed)).map_err(|_| seed);
+    let work = || iter::from_fn(|| seeds.lock().unwrap().next()).map(run).collect::<Vec<_>>();
+    thread::scope(|scope| {
+        let workers = [(); CASES_AT_ONCE].map(|()| scope.spawn(work));
+        workers.into_iter().flat_map(|worker| worker.join().unwrap()).collect()
+    })
 }
 
 fn setting(name: &str, default: u64) -> u64 {
