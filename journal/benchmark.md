@@ -35,6 +35,7 @@ run exactly, also give its seed, sizes and rates, which every report states.
 - **The real client.** 50,000 phones ask and 50,000 write, each with its own floor and its own server. The wait includes
   parsing the SQL and verifying the proof; for a write, signing and verifying the receipt.
 - **The load's own lateness is reported**, with its CPU. If lateness is most of the wait, the run measured the load machine.
+- **Waiting requests are bounded**, by 32,768 of a kind or by the sockets allowed. One more fails at once, and is counted.
 - **The warm-up is reported apart**, with its failures. The servers' CPU covers the measured seconds only.
 
 ## Right answers
@@ -42,6 +43,11 @@ The verifier shares its one rule with the prover, so a mistake in that rule woul
 therefore compared with plain loops over the generated rows, to which the confirmed writes are applied by the heights of
 their receipts. SQLite was not tried here: it would have to hold every row, where the loops make one parallel pass and
 keep only the rows asked about. An answer that differs while a write to its rows has no known outcome is `undecided`.
+
+## Other machines
+`troth bench --found DIR --server HOST,... --seed N --rows N` founds a network with the generated rows, and
+`troth bench --network FILE --keys DIR` with the same seed and rows loads it. The plain database knows only the writes of
+its own run, so a network that has been written to is refused. For the same reason there is one load machine.
 
 ## What it does not measure
 - The phones share open connections and one cache of checked certificates, and are not throttled. A real phone also pays

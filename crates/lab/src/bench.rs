@@ -116,10 +116,8 @@ fn run(
     pids: &[u32],
     interrupt: &Interrupt,
 ) -> Result<(Report, Usage), BenchError> {
-    // Each request in flight holds a socket, and the usual limit is 1,024.
-    rlimit::increase_nofile_limit(u64::MAX)?;
     let (runtime, ledger) = (Runtime::new()?, Arc::new(ledger));
-    let crowd = Crowd::new(ledger.clone(), load.clone(), &Servers::new(network)?, keys);
+    let crowd = Crowd::new(ledger.clone(), load.clone(), &Servers::new(network)?, keys)?;
     let (start, window) = (crowd.start(), load.window());
     let meter = |moment: Instant| {
         while Instant::now() < moment && !interrupt.happened() {

@@ -13,6 +13,7 @@ use crate::{
 };
 use parking_lot::Mutex;
 use std::{
+    io,
     sync::Arc,
     thread,
     time::{Duration, Instant},
@@ -25,8 +26,8 @@ const PHONES: usize = 50_000;
 /// How many answers are kept to be compared with the plain database.
 const SAMPLES: u64 = 1_000;
 /// A request holds a socket. Beyond this many of a kind, one fails at once, so that overload cannot exhaust the machine.
-const IN_FLIGHT_MAX: usize = 8_192;
-const OVERFLOW: &str = "too many requests were waiting already";
+const IN_FLIGHT_MAX: u64 = 32_768;
+const OVERFLOW: &str = "the load had too many requests waiting already: the servers are behind, or `ulimit -n` is low";
 
 pub struct Crowd {
     ledger: Arc<Ledger>,
@@ -34,17 +35,21 @@ pub struct Crowd {
     keys: Keys,
     donors: Vec<Phone>,
     staff: Vec<Phone>,
+    in_flight_max: usize,
     start: Instant,
     record: Mutex<Record>,
 }
 
 impl Crowd {
     /// The run's clock starts now.
-    pub fn new(ledger: Arc<Ledger>, load: Load, servers: &Servers, keys: Keys) -> Arc<Self> {
+    pub fn new(ledger: Arc<Ledger>, load: Load, servers: &Servers, keys: Keys) -> io::Result<Arc<Self>> {
+        // The usual limit is 1,024 sockets. A tenth are kept back for requests that also go to a second server.
+        let sockets = rlimit::increase_nofile_limit(u64::MAX)? / 10 * 9;
+        let in_flight_max = IN_FLIGHT_MAX.min(sockets / 2) as usize;
         let phones = || (0..PHONES).map(|_| Phone::new(servers, Limits::default())).collect();
         let (donors, staff) = (phones(), phones());
         let record = Mutex::new(Record { window: load.window(), ..Record::default() });
-        Arc::new(Self { ledger, load, keys, donors, staff, start: Instant::now(), record })
+        Ok(Arc::new(Self { ledger, load, keys, donors, staff, in_flight_max, start: Instant::now(), record }))
     }
 
     pub fn start(&self) -> Instant {
@@ -75,7 +80,7 @@ impl Crowd {
         let schedule = arrivals(self.ledger.seed(), stream, per_s).take_while(|&due| due < self.load.window().end);
         for (n, due) in (0..).zip(schedule).take_while(|_| !interrupt.happened()) {
             sleep_until(self.start + due);
-            let request = request(self.clone(), Turn { n, due, has_room: in_flight() < IN_FLIGHT_MAX });
+            let request = request(self.clone(), Turn { n, due, has_room: in_flight() < self.in_flight_max });
             let ticket = ticket.clone();
             runtime.spawn(async move { (request.await, drop(ticket)) });
         }

@@ -131,7 +131,7 @@ impl Requests {
 impl ClassReport {
     fn of(class: Class, record: &ClassRecord) -> Self {
         let (median, tail) = (record.share_of_p50_limit.percentiles().p50, record.share_of_p99_limit.percentiles().p99);
-        let (requests, bytes) = (Requests::of(&record.wait_ms), record.bytes.percentiles());
+        let (requests, bytes) = (Requests::of(&record.wait_ms), record.bytes.percentiles().rounded());
         Self { class, requests, bytes, share_of_byte_limit: median.max(tail) }
     }
 }

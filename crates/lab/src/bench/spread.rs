@@ -52,6 +52,12 @@ impl Spread {
     }
 }
 
+impl Percentiles {
+    pub(super) fn rounded(self) -> Self {
+        Self { p50: self.p50.round(), p99: self.p99.round(), worst: self.worst.round() }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
