@@ -104,3 +104,16 @@ The engine's only memory of its votes is its journal. A node restored from a sna
 
 Other jobs shared the machine, so p99 is noisy. Runs lasted a minute or two. No node lied, and changes of epoch,
 pruning and the simulator were not tried.
+
+## Learnt while building the server
+
+- **A body must be checked when it is decoded.** The engine trusts any block whose digest was certified, and the digest
+  covers only our header.
+- **A block dated ahead could cost the next leader its turn.** Half a second of allowed skew and 250 ms of pacing make up
+  its whole timeout. So a leader never waits longer than one interval, and dates its block just after the parent.
+- **The engine reports a failed write by panicking** (measured, with a limit on the size of files). The server turns that
+  into an error and exit code 1, and carries on after a restart. A port in use is a panic too (read), so we try it first.
+- **The simulator has one disk for all servers**, so the engine's files carry the server's number. Tokio's `watch`
+  channel and its `select!` without `biased` draw their own random numbers (recalled), so the core uses neither.
+- **The guard against an old disk is not built yet.** A server whose `data/` is missing refuses to start, but one restored
+  from an old copy can vote twice, and then counts as one of the three faults.

@@ -2,7 +2,7 @@
 //!
 //! The server that a phone chose sends its transaction to all the others, once, and nobody passes it further. Gossip
 //! may be lost: that server still holds the transaction, and leads in its turn. Each server checks the signature as it
-//! arrives, so that there is little left to check when a block must be voted on.
+//! arrives, so that there is little left to check when a block must be voted on. See `journal/pending-transactions.md`.
 
 use commonware_p2p::{Receiver, Recipients, Sender};
 use futures::FutureExt;
