@@ -172,7 +172,7 @@ impl Case {
             }
             self.solo.budget = if is_stingy { self.small_budget() } else { Budget::DEFAULT };
             match answer.accept(self.solo.ask(&self.over_the_wire(query))) {
-                Err(AnswerError::TooLarge(_)) if small_memory.is_some() => return None,
+                Err(AnswerError::TooLarge(_)) if small_memory.is_some() && !select.streams => return None,
                 accepted => accepted.expect("the answer is within the phone's budget"),
             }
             rows.extend(answer.take_rows());

@@ -10,7 +10,7 @@ use crate::{
 };
 use troth_lab::Solo;
 
-/// A join on very many equal values has millions of rows, which a phone rightly refuses. These joins stay smaller.
+/// A join on very many equal values has millions of rows, too many to compare. Phones with little memory stand in for that.
 const JOINED_ROWS_MAX: i64 = 6000;
 
 pub struct Sources<'a> {

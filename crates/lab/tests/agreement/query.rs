@@ -16,6 +16,8 @@ pub struct Select {
     pub height: i64,
     pub offset: usize,
     pub limit: Option<usize>,
+    /// Whether it hands over one table's rows as they come, so that any memory is enough.
+    pub streams: bool,
 }
 
 impl<'a> Author<'a> {
@@ -28,7 +30,8 @@ impl<'a> Author<'a> {
         let filter = Sql::clause("WHERE", [Sql::join(filter, " AND ")]);
 
         let (mut outputs, mut sortable, mut grouping, mut star) = (Vec::new(), Vec::new(), Sql::default(), 0);
-        if dice.percent(35) {
+        let is_grouped = dice.percent(35);
+        if is_grouped {
             (outputs, sortable, grouping) = self.groups(&columns(), &columns());
         } else {
             if let Some(declared) = sources.star.clone().filter(|_| dice.percent(30)) {
@@ -45,7 +48,8 @@ impl<'a> Author<'a> {
         }
         let sorts = dice.some_of(0..=3, sortable);
         let order = Sql::clause("ORDER BY", sorts.iter().map(|sort| self.sort(sort, &outputs, star)));
-        if dice.percent(15) {
+        let has_windows = dice.percent(15);
+        if has_windows {
             self.used.note(Feature::Window);
             let totalled = outputs.clone();
             outputs.extend(dice.several(1..=2, || self.aggregate(dice.pick(&totalled), true)));
@@ -66,7 +70,10 @@ impl<'a> Author<'a> {
         let with_keys = Sql::join(outputs.iter().chain(&sorts).map(|term| term.sql.clone()), ", ").sqlite;
         let list = Sql { troth: shown, sqlite: with_keys };
         let sql = both!("SELECT {distinct}{} FROM {}{}{}{}", list, sources.sql, filter, grouping, order);
+        let is_scanned = |sort: &Term| all_columns.iter().any(|one| one.sql == sort.sql);
+        let keeps_rows = is_grouped || has_windows || !distinct.is_empty() || !page.is_empty();
         Select {
+            streams: !keeps_rows && sources.columns.len() == 1 && sorts.iter().all(is_scanned),
             sql: Sql { troth: sql.troth + &page, sqlite: format!("{} {}", sources.with, sql.sqlite) },
             kinds: outputs.iter().map(|output| output.kind).collect(),
             height: sources.height,

@@ -139,7 +139,7 @@ fn past_its_budget_an_answer_is_refused_and_shows_no_part() {
     for (sql, refusal) in [
         ("SELECT * FROM entries ORDER BY -amount", &too_large),
         ("SELECT memo, at, count(*) FROM entries GROUP BY 1, 2", &too_large),
-        ("SELECT count(*) FROM entries a JOIN entries b ON a.charity = b.charity WHERE a.id <> b.id", &too_large),
+        ("SELECT count(*) FROM entries a JOIN entries b ON a.charity = b.charity WHERE a.id <> b.id", &too_costly),
         ("SELECT count(*) FROM entries WHERE memo LIKE '%9'", &too_costly),
     ] {
         let mut answer = solo.answer(sql, AnswerBudget { memory_bytes: 100_000, proof_bytes: 200_000 });
@@ -150,6 +150,15 @@ fn past_its_budget_an_answer_is_refused_and_shows_no_part() {
         };
         assert_eq!((&error, answer.take_rows().len(), answer.next_query().is_some()), (refusal, 0, true), "{sql}");
     }
+}
+
+#[test]
+fn a_join_on_very_many_equal_values_is_answered_in_parts() {
+    let solo = ledger();
+    let pairs = "FROM entries a JOIN entries b ON a.charity = b.charity WHERE a.id < 400 AND b.id < 400";
+    assert_eq!(solo.select(&format!("SELECT a.id, b.id {pairs}")).rows.len(), 400 * 400);
+    let dearest = solo.select(&format!("SELECT a.id, b.id {pairs} ORDER BY a.id + 2 * b.id DESC LIMIT 2"));
+    assert_eq!(shown(&dearest.rows), "399 399; 398 399");
 }
 
 #[test]

@@ -28,8 +28,14 @@ impl Batch {
         Batch { source, matched: vec![false; rows.len()], rows, ends: Vec::new() }
     }
 
-    /// Joins the batch with one piece of its table.
-    pub fn meet(&mut self, mut piece: Piece, plan: &Plan, budget: AnswerBudget) -> Result<Vec<Row>, AnswerError> {
+    /// Joins the batch with one piece of its table. Whatever of the batch needs more pieces goes back to `waiting`.
+    pub fn meet(
+        mut self,
+        mut piece: Piece,
+        plan: &Plan,
+        budget: AnswerBudget,
+        waiting: &mut Vec<Batch>,
+    ) -> Result<Vec<Row>, AnswerError> {
         let (source, end) = (&plan.sources[self.source], piece.end.take());
         let partners = Row::all_of(piece, source);
         let mut by_key = BTreeMap::<_, Vec<&Row>>::new();
@@ -40,12 +46,18 @@ impl Batch {
 
         let (mut joined, mut joined_bytes) = (Vec::new(), 0usize);
         let bytes_in_hand = self.rows.iter().chain(&partners).map(Row::bytes).sum();
-        for (row, matched) in self.rows.iter().zip(&mut self.matched) {
+        for n in 0..self.rows.len() {
+            // A row is copied for each of its partners, which can multiply far beyond the size of the reply.
+            // The rows that there is no room for will ask for this piece again.
+            if joined_bytes.saturating_sub(bytes_in_hand) > budget.memory_bytes / 4 {
+                waiting.push(self.split_off(n));
+                break;
+            }
+            let (row, matched) = (&self.rows[n], &mut self.matched[n]);
             let key = key(row, source.join.keys.iter().map(|&(_, slot)| slot));
             let pairs =
                 key.and_then(|key| by_key.get(&key)).into_iter().flatten().map(|partner| row.beside(partner, source));
             for pair in pairs.filter(|pair| source.join.on.holds(&pair.values)) {
-                // A row is copied for each of its partners, which can multiply far beyond the size of the reply.
                 joined_bytes += pair.bytes();
                 budget.allow_memory(joined_bytes.saturating_sub(bytes_in_hand))?;
                 *matched = true;
@@ -59,6 +71,7 @@ impl Batch {
         if let Some(end) = end {
             self.ends.retain(|earlier| !end.passes(earlier));
             self.ends.push(end);
+            waiting.push(self);
         }
         Ok(joined)
     }
@@ -68,9 +81,8 @@ impl Batch {
         followed_by_links(Scan { after: self.ends.clone(), ..scan }, self.source, &self.rows, plan)
     }
 
-    fn halve(&mut self) -> Batch {
-        let half = self.rows.len() / 2;
-        let (rows, matched) = (self.rows.split_off(half), self.matched.split_off(half));
+    fn split_off(&mut self, at: usize) -> Batch {
+        let (rows, matched) = (self.rows.split_off(at), self.matched.split_off(at));
         Batch { source: self.source, rows, matched, ends: self.ends.clone() }
     }
 }
@@ -82,7 +94,7 @@ pub fn scans_for_last(waiting: &mut Vec<Batch>, plan: &Plan) -> Vec<Scan> {
         if batch.rows.len() == 1 || wire::encode(&scans).len() <= Request::BYTES_MAX * 3 / 4 {
             return scans;
         }
-        let half = batch.halve();
+        let half = batch.split_off(batch.rows.len() / 2);
         waiting.push(half);
     }
     Vec::new()

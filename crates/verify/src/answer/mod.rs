@@ -163,24 +163,17 @@ impl Answer {
 
     /// Takes rows through as many tables as the reply has pieces for, and returns those that came through all.
     fn join(&mut self, pieces: Vec<Piece>) -> Result<Vec<Row>, AnswerError> {
-        let mut finished = Vec::new();
         for piece in pieces {
             let (source, rows) = match self.waiting.pop() {
                 None => (0, self.reader.read(piece, &self.plan, self.budget)),
-                Some(mut batch) => {
-                    let (source, is_last) = (batch.source, piece.end.is_none());
-                    let rows = batch.meet(piece, &self.plan, self.budget)?;
-                    self.waiting.extend((!is_last).then_some(batch));
-                    (source, rows)
-                }
+                Some(batch) => (batch.source, batch.meet(piece, &self.plan, self.budget, &mut self.waiting)?),
             };
             if rows.is_empty() || source + 1 == self.plan.sources.len() {
-                finished = rows;
-                break;
+                return Ok(rows);
             }
             self.waiting.push(Batch::new(source + 1, rows));
         }
-        Ok(finished)
+        Ok(Vec::new())
     }
 
     /// Filters, groups, sorts and shows joined rows.
