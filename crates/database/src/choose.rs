@@ -62,6 +62,9 @@ fn cost(shape: &Shape, root: &Summary, all_rows: f64, scan: &Scan, conjuncts: &[
     }
 
     let layout = shape.layout();
+    // Even where the key does not help, bounds rule out most subtrees if the rows wanted are rare.
+    let summarised = conjuncts.iter().filter(|part| tests_only(part, &|column| layout.slot(column).is_some())).count();
+    let cost = cost / (1.0 + summarised as f64 / 8.0);
     let first_sort = scan.rows.as_ref().filter(|rows| rows.limit.is_some()).and_then(|rows| rows.order.0.first());
     match first_sort {
         _ if !is_prunable(layout, scan, conjuncts) => cost,

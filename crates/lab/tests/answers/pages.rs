@@ -92,6 +92,18 @@ fn rows_are_handed_over_as_they_come() {
 }
 
 #[test]
+fn where_no_key_suits_an_index_that_summarises_the_column_is_chosen() {
+    let mut solo = ledger();
+    commit(&mut solo, 0, "UPDATE entries SET amount = -1 WHERE id IN (7, 4000)");
+    // Funds now seem too many to look into one by one.
+    commit(&mut solo, 0, "UPDATE entries SET fund = 1000000 WHERE id = 0");
+    for sql in ["SELECT id FROM entries WHERE amount < 0", "SELECT id FROM entries WHERE amount < 0 AND memo <> ''"] {
+        let reversals = solo.select(sql);
+        assert!(reversals.rows.len() == 2 && reversals.bytes < 4000, "{sql}: {} bytes", reversals.bytes);
+    }
+}
+
+#[test]
 fn summaries_answer_in_one_small_reply() {
     let solo = ledger();
     for (sql, bytes_max) in [
