@@ -3,13 +3,16 @@
 //! - A [`Forgery`] is any reply, taken apart so that it can be edited.
 //! - An [`Insider`] knows every row, as a server does. It can prove a query in any way it likes, and knows the truth.
 //! - [`specimen`] is a small database and a set of questions to try them on.
+//! - A [`Whim`] makes up queries and lies about that database.
 
 mod insider;
 mod pruned;
 pub mod specimen;
+mod whim;
 
 pub use insider::Insider;
 pub use pruned::{Node, Pruned};
+pub use whim::Whim;
 
 use troth_model::{
     Catalogue, Era, Header, Malformed, Moment, Query, Reply, Scan, TrieId, Versions,

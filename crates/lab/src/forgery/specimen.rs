@@ -84,6 +84,6 @@ pub fn query(solo: &Solo, sql: &str) -> Query {
     answer(solo, sql, AnswerBudget::default()).next_query().expect("it takes a reply").clone()
 }
 
-fn spelt_out(sql: &str) -> String {
+pub fn spelt_out(sql: &str) -> String {
     sql.replace("LONG", &"z".repeat(64))
 }

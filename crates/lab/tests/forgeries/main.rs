@@ -1,6 +1,8 @@
 //! Lies that a phone must refuse. [`Insider::check`] also fails a test if one is believed.
 
 mod costly;
+mod every;
+mod named;
 mod plain;
 
 use std::sync::LazyLock;
