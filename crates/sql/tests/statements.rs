@@ -95,6 +95,25 @@ fn a_page_and_its_total_are_one_scan() {
 }
 
 #[test]
+fn a_condition_on_columns_and_constants_goes_into_the_scan_in_a_form_that_prunes() {
+    let mut schema = Schema::new();
+    schema.read("CREATE TABLE t (id BIGINT PRIMARY KEY, open BOOLEAN, s TEXT, at TIMESTAMPTZ)").unwrap();
+    let catalogue = schema.finish();
+    for condition in [
+        "NOT open OR NULL OR false",
+        "s NOT LIKE 'a%' AND s IS NOT NULL",
+        "id NOT IN (1, 2) AND id < 99999999999999999999",
+        "month(at) IN ('2026-01-01', '2026-03-01') AND '2026-02-01' <> week(at)",
+        "height(_since) > 7 OR height(_until) <= 9",
+    ] {
+        let command = parse(&format!("SELECT * FROM t WHERE {condition}"), &[], &catalogue);
+        let Ok(Command::Select(plan)) = command else { panic!("{condition}: {command:?}") };
+        assert_eq!(plan.filter, Formula::TRUE, "{condition}");
+        assert!(!format!("{:?}", plan.sources[0].scan.condition).contains("Formula"), "{condition}");
+    }
+}
+
+#[test]
 fn a_join_starts_from_the_table_that_is_pinned_down() {
     let order = |text: &str| plan(text).sources.into_iter().map(|source| source.name).collect::<Vec<_>>();
     let join = "SELECT * FROM entries e JOIN funds f ON f.id = e.fund";

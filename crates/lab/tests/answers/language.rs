@@ -63,6 +63,14 @@ fn conditions_treat_null_as_sql_does() {
 }
 
 #[test]
+fn an_update_may_flip_a_boolean_or_round_a_time_down() {
+    let mut solo = ledger();
+    commit(&mut solo, 0, "UPDATE pots SET open = NOT open; UPDATE gifts SET at = month(at) WHERE id < 3");
+    expect(&mut solo, "SELECT open FROM pots ORDER BY id", "false; true; -; false");
+    expect(&mut solo, "SELECT at FROM gifts ORDER BY id LIMIT 3", "2026-01-01; 2026-02-01; 2026-02-14");
+}
+
+#[test]
 fn columns_are_chosen_named_and_computed() {
     let mut solo = ledger();
     let sql = "SELECT *, -amount / 3 AS third, abs(g.amount), at + 86400 FROM gifts g WHERE id = 3";
@@ -149,6 +157,7 @@ fn tables_are_joined_on_equal_columns() {
     expect(&mut solo, &gifts("LEFT JOIN pots p ON p.id = g.pot AND g.amount IS NULL"), "7 -; 6 -; 5 -; 4 wells");
     expect(&mut solo, &gifts("LEFT JOIN pots p ON p.id = g.pot WHERE p.open"), "6 water; 2 water; 1 water");
     expect(&mut solo, &gifts("LEFT JOIN pots p ON p.id = g.pot WHERE p.id IS NULL"), "7 -; 5 -");
+    expect(&mut solo, &gifts("LEFT JOIN pots p ON p.id = g.pot WHERE g.amount = 100"), "7 -; 1 water");
     expect(&mut solo, &gifts("JOIN pots p ON p.id = g.pot WHERE p.name = 'water'"), "6 water; 2 water; 1 water");
     expect(
         &mut solo,
