@@ -84,7 +84,7 @@ impl Client {
         // A phone whose clock is slow would otherwise sign what has already expired.
         let latest = self.memory.newest.as_ref().map_or(now.wall, |newest| newest.header().time.max(now.wall));
         let transaction =
-            Transaction { signer: key.public(), salt, expiry: latest.after(TRANSACTION_LIFE), statements };
+            Transaction { signer: key.public(), salt, expiry: latest.after(TRANSACTION_LIFE), reads: None, statements };
         let signed = transaction.sign(self.certifier.trust().id(), key);
         match signed.bytes().len() {
             bytes if bytes > SignedTransaction::BYTES_MAX => Err(TooLarge { bytes }),

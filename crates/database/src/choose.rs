@@ -6,7 +6,8 @@
 
 use crate::State;
 use troth_model::{
-    Cell, ColumnId, Comparison, Condition, Era, KeyPart, Layout, Period, Scan, Summary, Term, Value, wire::Reader,
+    Cell, ColumnId, Comparison, Condition, Era, Figure, KeyPart, Layout, Order, Period, Rows, Scan, Summary, TableId,
+    Term, Totals, Value, wire::Reader,
 };
 use troth_trie::Shape;
 
@@ -31,6 +32,13 @@ pub fn index(state: &State, scan: &Scan, implied: &Condition) -> u8 {
         }
     }
     best.1
+}
+
+/// The same for execution, which wants the rows that meet `condition`, or else a figure about them.
+pub fn index_to_search(state: &State, table: TableId, condition: &Condition, figure: Option<&Figure>) -> u8 {
+    let rows = figure.is_none().then(|| Rows { order: Order(Vec::new()), limit: None });
+    let totals = figure.map(|figure| Totals { group_by: Vec::new(), measures: Vec::from_iter(figure.measure) });
+    index(state, &Scan { rows, totals, ..Scan::new(table, Condition::TRUE) }, condition)
 }
 
 /// Follows the key for as long as its parts narrow the search by more than they scatter it.

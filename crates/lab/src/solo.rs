@@ -109,7 +109,7 @@ impl Solo {
     pub fn sign(&mut self, key: &SecretKey, statements: Vec<Statement>) -> SignedTransaction {
         self.salt += 1;
         let (salt, expiry) = (self.salt.to_be_bytes(), self.header.time.after(Duration::from_secs(60)));
-        Transaction { signer: key.public(), salt, expiry, statements }.sign(self.network.id, key)
+        Transaction { signer: key.public(), salt, expiry, reads: None, statements }.sign(self.network.id, key)
     }
 
     /// Makes and certifies a block. Returns the candidates that it could not include.

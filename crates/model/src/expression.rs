@@ -37,11 +37,20 @@ pub struct Undefined;
 
 impl Expression {
     pub fn evaluate<'a>(&'a self, row: &[Cell<'a>]) -> Result<Scalar<'a>, Undefined> {
+        self.evaluate_with(&|column| row::cell(row, column).into())
+    }
+
+    pub(crate) fn evaluate_with<'a>(
+        &'a self,
+        columns: &impl Fn(ColumnId) -> Scalar<'a>,
+    ) -> Result<Scalar<'a>, Undefined> {
         match self {
-            Self::Column(column) => Ok(row::cell(row, *column).into()),
+            Self::Column(column) => Ok(columns(*column)),
             Self::Value(value) => Ok(value.cell().into()),
-            Self::Arithmetic(operator, left, right) => operator.apply(left.evaluate(row)?, right.evaluate(row)?),
-            Self::StartOf(period, time) => match time.evaluate(row)?.cell()? {
+            Self::Arithmetic(operator, left, right) => {
+                operator.apply(left.evaluate_with(columns)?, right.evaluate_with(columns)?)
+            }
+            Self::StartOf(period, time) => match time.evaluate_with(columns)?.cell()? {
                 Cell::Null => Ok(Scalar::Null),
                 Cell::Int(seconds) => Ok(Scalar::Int(period.start(seconds).into())),
                 Cell::Bytes(_) => Err(Undefined),

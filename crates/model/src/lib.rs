@@ -9,6 +9,7 @@
 //! Nothing here does I/O or reads a clock.
 
 mod catalogue;
+mod claim;
 mod condition;
 mod datum;
 mod demand;
@@ -23,6 +24,7 @@ mod network;
 mod order;
 pub mod proof;
 mod query;
+mod reads;
 mod receipt;
 pub mod row;
 pub mod seal;
@@ -39,6 +41,7 @@ mod version;
 pub mod wire;
 
 pub use catalogue::{Catalogue, Era, TableId, TrieId};
+pub use claim::{Balance, Claim, Figure, Guard};
 pub use condition::{Comparison, Condition};
 pub use datum::Datum;
 pub use demand::{Demand, Need, Place};
@@ -51,6 +54,7 @@ pub use message::{FORMAT, Reply, Request, Submission};
 pub use network::{Committee, Founding, Network, ServerAddress};
 pub use order::{Cursor, Order, Rank, Sort};
 pub use query::{Link, Moment, Query, Rows, Scan, Versions};
+pub use reads::{Range, Reads};
 pub use receipt::{Ending, Receipt};
 pub use signing::{BadKey, PublicKey, SecretKey, Signature};
 pub use summary::{Bounds, Layout, Slot, Summary};

@@ -33,6 +33,8 @@ pub mod keys {
     pub const TABLE: TableId = TableId(2);
     pub const KEY: ColumnId = ColumnId(2);
     pub const MEMBER: ColumnId = ColumnId(3);
+    /// Whose phone holds the key. NULL for the member's own.
+    pub const STAFF: ColumnId = ColumnId(4);
 }
 
 pub fn tables() -> Vec<Table> {
@@ -59,7 +61,8 @@ pub fn tables() -> Vec<Table> {
     let mut headers = table("headers", [integer("height"), integer("time_ms"), bytes("header")]);
     headers.set_primary_key(&[headers::HEIGHT], &[headers::TIME_MS]);
 
-    let mut keys = table("keys", [bytes("key"), integer("member")]);
+    let mut keys =
+        table("keys", [bytes("key"), integer("member"), Column::optional("staff", Type::Text { chars_max: None })]);
     keys.set_primary_key(&[keys::KEY], &[]);
 
     vec![receipts, headers, keys]

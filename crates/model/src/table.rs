@@ -1,6 +1,6 @@
 //! A table: its columns, its indexes and the rules for writing to it.
 
-use crate::{Condition, Era, Layout, Slot, TableId, Type, Value};
+use crate::{Balance, Condition, Era, Layout, Slot, TableId, Type, Value};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// A column's place in a row. Every row starts with the two hidden columns that hold its version.
@@ -68,8 +68,10 @@ pub enum RuleKind {
     Check(Condition),
     /// No two rows agree in all these columns, unless one is NULL. An index should start with them.
     Unique(Vec<ColumnId>),
-    /// Unless one is NULL, these columns hold the primary key of a row of `parent`.
-    References { columns: Vec<ColumnId>, parent: TableId },
+    /// Unless one is NULL, some row of `parent` holds the same in `parent_columns`, which should include a key of it.
+    References { columns: Vec<ColumnId>, parent: TableId, parent_columns: Vec<ColumnId> },
+    /// An index should start with the columns that it groups by, and summarise those that its figures use.
+    Balance(Balance),
 }
 
 impl Column {

@@ -1,8 +1,8 @@
 //! What a member signs to change the tables.
 
 use crate::{
-    ColumnId, Condition, Domain, Expression, Hash, Malformed, PublicKey, SecretKey, Signature, TableId, Timestamp,
-    Value, digest,
+    ColumnId, Condition, Domain, Expression, Guard, Hash, Malformed, PublicKey, Reads, SecretKey, Signature, TableId,
+    Timestamp, Value, digest,
     wire::{self, Reader},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -15,6 +15,8 @@ pub struct Transaction {
     pub salt: [u8; 16],
     /// No block dated after this may include it.
     pub expiry: Timestamp,
+    /// What it read before it decided what to write. Without reads it cannot conflict.
+    pub reads: Option<Reads>,
     /// All take effect, or none.
     pub statements: Vec<Statement>,
 }
@@ -34,6 +36,16 @@ pub enum Statement {
     Delete {
         table: TableId,
         condition: Condition,
+    },
+    Guard(Guard),
+    /// Lets a key write for the signer's member. `name` says whose it is.
+    Authorise {
+        key: PublicKey,
+        name: String,
+    },
+    /// From the next transaction on, no block may include one that this key signed.
+    Revoke {
+        key: PublicKey,
     },
 }
 

@@ -102,8 +102,14 @@ pub mod tests {
 
     pub fn transaction(expiry: u64) -> SignedTransaction {
         let key = SecretKey::from_seed([7; 32]);
-        Transaction { signer: key.public(), salt: [0; 16], expiry: Timestamp(expiry), statements: Vec::new() }
-            .sign(Hash::default(), &key)
+        Transaction {
+            signer: key.public(),
+            salt: [0; 16],
+            expiry: Timestamp(expiry),
+            reads: None,
+            statements: Vec::new(),
+        }
+        .sign(Hash::default(), &key)
     }
 
     /// The same transaction, with a bad signature.

@@ -90,7 +90,8 @@ impl Fixture {
 
     fn sign(&self, key: &SecretKey, life_ms: i64) -> SignedTransaction {
         let expiry = Timestamp((UNIX_EPOCH.elapsed().unwrap().as_millis() as i64 + life_ms) as u64);
-        Transaction { signer: key.public(), salt: [0; 16], expiry, statements: Vec::new() }.sign(self.network.id, key)
+        Transaction { signer: key.public(), salt: [0; 16], expiry, reads: None, statements: Vec::new() }
+            .sign(self.network.id, key)
     }
 
     fn request(&self, transaction: &SignedTransaction, floor: Height) -> Request {

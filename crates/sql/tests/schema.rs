@@ -69,6 +69,7 @@ fn postgresql_is_read_as_people_write_it() {
         [("books_pkey", ""), ("books_order_added_idx", r#""order", year(added)"#), ("one_cover", "cover")]
     );
     let references = |names: &[&str], parent: TableId| RuleKind::References {
+        parent_columns: catalogue.table(parent).unwrap().primary_key.clone(),
         columns: names.iter().map(|name| books.column(name).unwrap()).collect::<Vec<ColumnId>>(),
         parent,
     };

@@ -57,9 +57,15 @@ fn rule(rule: &Rule, table: &Table, catalogue: &Catalogue) -> String {
         RuleKind::OwnedBy(column) => format!("a member writes only rows whose {} is its own", names(table, &[*column])),
         RuleKind::Check(_) => "a CHECK on each row".into(),
         RuleKind::Unique(columns) => format!("UNIQUE ({})", names(table, columns)),
-        RuleKind::References { columns, parent } => {
-            let parent = catalogue.table(*parent).map_or("", |parent| &parent.name);
-            format!("FOREIGN KEY ({}) REFERENCES {parent}", names(table, columns))
+        RuleKind::Balance(balance) => format!("CHECK over the sums of each ({})", names(table, &balance.group_by)),
+        RuleKind::References { columns, parent, parent_columns } => {
+            let parent = &catalogue.tables()[usize::from(parent.0)];
+            format!(
+                "FOREIGN KEY ({}) REFERENCES {} ({})",
+                names(table, columns),
+                parent.name,
+                names(parent, parent_columns)
+            )
         }
     }
 }

@@ -85,7 +85,8 @@ async fn a_transaction_that_comes_too_late_is_proven_to_have_expired() {
     site.sql(&payment(1, 1, 7, 10)).expect("committed");
     site.sql(&payment(2, 1, 7, 10)).expect("committed");
 
-    let late = Transaction { signer: key.public(), salt: [0; 16], expiry, statements: raise_budget(&site) };
+    let late =
+        Transaction { signer: key.public(), salt: [0; 16], expiry, reads: None, statements: raise_budget(&site) };
     let outcome = site.phone().submit(&late.sign(site.network().id, &key)).await;
     assert!(matches!(outcome, Outcome::Expired(_)), "{outcome:?}");
     assert_eq!(site.rows("SELECT budget FROM funds WHERE id = 7"), json!([[0]]));

@@ -13,12 +13,25 @@ pub enum Inadmissible {
     Expired,
     #[error("the transaction expires more than an hour from now; check the signer's clock")]
     ExpiresTooLate,
-    #[error("the key that signed the transaction is not a member's")]
+    #[error("the key that signed the transaction is not a member's, or was revoked")]
     UnknownKey,
     #[error("the transaction is already included")]
     AlreadyIncluded,
     #[error("the block is full")]
     BlockFull,
+}
+
+/// Whom a key speaks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Signer {
+    pub member: i64,
+    pub is_staff: bool,
+}
+
+impl Signer {
+    pub(super) fn from_row(row: &[Cell]) -> Option<Self> {
+        Some(Self { member: row::cell(row, keys::MEMBER).int()?, is_staff: row::cell(row, keys::STAFF) != Cell::Null })
+    }
 }
 
 impl State {
@@ -27,7 +40,7 @@ impl State {
         &self,
         transaction: &SignedTransaction,
         time: Timestamp,
-    ) -> Result<Result<i64, Inadmissible>, StoreError> {
+    ) -> Result<Result<Signer, Inadmissible>, StoreError> {
         let id = transaction.id();
         Ok(if id.expiry < time {
             Err(Inadmissible::Expired)
@@ -36,7 +49,7 @@ impl State {
         } else if self.has_receipt(id)? {
             Err(Inadmissible::AlreadyIncluded)
         } else {
-            self.member(&transaction.transaction().signer)?.ok_or(Inadmissible::UnknownKey)
+            self.signer(&transaction.transaction().signer)?.ok_or(Inadmissible::UnknownKey)
         })
     }
 
@@ -45,10 +58,8 @@ impl State {
         Ok(self.look_up(receipts::TABLE, &row, |_| Some(()))?.is_some())
     }
 
-    fn member(&self, key: &PublicKey) -> Result<Option<i64>, StoreError> {
-        self.look_up(keys::TABLE, &[Cell::Null, Cell::Null, Cell::Bytes(&key.0)], |row| {
-            row::cell(row, keys::MEMBER).int()
-        })
+    fn signer(&self, key: &PublicKey) -> Result<Option<Signer>, StoreError> {
+        self.look_up(keys::TABLE, &[Cell::Null, Cell::Null, Cell::Bytes(&key.0)], Signer::from_row)
     }
 
     /// Reads the live row that has the primary key of `like`.

@@ -1,24 +1,29 @@
 //! Executing a block. Every server must reach the same state, so nothing here may depend on anything but its arguments.
 
 mod admit;
+mod claims;
+mod conflict;
+mod keys;
 pub(crate) mod rules;
+mod search;
 mod statement;
 pub(crate) mod tables;
+mod work;
 
-pub use admit::Inadmissible;
+pub use admit::{Inadmissible, Signer};
 
 use crate::State;
 use rayon::prelude::*;
 use std::collections::BTreeSet;
-use tables::{Failure, Tables};
+use tables::Tables;
 use troth_model::{
-    Cell, Ending, Era, Header, Receipt, SignedTransaction, Statement, Timestamp, Version, row,
+    Cell, Ending, Era, Header, Malformed, PublicKey, Receipt, SignedTransaction, Statement, Timestamp, Version, row,
     system::{headers, receipts},
     wire,
 };
 use troth_trie::StoreError;
 
-/// Work is counted in nodes visited; see [`tables`]. One transaction may write about 10,000 rows.
+/// Work is counted in nodes visited; see [`work`]. One transaction may write about 10,000 rows.
 const TRANSACTION_WORK_MAX: u64 = 600_000;
 /// A block takes no more transactions once it has done this much.
 const BLOCK_WORK_MAX: u64 = 2_000_000;
@@ -31,6 +36,13 @@ pub struct Executed {
     pub left_out: Vec<(usize, Inadmissible)>,
 }
 
+/// Why a transaction stopped. A reason goes into its receipt, so it must be the same on every server.
+pub enum Failure {
+    Aborted(String),
+    Rejected(String),
+    Store(StoreError),
+}
+
 pub fn block(
     parent: &State,
     parent_header: &Header,
@@ -39,35 +51,35 @@ pub fn block(
 ) -> Result<Executed, StoreError> {
     let height = parent.height().next();
     let admit = |candidate| read_ahead(parent, candidate).and_then(|()| parent.admits(candidate, time));
-    let members = candidates.par_iter().with_min_len(16).map(admit).collect::<Result<Vec<_>, _>>()?;
+    let signers = candidates.par_iter().with_min_len(16).map(admit).collect::<Result<Vec<_>, _>>()?;
 
     let mut tables = Tables::new(parent);
-    let (mut included, mut left_out, mut work) = (BTreeSet::new(), Vec::new(), 0);
-    for (n, (candidate, member)) in candidates.iter().zip(members).enumerate() {
-        let position =
-            u16::try_from(included.len()).ok().filter(|_| work < BLOCK_WORK_MAX).ok_or(Inadmissible::BlockFull);
-        let (member, position) = match member.and_then(|member| Ok((member, position?))) {
-            Ok(admitted) if included.insert(candidate.id()) => admitted,
-            refused => {
-                left_out.push((n, refused.err().unwrap_or(Inadmissible::AlreadyIncluded)));
-                continue;
-            }
+    let (mut included, mut revoked, mut left_out, mut work) = (BTreeSet::new(), BTreeSet::new(), Vec::new(), 0);
+    for (n, (candidate, signer)) in candidates.iter().zip(signers).enumerate() {
+        let transaction = candidate.transaction();
+        let admitted = match (signer, u16::try_from(included.len())) {
+            (Err(why), _) => Err(why),
+            _ if revoked.contains(&transaction.signer) => Err(Inadmissible::UnknownKey),
+            _ if included.contains(&candidate.id()) => Err(Inadmissible::AlreadyIncluded),
+            (Ok(signer), Ok(position)) if work < BLOCK_WORK_MAX => Ok((signer, Version::new(height, position))),
+            _ => Err(Inadmissible::BlockFull),
         };
+        let Ok((signer, version)) = admitted.map_err(|why| left_out.push((n, why))) else { continue };
 
-        let (transaction, version) = (candidate.transaction(), Version::new(height, position));
         tables.begin(version, TRANSACTION_WORK_MAX);
-        let ran =
-            transaction.statements.iter().try_for_each(|statement| statement::run(&mut tables, member, statement));
-        let ending = match ran {
+        let ending = match statement::run(&mut tables, signer, transaction) {
             Ok(()) => Ending::Committed,
+            Err(Failure::Aborted(reason)) => Ending::Aborted(reason),
+            Err(Failure::Rejected(reason)) => Ending::Rejected(reason),
             Err(Failure::Store(error)) => return Err(error),
-            Err(Failure::Rejected(reason)) => {
-                tables.roll_back();
-                Ending::Rejected(reason)
-            }
         };
-        work += RECEIPT_WORK + tables.work();
-        let receipt = Receipt { id: candidate.id(), version, member, key: transaction.signer, ending };
+        match ending {
+            Ending::Committed => revoked.extend(transaction.statements.iter().filter_map(revoked_key)),
+            _ => tables.roll_back(),
+        }
+        included.insert(candidate.id());
+        work += RECEIPT_WORK + tables.work.done();
+        let receipt = Receipt { id: candidate.id(), version, member: signer.member, key: transaction.signer, ending };
         tables.record(receipts::TABLE, &receipt.to_row(time));
     }
 
@@ -76,6 +88,10 @@ pub fn block(
     let (parent_height, parent_time) = (Cell::Int(parent_header.height.0 as i64), Cell::Int(parent_header.time.int()));
     tables.record(headers::TABLE, &[Cell::Int(since.0), Cell::Null, parent_height, parent_time, Cell::Bytes(&bytes)]);
     Ok(Executed { state: tables.seal()?, left_out })
+}
+
+fn revoked_key(statement: &Statement) -> Option<PublicKey> {
+    if let Statement::Revoke { key } = statement { Some(*key) } else { None }
 }
 
 /// Brings into the cache the pages that a transaction's inserts will look at, side by side with the other transactions,
@@ -94,4 +110,16 @@ fn read_ahead(state: &State, candidate: &SignedTransaction) -> Result<(), StoreE
         }
     }
     Ok(())
+}
+
+impl From<StoreError> for Failure {
+    fn from(error: StoreError) -> Self {
+        Self::Store(error)
+    }
+}
+
+impl From<Malformed> for Failure {
+    fn from(error: Malformed) -> Self {
+        Self::Store(error.into())
+    }
 }

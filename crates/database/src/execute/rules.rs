@@ -1,10 +1,7 @@
 //! The schema's rules, one named check for each. The reasons given here end up in receipts, under the state root.
 
-use super::tables::{Failure, Tables};
-use troth_model::{
-    Cell, ColumnId, Condition, Datum, RuleKind, Table, TableId, Value,
-    row::{self, Cells},
-};
+use super::{Failure, tables::Tables};
+use troth_model::{Cell, ColumnId, Condition, Datum, RuleKind, Table, TableId, Value, row};
 
 pub fn is_writable(table: &Table) -> Result<(), String> {
     match table.rules.iter().find(|rule| rule.kind == RuleKind::System) {
@@ -73,16 +70,9 @@ pub fn fits_among_others(tables: &mut Tables, id: TableId, row: &[Cell]) -> Resu
             continue;
         }
         let broken = |what: &str| Failure::Rejected(format!("{}: {what} {}", rule.name, describe(table, columns, row)));
-        if let RuleKind::References { parent, .. } = rule.kind {
-            let parent_table = tables.table(parent)?;
-            let mut like = Cells::from_elem(Cell::Null, parent_table.columns.len());
-            parent_table
-                .primary_key
-                .iter()
-                .zip(columns)
-                .for_each(|(to, &from)| like[to.index()] = row::cell(row, from));
-            if tables.get(parent, &like)?.is_none() {
-                return Err(broken(&format!("no row of {} goes with", parent_table.name)));
+        if let RuleKind::References { parent, parent_columns, .. } = &rule.kind {
+            if tables.select(*parent, &holding(parent_columns, columns, row), 1)?.is_empty() {
+                return Err(broken(&format!("no row of {} goes with", tables.table(*parent)?.name)));
             }
         } else if tables.select(id, &holding(columns, columns, row), 2)?.len() > 1 {
             return Err(broken("another row has"));
@@ -96,12 +86,13 @@ pub fn leaves_no_orphan(tables: &mut Tables, id: TableId, row: &[Cell]) -> Resul
     let table = tables.table(id)?;
     for (child_id, child) in (0..).map(TableId).zip(tables.schema().catalogue.tables()) {
         for rule in &child.rules {
-            if let RuleKind::References { columns, parent } = &rule.kind
+            if let RuleKind::References { columns, parent, parent_columns } = &rule.kind
                 && *parent == id
-                && tables.get(id, row)?.is_none()
-                && !tables.select(child_id, &holding(columns, &table.primary_key, row), 1)?.is_empty()
+                && parent_columns.iter().all(|&column| row::cell(row, column) != Cell::Null)
+                && tables.select(id, &holding(parent_columns, parent_columns, row), 1)?.is_empty()
+                && !tables.select(child_id, &holding(columns, parent_columns, row), 1)?.is_empty()
             {
-                let key = describe(table, &table.primary_key, row);
+                let key = describe(table, parent_columns, row);
                 return Err(Failure::Rejected(format!(
                     "{}: rows of {} still refer to the row with {key}",
                     rule.name, child.name
@@ -119,7 +110,7 @@ fn holding(columns: &[ColumnId], sources: &[ColumnId], row: &[Cell]) -> Conditio
 }
 
 /// Such as `id = 7`. Long values are cut, so that a rejection cannot be used to store them.
-fn describe(table: &Table, columns: &[ColumnId], row: &[Cell]) -> String {
+pub fn describe(table: &Table, columns: &[ColumnId], row: &[Cell]) -> String {
     let one = |&id: &ColumnId| {
         let column = &table.columns[id.index()];
         match Datum::new(&column.kind, row::cell(row, id)) {

@@ -1,38 +1,84 @@
-//! INSERT, UPDATE and DELETE. Each takes some rows out and puts some in, and the rules are checked on both.
+//! One transaction's statements. A write takes some rows out and puts some in, and the rules are checked on both.
 
-use super::{
-    rules,
-    tables::{Failure, Tables},
-};
+use super::{Failure, Signer, claims, conflict, keys, rules, tables::Tables};
 use std::sync::Arc;
 use troth_model::{
-    Cell, ColumnId, Expression, Statement, Table, TableId, Value,
+    Cell, ColumnId, Expression, Height, Statement, Table, TableId, Transaction, Value,
     row::{self, Cells},
 };
 
-/// Nothing about the statement is taken on trust: its signer may have made it by hand.
-pub fn run(tables: &mut Tables, member: i64, statement: &Statement) -> Result<(), Failure> {
-    let (Statement::Insert { table: id, .. }
-    | Statement::Update { table: id, .. }
-    | Statement::Delete { table: id, .. }) = *statement;
-    let (table, since) = (tables.table(id)?, Cell::Int(tables.version().0));
-    tables.charge(1)?;
-    rules::is_writable(table).map_err(Failure::Rejected)?;
-    match statement {
-        Statement::Insert { rows, .. } => {
-            let new = rows.iter().map(|values| inserted(table, since, values)).collect::<Result<Vec<_>, _>>();
-            replace(tables, member, id, &[], &new.map_err(Failure::Rejected)?)
+/// Nothing about the transaction is taken on trust: its signer may have made it by hand.
+pub fn run(
+    tables: &mut Tables,
+    signer: Signer,
+    Transaction { reads, statements, .. }: &Transaction,
+) -> Result<(), Failure> {
+    reads.iter().try_for_each(|reads| conflict::check(tables, reads))?;
+    let mut run = Run { tables, signer, read_height: reads.as_ref().map(|reads| reads.height) };
+    statements.iter().try_for_each(|statement| run.statement(statement))?;
+    tables.end()
+}
+
+struct Run<'t, 'a> {
+    tables: &'t mut Tables<'a>,
+    signer: Signer,
+    read_height: Option<Height>,
+}
+
+impl<'a> Run<'_, 'a> {
+    fn statement(&mut self, statement: &Statement) -> Result<(), Failure> {
+        let since = Cell::Int(self.tables.version().0);
+        self.tables.work.charge(1)?;
+        match statement {
+            Statement::Insert { table: id, rows } => {
+                let table = self.writable(*id)?;
+                let new = rows.iter().map(|values| inserted(table, since, values)).collect::<Result<Vec<_>, _>>();
+                self.replace(*id, &[], &new.map_err(Failure::Rejected)?)
+            }
+            Statement::Update { table: id, set, condition } => {
+                let (table, old) = (self.writable(*id)?, self.tables.select(*id, condition, usize::MAX)?);
+                let size: usize = set.iter().map(|(_, value)| value.size()).sum();
+                self.tables.work.charge(old.len() as u64 * (size as u64 / 8))?;
+                let new = old.iter().map(|bytes| updated(table, since, set, bytes)).collect::<Result<Vec<_>, _>>()?;
+                self.replace(*id, &old, &new)
+            }
+            Statement::Delete { table: id, condition } => {
+                let old = self.writable(*id).and_then(|_| self.tables.select(*id, condition, usize::MAX))?;
+                self.replace(*id, &old, &[])
+            }
+            Statement::Guard(guard) => claims::check_guard(self.tables, guard),
+            Statement::Authorise { key, name } => keys::authorise(self.tables, self.signer, key, name),
+            Statement::Revoke { key } => keys::revoke(self.tables, self.signer, key),
         }
-        Statement::Update { set, condition, .. } => {
-            let old = tables.select(id, condition, usize::MAX)?;
-            tables.charge(old.len() as u64 * (set.iter().map(|(_, value)| value.size() as u64).sum::<u64>() / 8))?;
-            let new = old.iter().map(|bytes| updated(table, since, set, bytes)).collect::<Result<Vec<_>, _>>()?;
-            replace(tables, member, id, &old, &new)
+    }
+
+    fn writable(&self, id: TableId) -> Result<&'a Table, Failure> {
+        let table = self.tables.table(id)?;
+        rules::is_writable(table).map(|()| table).map_err(Failure::Rejected)
+    }
+
+    /// All go out before any comes in, and rules between rows are checked last, so the order of rows does not matter:
+    /// `SET id = id + 1` does not collide with itself.
+    fn replace(&mut self, id: TableId, old: &[Arc<[u8]>], new: &[Cells]) -> Result<(), Failure> {
+        let (tables, member) = (&mut *self.tables, self.signer.member);
+        let table = tables.table(id)?;
+        let old_rows = old.iter().map(|bytes| row::decode(table, bytes)).collect::<Result<Vec<_>, _>>()?;
+        for (bytes, row) in old.iter().zip(&old_rows) {
+            rules::is_owned_by(member, table, row).map_err(Failure::Rejected)?;
+            self.read_height.iter().try_for_each(|&height| conflict::check_replaced(tables, height, id, row))?;
+            tables.remove(id, bytes)?;
         }
-        Statement::Delete { condition, .. } => {
-            let old = tables.select(id, condition, usize::MAX)?;
-            replace(tables, member, id, &old, &[])
+        for row in new {
+            rules::is_sound(table, row)
+                .and_then(|()| rules::is_owned_by(member, table, row))
+                .map_err(Failure::Rejected)?;
+            if tables.get(id, row)?.is_some() {
+                return Err(Failure::Rejected(rules::repeated_primary_key(table, row)));
+            }
+            tables.add(id, row)?;
         }
+        new.iter().try_for_each(|row| rules::fits_among_others(tables, id, row))?;
+        old_rows.iter().try_for_each(|row| rules::leaves_no_orphan(tables, id, row))
     }
 }
 
@@ -59,24 +105,4 @@ fn updated<'a>(
             value.map_err(|error| Failure::Rejected(format!("{}.{}: {error}", table.name, column.name)))?;
     }
     Ok(new)
-}
-
-/// All go out before any comes in, and rules between rows are checked last, so the order of rows does not matter:
-/// `SET id = id + 1` does not collide with itself.
-fn replace(tables: &mut Tables, member: i64, id: TableId, old: &[Arc<[u8]>], new: &[Cells]) -> Result<(), Failure> {
-    let table = tables.table(id)?;
-    let old_rows = old.iter().map(|bytes| row::decode(table, bytes)).collect::<Result<Vec<_>, _>>()?;
-    for (bytes, row) in old.iter().zip(&old_rows) {
-        rules::is_owned_by(member, table, row).map_err(Failure::Rejected)?;
-        tables.remove(id, bytes)?;
-    }
-    for row in new {
-        rules::is_sound(table, row).and_then(|()| rules::is_owned_by(member, table, row)).map_err(Failure::Rejected)?;
-        if tables.get(id, row)?.is_some() {
-            return Err(Failure::Rejected(rules::repeated_primary_key(table, row)));
-        }
-        tables.add(id, row)?;
-    }
-    new.iter().try_for_each(|row| rules::fits_among_others(tables, id, row))?;
-    old_rows.iter().try_for_each(|row| rules::leaves_no_orphan(tables, id, row))
 }

@@ -1,27 +1,14 @@
 //! The tables in the middle of a block: rows going in and out of every index, with a way back and a budget.
-//!
-//! Work is counted in nodes and rows, never in pages or time, which differ between servers.
 
+use super::{Failure, claims::Balances, search::Search, work::Work};
 use crate::{State, choose, schema::Schema};
 use rayon::prelude::*;
 use std::sync::Arc;
 use troth_model::{
-    Cell, ColumnId, Comparison, Condition, Era, KEY_BYTES_MAX, Malformed, Match, Order, Rows, Scan, Summary, Table,
-    TableId, Version,
+    Cell, ColumnId, Comparison, Condition, Era, Figure, KEY_BYTES_MAX, Table, TableId, Version,
     row::{self, Cells},
-    wire::Reader,
 };
-use troth_trie::{Change, Draft, Layer, Opened, Shape, StoreError};
-
-/// What it costs to change one row in one trie, or to look one up, beside a unit for every 64 bytes.
-const ROW_WORK: u64 = 16;
-
-/// Why a transaction stopped.
-pub enum Failure {
-    /// It broke a rule. The reason goes into its receipt, so it must be the same on every server.
-    Rejected(String),
-    Store(StoreError),
-}
+use troth_trie::{Change, Draft, Layer, Shape, StoreError};
 
 pub struct Tables<'a> {
     parent: &'a State,
@@ -30,20 +17,22 @@ pub struct Tables<'a> {
     version: Version,
     /// For each change of the current transaction: the trie, and the change that reverses it.
     undo: Vec<(usize, Change)>,
-    work: Work,
-}
-
-#[derive(Default)]
-struct Work {
-    done: u64,
-    most: u64,
+    pub work: Work,
+    pub balances: Balances,
 }
 
 impl<'a> Tables<'a> {
     pub fn new(parent: &'a State) -> Self {
         let shapes = parent.0.schema.shapes.iter().zip(&parent.0.roots);
         let drafts = shapes.map(|(shape, root)| Draft::new(shape, &parent.0.pages, root)).collect();
-        Self { parent, drafts, version: Version::default(), undo: Vec::new(), work: Work::default() }
+        Self {
+            parent,
+            drafts,
+            version: Version::default(),
+            undo: Vec::new(),
+            work: Work::default(),
+            balances: Balances::default(),
+        }
     }
 
     pub fn schema(&self) -> &'a Schema {
@@ -55,7 +44,8 @@ impl<'a> Tables<'a> {
     }
 
     pub fn begin(&mut self, version: Version, work_max: u64) {
-        (self.version, self.work) = (version, Work { done: 0, most: work_max });
+        (self.version, self.work) = (version, Work::up_to(work_max));
+        self.balances.forget_changes();
         self.undo.clear();
     }
 
@@ -63,13 +53,9 @@ impl<'a> Tables<'a> {
         self.version
     }
 
-    /// What the current transaction has done so far.
-    pub fn work(&self) -> u64 {
-        self.work.done
-    }
-
-    pub fn charge(&mut self, work: u64) -> Result<(), Failure> {
-        self.work.charge(work)
+    /// Checks the rules over sums, which a transaction may break on its way but not at its end.
+    pub fn end(&mut self) -> Result<(), Failure> {
+        self.balances.settle(self.parent, &mut self.work)
     }
 
     pub fn roll_back(&mut self) {
@@ -80,12 +66,14 @@ impl<'a> Tables<'a> {
 
     /// Adds a row whose primary key is free.
     pub fn add(&mut self, table: TableId, row: &[Cell]) -> Result<(), Failure> {
+        self.balances.note(table, self.table(table)?, row, 1);
         self.change(table, Era::Live, row, None, Some(row::encode(row).into()))
     }
 
     /// Moves a live row to the history. A version that its own transaction replaces was never seen, and is not kept.
     pub fn remove(&mut self, table: TableId, bytes: &Arc<[u8]>) -> Result<(), Failure> {
         let mut row = row::decode(self.table(table)?, bytes)?;
+        self.balances.note(table, self.table(table)?, &row, -1);
         self.change(table, Era::Live, &row, Some(bytes), None)?;
         if row::cell(&row, ColumnId::SINCE) == Cell::Int(self.version.0) {
             return Ok(());
@@ -112,7 +100,7 @@ impl<'a> Tables<'a> {
         new: Option<Arc<[u8]>>,
     ) -> Result<(), Failure> {
         for position in self.schema().indexes(table, era) {
-            self.work.charge(ROW_WORK + new.as_ref().map_or(0, |bytes| bytes.len() as u64 / 64))?;
+            self.work.charge(Work::ROW + new.as_ref().map_or(0, |bytes| bytes.len() as u64 / 64))?;
             let key = key_within_bounds(&self.schema().shapes[position], row).map_err(Failure::Rejected)?;
             self.undo.push((position, (key.clone(), old.cloned())));
             self.drafts[position].set(key, new.clone());
@@ -122,43 +110,35 @@ impl<'a> Tables<'a> {
 
     /// The live row that has the primary key of `like`.
     pub fn get(&mut self, table: TableId, like: &[Cell]) -> Result<Option<Arc<[u8]>>, Failure> {
-        self.work.charge(ROW_WORK / 2)?;
+        self.work.charge(Work::ROW / 2)?;
         let position = self.schema().primary(table);
         Ok(self.drafts[position].get(&self.schema().shapes[position].key.of(like, Era::Live))?)
     }
 
     /// Up to `most` of the live rows that meet `condition`.
     pub fn select(&mut self, id: TableId, condition: &Condition, most: usize) -> Result<Vec<Arc<[u8]>>, Failure> {
-        let (table, step) = (self.table(id)?, 1 + condition.size() as u64 / 16);
-        if let Some(like) = pinned_primary_key(table, condition) {
-            self.work.charge(step)?;
-            let Some(bytes) = self.get(id, &like)? else { return Ok(Vec::new()) };
-            self.work.charge(step * (bytes.len() as u64 / 64))?;
-            let is_selected = condition.selects(&row::decode(table, &bytes)?);
-            return Ok(Vec::from_iter(is_selected.then_some(bytes)));
-        }
+        let table = self.table(id)?;
+        let Some(like) = pinned_primary_key(table, condition) else {
+            return self.search(id, Era::Live, condition, None)?.rows(condition, most);
+        };
+        let Some(bytes) = self.get(id, &like)? else { return Ok(Vec::new()) };
+        self.work.charge(condition.size() as u64 / 16 * (1 + bytes.len() as u64 / 64))?;
+        let is_selected = condition.selects(&row::decode(table, &bytes)?);
+        Ok(Vec::from_iter(is_selected.then_some(bytes)))
+    }
 
-        let scan =
-            Scan { rows: Some(Rows { order: Order(Vec::new()), limit: None }), ..Scan::new(id, Condition::TRUE) };
-        let position = self.schema().position(id, choose::index(self.parent, &scan, condition), Era::Live);
-        let walk = self.parent.walk(position);
-        let (mut found, mut summary) = (Vec::new(), Summary::default());
-        let mut ahead = Vec::from_iter(self.drafts[position].node()?);
-        while let Some(node) = ahead.pop().filter(|_| found.len() < most) {
-            self.work.charge(step)?;
-            walk.shape().layout().read(&mut Reader(walk.summary(node)), &mut summary)?;
-            if condition.judge(&summary) == Match::None {
-                continue;
-            }
-            match walk.open(node)? {
-                Opened::Branch { left, right, .. } => ahead.extend([right, left]),
-                Opened::Row(bytes) => {
-                    self.work.charge(step * (bytes.len() as u64 / 64))?;
-                    found.extend(condition.selects(&row::decode(table, bytes)?).then(|| bytes.into()));
-                }
-            }
-        }
-        Ok(found)
+    /// The trie that best suits `condition` and `figure`, with every change of the block so far.
+    pub fn search(
+        &mut self,
+        id: TableId,
+        era: Era,
+        condition: &Condition,
+        figure: Option<&Figure>,
+    ) -> Result<Search<'_>, Failure> {
+        let indexes = self.table(id)?.indexes.len();
+        self.work.charge((indexes * (4 + condition.size() / 4)) as u64)?;
+        let position = self.schema().position(id, choose::index_to_search(self.parent, id, condition, figure), era);
+        Ok(Search { walk: self.parent.walk(position), top: self.drafts[position].node()?, work: &mut self.work })
     }
 
     /// Hashes what the block changed, and makes the state after it.
@@ -197,26 +177,4 @@ fn pinned_primary_key<'c>(table: &Table, condition: &'c Condition) -> Option<Cel
         }
     });
     table.primary_key.iter().all(|&column| row::cell(&like, column) != Cell::Null).then_some(like)
-}
-
-impl Work {
-    fn charge(&mut self, work: u64) -> Result<(), Failure> {
-        self.done += work;
-        if self.done > self.most {
-            return Err(Failure::Rejected("the transaction does too much work; split it, or use an index".into()));
-        }
-        Ok(())
-    }
-}
-
-impl From<StoreError> for Failure {
-    fn from(error: StoreError) -> Self {
-        Self::Store(error)
-    }
-}
-
-impl From<Malformed> for Failure {
-    fn from(error: Malformed) -> Self {
-        Self::Store(error.into())
-    }
 }

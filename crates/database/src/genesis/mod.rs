@@ -7,8 +7,8 @@ mod sorter;
 use crate::{
     State,
     execute::{
-        rules,
-        tables::{self, Failure, Tables},
+        Failure, rules,
+        tables::{self, Tables},
     },
     schema::Schema,
     state::{CATALOGUE_KEY, HEAD_KEY},
@@ -165,17 +165,21 @@ impl Genesis {
 
     fn check_between_rows(&self, state: &State) -> Result<(), GenesisError> {
         for (id, table) in (0..).map(TableId).zip(state.catalogue().tables()) {
-            if !table.rules.iter().any(|rule| matches!(rule.kind, RuleKind::Unique(_) | RuleKind::References { .. })) {
+            if !table.rules.iter().any(|rule| {
+                matches!(rule.kind, RuleKind::Unique(_) | RuleKind::References { .. } | RuleKind::Balance(_))
+            }) {
                 continue;
             }
             let check = |tables: &mut Tables, bytes: &Arc<[u8]>| {
                 tables.begin(Version::default(), u64::MAX);
-                rules::fits_among_others(tables, id, &row::decode(table, bytes)?)
+                let row = row::decode(table, bytes)?;
+                tables.balances.note(id, table, &row, 0);
+                rules::fits_among_others(tables, id, &row).and_then(|()| tables.end())
             };
             self.for_each_chunk(self.schema.primary(id), |chunk| {
-                let rows = chunk.par_iter().filter_map(|(_, row)| row.as_ref());
+                let rows = chunk.par_iter().with_min_len(8192).filter_map(|(_, row)| row.as_ref());
                 rows.try_for_each_init(|| Tables::new(state), check).map_err(|failure| match failure {
-                    Failure::Rejected(reason) => GenesisError::Rule(reason),
+                    Failure::Rejected(reason) | Failure::Aborted(reason) => GenesisError::Rule(reason),
                     Failure::Store(error) => error.into(),
                 })
             })?;

@@ -51,7 +51,7 @@ impl Founded {
     pub fn note(&self, id: i64, now: SystemTime) -> SignedTransaction {
         let expiry = Timestamp(0).after(now.duration_since(UNIX_EPOCH).unwrap_or_default() + NOTE_LIFE);
         let statements = vec![Statement::Insert { table: self.notes, rows: vec![vec![id.into()]] }];
-        Transaction { signer: self.member.public(), salt: [0; 16], expiry, statements }
+        Transaction { signer: self.member.public(), salt: [0; 16], expiry, reads: None, statements }
             .sign(self.network.id, &self.member)
     }
 }

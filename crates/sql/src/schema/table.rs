@@ -123,7 +123,7 @@ impl Schema {
         };
         match parent.primary_key.iter().map(partner).collect::<Option<Vec<_>>>() {
             Some(ordered) if [columns.len(), referenced.len()] == [ordered.len(); 2] => {
-                Ok(RuleKind::References { columns: ordered, parent: id })
+                Ok(RuleKind::References { columns: ordered, parent: id, parent_columns: parent.primary_key.clone() })
             }
             _ => {
                 let problem = format!("these columns do not match the primary key of {}", parent.name);

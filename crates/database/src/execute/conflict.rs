@@ -1,0 +1,48 @@
+//! A transaction commits only if no write has landed, since its read height, in any range that it read.
+//!
+//! The check runs on the tables as the block has left them so far, so it sees earlier transactions of the same block.
+
+use super::{Failure, rules, tables::Tables};
+use troth_model::{Cell, ColumnId, Condition, Era, Height, Reads, Receipt, TableId, Version, row, system::receipts};
+
+pub fn check(tables: &mut Tables, Reads { height, ranges }: &Reads) -> Result<(), Failure> {
+    if *height >= tables.version().height() {
+        return Err(Failure::Rejected(format!(
+            "the transaction says that it read height {height}, which did not exist yet"
+        )));
+    }
+    for range in ranges {
+        for era in [Era::Live, Era::History] {
+            if let Some((version, row)) =
+                tables.search(range.table, era, &range.condition, None)?.conflict(range, *height)?
+            {
+                return Err(lost_to(tables, version, range.table, &row::cells(&row))?);
+            }
+        }
+    }
+    Ok(())
+}
+
+/// A row that a reader overwrites or deletes counts as read, unless it wrote that row itself.
+pub fn check_replaced(tables: &mut Tables, read_height: Height, table: TableId, row: &[Cell]) -> Result<(), Failure> {
+    match row::cell(row, ColumnId::SINCE).int().map(Version) {
+        Some(since) if since.height() > read_height && since != tables.version() => {
+            Err(lost_to(tables, since, table, row)?)
+        }
+        _ => Ok(()),
+    }
+}
+
+/// The abort that names the winner.
+fn lost_to(tables: &mut Tables, version: Version, table: TableId, row: &[Cell]) -> Result<Failure, Failure> {
+    let found = tables.select(receipts::TABLE, &Condition::equal(ColumnId::SINCE, version.0.into()), 1)?;
+    let receipts = tables.table(receipts::TABLE)?;
+    let receipt = found.first().and_then(|bytes| Receipt::from_row(&row::decode(receipts, bytes).ok()?));
+    let winner = receipt.map_or("the network".into(), |receipt| format!("transaction {}", receipt.id));
+    let (table, height, position) = (tables.table(table)?, version.height(), version.position());
+    let key = rules::describe(table, &table.primary_key, row);
+    Ok(Failure::Aborted(format!(
+        "{winner}, at height {height} position {position}, changed the row of {} with {key}",
+        table.name
+    )))
+}

@@ -1,0 +1,43 @@
+//! The keys of a member's staff. They write for the member, but only its own key can add or revoke them.
+
+use super::{Failure, Signer, tables::Tables};
+use troth_model::{Cell, PublicKey, row, system::keys};
+
+const NAME_BYTES_MAX: usize = 256;
+/// Checking that a key is sound takes a multiplication on the curve.
+const KEY_WORK: u64 = 512;
+
+pub fn authorise(tables: &mut Tables, signer: Signer, key: &PublicKey, name: &str) -> Result<(), Failure> {
+    is_in_charge(signer)?;
+    tables.work.charge(KEY_WORK)?;
+    let since = Cell::Int(tables.version().0);
+    let row = [since, Cell::Null, Cell::Bytes(&key.0), Cell::Int(signer.member), Cell::Bytes(name.as_bytes())];
+    if name.len() > NAME_BYTES_MAX {
+        Err(Failure::Rejected(format!("a key's name takes at most {NAME_BYTES_MAX} bytes")))
+    } else if key.is_weak() {
+        Err(Failure::Rejected(format!("{key} is not a sound Ed25519 public key")))
+    } else if tables.get(keys::TABLE, &row)?.is_some() {
+        Err(Failure::Rejected(format!("{key} is already someone's key; make a new one")))
+    } else {
+        tables.add(keys::TABLE, &row)
+    }
+}
+
+/// The key stays in the history, and so in the receipts of all that it wrote.
+pub fn revoke(tables: &mut Tables, signer: Signer, key: &PublicKey) -> Result<(), Failure> {
+    is_in_charge(signer)?;
+    let (table, own_staff) = (tables.table(keys::TABLE)?, Signer { is_staff: true, ..signer });
+    match tables.get(keys::TABLE, &[Cell::Null, Cell::Null, Cell::Bytes(&key.0)])? {
+        Some(bytes) if Signer::from_row(&row::decode(table, &bytes)?) == Some(own_staff) => {
+            tables.remove(keys::TABLE, &bytes)
+        }
+        _ => Err(Failure::Rejected(format!("{key} is not a key of member {}'s staff", signer.member))),
+    }
+}
+
+fn is_in_charge(signer: Signer) -> Result<(), Failure> {
+    if signer.is_staff {
+        return Err(Failure::Rejected("only the member's own key may authorise or revoke keys".into()));
+    }
+    Ok(())
+}

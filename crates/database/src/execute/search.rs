@@ -1,0 +1,108 @@
+//! The scans that execution makes. Summaries prune them just as they prune a proof.
+
+use super::{Failure, work::Work};
+use std::sync::Arc;
+use troth_model::{
+    Cell, Condition, Figure, Group, Height, Match, Range, Summary, Tally, Totals, Value, Version,
+    row::{self, Cells},
+    wire::Reader,
+};
+use troth_trie::{Node, Opened, Walk};
+
+/// One trie, and the budget that reading it is charged to.
+pub struct Search<'a> {
+    pub walk: Walk<'a>,
+    pub top: Option<Node<'a>>,
+    pub work: &'a mut Work,
+}
+
+enum Met<'m, 'a> {
+    Subtree(&'m mut Summary<'a>),
+    Row(&'a [u8], &'m [Cell<'a>]),
+}
+
+#[derive(PartialEq)]
+enum Next {
+    Open,
+    Pass,
+    Stop,
+}
+
+impl Search<'_> {
+    /// Up to `most` of the rows that meet `condition`.
+    pub fn rows(self, condition: &Condition, most: usize) -> Result<Vec<Arc<[u8]>>, Failure> {
+        let mut found = Vec::new();
+        self.visit(condition.size(), |met| match met {
+            Met::Subtree(summary) if condition.judge(summary) == Match::None => Next::Pass,
+            Met::Subtree(_) => Next::Open,
+            Met::Row(bytes, row) => {
+                found.extend(condition.selects(row).then(|| bytes.into()));
+                if found.len() < most { Next::Pass } else { Next::Stop }
+            }
+        })?;
+        Ok(found)
+    }
+
+    pub fn figure(self, Figure { condition, measure }: &Figure) -> Result<Tally, Failure> {
+        let (totals, layout) =
+            (Totals { group_by: Vec::new(), measures: Vec::from_iter(*measure) }, self.walk.shape().layout());
+        // It starts from a row of NULLs, which adds to no measure, and does not count that row.
+        let mut all = Group { rows: 0, ..totals.of_row(&[]).1 };
+        self.visit(condition.size(), |met| {
+            let more = match met {
+                Met::Subtree(summary) => match condition.judge(summary) {
+                    Match::None => None,
+                    Match::All if totals.follow_from(layout, summary) => totals.of_summary(layout, summary),
+                    _ => return Next::Open,
+                },
+                Met::Row(_, row) => condition.selects(row).then(|| totals.of_row(row)),
+            };
+            more.into_iter().for_each(|(_, more)| all.merge(more));
+            Next::Pass
+        })?;
+        Ok(all.tallies.pop().unwrap_or(Tally::Count(all.rows)))
+    }
+
+    /// Some write after `height` that conflicts with having read `range`, and the row that it wrote or replaced.
+    pub fn conflict(self, range: &Range, height: Height) -> Result<Option<(Version, Vec<Value>)>, Failure> {
+        let (era, mut found) = (self.walk.shape().id.era, None);
+        self.visit(range.size(), |met| match met {
+            Met::Subtree(summary) => {
+                if range.may_conflict(height, era, summary) {
+                    Next::Open
+                } else {
+                    Next::Pass
+                }
+            }
+            Met::Row(_, row) => {
+                found = range.conflict(height, era, row).map(|version| (version, row::values(row)));
+                if found.is_some() { Next::Stop } else { Next::Pass }
+            }
+        })?;
+        Ok(found)
+    }
+
+    /// `size` is how many comparisons `meet` makes each time.
+    fn visit(self, size: usize, mut meet: impl FnMut(Met) -> Next) -> Result<(), Failure> {
+        let (shape, step) = (self.walk.shape(), 1 + size as u64 / 16);
+        let (mut ahead, mut summary, mut row) = (Vec::from_iter(self.top), Summary::default(), Cells::new());
+        while let Some(node) = ahead.pop() {
+            self.work.charge(step)?;
+            shape.layout().read(&mut Reader(self.walk.summary(node)), &mut summary)?;
+            if meet(Met::Subtree(&mut summary)) != Next::Open {
+                continue;
+            }
+            match self.walk.open(node)? {
+                Opened::Branch { left, right, .. } => ahead.extend([right, left]),
+                Opened::Row(bytes) => {
+                    self.work.charge(step * (bytes.len() as u64 / 64))?;
+                    row::read(&shape.table, &mut Reader(bytes), &mut row)?;
+                    if meet(Met::Row(bytes, &row)) == Next::Stop {
+                        break;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+}

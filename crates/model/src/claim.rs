@@ -1,0 +1,46 @@
+//! Claims about totals, which servers check as a transaction commits. Nothing is read beforehand, so nothing conflicts.
+
+use crate::{ColumnId, Comparison, Condition, Expression, Measure, Scalar, TableId};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// One number about the rows that meet a condition. Unlike in a query, a sum of no rows is 0.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Figure {
+    pub condition: Condition,
+    /// `None` counts the rows.
+    pub measure: Option<Measure>,
+}
+
+/// A comparison of figures. In its expressions, column `n` stands for the `n`th figure.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Claim {
+    pub left: Expression,
+    pub comparison: Comparison,
+    pub right: Expression,
+}
+
+/// A statement that rejects its transaction unless the claim is true at that point of it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Guard {
+    pub figures: Vec<(TableId, Figure)>,
+    pub claim: Claim,
+}
+
+/// A rule that the claim is true of each group of a table's rows, after every transaction that touches the group.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Balance {
+    pub group_by: Vec<ColumnId>,
+    /// Only counts and sums, since those can be kept up to date as rows come and go.
+    pub figures: Vec<Figure>,
+    pub claim: Claim,
+}
+
+impl Claim {
+    /// Both sides, unless the claim is true. A side that is undefined is NULL, and NULL makes no claim true.
+    pub fn check<'a>(&'a self, figures: &[Scalar<'a>]) -> Result<(), [Scalar<'a>; 2]> {
+        let figure = |n: ColumnId| figures.get(n.index()).copied().unwrap_or(Scalar::Null);
+        let sides = [&self.left, &self.right].map(|side| side.evaluate_with(&figure).unwrap_or(Scalar::Null));
+        let is_true = !sides.contains(&Scalar::Null) && self.comparison.holds(sides[0].cmp(&sides[1]));
+        if is_true { Ok(()) } else { Err(sides) }
+    }
+}
