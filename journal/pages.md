@@ -33,6 +33,10 @@ merged at its end, sorted and in parallel, page reads included. A statement that
 compaction had replaced but not yet removed, and took 23 to 35 s on 8 busy cores. Within one level pages finish in key
 order, so each level now streams into fjall's sorted files directly: 194 bytes a row, and no compaction.
 
+**Levels by weight alone.** An independent review chose 500-byte keys that made one path 3,500 nodes long while it stayed
+light. All of it fell into one page of megabytes, too large for the cache, so a 500-row INSERT decoded it 500 times and ran for
+5 s. A level now also rises with every 40 nodes of height.
+
 **Two fjall workers.** The first worker hands compactions to the others, and spins while none is free: 5 to 8% of all
 samples in a profile. There are now four.
 

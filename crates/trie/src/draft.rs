@@ -70,6 +70,11 @@ impl<'a> Draft<'a> {
         Ok(walk.find(self.tree.as_ref().map(Node::from), key)?.map(Arc::from))
     }
 
+    /// The longest path to a row, not counting changes that still wait. A writer can make it thousands of nodes.
+    pub fn height(&self) -> u16 {
+        self.tree.as_ref().map_or(0, |tree| tree.weight().height)
+    }
+
     /// The top of the trie with every change so far. Its summaries are current, but new nodes have no hashes yet.
     pub fn node(&mut self) -> Result<Option<Node<'_>>, StoreError> {
         self.catch_up()?;

@@ -18,6 +18,7 @@ mod shape;
 mod store;
 mod tree;
 mod walk;
+mod weight;
 
 pub use bulk::Bulk;
 pub use disk::DiskStore;

@@ -3,7 +3,7 @@
 use crate::{
     StoreError, bits,
     merge::Edit,
-    page::{self, At, Builder, Page},
+    page::{At, Builder, Page},
     tree::{Parts, Tree, with_stack},
 };
 use std::sync::Arc;
@@ -14,7 +14,7 @@ impl Edit<'_> {
         if tree.link().is_some() {
             return Ok(());
         }
-        self.settle(tree, page::level(tree.weight()))?;
+        self.settle(tree, tree.weight().level())?;
         let mut builder = Builder::new(self.shape);
         build(tree, &mut builder)?;
         let page = builder.finish();
@@ -31,7 +31,7 @@ impl Edit<'_> {
 
     /// Leaves in `tree` just what belongs in a page of `level`.
     fn settle(&self, tree: &mut Tree, level: u8) -> Result<(), StoreError> {
-        if page::level(tree.weight()) < level {
+        if tree.weight().level() < level {
             return self.pack(tree);
         }
         match tree {

@@ -1,31 +1,15 @@
 //! A page: a few kilobytes of one trie, read and written as a unit.
 //!
-//! A node's *weight* is the bytes of the rows below it, and its *level* is the order of that weight. A page holds a
-//! node and its descendants of the same level; lighter ones stand in it as links to pages of their own. Pages thus
-//! follow from a trie's contents, as its shape does.
-//!
 //! On disk a page has only its rows, its links and the bits that its branches test. A hash for every node would double
 //! the disk. The other seals are worked out when the page is read, which also shows whether it is intact.
 
-use crate::{Shape, StoreError};
+use crate::{Shape, StoreError, weight::Weight};
 use troth_model::{
     Malformed, TrieId,
     row::{self, Cells},
     seal,
     wire::{self, Reader},
 };
-
-const LEAF_PAGE_BYTES: u32 = 2048;
-/// Each level is 32 times as heavy as the one below.
-const FAN_OUT_BITS: u32 = 5;
-
-pub fn row_weight(row: &[u8]) -> u32 {
-    (row.len() as u32 + 4).min(LEAF_PAGE_BYTES)
-}
-
-pub fn level(weight: u32) -> u8 {
-    ((weight - 1) / LEAF_PAGE_BYTES).checked_ilog2().map_or(0, |order| 1 + order / FAN_OUT_BITS) as u8
-}
 
 /// The level of the page at an [`At::address`].
 pub fn level_in(address: &[u8]) -> u8 {
@@ -47,8 +31,7 @@ struct Entry {
     end: u32,
     /// How many of the page's nodes its subtree has.
     span: u32,
-    /// Saturates, far above the last level that matters.
-    weight: u32,
+    weight: Weight,
     bit: u16,
     kind: Kind,
 }
@@ -87,7 +70,7 @@ impl Page {
             wire::put_varint(&mut out, (number as u64) << 2 | node.kind() as u64);
             out.extend_from_slice(node.body());
             if node.kind() == Kind::Link {
-                wire::put_varint(&mut out, node.weight().into());
+                node.weight().write(&mut out);
                 wire::put_bytes(&mut out, node.seal());
             }
         }
@@ -104,11 +87,12 @@ impl Page {
                 0 if subtrees > 0 => builder.branch(number)?,
                 1 => builder.row(reader.take(number)?)?,
                 2 => {
-                    let (prefix, weight, seal) = (reader.take(number.div_ceil(8))?, reader.varint()?, reader.bytes()?);
-                    if seal.len() <= seal::HASH_BYTES || weight == 0 {
+                    let (prefix, weight, seal) =
+                        (reader.take(number.div_ceil(8))?, Weight::read(&mut reader)?, reader.bytes()?);
+                    if seal.len() <= seal::HASH_BYTES {
                         return Err(Malformed("link").into());
                     }
-                    builder.link(seal, weight as u32, prefix, number);
+                    builder.link(seal, weight, prefix, number);
                 }
                 _ => return Err(Malformed("page").into()),
             }
@@ -143,7 +127,7 @@ impl<'a> At<'a> {
         self.entry().bit.into()
     }
 
-    pub fn weight(self) -> u32 {
+    pub fn weight(self) -> Weight {
         self.entry().weight
     }
 
@@ -161,7 +145,7 @@ impl<'a> At<'a> {
     /// Where a link's page is stored. Levels are kept apart because the upper ones are rewritten far more often.
     pub fn address(self, trie: TrieId) -> Vec<u8> {
         let [high, low] = trie.table.0.to_be_bytes();
-        let head = [high, low, trie.index, trie.era as u8, level(self.weight())];
+        let head = [high, low, trie.index, trie.era as u8, self.weight().level()];
         [&head, self.body(), &self.entry().bit.to_be_bytes()].concat()
     }
 }
@@ -183,11 +167,11 @@ impl<'a> Builder<'a> {
         let mut cells = Cells::new();
         row::read(&self.shape.table, &mut Reader(bytes), &mut cells)?;
         seal::leaf(self.shape.layout(), bytes, &cells, &mut self.page.bytes);
-        self.page.push(Kind::Row, bytes, 0, 1, row_weight(bytes));
+        self.page.push(Kind::Row, bytes, 0, 1, Weight::of_row(bytes));
         Ok(())
     }
 
-    pub fn link(&mut self, seal: &[u8], weight: u32, prefix: &[u8], bits: usize) {
+    pub fn link(&mut self, seal: &[u8], weight: Weight, prefix: &[u8], bits: usize) {
         self.page.bytes.extend_from_slice(seal);
         self.page.push(Kind::Link, prefix, bits, 1, weight);
     }
@@ -198,7 +182,8 @@ impl<'a> Builder<'a> {
         self.children.clear();
         self.children.extend_from_slice(left.seal());
         self.children.extend_from_slice(right.seal());
-        let (span, weight) = (left.entry().span + right.entry().span + 1, left.weight().saturating_add(right.weight()));
+        let (span, weight) =
+            (left.entry().span + right.entry().span + 1, Weight::of_branch(left.weight(), right.weight()));
         seal::branch(self.shape.layout(), &self.children, left.seal().len(), &mut self.page.bytes)?;
         self.page.push(Kind::Branch, &[], bit, span, weight);
         Ok(())
@@ -235,7 +220,7 @@ impl Page {
 
     /// Ends a node whose seal has just been added to `bytes`.
     #[inline]
-    fn push(&mut self, kind: Kind, body: &[u8], bit: usize, span: u32, weight: u32) {
+    fn push(&mut self, kind: Kind, body: &[u8], bit: usize, span: u32, weight: Weight) {
         let (seal_at, body_at) = (self.nodes.last().map_or(0, |before| before.end), self.bytes.len() as u32);
         self.bytes.extend_from_slice(body);
         self.nodes.push(Entry { seal_at, body_at, end: self.bytes.len() as u32, span, weight, bit: bit as u16, kind });

@@ -2,7 +2,8 @@
 
 use crate::{
     Shape, StoreError,
-    page::{self, At, Kind, Page},
+    page::{At, Kind, Page},
+    weight::Weight,
 };
 use std::{
     borrow::Cow,
@@ -17,7 +18,7 @@ pub enum Tree {
 
 pub struct New {
     pub parts: Parts,
-    weight: u32,
+    weight: Weight,
     /// Worked out only if a statement reads it. The hash waits for the block's end.
     summary: OnceLock<Vec<u8>>,
 }
@@ -40,7 +41,7 @@ impl Tree {
 
     pub fn row(key: Vec<u8>, row: Arc<[u8]>) -> Self {
         Self::New(Box::new(New {
-            weight: page::row_weight(&row),
+            weight: Weight::of_row(&row),
             parts: Parts::Row { key, row },
             summary: OnceLock::new(),
         }))
@@ -50,7 +51,7 @@ impl Tree {
     pub fn join(bit: usize, left: Option<Self>, right: Option<Self>) -> Option<Self> {
         match (left, right) {
             (Some(left), Some(right)) => Some(Self::New(Box::new(New {
-                weight: left.weight().saturating_add(right.weight()),
+                weight: Weight::of_branch(left.weight(), right.weight()),
                 parts: Parts::Branch { bit, left, right },
                 summary: OnceLock::new(),
             }))),
@@ -58,7 +59,7 @@ impl Tree {
         }
     }
 
-    pub fn weight(&self) -> u32 {
+    pub fn weight(&self) -> Weight {
         match self {
             Self::Stored(page, index) => At { page, index: *index }.weight(),
             Self::New(new) => new.weight,

@@ -110,8 +110,8 @@ impl<'a> Tables<'a> {
 
     /// The live row that has the primary key of `like`.
     pub fn get(&mut self, table: TableId, like: &[Cell]) -> Result<Option<Arc<[u8]>>, Failure> {
-        self.work.charge(Work::ROW / 2)?;
         let position = self.schema().primary(table);
+        self.work.charge(Work::ROW / 2 + u64::from(self.drafts[position].height() / 64))?;
         Ok(self.drafts[position].get(&self.schema().shapes[position].key.of(like, Era::Live))?)
     }
 
@@ -138,6 +138,8 @@ impl<'a> Tables<'a> {
         let indexes = self.table(id)?.indexes.len();
         self.work.charge((indexes * (4 + condition.size() / 4)) as u64)?;
         let position = self.schema().position(id, choose::index_to_search(self.parent, id, condition, figure), era);
+        // Bringing a trie up to date redoes the summaries along each changed path, however long a writer has made it.
+        self.work.charge(u64::from(self.drafts[position].height() / 4))?;
         Ok(Search { walk: self.parent.walk(position), top: self.drafts[position].node()?, work: &mut self.work })
     }
 
