@@ -6,8 +6,8 @@
 
 use crate::State;
 use troth_model::{
-    Cell, ColumnId, Comparison, Condition, Era, Figure, KeyPart, Layout, Order, Period, Rows, Scan, Summary, TableId,
-    Term, Totals, Value, wire::Reader,
+    Cell, ColumnId, Comparison, Condition, Era, Figure, KeyPart, Layout, Order, Period, Range, Rows, Scan, Summary,
+    TableId, Term, Totals, Value, wire::Reader,
 };
 use troth_trie::Shape;
 
@@ -16,12 +16,48 @@ const RUN_COST: f64 = 4.0;
 
 /// `implied` is any further condition that the rows must meet. The scan's table exists.
 pub fn index(state: &State, scan: &Scan, implied: &Condition) -> u8 {
+    cheapest(state, Era::Live, scan, implied)
+}
+
+/// What execution looks for in a table.
+#[derive(Clone, Copy)]
+pub enum Sought<'a> {
+    Rows(&'a Condition),
+    Figure(&'a Figure),
+    Conflict(&'a Range),
+}
+
+impl<'a> Sought<'a> {
+    pub fn condition(self) -> &'a Condition {
+        let (Self::Rows(condition) | Self::Figure(Figure { condition, .. }) | Self::Conflict(Range { condition, .. })) =
+            self;
+        condition
+    }
+}
+
+/// The same for execution. Each era is judged by its own rows, since a table that is nearly empty may have a long past.
+pub fn index_to_search(state: &State, table: TableId, era: Era, sought: Sought) -> u8 {
+    let mut scan = Scan::new(table, Condition::TRUE);
+    match sought {
+        Sought::Figure(figure) => {
+            scan.totals = Some(Totals { group_by: Vec::new(), measures: Vec::from_iter(figure.measure) })
+        }
+        // It may be that only the limit made the range narrow.
+        Sought::Conflict(Range { last: Some(last), .. }) => {
+            scan.rows = Some(Rows { order: Order(Vec::from_iter(last.order.0.first().copied())), limit: Some(1) });
+        }
+        _ => scan.rows = Some(Rows { order: Order(Vec::new()), limit: None }),
+    }
+    cheapest(state, era, &scan, sought.condition())
+}
+
+fn cheapest(state: &State, era: Era, scan: &Scan, implied: &Condition) -> u8 {
     let mut conjuncts = Vec::with_capacity(8);
     [&scan.condition, implied]
         .into_iter()
         .for_each(|condition| condition.for_each_conjunct(&mut |part| conjuncts.push(part)));
     let mut best = (f64::INFINITY, 0);
-    for position in state.0.schema.indexes(scan.table, Era::Live) {
+    for position in state.0.schema.indexes(scan.table, era) {
         let (shape, mut summary) = (&state.0.schema.shapes[position], Summary::default());
         let root = state.0.roots[position].seal().get(troth_model::seal::HASH_BYTES..).unwrap_or_default();
         // An empty trie has no summary, and then every column is taken to be of unknown range.
@@ -32,13 +68,6 @@ pub fn index(state: &State, scan: &Scan, implied: &Condition) -> u8 {
         }
     }
     best.1
-}
-
-/// The same for execution, which wants the rows that meet `condition`, or else a figure about them.
-pub fn index_to_search(state: &State, table: TableId, condition: &Condition, figure: Option<&Figure>) -> u8 {
-    let rows = figure.is_none().then(|| Rows { order: Order(Vec::new()), limit: None });
-    let totals = figure.map(|figure| Totals { group_by: Vec::new(), measures: Vec::from_iter(figure.measure) });
-    index(state, &Scan { rows, totals, ..Scan::new(table, Condition::TRUE) }, condition)
 }
 
 /// Follows the key for as long as its parts narrow the search by more than they scatter it.

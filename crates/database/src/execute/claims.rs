@@ -1,7 +1,10 @@
 //! Guards, and rules over sums.
 
 use super::{Failure, rules, search::Search, tables::Tables, work::Work};
-use crate::{State, choose};
+use crate::{
+    State,
+    choose::{self, Sought},
+};
 use std::collections::{BTreeMap, btree_map::Entry};
 use troth_model::{
     Balance, Cell, Claim, Comparison, Condition, Era, Figure, Guard, Measure, RuleKind, Scalar, Table, TableId, Tally,
@@ -10,9 +13,8 @@ use troth_model::{
 
 pub fn check_guard(tables: &mut Tables, Guard { figures, claim }: &Guard) -> Result<(), Failure> {
     tables.work.charge((claim.left.size() + claim.right.size()) as u64 / 8)?;
-    let tally = |(table, figure): &(TableId, Figure)| {
-        tables.search(*table, Era::Live, &figure.condition, Some(figure))?.figure(figure)
-    };
+    let tally =
+        |(table, figure): &(TableId, Figure)| tables.search(*table, Era::Live, Sought::Figure(figure))?.figure(figure);
     let tallies = figures.iter().map(tally).collect::<Result<Vec<_>, _>>()?;
     let figures: Vec<_> = tallies.iter().map(scalar).collect();
     check(claim, &figures).map_err(|why| Failure::Rejected(format!("a guard failed: {why}")))
@@ -98,7 +100,7 @@ fn add_up(
         let figure = Figure { condition, measure: figure.measure };
         let position = state.0.schema.position(
             table,
-            choose::index_to_search(state, table, &figure.condition, Some(&figure)),
+            choose::index_to_search(state, table, Era::Live, Sought::Figure(&figure)),
             Era::Live,
         );
         let tally = Search { walk: state.walk(position), top: state.0.roots[position].node(), work }.figure(&figure)?;

@@ -3,7 +3,11 @@
 //! The check runs on the tables as the block has left them so far, so it sees earlier transactions of the same block.
 
 use super::{Failure, rules, tables::Tables};
-use troth_model::{Cell, ColumnId, Condition, Era, Height, Reads, Receipt, TableId, Version, row, system::receipts};
+use crate::choose::Sought;
+use troth_model::{
+    Cell, ColumnId, Condition, Era, Height, Reads, Receipt, TableId, Version, row,
+    system::{headers, receipts},
+};
 
 pub fn check(tables: &mut Tables, Reads { height, ranges }: &Reads) -> Result<(), Failure> {
     if *height >= tables.version().height() {
@@ -14,7 +18,7 @@ pub fn check(tables: &mut Tables, Reads { height, ranges }: &Reads) -> Result<()
     for range in ranges {
         for era in [Era::Live, Era::History] {
             if let Some((version, row)) =
-                tables.search(range.table, era, &range.condition, None)?.conflict(range, *height)?
+                tables.search(range.table, era, Sought::Conflict(range))?.conflict(range, *height)?
             {
                 return Err(lost_to(tables, version, range.table, &row::cells(&row))?);
             }
@@ -38,7 +42,10 @@ fn lost_to(tables: &mut Tables, version: Version, table: TableId, row: &[Cell]) 
     let found = tables.select(receipts::TABLE, &Condition::equal(ColumnId::SINCE, version.0.into()), 1)?;
     let receipts = tables.table(receipts::TABLE)?;
     let receipt = found.first().and_then(|bytes| Receipt::from_row(&row::decode(receipts, bytes).ok()?));
-    let winner = receipt.map_or("the network".into(), |receipt| format!("transaction {}", receipt.id));
+    // A header is given the first version of its block, but no transaction wrote it.
+    let winner = receipt
+        .filter(|_| table != headers::TABLE)
+        .map_or("the network".into(), |receipt| format!("transaction {}", receipt.id));
     let (table, height, position) = (tables.table(table)?, version.height(), version.position());
     let key = rules::describe(table, &table.primary_key, row);
     Ok(Failure::Aborted(format!(

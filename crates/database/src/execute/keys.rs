@@ -1,7 +1,8 @@
 //! The keys of a member's staff. They write for the member, but only its own key can add or revoke them.
 
 use super::{Failure, Signer, tables::Tables};
-use troth_model::{Cell, PublicKey, row, system::keys};
+use crate::choose::Sought;
+use troth_model::{Cell, Condition, Era, PublicKey, Value, row, system::keys};
 
 const NAME_BYTES_MAX: usize = 256;
 /// Checking that a key is sound takes a multiplication on the curve.
@@ -18,6 +19,8 @@ pub fn authorise(tables: &mut Tables, signer: Signer, key: &PublicKey, name: &st
         Err(Failure::Rejected(format!("{key} is not a sound Ed25519 public key")))
     } else if tables.get(keys::TABLE, &row)?.is_some() {
         Err(Failure::Rejected(format!("{key} is already someone's key; make a new one")))
+    } else if was_revoked(tables, key)? {
+        Err(Failure::Rejected(format!("{key} was revoked for good; make a new one")))
     } else {
         tables.add(keys::TABLE, &row)
     }
@@ -33,6 +36,12 @@ pub fn revoke(tables: &mut Tables, signer: Signer, key: &PublicKey) -> Result<()
         }
         _ => Err(Failure::Rejected(format!("{key} is not a key of member {}'s staff", signer.member))),
     }
+}
+
+/// If a key could come back, so could all that its thief had signed, and another member could claim its past.
+fn was_revoked(tables: &mut Tables, key: &PublicKey) -> Result<bool, Failure> {
+    let named = Condition::equal(keys::KEY, Value::Bytes(key.0.to_vec()));
+    Ok(!tables.search(keys::TABLE, Era::History, Sought::Rows(&named))?.rows(&named, 1)?.is_empty())
 }
 
 fn is_in_charge(signer: Signer) -> Result<(), Failure> {

@@ -1,11 +1,15 @@
 //! The tables in the middle of a block: rows going in and out of every index, with a way back and a budget.
 
 use super::{Failure, claims::Balances, search::Search, work::Work};
-use crate::{State, choose, schema::Schema};
+use crate::{
+    State,
+    choose::{self, Sought},
+    schema::Schema,
+};
 use rayon::prelude::*;
 use std::sync::Arc;
 use troth_model::{
-    Cell, ColumnId, Comparison, Condition, Era, Figure, KEY_BYTES_MAX, Table, TableId, Version,
+    Cell, ColumnId, Comparison, Condition, Era, KEY_BYTES_MAX, Table, TableId, Version,
     row::{self, Cells},
 };
 use troth_trie::{Change, Draft, Layer, Shape, StoreError};
@@ -119,7 +123,7 @@ impl<'a> Tables<'a> {
     pub fn select(&mut self, id: TableId, condition: &Condition, most: usize) -> Result<Vec<Arc<[u8]>>, Failure> {
         let table = self.table(id)?;
         let Some(like) = pinned_primary_key(table, condition) else {
-            return self.search(id, Era::Live, condition, None)?.rows(condition, most);
+            return self.search(id, Era::Live, Sought::Rows(condition))?.rows(condition, most);
         };
         let Some(bytes) = self.get(id, &like)? else { return Ok(Vec::new()) };
         self.work.charge(condition.size() as u64 / 16 * (1 + bytes.len() as u64 / 64))?;
@@ -127,17 +131,11 @@ impl<'a> Tables<'a> {
         Ok(Vec::from_iter(is_selected.then_some(bytes)))
     }
 
-    /// The trie that best suits `condition` and `figure`, with every change of the block so far.
-    pub fn search(
-        &mut self,
-        id: TableId,
-        era: Era,
-        condition: &Condition,
-        figure: Option<&Figure>,
-    ) -> Result<Search<'_>, Failure> {
+    /// The trie that best suits what is sought, with every change of the block so far.
+    pub fn search(&mut self, id: TableId, era: Era, sought: Sought) -> Result<Search<'_>, Failure> {
         let indexes = self.table(id)?.indexes.len();
-        self.work.charge((indexes * (4 + condition.size() / 4)) as u64)?;
-        let position = self.schema().position(id, choose::index_to_search(self.parent, id, condition, figure), era);
+        self.work.charge((indexes * (4 + sought.condition().size() / 4)) as u64)?;
+        let position = self.schema().position(id, choose::index_to_search(self.parent, id, era, sought), era);
         // Bringing a trie up to date redoes the summaries along each changed path, however long a writer has made it.
         self.work.charge(u64::from(self.drafts[position].height() / 4))?;
         Ok(Search { walk: self.parent.walk(position), top: self.drafts[position].node()?, work: &mut self.work })

@@ -21,8 +21,10 @@ impl Work {
     }
 
     pub fn charge(&mut self, work: u64) -> Result<(), Failure> {
-        self.done = self.done.saturating_add(work);
-        if self.done > self.most {
+        let asked = self.done.saturating_add(work);
+        // Work is charged before it is done, so what is refused must not count against the block.
+        self.done = asked.min(self.most);
+        if asked > self.most {
             return Err(Failure::Rejected("the transaction does too much work; split it, or use an index".into()));
         }
         Ok(())
