@@ -139,13 +139,15 @@ impl Table {
         }
     }
 
-    /// Whether it has few enough columns, and no summary names one twice. These bound what one row costs to check.
+    /// What may be assumed even of a stranger's table. With no column summarised twice, a row is cheap to check.
     pub(crate) fn is_within_bounds(&self) -> bool {
+        let has = |column: &ColumnId| column.index() < self.columns.len();
         let is_sound = |Layout { slots }: &Layout| {
-            slots.is_sorted_by(|a, b| a.column < b.column)
-                && slots.iter().all(|slot| slot.column.index() < self.columns.len())
+            slots.is_sorted_by(|a, b| a.column < b.column) && slots.iter().all(|slot| has(&slot.column))
         };
-        self.declared().len() <= Self::COLUMNS_MAX
+        (ColumnId::HIDDEN..=ColumnId::HIDDEN + Self::COLUMNS_MAX).contains(&self.columns.len())
+            && (1..=crate::Catalogue::INDEXES_MAX).contains(&self.indexes.len())
+            && self.primary_key.iter().all(has)
             && self.indexes.iter().all(|index| is_sound(&index.live) && is_sound(&index.history))
     }
 

@@ -1,0 +1,167 @@
+//! docs/vectors.json pins the format. After a deliberate change, mend docs/protocol.md, and write the file anew:
+//!
+//! ```text
+//! TROTH_WRITE_VECTORS=1 cargo test -p troth-lab --test vectors
+//! ```
+
+use serde_json::{Value as Json, json};
+use std::{env, fs};
+use troth_lab::{
+    Solo,
+    forgery::{Forgery, Insider, specimen},
+};
+use troth_model::{
+    Catalogue, Cell, ColumnId, Cursor, FORMAT, Group, Hash, Height, Moment, Network, Order, Query, Receipt, Reply,
+    Request, Scan, SignedTransaction, Sort, Tally, Value, proof::PieceHead, row, system::receipts, wire,
+};
+use troth_verify::{Findings, Piece, Rejection, Trust};
+
+const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/vectors.json");
+
+#[test]
+fn the_format_is_as_pinned() {
+    if env::var_os("TROTH_WRITE_VECTORS").is_some() {
+        fs::write(FILE, write()).unwrap();
+    }
+    let file: Json = serde_json::from_slice(&fs::read(FILE).unwrap()).unwrap();
+    let bytes = |text: &Json| hex::decode(text.as_str().unwrap()).unwrap();
+    assert_eq!(file["format"], FORMAT);
+    let network: Network = serde_json::from_value(file["network"].clone()).unwrap();
+    let trust = Trust::new(&network).unwrap();
+
+    let transaction = SignedTransaction::decode(network.id, &bytes(&file["transaction"]["signed"])).unwrap();
+    assert!(transaction.is_signed());
+    assert_eq!(file["transaction"]["id"], transaction.id().to_string());
+    assert_eq!(file["transaction"]["body"], SignedTransaction::body_hash(&[transaction]).to_string());
+
+    let cases = file["cases"].as_array().unwrap();
+    assert!(cases.len() > specimen::QUESTIONS.len());
+    for case in cases {
+        let request = Request::decode(&bytes(&case["request"])).unwrap();
+        assert_eq!(request.encode(), bytes(&case["request"]));
+        let reply = [bytes(case.get("start").unwrap_or(&file["start"])), bytes(&case["rest"])].concat();
+        let verdict = verify(&trust, &request.query, &reply).map_or(json!("refused"), |findings| show(&findings));
+        assert_eq!(verdict, case["expect"], "{}", case["name"]);
+    }
+}
+
+fn verify(trust: &Trust, query: &Query, reply: &[u8]) -> Result<Findings, Rejection> {
+    let Reply { header, certificate, catalogue, proofs } = Reply::decode(reply)?;
+    let sent = (!catalogue.is_empty()).then(|| Catalogue::decode(catalogue)).transpose()?;
+    let header = trust.certify(header, certificate)?;
+    Ok(troth_verify::verify(query, &header, sent.as_ref().unwrap_or(trust.catalogue()), proofs)?.into_inner())
+}
+
+fn show(findings: &Findings) -> Json {
+    let value = |value: &Value| match value {
+        Value::Null => Json::Null,
+        Value::Int(n) => json!(n.to_string()),
+        Value::Bytes(bytes) => json!(format!("x{}", hex::encode(bytes))),
+    };
+    let values = |values: &Vec<Value>| values.iter().map(value).collect::<Json>();
+    let tally = |tally: &Tally| match tally {
+        Tally::Count(count) => json!(count.to_string()),
+        Tally::Sum(sum) => json!(sum.map(|sum| sum.to_string())),
+        Tally::Min(extreme) | Tally::Max(extreme) => value(extreme),
+    };
+    let group = |(key, Group { rows, tallies }): (&Vec<Value>, &Group)| {
+        json!([values(key), rows, tallies.iter().map(tally).collect::<Json>()])
+    };
+    let piece = |Piece { rows, groups, end, .. }: &Piece| {
+        let (rows, groups): (Json, Json) = (rows.iter().map(values).collect(), groups.iter().map(group).collect());
+        json!({ "rows": rows, "groups": groups, "end": end.as_ref().map(|end| hex::encode(wire::encode(end))) })
+    };
+    json!({ "as_of": findings.as_of, "pieces": findings.pieces.iter().map(piece).collect::<Json>() })
+}
+
+/// With one case on each line. What a case expects is first held to a plain scan.
+fn write() -> String {
+    let mut solo = specimen::database();
+    let sql = "INSERT INTO funds VALUES (-1, 'é', NULL); UPDATE entries SET amount = amount * 2 WHERE memo LIKE 'a%'";
+    let transaction = solo.sign(&Solo::key(0), solo.statements(sql));
+    let (id, signed) = (transaction.id().to_string(), hex::encode(transaction.bytes()));
+    let transaction = json!({ "signed": signed, "id": id, "body": SignedTransaction::body_hash(&[transaction]) });
+
+    let insider = Insider::new(&solo);
+    let start = Reply::head(solo.header(), &solo.certificate(solo.header(), "_FINALIZE", &Solo::QUORUM));
+    let case = |(name, query, forgery): (&str, Query, Forgery)| {
+        let (reply, own_start) = (forgery.encode(), Reply::head(&forgery.header, &forgery.certificate));
+        let expect = insider.check(&query, &reply).map_or(json!("refused"), |findings| show(&findings));
+        let request = hex::encode(Request { floor: Height(0), catalogue: solo.catalogue().hash(), query }.encode());
+        let rest = hex::encode(&reply[own_start.len()..]);
+        let mut case = json!({ "name": name, "request": request, "rest": rest, "expect": expect });
+        if own_start != start {
+            case["start"] = hex::encode(own_start).into();
+        }
+        case.to_string()
+    };
+    let cases: Vec<_> = truths(&insider).into_iter().chain(lies(&insider)).map(case).collect();
+    let (network, start, cases) = (json!(solo.network), hex::encode(&start), cases.join(",\n"));
+    format!(
+        "{{\"format\": {FORMAT},\n\"network\": {network},\n\"transaction\": {transaction},\n\"start\": \"{start}\",\n\
+         \"cases\": [\n{cases}\n]}}\n"
+    )
+}
+
+type Cases<'a> = Vec<(&'static str, Query, Forgery<'a>)>;
+
+fn cut(column: u8, position: i64) -> Cursor {
+    Cursor { order: Order(vec![Sort::ascending(ColumnId(column))]), position: vec![position.into()] }
+}
+
+fn ending(end: Cursor) -> impl Fn(&Scan) -> PieceHead {
+    move |_| PieceHead { end: Some(end.clone()), ..PieceHead::default() }
+}
+
+fn truths<'a>(insider: &Insider<'a>) -> Cases<'a> {
+    let honest = |name, query: Query| (name, query.clone(), insider.honest(&query));
+    let mut cases: Cases = specimen::QUESTIONS.map(|sql| honest(sql, specimen::query(insider.solo, sql))).into();
+    let receipt = Receipt::from_row(&row::cells(&insider.rows(receipts::TABLE)[0])).unwrap();
+    cases.push(honest("a receipt", Receipt::query(receipt.id)));
+
+    let (_, mut query, reply) = cases[0].clone();
+    cases.push(("with its catalogue", query.clone(), Forgery { catalogue: insider.solo.catalogue().bytes().into(), ..reply.clone() }));
+    cases.push(("with nothing sealed", query.clone(), insider.opened(&reply)));
+    cases.push(("a first piece", query.clone(), insider.prove(&query, ending(cut(2, 2)))));
+    query.scans[0].resume(cut(2, 2));
+    cases.push(("a second piece, along another order", query.clone(), insider.prove(&query, ending(cut(4, 5000)))));
+    query.scans[0].resume(cut(4, 5000));
+    cases.push(honest("the last piece", query));
+    cases
+}
+
+fn lies<'a>(insider: &Insider<'a>) -> Cases<'a> {
+    let (solo, ask) = (insider.solo, |sql: &str| specimen::query(insider.solo, sql));
+    let audit = ask(specimen::AUDIT);
+    let edited = |name, edit: &dyn Fn(&mut Forgery, usize)| {
+        let mut forgery = insider.honest(&audit);
+        let at = forgery.trie().find(|row| row[2] == Cell::Int(3)).unwrap();
+        edit(&mut forgery, at);
+        (name, audit.clone(), forgery)
+    };
+    let signed = |name, kind, signers: &[usize]| {
+        edited(name, &|forgery, _| forgery.certificate = solo.certificate(solo.header(), kind, signers))
+    };
+    let other = |name, ours, theirs| (name, ask(ours), insider.honest(&ask(theirs)));
+    let mut resumed = audit.clone();
+    resumed.scans[0].resume(cut(2, 2));
+    let dated = Query { as_of: Moment::Time(troth_model::Timestamp(solo.header().time.0 - 1)), ..audit.clone() };
+    vec![
+        edited("a row behind its true seal", &|forgery, at| forgery.trie().seal(at)),
+        edited("a row dropped", &|forgery, at| forgery.trie().remove(at)),
+        edited("a row changed", &|forgery, at| forgery.trie().alter(at, |row| row[4] = Cell::Int(1))),
+        edited("bytes after the end", &|forgery, _| forgery.trie().path.push(Hash::default())),
+        edited("a later time", &|forgery, _| forgery.header.time.0 += 1),
+        edited("a limit that was not asked for", &|forgery, _| forgery.pieces[0].head.last = Some(vec![9.into()])),
+        signed("eight signers", "_FINALIZE", &Solo::QUORUM[1..]),
+        signed("a signer twice", "_FINALIZE", &[0, 0, 1, 2, 3, 4, 5, 6, 7]),
+        signed("votes that are not final", "_NOTARIZE", &Solo::QUORUM),
+        other("another table", "SELECT * FROM funds", "SELECT * FROM nothing"),
+        other("a short page", "SELECT * FROM entries LIMIT 2", "SELECT * FROM entries LIMIT 1"),
+        other("a sum from bounds", "SELECT SUM(id) FROM entries", "SELECT MAX(id) FROM entries"),
+        other("a bound that was cut", "SELECT MAX(name) FROM funds", "SELECT COUNT(name) FROM funds"),
+        ("no progress", resumed, insider.prove(&audit, ending(cut(2, 2)))),
+        ("a time's height cut short", dated.clone(), insider.prove(&dated, ending(cut(2, 2)))),
+        ("a later height", Query { as_of: Moment::Height(Height(7)), ..audit.clone() }, insider.honest(&audit)),
+    ]
+}
