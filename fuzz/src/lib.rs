@@ -1,0 +1,47 @@
+//! What the fuzzers share: one small database, and a way to start from honest inputs.
+
+use std::{fs, path::Path, sync::LazyLock};
+use troth_lab::{
+    Solo,
+    forgery::{Insider, specimen},
+};
+use troth_model::{Height, Query, Range, Reads, SignedTransaction, Statement, Transaction};
+
+pub static SOLO: LazyLock<Solo> = LazyLock::new(specimen::database);
+pub static INSIDER: LazyLock<Insider> = LazyLock::new(|| Insider::new(&SOLO));
+pub static QUERIES: LazyLock<Vec<Query>> =
+    LazyLock::new(|| specimen::QUESTIONS.iter().map(|sql| specimen::query(&SOLO, sql)).collect());
+
+pub const WRITES: [&str; 4] = [
+    "INSERT INTO entries VALUES (20, 7, -5, '2026-03-01', 'new'), (21, NULL, NULL, 0, NULL)",
+    "UPDATE entries SET id = id + 100, amount = amount / 2 - fund WHERE memo LIKE 'r%' OR fund IN (8, 9)",
+    "DELETE FROM funds WHERE id = 7 AND logo IS NOT NULL; INSERT INTO funds VALUES (7, 'again', x'00ff')",
+    "DELETE FROM entries WHERE NOT (month(at) = '2026-03-01' AND amount > id)",
+];
+
+/// Writes the first inputs of `target`, before the fuzzer looks for them.
+pub fn seed(target: &str, inputs: impl IntoIterator<Item = impl AsRef<[u8]>>) {
+    let corpus = Path::new(env!("CARGO_MANIFEST_DIR")).join("corpus").join(target);
+    fs::create_dir_all(&corpus).unwrap();
+    inputs.into_iter().enumerate().for_each(|(n, input)| fs::write(corpus.join(format!("seed-{n}")), input).unwrap());
+}
+
+/// Inputs for a fuzzer that reads its bytes as choices.
+pub fn choices() -> impl Iterator<Item = Vec<u8>> {
+    (1..64).map(|n: usize| (0..200).map(|at| (n * (at + 7) * (at + n) / 3) as u8).collect())
+}
+
+/// It claims to have read one range, which nothing has touched since.
+pub fn signed(statements: Vec<Statement>) -> SignedTransaction {
+    let (key, expiry) = (Solo::key(0), SOLO.header().time.after(Transaction::LIFE_MAX));
+    let scan = &QUERIES[0].scans[0];
+    let ranges = vec![Range { table: scan.table, condition: scan.condition.clone(), last: None }];
+    let reads = Some(Reads { height: Height(5), ranges });
+    Transaction { signer: key.public(), salt: [0; 16], expiry, reads, statements }.sign(SOLO.network.id, &key)
+}
+
+/// A transaction may be rejected or left out. It may not make a server think that its store is damaged.
+pub fn execute(transaction: SignedTransaction) {
+    let time = SOLO.header().time.after(Solo::BLOCK_INTERVAL);
+    SOLO.database.execute(SOLO.state(), SOLO.header(), time, &[transaction]).unwrap();
+}

@@ -1,0 +1,10 @@
+//! An answer whose pieces are cut wherever a server likes. Its rows must not change.
+
+#![no_main]
+
+use troth_fuzz::{INSIDER, choices, seed};
+use troth_lab::forgery::Whim;
+
+libfuzzer_sys::fuzz_target!(init: seed("answer", choices()), |bytes: &[u8]| {
+    Whim::new(&INSIDER, bytes).try_an_answer();
+});

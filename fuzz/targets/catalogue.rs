@@ -1,0 +1,27 @@
+//! Any catalogue. SQL is read against one, and proofs by it, before the root shows whether it is true.
+
+#![no_main]
+
+use troth_fuzz::{QUERIES, SOLO, WRITES, seed};
+use troth_lab::forgery::specimen::QUESTIONS;
+use troth_model::{Catalogue, Reply};
+use troth_sql::Command;
+use troth_verify::{Answer, AnswerBudget};
+
+static REPLIES: std::sync::LazyLock<Vec<Vec<u8>>> =
+    std::sync::LazyLock::new(|| QUERIES.iter().map(|query| SOLO.reply(query).unwrap()).collect());
+
+fn seeds() -> impl Iterator<Item = Vec<u8>> {
+    (0..QUESTIONS.len() as u8).map(|question| [&[question], SOLO.catalogue().bytes()].concat())
+}
+
+libfuzzer_sys::fuzz_target!(init: seed("catalogue", seeds()), |bytes: &[u8]| {
+    let Some((&choice, bytes)) = bytes.split_first() else { return };
+    let (Ok(catalogue), question) = (Catalogue::decode(bytes), usize::from(choice) % QUESTIONS.len()) else { return };
+    drop(troth_sql::parse(WRITES[question % WRITES.len()], &[], &catalogue));
+    if let Ok(Command::Select(plan)) = troth_sql::parse(QUESTIONS[question], &[], &catalogue) {
+        Answer::explaining(plan, AnswerBudget::default(), &catalogue);
+    }
+    let reply = Reply { catalogue: bytes, ..Reply::decode(&REPLIES[question]).unwrap() }.encode();
+    assert_eq!(SOLO.check(&QUERIES[question], &reply).is_ok(), catalogue == *SOLO.catalogue());
+});

@@ -1,0 +1,44 @@
+//! Any file for `--load`.
+
+#![no_main]
+
+#[allow(dead_code)]
+#[path = "../../crates/cli/src"]
+mod cli {
+    #[path = "cluster/csv.rs"]
+    mod csv;
+    pub mod files;
+    #[path = "cluster/load.rs"]
+    pub mod load;
+}
+
+use cli::{files, load::Load};
+use std::{
+    fs,
+    sync::{Arc, LazyLock},
+};
+use tempfile::TempDir;
+use troth_database::Genesis;
+use troth_fuzz::{SOLO, seed};
+use troth_lab::Interrupt;
+use troth_trie::MemoryStore;
+
+const SEEDS: [&str; 2] = [
+    "id,fund,amount,at,memo\n1,7,-5,2026-03-01,\"a, \"\"b\"\"\nc\"\r\n\n2,,\"\",2026-03-01T01:00:00+01:00,\n3,1,1,0,é\n",
+    "ID, logo ,name\n1,\\x00ff,\"\"\n2,,b",
+];
+
+static DIR: LazyLock<TempDir> = LazyLock::new(|| TempDir::new().unwrap());
+static INTERRUPT: LazyLock<Interrupt> = LazyLock::new(|| Interrupt::watch().unwrap());
+
+libfuzzer_sys::fuzz_target!(init: seed("csv", SEEDS), |bytes: &[u8]| {
+    let file = DIR.path().join("rows.csv");
+    fs::write(&file, bytes).unwrap();
+    let mut genesis = Genesis::new(Arc::new(MemoryStore::default()), SOLO.catalogue().clone(), DIR.path()).unwrap();
+    for table in ["entries", "funds"] {
+        let load: Load = format!("{table}={}", file.display()).parse().unwrap();
+        if load.open(SOLO.catalogue()).unwrap().pour(&mut genesis, &indicatif::ProgressBar::hidden(), &INTERRUPT).is_ok() {
+            return drop(genesis.finish());
+        }
+    }
+});

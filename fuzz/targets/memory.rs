@@ -1,0 +1,24 @@
+//! Any bytes as what a phone stored. It may recall no header but the one that was signed.
+
+#![no_main]
+
+use std::sync::LazyLock;
+use troth_client::{Certifier, Memory};
+use troth_fuzz::{INSIDER, QUERIES, SOLO, seed};
+use troth_model::{FORMAT, Height, wire};
+
+static CERTIFIER: LazyLock<Certifier> = LazyLock::new(|| Certifier::new(&SOLO.network).unwrap());
+
+fn stored() -> Vec<u8> {
+    let reply = INSIDER.honest(&QUERIES[0]);
+    let signed = (reply.header, reply.certificate);
+    let bytes = wire::encode(&(FORMAT, Some(&signed), Some(SOLO.catalogue().bytes()), Some((&signed, &signed))));
+    Memory::decode(&bytes, &CERTIFIER).expect("this is how a phone stores it");
+    bytes
+}
+
+libfuzzer_sys::fuzz_target!(init: seed("memory", [stored()]), |bytes: &[u8]| {
+    if let Ok(memory) = Memory::decode(bytes, &CERTIFIER) {
+        assert!([Height(0), SOLO.header().height].contains(&memory.floor()));
+    }
+});

@@ -1,0 +1,45 @@
+//! Any file for `troth verify`.
+
+#![no_main]
+
+#[allow(dead_code, unused_imports)]
+#[path = "../../crates/cli/src"]
+mod cli {
+    pub mod files;
+    pub mod show;
+    pub mod verify;
+}
+
+use clap::Parser;
+use cli::{files, show, verify};
+use std::{fs, sync::LazyLock};
+use tempfile::TempDir;
+use troth_fuzz::{QUERIES, SOLO, seed};
+use troth_lab::forgery::specimen::{QUESTIONS, spelt_out};
+use troth_model::Reply;
+
+#[derive(Parser)]
+struct Command {
+    #[command(flatten)]
+    args: verify::Args,
+}
+
+static DIR: LazyLock<TempDir> = LazyLock::new(|| {
+    let dir = TempDir::new().unwrap();
+    fs::write(dir.path().join("network"), serde_json::to_vec(&SOLO.network).unwrap()).unwrap();
+    dir
+});
+
+fn honest(n: usize) -> String {
+    let (reply, catalogue) = (SOLO.reply(&QUERIES[n]).unwrap(), if n % 2 == 0 { SOLO.catalogue().bytes() } else { &[] });
+    let reply = hex::encode(Reply { catalogue, ..Reply::decode(&reply).unwrap() }.encode());
+    let query = serde_json::json!({ "query": { "sql": spelt_out(QUESTIONS[n]), "parameters": [] } });
+    format!("{query}\n{}\n", serde_json::json!({ "reply": reply }))
+}
+
+libfuzzer_sys::fuzz_target!(init: seed("saved", (0..QUESTIONS.len()).map(honest)), |bytes: &[u8]| {
+    let [file, network] = ["saved", "network"].map(|name| DIR.path().join(name).display().to_string());
+    fs::write(&file, bytes).unwrap();
+    let format = ["table", "csv", "json"][bytes.len() % 3];
+    verify::run(Command::parse_from(["verify", &file, "--network", &network, "--format", format]).args).unwrap();
+});

@@ -1,0 +1,42 @@
+//! Any text as SQL: split, read, and then answered or executed.
+
+#![no_main]
+
+use troth_fuzz::{INSIDER, SOLO, WRITES, execute, seed, signed};
+use troth_lab::forgery::specimen::QUESTIONS;
+use troth_model::{Datum, SignedTransaction};
+use troth_sql::{Command, Splitter};
+use troth_verify::{Answer, AnswerBudget};
+
+const MORE: [&str; 3] = [
+    "EXPLAIN SELECT CASE WHEN amount > $1 THEN abs(amount) ELSE coalesce(fund, 0) END AS x FROM entries ORDER BY x",
+    "SELECT round(AVG(amount), 2), COUNT(DISTINCT memo) FROM entries, funds f WHERE fund = f.id HAVING SUM(id) > 0",
+    "BEGIN; /* a */ SELECT at::date, date_trunc('week', at), \"id\" % 2 FROM entries WHERE memo NOT LIKE $2 ESCAPE '!'; -- b",
+];
+
+fn complete(mut answer: Answer) {
+    while let Some(query) = answer.next_query() {
+        let Ok(reply) = SOLO.reply(query) else { return };
+        if answer.accept(INSIDER.check(query, &reply).unwrap()).is_err() {
+            return;
+        }
+    }
+    answer.take_rows().iter().flatten().for_each(|datum| drop(datum.to_string()));
+}
+
+libfuzzer_sys::fuzz_target!(init: seed("sql", QUESTIONS.iter().chain(&WRITES).chain(&MORE)), |bytes: &[u8]| {
+    let mut splitter = Splitter::new();
+    splitter.push(&String::from_utf8_lossy(bytes));
+    splitter.finish();
+    while let Some(text) = splitter.next_statement() {
+        let (budget, parameters) = (AnswerBudget::default(), [Datum::Integer(7), Datum::Text("r%".into())]);
+        match troth_sql::parse(&text, &parameters[..text.matches('$').count().min(2)], SOLO.catalogue()) {
+            Ok(Command::Select(plan)) => complete(Answer::new(plan, budget)),
+            Ok(Command::Explain(plan)) => complete(Answer::explaining(plan, budget, SOLO.catalogue())),
+            // Servers must be able to read whatever a phone can sign.
+            Ok(Command::Write(write)) => execute(SignedTransaction::decode(SOLO.network.id, signed(vec![write]).bytes()).unwrap()),
+            Ok(_) => {}
+            Err(error) => drop(error.to_string()),
+        }
+    }
+});
