@@ -129,6 +129,17 @@ fn a_long_row_cannot_blow_up_a_join() {
 
     let budget = AnswerBudget::default();
     let mut answer = solo.answer("SELECT * FROM marks JOIN notes ON note = notes.id", budget);
+    let mut rows = 0;
+    while let Some(query) = answer.next_query() {
+        answer.accept(solo.ask(query)).unwrap();
+        let more = answer.take_rows().len();
+        assert!(more * 60_000 < budget.memory_bytes, "{more} rows at once");
+        rows += more;
+    }
+    assert_eq!(rows, 2000);
+
+    // The copies of a single row cannot be made in parts.
+    let mut answer = solo.answer("SELECT * FROM notes LEFT JOIN marks ON note = notes.id", budget);
     let reply = solo.ask(answer.next_query().unwrap());
     assert_eq!(answer.accept(reply), Err(AnswerError::TooLarge(budget.memory_bytes)));
 }

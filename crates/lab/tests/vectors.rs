@@ -120,7 +120,11 @@ fn truths<'a>(insider: &Insider<'a>) -> Cases<'a> {
     cases.push(honest("a receipt", Receipt::query(receipt.id)));
 
     let (_, mut query, reply) = cases[0].clone();
-    cases.push(("with its catalogue", query.clone(), Forgery { catalogue: insider.solo.catalogue().bytes().into(), ..reply.clone() }));
+    cases.push((
+        "with its catalogue",
+        query.clone(),
+        Forgery { catalogue: insider.solo.catalogue().bytes().into(), ..reply.clone() },
+    ));
     cases.push(("with nothing sealed", query.clone(), insider.opened(&reply)));
     cases.push(("a first piece", query.clone(), insider.prove(&query, ending(cut(2, 2)))));
     query.scans[0].resume(cut(2, 2));

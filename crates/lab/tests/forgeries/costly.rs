@@ -76,6 +76,15 @@ fn a_false_catalogue_cannot_make_small_rows_costly() {
     let unsound = Rejection::from(Malformed("catalogue"));
     assert_eq!(with_columns(128), Rejection::WrongRoot);
     assert_eq!(with_columns(129), unsound);
+    // SQL is read against the catalogue of a saved answer before it is proven.
+    for edit in [|table: &mut Table| table.indexes.clear(), |table: &mut Table| table.primary_key.push(ColumnId(7))] {
+        let edited = |table: &Table| {
+            let mut table = table.clone();
+            edit(&mut table);
+            wire::encode(&table)
+        };
+        assert_eq!(with_entries(&edited), unsound);
+    }
     assert_eq!(with_slots(vec![slot(2); 60_000]), unsound);
     assert_eq!(with_slots(vec![slot(2), slot(7)]), unsound);
     assert_ne!(with_slots(vec![slot(2), slot(6)]), unsound);
