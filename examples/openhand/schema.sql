@@ -22,7 +22,9 @@ CREATE TABLE entries (
     category BIGINT      NOT NULL DEFAULT 0,
     country  BIGINT      NOT NULL DEFAULT 0,
     memo     TEXT        NOT NULL DEFAULT '',
-    OWNED BY (charity)
+    OWNED BY (charity),
+    -- The fund must exist and have the same owner, so a charity writes only into its own funds.
+    FOREIGN KEY (fund, charity) REFERENCES funds (id, charity)
 );
 
 -- "Every payment over 1,000 from fund 7 last March". A fund, a month and a round amount each fall on the edge of

@@ -17,7 +17,7 @@ use std::{
 use troth_lab::{
     Interrupt, Sandbox,
     bench::{self, Load, Report},
-    openhand::{self, Keys},
+    openhand::{self, Keys, Rules},
     workload::{Class, Ledger, Scale},
 };
 use troth_server::Addresses;
@@ -47,8 +47,8 @@ pub struct Args {
     /// Decides every row, write and query, and when each is due [default: a new one]
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
-    /// A mix of queries that never changes, so that versions can be compared
-    #[arg(long, value_enum, default_value_t = Work::Baseline2)]
+    /// The queries and the rules. A baseline's never change, so that versions can be compared
+    #[arg(long, value_enum, default_value_t = Work::Openhand)]
     work: Work,
     /// Only these, in their usual proportions: page, mine, free, total, row, whole
     #[arg(long, value_name = "CLASS", value_delimiter = ',', conflicts_with = "work")]
@@ -81,10 +81,12 @@ const SECONDS_MAX: u64 = 7 * 86_400;
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Work {
-    /// Only row and whole, which need nothing but comparisons joined by AND
+    /// All six classes, and the rule that no fund pays out more than it received
+    Openhand,
+    /// Only row and whole, which need nothing but comparisons joined by AND. No such rule
     #[value(name = "baseline-1")]
     Baseline1,
-    /// All six classes
+    /// All six classes. No such rule
     #[value(name = "baseline-2")]
     Baseline2,
 }
@@ -94,14 +96,15 @@ pub fn run(args: Args) -> Result<ExitCode> {
     // Short enough to type again, and to survive a JSON reader that has only doubles.
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let (ledger, load) = (Ledger::new(seed, Scale::full(args.rows)), args.load());
+    let rules = if let Work::Openhand = args.work { Rules::Solvent } else { Rules::Plain };
     let report = match args.elsewhere {
-        Elsewhere { found: Some(dir), addresses, .. } => return found(&dir, &ledger, addresses, &interrupt),
+        Elsewhere { found: Some(dir), addresses, .. } => return found(&dir, &ledger, rules, addresses, &interrupt),
         Elsewhere { network: Some(network), keys: Some(keys), .. } => {
             let (network, keys) = (files::network(&network)?, Keys::read(&keys)?);
             announce(&load);
             bench::remote(&network, keys, ledger, &load, &interrupt)?
         }
-        _ => local(ledger, args.servers, &load, &interrupt)?,
+        _ => local(ledger, rules, args.servers, &load, &interrupt)?,
     };
     match args.format {
         Format::Json => writeln!(io::stdout(), "{}", serde_json::to_string(&report)?)?,
@@ -116,17 +119,17 @@ impl Args {
         let classes = match self.work {
             _ if !self.classes.is_empty() => self.classes.clone(),
             Work::Baseline1 => vec![Class::Row, Class::Whole],
-            Work::Baseline2 => Class::ALL.into(),
+            Work::Openhand | Work::Baseline2 => Class::ALL.into(),
         };
         let Self { queries_per_s, rows_per_s, warm_up, seconds, .. } = *self;
         Load { classes, queries_per_s, rows_per_s, warm_up_seconds: warm_up, seconds }
     }
 }
 
-fn local(ledger: Ledger, servers: usize, load: &Load, interrupt: &Interrupt) -> Result<Report> {
+fn local(ledger: Ledger, rules: Rules, servers: usize, load: &Load, interrupt: &Interrupt) -> Result<Report> {
     let (rows, started) = (show::count(ledger.scale().rows, "row"), Instant::now());
     show::note(&format!("Founding {} with {rows} from seed {}", show::count(servers as u64, "server"), ledger.seed()));
-    let sandbox = Sandbox::start(&std::env::current_exe()?, &ledger, servers, interrupt)?;
+    let sandbox = Sandbox::start(&std::env::current_exe()?, &ledger, rules, servers, interrupt)?;
     show::note(&format!("Ready in {} after {}", sandbox.dir().display(), show::duration(started.elapsed())));
     announce(load);
     Ok(bench::local(&sandbox, ledger, load, interrupt)?)
@@ -139,8 +142,14 @@ fn announce(Load { queries_per_s, rows_per_s, warm_up_seconds, seconds, .. }: &L
     ));
 }
 
-fn found(dir: &Path, ledger: &Ledger, addresses: Vec<Addresses>, interrupt: &Interrupt) -> Result<ExitCode> {
-    cluster::describe(dir, &openhand::found(dir, ledger, addresses, interrupt)?)?;
+fn found(
+    dir: &Path,
+    ledger: &Ledger,
+    rules: Rules,
+    addresses: Vec<Addresses>,
+    interrupt: &Interrupt,
+) -> Result<ExitCode> {
+    cluster::describe(dir, &openhand::found(dir, ledger, rules, addresses, interrupt)?)?;
     let (dir, seed, rows) = (dir.display(), ledger.seed(), ledger.scale().rows);
     show::note(&format!(
         "Then run `troth bench --network {dir}/network.json --keys {dir}/keys --seed {seed} --rows {rows}`."

@@ -144,7 +144,7 @@ fn found(dir: &Path, servers: Vec<Addresses>, contents: &Contents, interrupt: &I
 
 fn catalogue(schema_files: &[PathBuf]) -> Result<Catalogue> {
     if schema_files.is_empty() {
-        return Ok(openhand::catalogue());
+        return Ok(openhand::catalogue(openhand::Rules::Plain));
     }
     let mut schema = Schema::new();
     for path in schema_files {

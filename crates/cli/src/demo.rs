@@ -11,7 +11,7 @@ use tokio::{runtime::Runtime, time::MissedTickBehavior};
 use troth_client::{Limits, Phone, Servers};
 use troth_lab::{
     Interrupt, Sandbox,
-    openhand::{self, Keys},
+    openhand::{self, Keys, Rules},
     workload::{Entry, Ledger, Scale, Write},
 };
 
@@ -33,7 +33,7 @@ fn play(interrupt: &Interrupt) -> Result<()> {
     let ledger = Ledger::new(7, Scale::thin(MONTHS, ROWS_PER_MONTH, now()));
     story::open(&ledger, SERVERS);
     let binary = std::env::current_exe()?;
-    let sandbox = Sandbox::start(&binary, &ledger, SERVERS, interrupt)?;
+    let sandbox = Sandbox::start(&binary, &ledger, Rules::Solvent, SERVERS, interrupt)?;
     let (story, phone) =
         (Story::new(&sandbox, now()), Phone::new(&Servers::new(sandbox.network())?, Limits::default()));
     let runtime = Runtime::new()?;

@@ -67,8 +67,8 @@ impl Session {
             (Command::Select(plan), State::Idle) => return read(Reading::new(plan)),
             (Command::Explain(plan), State::Idle) => return read(Reading::explaining(plan, catalogue)),
             (Command::Select(_) | Command::Explain(_), _) => return Err(Invalid::ReadInTransaction),
-            (Command::Write(statement), State::Idle) => return Ok(Action::Commit(vec![statement])),
-            (Command::Write(statement), State::Open(statements)) => statements.push(statement),
+            (Command::Write(statements), State::Idle) => return Ok(Action::Commit(statements)),
+            (Command::Write(more), State::Open(statements)) => statements.extend(more),
             (Command::Write(_), State::Spoiled) => {}
             (Command::Begin, State::Idle) => self.state = State::Open(Vec::new()),
             (Command::Begin, _) => return Err(Invalid::Nested),

@@ -14,9 +14,19 @@ use troth_server::{Addresses, Plan};
 use troth_sql::{Command, Schema, SqlError};
 
 pub const SCHEMA: &str = include_str!("../../../examples/openhand/schema.sql");
+pub const SOLVENCY: &str = include_str!("../../../examples/openhand/solvency.sql");
 pub const MEMBERS: u16 = 40;
 /// What Openhand calls a member.
 pub const MEMBER_NAME: &str = "charity";
+
+/// Which of the example's files a network is founded with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rules {
+    /// [`SCHEMA`] alone.
+    Plain,
+    /// [`SOLVENCY`] as well.
+    Solvent,
+}
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenhandError {
@@ -42,9 +52,12 @@ pub enum OpenhandError {
     Interrupted,
 }
 
-pub fn catalogue() -> Catalogue {
+pub fn catalogue(rules: Rules) -> Catalogue {
     let mut schema = Schema::new();
     schema.read(SCHEMA).expect("the example is valid");
+    if rules == Rules::Solvent {
+        schema.read(SOLVENCY).expect("the example is valid");
+    }
     schema.finish()
 }
 
@@ -52,10 +65,11 @@ pub fn catalogue() -> Catalogue {
 pub fn found(
     dir: &Path,
     ledger: &Ledger,
+    rules: Rules,
     servers: Vec<Addresses>,
     interrupt: &Interrupt,
 ) -> Result<Network, OpenhandError> {
-    let plan = Plan { catalogue: catalogue(), members: MEMBERS, member_name: MEMBER_NAME.into(), servers };
+    let plan = Plan { catalogue: catalogue(rules), members: MEMBERS, member_name: MEMBER_NAME.into(), servers };
     troth_server::found(dir, plan, |genesis| fill(genesis, ledger, interrupt))
 }
 
@@ -83,7 +97,7 @@ pub async fn ask(phone: &Phone, sql: &str) -> Result<Selected, OpenhandError> {
 
 pub async fn write(phone: &Phone, key: &SecretKey, sql: &str) -> Result<Outcome, OpenhandError> {
     match troth_sql::parse(sql, &[], &phone.catalogue())? {
-        Command::Write(statement) => Ok(phone.submit(&phone.sign(key, vec![statement])?).await),
+        Command::Write(statements) => Ok(phone.submit(&phone.sign(key, statements)?).await),
         _ => Err(OpenhandError::NotA("write")),
     }
 }

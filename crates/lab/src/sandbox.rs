@@ -3,7 +3,7 @@
 use crate::{
     Interrupt,
     cluster::{self, Cluster, Ports},
-    openhand::{self, Keys, OpenhandError},
+    openhand::{self, Keys, OpenhandError, Rules},
     workload::Ledger,
 };
 use std::path::Path;
@@ -21,9 +21,15 @@ pub struct Sandbox {
 
 impl Sandbox {
     /// Returns once every server answers. `binary` is `troth`. Call it outside any async runtime.
-    pub fn start(binary: &Path, ledger: &Ledger, servers: usize, interrupt: &Interrupt) -> Result<Self, OpenhandError> {
+    pub fn start(
+        binary: &Path,
+        ledger: &Ledger,
+        rules: Rules,
+        servers: usize,
+        interrupt: &Interrupt,
+    ) -> Result<Self, OpenhandError> {
         let (dir, ports) = (TempDir::with_prefix("troth-").map_err(OpenhandError::Scratch)?, Ports::reserve()?);
-        openhand::found(dir.path(), ledger, cluster::loopback(ports.first(), servers)?, interrupt)?;
+        openhand::found(dir.path(), ledger, rules, cluster::loopback(ports.first(), servers)?, interrupt)?;
         let keys = Keys::read(&dir.path().join("keys"))?;
         let mut cluster = Cluster::start(binary, dir.path())?;
         cluster.wait_until_ready(interrupt)?;

@@ -93,16 +93,16 @@ impl Solo {
         self.state.catalogue()
     }
 
-    /// Reads INSERTs, UPDATEs and DELETEs, parted by `;`.
+    /// Reads writes, parted by `;`.
     pub fn statements(&self, sql: &str) -> Vec<Statement> {
         let mut splitter = troth_sql::Splitter::new();
         splitter.push(sql);
         splitter.finish();
         let statement = |text: String| match troth_sql::parse(&text, &[], self.catalogue()) {
-            Ok(Command::Write(statement)) => statement,
+            Ok(Command::Write(statements)) => statements,
             other => panic!("{text} is not a write: {other:?}"),
         };
-        std::iter::from_fn(|| splitter.next_statement()).map(statement).collect()
+        std::iter::from_fn(|| splitter.next_statement()).flat_map(statement).collect()
     }
 
     /// A transaction that expires in a minute.

@@ -98,6 +98,15 @@ impl Condition {
         }
     }
 
+    pub fn mentions(&self, column: ColumnId) -> bool {
+        match self {
+            Self::And(parts) | Self::Or(parts) => parts.iter().any(|part| part.mentions(column)),
+            Self::Not(inner) => inner.mentions(column),
+            Self::Compare(own, ..) | Self::In(own, _) | Self::IsNull(own) | Self::Like(own, _) => *own == column,
+            Self::Formula(left, _, right) => left.mentions(column) || right.mentions(column),
+        }
+    }
+
     /// Roughly how many comparisons it takes to judge one node.
     pub fn size(&self) -> usize {
         match self {

@@ -58,6 +58,15 @@ impl Expression {
         }
     }
 
+    pub fn mentions(&self, column: ColumnId) -> bool {
+        match self {
+            Self::Column(own) => *own == column,
+            Self::Value(_) => false,
+            Self::Arithmetic(_, left, right) => left.mentions(column) || right.mentions(column),
+            Self::StartOf(_, time) => time.mentions(column),
+        }
+    }
+
     /// How much work it is to evaluate.
     pub fn size(&self) -> usize {
         match self {

@@ -36,7 +36,8 @@ pub const TEXT_BYTES_MAX: usize = 1 << 20;
 pub enum Command {
     Select(Plan),
     Explain(Plan),
-    Write(Statement),
+    /// One statement, except that an ASSERT makes a guard of each of its comparisons.
+    Write(Vec<Statement>),
     Begin,
     Commit,
     Rollback,

@@ -41,6 +41,8 @@ pub struct Source {
     /// Where its columns lie in a joined row.
     pub slots: Range<usize>,
     pub join: Join,
+    /// Whether the answer may depend on the versions of its rows, which a row has only once it is committed.
+    pub reads_versions: bool,
 }
 
 /// How a source's rows meet the joined rows so far. The first source has no keys.
@@ -68,6 +70,8 @@ pub struct Aggregate {
     /// For `COUNT(*)`, a constant.
     pub argument: Formula,
     pub distinct: bool,
+    /// Only the rows that meet this count.
+    pub filter: Formula,
     /// Which measures of a scan's totals stand in for the argument. A mean has two: the sum, then the count.
     pub measures: Range<usize>,
 }

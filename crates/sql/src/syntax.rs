@@ -18,6 +18,9 @@ pub enum Statement {
     Insert(Insert),
     Update(Update),
     Delete(Delete),
+    Assert(Expr),
+    Grant { key: Expr, name: Expr },
+    Revoke { key: Expr },
     Begin,
     Commit,
     Rollback,
@@ -146,6 +149,8 @@ pub enum Form {
     },
     Cast(Box<Expr>, TypeName),
     Call(Call),
+    Subquery(Box<Select>),
+    Exists(Box<Select>),
 }
 
 #[derive(Debug)]
@@ -154,6 +159,8 @@ pub struct Call {
     /// `None` for `(*)`.
     pub arguments: Option<Vec<Expr>>,
     pub distinct: bool,
+    /// `FILTER (WHERE ...)`
+    pub filter: Option<Box<Expr>>,
     /// Followed by `OVER ()`.
     pub over_all: bool,
 }
@@ -169,7 +176,14 @@ pub struct TypeName {
 pub enum Definition {
     Enumeration { name: Name, labels: Vec<Name> },
     Table(CreateTable),
+    Alter(AlterTable),
     Index(CreateIndex),
+}
+
+#[derive(Debug)]
+pub struct AlterTable {
+    pub name: Name,
+    pub constraints: Vec<Constraint>,
 }
 
 #[derive(Debug)]
@@ -201,6 +215,7 @@ pub enum Rule {
     PrimaryKey { columns: Vec<Name>, include: Vec<Name> },
     Unique(Vec<Name>),
     Check(Expr),
+    ForEach { columns: Vec<Name>, check: Expr },
     ForeignKey { columns: Vec<Name>, table: Name, references: Option<Vec<Name>> },
     OwnedBy(Name),
 }

@@ -1,6 +1,6 @@
 //! Schema files as people write them, and the mistakes that they make.
 
-use troth_model::{Catalogue, ColumnId, KeyPart, Period, RuleKind, TableId, Term, Type, Value};
+use troth_model::{Catalogue, KeyPart, Period, RuleKind, Table, TableId, Term, Type, Value};
 use troth_sql::{Schema, index_key};
 
 fn catalogue(files: &[&str]) -> Catalogue {
@@ -68,17 +68,49 @@ fn postgresql_is_read_as_people_write_it() {
         indexes,
         [("books_pkey", ""), ("books_order_added_idx", r#""order", year(added)"#), ("one_cover", "cover")]
     );
-    let references = |names: &[&str], parent: TableId| RuleKind::References {
-        parent_columns: catalogue.table(parent).unwrap().primary_key.clone(),
-        columns: names.iter().map(|name| books.column(name).unwrap()).collect::<Vec<ColumnId>>(),
+    let ids = |table: &Table, names: &[&str]| names.iter().map(|name| table.column(name).unwrap()).collect();
+    let references = |own: &[&str], parent: TableId, theirs: &[&str]| RuleKind::References {
+        columns: ids(books, own),
         parent,
+        parent_columns: ids(catalogue.table(parent).unwrap(), theirs),
     };
-    assert_eq!(books.rules[0].kind, references(&["sequel"], books_id));
-    assert_eq!(books.rules[1].kind, references(&["room", "place"], shelves_id));
+    assert_eq!(books.rules[0].kind, references(&["sequel"], books_id, &["id"]));
+    assert_eq!(books.rules[1].kind, references(&["place", "room"], shelves_id, &["place", "room"]));
     assert_eq!(books.rules[3].kind, RuleKind::Unique(vec![books.column("cover").unwrap()]));
     for table in catalogue.tables() {
         table.indexes.iter().for_each(|index| drop(index_key(&index.key, table).unwrap()));
     }
+}
+
+#[test]
+fn alter_table_makes_the_same_catalogue_as_create_table() {
+    let parent = "CREATE TABLE p (id INT PRIMARY KEY, code TEXT UNIQUE, owner INT);";
+    let constraints = [
+        "CONSTRAINT c_pkey PRIMARY KEY (id)",
+        "UNIQUE (n)",
+        "CHECK (n > 0)",
+        "OWNED BY (owner)",
+        "CONSTRAINT coded FOREIGN KEY (owner, code) REFERENCES p (owner, code)",
+        "FOREIGN KEY (n) REFERENCES c",
+        "FOR EACH (code) CHECK (count(*) <= 3)",
+    ];
+    let create = |more: &str| format!("{parent} CREATE TABLE c (id INT, n INT, code TEXT, owner INT{more});");
+    let altered = create("") + &constraints.map(|one| format!("ALTER TABLE ONLY public.c ADD {one};")).concat();
+    assert_eq!(catalogue(&[&altered]), catalogue(&[&create(&format!(", {}", constraints.join(", ")))]));
+    assert_eq!(catalogue(&[&altered]).find("c").unwrap().1.rules.len(), 6);
+}
+
+#[test]
+fn a_rule_over_sums_gets_an_index_unless_one_suits() {
+    let keys = |more| {
+        let catalogue = catalogue(&[include_str!("../../../examples/openhand/schema.sql"), more]);
+        catalogue.find("entries").unwrap().1.indexes[3..].iter().map(|index| index.key.clone()).collect::<Vec<_>>()
+    };
+    assert_eq!(keys(include_str!("../../../examples/openhand/solvency.sql")), [""; 0]);
+    assert_eq!(keys("ALTER TABLE entries ADD FOR EACH (party) CHECK (count(*) < 9)"), [""; 0]);
+    assert_eq!(keys("ALTER TABLE entries ADD FOR EACH (party) CHECK (sum(amount) BETWEEN 0 AND 9)"), ["party"]);
+    let filtered = "ALTER TABLE entries ADD FOR EACH (fund) CHECK (count(*) FILTER (WHERE country = 3) < 9)";
+    assert_eq!(keys(filtered), ["fund, country"]);
 }
 
 #[test]
@@ -108,6 +140,14 @@ fn what_cannot_be_enforced_is_refused_at_its_place() {
         ("CREATE INDEX ON t (interleave(n, s))", "s", "only numbers"),
         ("CREATE UNIQUE INDEX ON t (magnitude(n))", "magnitude(n)", "plain columns"),
         ("CREATE TYPE e AS ENUM ('a', 'a')", "'a'", "exists already"),
+        ("ALTER TABLE t ADD PRIMARY KEY (n)", "PRIMARY KEY (n)", "one primary key"),
+        ("ALTER TABLE t ADD COLUMN m INT", "COLUMN", "declared in CREATE TABLE"),
+        ("ALTER TABLE troth_keys ADD CHECK (member > 0)", "troth_keys", "network's own"),
+        ("ALTER TABLE t ADD CHECK (sum(n) > 0)", "sum(n)", "FOR EACH"),
+        ("ALTER TABLE t ADD FOR EACH (s) CHECK (max(n) < 9)", "max(n) < 9", "only counts and sums"),
+        ("ALTER TABLE t ADD FOR EACH (s) CHECK (sum(n) < id)", "sum(n) < id", "only counts and sums"),
+        ("ALTER TABLE t ADD FOR EACH (s) CHECK (sum(n * 2) < 9)", "sum(n * 2) < 9", "plain column"),
+        ("ALTER TABLE t ADD FOR EACH (s) CHECK (sum(n) < 9 OR count(*) = 1)", "sum(n) < 9 OR count(*) = 1", "by AND"),
         ("DROP TABLE t", "DROP", "CREATE TABLE"),
     ] {
         let mut schema = Schema::new();

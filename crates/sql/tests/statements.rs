@@ -32,7 +32,7 @@ fn column(table: &str, name: &str) -> ColumnId {
 fn an_insert_fills_in_defaults() {
     let rows =
         vec![vec![1.into(), 2.into(), "it's".into(), 0.into()], vec![i64::MIN.into(), 2.into(), "".into(), 0.into()]];
-    let insert = Command::Write(Statement::Insert { table: CATALOGUE.find("funds").unwrap().0, rows });
+    let insert = Command::Write(vec![Statement::Insert { table: CATALOGUE.find("funds").unwrap().0, rows }]);
     assert_eq!(
         command(
             "insert into FUNDS (name, id, charity) values ('it''s', 1, 1+1), (DEFAULT, -9223372036854775808, '2');"
@@ -53,7 +53,7 @@ fn an_update_is_worked_out_by_servers() {
     let (table, condition) =
         (CATALOGUE.find("funds").unwrap().0, Condition::Compare(id, Comparison::Greater, 7.into()));
     let update = Statement::Update { table, set: vec![(budget, less)], condition };
-    assert_eq!(command("UPDATE funds SET budget = budget - 5 * 100 WHERE 7 < funds.id"), Command::Write(update));
+    assert_eq!(command("UPDATE funds SET budget = budget - 5 * 100 WHERE 7 < funds.id"), Command::Write(vec![update]));
 }
 
 #[test]
@@ -138,6 +138,18 @@ fn an_error_points_at_the_mistake_and_says_how_to_mend_it() {
         ("SELECT * FROM funds WHERE name = 'abc", "'", "never closed"),
         ("SELECT * FROM funds /* ", "/*", "never closed"),
         ("SELECT * FROM funds; SELECT * FROM funds", "SELECT", "each statement"),
+        ("DELETE FROM funds WHERE EXISTS (SELECT * FROM funds)", "SELECT * FROM funds", "no subqueries"),
+        ("ASSERT (SELECT budget FROM funds WHERE charity = 1) > 0", "budget", "whole primary key"),
+        ("ASSERT (SELECT avg(budget) FROM funds) > 0", "avg(budget)", "cannot work this aggregate out"),
+        ("ASSERT (SELECT 1 FROM funds) = 1", "1", "use EXISTS"),
+        ("ASSERT EXISTS (SELECT count(*) FROM funds)", "count(*)", "cannot be used here"),
+        ("ASSERT EXISTS (SELECT * FROM funds LIMIT 0)", "SELECT * FROM funds LIMIT 0", "write only"),
+        (
+            "ASSERT coalesce((SELECT min(id) FROM funds), 0) = 0",
+            "coalesce((SELECT min(id) FROM funds), 0) = 0",
+            "cannot check",
+        ),
+        ("GRANT KEY 'abc' TO 'Ana'", "'abc'", "64 hex digits"),
         ("SELECT * FROM funds WHERE id IN (SELECT 1)", "SELECT", "no subqueries"),
         ("SELECT * FROM funds WHERE name ILIKE 'a'", "ILIKE", "use LIKE"),
         ("SELECT * FROM funds WHERE name LIKE 'a\\'", "'a\\'", "escape"),

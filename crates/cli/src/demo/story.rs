@@ -11,7 +11,7 @@ use troth_client::{Limits, Outcome, Phone, Servers, Warrant};
 use troth_lab::{
     Sandbox,
     liar::{Liar, Lie},
-    openhand::{self, MEMBERS},
+    openhand::{self, MEMBERS, Rules},
     workload::Ledger,
 };
 use troth_model::{Datum, Ending, Network, Period, Receipt, time};
@@ -119,7 +119,7 @@ impl<'a> Story<'a> {
     /// The liar hears the query once before the payment, so that it has an old answer to repeat.
     async fn dupe(&self, lie: Lie, server: usize) -> Result<Dupe> {
         let mut network = self.sandbox.network().clone();
-        let liar = Liar::start(lie, &network.servers[server].url, openhand::catalogue().into()).await?;
+        let liar = Liar::start(lie, &network.servers[server].url, openhand::catalogue(Rules::Solvent).into()).await?;
         network.servers[server].url = liar.url().into();
         let dupe = Dupe { lie, liar, server, phone: self.phone(&network)? };
         dupe.phone.prefer(server);

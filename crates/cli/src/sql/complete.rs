@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use troth_model::Catalogue;
 
 const KEYWORDS: &str = "SELECT DISTINCT FROM WHERE BETWEEN LIKE NULL JOIN LEFT GROUP HAVING ORDER LIMIT OFFSET \
-                        EXPLAIN INSERT INTO VALUES UPDATE DELETE BEGIN COMMIT ROLLBACK";
+                        EXPLAIN INSERT INTO VALUES UPDATE DELETE ASSERT EXISTS FILTER GRANT REVOKE BEGIN COMMIT ROLLBACK";
 
 #[derive(Helper, Highlighter, Hinter, Validator)]
 pub struct Names {

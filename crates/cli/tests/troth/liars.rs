@@ -48,7 +48,7 @@ fn each_lie_is_caught_and_an_honest_server_then_answers() {
 
 async fn catch(sandbox: &Sandbox, ledger: &Ledger, lie: Lie, sql: &str, n: u64) {
     let honest = &sandbox.network().servers[0].url;
-    let liar = Liar::start(lie, honest, openhand::catalogue().into()).await.unwrap();
+    let liar = Liar::start(lie, honest, openhand::catalogue(openhand::Rules::Solvent).into()).await.unwrap();
     let phone = phone(sandbox, &[liar.url(), honest]);
 
     // The liar hears the query, and then the phone sees a newer block.
@@ -71,7 +71,12 @@ async fn catch(sandbox: &Sandbox, ledger: &Ledger, lie: Lie, sql: &str, n: u64) 
 fn a_liar_alone_gets_nothing_accepted() {
     let sandbox = four_servers(&small_ledger(1));
     let answer = tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let liar = Liar::start(Lie::OmitRow, &sandbox.network().servers[0].url, openhand::catalogue().into()).await;
+        let liar = Liar::start(
+            Lie::OmitRow,
+            &sandbox.network().servers[0].url,
+            openhand::catalogue(openhand::Rules::Solvent).into(),
+        )
+        .await;
         let liar = liar.unwrap();
         openhand::ask(&phone(&sandbox, &[liar.url()]), "SELECT * FROM entries WHERE id = 77").await
     });

@@ -21,7 +21,7 @@ pub fn small_ledger(seed: u64) -> Ledger {
 }
 
 pub fn four_servers(ledger: &Ledger) -> Sandbox {
-    Sandbox::start(Path::new(TROTH), ledger, 4, &Interrupt::default()).unwrap()
+    Sandbox::start(Path::new(TROTH), ledger, troth_lab::openhand::Rules::Solvent, 4, &Interrupt::default()).unwrap()
 }
 
 /// A command that runs its own servers, with a temporary folder to itself.

@@ -94,8 +94,8 @@ async fn a_transaction_that_comes_too_late_is_proven_to_have_expired() {
 
 pub fn raise_budget(site: &Site) -> Vec<Statement> {
     let sql = "UPDATE funds SET budget = budget + 5 WHERE id = 7";
-    let Ok(Command::Write(statement)) = troth_sql::parse(sql, &[], &site.phone().catalogue()) else { panic!("{sql}") };
-    vec![statement]
+    let Ok(Command::Write(statements)) = troth_sql::parse(sql, &[], &site.phone().catalogue()) else { panic!("{sql}") };
+    statements
 }
 
 fn committed(outcome: Outcome) -> Receipt {

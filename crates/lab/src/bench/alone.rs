@@ -3,7 +3,7 @@
 use super::{Percentiles, spread::Spread, usage};
 use crate::{
     Interrupt, Solo,
-    openhand::{self, OpenhandError},
+    openhand::{self, OpenhandError, Rules},
     workload::{Class, Entry, Fund, Kind, Ledger, Question, result_bytes},
 };
 use rayon::prelude::*;
@@ -56,7 +56,7 @@ impl Alone {
     pub fn load(ledger: Ledger, folder: &Path, cache_bytes: u64, interrupt: &Interrupt) -> Result<Self, OpenhandError> {
         let (began, store) = (Instant::now(), Arc::new(DiskStore::open(folder).map_err(GenesisError::from)?));
         let rows = |genesis: &mut _| openhand::fill(genesis, &ledger, interrupt);
-        let solo = Solo::found(openhand::catalogue(), store, folder, cache_bytes, rows)?;
+        let solo = Solo::found(openhand::catalogue(Rules::Solvent), store, folder, cache_bytes, rows)?;
         Ok(Self { solo, ledger, writes: 0, load_time: began.elapsed(), disk_bytes: usage::disk_bytes(folder) })
     }
 

@@ -96,7 +96,7 @@ fn where_no_key_suits_an_index_that_summarises_the_column_is_chosen() {
     let mut solo = ledger();
     commit(&mut solo, 0, "UPDATE entries SET amount = -1 WHERE id IN (7, 4000)");
     // Funds now seem too many to look into one by one.
-    commit(&mut solo, 0, "UPDATE entries SET fund = 1000000 WHERE id = 0");
+    commit(&mut solo, 0, "INSERT INTO funds VALUES (1000000, 0); UPDATE entries SET fund = 1000000 WHERE id = 0");
     for sql in ["SELECT id FROM entries WHERE amount < 0", "SELECT id FROM entries WHERE amount < 0 AND memo <> ''"] {
         let reversals = solo.select(sql);
         assert!(reversals.rows.len() == 2 && reversals.bytes < 4000, "{sql}: {} bytes", reversals.bytes);

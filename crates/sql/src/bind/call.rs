@@ -45,7 +45,8 @@ impl Binder<'_> {
         if AGGREGATES.iter().any(|(known, _)| *known == name) {
             return self.aggregate_slot(call, span);
         }
-        let arguments = call.arguments.as_deref().filter(|_| !call.distinct).unwrap_or_default();
+        let arguments =
+            call.arguments.as_deref().filter(|_| !call.distinct && call.filter.is_none()).unwrap_or_default();
         match (name, arguments, period(name)) {
             (_, [time], Some(period)) => self.start_of(period, time),
             ("date_trunc", [unit, time], _) => {
@@ -90,7 +91,7 @@ impl Binder<'_> {
     fn aggregate_slot(&mut self, call: &Call, span: Span) -> Checked<Typed> {
         // Taking the list forbids an aggregate within the argument.
         let Some(mut aggregates) = self.aggregates.take() else {
-            let mend = "use it in the select list, HAVING or ORDER BY, and not inside another";
+            let mend = "use it in a select list, HAVING, ORDER BY or FOR EACH (...) CHECK, and not inside another";
             return Err(span.mistake("an aggregate cannot be used here", mend));
         };
         let (aggregate, kind) = self.aggregate(call, span)?;
@@ -119,6 +120,7 @@ impl Binder<'_> {
             Function::Sum | Function::Count => Kind::INTEGER,
         };
         let distinct = call.distinct && !matches!(function, Function::Min | Function::Max);
-        Ok((Aggregate { function, argument, distinct, measures: 0..0 }, kind))
+        let filter = self.optional(call.filter.as_deref())?;
+        Ok((Aggregate { function, argument, distinct, filter, measures: 0..0 }, kind))
     }
 }

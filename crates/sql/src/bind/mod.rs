@@ -1,6 +1,7 @@
 //! Looks up names and checks types.
 
 mod call;
+mod claim;
 mod group;
 mod select;
 mod value;
@@ -21,9 +22,12 @@ pub fn command(statement: &Statement, parameters: &[Datum], catalogue: &Catalogu
     Ok(match statement {
         Statement::Select(select) => Command::Select(binder.select(select, catalogue)?),
         Statement::Explain(select) => Command::Explain(binder.select(select, catalogue)?),
-        Statement::Insert(insert) => Command::Write(binder.insert(insert, catalogue)?),
-        Statement::Update(update) => Command::Write(binder.update(update, catalogue)?),
-        Statement::Delete(delete) => Command::Write(binder.delete(delete, catalogue)?),
+        Statement::Insert(insert) => Command::Write(vec![binder.insert(insert, catalogue)?]),
+        Statement::Update(update) => Command::Write(vec![binder.update(update, catalogue)?]),
+        Statement::Delete(delete) => Command::Write(vec![binder.delete(delete, catalogue)?]),
+        Statement::Assert(condition) => Command::Write(binder.assert(condition, catalogue)?),
+        Statement::Grant { key, name } => Command::Write(vec![binder.grant(key, name)?]),
+        Statement::Revoke { key } => Command::Write(vec![binder.revoke(key)?]),
         Statement::Begin => Command::Begin,
         Statement::Commit => Command::Commit,
         Statement::Rollback => Command::Rollback,
@@ -36,6 +40,8 @@ pub struct Binder<'a> {
     tables: Vec<Named<'a>>,
     /// Those met so far, or `None` where none is allowed. Each has a slot after the tables' own.
     aggregates: Option<Vec<Aggregate>>,
+    /// `None` where none is allowed.
+    subqueries: Option<claim::Subqueries<'a>>,
     depth: usize,
     /// BETWEEN and IN bind their left side more than once, so short text could otherwise take endless work.
     work: usize,
@@ -46,17 +52,19 @@ struct Named<'a> {
     name: &'a str,
     table: &'a Table,
     slots: Range<usize>,
+    /// Whether its `_since` has been named.
+    is_dated: bool,
 }
 
 impl<'a> Binder<'a> {
     pub fn new(parameters: &'a [Datum]) -> Binder<'a> {
-        Binder { parameters, tables: Vec::new(), aggregates: None, depth: 0, work: 0 }
+        Binder { parameters, tables: Vec::new(), aggregates: None, subqueries: None, depth: 0, work: 0 }
     }
 
     /// Makes the table's columns visible, and returns their slots.
     pub fn see(&mut self, name: &'a str, table: &'a Table) -> Range<usize> {
         let slots = self.width()..self.width() + table.columns.len();
-        self.tables.push(Named { name, table, slots: slots.clone() });
+        self.tables.push(Named { name, table, slots: slots.clone(), is_dated: false });
         slots
     }
 

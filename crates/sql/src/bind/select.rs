@@ -40,6 +40,9 @@ impl<'a> Binder<'a> {
         plan.filter = self.optional(select.filter.as_ref())?;
         self.results(select, &mut plan)?;
 
+        for (source, named) in plan.sources.iter_mut().zip(&self.tables) {
+            source.reads_versions = named.is_dated || source.scan.versions == Versions::All;
+        }
         let tables: Vec<_> = self.tables.iter().map(|named| named.table).collect();
         pushdown::push(&mut plan, tables).map_err(|pushdown::NoKey(source)| {
             let join = &select.joins[source - 1];
@@ -58,7 +61,7 @@ impl<'a> Binder<'a> {
         Ok(plan)
     }
 
-    fn optional(&mut self, condition: Option<&Expr>) -> Checked<Formula> {
+    pub(super) fn optional(&mut self, condition: Option<&Expr>) -> Checked<Formula> {
         condition.map_or(Ok(Formula::TRUE), |condition| self.condition(condition))
     }
 
@@ -109,7 +112,7 @@ impl<'a> Binder<'a> {
         let slots = self.see(&name.text, table);
         let on = self.optional(join.and_then(|join| join.on.as_ref()))?;
         let join = Join { keys: Vec::new(), on, left: join.is_some_and(|join| join.left) };
-        plan.sources.push(Source { name: table.name.clone(), scan, slots, join });
+        plan.sources.push(Source { name: table.name.clone(), scan, slots, join, reads_versions: false });
         Ok(())
     }
 
@@ -143,7 +146,9 @@ impl<'a> Binder<'a> {
 
         let keys = select.group_by.iter().map(|key| self.group_key(key, plan)).collect::<Checked<_>>()?;
         let mut groups = Aggregation { keys, aggregates, having: Formula::TRUE };
-        let windows = plan.windows.iter_mut().map(|window| (&mut window.aggregate.argument, spans[window.output]));
+        let windows = plan.windows.iter_mut().flat_map(|Window { output, aggregate }| {
+            [&mut aggregate.argument, &mut aggregate.filter].map(|formula| (formula, spans[*output]))
+        });
         let order = plan.order.iter_mut().zip(&select.order_by).map(|(key, order)| (&mut key.by, order.by.span));
         let formulas = plan.outputs.iter_mut().zip(spans.iter().copied()).chain(windows).chain(order);
         for (formula, span) in formulas.chain(select.having.as_ref().map(|written| (&mut having, written.span))) {

@@ -52,11 +52,14 @@ impl Binder<'_> {
             Form::Parameter(number) => return literal(self.parameter(*number, *span)?, hint, *span),
             Form::Column { table, name } => {
                 let (slot, column) = self.column(table.as_ref(), name)?;
+                self.tables.iter_mut().for_each(|named| named.is_dated |= named.slots.start == slot);
                 return Ok((Formula::Slot(slot), Kind::Of(column.kind.clone())));
             }
             Form::Arithmetic(operator, sides) => return self.arithmetic(*operator, sides),
             Form::Case { branches, otherwise } => return self.case(branches, otherwise.as_deref(), hint),
             Form::Call(call) => return self.call(call, hint, *span),
+            Form::Subquery(select) => return self.subquery(select, hint),
+            Form::Exists(select) => self.exists(select)?,
             Form::Cast(value, to) => {
                 let kind = Kind::Of(if to.name.text == "date" { Type::Time } else { schema::built_in_type(to)? });
                 let cast = self.of_kind(value, &kind)?;

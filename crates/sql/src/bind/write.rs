@@ -1,7 +1,7 @@
-//! INSERT, UPDATE and DELETE. Servers run these, so each must fit what a statement can say.
+//! INSERT, UPDATE, DELETE, GRANT and REVOKE. Servers run these, so each must fit what a statement can say.
 
 use troth_model::{
-    Catalogue, Column, ColumnId, Condition, Expression, RuleKind, Statement, Table, TableId, Type, Value,
+    Catalogue, Column, ColumnId, Condition, Expression, PublicKey, RuleKind, Statement, Table, TableId, Type, Value,
 };
 
 use super::{Binder, find_columns, find_table};
@@ -55,6 +55,26 @@ impl<'a> Binder<'a> {
         let (id, table) = writable(catalogue, &delete.table)?;
         self.see(&table.name, table);
         Ok(Statement::Delete { table: id, condition: self.filter(delete.filter.as_ref())? })
+    }
+
+    pub(super) fn grant(mut self, key: &Expr, name: &Expr) -> Checked<Statement> {
+        let key = self.key(key)?;
+        match self.constant(name, &Kind::TEXT)? {
+            Operand::Null => Err(name.span.mistake("a key needs a name", "say whose it is, in single quotes")),
+            name => Ok(Statement::Authorise { key, name: Kind::TEXT.show(name).to_string() }),
+        }
+    }
+
+    pub(super) fn revoke(mut self, key: &Expr) -> Checked<Statement> {
+        Ok(Statement::Revoke { key: self.key(key)? })
+    }
+
+    /// With or without the `\x` that a query shows before it.
+    fn key(&mut self, expr: &Expr) -> Checked<PublicKey> {
+        let text = Kind::TEXT.show(self.constant(expr, &Kind::TEXT)?).to_string();
+        let bytes = hex::FromHex::from_hex(text.strip_prefix("\\x").unwrap_or(&text));
+        let mend = "write the 64 hex digits that `troth key show` prints, in single quotes";
+        bytes.map(PublicKey).map_err(|_| expr.span.mistake("this is not a public key", mend))
     }
 
     /// A condition on the one table in sight, which servers are to judge.

@@ -1,4 +1,4 @@
-//! CREATE TYPE, CREATE TABLE and CREATE INDEX, as PostgreSQL writes them, and `OWNED BY`.
+//! CREATE and ALTER as PostgreSQL writes them, and two constraints that it lacks: `OWNED BY` and `FOR EACH`.
 
 use winnow::Parser;
 use winnow::combinator::{alt, opt, preceded, repeat};
@@ -10,11 +10,18 @@ use super::{
     Input, Parsed, bracketed, column_name, column_names, eat, list, name, need, next, of_kind, since, symbol,
     table_name,
 };
-use crate::syntax::{ColumnDefinition, Constraint, CreateIndex, CreateTable, Definition, Name, Rule};
+use crate::syntax::{AlterTable, ColumnDefinition, Constraint, CreateIndex, CreateTable, Definition, Expr, Name, Rule};
 
 pub fn definition(input: &mut Input) -> Parsed<Definition> {
     let kinds = alt((table.map(Definition::Table), index.map(Definition::Index), enumeration));
-    preceded("create", need(kinds, "TABLE, INDEX or TYPE")).parse_next(input)
+    alt((preceded("create", need(kinds, "TABLE, INDEX or TYPE")), alter.map(Definition::Alter))).parse_next(input)
+}
+
+fn alter(input: &mut Input) -> Parsed<AlterTable> {
+    let name = preceded(("alter", symbol("TABLE"), opt("only")), table_name).parse_next(input)?;
+    let constraint = |input: &mut Input| constraint(input, None);
+    let added = preceded(symbol("ADD"), need(constraint, "a constraint: columns are declared in CREATE TABLE"));
+    Ok(AlterTable { name, constraints: list(added).parse_next(input)? })
 }
 
 fn enumeration(input: &mut Input) -> Parsed<Definition> {
@@ -65,7 +72,7 @@ fn column_rule(input: &mut Input, column: &Name) -> Parsed<Rule> {
         ("primary", symbol("KEY")).map(|_| Rule::PrimaryKey { columns: vec![column.clone()], include: Vec::new() }),
         "unique".map(|_| Rule::Unique(vec![column.clone()])),
         references.map(|(table, references)| Rule::ForeignKey { columns: vec![column.clone()], table, references }),
-        check,
+        check.map(Rule::Check),
     ))
     .parse_next(input)
 }
@@ -79,13 +86,15 @@ fn table_rule(input: &mut Input) -> Parsed<Rule> {
         preceded("unique", columns()).map(Rule::Unique),
         foreign_key.map(|(columns, (table, references))| Rule::ForeignKey { columns, table, references }),
         preceded(("owned", "by"), need(bracketed(column_name), "a column, in brackets")).map(Rule::OwnedBy),
-        check,
+        preceded(("for", symbol("EACH")), (columns(), need(check, "CHECK")))
+            .map(|(columns, check)| Rule::ForEach { columns, check }),
+        check.map(Rule::Check),
     ))
     .parse_next(input)
 }
 
-fn check(input: &mut Input) -> Parsed<Rule> {
-    preceded("check", need(bracketed(value), "a condition, in brackets")).map(Rule::Check).parse_next(input)
+fn check(input: &mut Input) -> Parsed<Expr> {
+    preceded("check", need(bracketed(value), "a condition, in brackets")).parse_next(input)
 }
 
 fn references(input: &mut Input) -> Parsed<(Name, Option<Vec<Name>>)> {

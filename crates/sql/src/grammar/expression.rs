@@ -5,6 +5,7 @@ use winnow::Parser;
 use winnow::combinator::{alt, opt, preceded, repeat};
 use winnow::stream::Stream;
 
+use super::statement::select;
 use super::token::Kind;
 use super::{Input, Parsed, Stop, bracketed, column_name, eat, list, name, need, next, of_kind, since, symbol};
 use crate::error::excerpt;
@@ -149,12 +150,17 @@ fn atom(input: &mut Input) -> Parsed<Form> {
         Kind::Word if *token == "true" => Form::Boolean(true),
         Kind::Word if *token == "false" => Form::Boolean(false),
         _ => {
-            let forms = (bracketed(value).map(|inner| inner.form), case, cast_call, typed_text, named);
+            let forms = (subquery, bracketed(value).map(|inner| inner.form), case, cast_call, typed_text, named);
             return need(alt(forms), "a value or a column").parse_next(input);
         }
     };
     input.next_token();
     Ok(literal)
+}
+
+fn subquery(input: &mut Input) -> Parsed<Form> {
+    let form = if eat(input, "exists") { Form::Exists } else { Form::Subquery };
+    bracketed(select).map(Box::new).map(form).parse_next(input)
 }
 
 fn case(input: &mut Input) -> Parsed<Form> {
@@ -197,11 +203,12 @@ fn named(input: &mut Input) -> Parsed<Form> {
         _ => Some(list(value).parse_next(input)?),
     };
     symbol(")").parse_next(input)?;
+    let filter = opt(preceded("filter", bracketed(preceded(symbol("WHERE"), value)))).parse_next(input)?.map(Box::new);
     let over_all = eat(input, "over");
     if over_all {
         need(("(", ")"), "`()`: the only window is all the rows that match").parse_next(input)?;
     }
-    Ok(Form::Call(Call { function: first, arguments, distinct, over_all }))
+    Ok(Form::Call(Call { function: first, arguments, distinct, filter, over_all }))
 }
 
 pub fn type_name(input: &mut Input) -> Parsed<TypeName> {

@@ -80,7 +80,10 @@ const RESERVED: [&str; 52] = [
 
 pub fn statement(text: &str) -> Checked<Statement> {
     whole(text, |input| {
-        let one = need(statement::statement, "SELECT, INSERT, UPDATE, DELETE, EXPLAIN, BEGIN, COMMIT or ROLLBACK");
+        let one = need(
+            statement::statement,
+            "SELECT, INSERT, UPDATE, DELETE, ASSERT, GRANT, REVOKE, EXPLAIN, BEGIN, COMMIT or ROLLBACK",
+        );
         terminated(one, opt(";")).parse_next(input)
     })
 }
@@ -93,8 +96,10 @@ pub fn definitions(text: &str) -> Checked<Vec<Definition>> {
             if next(input).kind == Kind::End {
                 return Ok(definitions);
             }
-            definitions
-                .push(need(definition::definition, "CREATE TABLE, CREATE INDEX or CREATE TYPE").parse_next(input)?);
+            definitions.push(
+                need(definition::definition, "CREATE TABLE, CREATE INDEX, CREATE TYPE or ALTER TABLE")
+                    .parse_next(input)?,
+            );
             if next(input).kind != Kind::End {
                 symbol(";").parse_next(input)?;
             }

@@ -21,6 +21,7 @@ pub fn statement(input: &mut Input) -> Parsed<Statement> {
         insert.map(Statement::Insert),
         update.map(Statement::Update),
         delete.map(Statement::Delete),
+        alt((preceded("assert", value).map(Statement::Assert), grant, revoke)),
         (alt(("begin", "start")), noise(), serializable).map(|_| Statement::Begin),
         (alt(("commit", "end")), noise()).map(|_| Statement::Commit),
         (alt(("rollback", "abort")), noise()).map(|_| Statement::Rollback),
@@ -28,7 +29,7 @@ pub fn statement(input: &mut Input) -> Parsed<Statement> {
     .parse_next(input)
 }
 
-fn select(input: &mut Input) -> Parsed<Select> {
+pub fn select(input: &mut Input) -> Parsed<Select> {
     let start = next(input).span;
     let distinct = |input: &mut Input| -> Parsed<bool> { Ok(!eat(input, "all") && eat(input, "distinct")) };
     let distinct = preceded("select", distinct).parse_next(input)?;
@@ -133,4 +134,13 @@ fn assigned(input: &mut Input) -> Parsed<Assigned> {
 fn delete(input: &mut Input) -> Parsed<Delete> {
     let table = preceded(("delete", symbol("FROM")), table_name).parse_next(input)?;
     Ok(Delete { table, filter: filter(input)? })
+}
+
+fn grant(input: &mut Input) -> Parsed<Statement> {
+    let (key, (), name) = preceded(("grant", symbol("KEY")), (sum, symbol("TO"), sum)).parse_next(input)?;
+    Ok(Statement::Grant { key, name })
+}
+
+fn revoke(input: &mut Input) -> Parsed<Statement> {
+    preceded(("revoke", symbol("KEY")), sum).map(|key| Statement::Revoke { key }).parse_next(input)
 }

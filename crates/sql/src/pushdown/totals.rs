@@ -44,7 +44,8 @@ pub fn want_windows(plan: &mut Plan) {
     }
     let (mut windows, mut totals) = (plan.windows.clone(), Totals::default());
     let follows_from_totals = |aggregate: &mut Aggregate| {
-        matches!(aggregate.argument, Formula::Constant(_)) || measure(aggregate, source, &mut totals.measures)
+        aggregate.filter == Formula::TRUE
+            && (matches!(aggregate.argument, Formula::Constant(_)) || measure(aggregate, source, &mut totals.measures))
     };
     if windows.iter_mut().map(|window| &mut window.aggregate).all(follows_from_totals) {
         (plan.windows, source.scan.totals) = (windows, Some(totals));
@@ -63,6 +64,7 @@ fn totals_for(source: &Source, plan: &Plan, keys: &[Formula], aggregates: &mut [
         }
     }
     for aggregate in aggregates {
+        read(&aggregate.filter);
         if !measure(aggregate, source, &mut totals.measures) {
             read(&aggregate.argument);
         }

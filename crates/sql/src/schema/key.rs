@@ -9,7 +9,7 @@ use crate::syntax::{Call, Expr, Form};
 use crate::{Formula, Kind, grammar};
 
 /// Each part takes at least nine of a key's bytes, and there must be room for text and the primary key.
-const PARTS_MAX: usize = 16;
+pub const PARTS_MAX: usize = 16;
 
 pub fn parts(written: &[Expr], table: &Table) -> Checked<Vec<KeyPart>> {
     if let Some(extra) = written.get(PARTS_MAX) {
@@ -76,7 +76,7 @@ fn term(written: &Expr, table: &Table) -> Checked<Term> {
 
 fn called(written: &Expr) -> Option<(&str, &[Expr])> {
     match &written.form {
-        Form::Call(Call { function, arguments: Some(arguments), distinct: false, over_all: false }) => {
+        Form::Call(Call { function, arguments: Some(arguments), distinct: false, filter: None, over_all: false }) => {
             Some((&function.text, arguments))
         }
         _ => None,

@@ -1,5 +1,6 @@
 //! Schema files to a catalogue. A constraint that servers could not enforce is refused, never ignored.
 
+mod constraint;
 pub mod key;
 mod table;
 
@@ -41,10 +42,13 @@ impl Schema {
     }
 
     fn with(mut self, text: &str) -> Checked<Schema> {
-        for definition in grammar::definitions(text)? {
+        let mut definitions = grammar::definitions(text)?;
+        table::gather_primary_keys(&mut definitions);
+        for definition in definitions {
             let name = match &definition {
                 Definition::Enumeration { name, labels } => self.create_enumeration(name, labels).map(|()| name),
                 Definition::Table(table) => self.create_table(table).map(|()| &table.name),
+                Definition::Alter(alter) => self.alter_table(alter).map(|()| &alter.name),
                 Definition::Index(index) => self.create_index(index).map(|()| &index.table),
             }?;
             if wire::encode(&self.tables).len() > Catalogue::BYTES_MAX {
@@ -106,6 +110,11 @@ impl Schema {
     ) -> Checked<String> {
         if table.indexes.len() == Catalogue::INDEXES_MAX {
             return Err(span.mistake(format!("a table has at most {} indexes", Catalogue::INDEXES_MAX), "drop one"));
+        }
+        if parts.len() > key::PARTS_MAX {
+            return Err(
+                span.mistake(format!("an index's key has at most {} parts", key::PARTS_MAX), "use fewer columns")
+            );
         }
         let mut columns: Vec<_> = parts.iter().flat_map(|part| part.terms()).map(Term::column).collect();
         let is_taken = |name: &str| self.has_index(name) || table.indexes.iter().any(|index| index.name == name);

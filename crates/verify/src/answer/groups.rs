@@ -61,6 +61,9 @@ impl Total {
         row: &[impl Clone + Into<Operand>],
         group: Option<&Group>,
     ) -> Result<(), Undefined> {
+        if !aggregate.filter.holds(row) {
+            return Ok(());
+        }
         if let Some(group) = group.filter(|_| !aggregate.measures.is_empty()) {
             return group.tallies[aggregate.measures.clone()].iter().try_for_each(|tally| match tally {
                 Tally::Count(count) => self.count_in(*count),

@@ -1,0 +1,141 @@
+//! Constraints, whether they come in CREATE TABLE or in ALTER TABLE.
+
+use troth_model::{Balance, ColumnId, Condition, KeyPart, RuleKind, Table, TableId, Term, Type};
+
+use super::{Schema, fresh_name, refuse_system_name, taken};
+use crate::bind::{Binder, find_column, find_columns, find_table};
+use crate::error::{Checked, Span};
+use crate::syntax::{AlterTable, Constraint, Name, Rule};
+
+const RULES_MAX: usize = 256;
+
+impl Schema {
+    pub(super) fn alter_table(&mut self, AlterTable { name, constraints }: &AlterTable) -> Checked<()> {
+        refuse_system_name(name)?;
+        let (id, table) = find_table(&self.tables, name)?;
+        let mut table = table.clone();
+        for constraint in constraints {
+            if let Rule::PrimaryKey { .. } = constraint.rule {
+                let mend = "declare it once, in the file that creates the table";
+                return Err(constraint.span.mistake("a table has one primary key", mend));
+            }
+            self.constrain(id, &mut table, constraint)?;
+        }
+        self.tables[usize::from(id.0)] = table;
+        Ok(())
+    }
+
+    pub(super) fn constrain(&self, id: TableId, table: &mut Table, constraint: &Constraint) -> Checked<()> {
+        let Constraint { name, rule, span } = constraint;
+        let (kinds, columns, suffix) = match rule {
+            Rule::PrimaryKey { .. } | Rule::Nullable(_, false) => return Ok(()),
+            Rule::Nullable(column, true) if table.columns[find_column(table, column)?.index()].nullable => {
+                return Ok(());
+            }
+            Rule::Nullable(..) => return Err(span.mistake("this column may not be NULL", "drop NULL")),
+            Rule::Default(column, default) => {
+                let column = find_column(table, column)?.index();
+                table.columns[column].default = Binder::new(&[]).stored(default, &table.columns[column])?;
+                return Ok(());
+            }
+            Rule::Check(condition) => {
+                let mut binder = Binder::new(&[]);
+                binder.see(&table.name, table);
+                let condition = binder.filter(Some(condition))?;
+                let columns: Vec<_> = mentioned(table, &condition).collect();
+                let only_column = if columns.len() == 1 { columns } else { Vec::new() };
+                (vec![RuleKind::Check(condition)], only_column, "check")
+            }
+            Rule::ForEach { columns, check } => {
+                let columns = find_columns(table, columns)?;
+                let balances = Binder::balances(table, &columns, check)?;
+                balances.iter().try_for_each(|balance| self.index_for(balance, table, *span))?;
+                (balances.into_iter().map(RuleKind::Balance).collect(), columns, "balance")
+            }
+            Rule::Unique(names) => {
+                let columns = find_columns(table, names)?;
+                self.add_index(table, None, &plain_key(&columns), &[], *span)?;
+                (vec![RuleKind::Unique(columns.clone())], columns, "key")
+            }
+            Rule::ForeignKey { columns, table: parent, references } => {
+                let columns = find_columns(table, columns)?;
+                let parent = if parent.text == table.name { (id, &*table) } else { find_table(&self.tables, parent)? };
+                (vec![foreign_key(table, &columns, parent, references.as_deref(), *span)?], columns, "fkey")
+            }
+            Rule::OwnedBy(name) => {
+                let column = find_column(table, name)?;
+                if table.columns[column.index()].kind != Type::Integer {
+                    return Err(name.span.mistake("an owner is a member's number", "name a BIGINT column"));
+                }
+                (vec![RuleKind::OwnedBy(column)], vec![column], "owner")
+            }
+        };
+        if table.rules.len() + kinds.len() > RULES_MAX {
+            return Err(span.mistake(format!("a table has at most {RULES_MAX} constraints"), "declare fewer"));
+        }
+        let is_taken = |name: &str| table.rules.iter().any(|rule| rule.name == name);
+        let name = match name {
+            Some(name) if is_taken(&name.text) => return Err(taken("constraint", name)),
+            Some(name) => name.text.clone(),
+            None => fresh_name(table, &columns, suffix, is_taken),
+        };
+        table.rules.extend(kinds.into_iter().map(|kind| troth_model::Rule { name: name.clone(), kind }));
+        Ok(())
+    }
+
+    /// Sees to it that a group can be added up from a few summaries, however many rows it has. That takes an index
+    /// that starts with the columns which choose the rows, and summarises those which are added up.
+    fn index_for(&self, Balance { group_by, figures, .. }: &Balance, table: &mut Table, span: Span) -> Checked<()> {
+        let mut choosing = group_by.clone();
+        for column in figures.iter().flat_map(|figure| mentioned(table, &figure.condition)) {
+            if !choosing.contains(&column) {
+                choosing.push(column);
+            }
+        }
+        let (key, measures) = (plain_key(&choosing), figures.iter().filter_map(|figure| figure.measure));
+        let measured: Vec<_> = measures.map(|measure| measure.column()).collect();
+        let suits = |index: &troth_model::Index| {
+            let parts =
+                crate::index_key(&index.key, table).expect("its text was made here").parts().collect::<Vec<_>>();
+            parts.get(..key.len()).is_some_and(|leading| key.iter().all(|part| leading.contains(part)))
+                && measured.iter().all(|&column| index.layout(troth_model::Era::Live).slot(column).is_some())
+        };
+        if !table.indexes.iter().any(suits) {
+            self.add_index(table, None, &key, &measured, span)?;
+        }
+        Ok(())
+    }
+}
+
+fn foreign_key(
+    table: &Table,
+    columns: &[ColumnId],
+    (id, parent): (TableId, &Table),
+    references: Option<&[Name]>,
+    span: Span,
+) -> Checked<RuleKind> {
+    let parent_columns = references.map_or(Ok(parent.primary_key.clone()), |names| find_columns(parent, names))?;
+    let is_covered = |key: &[ColumnId]| key.iter().all(|column| parent_columns.contains(column));
+    let is_covered_unique = |rule: &troth_model::Rule| matches!(&rule.kind, RuleKind::Unique(key) if is_covered(key));
+    if !is_covered(&parent.primary_key) && !parent.rules.iter().any(is_covered_unique) {
+        let mend = format!("include the primary key of {}, or columns that are UNIQUE there", parent.name);
+        return Err(span.mistake("these columns may name more than one row", mend));
+    }
+    let are_alike = |(own, theirs): (&ColumnId, &ColumnId)| {
+        let (own, theirs) = (&table.columns[own.index()].kind, &parent.columns[theirs.index()].kind);
+        own == theirs || matches!((own, theirs), (Type::Text { .. }, Type::Text { .. }))
+    };
+    if columns.len() != parent_columns.len() || !columns.iter().zip(&parent_columns).all(are_alike) {
+        let problem = format!("these columns do not match those of {}", parent.name);
+        return Err(span.mistake(problem, "refer from as many columns, of the same types"));
+    }
+    Ok(RuleKind::References { columns: columns.to_vec(), parent: id, parent_columns })
+}
+
+fn mentioned(table: &Table, condition: &Condition) -> impl Iterator<Item = ColumnId> {
+    (ColumnId::HIDDEN..table.columns.len()).map(|n| ColumnId(n as u8)).filter(|&column| condition.mentions(column))
+}
+
+fn plain_key(columns: &[ColumnId]) -> Vec<KeyPart> {
+    columns.iter().map(|&column| KeyPart::One(Term::Column(column))).collect()
+}
