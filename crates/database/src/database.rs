@@ -3,7 +3,7 @@
 //! Saving lags some seconds behind, so that a page which every block rewrites reaches the disk once. Nothing is at risk
 //! meanwhile: the block log is durable first, and a restart executes its newest blocks again.
 
-use crate::{Executed, State, execute, state::HEAD_KEY};
+use crate::{Allowance, Executed, State, execute, state::HEAD_KEY};
 use std::sync::{Arc, Mutex, MutexGuard};
 use troth_model::{Hash, Header, Height, SignedTransaction, Timestamp};
 use troth_trie::{Layer, Snapshot, Store, StoreError};
@@ -46,8 +46,20 @@ impl Database {
         time: Timestamp,
         candidates: &[SignedTransaction],
     ) -> Result<Executed, StoreError> {
+        self.propose(parent, parent_header, time, candidates, &Allowance::WHOLE)
+    }
+
+    /// The same, but also leaves out the candidates that come after `allowance` is used up.
+    pub fn propose(
+        &self,
+        parent: &State,
+        parent_header: &Header,
+        time: Timestamp,
+        candidates: &[SignedTransaction],
+        allowance: &Allowance,
+    ) -> Result<Executed, StoreError> {
         let parent = self.progress().on_newest_save(parent);
-        execute::block(&parent, parent_header, time, candidates)
+        execute::block(&parent, parent_header, time, candidates, allowance)
     }
 
     /// Records that `state` is final. Its parent was the last to be.

@@ -12,7 +12,7 @@ mod schema;
 mod state;
 
 pub use database::Database;
-pub use execute::{Executed, Inadmissible, Signer};
+pub use execute::{Allowance, Executed, Inadmissible, Signer, work};
 pub use genesis::{Genesis, GenesisError};
 pub use prove::{Budget, ProveError};
 pub use state::State;

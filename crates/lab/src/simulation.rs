@@ -6,7 +6,10 @@
 mod disk;
 mod founding;
 
-use commonware_p2p::simulated::{self, Link, Oracle};
+use commonware_p2p::{
+    Recipients, Sender,
+    simulated::{self, Link, Oracle},
+};
 use commonware_runtime::{
     Clock, Handle, Runner, Spawner, Supervisor,
     deterministic::{self, Context},
@@ -107,9 +110,13 @@ impl Simulation {
 
     /// Starts a server from what its disk holds.
     pub async fn start(&mut self, server: usize) {
+        self.start_with(server, Limits::default()).await;
+    }
+
+    pub async fn start_with(&mut self, server: usize, limits: Limits) {
         let Machine { address, disk, .. } = &self.machines[server];
         let (founding, key) = (&self.network().founding, self.key(server));
-        let opened = Server::open(founding, key, disk.clone(), Timing::default(), Limits::default());
+        let opened = Server::open(founding, key, disk.clone(), Timing::default(), limits);
         let opened = opened.expect("the server opens");
 
         let control = self.wires.control(address.clone());
@@ -129,6 +136,15 @@ impl Simulation {
         task.abort();
         // Its tasks let go of their files as they are next scheduled.
         self.wait(Duration::from_millis(10)).await;
+    }
+
+    /// Sends gossip to all in the name of a server that has been killed.
+    pub async fn gossip_as(&self, server: usize, transactions: &[SignedTransaction]) {
+        let ([.., (channel, quota)], mut bytes) = (CHANNELS, Vec::new());
+        troth_server::write_transactions(transactions, &mut bytes);
+        let control = self.wires.control(self.machines[server].address.clone());
+        let (mut peers, _) = control.register(channel, quota).await.expect("the network is up");
+        peers.send(Recipients::All, bytes, false);
     }
 
     /// Makes the server's store refuse or accept writes.

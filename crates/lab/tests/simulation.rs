@@ -3,7 +3,7 @@
 use std::time::Duration;
 use troth_lab::simulation::Simulation;
 use troth_model::{Ending, Header, Height, Receipt, SignedTransaction};
-use troth_server::{Error, Refusal};
+use troth_server::{Error, Limits, Refusal};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -12,7 +12,7 @@ async fn commit(simulation: &Simulation, server: usize, id: i64) -> Receipt {
     let service = simulation.service(server);
     service.reached(Height(0)).await;
     let note = simulation.note(id);
-    service.offer(note.clone()).await.unwrap();
+    service.offer(note.clone()).unwrap();
     committed(simulation, server, &note).await
 }
 
@@ -31,6 +31,12 @@ async fn assert_kept(simulation: &Simulation, servers: impl Iterator<Item = usiz
             assert_eq!(simulation.receipt(server, receipt.id).unwrap().as_ref(), Some(receipt), "server {server}");
         }
     }
+}
+
+fn forged(simulation: &Simulation, note: &SignedTransaction) -> SignedTransaction {
+    let mut bytes = note.bytes().to_vec();
+    *bytes.iter_mut().nth_back(8).unwrap() ^= 1;
+    SignedTransaction::decode(simulation.network().id, &bytes).unwrap()
 }
 
 fn height(simulation: &Simulation, server: usize) -> u64 {
@@ -81,13 +87,13 @@ fn a_transaction_outlives_the_server_that_took_it_and_applies_once_however_often
             newest = simulation.service(0).reached(newest.header.height.next()).await;
         }
         let note = simulation.note(1);
-        simulation.service(0).offer(note.clone()).await.unwrap();
+        simulation.service(0).offer(note.clone()).unwrap();
         simulation.wait(Duration::from_millis(10)).await;
         simulation.kill(0).await;
         let receipt = committed(simulation, 1, &note).await;
 
         for server in 1..4 {
-            simulation.service(server).offer(note.clone()).await.unwrap();
+            simulation.service(server).offer(note.clone()).unwrap();
         }
         simulation.wait(5 * SECOND).await;
         assert_kept(simulation, 1..4, &[receipt]).await;
@@ -108,7 +114,7 @@ fn nothing_commits_without_a_quorum_and_nothing_taken_is_lost() {
         simulation.wait(SECOND).await;
         let (stuck, note) = (height(simulation, 0), simulation.note(3));
         // Its gossip reaches nobody.
-        simulation.service(11).offer(note.clone()).await.unwrap();
+        simulation.service(11).offer(note.clone()).unwrap();
         simulation.wait(10 * SECOND).await;
         assert_eq!(height(simulation, 0), stuck);
 
@@ -180,11 +186,48 @@ fn a_forged_transaction_is_refused_and_does_not_block_the_true_one() {
     Simulation::run(9, 4, async |simulation| {
         simulation.service(0).reached(Height(0)).await;
         let note = simulation.note(1);
-        let mut bytes = note.bytes().to_vec();
-        *bytes.iter_mut().nth_back(8).unwrap() ^= 1;
-        let forged = SignedTransaction::decode(simulation.network().id, &bytes).unwrap();
-        assert!(matches!(simulation.service(0).offer(forged).await, Err(Refusal::BadSignature)));
-        simulation.service(0).offer(note.clone()).await.unwrap();
+        assert!(matches!(simulation.service(0).offer(forged(simulation, &note)), Err(Refusal::BadSignature)));
+        simulation.service(0).offer(note.clone()).unwrap();
         committed(simulation, 0, &note).await;
+    });
+}
+
+#[test]
+fn one_honest_leader_among_censors_includes_all_that_it_took() {
+    Simulation::run(10, 12, async |simulation| {
+        // With no room for transactions, they propose only empty blocks.
+        for censor in 1..12 {
+            simulation.kill(censor).await;
+            simulation.start_with(censor, Limits { pending_bytes: 0, ..Limits::default() }).await;
+        }
+        let mut newest = simulation.service(0).reached(Height(4)).await;
+        while newest.header.leader != 0 {
+            newest = simulation.service(0).reached(newest.header.height.next()).await;
+        }
+        let notes: Vec<_> = (0..50).map(|id| simulation.note(id)).collect();
+        notes.iter().for_each(|note| simulation.service(0).offer(note.clone()).unwrap());
+        for note in &notes {
+            let included = committed(simulation, 0, note).await.version.height();
+            assert_eq!(included.0, newest.header.height.0 + 12, "it comes in the honest server's next turn");
+        }
+    });
+}
+
+#[test]
+fn a_peer_that_passes_on_a_forgery_spoils_nothing_else_and_is_not_heard_again() {
+    Simulation::run(11, 4, async |simulation| {
+        simulation.service(0).reached(Height(2)).await;
+        simulation.kill(3).await;
+        let [genuine, victim, later] = [1, 2, 3].map(|id| simulation.note(id));
+        simulation.gossip_as(3, &[forged(simulation, &victim), genuine.clone()]).await;
+        committed(simulation, 0, &genuine).await;
+
+        simulation.gossip_as(3, std::slice::from_ref(&later)).await;
+        simulation.wait(5 * SECOND).await;
+        for unheard in [&victim, &later] {
+            assert_eq!(*simulation.receipt(0, unheard.id()).unwrap(), None);
+            simulation.service(1).offer(unheard.clone()).unwrap();
+            committed(simulation, 0, unheard).await;
+        }
     });
 }

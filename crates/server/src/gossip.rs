@@ -5,25 +5,25 @@
 //! arrives, so that there is little left to check when a block must be voted on. See `journal/pending-transactions.md`.
 
 use commonware_p2p::{Receiver, Recipients, Sender};
+use commonware_runtime::Clock;
 use futures::FutureExt;
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 use tokio::sync::mpsc;
-use troth_database::Inadmissible;
 use troth_model::{SignedTransaction, Timestamp};
 
 use crate::{
-    PeerKey, Refusal, Runtime, Service,
+    PeerKey, Runtime, Service,
     consensus::{encoded_len, read_transactions, write_transactions},
-    pending::{Added, Pending},
+    pending::Pending,
     runtime::now,
-    service::Offer,
     signatures,
 };
 
 /// A batch is closed once it reaches this size.
 const BATCH_BYTES: usize = 1 << 20;
+/// How long a peer that passed on a forgery goes unheard. No honest server ever does.
+const DISGRACE: Duration = Duration::from_secs(60);
 
-/// Both of its loops block their threads while they check signatures.
 #[derive(Clone)]
 pub struct Gossip {
     pub service: Service,
@@ -32,77 +32,52 @@ pub struct Gossip {
     pub interval: Duration,
 }
 
-#[derive(PartialEq, Eq)]
-enum Taken {
-    New,
-    /// It is pending already, or its fate is settled.
-    Known,
-}
-
 impl Gossip {
-    pub async fn take_from_phones(
+    pub async fn tell(
         self,
-        mut runtime: impl Runtime,
-        mut offers: mpsc::Receiver<Offer>,
+        clock: impl Clock,
+        mut news: mpsc::Receiver<SignedTransaction>,
         mut peers: impl Sender<PublicKey = PeerKey>,
     ) {
-        while let Some(first) = offers.recv().await {
-            let batch = batch(first, || offers.try_recv().ok(), |offer| encoded_len(&offer.transaction));
-            let (transactions, replies): (Vec<_>, Vec<_>) = batch.map(|offer| (offer.transaction, offer.reply)).unzip();
-            let outcomes = self.take(&transactions, &mut runtime);
-            let mut news = Vec::new();
-            for ((transaction, reply), outcome) in transactions.into_iter().zip(replies).zip(outcomes) {
-                if matches!(outcome, Ok(Taken::New)) {
-                    write_transactions(&[transaction], &mut news);
-                }
-                drop(reply.send(outcome.map(drop)));
-            }
-            if !news.is_empty() {
-                peers.send(Recipients::All, news, false);
-            }
-            runtime.sleep(self.interval).await;
+        while let Some(first) = news.recv().await {
+            let mut bytes = Vec::new();
+            write_transactions(&Vec::from_iter(batch(first, || news.try_recv().ok(), encoded_len)), &mut bytes);
+            peers.send(Recipients::All, bytes, false);
+            clock.sleep(self.interval).await;
         }
     }
 
-    pub async fn take_from_peers(self, mut runtime: impl Runtime, mut peers: impl Receiver<PublicKey = PeerKey>) {
+    /// Blocks its thread while it checks signatures. They are checked together, which a forgery makes slow. But peers
+    /// are known by their keys, so each can do that only once in a while.
+    pub async fn listen(self, mut runtime: impl Runtime, mut peers: impl Receiver<PublicKey = PeerKey>) {
+        let mut unheard_until = BTreeMap::<PeerKey, Timestamp>::new();
         while let Ok(first) = peers.recv().await {
-            let transactions: Vec<_> = batch(first, || peers.recv().now_or_never()?.ok(), |(_, bytes)| bytes.len())
-                .filter_map(|(_, bytes)| read_transactions(self.service.network(), bytes.as_ref()))
-                .flatten()
-                .collect();
-            self.take(&transactions, &mut runtime);
+            let (now, mut new) = (now(&runtime), Vec::new());
+            unheard_until.retain(|_, until| *until > now);
+            let messages = batch(first, || peers.recv().now_or_never()?.ok(), |(_, bytes)| bytes.len());
+            for (peer, bytes) in messages.filter(|(peer, _)| !unheard_until.contains_key(peer)) {
+                let transactions = read_transactions(self.service.network(), bytes.as_ref()).unwrap_or_default();
+                let screen = |one| Some((peer.clone(), self.service.screen(&one).ok()??, one));
+                new.extend(transactions.into_iter().filter_map(screen));
+            }
+            let signed = signatures::check_each(&Vec::from_iter(new.iter().map(|(.., one)| one)), &mut runtime);
+            for ((peer, signer, transaction), is_signed) in new.into_iter().zip(signed) {
+                if is_signed {
+                    self.pending.add(signer, &transaction);
+                } else if unheard_until.insert(peer.clone(), now.after(DISGRACE)).is_none() {
+                    tracing::warn!(%peer, "a server passed on a forged transaction; its gossip is ignored for a while");
+                }
+            }
             runtime.sleep(self.interval).await;
         }
     }
 
-    /// Signatures cost the most, so they are checked last, and together.
-    fn take(&self, transactions: &[SignedTransaction], runtime: &mut impl Runtime) -> Vec<Result<Taken, Refusal>> {
-        let now = now(runtime);
-        let mut outcomes: Vec<_> = transactions.iter().map(|transaction| self.screen(transaction, now)).collect();
-        let (new, new_outcomes): (Vec<_>, Vec<_>) =
-            transactions.iter().zip(&mut outcomes).filter(|(_, outcome)| matches!(outcome, Ok(Taken::New))).unzip();
-        let signed = signatures::check_each(&new, runtime);
-        for ((transaction, outcome), signed) in new.into_iter().zip(new_outcomes).zip(signed) {
-            *outcome = match signed.then(|| self.pending.add(transaction)) {
-                Some(Added::New) => Ok(Taken::New),
-                Some(Added::AlreadyHeld) => Ok(Taken::Known),
-                Some(Added::NoRoom) => Err(Refusal::Busy),
-                None => Err(Refusal::BadSignature),
-            };
-        }
-        outcomes
-    }
-
-    fn screen(&self, transaction: &SignedTransaction, now: Timestamp) -> Result<Taken, Refusal> {
-        if self.pending.holds(transaction) {
-            return Ok(Taken::Known);
-        }
-        let newest = self.service.newest()?;
-        match newest.state.admits(transaction, now).map_err(|failure| self.service.fail(failure))? {
-            Ok(_member) => Ok(Taken::New),
-            // The phone is owed a proof of either, not a refusal.
-            Err(Inadmissible::Expired | Inadmissible::AlreadyIncluded) => Ok(Taken::Known),
-            Err(why) => Err(Refusal::Inadmissible(why)),
+    /// Renews what each member may send in.
+    pub async fn keep_time(self, clock: impl Clock) {
+        const TICK: Duration = Duration::from_millis(100);
+        loop {
+            clock.sleep(TICK).await;
+            self.pending.note_passing(TICK);
         }
     }
 }

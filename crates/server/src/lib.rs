@@ -24,6 +24,7 @@ mod service;
 mod settings;
 mod signatures;
 
+pub use consensus::write_transactions;
 pub use error::Error;
 pub use host::{Addresses, Plan, Status, found, run};
 pub use links::{CHANNELS, Links, PeerKey, message_bytes_max, peer_keys};

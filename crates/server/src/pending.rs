@@ -1,10 +1,16 @@
 //! The transactions that wait for a block. Each has a good signature, and is held until it is included or expires.
+//!
+//! Each member has two lanes, one for its own key and one for its staff's, and what one lane may take is bounded so
+//! that the others always find room. A thief with a staff key therefore cannot shut out its revocation.
+//! See `journal/fair-shares.md`.
 
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
+use troth_database::{Allowance, Signer, work};
 use troth_model::{SignedTransaction, Timestamp, TransactionId};
 
 #[derive(Clone)]
@@ -12,11 +18,20 @@ pub struct Pending(Arc<Mutex<Queue>>);
 
 #[derive(Default)]
 struct Queue {
-    by_arrival: BTreeMap<u64, SignedTransaction>,
+    lanes: BTreeMap<Signer, Lane>,
     /// Ids sort by expiry, so the first here expires first.
-    arrivals: BTreeMap<TransactionId, u64>,
+    places: BTreeMap<TransactionId, (Signer, u64)>,
     arrived: u64,
     bytes_free: usize,
+    lane_bytes_per_s: usize,
+}
+
+#[derive(Default)]
+struct Lane {
+    by_arrival: BTreeMap<u64, SignedTransaction>,
+    bytes: usize,
+    /// What came in lately. Room alone would not bound gossip, since transactions that expire at once free theirs.
+    intake: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,26 +42,42 @@ pub enum Added {
 }
 
 impl Pending {
-    pub fn new(bytes_max: usize) -> Self {
-        Self(Arc::new(Mutex::new(Queue { bytes_free: bytes_max, ..Queue::default() })))
+    pub fn new(bytes_max: usize, lane_bytes_per_s: usize) -> Self {
+        Self(Arc::new(Mutex::new(Queue { bytes_free: bytes_max, lane_bytes_per_s, ..Queue::default() })))
     }
 
     pub fn len(&self) -> usize {
-        self.0.lock().arrivals.len()
+        self.0.lock().places.len()
+    }
+
+    /// Asking uses nothing up, so it may be done before the signature is checked.
+    pub fn has_room(&self, signer: Signer, transaction: &SignedTransaction) -> bool {
+        self.0.lock().has_room(signer, transaction)
     }
 
     /// The caller has checked its signature.
-    pub fn add(&self, transaction: &SignedTransaction) -> Added {
+    pub fn add(&self, signer: Signer, transaction: &SignedTransaction) -> Added {
         let queue = &mut *self.0.lock();
-        if queue.arrivals.contains_key(&transaction.id()) {
+        if queue.places.contains_key(&transaction.id()) {
             return Added::AlreadyHeld;
         }
-        let Some(bytes_free) = queue.bytes_free.checked_sub(transaction.bytes().len()) else { return Added::NoRoom };
-        queue.bytes_free = bytes_free;
+        if !queue.has_room(signer, transaction) {
+            return Added::NoRoom;
+        }
+        let (lane, bytes) = (queue.lanes.entry(signer).or_default(), transaction.bytes().len());
+        (lane.bytes, lane.intake) = (lane.bytes + bytes, lane.intake + bytes);
+        queue.bytes_free -= bytes;
         queue.arrived += 1;
-        queue.arrivals.insert(transaction.id(), queue.arrived);
-        queue.by_arrival.insert(queue.arrived, transaction.clone());
+        queue.places.insert(transaction.id(), (signer, queue.arrived));
+        lane.by_arrival.insert(queue.arrived, transaction.clone());
         Added::New
+    }
+
+    /// Lets each lane take in more.
+    pub fn note_passing(&self, time: Duration) {
+        let queue = &mut *self.0.lock();
+        let bytes = (queue.lane_bytes_per_s as f64 * time.as_secs_f64()) as usize;
+        queue.lanes.values_mut().for_each(|lane| lane.intake = lane.intake.saturating_sub(bytes));
     }
 
     /// Whether these very bytes are held, so that their signature is known to be good.
@@ -55,22 +86,37 @@ impl Pending {
     /// had missed the gossip would notice.
     pub fn holds(&self, transaction: &SignedTransaction) -> bool {
         let queue = self.0.lock();
-        let held = queue.arrivals.get(&transaction.id()).map(|arrival| &queue.by_arrival[arrival]);
-        held.is_some_and(|held| held.bytes() == transaction.bytes())
+        let place = queue.places.get(&transaction.id());
+        place.is_some_and(|(signer, arrival)| queue.lanes[signer].by_arrival[arrival].bytes() == transaction.bytes())
     }
 
-    /// Those that came first, up to `bytes_max`. One that is larger by itself goes alone, or it would never go.
-    pub fn oldest(&self, bytes_max: usize, except: &BTreeSet<TransactionId>) -> Vec<SignedTransaction> {
-        let queue = self.0.lock();
-        let (mut chosen, mut bytes) = (Vec::new(), 0);
-        for transaction in queue.by_arrival.values().filter(|transaction| !except.contains(&transaction.id())) {
-            bytes += crate::consensus::encoded_len(transaction);
-            if bytes > bytes_max && !chosen.is_empty() {
-                break;
+    /// What to propose, in order, until `bytes` are passed. The member that has had the least work done goes next, so
+    /// whoever is left out of a full block comes earlier in the one after.
+    pub fn candidates(
+        &self,
+        bytes: usize,
+        allowance: &Allowance,
+        except: &BTreeSet<TransactionId>,
+    ) -> Vec<SignedTransaction> {
+        let (mut turns, mut used) = (Vec::new(), allowance.used.clone());
+        for (signer, lane) in &self.0.lock().lanes {
+            let used = used.entry(signer.member).or_default();
+            for (&arrival, transaction) in lane.by_arrival.iter().filter(|(_, one)| !except.contains(&one.id())) {
+                if *used >= allowance.member {
+                    break;
+                }
+                turns.push(((*used, arrival), transaction.clone()));
+                *used += work::least(transaction);
             }
-            chosen.push(transaction.clone());
         }
-        chosen
+        turns.sort_unstable_by_key(|(turn, _)| *turn);
+        let mut taken = 0;
+        let is_in_time = |transaction: &SignedTransaction| {
+            let before = taken;
+            taken += crate::consensus::encoded_len(transaction);
+            before < bytes
+        };
+        turns.into_iter().map(|(_, transaction)| transaction).take_while(is_in_time).collect()
     }
 
     pub fn remove<'a>(&self, transactions: impl IntoIterator<Item = &'a SignedTransaction>) {
@@ -81,81 +127,30 @@ impl Pending {
     /// Forgets all that no block after the one dated `time` may include.
     pub fn expire(&self, time: Timestamp) {
         let mut queue = self.0.lock();
-        while let Some(id) = queue.arrivals.keys().next().copied().filter(|id| id.expiry <= time) {
+        while let Some(id) = queue.places.keys().next().copied().filter(|id| id.expiry <= time) {
             queue.remove(id);
         }
     }
 }
 
 impl Queue {
+    /// A lane may hold as much as is left free: half of all if it is alone, a third each for two, and so on. So
+    /// nothing that was taken ever has to be thrown out for a newcomer.
+    fn has_room(&self, signer: Signer, transaction: &SignedTransaction) -> bool {
+        let (held, intake) = self.lanes.get(&signer).map_or((0, 0), |lane| (lane.bytes, lane.intake));
+        held + 2 * transaction.bytes().len() <= self.bytes_free && intake < self.lane_bytes_per_s
+    }
+
     fn remove(&mut self, id: TransactionId) {
-        if let Some(transaction) = self.arrivals.remove(&id).and_then(|arrival| self.by_arrival.remove(&arrival)) {
+        if let Some((signer, arrival)) = self.places.remove(&id)
+            && let Some(lane) = self.lanes.get_mut(&signer)
+            && let Some(transaction) = lane.by_arrival.remove(&arrival)
+        {
+            lane.bytes -= transaction.bytes().len();
             self.bytes_free += transaction.bytes().len();
         }
     }
 }
 
 #[cfg(test)]
-pub mod tests {
-    use super::*;
-    use troth_model::{Hash, SecretKey, Transaction};
-
-    pub fn transaction(expiry: u64) -> SignedTransaction {
-        let key = SecretKey::from_seed([7; 32]);
-        Transaction {
-            signer: key.public(),
-            salt: [0; 16],
-            expiry: Timestamp(expiry),
-            reads: None,
-            statements: Vec::new(),
-        }
-        .sign(Hash::default(), &key)
-    }
-
-    /// The same transaction, with a bad signature.
-    pub fn forged(transaction: &SignedTransaction) -> SignedTransaction {
-        let mut bytes = transaction.bytes().to_vec();
-        *bytes.iter_mut().nth_back(8).unwrap() ^= 1;
-        SignedTransaction::decode(Hash::default(), &bytes).unwrap()
-    }
-
-    fn holding(expiries: &[u64]) -> Pending {
-        let pending = Pending::new(expiries.len() * transaction(0).bytes().len());
-        expiries.iter().for_each(|&expiry| assert_eq!(pending.add(&transaction(expiry)), Added::New));
-        pending
-    }
-
-    fn oldest(pending: &Pending, bytes_max: usize, except: &[u64]) -> Vec<u64> {
-        let except = except.iter().map(|&expiry| transaction(expiry).id()).collect();
-        pending.oldest(bytes_max, &except).iter().map(|transaction| transaction.id().expiry.0).collect()
-    }
-
-    #[test]
-    fn proposes_in_order_of_arrival_and_always_at_least_one() {
-        let pending = holding(&[30, 10, 20]);
-        let two = 2 * crate::consensus::encoded_len(&transaction(0));
-        assert_eq!(oldest(&pending, two, &[]), [30, 10]);
-        assert_eq!(oldest(&pending, two, &[10]), [30, 20]);
-        assert_eq!(oldest(&pending, 1, &[]), [30]);
-    }
-
-    #[test]
-    fn a_full_queue_refuses_newcomers_until_others_are_included_or_expire() {
-        let pending = holding(&[30, 10, 20]);
-        assert_eq!(pending.add(&transaction(10)), Added::AlreadyHeld);
-        assert_eq!(pending.add(&transaction(40)), Added::NoRoom);
-        pending.remove(&[transaction(30)]);
-        pending.expire(Timestamp(10));
-        let added = [40, 50, 60].map(|expiry| pending.add(&transaction(expiry)));
-        assert_eq!(added, [Added::New, Added::New, Added::NoRoom]);
-        assert_eq!(oldest(&pending, usize::MAX, &[]), [20, 40, 50]);
-    }
-
-    #[test]
-    fn a_held_transaction_does_not_vouch_for_another_signature() {
-        let pending = holding(&[10]);
-        assert!(pending.holds(&transaction(10)));
-        assert_eq!(forged(&transaction(10)).id(), transaction(10).id());
-        assert!(!pending.holds(&forged(&transaction(10))));
-    }
-}
+pub mod tests;

@@ -10,7 +10,7 @@ use troth_trie::Store;
 use crate::{
     Error, Limits, Links, PeerKey, Runtime, Service, Timing,
     consensus::{Log, Seat},
-    execution::{self, BlockSize, Executor, Worker},
+    execution::{self, BlockSize, Executor, Shares, Worker},
     gossip::Gossip,
     pending::Pending,
     runtime::now,
@@ -43,7 +43,7 @@ impl Server {
         limits.check()?;
         let seat = Seat::new(founding, key, timing)?;
         let (database, saved) = Database::open(store, limits.cache_bytes)?;
-        let pending = Pending::new(limits.pending_bytes);
+        let pending = Pending::new(limits.pending_bytes, limits.member_bytes_per_s);
         let (service, inbox) = Service::new(founding.id(), pending.clone());
         let faults = founding.committee.faults();
         Ok(Self { seat, faults, timing, limits, database, saved, pending, service, inbox })
@@ -70,7 +70,7 @@ impl Server {
         >,
     ) -> Result<Infallible, Error> {
         let Self { seat, faults, timing, limits, database, saved, pending, service, inbox } = self;
-        let Inbox { offers, mut failures } = inbox;
+        let Inbox { news, mut failures } = inbox;
         let Links { channels, peers, blocker } = links;
         let [votes, certificates, missing_certificates, blocks, missing_blocks, (gossip_out, gossip_in)] = channels;
         let started = now(&runtime);
@@ -87,17 +87,19 @@ impl Server {
         let (saving, saver) = execution::saver(database.clone(), millis(timing.save_interval_ms), limits.unsaved_bytes);
         let gossip =
             Gossip { service: service.clone(), pending: pending.clone(), interval: millis(timing.gossip_interval_ms) };
-        let gossip_too = gossip.clone();
         let block_size = BlockSize::new(limits.block_bytes, millis(timing.leader_timeout_ms), faults);
-        let executor = Executor::new(seat.number, database, header, saved, pending, block_size);
+        let shares = Shares::new(limits.member_work);
+        let executor = Executor::new(seat.number, database, header, saved, pending, block_size, shares);
         let worker = Worker { executor, log, service, saving, started };
 
-        // These four block, so each has a thread to itself and none holds up the engine.
+        let (teller, timer) = (gossip.clone(), gossip.clone());
+        let telling = runtime.child("telling").spawn(|runtime| teller.tell(runtime, news, gossip_out));
+        let intake = runtime.child("intake").spawn(|runtime| timer.keep_time(runtime));
+        // These three block, so each has a thread to itself and none holds up the engine.
         let thread = |name| runtime.child(name).dedicated();
         let executor = thread("executor").spawn(|runtime| worker.run(runtime, jobs));
         let saver = thread("saver").spawn(|runtime| saver.run(runtime));
-        let phones = thread("phones").spawn(|runtime| gossip.take_from_phones(runtime, offers, gossip_out));
-        let peers = thread("peers").spawn(|runtime| gossip_too.take_from_peers(runtime, gossip_in));
+        let listening = thread("peers").spawn(|runtime| gossip.listen(runtime, gossip_in));
 
         // When one part fails others soon end too, so those that can say why are heard first.
         tokio::select! {
@@ -105,8 +107,8 @@ impl Server {
             Some(failure) = failures.recv() => Err(failure.into()),
             Ok(Err(failure)) = saver => Err(failure),
             Ok(Err(failure)) = executor => Err(failure),
-            (_, part, _) = future::select_all([simplex, marshal, broadcast, phones, peers]) => {
-                let part = ["voting", "the block log", "broadcast", "gossip out", "gossip in"][part];
+            (_, part, _) = future::select_all([simplex, marshal, broadcast, telling, listening, intake]) => {
+                let part = ["voting", "the block log", "broadcast", "gossip out", "gossip in", "the intake's clock"][part];
                 Err(Error::Failed(format!("{part} ended")))
             }
         }

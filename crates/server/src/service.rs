@@ -2,15 +2,15 @@
 
 use arc_swap::ArcSwapOption;
 use std::sync::Arc;
-use tokio::sync::{Notify, mpsc, oneshot};
-use troth_database::{Inadmissible, ProveError, State};
+use tokio::sync::{Notify, mpsc};
+use troth_database::{Inadmissible, ProveError, Signer, State};
 use troth_model::{Hash, Header, Height, Malformed, Reply, Request, SignedTransaction, TransactionId};
 use troth_trie::StoreError;
 
-use crate::pending::Pending;
+use crate::pending::{Added, Pending};
 
-/// How many transactions may wait for their signatures to be checked.
-const OFFERS_MAX: usize = 4096;
+/// How many transactions may wait for gossip to take them.
+const NEWS_MAX: usize = 16_384;
 
 #[derive(Clone)]
 pub struct Service(Arc<Shared>);
@@ -20,19 +20,14 @@ struct Shared {
     newest: ArcSwapOption<Newest>,
     advanced: Notify,
     pending: Pending,
-    offers: mpsc::Sender<Offer>,
+    news: mpsc::Sender<SignedTransaction>,
     failures: mpsc::Sender<StoreError>,
 }
 
 /// The other ends of a service's queues.
 pub(crate) struct Inbox {
-    pub offers: mpsc::Receiver<Offer>,
+    pub news: mpsc::Receiver<SignedTransaction>,
     pub failures: mpsc::Receiver<StoreError>,
-}
-
-pub(crate) struct Offer {
-    pub transaction: SignedTransaction,
-    pub reply: oneshot::Sender<Result<(), Refusal>>,
 }
 
 /// What answers come from: the last final state whose header has a certificate of its own.
@@ -56,7 +51,7 @@ pub enum Refusal {
     Inadmissible(Inadmissible),
     #[error("the query cannot be answered: {0}")]
     Unanswerable(&'static str),
-    #[error("this server has no room for more transactions; try again soon, or ask another")]
+    #[error("this server has no room for more of this member's transactions; try again soon")]
     Busy,
     #[error("this server has not caught up since it started; ask another")]
     CatchingUp,
@@ -68,9 +63,9 @@ pub enum Refusal {
 
 impl Service {
     pub(crate) fn new(network: Hash, pending: Pending) -> (Self, Inbox) {
-        let ((offers, offered), (failures, failed)) = (mpsc::channel(OFFERS_MAX), mpsc::channel(1));
-        let shared = Shared { network, newest: None.into(), advanced: Notify::new(), pending, offers, failures };
-        (Self(Arc::new(shared)), Inbox { offers: offered, failures: failed })
+        let ((news, told), (failures, failed)) = (mpsc::channel(NEWS_MAX), mpsc::channel(1));
+        let shared = Shared { network, newest: None.into(), advanced: Notify::new(), pending, news, failures };
+        (Self(Arc::new(shared)), Inbox { news: told, failures: failed })
     }
 
     pub fn network(&self) -> Hash {
@@ -103,10 +98,35 @@ impl Service {
     }
 
     /// Takes a transaction. Once this returns, it is pending here, or its fate can already be proven.
-    pub async fn offer(&self, transaction: SignedTransaction) -> Result<(), Refusal> {
-        let (reply, answer) = oneshot::channel();
-        self.0.offers.try_send(Offer { transaction, reply }).map_err(|_| Refusal::Busy)?;
-        answer.await.unwrap_or(Err(Refusal::Stopping))
+    ///
+    /// Anyone can send a forgery in any member's name. So each signature is checked by itself, on the caller's thread,
+    /// before the transaction joins a queue or counts against a share. A forgery then costs about what a query does.
+    pub fn offer(&self, transaction: SignedTransaction) -> Result<(), Refusal> {
+        let Some(signer) = self.screen(&transaction)? else { return Ok(()) };
+        if !transaction.is_signed() {
+            return Err(Refusal::BadSignature);
+        }
+        match self.0.pending.add(signer, &transaction) {
+            Added::New => drop(self.0.news.try_send(transaction)), // Gossip may be lost.
+            Added::AlreadyHeld => {}
+            Added::NoRoom => return Err(Refusal::Busy),
+        }
+        Ok(())
+    }
+
+    /// Every check that is cheaper than the signature's. `None` if it is pending already, or its fate is settled.
+    pub(crate) fn screen(&self, transaction: &SignedTransaction) -> Result<Option<Signer>, Refusal> {
+        if self.0.pending.holds(transaction) {
+            return Ok(None);
+        }
+        let newest = self.newest()?;
+        match newest.state.admits(transaction, newest.header.time).map_err(|failure| self.fail(failure))? {
+            Ok(signer) if self.0.pending.has_room(signer, transaction) => Ok(Some(signer)),
+            Ok(_) => Err(Refusal::Busy),
+            // The phone is owed a proof of either, not a refusal.
+            Err(Inadmissible::Expired | Inadmissible::AlreadyIncluded) => Ok(None),
+            Err(why) => Err(Refusal::Inadmissible(why)),
+        }
     }
 
     /// Waits until the newest header is at `height` or above.

@@ -2,8 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
+use troth_model::SignedTransaction;
 
 use crate::consensus::BODY_BYTES_MAX;
+
+/// The last transaction may start just short of the limit, and each goes behind its length.
+const BLOCK_BYTES_MAX: usize = BODY_BYTES_MAX - SignedTransaction::BYTES_MAX - size_of::<u32>();
 
 /// How long things may take, in milliseconds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,7 +49,7 @@ impl Default for Timing {
     }
 }
 
-/// How much may be held, in bytes.
+/// How much may be held and done.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
@@ -53,6 +57,10 @@ pub struct Limits {
     pub block_bytes: usize,
     /// The transactions that wait for a block.
     pub pending_bytes: usize,
+    /// The transactions that are taken from one member's own key, and as much again from its staff's.
+    pub member_bytes_per_s: usize,
+    /// What one member may keep up in the blocks that this server proposes. A one-row insert costs about 200.
+    pub member_work: u64,
     /// The pages kept in memory for reading.
     pub cache_bytes: u64,
     /// Changed pages are saved early once they reach this, and execution waits for the disk at twice this.
@@ -61,7 +69,14 @@ pub struct Limits {
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { block_bytes: 2 << 20, pending_bytes: 32 << 20, cache_bytes: 256 << 20, unsaved_bytes: 128 << 20 }
+        Self {
+            block_bytes: 2 << 20,
+            pending_bytes: 32 << 20,
+            member_bytes_per_s: 4 << 20,
+            member_work: 600_000,
+            cache_bytes: 256 << 20,
+            unsaved_bytes: 128 << 20,
+        }
     }
 }
 
@@ -70,7 +85,7 @@ impl Default for Limits {
 pub enum BadSetting {
     #[error("{0} must be greater than {1}")]
     TooSmall(&'static str, &'static str),
-    #[error("limits.block_bytes must be at most {BODY_BYTES_MAX}")]
+    #[error("limits.block_bytes must be at most {BLOCK_BYTES_MAX}")]
     BlockTooLarge,
 }
 
@@ -93,13 +108,16 @@ impl Timing {
 
 impl Limits {
     pub(crate) fn check(&self) -> Result<(), BadSetting> {
-        if self.block_bytes > BODY_BYTES_MAX {
+        if self.block_bytes > BLOCK_BYTES_MAX {
             return Err(BadSetting::BlockTooLarge);
         }
-        if self.unsaved_bytes == 0 {
-            return Err(BadSetting::TooSmall("limits.unsaved_bytes", "0"));
-        }
-        Ok(())
+        let zeros = [
+            ("limits.block_bytes", self.block_bytes == 0),
+            ("limits.member_bytes_per_s", self.member_bytes_per_s == 0),
+            ("limits.member_work", self.member_work == 0),
+            ("limits.unsaved_bytes", self.unsaved_bytes == 0),
+        ];
+        zeros.iter().find(|(_, is_zero)| *is_zero).map_or(Ok(()), |(name, _)| Err(BadSetting::TooSmall(name, "0")))
     }
 }
 

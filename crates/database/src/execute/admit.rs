@@ -17,12 +17,12 @@ pub enum Inadmissible {
     UnknownKey,
     #[error("the transaction is already included")]
     AlreadyIncluded,
-    #[error("the block is full")]
+    #[error("the block is full, or the member has had its share of it")]
     BlockFull,
 }
 
 /// Whom a key speaks for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Signer {
     pub member: i64,
     pub is_staff: bool,

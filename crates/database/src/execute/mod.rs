@@ -8,13 +8,14 @@ pub(crate) mod rules;
 mod search;
 mod statement;
 pub(crate) mod tables;
-mod work;
+pub mod work;
 
 pub use admit::{Inadmissible, Signer};
+pub use work::Allowance;
 
 use crate::State;
 use rayon::prelude::*;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use tables::Tables;
 use troth_model::{
     Cell, Ending, Era, Header, Malformed, PublicKey, Receipt, SignedTransaction, Statement, Timestamp, Version, row,
@@ -22,18 +23,17 @@ use troth_model::{
     wire,
 };
 use troth_trie::StoreError;
+use work::Spending;
 
-/// Work is counted in nodes visited; see [`work`]. One transaction may write about 10,000 rows.
-const TRANSACTION_WORK_MAX: u64 = 600_000;
-/// A block takes no more transactions once it has done this much.
-const BLOCK_WORK_MAX: u64 = 2_000_000;
-/// What every transaction costs, for its signature and its receipt.
-const RECEIPT_WORK: u64 = 64;
+/// Of one transaction. Reading ahead is not charged.
+const ROWS_READ_AHEAD: usize = 64;
 
 pub struct Executed {
     pub state: State,
     /// The candidates that the block may not include, by their place among the candidates.
     pub left_out: Vec<(usize, Inadmissible)>,
+    /// What each member's transactions took.
+    pub work: BTreeMap<i64, u64>,
 }
 
 /// Why a transaction stopped. A reason goes into its receipt, so it must be the same on every server.
@@ -48,25 +48,28 @@ pub fn block(
     parent_header: &Header,
     time: Timestamp,
     candidates: &[SignedTransaction],
+    allowance: &Allowance,
 ) -> Result<Executed, StoreError> {
     let height = parent.height().next();
     let admit = |candidate| read_ahead(parent, candidate).and_then(|()| parent.admits(candidate, time));
     let signers = candidates.par_iter().with_min_len(16).map(admit).collect::<Result<Vec<_>, _>>()?;
 
-    let mut tables = Tables::new(parent);
-    let (mut included, mut revoked, mut left_out, mut work) = (BTreeSet::new(), BTreeSet::new(), Vec::new(), 0);
+    let (mut tables, mut spending) = (Tables::new(parent), Spending::within(allowance));
+    let (mut included, mut revoked, mut left_out) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
     for (n, (candidate, signer)) in candidates.iter().zip(signers).enumerate() {
         let transaction = candidate.transaction();
         let admitted = match (signer, u16::try_from(included.len())) {
             (Err(why), _) => Err(why),
             _ if revoked.contains(&transaction.signer) => Err(Inadmissible::UnknownKey),
             _ if included.contains(&candidate.id()) => Err(Inadmissible::AlreadyIncluded),
-            (Ok(signer), Ok(position)) if work < BLOCK_WORK_MAX => Ok((signer, Version::new(height, position))),
+            (Ok(signer), Ok(position)) if spending.has_room_for(signer.member) => {
+                Ok((signer, Version::new(height, position)))
+            }
             _ => Err(Inadmissible::BlockFull),
         };
         let Ok((signer, version)) = admitted.map_err(|why| left_out.push((n, why))) else { continue };
 
-        tables.begin(version, TRANSACTION_WORK_MAX);
+        tables.begin(version, work::TRANSACTION_MAX);
         let ending = match statement::run(&mut tables, signer, transaction) {
             Ok(()) => Ending::Committed,
             Err(Failure::Aborted(reason)) => Ending::Aborted(reason),
@@ -78,7 +81,7 @@ pub fn block(
             _ => tables.roll_back(),
         }
         included.insert(candidate.id());
-        work += RECEIPT_WORK + tables.work.done();
+        spending.add(signer.member, work::least(candidate) + tables.work.done());
         let receipt = Receipt { id: candidate.id(), version, member: signer.member, key: transaction.signer, ending };
         tables.record(receipts::TABLE, &receipt.to_row(time));
     }
@@ -87,7 +90,7 @@ pub fn block(
     let (since, bytes) = (Version::new(height, 0), wire::encode(parent_header));
     let (parent_height, parent_time) = (Cell::Int(parent_header.height.0 as i64), Cell::Int(parent_header.time.int()));
     tables.record(headers::TABLE, &[Cell::Int(since.0), Cell::Null, parent_height, parent_time, Cell::Bytes(&bytes)]);
-    Ok(Executed { state: tables.seal()?, left_out })
+    Ok(Executed { state: tables.seal()?, left_out, work: spending.by_member })
 }
 
 fn revoked_key(statement: &Statement) -> Option<PublicKey> {
@@ -97,17 +100,16 @@ fn revoked_key(statement: &Statement) -> Option<PublicKey> {
 /// Brings into the cache the pages that a transaction's inserts will look at, side by side with the other transactions,
 /// so that execution itself need not wait for the disk once for each.
 fn read_ahead(state: &State, candidate: &SignedTransaction) -> Result<(), StoreError> {
-    for statement in &candidate.transaction().statements {
-        let Statement::Insert { table, rows } = statement else { continue };
-        if state.catalogue().table(*table).is_none() {
-            continue;
-        }
-        let position = state.0.schema.primary(*table);
-        for values in rows.iter().take(64) {
-            let row: row::Cells = [Cell::Null; 2].into_iter().chain(row::cells(values)).collect();
-            let walk = state.walk(position);
-            walk.find(state.0.roots[position].node(), &walk.shape().key.of(&row, Era::Live))?;
-        }
+    let inserts = candidate.transaction().statements.iter().filter_map(|statement| match statement {
+        Statement::Insert { table, rows } if state.catalogue().table(*table).is_some() => Some((*table, rows)),
+        _ => None,
+    });
+    let rows = inserts.flat_map(|(table, rows)| rows.iter().map(move |values| (table, values)));
+    for (table, values) in rows.take(ROWS_READ_AHEAD) {
+        let row: row::Cells = [Cell::Null; 2].into_iter().chain(row::cells(values)).collect();
+        let position = state.0.schema.primary(table);
+        let walk = state.walk(position);
+        walk.find(state.0.roots[position].node(), &walk.shape().key.of(&row, Era::Live))?;
     }
     Ok(())
 }

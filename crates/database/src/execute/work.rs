@@ -1,15 +1,68 @@
-//! A transaction's budget. Work is counted in nodes and rows, never in pages or time, which differ between servers.
+//! Budgets. Work is counted in nodes and bytes, never in pages or time, which differ between servers.
+//!
+//! Visiting a node costs 1. `journal/fair-shares.md` has the time that a unit takes, for each kind of work.
 
 use super::Failure;
+use std::collections::BTreeMap;
+use troth_model::SignedTransaction;
 
+/// A transaction that needs more is rejected.
+pub const TRANSACTION_MAX: u64 = 600_000;
+/// A block may take no more transactions once it has done this much.
+pub const BLOCK_MAX: u64 = 2_000_000;
+
+/// What a transaction costs before its statements run: its signature, its receipt, and its bytes on every wire.
+pub fn least(transaction: &SignedTransaction) -> u64 {
+    64 + transaction.bytes().len() as u64 / 4
+}
+
+/// How much work a leader lets into its block. A transaction that starts within it runs to its end.
+#[derive(Clone, Debug)]
+pub struct Allowance {
+    pub block: u64,
+    pub member: u64,
+    /// What counts against each member already.
+    pub used: BTreeMap<i64, u64>,
+}
+
+impl Allowance {
+    /// All that a valid block may do.
+    pub const WHOLE: Self = Self { block: BLOCK_MAX, member: u64::MAX, used: BTreeMap::new() };
+}
+
+/// What a block has taken so far.
+pub(super) struct Spending<'a> {
+    allowance: &'a Allowance,
+    total: u64,
+    pub by_member: BTreeMap<i64, u64>,
+}
+
+impl<'a> Spending<'a> {
+    pub fn within(allowance: &'a Allowance) -> Self {
+        Self { allowance, total: 0, by_member: BTreeMap::new() }
+    }
+
+    pub fn has_room_for(&self, member: i64) -> bool {
+        let Allowance { block, member: share, used } = self.allowance;
+        let spent: u64 = [used, &self.by_member].into_iter().filter_map(|work| work.get(&member)).sum();
+        self.total < BLOCK_MAX.min(*block) && spent < *share
+    }
+
+    pub fn add(&mut self, member: i64, work: u64) {
+        self.total += work;
+        *self.by_member.entry(member).or_default() += work;
+    }
+}
+
+/// One transaction's budget.
 #[derive(Default)]
-pub struct Work {
+pub(crate) struct Work {
     done: u64,
     most: u64,
 }
 
 impl Work {
-    /// What it costs to change one row in one trie, beside a unit for every 64 bytes. Visiting a node costs 1.
+    /// What it costs to change one row in one trie, beside a unit for every 64 bytes.
     pub const ROW: u64 = 16;
 
     pub fn up_to(most: u64) -> Self {

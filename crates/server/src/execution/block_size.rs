@@ -33,6 +33,11 @@ impl BlockSize {
         self.bounded(self.bytes >> halvings)
     }
 
+    /// The same, as a part of the usual size. A few bytes can ask for much work, so that must shrink too.
+    pub fn part(&self, rounds_since_final: u64) -> f64 {
+        self.bytes(rounds_since_final) as f64 / self.bytes_max as f64
+    }
+
     fn bounded(&self, bytes: usize) -> usize {
         bytes.max(BYTES_MIN).min(self.bytes_max)
     }

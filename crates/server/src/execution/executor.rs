@@ -7,7 +7,7 @@ use troth_database::{Database, Inadmissible, State};
 use troth_model::{Hash, Header, Height, SignedTransaction, Timestamp};
 
 use super::{
-    BlockSize,
+    BlockSize, Shares,
     states::{Executed, States},
     validity::{self, Flaw},
 };
@@ -25,6 +25,7 @@ pub struct Executor {
     states: States,
     pending: Pending,
     block_size: BlockSize,
+    shares: Shares,
     /// Of the newest block known to be final, which may be far ahead of the last one applied.
     final_height: Height,
     final_view: u64,
@@ -50,9 +51,19 @@ impl Executor {
         state: State,
         pending: Pending,
         block_size: BlockSize,
+        shares: Shares,
     ) -> Self {
         let (final_height, final_view) = (header.height, header.view);
-        Self { server, database, states: States::new(header, state), pending, block_size, final_height, final_view }
+        Self {
+            server,
+            database,
+            states: States::new(header, state),
+            pending,
+            block_size,
+            shares,
+            final_height,
+            final_view,
+        }
     }
 
     pub fn final_height(&self) -> Height {
@@ -93,11 +104,13 @@ impl Executor {
         let Some(parent) = self.states.get(parent_hash) else { return Ok(None) };
         let began = now(clock);
         let time = began.max(parent.header.time.after(Duration::from_millis(1)));
-        let bytes = self.block_size.bytes(view.saturating_sub(self.final_view));
+        let rounds = view.saturating_sub(self.final_view);
+        let (bytes, allowance) = (self.block_size.bytes(rounds), self.shares.allowance(self.block_size.part(rounds)));
         // Those in an ancestor stay pending, because the ancestor may yet be abandoned.
-        let mut transactions = self.pending.oldest(bytes, &self.states.unfinished_transactions(parent_hash));
+        let mut transactions =
+            self.pending.candidates(bytes, &allowance, &self.states.unfinished_transactions(parent_hash));
 
-        let outcome = self.database.execute(&parent.state, &parent.header, time, &transactions)?;
+        let outcome = self.database.propose(&parent.state, &parent.header, time, &transactions, &allowance)?;
         let hopeless = outcome.left_out.iter().filter(|(_, why)| *why != Inadmissible::BlockFull);
         self.pending.remove(hopeless.map(|&(place, _)| &transactions[place]));
         let left_out: BTreeSet<_> = outcome.left_out.iter().map(|&(place, _)| transactions[place].id()).collect();
@@ -116,7 +129,7 @@ impl Executor {
             ..parent.header
         };
         let block = Block::new(header, transactions, slot.leader);
-        self.keep(Executed::new(block.inner(), outcome.state), began, clock);
+        self.keep(block.inner(), outcome, began, clock);
         Ok(Some(block))
     }
 
@@ -147,14 +160,16 @@ impl Executor {
     fn execute(&mut self, block: &Block, clock: &impl Clock) -> Result<Option<Flaw>, Error> {
         let Some(parent) = self.states.get(block.header().parent) else { return Ok(Some(Flaw::Parent)) };
         let began = now(clock);
-        let state = validity::execute(&self.database, parent, block)?;
-        Ok(state.map(|state| self.keep(Executed::new(block, state), began, clock)).err())
+        let outcome = validity::execute(&self.database, parent, block)?;
+        Ok(outcome.map(|outcome| self.keep(block, outcome, began, clock)).err())
     }
 
-    fn keep(&mut self, block: Executed, began: Timestamp, clock: &impl Clock) {
-        let took = now(clock).since(began);
-        tracing::debug!(height = %block.header.height, transactions = block.transactions.len(), ?took, "executed");
+    fn keep(&mut self, block: &Block, outcome: troth_database::Executed, began: Timestamp, clock: &impl Clock) {
+        let (took, work) = (now(clock).since(began), outcome.work.values().sum::<u64>());
+        let block = Executed::new(block, outcome.state);
+        tracing::debug!(height = %block.header.height, transactions = block.transactions.len(), work, ?took, "executed");
         self.block_size.observe(took);
+        self.shares.observe(&outcome.work);
         self.states.insert(block);
     }
 }

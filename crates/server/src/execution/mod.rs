@@ -7,6 +7,7 @@ mod block_size;
 mod executor;
 mod mailbox;
 mod saver;
+mod shares;
 mod states;
 mod validity;
 
@@ -14,6 +15,7 @@ pub use block_size::BlockSize;
 pub use executor::{Executor, Verdict};
 pub use mailbox::{Jobs, Mailbox, mailbox};
 pub use saver::{Saving, saver};
+pub use shares::Shares;
 
 use commonware_consensus::marshal::Update;
 use troth_model::{Header, Height, Timestamp};

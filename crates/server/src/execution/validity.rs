@@ -1,6 +1,6 @@
 //! What makes a block valid. Every honest server reaches the same verdict, whenever it looks.
 
-use troth_database::{Database, Inadmissible, State};
+use troth_database::{Database, Inadmissible};
 use troth_model::Hash;
 use troth_trie::StoreError;
 
@@ -24,7 +24,11 @@ pub enum Flaw {
 }
 
 /// Executes `block` and checks all but its signatures.
-pub fn execute(database: &Database, parent: &Executed, block: &Block) -> Result<Result<State, Flaw>, StoreError> {
+pub fn execute(
+    database: &Database,
+    parent: &Executed,
+    block: &Block,
+) -> Result<Result<troth_database::Executed, Flaw>, StoreError> {
     let header = block.header();
     if header.parent != parent.header.hash() || header.height != parent.header.height.next() {
         return Ok(Err(Flaw::Parent));
@@ -35,13 +39,12 @@ pub fn execute(database: &Database, parent: &Executed, block: &Block) -> Result<
     if header.time <= parent.header.time {
         return Ok(Err(Flaw::Time));
     }
-    let troth_database::Executed { state, left_out } =
-        database.execute(&parent.state, &parent.header, header.time, block.transactions())?;
-    if let Some((position, why)) = left_out.into_iter().next() {
+    let outcome = database.execute(&parent.state, &parent.header, header.time, block.transactions())?;
+    if let Some(&(position, why)) = outcome.left_out.first() {
         return Ok(Err(Flaw::Transaction(position, why)));
     }
-    if state.root() != header.state {
-        return Ok(Err(Flaw::State { claimed: header.state, found: state.root() }));
+    if outcome.state.root() != header.state {
+        return Ok(Err(Flaw::State { claimed: header.state, found: outcome.state.root() }));
     }
-    Ok(Ok(state))
+    Ok(Ok(outcome))
 }

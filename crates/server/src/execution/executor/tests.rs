@@ -4,20 +4,28 @@ use commonware_runtime::{
     deterministic::{self, Context},
 };
 use std::sync::Arc;
-use troth_database::Genesis;
-use troth_model::{Catalogue, Committee, Founding, SecretKey, Transaction, system};
+use troth_database::{Genesis, work};
+use troth_model::{Catalogue, Committee, Founding, SecretKey, Statement, Transaction, system};
 use troth_trie::MemoryStore;
 
 use super::*;
 use crate::{
     PeerKey, peer_keys,
-    pending::tests::{forged, transaction},
+    pending::tests::{forged, member, transaction},
 };
 use commonware_consensus::types::{Epoch, Round, View};
 
 const SOON: u64 = 60_000;
 
-/// A server at height 0, whose one member signs every [`transaction`]. Its clock starts at 0.
+/// Member 1's, which takes its bytes to every server only to be rejected.
+fn costly(n: u64) -> SignedTransaction {
+    let key = SecretKey::from_seed([8; 32]);
+    let statements = vec![Statement::Authorise { key: key.public(), name: "x".repeat(400_000) }];
+    Transaction { signer: key.public(), statements, ..transaction(SOON + n).transaction().clone() }
+        .sign(Hash::default(), &key)
+}
+
+/// A server at height 0, whose member 0 signs every [`transaction`]. Its clock starts at 0.
 struct Fixture {
     executor: Executor,
     first: Digested<Block>,
@@ -34,6 +42,7 @@ impl Fixture {
         let catalogue = Catalogue::new(system::tables().to_vec());
         let mut genesis = Genesis::new(store.clone(), catalogue.clone(), scratch.path()).unwrap();
         genesis.add_key(0, transaction(0).transaction().signer).unwrap();
+        genesis.add_key(1, costly(0).transaction().signer).unwrap();
         let tries = genesis.finish().unwrap().tries();
         let committee = Committee(vec![SecretKey::from_seed([1; 32]).public()]);
         let leader = peer_keys(&committee).unwrap()[0].clone();
@@ -41,7 +50,8 @@ impl Fixture {
 
         let (database, state) = Database::open(store, 1 << 20).unwrap();
         let block_size = BlockSize::new(1 << 20, Duration::from_secs(1), 0);
-        let executor = Executor::new(0, database, header.clone(), state, Pending::new(1 << 20), block_size);
+        let (pending, shares) = (Pending::new(1 << 24, usize::MAX), Shares::new(work::least(&costly(0)) / 8));
+        let executor = Executor::new(0, database, header.clone(), state, pending, block_size, shares);
         Self { executor, first: Block::new(header, Vec::new(), leader.clone()), leader }
     }
 
@@ -53,7 +63,7 @@ impl Fixture {
         arrivals: &[SignedTransaction],
         clock: &Context,
     ) -> Digested<Block> {
-        arrivals.iter().for_each(|transaction| _ = self.executor.pending.add(transaction));
+        arrivals.iter().for_each(|transaction| _ = self.executor.pending.add(member(0), transaction));
         let parent: (View, Digest) = (View::new(parent.inner().header().view), parent.digest());
         let slot = Slot { round: Round::new(Epoch::zero(), View::new(view)), leader: self.leader.clone(), parent };
         self.executor.build(slot, clock).unwrap().unwrap()
@@ -76,7 +86,7 @@ fn a_block_with_any_flaw_gets_no_vote() {
         let (mut leader, mut voter, good) = (Fixture::new(), Fixture::new(), transaction(SOON));
         let block = leader.lead(1, &voter.first, std::slice::from_ref(&good), runtime);
         // The voter has had the true transaction by gossip, which must not excuse the forged one.
-        voter.executor.pending.add(&good);
+        voter.executor.pending.add(member(0), &good);
         let stranger = SecretKey::from_seed([9; 32]);
         let by_stranger = Transaction { signer: stranger.public(), ..good.transaction().clone() };
 
@@ -166,5 +176,42 @@ fn a_final_block_that_does_not_fit_stops_the_server() {
         let wrong = leader.altered(&one, &[], |header| header.state.0[0] ^= 1);
         assert!(matches!(voter.executor.apply(two.inner(), runtime), Err(Error::Mismatched(Height(0)))));
         assert!(matches!(voter.executor.apply(wrong.inner(), runtime), Err(Error::Diverged { .. })));
+    });
+}
+
+#[test]
+fn a_member_pays_for_a_costly_transaction_in_later_blocks_and_the_others_do_not() {
+    test(|runtime| {
+        let mut leader = Fixture::new();
+        (0..3).for_each(|n| _ = leader.executor.pending.add(member(1), &costly(n)));
+        let mut block = leader.first.clone();
+        let costly_ones = [1, 2, 3, 4, 5, 6, 7].map(|view| {
+            block = leader.lead(view, &block, &[transaction(SOON + view)], runtime);
+            leader.executor.apply(block.inner(), runtime).unwrap();
+            assert!(block.inner().transactions().contains(&transaction(SOON + view)));
+            block.inner().transactions().len() - 1
+        });
+        assert_eq!(costly_ones, [1, 0, 0, 1, 0, 0, 1]);
+    });
+}
+
+#[test]
+fn a_block_that_goes_on_past_its_budget_gets_no_vote() {
+    test(|runtime| {
+        let (leader, mut voter) = (Fixture::new(), Fixture::new());
+        let parent = leader.executor.states.last_final();
+        let all: Vec<_> = (0..=work::BLOCK_MAX / work::least(&costly(0)) + 1).map(costly).collect();
+        let outcome = leader.executor.database.execute(&parent.state, &parent.header, Timestamp(1), &all).unwrap();
+        let fitting = &all[..outcome.left_out[0].0];
+        let header = Header {
+            height: Height(1),
+            time: Timestamp(1),
+            parent: parent.header.hash(),
+            state: outcome.state.root(),
+            ..parent.header
+        };
+        let block = Block::new(header, Vec::new(), leader.leader.clone());
+        assert_eq!(voter.judge(&[&leader.altered(&block, &all, |_| {})], runtime), Verdict::Invalid);
+        assert_eq!(voter.judge(&[&leader.altered(&block, fitting, |_| {})], runtime), Verdict::Valid);
     });
 }

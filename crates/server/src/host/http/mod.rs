@@ -71,7 +71,7 @@ async fn submit(State(api): State<Api>, body: Body) -> Result<Vec<u8>, Refusal> 
     let Submission { transaction, request } = Submission::decode(&read(body, Submission::BYTES_MAX).await?)?;
     let transaction = SignedTransaction::decode(api.service.network(), &transaction)?;
     let id = transaction.id();
-    api.service.offer(transaction).await?;
+    api.service.offer(transaction)?;
     timeout(api.receipt_wait, api.service.settled(id)).await.unwrap_or(Ok(()))?;
     api.answer(&request).await
 }

@@ -1,0 +1,92 @@
+use super::*;
+use troth_model::{Hash, SecretKey, Transaction};
+
+/// Here a transaction goes by its expiry.
+pub fn transaction(expiry: u64) -> SignedTransaction {
+    let (key, expiry) = (SecretKey::from_seed([7; 32]), Timestamp(expiry));
+    Transaction { signer: key.public(), salt: [0; 16], expiry, reads: None, statements: Vec::new() }
+        .sign(Hash::default(), &key)
+}
+
+/// The same transaction, with a bad signature.
+pub fn forged(transaction: &SignedTransaction) -> SignedTransaction {
+    let mut bytes = transaction.bytes().to_vec();
+    *bytes.iter_mut().nth_back(8).unwrap() ^= 1;
+    SignedTransaction::decode(Hash::default(), &bytes).unwrap()
+}
+
+pub fn member(member: i64) -> Signer {
+    Signer { member, is_staff: false }
+}
+
+fn bytes(transactions: usize) -> usize {
+    transactions * transaction(0).bytes().len()
+}
+
+/// How many of them were taken.
+fn offer(pending: &Pending, signer: Signer, expiries: impl IntoIterator<Item = u64>) -> usize {
+    expiries.into_iter().filter(|&expiry| pending.add(signer, &transaction(expiry)) == Added::New).count()
+}
+
+fn proposed(pending: &Pending, bytes: usize, allowance: &Allowance, except: &[u64]) -> Vec<u64> {
+    let except = except.iter().map(|&expiry| transaction(expiry).id()).collect();
+    pending.candidates(bytes, allowance, &except).iter().map(|transaction| transaction.id().expiry.0).collect()
+}
+
+#[test]
+fn members_take_turns_and_each_keeps_its_order_of_arrival() {
+    let pending = Pending::new(bytes(100), usize::MAX);
+    offer(&pending, member(2), [23, 21, 22]);
+    offer(&pending, member(1), [11, 12]);
+    assert_eq!(proposed(&pending, usize::MAX, &Allowance::WHOLE, &[]), [23, 11, 21, 12, 22]);
+    assert_eq!(proposed(&pending, bytes(3), &Allowance::WHOLE, &[23]), [21, 11, 22]);
+    assert_eq!(proposed(&pending, 1, &Allowance::WHOLE, &[]), [23]);
+}
+
+#[test]
+fn a_member_that_has_had_much_work_done_goes_last_and_only_as_far_as_its_share() {
+    let (pending, one) = (Pending::new(bytes(100), usize::MAX), work::least(&transaction(0)));
+    offer(&pending, member(2), [21, 22, 23]);
+    offer(&pending, member(1), [11, 12]);
+    let allowance = Allowance { member: 10 * one, used: [(2, 8 * one)].into(), ..Allowance::WHOLE };
+    assert_eq!(proposed(&pending, usize::MAX, &allowance, &[]), [11, 12, 21, 22]);
+}
+
+#[test]
+fn floods_leave_room_for_others_and_get_more_only_as_theirs_are_included_or_expire() {
+    let pending = Pending::new(bytes(64), usize::MAX);
+    let taken = [1, 2, 3, 4].map(|n| offer(&pending, member(n as i64), 100 * n..100 * (n + 1)));
+    assert_eq!(taken, [32, 16, 8, 4]);
+    assert_eq!(pending.add(member(1), &transaction(100)), Added::AlreadyHeld);
+    pending.remove(&[transaction(400)]);
+    assert_eq!(offer(&pending, member(4), 500..600), 1);
+    pending.expire(Timestamp(199));
+    assert_eq!(offer(&pending, member(1), 600..700), 18);
+}
+
+#[test]
+fn a_thief_with_a_staff_key_cannot_shut_out_or_delay_the_members_own() {
+    let pending = Pending::new(bytes(64), bytes(20));
+    assert_eq!(offer(&pending, Signer { member: 1, is_staff: true }, 100..200), 20);
+    assert_eq!(offer(&pending, member(1), [1]), 1);
+    assert_eq!(proposed(&pending, bytes(2), &Allowance::WHOLE, &[]), [1, 100]);
+}
+
+#[test]
+fn transactions_that_expire_at_once_still_count_against_the_intake() {
+    let pending = Pending::new(bytes(100), bytes(8));
+    assert_eq!(offer(&pending, member(1), 0..100), 8);
+    pending.expire(Timestamp(100));
+    assert_eq!(offer(&pending, member(1), 100..200), 0);
+    pending.note_passing(Duration::from_millis(250));
+    assert_eq!(offer(&pending, member(1), 100..200), 2);
+}
+
+#[test]
+fn a_held_transaction_does_not_vouch_for_another_signature() {
+    let pending = Pending::new(bytes(2), usize::MAX);
+    offer(&pending, member(1), [10]);
+    assert!(pending.holds(&transaction(10)));
+    assert_eq!(forged(&transaction(10)).id(), transaction(10).id());
+    assert!(!pending.holds(&forged(&transaction(10))));
+}
