@@ -160,6 +160,7 @@ impl Case {
         used.note_if(small_memory.is_some(), Feature::SmallMemory);
         let usual = AnswerBudget::default();
         let budget = AnswerBudget { memory_bytes: small_memory.unwrap_or(usual.memory_bytes), ..usual };
+        self.story.doing += &format!(", within {budget:?}");
         let (mut answer, mut rows) = (Answer::new(plan.clone(), budget), Vec::new());
         let (is_stingy, mut blocks_left) = (self.dice.percent(65), self.dice.pick(&[0, 0, 1, 3]));
         for page in 0.. {

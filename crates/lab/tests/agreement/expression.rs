@@ -60,11 +60,7 @@ impl<'a> Author<'a> {
         let Term { sql, kind, like } = column.clone();
         let operand = || self.partner(&column, columns, 50);
         match (kind, like, dice.below(100)) {
-            (Kind::Time, Like::Column(table, n), 0..40) => {
-                self.used.note(Feature::Period);
-                let period = dice.pick(&PERIODS);
-                Term { sql: sql.start_of(period, dice.percent(30)), kind, like: Like::Period(period, table, n) }
-            }
+            (Kind::Time, _, 0..40) => self.period(&column),
             (_, Like::Version, 0..50) => {
                 let (troth, sqlite) = (format!("height({})", sql.troth), format!("({} >> 16)", sql.sqlite));
                 Term { sql: Sql { troth, sqlite }, kind, like: Like::UpTo(self.height) }
@@ -94,6 +90,13 @@ impl<'a> Author<'a> {
             }
             _ => column,
         }
+    }
+
+    pub fn period(&self, time: &Term<'a>) -> Term<'a> {
+        let (Like::Column(table, n), period) = (time.like, self.dice.pick(&PERIODS)) else { unreachable!("a column") };
+        self.used.note(Feature::Period);
+        let sql = time.sql.clone().start_of(period, self.dice.percent(30));
+        Term { sql, kind: Kind::Time, like: Like::Period(period, table, n) }
     }
 
     pub fn condition(&self, columns: &[Term<'a>], depth: usize) -> Sql {

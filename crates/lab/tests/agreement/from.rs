@@ -135,9 +135,8 @@ impl<'a> Author<'a> {
             _ => false,
         };
         let pairs = earlier.iter().flat_map(|a| own.iter().map(move |b| (a, b))).filter(|(a, b)| a.kind == b.kind);
-        let takes_any = self.dice.percent(25);
-        let keys =
-            self.dice.some_of(1..=self.dice.pick(&[1, 1, 2]), pairs.filter(|pair| takes_any || is_promising(pair)));
+        let (takes_any, most) = (self.dice.percent(30), self.dice.pick(&[1, 2, 2]));
+        let keys = self.dice.some_of(most..=most, pairs.filter(|pair| takes_any || is_promising(pair)));
         keys.into_iter().map(|(a, b)| both!("{} = {}", a.sql, b.sql)).collect()
     }
 }

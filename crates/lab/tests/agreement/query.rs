@@ -85,7 +85,12 @@ impl<'a> Author<'a> {
     /// What to show, what may be sorted by, and the GROUP BY and HAVING.
     fn groups(&self, grouped: &[Term<'a>], totalled: &[Term<'a>]) -> (Vec<Term<'a>>, Vec<Term<'a>>, Sql) {
         let dice = self.dice;
-        let keys = dice.several(0..=2, || self.term(grouped));
+        // Two periods of one time must be served by one grouping of it.
+        let time = dice.some_of(1..=1, grouped.iter().filter(|column| column.kind == Kind::Time).cloned());
+        let keys = match time.is_empty() || dice.percent(80) {
+            true => dice.several(0..=2, || self.term(grouped)),
+            false => dice.several(2..=2, || self.period(&time[0])),
+        };
         let integers = totalled.iter().filter(|column| column.kind == Kind::Integer);
         let totalled = Vec::from_iter(integers.cycle().take(totalled.len()).chain(totalled).cloned());
         let totals = dice.several(1..=4, || self.aggregate(self.term(&totalled), false));
