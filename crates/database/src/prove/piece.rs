@@ -3,7 +3,7 @@
 use super::{Budget, ProveError, prune, search};
 use crate::{State, choose};
 use troth_model::{
-    Cursor, Demand, Era, Layout, Malformed, Order, Sort, Summary, Value,
+    Demand, Era, Layout, Malformed, Order, Sort, Summary, Value,
     proof::PieceHead,
     wire::{self, Reader},
 };
@@ -38,7 +38,7 @@ impl<'a> Piece<'a> {
 
         let is_limited = scan.rows.as_ref().is_some_and(|rows| rows.limit.is_some());
         if scan.after.is_empty() || is_limited {
-            let whole = self.attempt(index, None, budget, out);
+            let whole = self.find_last(index, budget).and_then(|()| self.write(index, budget, out));
             if let Some(rows) = unless_over_budget(whole)? {
                 return Ok(rows);
             }
@@ -52,24 +52,30 @@ impl<'a> Piece<'a> {
         for (index, order, limit) in by_query.chain([(index, &by_index, roomy), (0, &by_primary_key, utmost)]) {
             (self.demand.end, self.demand.last) = (None, None);
             let end = search::end_of_piece(&self.tries(index), &self.demand, order, budget, limit);
-            if let Some(rows) = unless_over_budget(end.and_then(|end| self.attempt(index, end, limit, out)))? {
+            let Some(end) = unless_over_budget(end)? else { continue };
+            self.demand.end = end;
+            // The search may read far more rows than the piece holds. The piece fits even if it shows them all.
+            unless_over_budget(self.find_last(index, limit))?;
+            if let Some(rows) = unless_over_budget(self.write(index, limit, out))? {
                 return Ok(rows);
             }
         }
         Err(ProveError::Unanswerable("even one page of it is too large"))
     }
 
-    /// Writes the piece that ends at `end`, or nothing.
-    fn attempt(&mut self, index: u8, end: Option<Cursor>, budget: Budget, out: &mut Vec<u8>) -> Result<Gathered, Stop> {
-        (self.demand.end, self.demand.last) = (end, None);
-        let tries = self.tries(index);
-        self.demand.last = search::last_within_limit(&tries, &self.demand, budget)?;
+    /// Finds the last row that the limit lets in, so that later ones can stay sealed.
+    fn find_last(&mut self, index: u8, budget: Budget) -> Result<(), Stop> {
+        self.demand.last = search::last_within_limit(&self.tries(index), &self.demand, budget)?;
+        Ok(())
+    }
 
+    /// Writes the piece, or nothing.
+    fn write(&self, index: u8, budget: Budget, out: &mut Vec<u8>) -> Result<Gathered, Stop> {
         let (start, mut gathered) = (out.len(), Gathered::new());
         let last = self.demand.last.as_ref().map(|last| last.position.clone());
         wire::put(out, &PieceHead { index, end: self.demand.end.clone(), last });
         let mut left = Budget { bytes: start + budget.bytes, ..budget };
-        for trie in &tries {
+        for trie in &self.tries(index) {
             let gathered = self.gathers.then_some(&mut gathered);
             prune::write(trie, &self.demand, &mut left, gathered, out).inspect_err(|_| out.truncate(start))?;
             self.state.0.tries.path(trie.position).for_each(|sibling| out.extend_from_slice(&sibling.0));

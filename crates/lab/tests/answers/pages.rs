@@ -174,6 +174,18 @@ fn a_join_on_very_many_equal_values_is_answered_in_parts() {
 }
 
 #[test]
+fn the_first_of_a_few_long_rows_among_many_can_be_proven() {
+    let schema = "CREATE TABLE t (id BIGINT, rare BOOLEAN, long TEXT, PRIMARY KEY (id) INCLUDE (rare))";
+    let rows = |genesis: &mut troth_database::Genesis| {
+        let table = genesis.catalogue().find("t").unwrap().0;
+        let long = |id: i64| Value::from(&*format!("{:x<4000}", 9999 - id));
+        (0..2000).try_for_each(|id| genesis.insert(table, [id.into(), i64::from(id % 16 == 0).into(), long(id)]))
+    };
+    let solo = Solo::with_rows(schema, rows).unwrap();
+    assert_eq!(shown(&solo.select("SELECT id FROM t WHERE rare ORDER BY long LIMIT 2").rows), "1984; 1968");
+}
+
+#[test]
 fn a_join_on_long_keys_is_asked_in_requests_that_fit() {
     let mut solo = Solo::new("CREATE TABLE t (id BIGINT PRIMARY KEY, long TEXT)");
     for id in 0..40 {
