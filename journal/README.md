@@ -12,6 +12,7 @@ numbers, what failed, and the limits of what was measured.
 | [engine.md](engine.md) | Commonware for consensus, with blocks executed before the final vote |
 | [quorum.md](quorum.md) | 9 of 12 servers sign, because 7 is unsafe |
 | [signatures.md](signatures.md) | Ed25519 by the ZIP-215 rules, and BLAKE3 |
+| [rejoining.md](rejoining.md) | A snapshot is a query, and a gate keeps a server with an old disk from voting twice |
 | [store.md](store.md) | fjall, with snapshots opened only between commits |
 | [sql.md](sql.md) | A small grammar, totals as weighted rows, and order in bounded memory |
 | [client.md](client.md) | One server at a time and another when it is late; a floor on disk; answers shown whole or not at all |

@@ -3,9 +3,12 @@
 //! Saving lags some seconds behind, so that a page which every block rewrites reaches the disk once. Nothing is at risk
 //! meanwhile: the block log is durable first, and a restart executes its newest blocks again.
 
-use crate::{Allowance, Executed, State, execute, state::HEAD_KEY};
+use crate::{
+    Allowance, Executed, State, execute,
+    state::{ANCHOR_KEY, HEAD_KEY},
+};
 use std::sync::{Arc, Mutex, MutexGuard};
-use troth_model::{Hash, Header, Height, SignedTransaction, Timestamp};
+use troth_model::{Hash, Header, Height, SignedTransaction, Timestamp, wire};
 use troth_trie::{Layer, Snapshot, Store, StoreError};
 
 #[derive(Clone)]
@@ -32,6 +35,12 @@ impl Database {
         let state = State::load(saved.clone(), cache_bytes)?;
         let progress = Progress { finalized: state.clone(), unsaved_bytes: 0, saved_root: state.root(), saved };
         Ok((Self(Arc::new(Inner { store, progress: progress.into(), saving: Mutex::new(()) })), state))
+    }
+
+    /// The header and certificate that the store began from, if it began from a snapshot and not from the founding.
+    pub fn anchor(&self) -> Result<Option<(Header, Vec<u8>)>, StoreError> {
+        let saved = self.progress().saved.clone();
+        Ok(saved.get(ANCHOR_KEY)?.map(|bytes| wire::decode(&bytes, usize::MAX, "anchor")).transpose()?)
     }
 
     /// Makes the state after a block dated `time`, whose parent has this state and header. It changes nothing, so the

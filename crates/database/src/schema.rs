@@ -16,9 +16,7 @@ impl Schema {
             let index = &table.indexes[usize::from(id.index)];
             match troth_sql::index_key(&index.key, &table) {
                 Ok(key) => Ok(Shape { id, table, key }),
-                Err(error) => {
-                    Err(StoreError::Damaged(format!("this version cannot read index {}: {error}", index.name)))
-                }
+                Err(error) => Err(StoreError::Unknown(format!("index {} ({error})", index.name))),
             }
         };
         Ok(Self { shapes: catalogue.tries().map(shape).collect::<Result<_, _>>()?, catalogue })

@@ -10,6 +10,7 @@ use troth_model::{
 use troth_trie::{Pages, Root, Snapshot, StoreError, Walk};
 
 /// Where the store keeps what is not a page. No page's address starts so.
+pub(crate) const ANCHOR_KEY: &[u8] = b"\xff\xffanchor";
 pub(crate) const CATALOGUE_KEY: &[u8] = b"\xff\xffcatalogue";
 pub(crate) const HEAD_KEY: &[u8] = b"\xff\xffhead";
 
@@ -76,7 +77,7 @@ impl State {
     pub(crate) fn load(saved: Arc<dyn Snapshot>, cache_bytes: u64) -> Result<Self, StoreError> {
         let record = |key| saved.get(key)?.ok_or_else(|| StoreError::Damaged("it holds no state".into()));
         let head = record(HEAD_KEY)?;
-        let mut head = Reader(head.strip_prefix(&[FORMAT]).ok_or(Malformed("state: it is not in format 1"))?);
+        let mut head = Reader(head.strip_prefix(&[FORMAT]).ok_or(StoreError::Unknown("its format".into()))?);
         let (height, root) = head.get::<(Height, Hash)>("state")?;
         let schema = Schema::new(Catalogue::decode(&record(CATALOGUE_KEY)?)?)?;
         let roots = schema.shapes.iter().map(|shape| Root::decode(shape, head.bytes()?)).collect::<Result<_, _>>()?;

@@ -27,11 +27,10 @@ pub enum Error {
     NotEmpty(PathBuf),
     #[error("a server is already running in {}; stop it first (its process id is in the file `pid`)", .0.display())]
     AlreadyRunning(PathBuf),
-    #[error(
-        "{} is missing; this server has lost its data and its record of what it signed, so it must not vote again",
-        .0.display()
-    )]
-    DataMissing(PathBuf),
+    #[error("this server's state is lost or damaged, and its network.json lists no peer to fetch another from")]
+    NoPeers,
+    #[error("no peer has supplied the block after {0}, which they may have trimmed")]
+    FarBehind(Height),
     #[error("cannot listen on {address}: {cause}; free the port, or change `{setting}` in settings.toml")]
     Listen { setting: &'static str, address: SocketAddr, cause: io::Error },
     #[error("the system refused threads or signals: {0}")]
@@ -46,4 +45,11 @@ pub enum Error {
     Diverged { height: Height, problem: String },
     #[error("the server stopped because a part of it failed: {0}")]
     Failed(String),
+}
+
+impl Error {
+    /// Whether the trouble lies in this server's state alone, which its peers can replace.
+    pub(crate) fn calls_for_snapshot(&self) -> bool {
+        matches!(self, Self::Store(StoreError::Damaged(_)) | Self::Mismatched(_) | Self::FarBehind(_))
+    }
 }

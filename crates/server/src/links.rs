@@ -16,13 +16,14 @@ use crate::{
 pub type PeerKey = commonware_cryptography::ed25519::PublicKey;
 
 /// The number of each channel, and how many messages a peer may send on it.
-pub const CHANNELS: [(Channel, Quota); 6] = [
+pub const CHANNELS: [(Channel, Quota); 7] = [
     (0, Quota::per_second(NZU32!(256))), // votes
     (1, Quota::per_second(NZU32!(256))), // certificates
     (2, Quota::per_second(NZU32!(256))), // missing certificates
     (3, Quota::per_second(NZU32!(32))),  // proposed blocks
     (4, Quota::per_second(NZU32!(64))),  // missing blocks
     (5, Quota::per_second(NZU32!(128))), // transactions
+    (6, Quota::per_second(NZU32!(32))),  // what a restarted server has signed
 ];
 
 pub struct Links<Sender, Receiver, Peers, Blocker> {

@@ -4,7 +4,7 @@ use commonware_p2p::{Blocker, Provider, Receiver, Sender};
 use futures::future;
 use std::{convert::Infallible, sync::Arc};
 use troth_database::{Database, State};
-use troth_model::{Founding, SecretKey};
+use troth_model::{Founding, Header, SecretKey};
 use troth_trie::Store;
 
 use crate::{
@@ -20,7 +20,8 @@ use crate::{
 
 pub struct Server {
     seat: Seat,
-    faults: usize,
+    /// The header of `saved`, if that is a snapshot whose block the log may not have yet.
+    anchor: Option<Header>,
     timing: Timing,
     limits: Limits,
     database: Database,
@@ -41,12 +42,13 @@ impl Server {
     ) -> Result<Self, Error> {
         timing.check()?;
         limits.check()?;
-        let seat = Seat::new(founding, key, timing)?;
+        let mut seat = Seat::new(founding, key, timing)?;
         let (database, saved) = Database::open(store, limits.cache_bytes)?;
         let pending = Pending::new(limits.pending_bytes, limits.member_bytes_per_s);
         let (service, inbox) = Service::new(founding.id(), pending.clone());
-        let faults = founding.committee.faults();
-        Ok(Self { seat, faults, timing, limits, database, saved, pending, service, inbox })
+        let anchor = database.anchor()?.map(|(header, certificate)| seat.anchor_at(certificate).map(|()| header));
+        let anchor = anchor.transpose()?.filter(|header| header.height == saved.height());
+        Ok(Self { seat, anchor, timing, limits, database, saved, pending, service, inbox })
     }
 
     pub fn number(&self) -> u16 {
@@ -69,28 +71,30 @@ impl Server {
             impl Blocker<PublicKey = PeerKey>,
         >,
     ) -> Result<Infallible, Error> {
-        let Self { seat, faults, timing, limits, database, saved, pending, service, inbox } = self;
+        let Self { seat, anchor, timing, limits, database, saved, pending, service, inbox } = self;
         let Inbox { news, mut failures } = inbox;
         let Links { channels, peers, blocker } = links;
-        let [votes, certificates, missing_certificates, blocks, missing_blocks, (gossip_out, gossip_in)] = channels;
+        let [votes, certificates, missing_certificates, blocks, missing_blocks, (gossip_out, gossip_in), inquiries] =
+            channels;
         let started = now(&runtime);
 
         let (mailbox, jobs) = execution::mailbox();
         let (log, [marshal, broadcast]) =
             Log::start(&runtime, &seat, mailbox.clone(), peers, blocker.clone(), [blocks, missing_blocks]).await?;
-        // Before any vote: a state that is ahead of the log means that the record of this server's votes is lost too.
-        let header = log.header(saved.height()).await.filter(|header| header.state == saved.root());
-        let header = header.ok_or(Error::Mismatched(saved.height()))?;
+        let header = if anchor.is_some() { anchor } else { log.header(saved.height()).await };
+        let header = header.filter(|header| header.state == saved.root()).ok_or(Error::Mismatched(saved.height()))?;
         tracing::info!(server = seat.number, height = %header.height, "started");
-        let simplex = seat.vote(&runtime, &log, mailbox, blocker, [votes, certificates, missing_certificates]);
+        let [simplex, rejoin] =
+            seat.vote(&runtime, &log, mailbox, blocker, [votes, certificates, missing_certificates, inquiries]);
 
         let (saving, saver) = execution::saver(database.clone(), millis(timing.save_interval_ms), limits.unsaved_bytes);
         let gossip =
             Gossip { service: service.clone(), pending: pending.clone(), interval: millis(timing.gossip_interval_ms) };
-        let block_size = BlockSize::new(limits.block_bytes, millis(timing.leader_timeout_ms), faults);
+        let block_size = BlockSize::new(limits.block_bytes, millis(timing.leader_timeout_ms), seat.faults);
         let shares = Shares::new(limits.member_work);
         let executor = Executor::new(seat.number, database, header, saved, pending, block_size, shares);
-        let worker = Worker { executor, log, service, saving, started };
+        let (blocks_kept, patience) = (limits.blocks_kept, millis(timing.catch_up_timeout_ms));
+        let worker = Worker { executor, log, service, saving, started, blocks_kept, patience, stuck_since: None };
 
         let (teller, timer) = (gossip.clone(), gossip.clone());
         let telling = runtime.child("telling").spawn(|runtime| teller.tell(runtime, news, gossip_out));
@@ -107,8 +111,8 @@ impl Server {
             Some(failure) = failures.recv() => Err(failure.into()),
             Ok(Err(failure)) = saver => Err(failure),
             Ok(Err(failure)) = executor => Err(failure),
-            (_, part, _) = future::select_all([simplex, marshal, broadcast, telling, listening, intake]) => {
-                let part = ["voting", "the block log", "broadcast", "gossip out", "gossip in", "the intake's clock"][part];
+            (_, part, _) = future::select_all([simplex, rejoin, marshal, broadcast, telling, listening, intake]) => {
+                let part = ["voting", "rejoining", "the block log", "broadcast", "gossip out", "gossip in", "the intake's clock"][part];
                 Err(Error::Failed(format!("{part} ended")))
             }
         }

@@ -31,6 +31,8 @@ pub struct Timing {
     pub floor_wait_ms: u32,
     /// How long the reply to a transaction waits for its receipt.
     pub receipt_wait_ms: u32,
+    /// A server that is far behind, and gets no next block for this long, fetches a snapshot instead.
+    pub catch_up_timeout_ms: u32,
 }
 
 impl Default for Timing {
@@ -45,6 +47,7 @@ impl Default for Timing {
             save_interval_ms: 3000,
             floor_wait_ms: 500,
             receipt_wait_ms: 3000,
+            catch_up_timeout_ms: 30_000,
         }
     }
 }
@@ -65,6 +68,8 @@ pub struct Limits {
     pub cache_bytes: u64,
     /// Changed pages are saved early once they reach this, and execution waits for the disk at twice this.
     pub unsaved_bytes: usize,
+    /// The block log keeps at least this many blocks, or all if this is unset. No row, receipt or header depends on it.
+    pub blocks_kept: Option<u64>,
 }
 
 impl Default for Limits {
@@ -76,6 +81,7 @@ impl Default for Limits {
             member_work: 600_000,
             cache_bytes: 256 << 20,
             unsaved_bytes: 128 << 20,
+            blocks_kept: None,
         }
     }
 }

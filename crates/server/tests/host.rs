@@ -190,13 +190,14 @@ fn a_bad_file_is_named_with_its_fault() {
 }
 
 #[test]
-fn a_server_that_has_lost_data_does_not_start() {
+fn a_lone_server_that_has_lost_its_state_says_so_every_time() {
     let fixture = Fixture::new();
-    for part in ["data/log", "data/state", "data"] {
+    for part in ["data/state", "data"] {
         fs::remove_dir_all(fixture.server().join(part)).unwrap();
-        let failure = fixture.failure();
-        assert!(failure.contains("data") && failure.contains("is missing"), "{failure}");
-        fs::create_dir(fixture.server().join(part)).unwrap();
+        for _ in 0..2 {
+            let failure = fixture.failure();
+            assert!(failure.contains("is lost") && failure.contains("no peer"), "{failure}");
+        }
     }
 }
 

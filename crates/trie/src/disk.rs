@@ -6,6 +6,7 @@ use fjall::{
     config::{CompressionPolicy, PartitioningPolicy, PinningPolicy},
 };
 use std::{
+    io::ErrorKind,
     path::Path,
     sync::{Arc, Mutex},
     thread,
@@ -108,6 +109,18 @@ impl Snapshot for DiskSnapshot {
 
 impl From<fjall::Error> for StoreError {
     fn from(error: fjall::Error) -> Self {
-        Self::Failed(error.to_string())
+        use fjall::{Error::*, LsmError};
+        match &error {
+            InvalidVersion(_) => Self::Unknown("its files".into()),
+            Io(cause) | Storage(LsmError::Io(cause)) if !is_about_contents(cause.kind()) => {
+                Self::Failed(cause.to_string())
+            }
+            Poisoned | Locked => Self::Failed(error.to_string()),
+            _ => Self::Damaged(error.to_string()),
+        }
     }
+}
+
+fn is_about_contents(kind: ErrorKind) -> bool {
+    matches!(kind, ErrorKind::UnexpectedEof | ErrorKind::InvalidData | ErrorKind::NotFound)
 }

@@ -58,6 +58,8 @@ pub enum StoreError {
     Failed(String),
     #[error("the store is damaged: {0}")]
     Damaged(String),
+    #[error("the store was made by another version of Troth, and this one cannot read {0}; run that version")]
+    Unknown(String),
 }
 
 impl From<Malformed> for StoreError {

@@ -7,5 +7,6 @@ mod demo;
 mod faults;
 mod harness;
 mod liars;
+mod rejoining;
 mod sandbox;
 mod writes;

@@ -1,4 +1,4 @@
-//! The first state, built outside consensus from rows in any order, in bounded memory.
+//! A whole state built from rows in any order, in bounded memory: the first one, or one fetched from peers.
 //!
 //! Rows are sorted on disk for each index, and each trie is then built from left to right.
 
@@ -11,7 +11,7 @@ use crate::{
         tables::{self, Tables},
     },
     schema::Schema,
-    state::{CATALOGUE_KEY, HEAD_KEY},
+    state::{ANCHOR_KEY, CATALOGUE_KEY, HEAD_KEY},
 };
 use rayon::prelude::*;
 use sorter::{Rows, Sorter};
@@ -26,9 +26,10 @@ use std::{
     thread,
 };
 use troth_model::{
-    Catalogue, Cell, Era, Height, PublicKey, RuleKind, TableId, Value, Version,
+    Catalogue, Cell, ColumnId, Era, Header, Height, PublicKey, RuleKind, TableId, Value, Version,
     row::{self, Cells},
     system::keys,
+    wire,
 };
 use troth_trie::{Bulk, Change, Pages, Root, Store, StoreError};
 
@@ -37,7 +38,7 @@ const HELD_BYTES_MAX: usize = 192 << 20;
 const HELD_BYTES_A_ROW: usize = 128;
 /// Sorted rows go into a trie in chunks of about this size.
 const CHUNK_BYTES: usize = 16 << 20;
-/// Half of them are histories, which start empty.
+/// Half of them are histories, which are mostly small.
 const TRIES_AT_ONCE: usize = 12;
 const CACHE_BYTES: u64 = 64 << 20;
 
@@ -45,8 +46,8 @@ pub struct Genesis {
     store: Arc<dyn Store>,
     schema: Arc<Schema>,
     scratch: PathBuf,
-    /// For each table, the rows not yet sorted.
-    held: Vec<Rows>,
+    /// For each table and era, the rows not yet sorted.
+    held: Vec<[Rows; 2]>,
     held_bytes: usize,
     /// One for each of the schema's shapes.
     sorters: Vec<Sorter>,
@@ -68,7 +69,7 @@ impl Genesis {
     /// `store` is empty. Large loads put nameless files in the folder `scratch`, about as large as the result.
     pub fn new(store: Arc<dyn Store>, catalogue: Catalogue, scratch: &Path) -> Result<Self, GenesisError> {
         let schema = Schema::new(catalogue)?;
-        let held = schema.catalogue.tables().iter().map(|_| Rows::default()).collect();
+        let held = schema.catalogue.tables().iter().map(|_| Default::default()).collect();
         let sorters = schema.shapes.iter().map(|_| Sorter::default()).collect();
         let (schema, scratch, report) = (schema.into(), scratch.into(), Box::new(|_, _| ()));
         Ok(Self { store, schema, scratch, held, held_bytes: 0, sorters, entries: 0, report })
@@ -99,9 +100,16 @@ impl Genesis {
         self.hold(id, &row)
     }
 
+    /// Adds a version of a row, hidden columns and all. Nothing is checked until [`Self::finish_as`].
+    pub fn restore(&mut self, id: TableId, bytes: &[u8]) -> Result<(), GenesisError> {
+        let row = self.catalogue().table(id).and_then(|table| row::decode(table, bytes).ok());
+        self.hold(id, &row.ok_or_else(|| GenesisError::Rule("a row does not fit its table".into()))?)
+    }
+
     fn hold(&mut self, table: TableId, row: &[Cell]) -> Result<(), GenesisError> {
+        let era = if row::cell(row, ColumnId::UNTIL) == Cell::Null { Era::Live } else { Era::History };
         let bytes = row::encode(row);
-        self.held[usize::from(table.0)].push(&bytes);
+        self.held[usize::from(table.0)][era as usize].push(&bytes);
         self.held_bytes += bytes.len() + HELD_BYTES_A_ROW;
         self.entries += self.schema.indexes(table, Era::Live).count() as u64;
         if self.held_bytes > HELD_BYTES_MAX { self.sort_held(true) } else { Ok(()) }
@@ -109,15 +117,14 @@ impl Genesis {
 
     fn sort_held(&mut self, spill: bool) -> Result<(), GenesisError> {
         let scratch = spill.then_some(self.scratch.as_path());
-        let live = self.sorters.par_iter_mut().zip(&self.schema.shapes).filter(|(_, shape)| shape.id.era == Era::Live);
-        live.try_for_each(|(sorter, shape)| {
+        self.sorters.par_iter_mut().zip(&self.schema.shapes).try_for_each(|(sorter, shape)| {
             let key = |bytes: &[u8]| {
                 tables::key_within_bounds(shape, &row::decode(&shape.table, bytes).map_err(StoreError::from)?)
                     .map_err(GenesisError::Rule)
             };
-            sorter.add_run(&self.held[usize::from(shape.id.table.0)], key, scratch)
+            sorter.add_run(&self.held[usize::from(shape.id.table.0)][shape.id.era as usize], key, scratch)
         })?;
-        self.held.fill_with(Rows::default);
+        self.held.fill_with(Default::default);
         self.held_bytes = 0;
         Ok(())
     }
@@ -125,8 +132,31 @@ impl Genesis {
     /// Builds and saves the state. The store holds no state unless this succeeds.
     /// It waits for rayon's threads, so it must not be called from one.
     pub fn finish(mut self) -> Result<State, GenesisError> {
+        let state = self.build_all(Height(0))?;
+        self.check_between_rows(&state)?;
+        self.store.commit(&[(CATALOGUE_KEY, Some(state.catalogue().bytes())), (HEAD_KEY, Some(&state.head()))])?;
+        Ok(state)
+    }
+
+    /// The same for restored rows, which must make the very state of `header`. That vouches for every rule.
+    /// The header and its certificate are saved with it: see [`crate::Database::anchor`].
+    pub fn finish_as(mut self, header: &Header, certificate: &[u8]) -> Result<State, GenesisError> {
+        let state = self.build_all(header.height)?;
+        if state.root() != header.state {
+            return Err(GenesisError::Rule(format!("the rows are not the state at height {}", header.height)));
+        }
+        let (anchor, catalogue) = (wire::encode(&(header, certificate)), state.catalogue().bytes());
+        self.store.commit(&[
+            (ANCHOR_KEY, Some(&anchor)),
+            (CATALOGUE_KEY, Some(catalogue)),
+            (HEAD_KEY, Some(&state.head())),
+        ])?;
+        Ok(state)
+    }
+
+    fn build_all(&mut self, height: Height) -> Result<State, GenesisError> {
         self.sort_held(false)?;
-        let (genesis, done, mut roots) = (&self, &AtomicU64::new(0), Vec::new());
+        let (genesis, done, mut roots) = (&*self, &AtomicU64::new(0), Vec::new());
         for positions in Vec::from_iter(0..self.sorters.len()).chunks(TRIES_AT_ONCE) {
             thread::scope(|scope| {
                 let builds = Vec::from_iter(
@@ -137,10 +167,7 @@ impl Genesis {
         }
         let (roots, pages) =
             (roots.into_iter().collect::<Result<_, _>>()?, Pages::new(self.store.snapshot(), CACHE_BYTES));
-        let state = State::new(Height(0), self.schema.clone(), roots, pages, Vec::new());
-        self.check_between_rows(&state)?;
-        self.store.commit(&[(CATALOGUE_KEY, Some(state.catalogue().bytes())), (HEAD_KEY, Some(&state.head()))])?;
-        Ok(state)
+        Ok(State::new(height, self.schema.clone(), roots, pages, Vec::new()))
     }
 
     fn build(&self, position: usize, done: &AtomicU64) -> Result<Root, GenesisError> {
@@ -195,7 +222,7 @@ impl Genesis {
     ) -> Result<(), GenesisError> {
         let shape = &self.schema.shapes[position];
         let key =
-            |bytes: &[u8]| Ok(shape.key.of(&row::decode(&shape.table, bytes).map_err(io::Error::other)?, Era::Live));
+            |bytes: &[u8]| Ok(shape.key.of(&row::decode(&shape.table, bytes).map_err(io::Error::other)?, shape.id.era));
         let mut sorted = self.sorters[position].sorted(key)?;
         let chunks = iter::from_fn(move || {
             Some(sorted.next_chunk(CHUNK_BYTES)).filter(|chunk| !chunk.as_ref().is_ok_and(Vec::is_empty))

@@ -47,7 +47,7 @@ impl Log {
         let config = marshal::Config {
             provider: ConstantProvider::<_, Epoch>::new(seat.scheme.clone()),
             epocher: seat.epochs.clone(),
-            start: marshal::Start::Genesis(seat.first_block.clone()),
+            start: seat.anchor.clone().map_or(marshal::Start::Genesis(seat.first_block.clone()), marshal::Start::Floor),
             partition_prefix: seat.partition("marshal"),
             mailbox_size: MAILBOX_SIZE,
             view_retention: VIEWS_KEPT,
@@ -97,6 +97,11 @@ impl Log {
     /// The certificate as phones read it. A block that became final through a descendant has none of its own.
     pub async fn certificate(&self, height: Height) -> Option<Vec<u8>> {
         Some(self.0.get_finalization(types::Height::new(height.0)).await?.encode().into())
+    }
+
+    /// Lets the blocks below `height` go, in whole files. It keeps any whose state is not yet saved.
+    pub fn trim(&self, height: Height) {
+        self.0.prune(types::Height::new(height.0));
     }
 
     pub(super) fn mailbox(&self) -> Mailbox {

@@ -3,18 +3,23 @@
 
 mod application;
 mod block;
+mod gate;
 mod log;
+mod rejoin;
 
 pub use block::{BODY_BYTES_MAX, Block, Chain, Slot, encoded_len, read_transactions, write_transactions};
 pub use log::{Log, UNSAVED_BLOCKS_MAX};
 
-use commonware_codec::DecodeExt;
+use commonware_codec::{Decode, DecodeExt};
 use commonware_consensus::{
+    Reporters,
     marshal::standard::Deferred,
-    simplex::{self, elector::RoundRobin},
+    simplex::{self, elector::RoundRobin, types::Finalization},
     types::{Epoch, FixedEpocher, ViewDelta},
 };
-use commonware_cryptography::{Blake3, Digested, Digestible, ed25519::PrivateKey};
+use commonware_cryptography::{
+    Blake3, Digested, Digestible, blake3::Digest, certificate::Verifier, ed25519::PrivateKey,
+};
 use commonware_p2p::{Blocker, Receiver, Sender};
 use commonware_parallel::Sequential;
 use commonware_runtime::{
@@ -23,12 +28,14 @@ use commonware_runtime::{
 };
 use commonware_utils::{NZDuration, NZU64, NZUsize};
 use std::{num::NonZeroUsize, time::Duration};
-use troth_model::{Founding, SecretKey};
+use troth_model::{Founding, Malformed, SecretKey};
+use troth_trie::StoreError;
 
 use crate::{Error, PeerKey, Runtime, Timing, execution, settings::millis};
 use application::Application;
+use rejoin::{Rejoin, Witness};
 
-pub type Scheme = simplex::scheme::ed25519::Scheme;
+pub type Scheme = gate::Gated;
 
 const MAILBOX_SIZE: NonZeroUsize = NZUsize!(1024);
 const SMALL_BUFFER_BYTES: NonZeroUsize = NZUsize!(64 << 10);
@@ -43,7 +50,10 @@ pub struct Seat {
     key: PeerKey,
     chain: Chain,
     scheme: Scheme,
+    pub faults: usize,
     first_block: Digested<Block>,
+    /// Where the log starts, if not at the first block.
+    anchor: Option<Finalization<Scheme, Digest>>,
     epochs: FixedEpocher,
     pages: CacheRef,
     timing: Timing,
@@ -59,11 +69,14 @@ impl Seat {
         let chain = Chain::new(founding)?;
         let outsider = || Error::Outsider(key.public());
         let number = founding.committee.0.iter().position(|&member| member == key.public()).ok_or_else(outsider)?;
-        let scheme = Scheme::signer(&founding.namespace(), (*chain.servers).clone(), signer(key));
+        let keys =
+            simplex::scheme::ed25519::Scheme::signer(&founding.namespace(), (*chain.servers).clone(), signer(key));
         Ok(Self {
             number: number as u16,
             key: chain.servers[number].clone(),
-            scheme: scheme.ok_or_else(outsider)?,
+            scheme: Scheme::new(keys.ok_or_else(outsider)?),
+            faults: founding.committee.faults(),
+            anchor: None,
             first_block: Block::new(founding.header(), Vec::new(), chain.servers[0].clone()),
             // The committee cannot change yet, so the first epoch never ends.
             epochs: FixedEpocher::new(NZU64!(1 << 62)),
@@ -73,16 +86,24 @@ impl Seat {
         })
     }
 
-    /// Starts to propose and vote.
+    /// Starts the log from the block that `certificate` finalises, unless it is past that already.
+    pub fn anchor_at(&mut self, certificate: Vec<u8>) -> Result<(), StoreError> {
+        let anchor = Finalization::decode_cfg(certificate, &self.scheme.certificate_codec_config());
+        self.anchor = Some(anchor.map_err(|_| Malformed("certificate of a snapshot"))?);
+        Ok(())
+    }
+
+    /// Starts to follow the rounds, and to propose and vote once it is sure not to repeat itself.
     pub fn vote<R: Runtime>(
         &self,
         runtime: &R,
         log: &Log,
         executor: execution::Mailbox,
         blocker: impl Blocker<PublicKey = PeerKey>,
-        [votes, certificates, missing]: [(impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>); 3],
-    ) -> Handle<()> {
-        let timing = self.timing;
+        [votes, certificates, missing, inquiries]: [(impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>);
+            4],
+    ) -> [Handle<()>; 2] {
+        let (timing, witness) = (self.timing, Witness::default());
         let application = Application { executor, block_interval: millis(timing.block_interval_ms) };
         // Deferred executes a block while its first votes gather, and withholds the final vote until that is done.
         let deferred = Deferred::new(runtime.child("application"), application, log.mailbox(), self.epochs.clone());
@@ -92,13 +113,16 @@ impl Seat {
             blocker,
             automaton: deferred.clone(),
             relay: deferred.clone(),
-            reporter: deferred,
+            reporter: Reporters::from((deferred, witness.clone())),
             track_historical_votes: false,
             strategy: Sequential,
             partition: self.partition("votes-epoch-0"),
             mailbox_size: MAILBOX_SIZE,
             epoch: Epoch::zero(),
-            floor: simplex::Floor::Genesis(self.first_block.digest()),
+            floor: self
+                .anchor
+                .clone()
+                .map_or(simplex::Floor::Genesis(self.first_block.digest()), simplex::Floor::Finalized),
             replay_buffer: LARGE_BUFFER_BYTES,
             write_buffer: SMALL_BUFFER_BYTES,
             page_cache: self.pages.clone(),
@@ -114,7 +138,11 @@ impl Seat {
             fetch_retry_delay: FETCH_RETRY,
             forward: simplex::ForwardPolicy::Disabled,
         };
-        simplex::Engine::new(runtime.child("simplex"), config).start(votes, certificates, missing)
+        let rejoin = Rejoin { scheme: self.scheme.clone(), witness, faults: self.faults };
+        [
+            simplex::Engine::new(runtime.child("simplex"), config).start(votes, certificates, missing),
+            runtime.child("rejoin").spawn(|runtime| rejoin.run(runtime, inquiries)),
+        ]
     }
 
     /// Names a set of the engine's files. In a simulation all servers share one disk.

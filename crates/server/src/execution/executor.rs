@@ -70,6 +70,10 @@ impl Executor {
         self.final_height
     }
 
+    pub fn applied_height(&self) -> Height {
+        self.states.last_final().header.height
+    }
+
     pub fn note_final(&mut self, height: Height, view: u64) {
         self.final_height = self.final_height.max(height);
         self.final_view = self.final_view.max(view);

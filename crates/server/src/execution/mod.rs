@@ -18,11 +18,13 @@ pub use saver::{Saving, saver};
 pub use shares::Shares;
 
 use commonware_consensus::marshal::Update;
+use std::time::Duration;
 use troth_model::{Header, Height, Timestamp};
 
 use crate::{
     Error, Runtime, Service,
     consensus::{Block, Log},
+    runtime::now,
 };
 use mailbox::Job;
 
@@ -33,7 +35,15 @@ pub struct Worker {
     pub service: Service,
     pub saving: Saving,
     pub started: Timestamp,
+    pub blocks_kept: Option<u64>,
+    /// How long to wait for the next block while far behind.
+    pub patience: Duration,
+    pub stuck_since: Option<Timestamp>,
 }
+
+/// Up to here a server is only lagging, and a peer that trims its log has the blocks anyway.
+const BLOCKS_BEHIND_MAX: u64 = 256;
+const BLOCKS_BETWEEN_TRIMS: u64 = 1024;
 
 impl Worker {
     /// Blocks its thread while it executes.
@@ -49,6 +59,7 @@ impl Worker {
                 Job::Judge(..) | Job::Build(..) => {} // Its round is over.
                 Job::Follow(Update::Tip(round, height, _)) => {
                     self.executor.note_final(Height(height.get()), round.view().get());
+                    self.check_not_stuck(now(&runtime))?;
                 }
                 Job::Follow(Update::Block(block, acknowledgement)) => {
                     self.apply(block.inner(), &runtime).await?;
@@ -61,11 +72,25 @@ impl Worker {
 
     async fn apply(&mut self, block: &Block, runtime: &impl Runtime) -> Result<(), Error> {
         let header = block.header();
+        self.stuck_since = None;
+        if let Some(kept) = self.blocks_kept.filter(|_| header.height.0.is_multiple_of(BLOCKS_BETWEEN_TRIMS)) {
+            self.log.trim(Height(header.height.0.saturating_sub(kept)));
+        }
         if let Some(state) = self.executor.apply(block, runtime)?
             && (self.service.newest().is_ok() || self.is_caught_up(header))
             && let Some(certificate) = self.log.certificate(header.height).await
         {
             self.service.publish(header.clone(), &certificate, state);
+        }
+        Ok(())
+    }
+
+    fn check_not_stuck(&mut self, now: Timestamp) -> Result<(), Error> {
+        let applied = self.executor.applied_height();
+        if self.executor.final_height().0 > applied.0 + BLOCKS_BEHIND_MAX
+            && now.since(*self.stuck_since.get_or_insert(now)) > self.patience
+        {
+            return Err(Error::FarBehind(applied));
         }
         Ok(())
     }

@@ -7,6 +7,7 @@
 //! pid             its process id, while it runs
 //! data/state/     the tries
 //! data/log/       the engine's blocks, certificates and votes
+//! data/snapshot/  a state that is being fetched from peers
 //! ```
 
 use serde::{Deserialize, Serialize};
@@ -29,6 +30,7 @@ const NETWORK: &str = "network.json";
 const PID: &str = "pid";
 pub const STATE: &str = "data/state";
 pub const LOG: &str = "data/log";
+pub const SNAPSHOT: &str = "data/snapshot";
 
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -71,10 +73,7 @@ impl Folder {
             let problem = format!("`peers` has {peers} addresses; give one for each of the {servers} servers");
             return Err(bad_file(&dir.join(SETTINGS))(problem));
         }
-        match ["data", STATE, LOG].map(|part| dir.join(part)).into_iter().find(|part| !part.is_dir()) {
-            Some(part) => Err(Error::DataMissing(part)),
-            None => Ok(Self { settings, key, network }),
-        }
+        Ok(Self { settings, key, network })
     }
 
     pub fn write(&self, dir: &Path) -> Result<(), Error> {

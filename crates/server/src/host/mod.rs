@@ -6,6 +6,7 @@ mod found;
 mod http;
 mod peers;
 mod run;
+mod snapshot;
 
 pub use found::{Addresses, Plan, found};
 pub use http::Status;

@@ -1,12 +1,14 @@
 //! Runs the server of one folder.
 
 use commonware_runtime::{Runner, Spawner, Supervisor, tokio as engine};
+use futures::future::{self, Either};
 use std::{
     any::Any,
     io,
     net::{SocketAddr, TcpListener},
     panic::{self, AssertUnwindSafe},
     path::Path,
+    pin::pin,
     sync::Arc,
     time::Duration,
 };
@@ -15,27 +17,48 @@ use troth_trie::DiskStore;
 
 use super::{
     folder::{self, Claim, Folder},
-    http, peers,
+    http, peers, snapshot,
 };
 use crate::{Error, Server};
 
 const STOP_WAIT: Duration = Duration::from_secs(2);
 
 /// Runs the server in `dir` until SIGTERM or SIGINT, or until it fails. It must not be called from an async task.
+///
+/// A server whose state is missing, damaged or out of reach of the log fetches another from its peers, and carries on.
 pub fn run(dir: &Path) -> Result<(), Error> {
     let folder = Folder::read(dir)?;
     let _claim = Claim::take(dir)?;
-    let Folder { settings, key, network } = &folder;
     // Each phone's connection is an open file, and the usual allowance is 1,024.
     rlimit::increase_nofile_limit(u64::MAX).map_err(Error::System)?;
+    loop {
+        // Phones have threads of their own, so that they and consensus cannot hold each other up.
+        let phones = tokio::runtime::Builder::new_multi_thread().thread_name("http").enable_all().build();
+        let phones = phones.map_err(Error::System)?;
+        match serve(dir, &folder, &phones) {
+            Err(failure) if failure.calls_for_snapshot() => tracing::warn!("{failure}; replacing the state"),
+            ended => {
+                phones.shutdown_background();
+                return ended;
+            }
+        }
+        snapshot::demand(dir)?;
+    }
+}
 
-    // Phones have threads of their own, so that they and consensus cannot hold each other up.
-    let phones = tokio::runtime::Builder::new_multi_thread().thread_name("http").enable_all().build();
-    let phones = phones.map_err(Error::System)?;
-    let (asked_to_stop, listener) = {
-        let _within = phones.enter();
-        (stop_signal()?, http::listen(settings.http_listen).map_err(taken("http_listen", settings.http_listen))?)
-    };
+fn serve(dir: &Path, folder: &Folder, phones: &tokio::runtime::Runtime) -> Result<(), Error> {
+    let Folder { settings, key, network } = folder;
+    let mut asked_to_stop = Box::pin(phones.block_on(async { stop_signal() })?);
+    if snapshot::is_needed(dir) {
+        let fetch = pin!(snapshot::fetch(dir, network));
+        match phones.block_on(future::select(fetch, &mut asked_to_stop)) {
+            Either::Left((fetched, _)) => fetched?,
+            Either::Right(_) => return Ok(()),
+        }
+    }
+
+    let listener = phones.block_on(async { http::listen(settings.http_listen) });
+    let listener = listener.map_err(taken("http_listen", settings.http_listen))?;
     // The engine would panic on a port in use, so try it first.
     TcpListener::bind(settings.peer_listen).map_err(taken("peer_listen", settings.peer_listen))?;
 
@@ -48,7 +71,7 @@ pub fn run(dir: &Path) -> Result<(), Error> {
         .with_read_write_timeout(peers::SILENCE_MAX)
         .with_catch_panics(false);
     let serve = |runtime: engine::Context| async move {
-        let (links, connections) = peers::connect(&runtime, &folder)?;
+        let (links, connections) = peers::connect(&runtime, folder)?;
         tokio::select! {
             Err(failure) = server.run(runtime.child("server"), links) => Err(failure),
             _ = connections => Err(Error::Failed("the connections to peers ended".into())),

@@ -1,0 +1,114 @@
+//! A server whose disk is empty, old or damaged comes back by itself, with every row and every old version.
+
+use crate::harness::{Site, payment, until};
+use serde_json::{Value, json};
+use std::{fmt::Write, fs, path::Path};
+
+const DATA: &str = "net/server-0/data";
+const EVERYTHING: &str = "SELECT count(*), sum(amount), sum(id), count(_until) FROM entries FOR SYSTEM_TIME ALL";
+
+/// Four servers, with enough rows that a snapshot takes several parts and pieces.
+fn site() -> Site {
+    let mut site = Site::new();
+    let mut entries = String::from("id,charity,fund,kind,amount,at,party,memo\n");
+    (1000..121_000)
+        .for_each(|id| writeln!(entries, "{id},1,7,donation,{},{},{},gift", id % 977, id * 100, id % 31).unwrap());
+    site.write("entries.csv", entries);
+    site.write("funds.csv", "id,charity,name\n7,1,Wells\n");
+    site.up(&["--servers", "4", "--load", "funds=funds.csv", "--load", "entries=entries.csv"]);
+    site
+}
+
+fn write_some(site: &Site, round: u64) {
+    site.sql(&payment(round, 1, 7, 500)).expect("committed");
+    site.sql(&format!("UPDATE entries SET amount = amount + 1 WHERE id BETWEEN {round} AND 1100")).expect("committed");
+    site.sql(&format!("DELETE FROM entries WHERE id = {}", 5000 + round)).expect("committed");
+}
+
+/// What server 0 alone proves, once it does.
+fn from_server_0(site: &Site, sql: &str) -> Value {
+    let (url, mut rows) = (site.network().servers[0].url.clone(), Value::Null);
+    until("server 0 answers", || {
+        rows = site.sql_with(&["--server", &url, "--timeout", "5"], sql).lines()[0]["rows"].clone();
+        !rows.is_null()
+    });
+    rows
+}
+
+/// With server 1 gone, nothing commits unless server 0 votes.
+fn assert_server_0_is_whole_and_votes(site: &Site) {
+    assert_eq!(from_server_0(site, EVERYTHING), site.rows(EVERYTHING));
+    until("server 0 signs a block", || {
+        site.sql("SELECT 1 FROM funds").lines()[0]["signers"].as_array().unwrap().contains(&json!(0))
+    });
+    site.kill([1]);
+    write_some(site, 9);
+    assert_eq!(from_server_0(site, "SELECT amount FROM entries WHERE id = 9"), json!([[501]]));
+}
+
+fn files_in(dir: &Path) -> Vec<std::path::PathBuf> {
+    let entries = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+    entries.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect()
+}
+
+#[test]
+fn from_an_empty_disk_and_then_from_its_snapshot() {
+    let mut site = site();
+    write_some(&site, 1);
+    site.kill([0]);
+    fs::remove_dir_all(site.path(DATA)).unwrap();
+    write_some(&site, 2);
+
+    site.serve(0);
+    until("the snapshot has begun", || site.path(DATA).join("snapshot/part-0").exists());
+    site.kill([0]);
+    site.serve(0);
+    write_some(&site, 3);
+    from_server_0(&site, EVERYTHING);
+    site.kill([0]);
+    site.serve(0);
+    assert_server_0_is_whole_and_votes(&site);
+}
+
+#[test]
+fn from_an_old_disk() {
+    let mut site = site();
+    write_some(&site, 1);
+    site.kill([0]);
+    let copy = std::process::Command::new("cp").arg("-a").args([site.path(DATA), site.path("old")]).status();
+    assert!(copy.unwrap().success());
+    site.serve(0);
+    from_server_0(&site, EVERYTHING);
+    write_some(&site, 2);
+
+    site.kill([0]);
+    fs::remove_dir_all(site.path(DATA)).unwrap();
+    fs::rename(site.path("old"), site.path(DATA)).unwrap();
+    site.serve(0);
+    assert_server_0_is_whole_and_votes(&site);
+}
+
+#[test]
+fn from_damaged_pages() {
+    let mut site = site();
+    write_some(&site, 1);
+    site.kill([0]);
+    let tables = files_in(&site.path(DATA).join("state/keyspaces"));
+    let largest = tables.iter().max_by_key(|path| path.metadata().unwrap().len()).unwrap();
+    let mut bytes = fs::read(largest).unwrap();
+    let half = bytes.len() / 2;
+    bytes[..half].iter_mut().step_by(1000).for_each(|byte| *byte ^= 4);
+    fs::write(largest, &bytes).unwrap();
+
+    site.serve(0);
+    // Between them these read every page of every index.
+    for first in ["id > 0", "party >= 0", "fund = 7 AND kind = 'donation' AND at > 0"] {
+        let sql = format!("SELECT count(*) FROM entries WHERE {first} AND memo = 'gift'");
+        assert_eq!(from_server_0(&site, &sql), json!([[119_999]]));
+    }
+    for party in 0..31 {
+        from_server_0(&site, &format!("SELECT count(memo) FROM entries WHERE party = {party}"));
+    }
+    assert!(fs::read(largest).ok() != Some(bytes), "the damaged file is still in use");
+    assert_server_0_is_whole_and_votes(&site);
+}

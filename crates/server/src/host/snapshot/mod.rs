@@ -1,0 +1,167 @@
+//! Fetching the state from peers, for a server whose own is missing, damaged or too far behind.
+//!
+//! A snapshot is a query: every version of every row, as of one height. So the server fetches it as any phone would,
+//! from whichever peers answer, and every piece is proven under a certified header. Peers need hold nothing back for it,
+//! since the past stays in the history while writes go on. Each row travels once, and the indexes are built here.
+//!
+//! Work in progress is kept in `data/snapshot/`, and a server that finds that folder carries on with it.
+
+mod part;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::{StreamExt, TryStreamExt, stream};
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::{Duration, Instant, SystemTime},
+};
+use troth_client::{Limits, Phone, Servers};
+use troth_database::{Genesis, GenesisError};
+use troth_model::{Catalogue, Header, Moment, Network, Timestamp, wire};
+use troth_trie::DiskStore;
+
+use super::folder::{SNAPSHOT, STATE, cannot};
+use crate::Error;
+use part::Part;
+
+/// How many parts are fetched at once. Each draws its own peer.
+const PARTS_AT_ONCE: usize = 8;
+const REPORT_EVERY: Duration = Duration::from_secs(2);
+
+/// What is being fetched. It is decided once, so that an interruption loses nothing.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Plan {
+    header: Header,
+    certificate: Vec<u8>,
+    catalogue: Vec<u8>,
+    parts: Vec<Part>,
+    rows: u64,
+}
+
+pub fn is_needed(dir: &Path) -> bool {
+    dir.join(SNAPSHOT).exists() || !dir.join(STATE).exists()
+}
+
+/// Has the next start fetch a snapshot. The old state stays until the new one is whole.
+pub fn demand(dir: &Path) -> Result<(), Error> {
+    let work = dir.join(SNAPSHOT);
+    fs::create_dir_all(&work).map_err(cannot("create", &work))
+}
+
+/// Returns once the server's state is a recent one. It waits for as long as no peer answers.
+pub async fn fetch(dir: &Path, network: &Network) -> Result<(), Error> {
+    let (began, work) = (Instant::now(), dir.join(SNAPSHOT));
+    let peers = Servers::new(network).ok().filter(|peers| peers.urls().len() > 1).ok_or(Error::NoPeers)?;
+    demand(dir)?;
+
+    let plan = match fs::read(work.join("plan")).ok().and_then(|bytes| borsh::from_slice(&bytes).ok()) {
+        Some(plan) => plan,
+        None => Plan::make(&peers, &work).await?,
+    };
+    tracing::info!(height = %plan.header.height, rows = plan.rows, "fetching a snapshot from peers");
+    plan.download(&peers, &work).await?;
+
+    let (height, dir) = (plan.header.height, dir.to_owned());
+    tokio::task::spawn_blocking(move || plan.install(&dir))
+        .await
+        .map_err(|panic| Error::Failed(panic.to_string()))??;
+    tracing::info!(%height, took = ?began.elapsed(), "installed the snapshot");
+    Ok(())
+}
+
+impl Plan {
+    async fn make(peers: &Servers, work: &Path) -> Result<Self, Error> {
+        remove(work)?;
+        fs::create_dir(work).map_err(cannot("create", work))?;
+        // A block dated after this moment is later than any that this server's log has delivered.
+        let (phone, now) = (Phone::new(peers, Limits::default()), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+        let certified = loop {
+            let found = part::ask(&phone, Moment::Now, part::survey(troth_model::system::keys::TABLE, None)).await?;
+            if found.header().header().time > Timestamp(0).after(now) {
+                break found.header().clone();
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        };
+
+        let (header, catalogue) = (certified.header().clone(), phone.catalogue());
+        let (parts, rows) = Part::all(&phone, &catalogue, header.height).await?;
+        let plan = Self {
+            header,
+            certificate: certified.certificate().into(),
+            catalogue: catalogue.bytes().into(),
+            parts,
+            rows,
+        };
+        let path = work.join("plan");
+        fs::write(&path, wire::encode(&plan)).map_err(cannot("write", &path))?;
+        Ok(plan)
+    }
+
+    async fn download(&self, peers: &Servers, work: &Path) -> Result<(), Error> {
+        let fetched = Arc::new(AtomicU64::new(0));
+        let start = |(n, part): (usize, &Part)| {
+            let task =
+                tokio::spawn(part.clone().fetch(peers.clone(), self.header.height, file_of(work, n), fetched.clone()));
+            async { task.await.map_err(|panic| Error::Failed(panic.to_string()))? }
+        };
+        let all = stream::iter(self.parts.iter().enumerate().map(start)).buffer_unordered(PARTS_AT_ONCE).try_collect();
+        let report = async {
+            loop {
+                tokio::time::sleep(REPORT_EVERY).await;
+                tracing::info!("fetched {} of about {} rows", fetched.load(Ordering::Relaxed), self.rows);
+            }
+        };
+        tokio::select! { done = all => done, never = report => never }
+    }
+
+    fn install(&self, dir: &Path) -> Result<(), Error> {
+        let (work, state) = (dir.join(SNAPSHOT), dir.join(STATE));
+        let built = work.join("state");
+        remove(&built)?;
+        if let Err(failure) = self.build(&work, &built) {
+            // The rows were proven when they came, so they must have been damaged since. They can be fetched again.
+            if matches!(failure, Error::Genesis(GenesisError::Rule(_))) {
+                remove(&work.join("plan"))?;
+            }
+            return Err(failure);
+        }
+        remove(&state)?;
+        fs::rename(&built, &state).map_err(cannot("replace", &state))?;
+        remove(&work)?;
+        let data = state.parent().expect("the state is inside the data folder");
+        fs::File::open(data).and_then(|data| data.sync_all()).map_err(cannot("sync", data))
+    }
+
+    fn build(&self, work: &Path, built: &Path) -> Result<(), Error> {
+        let catalogue = Catalogue::decode(&self.catalogue).map_err(|damage| GenesisError::Rule(damage.to_string()))?;
+        let mut genesis = Genesis::new(Arc::new(DiskStore::open(built)?), catalogue, work)?;
+        let tenths_told = AtomicU64::new(0);
+        genesis.on_progress(move |done, all| {
+            if tenths_told.fetch_max(10 * done / all, Ordering::Relaxed) < 10 * done / all {
+                tracing::info!("built {}% of the indexes", 100 * done / all);
+            }
+        });
+        for (n, part) in self.parts.iter().enumerate() {
+            part::read(&file_of(work, n), |piece| {
+                piece.rows.iter().try_for_each(|row| Ok(genesis.restore(part.table, row)?))
+            })?;
+        }
+        genesis.finish_as(&self.header, &self.certificate)?;
+        Ok(())
+    }
+}
+
+fn file_of(work: &Path, part: usize) -> PathBuf {
+    work.join(format!("part-{part}"))
+}
+
+fn remove(path: &Path) -> Result<(), Error> {
+    match if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) } {
+        Err(cause) if cause.kind() != io::ErrorKind::NotFound => Err(cannot("remove", path)(cause)),
+        _ => Ok(()),
+    }
+}

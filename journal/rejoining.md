@@ -1,0 +1,50 @@
+# Rejoining: an old, empty or damaged disk
+
+## Two problems
+
+The engine's only memory of its votes is its journal. In the trials behind [engine.md](engine.md), a server restored from a
+copy signed twice for one round in 4 runs of 5. And a server with no state cannot replay its way back, since the first state
+is not in the log and the log may be trimmed.
+
+## Votes: a gate, opened on evidence
+
+The signing scheme starts shut. The server asks its peers for their highest certificate (view M) and the newest thing that
+they saw it sign. If that is newer than its journal, or its journal has no vote and M > 0, it is silent through M + 2.
+Otherwise it votes at once. Silence on *every* start was tried first, and stopped the chain for good when all 12 restarted.
+
+Two things differ from the trial.
+
+- **Nobody asks or answers from a half-read journal.** The engine does not say when it has read it, but never tries to sign
+  before. So its first attempt to sign is the signal. After a restart of all servers that costs one round's timeout.
+- **It waits for min(2f + 1, n - 1 - f) peers:** 7 of 11, but 2 of 3 with four servers. Waiting for all 3 would let one dead
+  server keep a restarted one out. 2f peers suffice when the forgetful server is itself counted among the f faults.
+
+**Not covered.**
+
+- A vote that was lost with the disk and that none of the answering peers saw, or still remembers after its own restart. The
+  server may then sign twice, and counts as one of the f faulty.
+- Two copies of one server running at once. That is a faulty server.
+- A silent server counts as down. With 3 dead, a fourth that loses its disk stops the chain until one of the 3 returns.
+- Once the gate opens, a server that is still behind may cast the first of a round's two votes, which claims nothing about
+  the state. It casts the final vote only for a block that it has executed.
+- The argument for M + 2 is an argument, not a proof. It assumes one epoch and rotating leaders.
+
+## State: a snapshot is a query
+
+| Option | Why not (reasoned, not built) |
+|---|---|
+| Copy pages from a state that peers pin | all peers must pin the same height, for as long as the slowest download, holding back compaction; every index travels; a new protocol and a new verifier |
+| Copy the store's files | nothing can be checked until the end, and only one peer can serve |
+| **Ask for every version of every row, as of one height** | chosen |
+
+The history already keeps the past, so any peer can prove any piece at any later time with the code that serves phones. The
+fetching server is a light client: lying and vanishing peers, retries and proofs need nothing new. Each row travels once,
+in parts from several peers, into files that survive an interruption. The bulk loader builds the indexes, and the root must
+equal the certified header's. The log then starts from that header's certificate.
+
+**What it costs.** One damaged page means fetching the whole state; mending the page alone is not built. A server that has
+taken a snapshot no longer has the blocks before it, though it has every row, version, receipt and header.
+
+**When.** If the state is missing, fails its checks, or does not match the log; or if the server is over 256 blocks behind and
+no peer supplies the next block for 30 s. Distance alone is not the test: a large snapshot takes long enough to leave a
+server far behind again, for ever.
