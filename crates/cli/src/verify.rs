@@ -17,8 +17,8 @@ use std::{
     time::SystemTime,
 };
 use tempfile::SpooledTempFile;
-use troth_client::{Accepted, Action, Session, Warrant};
-use troth_model::{Catalogue, Datum, Hash, Network, Query, Reply, Timestamp, time};
+use troth_client::{Accepted, Action, Reading, Session, Warrant};
+use troth_model::{Catalogue, Datum, Hash, Height, Network, Query, Reply, Timestamp, time};
 use troth_verify::{Findings, Trust, Verified};
 
 const LINE_BYTES_MAX: u64 = 3 * Reply::BYTES_MAX as u64;
@@ -38,7 +38,13 @@ pub struct Args {
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 enum Line {
-    Query { sql: String, parameters: Vec<String> },
+    Query {
+        sql: String,
+        parameters: Vec<String>,
+        /// The height that its transaction read.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pinned_at: Option<Height>,
+    },
     Reply(#[serde(with = "hex")] Vec<u8>),
 }
 
@@ -59,14 +65,15 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 /// Checks the next answer as a phone would have, except that it may be of any age.
 fn check(lines: &mut Lines, trust: &Trust, format: Format) -> Result<Report> {
-    let Some(Line::Query { sql, parameters }) = lines.next()? else { bail!("a query should start here") };
+    let Some(Line::Query { sql, parameters, pinned_at }) = lines.next()? else { bail!("a query should start here") };
     let mut reply = lines.next_reply()?;
     // The first reply proves the catalogue that gives the SQL its meaning.
     let catalogue = catalogue(&Reply::decode(&reply)?, trust)?;
     let values: Vec<_> = parameters.iter().cloned().map(Datum::Text).collect();
-    let Action::Read(mut reading) = Session::default().read(&sql, &values, &catalogue)? else {
+    let Action::Read(reading) = Session::default().read(&sql, &values, &catalogue)? else {
         bail!("the query is not a SELECT")
     };
+    let mut reading = pinned_at.into_iter().fold(*reading, Reading::pinned_at);
 
     let mut sheet = Sheet::new(format, reading.columns().iter().map(|column| &column.name));
     while let Some(query) = reading.next_query() {
@@ -139,9 +146,9 @@ impl Archive {
         Self { path, first_catalogue: network.founding.catalogue, file: None }
     }
 
-    pub fn draft(&self, sql: &str, parameters: &[String]) -> Result<Draft> {
+    pub fn draft(&self, sql: &str, parameters: &[String], pinned_at: Option<Height>) -> Result<Draft> {
         let mut draft = Draft { spool: SpooledTempFile::new(1 << 20), first_catalogue: self.first_catalogue };
-        draft.write(&Line::Query { sql: sql.into(), parameters: parameters.into() })?;
+        draft.write(&Line::Query { sql: sql.into(), parameters: parameters.into(), pinned_at })?;
         Ok(draft)
     }
 

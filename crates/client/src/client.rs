@@ -1,8 +1,8 @@
 //! Which replies are acceptable: those that are certified, proven, recent, and no older than any accepted before.
 
-use crate::{Certifier, Fault, Fork, Memory, Question, TooLarge, choice::Choice};
+use crate::{Certifier, Fault, Fork, Intent, Memory, Question, TooLarge, choice::Choice};
 use std::{sync::Arc, time::Duration};
-use troth_model::{Catalogue, Height, Reply, SecretKey, SignedTransaction, Statement, Timestamp, Transaction};
+use troth_model::{Catalogue, Height, Reply, SecretKey, SignedTransaction, Timestamp, Transaction};
 use troth_verify::{Certified, Rejection, Verified};
 
 /// Long enough to outlast a few faulty leaders, and short enough that a lost write is soon proven to be lost.
@@ -77,14 +77,15 @@ impl Client {
     pub fn sign(
         &self,
         key: &SecretKey,
-        statements: Vec<Statement>,
+        intent: impl Into<Intent>,
         now: Now,
         salt: [u8; 16],
     ) -> Result<SignedTransaction, TooLarge> {
+        let Intent { reads, statements } = intent.into();
         // A phone whose clock is slow would otherwise sign what has already expired.
         let latest = self.memory.newest.as_ref().map_or(now.wall, |newest| newest.header().time.max(now.wall));
         let transaction =
-            Transaction { signer: key.public(), salt, expiry: latest.after(TRANSACTION_LIFE), reads: None, statements };
+            Transaction { signer: key.public(), salt, expiry: latest.after(TRANSACTION_LIFE), reads, statements };
         let signed = transaction.sign(self.certifier.trust().id(), key);
         match signed.bytes().len() {
             bytes if bytes > SignedTransaction::BYTES_MAX => Err(TooLarge { bytes }),

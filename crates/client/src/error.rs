@@ -41,6 +41,18 @@ pub struct TooLarge {
     pub bytes: usize,
 }
 
+/// Why a transaction came to nothing before any server heard of it.
+#[derive(Debug, thiserror::Error)]
+pub enum Unsent {
+    #[error(transparent)]
+    Invalid(#[from] crate::Invalid),
+    /// One of its reads got no answer.
+    #[error(transparent)]
+    Unanswered(#[from] Error),
+    #[error(transparent)]
+    TooLarge(#[from] TooLarge),
+}
+
 /// What each server that was asked did last.
 #[derive(Clone, Debug)]
 pub struct Failures(pub Vec<Failure>);

@@ -3,13 +3,16 @@
 //! The core does no I/O. The time and randomness come in as arguments, and what to send goes out as a value.
 //! - A [`Client`] decides whether a reply is acceptable, and holds the [`Memory`] that must outlive it.
 //! - An [`Errand`] takes one [`Question`] from server to server until a reply is accepted or time runs out.
-//! - A [`Reading`] puts an answer together from its replies, and a [`Session`] a transaction from its statements.
+//! - A [`Reading`] puts an answer together from its replies, and a [`Draft`] a transaction from its statements.
+//!   A [`Session`] takes both as text, and a [`Backoff`] says when to try an aborted transaction again.
 //!
 //! The default feature, `native`, drives that core with tokio, HTTP and files: start from its `Phone`.
 
+mod backoff;
 mod certifier;
 mod choice;
 mod client;
+mod draft;
 mod errand;
 mod error;
 mod memory;
@@ -22,13 +25,15 @@ mod session;
 mod tests;
 mod warrant;
 
+pub use backoff::Backoff;
 pub use certifier::Certifier;
 pub use client::{Client, Limits, Now};
+pub use draft::{Draft, Intent};
 pub use errand::{Call, Delivery, Errand, Event, Step};
-pub use error::{Error, Failure, Failures, Fault, Fork, TooLarge};
+pub use error::{Error, Failure, Failures, Fault, Fork, TooLarge, Unsent};
 pub use memory::Memory;
 #[cfg(feature = "native")]
-pub use native::{Phone, Selected, ServerStatus, Servers, SetupError};
+pub use native::{Phone, Selected, ServerStatus, Servers, SetupError, Transacted, Transaction};
 pub use question::{Outcome, Question};
 pub use reading::Reading;
 pub use session::{Action, Invalid, Session};

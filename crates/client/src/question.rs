@@ -2,7 +2,7 @@
 
 use crate::{Accepted, Error, Fault, Limits, Warrant};
 use std::time::Duration;
-use troth_model::{Catalogue, Hash, Height, Query, Receipt, Request, SignedTransaction, Submission};
+use troth_model::{Catalogue, Ending, Hash, Height, Query, Receipt, Request, SignedTransaction, Submission};
 use troth_verify::{Certified, Findings, Rejection, Verified};
 
 /// What an [`crate::Errand`] carries.
@@ -42,6 +42,13 @@ pub enum Outcome {
     Expired(Warrant),
     /// It may have committed, or may yet. Submitting the same signed transaction again is safe.
     Unknown(Error),
+}
+
+impl Outcome {
+    /// `None` unless it is proven that a block includes the transaction.
+    pub fn ending(&self) -> Option<&Ending> {
+        if let Self::Included { receipt, .. } = self { Some(&receipt.ending) } else { None }
+    }
 }
 
 impl Question for Query {

@@ -1,7 +1,7 @@
 //! An answer on its way, page by page.
 
 use crate::{Accepted, Warrant};
-use troth_model::{Catalogue, Datum, Query};
+use troth_model::{Catalogue, Datum, Height, Query, Reads, Statement};
 use troth_sql::{Heading, Plan};
 use troth_verify::{Answer, AnswerBudget, AnswerError, Findings, Verified};
 
@@ -20,6 +20,32 @@ impl Reading {
     /// Its rows say how the plan's were proven, and what that cost.
     pub fn explaining(plan: Plan, catalogue: &Catalogue) -> Self {
         Self { answer: Answer::explaining(plan, AnswerBudget::default(), catalogue), warrant: None }
+    }
+
+    /// Makes it one of a transaction's, which reads `height` if it has read before.
+    pub(crate) fn in_transaction(
+        self,
+        height: Option<Height>,
+        writes: &[Statement],
+        catalogue: &Catalogue,
+    ) -> Result<Self, AnswerError> {
+        let reading = Self { answer: self.answer.in_transaction(writes, catalogue)?, ..self };
+        Ok(height.into_iter().fold(reading, Self::pinned_at))
+    }
+
+    /// Reads at `height`, unless the query names a moment itself.
+    #[must_use]
+    pub fn pinned_at(self, height: Height) -> Self {
+        Self { answer: self.answer.pinned_at(height), ..self }
+    }
+
+    pub(crate) fn reads(&self) -> Option<Reads> {
+        self.answer.reads()
+    }
+
+    /// Whether its rows may differ from the committed ones, because of its transaction's writes.
+    pub fn shows_own_writes(&self) -> bool {
+        self.answer.shows_own_writes()
     }
 
     pub fn columns(&self) -> &[Heading] {

@@ -1,31 +1,24 @@
-//! `BEGIN`, `COMMIT` and `ROLLBACK`. A transaction is gathered here, and no server hears of it before it is whole.
+//! `BEGIN`, `COMMIT` and `ROLLBACK`.
 
-use crate::Reading;
-use troth_model::{Catalogue, Datum, Statement};
+use crate::{Draft, Intent, Reading, Warrant};
+use troth_model::{Catalogue, Datum, Height};
 use troth_sql::{Command, SqlError};
+use troth_verify::AnswerError;
 
 /// A sequence of statements from one user.
 #[derive(Debug, Default)]
 pub struct Session {
-    state: State,
-}
-
-#[derive(Debug, Default)]
-enum State {
-    #[default]
-    Idle,
-    Open(Vec<Statement>),
-    /// One of the transaction's statements was invalid, so none of them may take effect.
-    Spoiled,
+    open: Option<Draft>,
 }
 
 /// What a statement leaves to be done.
 #[derive(Debug)]
 pub enum Action {
     Nothing,
+    /// Complete it, and hand it to [`Session::finish`].
     Read(Box<Reading>),
-    /// Sign and submit these as one transaction.
-    Commit(Vec<Statement>),
+    /// Sign and submit this. If it has no statements, that only proves that its reads were still true.
+    Commit(Intent),
 }
 
 /// Why a statement was not run. Nothing of it has been sent.
@@ -33,57 +26,59 @@ pub enum Action {
 pub enum Invalid {
     #[error(transparent)]
     Sql(#[from] SqlError),
+    #[error(transparent)]
+    Answer(#[from] AnswerError),
     #[error("a transaction is already open; ROLLBACK and begin again")]
     Nested,
     #[error("there is no transaction to commit; start one with BEGIN")]
     NotBegun,
-    #[error("an earlier statement of this transaction was invalid, so nothing was committed; begin again")]
+    #[error("an earlier statement of this transaction failed, so nothing was committed; begin again")]
     Spoiled,
-    #[error("a transaction cannot read yet, only write; ROLLBACK, and run the SELECT by itself")]
-    ReadInTransaction,
+    #[error("this transaction is not ended in SQL; call `commit`, or drop it")]
+    NotAStatement,
 }
 
 impl Session {
     pub fn is_in_transaction(&self) -> bool {
-        !matches!(self.state, State::Idle)
+        self.open.is_some()
+    }
+
+    /// The height that the open transaction reads, once it has.
+    pub fn height(&self) -> Option<Height> {
+        self.open.as_ref()?.height()
     }
 
     /// Takes the next statement.
     pub fn read(&mut self, text: &str, parameters: &[Datum], catalogue: &Catalogue) -> Result<Action, Invalid> {
-        let command = troth_sql::parse(text, parameters, catalogue).map_err(Invalid::from);
-        command.and_then(|command| self.act(command, catalogue)).inspect_err(|_| self.spoil())
+        let command = troth_sql::parse(text, parameters, catalogue).inspect_err(|_| self.spoil())?;
+        let read = |reading| Action::Read(Box::new(reading));
+        Ok(match (command, &mut self.open) {
+            (Command::Commit, open) => Action::Commit(open.take().ok_or(Invalid::NotBegun)?.close()?),
+            (Command::Rollback, open) => {
+                *open = None;
+                Action::Nothing
+            }
+            (command, Some(draft)) => draft.run(command, catalogue)?.map_or(Action::Nothing, read),
+            (Command::Begin, open) => {
+                *open = Some(Draft::default());
+                Action::Nothing
+            }
+            (Command::Select(plan), None) => read(Reading::new(plan)),
+            (Command::Explain(plan), None) => read(Reading::explaining(plan, catalogue)),
+            (Command::Write(statements), None) => Action::Commit(statements.into()),
+        })
+    }
+
+    /// Takes back a complete reading. One that never comes back keeps its transaction from committing.
+    pub fn finish(&mut self, reading: Reading) -> Warrant {
+        match &mut self.open {
+            Some(draft) => draft.finish(reading),
+            None => reading.finish(),
+        }
     }
 
     /// Keeps the open transaction, if there is one, from committing: a statement of it was lost before it got here.
     pub fn spoil(&mut self) {
-        if self.is_in_transaction() {
-            self.state = State::Spoiled;
-        }
-    }
-
-    fn act(&mut self, command: Command, catalogue: &Catalogue) -> Result<Action, Invalid> {
-        let read = |reading| Ok(Action::Read(Box::new(reading)));
-        match (command, &mut self.state) {
-            (Command::Select(plan), State::Idle) => return read(Reading::new(plan)),
-            (Command::Explain(plan), State::Idle) => return read(Reading::explaining(plan, catalogue)),
-            (Command::Select(_) | Command::Explain(_), _) => return Err(Invalid::ReadInTransaction),
-            (Command::Write(statements), State::Idle) => return Ok(Action::Commit(statements)),
-            (Command::Write(more), State::Open(statements)) => statements.extend(more),
-            (Command::Write(_), State::Spoiled) => {}
-            (Command::Begin, State::Idle) => self.state = State::Open(Vec::new()),
-            (Command::Begin, _) => return Err(Invalid::Nested),
-            (Command::Rollback, _) => self.state = State::Idle,
-            (Command::Commit, _) => return self.commit(),
-        }
-        Ok(Action::Nothing)
-    }
-
-    fn commit(&mut self) -> Result<Action, Invalid> {
-        match std::mem::take(&mut self.state) {
-            State::Idle => Err(Invalid::NotBegun),
-            State::Spoiled => Err(Invalid::Spoiled),
-            State::Open(statements) if statements.is_empty() => Ok(Action::Nothing),
-            State::Open(statements) => Ok(Action::Commit(statements)),
-        }
+        self.open.iter_mut().for_each(Draft::spoil);
     }
 }

@@ -22,4 +22,4 @@ pub mod workload;
 
 pub use interrupt::Interrupt;
 pub use sandbox::Sandbox;
-pub use solo::{Selected, Solo};
+pub use solo::{Ran, Selected, Solo};

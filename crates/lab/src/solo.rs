@@ -1,7 +1,12 @@
 //! One database, and a committee whose keys it holds: real blocks, certificates and proofs, with no consensus and no
 //! sockets. It is for tests and measurements, so it panics where a server would report.
 
+mod session;
+
+pub use session::Ran;
+
 use std::{path::Path, sync::Arc, time::Duration};
+use troth_client::Intent;
 use troth_database::{Budget, Database, Genesis, GenesisError, Inadmissible, ProveError, State};
 use troth_model::{
     Catalogue, Committee, Datum, Ending, Founding, Header, Network, Query, Receipt, Reply, Request, SecretKey,
@@ -106,10 +111,11 @@ impl Solo {
     }
 
     /// A transaction that expires in a minute.
-    pub fn sign(&mut self, key: &SecretKey, statements: Vec<Statement>) -> SignedTransaction {
+    pub fn sign(&mut self, key: &SecretKey, intent: impl Into<Intent>) -> SignedTransaction {
+        let Intent { reads, statements } = intent.into();
         self.salt += 1;
         let (salt, expiry) = (self.salt.to_be_bytes(), self.header.time.after(Duration::from_secs(60)));
-        Transaction { signer: key.public(), salt, expiry, reads: None, statements }.sign(self.network.id, key)
+        Transaction { signer: key.public(), salt, expiry, reads, statements }.sign(self.network.id, key)
     }
 
     /// Makes and certifies a block. Returns the candidates that it could not include.

@@ -16,7 +16,7 @@ mod piece;
 mod rejection;
 mod verified;
 
-pub use answer::{Answer, AnswerBudget, AnswerError};
+pub use answer::{Answer, AnswerBudget, AnswerError, Unforeseen};
 pub use certificate::{Certified, Trust};
 pub use findings::{Findings, receipt, verify};
 pub use piece::{Cost, Piece};

@@ -9,6 +9,7 @@ use std::{
 use troth_client::{Error, Warrant};
 use troth_model::{Ending, Hash, Receipt, TransactionId};
 use troth_sql::SqlError;
+use troth_verify::AnswerError;
 
 pub enum Report {
     Verified {
@@ -146,7 +147,11 @@ Exit codes, of which the highest counts:
 impl From<Error> for Report {
     fn from(error: Error) -> Self {
         let reason = error.to_string();
-        if let Error::Timeout(_) = error { Self::Timeout { reason } } else { Self::Refused { reason } }
+        match error {
+            Error::Timeout(_) => Self::Timeout { reason },
+            Error::Answer(AnswerError::Unforeseen(_)) => Self::invalid(reason),
+            _ => Self::Refused { reason },
+        }
     }
 }
 

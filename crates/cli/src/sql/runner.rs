@@ -1,7 +1,7 @@
 //! Runs one statement after another on a phone.
 
 use crate::{
-    show::{Format, Report, Sheet},
+    show::{self, Format, Report, Sheet},
     verify::Archive,
 };
 use anyhow::{Context, Result};
@@ -11,8 +11,8 @@ use tokio::{
     runtime::Runtime,
     signal::unix::{Signal, SignalKind, signal},
 };
-use troth_client::{Action, Error, Invalid, Outcome, Phone, Reading, Session, Warrant};
-use troth_model::{Catalogue, Datum, Hash, Height, SecretKey, Statement};
+use troth_client::{Action, Error, Intent, Invalid, Outcome, Phone, Reading, Session, Warrant};
+use troth_model::{Catalogue, Datum, Hash, Height, SecretKey};
 
 const NO_ROOM: &str = "cannot hold the rows in a temporary file; set TMPDIR to a folder with room";
 
@@ -57,7 +57,7 @@ impl Runner {
         match self.session.read(sql, &parameters, &self.phone.catalogue()) {
             Ok(Action::Nothing) => Ok(Report::Ok),
             Ok(Action::Read(reading)) => self.read(sql, *reading),
-            Ok(Action::Commit(statements)) => Ok(self.commit(statements)),
+            Ok(Action::Commit(intent)) => Ok(self.commit(intent)),
             Err(Invalid::Sql(error)) => Ok(Report::bad_sql(sql, &error)),
             Err(invalid) => Ok(Report::invalid(invalid)),
         }
@@ -71,7 +71,14 @@ impl Runner {
 
     fn read(&mut self, sql: &str, mut reading: Reading) -> Result<Report> {
         let mut sheet = Sheet::new(self.format, reading.columns().iter().map(|column| &column.name));
-        let mut draft = self.archive.as_ref().map(|archive| archive.draft(sql, &self.parameters)).transpose()?;
+        let mut draft = match &self.archive {
+            Some(_) if reading.shows_own_writes() => {
+                show::note("This answer is not saved: it shows writes that have not committed.");
+                None
+            }
+            Some(archive) => Some(archive.draft(sql, &self.parameters, self.session.height())?),
+            None => None,
+        };
         while let Some(query) = reading.next_query() {
             let page = match self.wait(self.phone.ask(query)) {
                 Some(Ok(page)) => page,
@@ -87,14 +94,17 @@ impl Runner {
         if let (Some(archive), Some(draft)) = (&mut self.archive, draft) {
             archive.keep(draft)?;
         }
-        Ok(Report::Verified { sheet, warrant: reading.finish() })
+        Ok(Report::Verified { sheet, warrant: self.session.finish(reading) })
     }
 
-    fn commit(&self, statements: Vec<Statement>) -> Report {
-        let Some(key) = &self.key else {
-            return Report::invalid("a write must be signed; give a member's key with --key FILE");
+    fn commit(&self, intent: Intent) -> Report {
+        let key = match &self.key {
+            Some(key) => key,
+            // Its reads were all true at one height. Only a receipt could say that they still are.
+            None if intent.statements.is_empty() => return Report::Ok,
+            None => return Report::invalid("a write must be signed; give a member's key with --key FILE"),
         };
-        let signed = match self.phone.sign(key, statements) {
+        let signed = match self.phone.sign(key, intent) {
             Ok(signed) => signed,
             Err(too_large) => return Report::invalid(too_large),
         };

@@ -47,7 +47,7 @@ fn a_transaction_is_all_or_nothing() {
     assert_eq!(run(&[&first, "ROLLBACK;", "COMMIT;"]), ["ok", "ok", "ok", "invalid"]);
     assert_eq!(run(&[&first, "INSERT nonsense;", &second, "COMMIT;"]), ["ok", "ok", "invalid", "ok", "invalid"]);
     assert_eq!(run(&[&first, "BEGIN;", "COMMIT;"]), ["ok", "ok", "invalid", "invalid"]);
-    assert_eq!(run(&[&first, "SELECT id FROM funds;", "COMMIT;"]), ["ok", "ok", "invalid", "invalid"]);
+    assert_eq!(run(&[&first, "SELECT 1 / budget FROM funds;", "COMMIT;"]), ["ok", "ok", "refused", "invalid"]);
     assert_eq!(run(&[&first, &payment(2, 2, 8, 20), "COMMIT;"]), ["ok", "ok", "ok", "rejected"]);
     assert_eq!(run(&[&first]), ["ok", "ok"]);
     assert_eq!(site.rows("SELECT id FROM entries"), json!([]));

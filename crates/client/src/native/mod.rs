@@ -3,6 +3,8 @@
 mod home;
 mod phone;
 mod servers;
+mod transaction;
 
 pub use phone::{Phone, Selected};
 pub use servers::{ServerStatus, Servers, SetupError};
+pub use transaction::{Transacted, Transaction};

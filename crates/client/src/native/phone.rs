@@ -1,7 +1,10 @@
 //! A client with its clocks, its connections and its home.
 
 use super::{Servers, home::Home};
-use crate::{Accepted, Client, Errand, Error, Event, Limits, Now, Outcome, Question, Reading, Step, TooLarge, Warrant};
+use crate::{
+    Accepted, Backoff, Client, Errand, Error, Event, Intent, Limits, Now, Outcome, Question, Reading, Step, TooLarge,
+    Warrant,
+};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use std::{
     path::Path,
@@ -9,7 +12,7 @@ use std::{
     time::SystemTime,
 };
 use tokio::time::Instant;
-use troth_model::{Catalogue, Datum, Header, Height, Query, SecretKey, SignedTransaction, Statement, Timestamp};
+use troth_model::{Catalogue, Datum, Header, Height, Query, SecretKey, SignedTransaction, Timestamp};
 use troth_sql::{Command, Heading, Plan};
 use troth_verify::{Findings, Verified};
 
@@ -18,6 +21,7 @@ use troth_verify::{Findings, Verified};
 pub struct Phone {
     servers: Servers,
     client: Mutex<Client>,
+    backoff: Mutex<Backoff>,
     home: Option<Home>,
     started: Instant,
 }
@@ -34,7 +38,13 @@ impl Phone {
     /// A phone that has seen nothing, and keeps what it sees only in memory.
     pub fn new(servers: &Servers, limits: Limits) -> Self {
         let client = Client::new(servers.certifier.clone(), servers.urls().len(), limits, rand::random());
-        Self { servers: servers.clone(), client: Mutex::new(client), home: None, started: Instant::now() }
+        Self {
+            servers: servers.clone(),
+            client: Mutex::new(client),
+            backoff: Mutex::new(Backoff::new(rand::random())),
+            home: None,
+            started: Instant::now(),
+        }
     }
 
     /// Keeps what it sees in `dir`, and knows what was seen there before.
@@ -57,13 +67,18 @@ impl Phone {
 
     /// Holds every row in memory. For an answer of any size, use a [`Reading`] and [`Self::ask`].
     pub async fn select(&self, plan: Plan) -> Result<Selected, Error> {
-        let (mut reading, mut rows) = (Reading::new(plan), Vec::new());
+        let mut reading = Reading::new(plan);
+        let (rows, columns) = (self.complete(&mut reading).await?, reading.columns().to_vec());
+        Ok(Selected { columns, rows, warrant: reading.finish() })
+    }
+
+    pub(super) async fn complete(&self, reading: &mut Reading) -> Result<Vec<Vec<Datum>>, Error> {
+        let mut rows = Vec::new();
         while let Some(query) = reading.next_query() {
             let page = self.ask(query).await?;
             rows.append(&mut reading.accept(page)?);
         }
-        let columns = reading.columns().to_vec();
-        Ok(Selected { columns, rows, warrant: reading.finish() })
+        Ok(rows)
     }
 
     /// The header at `height`, proven under a later one. `None` unless there is a later one.
@@ -84,8 +99,8 @@ impl Phone {
         self.run(query.clone()).await
     }
 
-    pub fn sign(&self, key: &SecretKey, statements: Vec<Statement>) -> Result<SignedTransaction, TooLarge> {
-        self.client().sign(key, statements, self.now(), rand::random())
+    pub fn sign(&self, key: &SecretKey, intent: impl Into<Intent>) -> Result<SignedTransaction, TooLarge> {
+        self.client().sign(key, intent, self.now(), rand::random())
     }
 
     /// However often a transaction is submitted, it applies at most once.
@@ -122,6 +137,10 @@ impl Phone {
 
     fn client(&self) -> MutexGuard<'_, Client> {
         self.client.lock().expect("the client panicked")
+    }
+
+    pub(super) fn backoff(&self) -> MutexGuard<'_, Backoff> {
+        self.backoff.lock().expect("the client panicked")
     }
 
     fn now(&self) -> Now {

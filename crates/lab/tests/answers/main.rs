@@ -4,6 +4,7 @@ mod claims;
 mod history;
 mod language;
 mod pages;
+mod transactions;
 
 use troth_database::Budget;
 use troth_lab::Solo;

@@ -124,6 +124,6 @@ fn joined_scan(source: usize, first: usize, rows: &[Row], plan: &Plan) -> Scan {
 }
 
 /// `None` if any part is NULL, which equals nothing.
-fn key(row: &Row, places: impl Iterator<Item = usize>) -> Option<Vec<&Value>> {
+pub fn key(row: &Row, places: impl Iterator<Item = usize>) -> Option<Vec<&Value>> {
     places.map(|place| row.values.get(place).filter(|value| **value != Value::Null)).collect()
 }

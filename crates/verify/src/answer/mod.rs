@@ -3,23 +3,30 @@
 //! Rows flow one way: `reader` takes the first table's, `join` adds each further table's, `groups` adds them up, and
 //! `output` sorts them and cuts the page. A row leaves only once no later piece could change it or come before it.
 //! Every query after the first is pinned to the first reply's height, so writes meanwhile change nothing.
+//!
+//! Inside a transaction, `own` adds its writes to the pieces, and `footprint` notes what the answer depended on.
 
 mod budget;
 mod explain;
+mod footprint;
 mod groups;
 mod join;
 mod output;
+mod own;
 mod reader;
 mod row;
 
-use troth_model::{Catalogue, Datum, Height, Moment, Query, Undefined};
+use troth_model::{Catalogue, Datum, Height, Moment, Query, Reads, Statement, Undefined};
 use troth_sql::{Heading, Plan};
 
 pub use self::budget::AnswerBudget;
 use self::explain::Explanation;
+use self::footprint::Footprint;
 use self::groups::Groups;
 use self::join::Batch;
 use self::output::Output;
+use self::own::OwnWrites;
+pub use self::own::Unforeseen;
 use self::reader::Reader;
 use self::row::Row;
 use crate::{Findings, Piece, Verified};
@@ -44,6 +51,9 @@ pub struct Answer {
     /// Bytes of proof since a row last became final.
     fruitless_bytes: u64,
     explanation: Option<Explanation>,
+    own: OwnWrites,
+    /// Kept only for a transaction.
+    footprint: Option<Footprint>,
 }
 
 /// Why an answer was given up. None of these is a server's fault, so asking another will not help.
@@ -61,6 +71,8 @@ pub enum AnswerError {
     TooLarge(usize),
     #[error("{0}; guard it with CASE")]
     Undefined(#[from] Undefined),
+    #[error(transparent)]
+    Unforeseen(#[from] Unforeseen),
     /// The caller's mistake. It leaves the answer as it was.
     #[error("these findings answer another query than the one that was asked")]
     NotAsked,
@@ -79,6 +91,8 @@ impl Answer {
             output: Output::new(&plan),
             fruitless_bytes: 0,
             explanation: None,
+            own: OwnWrites::default(),
+            footprint: None,
             plan,
         };
         answer.query = answer.ask();
@@ -89,6 +103,17 @@ impl Answer {
     pub fn explaining(plan: Plan, budget: AnswerBudget, catalogue: &Catalogue) -> Answer {
         let explanation = Some(Explanation::new(&plan, catalogue));
         Answer { explanation, ..Answer::new(plan, budget) }
+    }
+
+    /// Shows the rows as the transaction's `writes` so far would leave them, and keeps [`Self::reads`].
+    /// A query that names a moment is about the past, which no write changes, so it stays as it is.
+    pub fn in_transaction(mut self, writes: &[Statement], catalogue: &Catalogue) -> Result<Answer, AnswerError> {
+        if self.plan.as_of == Moment::Now {
+            self.own = OwnWrites::new(&self.plan, writes, catalogue)?;
+            self.footprint = Some(Footprint::new(&self.plan));
+            self.query = self.ask_with_own_writes()?;
+        }
+        Ok(self)
     }
 
     /// Reads at `height`, as a transaction's reads must, unless the query names a moment itself.
@@ -107,6 +132,19 @@ impl Answer {
     /// The height whose state the rows show. It is known once a reply has been accepted.
     pub fn as_of(&self) -> Option<Height> {
         self.as_of
+    }
+
+    /// What the complete answer depended on, if it is a transaction's and not about the past.
+    pub fn reads(&self) -> Option<Reads> {
+        let footprint = self.footprint.as_ref().filter(|_| self.query.is_none())?;
+        let last = self.output.last_place().filter(|_| self.output.lacking(&self.plan) == Some(0));
+        let ranges = footprint.ranges(&self.plan, last).into_iter().chain(self.own.ranges());
+        Some(Reads { height: self.as_of?, ranges: ranges.filter(|_| self.plan.limit != Some(0)).collect() })
+    }
+
+    /// Whether its rows may differ from the committed ones, because of its transaction's writes.
+    pub fn shows_own_writes(&self) -> bool {
+        !self.own.is_empty()
     }
 
     /// `None` if and only if the answer is complete.
@@ -132,14 +170,21 @@ impl Answer {
         }
         if self.failure.is_none() {
             self.as_of = Some(as_of);
-            self.failure = self.advance(pieces).err();
+            self.failure = self.advance(&asked, pieces).err();
         }
         self.failure.clone().map_or(Ok(()), Err)
     }
 
-    fn advance(&mut self, pieces: Vec<Piece>) -> Result<(), AnswerError> {
+    fn advance(&mut self, asked: &Query, mut pieces: Vec<Piece>) -> Result<(), AnswerError> {
         let first_source = self.waiting.last().map_or(0, |batch| batch.source);
         self.fruitless_bytes += budget::charge(&pieces);
+        if self.own.search().is_some() {
+            self.own.found(pieces.remove(0), self.budget)?;
+            self.budget.allow_proof(self.fruitless_bytes)?;
+            self.query = self.ask_with_own_writes()?;
+            return Ok(());
+        }
+        self.own.complete(&asked.scans[0], &mut pieces[0]);
         self.explanation.iter_mut().for_each(|explanation| explanation.record(first_source, &pieces));
 
         let rows = self.join(pieces)?;
@@ -149,7 +194,7 @@ impl Answer {
             self.fruitless_bytes = 0;
         }
 
-        let mut query = self.ask();
+        let mut query = self.ask_with_own_writes()?;
         if self.explanation.as_mut().is_some_and(|explanation| explanation.ends_early(query.is_some())) {
             query = None;
         }
@@ -171,6 +216,7 @@ impl Answer {
             if rows.is_empty() || source + 1 == self.plan.sources.len() {
                 return Ok(rows);
             }
+            self.footprint.iter_mut().for_each(|footprint| footprint.note_keys(&self.plan, source + 1, &rows));
             self.waiting.push(Batch::new(source + 1, rows));
         }
         Ok(Vec::new())
@@ -185,7 +231,10 @@ impl Answer {
         for row in rows.iter().filter(|row| plan.filter.holds(&row.values)) {
             match &plan.aggregation {
                 Some(aggregation) => self.groups.add(aggregation, row)?,
-                None => self.output.add(plan, &row.values)?,
+                None => {
+                    let place = self.footprint.as_ref().and_then(|footprint| footprint.place(plan, row));
+                    self.output.add(plan, &row.values, place)?;
+                }
             }
         }
 
@@ -194,7 +243,7 @@ impl Answer {
             for group in std::mem::take(&mut self.groups).finish(aggregation) {
                 let group = group?;
                 if aggregation.having.holds(&group) {
-                    self.output.add(plan, &group)?;
+                    self.output.add(plan, &group, None)?;
                 }
             }
         }
@@ -202,6 +251,15 @@ impl Answer {
         let totals_known = plan.windows.is_empty() || (plan.totals_come_with_rows() && !self.reader.is_totalling());
         self.output.trim(plan);
         if all_read || (nothing_sorts_earlier && totals_known) { self.output.release(plan) } else { Ok(()) }
+    }
+
+    fn ask_with_own_writes(&mut self) -> Result<Option<Query>, Unforeseen> {
+        let mut query = match self.own.search() {
+            Some(search) => Some(Query { as_of: self.moment(), scans: vec![search.clone()] }),
+            None => self.ask(),
+        };
+        query.iter_mut().try_for_each(|query| self.own.adapt(&mut query.scans))?;
+        Ok(query)
     }
 
     fn ask(&mut self) -> Option<Query> {
@@ -215,6 +273,10 @@ impl Answer {
         } else {
             join::scans_for_last(&mut self.waiting, &self.plan)
         };
-        Some(Query { as_of: self.as_of.map_or(self.plan.as_of, Moment::Height), scans })
+        Some(Query { as_of: self.moment(), scans })
+    }
+
+    fn moment(&self) -> Moment {
+        self.as_of.map_or(self.plan.as_of, Moment::Height)
     }
 }

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::mem;
 
-use troth_model::{Datum, Group, Undefined};
+use troth_model::{Cursor, Datum, Group, Undefined};
 use troth_sql::{Operand, Plan, SortKey};
 
 use super::groups::{Total, bytes_of};
@@ -21,18 +21,29 @@ pub struct Output {
     released: u64,
     shown: u64,
     ready: Vec<Vec<Datum>>,
+    last_place: Option<Cursor>,
 }
 
 #[derive(Debug)]
 struct Held {
     sort_keys: Vec<Operand>,
     row: Vec<Datum>,
+    /// See [`super::Footprint::place`].
+    place: Option<Cursor>,
 }
 
 impl Output {
     pub fn new(plan: &Plan) -> Output {
         let totals = vec![Total::NONE; plan.windows.len()];
-        Output { totals, seen: BTreeSet::new(), held: Vec::new(), released: 0, shown: 0, ready: Vec::new() }
+        Output {
+            totals,
+            seen: BTreeSet::new(),
+            held: Vec::new(),
+            released: 0,
+            shown: 0,
+            ready: Vec::new(),
+            last_place: None,
+        }
     }
 
     pub fn released(&self) -> u64 {
@@ -41,6 +52,11 @@ impl Output {
 
     pub fn shown(&self) -> u64 {
         self.shown
+    }
+
+    /// That of the last row released.
+    pub fn last_place(&self) -> Option<&Cursor> {
+        self.last_place.as_ref()
     }
 
     /// How many more rows it takes to reach the limit.
@@ -57,7 +73,12 @@ impl Output {
         self.count(plan, &[] as &[Operand], Some(all))
     }
 
-    pub fn add(&mut self, plan: &Plan, row: &[impl Clone + Into<Operand>]) -> Result<(), Undefined> {
+    pub fn add(
+        &mut self,
+        plan: &Plan,
+        row: &[impl Clone + Into<Operand>],
+        place: Option<Cursor>,
+    ) -> Result<(), Undefined> {
         if !plan.totals_come_with_rows() {
             self.count(plan, row, None)?;
         }
@@ -70,7 +91,7 @@ impl Output {
             shown.push(heading.kind.show(value?));
         }
         let sort_keys = plan.order.iter().map(|key| key.by.evaluate(row)).collect::<Result<_, _>>()?;
-        self.held.push(Held { sort_keys, row: shown });
+        self.held.push(Held { sort_keys, row: shown, place });
         Ok(())
     }
 
@@ -86,8 +107,8 @@ impl Output {
             Ok((window.output, plan.headings[window.output].kind.show(total.result(&window.aggregate)?)))
         });
         let totals: Vec<_> = totals.collect::<Result<_, _>>()?;
-        for Held { mut row, .. } in self.held.drain(..) {
-            self.released += 1;
+        for Held { mut row, place, .. } in self.held.drain(..) {
+            (self.released, self.last_place) = (self.released + 1, place);
             if self.released > plan.offset {
                 totals.iter().for_each(|(output, total)| row[*output] = total.clone());
                 self.ready.push(row);
@@ -104,7 +125,7 @@ impl Output {
             Datum::Bytes(bytes) => bytes.len(),
             _ => 0,
         };
-        let held = |Held { sort_keys, row }: &Held| {
+        let held = |Held { sort_keys, row, .. }: &Held| {
             mem::size_of::<Held>()
                 + bytes_of(sort_keys)
                 + mem::size_of_val(&**row)

@@ -1,0 +1,78 @@
+//! An open transaction. It is gathered here, and no server hears of its writes before it is whole.
+
+use crate::{Invalid, Reading, Warrant};
+use troth_model::{Catalogue, Height, Reads, Statement};
+use troth_sql::Command;
+
+/// What is to be signed.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Intent {
+    pub reads: Option<Reads>,
+    pub statements: Vec<Statement>,
+}
+
+/// Its reads all show one height, that of the first, together with its own writes.
+#[derive(Debug, Default)]
+pub struct Draft {
+    intent: Intent,
+    /// A statement failed, so none may take effect.
+    is_spoiled: bool,
+    /// A [`Reading`] is out. Unless it comes back complete, its rows may have been used with no range reported.
+    is_reading: bool,
+}
+
+impl Draft {
+    /// Takes a write, or starts on a query. Hand the reading to [`Self::finish`], or the transaction cannot commit.
+    pub fn run(&mut self, command: Command, catalogue: &Catalogue) -> Result<Option<Reading>, Invalid> {
+        self.is_spoiled |= std::mem::take(&mut self.is_reading);
+        let reading = match command {
+            Command::Write(statements) => {
+                self.intent.statements.extend(statements);
+                return Ok(None);
+            }
+            Command::Select(plan) => Ok(Reading::new(plan)),
+            Command::Explain(plan) => Ok(Reading::explaining(plan, catalogue)),
+            Command::Begin => Err(Invalid::Nested),
+            Command::Commit | Command::Rollback => Err(Invalid::NotAStatement),
+        };
+        // If this fails, no reading comes back.
+        self.is_reading = true;
+        Ok(Some(reading?.in_transaction(self.height(), &self.intent.statements, catalogue)?))
+    }
+
+    /// Notes what a complete reading depended on.
+    pub fn finish(&mut self, reading: Reading) -> Warrant {
+        if let Some(Reads { height, ranges }) = reading.reads() {
+            let reads = self.intent.reads.get_or_insert(Reads { height, ranges: Vec::new() });
+            self.is_spoiled |= reads.height != height;
+            for range in ranges {
+                if !reads.ranges.contains(&range) {
+                    reads.ranges.push(range);
+                }
+            }
+        }
+        self.is_reading = false;
+        reading.finish()
+    }
+
+    /// The height that it reads, once it has.
+    pub fn height(&self) -> Option<Height> {
+        self.intent.reads.as_ref().map(|reads| reads.height)
+    }
+
+    /// Keeps it from committing: a statement of it failed before it got here.
+    pub fn spoil(&mut self) {
+        self.is_spoiled = true;
+    }
+
+    pub fn close(self) -> Result<Intent, Invalid> {
+        if self.is_spoiled || self.is_reading { Err(Invalid::Spoiled) } else { Ok(self.intent) }
+    }
+}
+
+/// Writes that read nothing beforehand, and so cannot conflict.
+impl From<Vec<Statement>> for Intent {
+    fn from(statements: Vec<Statement>) -> Self {
+        Self { reads: None, statements }
+    }
+}

@@ -1,0 +1,82 @@
+//! Transactions that read, and the loop that tries them again.
+
+use super::Phone;
+use crate::{Draft, Invalid, Outcome, Unsent};
+use troth_model::{Datum, Ending, Height, SecretKey};
+
+/// An open transaction. Dropping it rolls it back: no server has heard of its writes.
+#[derive(Debug)]
+pub struct Transaction<'a> {
+    phone: &'a Phone,
+    draft: Draft,
+}
+
+/// How the last try of [`Phone::transact`] ended, and what its body returned.
+#[derive(Debug)]
+#[must_use]
+pub struct Transacted<T> {
+    pub value: T,
+    pub outcome: Outcome,
+    pub tries: u32,
+}
+
+impl Phone {
+    pub fn begin(&self) -> Transaction<'_> {
+        Transaction { phone: self, draft: Draft::default() }
+    }
+
+    /// Runs `body` and commits. If that is aborted, it waits as [`crate::Backoff`] says, and runs `body` on new reads.
+    ///
+    /// Nothing else is tried again. A rejection would only recur, an expiry means that the network is already
+    /// struggling, and a transaction whose outcome is unknown may yet commit.
+    pub async fn transact<T, E: From<Unsent>>(
+        &self,
+        key: &SecretKey,
+        tries_max: u32,
+        mut body: impl AsyncFnMut(&mut Transaction) -> Result<T, E>,
+    ) -> Result<Transacted<T>, E> {
+        let mut tries = 0;
+        loop {
+            tries += 1;
+            let mut transaction = self.begin();
+            let value = body(&mut transaction).await?;
+            let outcome = transaction.commit(key).await?;
+            let wait = match outcome.ending() {
+                Some(Ending::Aborted(_)) => Some(self.backoff().lost()),
+                Some(Ending::Committed) => {
+                    self.backoff().won();
+                    None
+                }
+                _ => None,
+            };
+            match wait.filter(|_| tries < tries_max) {
+                Some(wait) => tokio::time::sleep(wait).await,
+                None => return Ok(Transacted { value, outcome, tries }),
+            }
+        }
+    }
+}
+
+impl Transaction<'_> {
+    /// Runs one statement, and returns its rows: none, if it is a write. After an error the transaction cannot commit.
+    pub async fn run(&mut self, sql: &str, parameters: &[Datum]) -> Result<Vec<Vec<Datum>>, Unsent> {
+        let catalogue = self.phone.catalogue();
+        let command = troth_sql::parse(sql, parameters, &catalogue).inspect_err(|_| self.draft.spoil());
+        let Some(mut reading) = self.draft.run(command.map_err(Invalid::from)?, &catalogue)? else {
+            return Ok(Vec::new());
+        };
+        let rows = self.phone.complete(&mut reading).await?;
+        self.draft.finish(reading);
+        Ok(rows)
+    }
+
+    /// The height that it reads, once it has.
+    pub fn height(&self) -> Option<Height> {
+        self.draft.height()
+    }
+
+    pub async fn commit(self, key: &SecretKey) -> Result<Outcome, Unsent> {
+        let signed = self.phone.sign(key, self.draft.close()?)?;
+        Ok(self.phone.submit(&signed).await)
+    }
+}

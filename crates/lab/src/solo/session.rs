@@ -1,0 +1,36 @@
+//! A client's [`Session`], answered by a [`Solo`].
+
+use super::Solo;
+use std::time::Duration;
+use troth_client::{Accepted, Action, Intent, Invalid, Session, Warrant};
+use troth_model::{Datum, Height};
+
+/// What one statement came to.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Ran {
+    Nothing,
+    Rows {
+        rows: Vec<Vec<Datum>>,
+        as_of: Height,
+    },
+    /// Nothing is written until the caller signs and commits this.
+    Commit(Intent),
+}
+
+impl Solo {
+    pub fn run(&self, session: &mut Session, sql: &str) -> Result<Ran, Invalid> {
+        let mut reading = match session.read(sql, &[], self.catalogue())? {
+            Action::Nothing => return Ok(Ran::Nothing),
+            Action::Commit(intent) => return Ok(Ran::Commit(intent)),
+            Action::Read(reading) => *reading,
+        };
+        let mut rows = Vec::new();
+        while let Some(query) = reading.next_query() {
+            let value = self.ask(query);
+            let (as_of, header, age, failures) = (value.as_of, value.header().clone(), Duration::ZERO, Vec::new());
+            let warrant = Warrant { as_of, header, age, wire_bytes: 0, replies: 1, server: 0, failures };
+            rows.append(&mut reading.accept(Accepted { value, warrant, proofs: Default::default() })?);
+        }
+        Ok(Ran::Rows { rows, as_of: session.finish(reading).as_of })
+    }
+}

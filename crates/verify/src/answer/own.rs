@@ -1,0 +1,213 @@
+//! Lets a transaction read its own writes, of which no server has heard yet.
+//!
+//! First the rows that its UPDATEs and DELETEs touch are fetched, with proof, and its statements are run on those here.
+//! Every later scan of that table then asks the server to leave the touched rows out, and the rows that the
+//! statements made are added to whichever piece they fall in. The rest of the answer sees only pieces, as ever.
+//!
+//! A row has no version until it commits, so its `_since` is NULL here, and whatever would read that is refused.
+
+use std::collections::{BTreeMap, btree_map::Entry};
+
+use troth_model::{
+    Catalogue, ColumnId, Condition, Demand, Expression, Order, Place, Range, Request, Rows, Scan, Statement, TableId,
+    Undefined, Value, Versions, row, system, wire,
+};
+use troth_sql::Plan;
+
+use super::{AnswerBudget, AnswerError};
+use crate::Piece;
+
+/// For each table that the query reads and the transaction has written to.
+#[derive(Debug, Default)]
+pub struct OwnWrites(BTreeMap<TableId, Written>);
+
+#[derive(Debug)]
+struct Written {
+    primary_key: Vec<ColumnId>,
+    statements: Vec<Statement>,
+    /// Finds the rest of `touched`.
+    search: Option<Scan>,
+    /// The committed rows that the statements replace or delete.
+    touched: Vec<Vec<Value>>,
+    touched_bytes: usize,
+    /// The rows that they leave in their place. Known once the search is over.
+    made: Vec<Vec<Value>>,
+}
+
+/// Why a query cannot be shown what its transaction wrote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unforeseen {
+    #[error(
+        "this depends on the versions of rows that the transaction wrote, which have none until it commits; \
+         read before writing, or after COMMIT"
+    )]
+    Versions,
+    #[error("troth_keys shows a GRANT or REVOKE only once it has committed; read before writing, or after COMMIT")]
+    Keys,
+    #[error("the transaction has changed too much of this table to read it back; read before writing, or after COMMIT")]
+    TooMany,
+}
+
+impl OwnWrites {
+    pub fn new(plan: &Plan, statements: &[Statement], catalogue: &Catalogue) -> Result<OwnWrites, AnswerError> {
+        let mut tables = BTreeMap::new();
+        for source in &plan.sources {
+            let id = source.scan.table;
+            let own: Vec<_> = statements.iter().filter(|one| table_of(one) == Some(id)).cloned().collect();
+            match catalogue.table(id).filter(|_| !own.is_empty()) {
+                None => {}
+                Some(_) if id == system::keys::TABLE => return Err(Unforeseen::Keys.into()),
+                Some(_) if source.reads_versions => return Err(Unforeseen::Versions.into()),
+                Some(table) => {
+                    let conditions: Vec<_> = own.iter().filter_map(condition_of).cloned().collect();
+                    let rows = Some(Rows { order: Order::total([], table, Versions::Live), limit: None });
+                    let search =
+                        (!conditions.is_empty()).then(|| Scan { rows, ..Scan::new(id, Condition::Or(conditions)) });
+                    let made = if search.is_none() { run(&own, Vec::new())? } else { Vec::new() };
+                    let (primary_key, touched) = (table.primary_key.clone(), Vec::new());
+                    tables
+                        .insert(id, Written { primary_key, statements: own, search, touched, touched_bytes: 0, made });
+                }
+            }
+        }
+        Ok(OwnWrites(tables))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// What must be asked before the query's own scans.
+    pub fn search(&self) -> Option<&Scan> {
+        self.0.values().find_map(|written| written.search.as_ref())
+    }
+
+    /// Takes a piece of [`Self::search`].
+    pub fn found(&mut self, piece: Piece, budget: AnswerBudget) -> Result<(), AnswerError> {
+        let written = self.0.values_mut().find(|written| written.search.is_some()).expect("a search was asked");
+        written.touched_bytes +=
+            wire::encode(&piece.rows).len() + size_of::<Value>() * piece.rows.iter().flatten().count();
+        // Each is held twice: as it was, and as it becomes.
+        budget.allow_memory(2 * written.touched_bytes).map_err(|_| Unforeseen::TooMany)?;
+        written.touched.extend(piece.rows);
+        match (piece.end, &mut written.search) {
+            (Some(end), Some(search)) => search.resume(end),
+            _ => (written.search, written.made) = (None, run(&written.statements, written.touched.clone())?),
+        }
+        Ok(())
+    }
+
+    /// Has `scans` pass over the touched rows.
+    pub fn adapt(&self, scans: &mut Vec<Scan>) -> Result<(), Unforeseen> {
+        if self.is_empty() {
+            return Ok(());
+        }
+        // A server would work a link out from rows that lack the transaction's. So a join spells out its keys.
+        scans.truncate(1);
+        let scan = &mut scans[0];
+        if let Some(written) = self.0.get(&scan.table).filter(|_| self.search().is_none()) {
+            scan.condition = Condition::And(vec![scan.condition.clone(), written.untouched(&scan.condition)]);
+        }
+        let fits = scan.is_within_bounds() && wire::encode(scan).len() <= Request::BYTES_MAX * 15 / 16;
+        if fits { Ok(()) } else { Err(Unforeseen::TooMany) }
+    }
+
+    /// Adds to `piece` what the server would have found if the transaction had committed.
+    pub fn complete(&self, scan: &Scan, piece: &mut Piece) {
+        let Some(Written { made, .. }) = self.0.get(&scan.table) else { return };
+        let mut demand = Demand::new(scan, Condition::TRUE, None);
+        demand.end.clone_from(&piece.end);
+        for values in made.iter().filter(|values| demand.place(&row::cells(values)) != Place::Outside) {
+            piece.rows.extend(scan.rows.is_some().then(|| values.clone()));
+            let Some((key, group)) = scan.totals.as_ref().map(|totals| totals.of_row(&row::cells(values))) else {
+                continue;
+            };
+            match piece.groups.entry(key) {
+                Entry::Occupied(mut others) => others.get_mut().merge(group),
+                Entry::Vacant(first) => drop(first.insert(group)),
+            }
+        }
+        scan.rows.iter().for_each(|wanted| wanted.arrange(&mut piece.rows));
+    }
+
+    /// The answer depended on which rows the statements touch, too.
+    pub fn ranges(&self) -> impl Iterator<Item = Range> {
+        self.0.iter().flat_map(|(&table, written)| {
+            let conditions = written.statements.iter().filter_map(condition_of).cloned();
+            conditions.map(move |condition| Range { table, condition, last: None })
+        })
+    }
+}
+
+impl Written {
+    /// Of the rows that meet `condition`, this is false for the touched ones, and true for all others and those made.
+    fn untouched(&self, condition: &Condition) -> Condition {
+        let touched = self.touched.iter().filter(|values| condition.selects(&row::cells(values)));
+        let is_touched = match self.primary_key[..] {
+            [column] => Condition::among(column, touched.map(|values| values[column.index()].clone()).collect()),
+            _ => {
+                let is = |values: &Vec<Value>| {
+                    let equal = |&column: &ColumnId| Condition::equal(column, values[column.index()].clone());
+                    Condition::And(self.primary_key.iter().map(equal).collect())
+                };
+                Condition::Or(touched.map(is).collect())
+            }
+        };
+        Condition::Or(vec![Condition::IsNull(ColumnId::SINCE), Condition::Not(is_touched.into())])
+    }
+}
+
+/// What `statements` make of `rows`. The schema's rules are left to the servers, which check them at the commit.
+fn run(statements: &[Statement], mut rows: Vec<Vec<Value>>) -> Result<Vec<Vec<Value>>, AnswerError> {
+    for statement in statements {
+        if reads_versions(statement) && rows.iter().any(|values| values[ColumnId::SINCE.index()] == Value::Null) {
+            return Err(Unforeseen::Versions.into());
+        }
+        match statement {
+            Statement::Insert { rows: new, .. } => {
+                rows.extend(
+                    new.iter().map(|values| [&[const { Value::Null }; ColumnId::HIDDEN], &values[..]].concat()),
+                );
+            }
+            Statement::Update { set, condition, .. } => {
+                for values in rows.iter_mut().filter(|values| condition.selects(&row::cells(values))) {
+                    *values = updated(values, set)?;
+                }
+            }
+            Statement::Delete { condition, .. } => rows.retain(|values| !condition.selects(&row::cells(values))),
+            Statement::Guard(_) | Statement::Authorise { .. } | Statement::Revoke { .. } => {}
+        }
+    }
+    Ok(rows)
+}
+
+fn updated(old: &[Value], set: &[(ColumnId, Expression)]) -> Result<Vec<Value>, Undefined> {
+    let (cells, mut new) = (row::cells(old), old.to_vec());
+    new[ColumnId::SINCE.index()] = Value::Null;
+    for (column, value) in set {
+        new[column.index()] = value.evaluate(&cells)?.cell()?.to_value();
+    }
+    Ok(new)
+}
+
+fn table_of(statement: &Statement) -> Option<TableId> {
+    match statement {
+        Statement::Insert { table, .. } | Statement::Update { table, .. } | Statement::Delete { table, .. } => {
+            Some(*table)
+        }
+        Statement::Authorise { .. } | Statement::Revoke { .. } => Some(system::keys::TABLE),
+        Statement::Guard(_) => None,
+    }
+}
+
+fn condition_of(statement: &Statement) -> Option<&Condition> {
+    match statement {
+        Statement::Update { condition, .. } | Statement::Delete { condition, .. } => Some(condition),
+        _ => None,
+    }
+}
+
+fn reads_versions(statement: &Statement) -> bool {
+    condition_of(statement).is_some_and(|condition| condition.mentions(ColumnId::SINCE))
+        || matches!(statement, Statement::Update { set, .. } if set.iter().any(|(_, to)| to.mentions(ColumnId::SINCE)))
+}
