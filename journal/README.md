@@ -20,6 +20,8 @@ numbers, what failed, and the limits of what was measured.
 | [pending-transactions.md](pending-transactions.md) | A transaction is sent once to every server, and its signature is checked once on each |
 | [checks.md](checks.md) | What `./check` enforces, and how |
 | [benchmark.md](benchmark.md) | Open-loop load from a seed, with a sample of answers checked by plain loops |
+| [baseline.md](baseline.md) | The two commits, and their figures, that later versions are measured against |
+| [reply-sizes.md](reply-sizes.md) | Bytes of each class of reply at 8M and 100M rows, also under attack; disk and memory |
 
 A claim is *measured* (we ran it), *computed* (arithmetic or a model), *read* (in the source named), *second-hand*, or
 *recalled* (from memory, and not checked).
