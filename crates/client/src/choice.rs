@@ -1,61 +1,131 @@
-//! Which server to ask.
+//! Which server to ask, how long it should take, and whether a second may be asked as well.
 //!
-//! A phone stays with one server while it serves well: the connection is open, and that server is never behind the
-//! phone. Each phone draws its own, which spreads the load.
+//! A phone stays with one server while it is fast enough: the connection is open, and that server is never behind the
+//! phone. Each phone draws its own, which spreads the load. Were all to seek the very fastest, they would crowd it.
+//! `journal/choice.md` has the policies that were tried.
+
+mod stored;
 
 use crate::Fault;
 use std::time::Duration;
 
-const AVOID_AFTER_FAILURE: Duration = Duration::from_secs(10);
 const AVOID_AFTER_LIE: Duration = Duration::from_secs(600);
+const AVOID_AFTER_FAILURE: Duration = Duration::from_secs(10);
+const AVOID_AFTER_PAGE: Duration = Duration::from_secs(1);
 const PAGE_BYTES_MIN: usize = 16 << 10;
 
+/// Nobody looks further than a server whose pace is this, or within a quarter of the best known.
+const FAST_ENOUGH: Duration = Duration::from_millis(100);
+/// A connection is taken to be open for this long after its last reply.
+const OPEN_FOR: Duration = Duration::from_secs(60);
+
+/// A spare call puts the phone in debt for this long, and each answer pays off a tenth of that. So a phone can make
+/// two at once, and then one for every ten answers or ten seconds, however slow the servers are.
+const SPARE_CALL: Duration = Duration::from_secs(10);
+const ANSWERS_PER_SPARE_CALL: u32 = 10;
+
+/// All times are by the steady clock.
 #[derive(Debug)]
 pub(crate) struct Choice {
     favourite: Option<usize>,
-    /// For each server, by the steady clock. An avoided server is still asked, but last.
-    avoided_until: Vec<Duration>,
+    standings: Vec<Standing>,
+    in_debt_until: Duration,
     random: fastrand::Rng,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Standing {
+    /// How long its short answers have lately taken on an open connection.
+    pace: Option<Duration>,
+    open_until: Duration,
+    /// An avoided server is still asked, but last.
+    avoided_until: Duration,
 }
 
 impl Choice {
     pub fn new(servers: usize, seed: u64) -> Self {
-        Self { favourite: None, avoided_until: vec![Duration::ZERO; servers], random: fastrand::Rng::with_seed(seed) }
+        let (standings, random) = (vec![Standing::default(); servers], fastrand::Rng::with_seed(seed));
+        Self { favourite: None, standings, in_debt_until: Duration::ZERO, random }
     }
 
     pub fn servers(&self) -> usize {
-        self.avoided_until.len()
+        self.standings.len()
     }
 
     /// `tries` says how often the errand has asked a server, or `None` if it may not ask that one now.
     /// Every server is asked once before any is asked twice, so the one honest server is always reached.
     pub fn pick(&mut self, now: Duration, tries: impl Fn(usize) -> Option<u32>) -> Option<usize> {
-        let ranked = self.avoided_until.iter().enumerate().filter_map(|(server, &avoided_until)| {
-            let is_other = self.favourite != Some(server);
-            Some((tries(server)?, is_other, avoided_until.max(now), self.random.u32(..), server))
+        // Strangers are worth a try until over a third of the servers have been timed, since one of those is honest.
+        let has_seen_enough = self.paces().count() * 3 > self.servers();
+        let best = self.paces().min().filter(|_| has_seen_enough).unwrap_or_default();
+        let fast_enough = FAST_ENOUGH.max(best + best / 4);
+
+        let ranked = self.standings.iter().enumerate().filter_map(|(server, standing)| {
+            let Standing { pace, avoided_until, .. } = *standing;
+            let (slowness, is_other) = (pace.unwrap_or_default().max(fast_enough), self.favourite != Some(server));
+            Some((tries(server)?, avoided_until.max(now), slowness, is_other, avoided_until, self.random.u32(..), server))
         });
         let (.., server) = ranked.min()?;
         self.favourite.get_or_insert(server);
         Some(server)
     }
 
+    /// How long a short answer from `server` may take before it is late. It goes by the fastest server known, so that
+    /// none can teach the phone to wait by slowing down little by little.
+    pub fn patience(&self, server: usize, least: Duration, now: Duration) -> Duration {
+        let patience = least.max(2 * self.paces().min().unwrap_or_default());
+        if self.is_open(server, now) { patience } else { patience.saturating_add(patience / 2) }
+    }
+
+    pub fn can_spare_a_call(&self, now: Duration) -> bool {
+        self.in_debt_until <= now + SPARE_CALL
+    }
+
+    pub fn spare_a_call(&mut self, now: Duration) {
+        self.in_debt_until = self.in_debt_until.max(now) + SPARE_CALL;
+    }
+
+    /// Forgets what was held against `server`.
     pub fn prefer(&mut self, server: usize) {
-        self.favourite = Some(server);
+        (self.favourite, self.standings[server]) = (Some(server), Standing::default());
+    }
+
+    /// A short answer, asked for at `called_at`, came after `took`. Report this before [`Self::answered`].
+    pub fn timed(&mut self, server: usize, called_at: Duration, took: Duration) {
+        // Connecting took a round trip of its own.
+        let took = if self.is_open(server, called_at) { took } else { took / 2 };
+        let pace = &mut self.standings[server].pace;
+        *pace = Some(pace.map_or(took, |pace| (pace + took) / 2));
+    }
+
+    pub fn answered(&mut self, server: usize, now: Duration) {
+        (self.favourite, self.standings[server].open_until) = (Some(server), now + OPEN_FOR);
+        self.in_debt_until = self.in_debt_until.saturating_sub(SPARE_CALL / ANSWERS_PER_SPARE_CALL);
     }
 
     pub fn failed(&mut self, server: usize, fault: &Fault, now: Duration) {
+        self.standings[server].open_until = Duration::ZERO;
         self.avoid(server, now + if fault.is_lie() { AVOID_AFTER_LIE } else { AVOID_AFTER_FAILURE });
     }
 
     /// A server could make an answer last for ever without lying: one row a page, padded or not with seals that nobody
-    /// needs. So each page is asked of a server drawn anew, and one that sends very little is avoided.
+    /// needs. So each page is asked of another server, and one that sends very little has failed.
     pub fn cut_short(&mut self, server: usize, bytes: usize, now: Duration) {
-        self.avoid(server, if bytes < PAGE_BYTES_MIN { now + AVOID_AFTER_FAILURE } else { now });
+        self.avoid(server, now + if bytes < PAGE_BYTES_MIN { AVOID_AFTER_FAILURE } else { AVOID_AFTER_PAGE });
     }
 
     fn avoid(&mut self, server: usize, until: Duration) {
-        self.avoided_until[server] = self.avoided_until[server].max(until);
+        let standing = &mut self.standings[server];
+        standing.avoided_until = standing.avoided_until.max(until);
         self.favourite.take_if(|favourite| *favourite == server);
+    }
+
+    fn is_open(&self, server: usize, now: Duration) -> bool {
+        now < self.standings[server].open_until
+    }
+
+    fn paces(&self) -> impl Iterator<Item = Duration> {
+        self.standings.iter().filter_map(|standing| standing.pace)
     }
 }
 

@@ -23,9 +23,9 @@ pub struct Limits {
     pub timeout: Duration,
     /// A header dated longer ago than this is refused.
     pub max_age: Duration,
-    /// How long to wait for a server's answer before asking another as well.
+    /// The least time to wait for a server's answer before asking another as well. A slow link adds to it.
     pub patience: Duration,
-    /// The same for a receipt, which has to wait for a block.
+    /// How long to wait for a receipt, which has to wait for a block.
     pub write_patience: Duration,
 }
 
@@ -43,7 +43,7 @@ impl Default for Limits {
         Self {
             timeout: Duration::from_secs(20),
             max_age: Duration::from_secs(10),
-            patience: Duration::from_millis(500),
+            patience: Duration::from_millis(100),
             write_patience: Duration::from_secs(2),
         }
     }
@@ -71,6 +71,16 @@ impl Client {
     /// Asks this server first, for as long as it serves well.
     pub fn prefer(&mut self, server: usize) {
         self.choice.prefer(server);
+    }
+
+    /// What this client has learnt of the servers. Unlike its [`Memory`], losing it costs only time.
+    pub fn experience(&self, now: Now) -> Vec<u8> {
+        self.choice.encode(now)
+    }
+
+    /// Takes in an earlier run's [`Self::experience`] of the same servers, unless it is damaged.
+    pub fn recall_experience(&mut self, stored: &[u8], now: Now) {
+        self.choice.restore(stored, now);
     }
 
     /// Sign once, and send the result as often as it takes. `salt` must be random.

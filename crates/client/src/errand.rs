@@ -1,25 +1,27 @@
 //! One question, taken from server to server until a reply is accepted or time runs out.
 //!
-//! A server that fails is followed by another at once. One that is late is not given up on, since the fault may lie in
-//! the phone's own link, but another is asked as well. The first acceptable reply wins.
+//! A server that is late is not given up on, since the fault may lie in the phone's own link, but another is asked as
+//! well. The first acceptable reply wins. [`Tempo`] says when to call, and [`crate::choice`] whom.
 
-use crate::{Accepted, Client, Error, Failure, Failures, Fault, Now, Question, Warrant};
+mod tempo;
+
+use crate::{Accepted, Client, Error, Expected, Failure, Failures, Fault, Now, Question, Warrant};
 use bytes::Bytes;
 use std::time::Duration;
+use tempo::Tempo;
 use troth_model::{Height, Reply};
 use troth_verify::{Rejection, Verified};
 
 /// A server that failed is left alone for about one block, and then for twice as long each time.
 const PAUSE: Duration = Duration::from_millis(250);
 const PAUSE_MAX: Duration = Duration::from_secs(2);
+/// Calls that start this close together were made at the same moment.
+const TOGETHER: Duration = Duration::from_millis(10);
 
 #[derive(Debug)]
 pub struct Errand<Q> {
     question: Q,
-    /// This and all other times are by the steady clock.
-    deadline: Duration,
-    patience: Duration,
-    next_call_at: Duration,
+    tempo: Tempo,
     /// One for each server asked so far, in the order of their latest calls.
     attempts: Vec<Attempt>,
 }
@@ -42,7 +44,7 @@ pub struct Delivery {
 #[derive(Debug)]
 #[must_use]
 pub enum Step<T> {
-    /// Start the call, if there is one. Step again when any call ends, or else at `until`.
+    /// Start the call, if there is one. Step again when any call ends, or else at `until`, which may be at once.
     Wait { call: Option<Call>, until: Duration },
     /// Drop the calls that remain, and store the client's [`crate::Memory`] before handing this over.
     Done(Result<Accepted<Verified<T>>, Error>),
@@ -61,6 +63,8 @@ pub struct Call {
 struct Attempt {
     server: usize,
     tries: u32,
+    /// This and all other times are by the steady clock.
+    called_at: Duration,
     state: State,
     /// How its last call ended, if one has.
     fault: Option<Fault>,
@@ -79,15 +83,13 @@ impl Call {
 
 impl<Q: Question> Errand<Q> {
     pub fn new(question: Q, client: &Client, now: Now) -> Self {
-        // However short the timeout, the last server must get its turn after all the others stayed silent.
-        let turn = client.limits.timeout / (client.choice.servers() as u32 + 2);
-        Self {
-            question,
-            deadline: now.steady.saturating_add(client.limits.timeout),
-            patience: Q::patience(&client.limits).min(turn),
-            next_call_at: now.steady,
-            attempts: Vec::new(),
-        }
+        let tempo = Tempo::new(question.expected(client.memory().catalogue()), client.limits.timeout, now.steady);
+        Self { question, tempo, attempts: Vec::new() }
+    }
+
+    /// Before each step, say how many bytes of replies have arrived since the last, whole or not.
+    pub fn hear(&mut self, bytes: usize) {
+        self.tempo.hear(bytes);
     }
 
     pub fn step(&mut self, client: &mut Client, now: Now, event: Event) -> Step<Q::Answer> {
@@ -103,11 +105,11 @@ impl<Q: Question> Errand<Q> {
             Step::Done(Err(fork.clone().into()))
         } else if given_up == client.choice.servers() {
             Step::Done(Err(Error::Refused(Failures(self.failures(client, now)))))
-        } else if now.steady >= self.deadline {
+        } else if now.steady >= self.tempo.deadline {
             Step::Done(Err(Error::Timeout(Failures(self.failures(client, now)))))
         } else {
-            let call = (now.steady >= self.next_call_at).then(|| self.call(client, now)).flatten();
-            Step::Wait { call, until: self.next_call_at.min(self.deadline) }
+            let call = self.tempo.is_due(&client.choice, now.steady).then(|| self.call(client, now)).flatten();
+            Step::Wait { call, until: self.tempo.next() }
         }
     }
 
@@ -118,15 +120,22 @@ impl<Q: Question> Errand<Q> {
             Some(_) => None,
         };
         let Some(server) = client.choice.pick(now.steady, tries) else {
-            self.next_call_at = self.attempts.iter().filter_map(Attempt::paused_until).min().unwrap_or(self.deadline);
+            self.tempo.rest(self.attempts.iter().filter_map(Attempt::paused_until).min());
             return None;
         };
 
         let (floor, catalogue) = (client.memory().floor(), client.memory().catalogue().hash());
         let earlier = self.attempts.extract_if(.., |attempt| attempt.server == server).next();
         let (tries, fault) = earlier.map_or((0, None), |earlier| (earlier.tries, earlier.fault));
-        self.attempts.push(Attempt { server, tries: tries + 1, state: State::Called { floor }, fault });
-        self.next_call_at = now.steady + self.patience;
+        let state = State::Called { floor };
+        self.attempts.push(Attempt { server, tries: tries + 1, called_at: now.steady, state, fault });
+
+        let patience = match self.tempo.expected {
+            Expected::Short | Expected::Long => client.choice.patience(server, client.limits.patience, now.steady),
+            Expected::Held => client.limits.write_patience,
+        };
+        let unasked = client.choice.servers() - self.attempts.len();
+        self.tempo.called(&mut client.choice, patience, unasked, now.steady);
         Some(Call { server, path: Q::PATH, body: self.question.encode(floor, catalogue) })
     }
 
@@ -143,14 +152,16 @@ impl<Q: Question> Errand<Q> {
         let value = client.accept(&self.question, reply, floor, now)?;
         let as_of = self.question.settle(&value)?;
 
-        // A server that was called after the winner has not had its chance to be late.
-        let later = self.attempts.split_off(place).into_iter().skip(1);
-        self.attempts.extend(later.filter(|attempt| attempt.fault.is_some()));
+        // A server that was called with the winner, or after it, has not had its chance to be late.
+        let Attempt { called_at, .. } = self.attempts.remove(place);
+        self.attempts.retain(|attempt| attempt.fault.is_some() || attempt.called_at + TOGETHER < called_at);
         let failures = self.failures(client, now);
+        if self.tempo.expected == Expected::Short {
+            client.choice.timed(server, called_at, now.steady - called_at);
+        }
+        client.choice.answered(server, now.steady);
         if Q::is_cut_short(&value) {
             client.choice.cut_short(server, proofs.len(), now.steady);
-        } else {
-            client.choice.prefer(server);
         }
 
         let header = value.header().clone();
@@ -165,7 +176,7 @@ impl<Q: Question> Errand<Q> {
     fn fail(&mut self, client: &mut Client, now: Now, server: usize, fault: Fault) {
         let (place, _) = self.called(server);
         let attempt = &mut self.attempts[place];
-        self.next_call_at = now.steady;
+        self.tempo.failed(&fault, now.steady);
         if fault == Fault::Overtaken {
             // The server did as it was asked, so it may be asked again at once, with the new floor.
             attempt.state = State::Paused { until: now.steady };

@@ -119,6 +119,11 @@ impl Fault {
         }
     }
 
+    /// Whether the server says that it has too much to do, as all the others then may.
+    pub(crate) fn is_busy(&self) -> bool {
+        matches!(self, Self::Refused { status: 429, .. })
+    }
+
     /// Whether asking the same server again might end differently.
     pub(crate) fn may_pass(&self) -> bool {
         match self {

@@ -15,6 +15,7 @@ mod client;
 mod draft;
 mod errand;
 mod error;
+mod expected;
 mod memory;
 #[cfg(feature = "native")]
 mod native;
@@ -31,6 +32,7 @@ pub use client::{Client, Limits, Now};
 pub use draft::{Draft, Intent};
 pub use errand::{Call, Delivery, Errand, Event, Step};
 pub use error::{Error, Failure, Failures, Fault, Fork, TooLarge, Unsent};
+pub use expected::Expected;
 pub use memory::Memory;
 #[cfg(feature = "native")]
 pub use native::{Phone, Selected, ServerStatus, Servers, SetupError, Transacted, Transaction};

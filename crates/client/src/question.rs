@@ -1,7 +1,6 @@
 //! The two things that a phone asks: "what does this query find?" and "how did this transaction end?"
 
-use crate::{Accepted, Error, Fault, Limits, Warrant};
-use std::time::Duration;
+use crate::{Accepted, Error, Expected, Fault, Warrant};
 use troth_model::{Catalogue, Ending, Hash, Height, Query, Receipt, Request, SignedTransaction, Submission};
 use troth_verify::{Certified, Findings, Rejection, Verified};
 
@@ -14,7 +13,7 @@ pub trait Question {
 
     fn encode(&self, floor: Height, catalogue: Hash) -> Vec<u8>;
 
-    fn patience(limits: &Limits) -> Duration;
+    fn expected(&self, catalogue: &Catalogue) -> Expected;
 
     fn check(
         &self,
@@ -60,8 +59,8 @@ impl Question for Query {
         Request { floor, catalogue, query: self.clone() }.encode()
     }
 
-    fn patience(limits: &Limits) -> Duration {
-        limits.patience
+    fn expected(&self, catalogue: &Catalogue) -> Expected {
+        Expected::of(self, catalogue)
     }
 
     fn check(&self, header: &Certified, catalogue: &Catalogue, proofs: &[u8]) -> Result<Verified<Findings>, Rejection> {
@@ -87,8 +86,8 @@ impl Question for SignedTransaction {
         Submission { transaction: self.bytes().to_vec(), request }.encode()
     }
 
-    fn patience(limits: &Limits) -> Duration {
-        limits.write_patience
+    fn expected(&self, _: &Catalogue) -> Expected {
+        Expected::Held
     }
 
     fn check(

@@ -1,6 +1,6 @@
 //! A client with its clocks, its connections and its home.
 
-use super::{Servers, home::Home};
+use super::{Servers, diary::Diary, home::Home};
 use crate::{
     Accepted, Backoff, Client, Errand, Error, Event, Intent, Limits, Now, Outcome, Question, Reading, Step, TooLarge,
     Warrant,
@@ -8,7 +8,7 @@ use crate::{
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use std::{
     path::Path,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{Arc, Mutex, MutexGuard, atomic::{AtomicUsize, Ordering}},
     time::SystemTime,
 };
 use tokio::time::Instant;
@@ -23,6 +23,7 @@ pub struct Phone {
     client: Mutex<Client>,
     backoff: Mutex<Backoff>,
     home: Option<Home>,
+    diary: Option<Diary>,
     started: Instant,
 }
 
@@ -43,6 +44,7 @@ impl Phone {
             client: Mutex::new(client),
             backoff: Mutex::new(Backoff::new(rand::random())),
             home: None,
+            diary: None,
             started: Instant::now(),
         }
     }
@@ -52,7 +54,9 @@ impl Phone {
     pub fn with_home(self, dir: &Path) -> Result<Self, Error> {
         let home = Home::open(dir, self.servers.certifier.clone())?;
         home.with(&mut self.client(), |_| ())?;
-        Ok(Self { home: Some(home), ..self })
+        let diary = Diary::new(dir, &self.servers);
+        self.client().recall_experience(&diary.read(), self.now());
+        Ok(Self { home: Some(home), diary: Some(diary), ..self })
     }
 
     /// Asks this server first, for as long as it serves well.
@@ -110,14 +114,21 @@ impl Phone {
 
     async fn run<Q: Question>(&self, question: Q) -> Result<Accepted<Verified<Q::Answer>>, Error> {
         let mut errand = Errand::new(question, &self.client(), self.now());
+        let heard = AtomicUsize::new(0);
         let (mut calls, mut event) = (FuturesUnordered::new(), Event::Wake);
         loop {
+            errand.hear(heard.swap(0, Ordering::Relaxed));
             let (call, until) = match self.with_client(|client| errand.step(client, self.now(), event))? {
-                Step::Done(result) => return result,
+                Step::Done(result) => {
+                    if let Some(diary) = &self.diary {
+                        diary.write(&self.client().experience(self.now()));
+                    }
+                    return result;
+                }
                 Step::Wait { call, until } => (call, self.started + until),
             };
             if let Some(call) = call {
-                calls.push(async { Event::Returned { server: call.server, result: self.servers.call(call).await } });
+                calls.push(async { Event::Returned { server: call.server, result: self.servers.call(call, &heard).await } });
             }
             event = if calls.is_empty() {
                 tokio::time::sleep_until(until).await;

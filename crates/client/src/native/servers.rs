@@ -2,14 +2,14 @@
 
 use crate::{Call, Certifier, Delivery, Fault};
 use bytes::Bytes;
-use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
-use hyper::{Request, StatusCode, Uri, http::response::Parts};
+use http_body_util::{BodyExt, Full};
+use hyper::{Request, StatusCode, Uri, body::{Body, Incoming}, http::response::Parts};
 use hyper_util::{
     client::legacy::{self, connect::HttpConnector},
     rt::{TokioExecutor, TokioTimer},
 };
 use serde::Deserialize;
-use std::{error::Error, sync::Arc, time::Duration};
+use std::{error::Error, sync::{Arc, atomic::{AtomicUsize, Ordering}}, time::Duration};
 use troth_model::{Catalogue, Height, Network, Reply};
 use troth_verify::Rejection;
 
@@ -75,14 +75,15 @@ impl Servers {
     pub async fn status(&self, server: usize) -> Result<ServerStatus, Fault> {
         let server = &self.servers[server];
         let request = Request::get(format!("{}/v1/status", server.url)).body(Full::default());
-        let Delivery { body, .. } = server.exchange(request, STATUS_TIME_MAX).await?;
+        let Delivery { body, .. } = server.exchange(request, STATUS_TIME_MAX, &AtomicUsize::new(0)).await?;
         serde_json::from_slice(&body).map_err(|_| Fault::Unreachable("what answered is not a Troth server".into()))
     }
 
-    pub(super) async fn call(&self, call: Call) -> Result<Delivery, Fault> {
+    /// Adds to `heard` as the bytes of the reply arrive.
+    pub(super) async fn call(&self, call: Call, heard: &AtomicUsize) -> Result<Delivery, Fault> {
         let server = &self.servers[call.server];
         let request = Request::post([&server.url, call.path].concat()).body(call.body.into());
-        server.exchange(request, Call::TIME_MAX).await
+        server.exchange(request, Call::TIME_MAX, heard).await
     }
 }
 
@@ -102,15 +103,12 @@ impl Server {
         &self,
         request: hyper::http::Result<Request<Full<Bytes>>>,
         time_max: Duration,
+        heard: &AtomicUsize,
     ) -> Result<Delivery, Fault> {
         let exchange = async {
             let request = request.map_err(|error| unreachable(&error))?;
             let (head, body) = self.pool.request(request).await.map_err(|error| unreachable(&error))?.into_parts();
-            let body = match Limited::new(body, Reply::BYTES_MAX).collect().await {
-                Ok(body) => body.to_bytes(),
-                Err(error) if error.is::<LengthLimitError>() => return Err(Fault::Endless),
-                Err(error) => return Err(unreachable(&*error)),
-            };
+            let body = receive(body, heard).await?;
             match head.status {
                 StatusCode::OK => Ok(Delivery { wire_bytes: (head_bytes(&head) + body.len()) as u64, body }),
                 status => Err(refusal(status, &body)),
@@ -118,6 +116,21 @@ impl Server {
         };
         tokio::time::timeout(time_max, exchange).await.unwrap_or(Err(Fault::Silent))
     }
+}
+
+/// Pieces are copied as they come. Kept as they are, each byte of a trickle could pin a whole buffer.
+async fn receive(mut body: Incoming, heard: &AtomicUsize) -> Result<Bytes, Fault> {
+    let mut bytes = Vec::new();
+    while let Some(frame) = body.frame().await {
+        let piece = frame.map_err(|error| unreachable(&error))?.into_data().unwrap_or_default();
+        let promised = body.size_hint().lower();
+        if promised.saturating_add((bytes.len() + piece.len()) as u64) > Reply::BYTES_MAX as u64 {
+            return Err(Fault::Endless);
+        }
+        heard.fetch_add(piece.len(), Ordering::Relaxed);
+        bytes.extend_from_slice(&piece);
+    }
+    Ok(bytes.into())
 }
 
 /// The innermost cause is the one that says something, such as "Connection refused".

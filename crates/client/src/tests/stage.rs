@@ -153,7 +153,7 @@ pub fn run<Q: Question>(
             Step::Done(result) => return Run { result, asked, took: clock },
             Step::Wait { call, until } => (call, until),
         };
-        assert!(until > clock, "the errand would spin");
+        assert!(until > clock || call.is_some(), "the errand would spin");
         if let Some(call) = call {
             let (delay, reply) = servers(&call, now(clock));
             asked.push(call.server);

@@ -1,0 +1,58 @@
+//! What a phone knows of the servers, as bytes that outlive it.
+//!
+//! The steady clock starts anew with each run, so moments are stored by the wall clock. Should that be wrong, or the
+//! bytes be damaged, the worst that follows is a poor choice for a few minutes.
+
+use super::{AVOID_AFTER_LIE, Choice, SPARE_CALL, Standing};
+use crate::Now;
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::time::Duration;
+use troth_model::{Timestamp, wire};
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Stored {
+    favourite: Option<u16>,
+    in_debt_until: Timestamp,
+    servers: Vec<Server>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Server {
+    pace_ms: Option<u16>,
+    avoided_until: Timestamp,
+}
+
+impl Choice {
+    pub fn encode(&self, now: Now) -> Vec<u8> {
+        let dated = |until: Duration| until.checked_sub(now.steady).map_or(Timestamp(0), |left| now.wall.after(left));
+        let server = |standing: &Standing| Server {
+            pace_ms: standing.pace.map(|pace| pace.as_millis().try_into().unwrap_or(u16::MAX)),
+            avoided_until: dated(standing.avoided_until),
+        };
+        wire::encode(&Stored {
+            favourite: self.favourite.map(|server| server as u16),
+            in_debt_until: dated(self.in_debt_until),
+            servers: self.standings.iter().map(server).collect(),
+        })
+    }
+
+    /// Whatever follows the record is left over from a longer one.
+    pub fn restore(&mut self, mut bytes: &[u8], now: Now) {
+        let Some(stored) = Stored::deserialize(&mut bytes).ok().filter(|stored| stored.servers.len() == self.servers())
+        else {
+            return;
+        };
+        let steady = |until: Timestamp, longest| match until.since(now.wall) {
+            Duration::ZERO => Duration::ZERO,
+            left => now.steady + left.min(longest),
+        };
+        let standing = |server: &Server| Standing {
+            pace: server.pace_ms.map(|millis| Duration::from_millis(millis.into())),
+            open_until: Duration::ZERO,
+            avoided_until: steady(server.avoided_until, AVOID_AFTER_LIE),
+        };
+        self.favourite = stored.favourite.map(usize::from);
+        self.in_debt_until = steady(stored.in_debt_until, 2 * SPARE_CALL);
+        self.standings = stored.servers.iter().map(standing).collect();
+    }
+}

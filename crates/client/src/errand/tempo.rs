@@ -1,0 +1,99 @@
+//! When an errand makes its next call.
+//!
+//! A call is *owed* when the last one failed, or has had its whole turn. Those calls are always made, so one honest
+//! server is enough. Any earlier call is *spare*: it may add to an overload, so the phone has a budget of them.
+//! - One is made when a reply is late, or when a server says that it is busy.
+//! - One goes out together with the second call. With 3 bad servers of 12, one new phone in 22 draws two of them in a
+//!   row, and cannot afford to wait for both.
+
+use crate::{Expected, Fault, choice::Choice};
+use std::time::Duration;
+
+/// How long a server has to itself when no call can be spared.
+const TURN: Duration = Duration::from_millis(1500);
+/// A long reply is arriving if this much of it comes in each spell of patience. Less is a trickle.
+const ARRIVING_BYTES_MIN: usize = 4 << 10;
+
+#[derive(Debug)]
+pub(super) struct Tempo {
+    pub expected: Expected,
+    pub deadline: Duration,
+    /// After this, even a reply that is arriving must let the other servers have their turns.
+    half_time: Duration,
+    owed_at: Duration,
+    late_at: Duration,
+    patience: Duration,
+    /// Since the last call, or the last time that it would have been late.
+    bytes_heard: usize,
+    calls: u32,
+    may_double: bool,
+}
+
+impl Tempo {
+    pub fn new(expected: Expected, timeout: Duration, now: Duration) -> Self {
+        Self {
+            expected,
+            deadline: now.saturating_add(timeout),
+            half_time: now.saturating_add(timeout / 2),
+            owed_at: now,
+            late_at: now,
+            patience: Duration::ZERO,
+            bytes_heard: 0,
+            calls: 0,
+            // Two long replies at once would each take twice as long.
+            may_double: expected != Expected::Long,
+        }
+    }
+
+    pub fn hear(&mut self, bytes: usize) {
+        self.bytes_heard = self.bytes_heard.saturating_add(bytes);
+    }
+
+    pub fn next(&self) -> Duration {
+        self.owed_at.min(self.late_at).min(self.deadline)
+    }
+
+    pub fn is_due(&mut self, choice: &Choice, now: Duration) -> bool {
+        if now < self.next() {
+            return false;
+        }
+        let is_arriving = std::mem::take(&mut self.bytes_heard) >= ARRIVING_BYTES_MIN;
+        if self.expected == Expected::Long && is_arriving && now < self.half_time {
+            self.late_at = now.saturating_add(self.patience).min(self.half_time);
+            self.owed_at = self.owed_at.max(self.late_at);
+            return false;
+        }
+        let is_due = now >= self.owed_at || choice.can_spare_a_call(now);
+        if !is_due {
+            self.late_at = self.owed_at;
+        }
+        is_due
+    }
+
+    /// A call was made, after which `unasked` servers have yet to be asked.
+    pub fn called(&mut self, choice: &mut Choice, patience: Duration, unasked: usize, now: Duration) {
+        if now < self.owed_at {
+            choice.spare_a_call(now);
+        }
+        // However short the timeout, the last server must get its turn after all the others stayed silent.
+        let share = (self.deadline - now) / (unasked as u32 + 2);
+        let turn = TURN.max(patience).min(if unasked > 0 { share } else { TURN });
+        (self.calls, self.patience, self.bytes_heard) = (self.calls + 1, patience, 0);
+        self.owed_at = now + turn;
+        self.late_at = if self.calls == 2 && self.may_double { now } else { now.saturating_add(patience) };
+    }
+
+    pub fn failed(&mut self, fault: &Fault, now: Duration) {
+        self.may_double &= !fault.is_busy() && *fault != Fault::Overtaken;
+        (self.late_at, self.bytes_heard) = (now, 0);
+        if !fault.is_busy() {
+            self.owed_at = now;
+        }
+    }
+
+    /// There is nobody to call before `until`, or at all.
+    pub fn rest(&mut self, until: Option<Duration>) {
+        self.late_at = until.unwrap_or(self.deadline);
+        self.owed_at = self.owed_at.max(self.late_at);
+    }
+}
