@@ -16,7 +16,8 @@ use std::{
 };
 use troth_lab::{
     Interrupt, Sandbox,
-    bench::{self, Load, Report},
+    bench::{self, Load, Report, Setting},
+    liar::Role,
     openhand::{self, Keys, Rules},
     workload::{Class, Ledger, Scale},
 };
@@ -56,7 +57,25 @@ pub struct Args {
     #[arg(long, value_enum, default_value_t)]
     format: Format,
     #[command(flatten)]
+    adversity: Adversity,
+    #[command(flatten)]
     elsewhere: Elsewhere,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Slow phones and bad servers")]
+struct Adversity {
+    /// Also run this many `troth sql` processes, each with a quarter of a core, 64 MiB, and a link of 50 ms and 10 Mbit/s
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = value_parser!(u64).range(..=1_000))]
+    phones: u64,
+    #[arg(long = "liar", value_name = "SERVER=KIND", value_delimiter = ',', help = cluster::liar_help())]
+    liars: Vec<Role>,
+    /// Kill these servers
+    #[arg(long, value_name = "SERVER", value_delimiter = ',', conflicts_with_all = ["found", "network"])]
+    dead: Vec<usize>,
+    /// When liars start to lie and the dead are killed, from the start of the warm-up
+    #[arg(long, value_name = "SECONDS", default_value_t = 0)]
+    bad_after: u64,
 }
 
 #[derive(clap::Args)]
@@ -95,7 +114,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let interrupt = Interrupt::watch()?;
     // Short enough to type again, and to survive a JSON reader that has only doubles.
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
-    let (ledger, load) = (Ledger::new(seed, Scale::full(args.rows)), args.load());
+    let (ledger, load) = (Ledger::new(seed, Scale::full(args.rows)), args.load()?);
     let rules = if let Work::Openhand = args.work { Rules::Solvent } else { Rules::Plain };
     let report = match args.elsewhere {
         Elsewhere { found: Some(dir), addresses, .. } => return found(&dir, &ledger, rules, addresses, &interrupt),
@@ -115,21 +134,25 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 impl Args {
-    fn load(&self) -> Load {
+    fn load(&self) -> Result<Load> {
         let classes = match self.work {
             _ if !self.classes.is_empty() => self.classes.clone(),
             Work::Baseline1 => vec![Class::Row, Class::Whole],
             Work::Openhand | Work::Baseline2 => Class::ALL.into(),
         };
         let Self { queries_per_s, rows_per_s, warm_up, seconds, .. } = *self;
-        Load { classes, queries_per_s, rows_per_s, warm_up_seconds: warm_up, seconds }
+        let Adversity { phones, ref liars, ref dead, bad_after } = self.adversity;
+        let (liars, dead, binary) = (liars.clone(), dead.clone(), std::env::current_exe()?);
+        let setting = Setting { liars, dead, bad_after_seconds: bad_after, phones, binary };
+        Ok(Load { classes, queries_per_s, rows_per_s, warm_up_seconds: warm_up, seconds, setting })
     }
 }
 
 fn local(ledger: Ledger, rules: Rules, servers: usize, load: &Load, interrupt: &Interrupt) -> Result<Report> {
+    Role::check(&load.setting.liars, servers)?;
     let (rows, started) = (show::count(ledger.scale().rows, "row"), Instant::now());
     show::note(&format!("Founding {} with {rows} from seed {}", show::count(servers as u64, "server"), ledger.seed()));
-    let sandbox = Sandbox::start(&std::env::current_exe()?, &ledger, rules, servers, interrupt)?;
+    let sandbox = Sandbox::start(&load.setting.binary, &ledger, rules, servers, interrupt)?;
     show::note(&format!("Ready in {} after {}", sandbox.dir().display(), show::duration(started.elapsed())));
     announce(load);
     Ok(bench::local(&sandbox, ledger, load, interrupt)?)

@@ -1,10 +1,14 @@
 //! `troth cluster up` and `troth cluster init`.
 
 mod csv;
+mod liars;
 mod load;
+
+pub use liars::help as liar_help;
 
 use crate::{files, show};
 use anyhow::{Context, Result, anyhow, ensure};
+use liars::Troupe;
 use load::Load;
 use std::{
     io::{self, Write},
@@ -16,6 +20,7 @@ use std::{
 use troth_lab::{
     Interrupt,
     cluster::{self, Cluster, PEER_PORT_OFFSET},
+    liar::Role,
     openhand,
 };
 use troth_model::{Catalogue, Network};
@@ -49,6 +54,8 @@ struct Up {
     /// The first of the 100 ports that it may use [default: 7400]
     #[arg(long, value_name = "FIRST")]
     port: Option<u16>,
+    #[arg(long = "liar", value_name = "SERVER=KIND", value_delimiter = ',', help = liars::help() + ". Phones meet the liars by using DIR/liars.json in place of network.json")]
+    liars: Vec<Role>,
     #[command(flatten)]
     contents: Contents,
 }
@@ -87,7 +94,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn up(Up { dir, servers, port, contents }: &Up, interrupt: &Interrupt) -> Result<()> {
+fn up(Up { dir, servers, port, liars, contents }: &Up, interrupt: &Interrupt) -> Result<()> {
     let network_file = dir.join("network.json");
     if !network_file.exists() {
         found(dir, cluster::loopback(port.unwrap_or(PORT), servers.unwrap_or(SERVERS))?, contents, interrupt)?;
@@ -98,6 +105,8 @@ fn up(Up { dir, servers, port, contents }: &Up, interrupt: &Interrupt) -> Result
     let mut cluster = Cluster::start(&std::env::current_exe()?, dir)?;
     let servers = show::count(cluster.network().servers.len() as u64, "server");
     show::note(&format!("Starting {servers}, with logs in {}/server-N/log. Ctrl-C stops them.", dir.display()));
+    let troupe = (!liars.is_empty()).then(|| Troupe::start(dir, cluster.network(), liars)).transpose()?;
+    let network_file = troupe.as_ref().map_or(&*network_file, Troupe::network_file);
     cluster.wait_until_ready(interrupt)?;
     writeln!(io::stdout(), "ready: {servers}; try `troth sql --network {}`", network_file.display())?;
 

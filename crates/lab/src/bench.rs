@@ -5,6 +5,7 @@
 
 mod alone;
 mod load;
+mod phones;
 mod plain;
 mod record;
 mod report;
@@ -13,19 +14,24 @@ mod spread;
 mod usage;
 
 pub use alone::{Alone, BLOCK_ROWS, Costs};
+pub use phones::PhoneReport;
 pub use report::{ClassReport, Report, Requests, ServerCosts, WarmUp};
 pub use spread::Percentiles;
 
 use crate::{
     Interrupt, Sandbox,
+    liar::{LiarError, Liars, Role},
     openhand::{self, Keys, OpenhandError},
     workload::{Class, Ledger, Question},
 };
 use load::Crowd;
+use phones::Phones;
+use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
 use std::{
     io,
     ops::Range,
+    path::PathBuf,
     sync::Arc,
     thread,
     time::{Duration, Instant},
@@ -44,6 +50,23 @@ pub struct Load {
     pub rows_per_s: u64,
     pub warm_up_seconds: u64,
     pub seconds: u64,
+    #[serde(flatten)]
+    pub setting: Setting,
+}
+
+/// Who else takes part. By default, nobody.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Setting {
+    pub liars: Vec<Role>,
+    /// The servers to kill, which must run on this machine.
+    pub dead: Vec<usize>,
+    /// When liars start to lie and the dead are killed. It counts from the start of the warm-up.
+    pub bad_after_seconds: u64,
+    /// How many throttled phones run at once.
+    pub phones: u64,
+    /// `troth`, for those phones to run.
+    #[serde(skip)]
+    pub binary: PathBuf,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -52,6 +75,10 @@ pub enum BenchError {
     Openhand(#[from] OpenhandError),
     #[error(transparent)]
     Setup(#[from] SetupError),
+    #[error(transparent)]
+    Liar(#[from] LiarError),
+    #[error("cannot kill server {0}, because no such server runs on this machine")]
+    NotHere(usize),
     #[error("cannot start the phones: {0}")]
     Phones(#[from] io::Error),
     #[error("the network was not founded with this seed and this number of rows; give the ones that it was")]
@@ -117,22 +144,39 @@ fn run(
     interrupt: &Interrupt,
 ) -> Result<(Report, Usage), BenchError> {
     let (runtime, ledger) = (Runtime::new()?, Arc::new(ledger));
+    let Setting { liars, dead, bad_after_seconds, phones, binary } = &load.setting;
+    let pid = |&server| pids.get(server).and_then(|&pid: &u32| Pid::from_raw(pid as i32)).ok_or(BenchError::NotHere(server));
+    let doomed = dead.iter().map(pid).collect::<Result<Vec<_>, _>>()?;
+    let bad_from = Instant::now() + Duration::from_secs(*bad_after_seconds).min(load.window().end);
+    let liars = runtime.block_on(Liars::start(network, liars, bad_from, None))?;
+    let network = liars.network();
+
     let crowd = Crowd::new(ledger.clone(), load.clone(), &Servers::new(network)?, keys)?;
     let (start, window) = (crowd.start(), load.window());
-    let meter = |moment: Instant| {
+    let throttled = Phones { binary, ledger: &ledger, load, start, interrupt };
+    let wait_until = |moment: Instant| {
         while Instant::now() < moment && !interrupt.happened() {
             thread::sleep(Duration::from_millis(2));
         }
+    };
+    let meter = |moment| {
+        wait_until(moment);
         [pids, &[std::process::id()]].map(Usage::of)
     };
-    let (record, [servers_before, own_before], [servers, own]) = thread::scope(|scope| {
+    let (record, phones, [servers_before, own_before], [servers, own]) = thread::scope(|scope| {
         let record = scope.spawn(|| crowd.run(runtime.handle(), interrupt));
+        let phones = scope.spawn(|| (*phones > 0).then(|| throttled.run(network)).transpose());
+        scope.spawn(|| {
+            wait_until(bad_from);
+            // It fails only for a server that has ended already.
+            doomed.iter().for_each(|&pid| kill_process(pid, Signal::KILL).unwrap_or_default());
+        });
         let (before, after) = (meter(start + window.start), meter(start + window.end));
-        (record.join().expect("the load panicked"), before, after)
+        (record.join().expect("the load panicked"), phones.join().expect("the phones panicked"), before, after)
     });
     if interrupt.happened() {
         return Err(BenchError::Interrupted);
     }
     let report = Report::new(&ledger, load, network.servers.len(), record);
-    Ok((Report { load_cpu_s: own.since(own_before).cpu_s, ..report }, servers.since(servers_before)))
+    Ok((Report { phones: phones?, load_cpu_s: own.since(own_before).cpu_s, ..report }, servers.since(servers_before)))
 }

@@ -6,6 +6,7 @@
 //! - [`cluster`]: a network on one machine, with one process for each server.
 //! - [`Sandbox`]: such a network, founded with the workload and gone when dropped.
 //! - [`bench`](mod@bench): load on a schedule, measured and checked.
+//! - [`throttle`]: client processes with a phone's CPU, memory and link.
 //! - [`Solo`]: one database with real proofs, and no consensus.
 //! - [`forgery`]: replies that lie, and [`liar`]: a proxy that tells them to real clients.
 
@@ -18,6 +19,7 @@ pub mod openhand;
 mod sandbox;
 pub mod simulation;
 mod solo;
+pub mod throttle;
 pub mod workload;
 
 pub use interrupt::Interrupt;

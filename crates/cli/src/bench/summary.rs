@@ -2,7 +2,7 @@
 
 use crate::show::{self, Format, Sheet, Style};
 use std::io::{self, Write};
-use troth_lab::bench::{Percentiles, Report, Requests, ServerCosts};
+use troth_lab::bench::{Percentiles, PhoneReport, Report, Requests, ServerCosts};
 use troth_model::Datum;
 
 pub fn print(report: &Report) -> io::Result<()> {
@@ -20,6 +20,8 @@ pub fn print(report: &Report) -> io::Result<()> {
     let warm_up_failures = warm_up.queries.failed + warm_up.writes.failed;
     lines.push(("warm-up", format!("{warm_up_failures} failed; queries waited {}", waits(&warm_up.queries.wait_ms))));
     lines.extend(report.first_failure.clone().map(|why| ("first failure", why)));
+    let phone_failure = report.phones.as_ref().and_then(|phones| phones.first_failure.clone());
+    lines.extend(phone_failure.map(|why| ("phone failure", why)));
     lines.extend(report.first_wrong.clone().map(|sql| ("first wrong", sql)));
     lines.iter().try_for_each(|(label, text)| writeln!(io::stdout(), "{label:>13}  {}", show::inert(text)))
 }
@@ -32,7 +34,10 @@ pub fn print_classes(report: &Report, format: Format) -> io::Result<()> {
         let bytes = [class.bytes.p50, class.bytes.p99, class.share_of_byte_limit * 100.0];
         sheet.push(&row(class.class.name(), &class.requests, bytes.map(|n| Datum::Integer(n.round() as i128))))?;
     }
-    for (name, requests) in [("all queries", &report.queries), ("writes", &report.writes)] {
+    let phones = report.phones.iter().flat_map(|PhoneReport { new, returning, open, whole, .. }| {
+        [("phone: new", new), ("phone: returning", returning), ("phone: open", open), ("phone: whole", whole)]
+    });
+    for (name, requests) in [("all queries", &report.queries), ("writes", &report.writes)].into_iter().chain(phones) {
         sheet.push(&row(name, requests, [const { Datum::Null }; 3]))?;
     }
     sheet.print(Style::default())

@@ -25,9 +25,16 @@ pub struct Story<'a> {
     last_march: Range<i64>,
 }
 
+const LIES: [(Lie, &str); 4] = [
+    (Lie::OmitRow, "leaves out one payment"),
+    (Lie::AlterRow, "changes one bit of one payment"),
+    (Lie::ReplayStale, "repeats a true answer from before the late bill"),
+    (Lie::AnswerAnother, "sends the true proof for fund 8"),
+];
+
 /// A donor's phone that asks a liar first, which stands in place of one server.
 struct Dupe {
-    lie: Lie,
+    deed: &'static str,
     liar: Liar,
     server: usize,
     phone: Phone,
@@ -55,7 +62,7 @@ impl<'a> Story<'a> {
         voice::proven(&format!("charities are writing {writes_per_s} new rows a second"));
 
         let mut dupes = Vec::new();
-        for (lie, server) in Lie::ALL.into_iter().zip(3..) {
+        for (lie, server) in LIES.into_iter().zip(3..) {
             dupes.push(self.dupe(lie, server).await?);
         }
         self.pay().await?;
@@ -117,26 +124,20 @@ impl<'a> Story<'a> {
     }
 
     /// The liar hears the query once before the payment, so that it has an old answer to repeat.
-    async fn dupe(&self, lie: Lie, server: usize) -> Result<Dupe> {
+    async fn dupe(&self, (lie, deed): (Lie, &'static str), server: usize) -> Result<Dupe> {
         let mut network = self.sandbox.network().clone();
         let liar = Liar::start(lie, &network.servers[server].url, openhand::catalogue(Rules::Solvent).into()).await?;
         network.servers[server].url = liar.url().into();
-        let dupe = Dupe { lie, liar, server, phone: self.phone(&network)? };
+        let dupe = Dupe { deed, liar, server, phone: self.phone(&network)? };
         dupe.phone.prefer(server);
         openhand::ask(&dupe.phone, &self.query()).await?;
         Ok(dupe)
     }
 
-    async fn catch(&self, Dupe { lie, server, phone, .. }: &Dupe, truth: &[Vec<Datum>]) -> Result<()> {
+    async fn catch(&self, Dupe { deed, server, phone, .. }: &Dupe, truth: &[Vec<Datum>]) -> Result<()> {
         phone.prefer(*server);
         let answer = openhand::ask(phone, &self.query()).await?;
         let caught = answer.warrant.failures.iter().find(|failure| failure.server == *server);
-        let deed = match lie {
-            Lie::OmitRow => "leaves out one payment",
-            Lie::AlterRow => "changes one bit of one payment",
-            Lie::ReplayStale => "repeats a true answer from before the late bill",
-            Lie::AnswerAnother => "sends the true proof for fund 8",
-        };
         voice::say(&format!("Server {server} {deed}."));
         voice::refused(&caught.context("the lie went unnoticed")?.to_string());
         ensure!(answer.rows == truth, "the answer differs from the one before");

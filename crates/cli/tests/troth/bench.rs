@@ -4,12 +4,12 @@ use crate::sandbox::{Run, four_servers, read_until, small_ledger};
 use serde_json::Value;
 use troth_lab::{
     Interrupt,
-    bench::{self, BenchError, Load},
+    bench::{self, BenchError, Load, Setting},
     workload::Class,
 };
 
 fn load(rows_per_s: u64) -> Load {
-    Load { classes: Class::ALL.into(), queries_per_s: 100, rows_per_s, warm_up_seconds: 0, seconds: 2 }
+    Load { classes: Class::ALL.into(), queries_per_s: 100, rows_per_s, warm_up_seconds: 0, seconds: 2, setting: Setting::default() }
 }
 
 #[test]
@@ -28,6 +28,24 @@ fn a_short_run_reports_right_answers_of_every_class_and_cleans_up() {
     }
     assert!(report["compared"].as_u64() > Some(900), "{line}");
     assert_eq!(report["classes"].as_array().unwrap().len(), 6);
+}
+
+#[test]
+fn throttled_phones_are_answered_among_liars_and_the_dead() {
+    let mut run = Run::start(
+        "bench --rows 50000 --servers 4 --queries-per-s 50 --rows-per-s 10 --warm-up 0 --seconds 12 --seed 1 \
+         --format json --phones 3 --liar 0=altering,1=silent --dead 1 --bad-after 2",
+    );
+    let line = read_until("{", &mut run.process.stdout).unwrap_or_else(|_| panic!("{}", run.complaint()));
+    assert!(run.wait().success(), "{line}");
+    let report: Value = serde_json::from_str(&line).unwrap();
+    assert_eq!([&report["failed"], &report["wrong"], &report["servers_lost"]], [0, 0, 1], "{line}");
+    assert!(report["rerouted"].as_u64() > Some(100), "{line}");
+    // No answer can beat the link's round trips.
+    for (kind, least_ms) in [("new", 100.0), ("returning", 100.0), ("open", 50.0)] {
+        let waits = &report["phones"][kind];
+        assert!(waits["failed"] == 0 && waits["wait_ms"]["p50"].as_f64() >= Some(least_ms), "{kind} in {line}");
+    }
 }
 
 #[test]

@@ -86,9 +86,7 @@ impl Tempo {
     pub fn failed(&mut self, fault: &Fault, now: Duration) {
         self.may_double &= !fault.is_busy() && *fault != Fault::Overtaken;
         (self.late_at, self.bytes_heard) = (now, 0);
-        if !fault.is_busy() {
-            self.owed_at = now;
-        }
+        self.owed_at = if fault.is_busy() { self.owed_at.min(now + TURN) } else { now };
     }
 
     /// There is nobody to call before `until`, or at all.

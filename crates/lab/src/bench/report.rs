@@ -1,7 +1,7 @@
 //! The figures of a run. Serialised, this is the line that `troth bench --format json` prints.
 
 use super::{
-    Load,
+    Load, PhoneReport,
     plain::{self, Verdict},
     record::{ClassRecord, Record},
     spread::{Percentiles, Spread},
@@ -33,6 +33,8 @@ pub struct Report {
     pub queries: Requests,
     pub writes: Requests,
     pub classes: Vec<ClassReport>,
+    /// Throttled phones, which count in no other figure. Absent if there were none.
+    pub phones: Option<PhoneReport>,
     pub header_age_ms: Percentiles,
     /// How long after it was due a request was begun. It is part of the wait: if it is most of the wait, then the
     /// machine that makes the load is the bottleneck.
@@ -84,7 +86,7 @@ pub struct ClassReport {
 }
 
 impl Report {
-    /// Compares the sampled answers with the plain database, and sums up. The costs are left for the caller.
+    /// Compares the sampled answers with the plain database, and sums up. Costs and phones are left for the caller.
     pub(super) fn new(ledger: &Ledger, load: &Load, servers: usize, record: Record) -> Self {
         let verdicts = plain::judge(ledger, &record.history, &record.samples);
         let with = |wanted| verdicts.iter().filter(move |(_, verdict)| *verdict == wanted).map(|(sample, _)| sample);
@@ -103,6 +105,7 @@ impl Report {
             queries,
             writes,
             classes: record.classes.iter().map(|(&class, record)| ClassReport::of(class, record)).collect(),
+            phones: None,
             header_age_ms: record.header_age_ms.percentiles(),
             lateness_ms: record.lateness_ms.percentiles(),
             load_cpu_s: 0.0,
@@ -123,7 +126,7 @@ impl Report {
 }
 
 impl Requests {
-    fn of(waits: &Spread) -> Self {
+    pub(super) fn of(waits: &Spread) -> Self {
         Self { count: waits.count(), failed: waits.failures(), wait_ms: waits.percentiles() }
     }
 }

@@ -1,7 +1,7 @@
 //! Well-formed lies. Each decodes as well as the truth, so only the verifier's reasoning can catch it.
 
-use crate::forgery::{Forgery, Pruned};
-use troth_model::{Catalogue, Cell, Comparison, Condition, Cursor, Moment, Query, Request, Value};
+use crate::forgery::{Forgery, Node, Pruned};
+use troth_model::{Catalogue, Cell, Comparison, Condition, Cursor, Ending, Moment, Query, Receipt, Reply, Request, SignedTransaction, Value, Version, row};
 
 /// Does something to the row at this place in a proof.
 pub type Edit = fn(&mut Pruned, usize);
@@ -28,6 +28,21 @@ pub fn with_one_row(edit: Edit, query: &Query, catalogue: &Catalogue, truth: &[u
     let trie = piece.tries.first_mut()?;
     let at = trie.find(|row| scan.condition.selects(row) && last.iter().all(|last| last.reaches(row)))?;
     edit(trie, at);
+    Some(forgery.encode())
+}
+
+/// The proof that `transaction` has no receipt, with a receipt added that says it committed.
+pub fn with_receipt(transaction: &[u8], catalogue: &Catalogue, absent: &[u8]) -> Option<Vec<u8>> {
+    let header = Reply::decode(absent).ok()?.header;
+    let signed = SignedTransaction::decode(header.network, transaction).ok()?;
+    let (id, key, version) = (signed.id(), signed.transaction().signer, Version::new(header.height, 0));
+    let receipt = Receipt { id, version, member: 0, key, ending: Ending::Committed };
+
+    let mut forgery = Forgery::read(&Receipt::query(id), catalogue, absent).ok()?;
+    match forgery.trie() {
+        trie if trie.nodes == [Node::Empty] => trie.nodes = vec![Node::Row(row::encode(&receipt.to_row(header.time)))],
+        trie => trie.insert(0, &receipt.to_row(header.time)),
+    }
     Some(forgery.encode())
 }
 

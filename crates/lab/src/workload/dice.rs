@@ -13,6 +13,7 @@ pub(crate) enum Stream {
     Question = 3,
     QuestionArrival = 4,
     WriteArrival = 5,
+    Phone = 6,
 }
 
 pub(crate) struct Dice(u64);

@@ -1,0 +1,133 @@
+//! What a liar does with each request.
+
+use super::{Lie, lies};
+use axum::{
+    Router,
+    body::{Body, Bytes},
+    extract::{DefaultBodyLimit, State},
+    http::{Method, StatusCode, Uri, header::CONTENT_LENGTH},
+    response::{IntoResponse, Response},
+};
+use futures_util::{StreamExt, stream};
+use parking_lot::Mutex;
+use std::{
+    collections::HashMap,
+    convert::Infallible,
+    future, io,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use tokio::time::sleep;
+use troth_model::{Catalogue, Request, Submission, wire};
+
+const QUERY: &str = "/v1/query";
+const SUBMIT: &str = "/v1/submit";
+
+const BUSY: &str = r#"{"status":429,"code":"busy","title":"Busy","detail":"this server is busy; ask another"}"#;
+const SLOW_BY: Duration = Duration::from_millis(200);
+const TRICKLE_GAP: Duration = Duration::from_millis(100);
+/// How many queries a liar keeps stale replies for.
+const REPLIES_KEPT: usize = 10_000;
+
+pub struct Proxy {
+    lie: Lie,
+    from: Instant,
+    honest_url: String,
+    catalogue: Arc<Catalogue>,
+    http: reqwest::Client,
+    first_replies: Mutex<HashMap<Vec<u8>, Bytes>>,
+}
+
+/// Refusals pass through as they are.
+type Relayed<T = Bytes> = Result<T, (StatusCode, Bytes)>;
+
+impl Proxy {
+    pub fn new(lie: Lie, from: Instant, honest_url: &str, catalogue: Arc<Catalogue>) -> io::Result<Self> {
+        let http = reqwest::Client::builder().no_proxy().build().map_err(io::Error::other)?;
+        Ok(Self { lie, from, honest_url: honest_url.into(), catalogue, http, first_replies: Mutex::default() })
+    }
+
+    pub fn routes(self) -> Router {
+        Router::new()
+            .fallback(async |State(proxy): State<Arc<Self>>, method, uri: Uri, body| {
+                proxy.respond(method, uri.path(), body).await
+            })
+            .layer(DefaultBodyLimit::max(Submission::BYTES_MAX))
+            .with_state(Arc::new(self))
+    }
+
+    async fn respond(&self, method: Method, path: &str, body: Bytes) -> Relayed<Response> {
+        let truth = self.relay(method, path, body.clone());
+        let (request, transaction) = match (path, Request::decode(&body), Submission::decode(&body)) {
+            _ if Instant::now() < self.from => return Ok(truth.await?.into_response()),
+            (QUERY, Ok(request), _) => (request, None),
+            (SUBMIT, _, Ok(submission)) => (submission.request, Some(submission.transaction)),
+            _ => return Ok(truth.await?.into_response()),
+        };
+        let edited = |edit, truth: Bytes| {
+            lies::with_one_row(edit, &request.query, &self.catalogue, &truth).map_or(truth, Bytes::from)
+        };
+        let reply = match (self.lie, transaction) {
+            (Lie::OmitRow, _) => edited(lies::omit, truth.await?),
+            (Lie::AlterRow, _) => edited(lies::alter, truth.await?),
+            (Lie::ReplayStale, None) => self.replay(&request).await?,
+            (Lie::AnswerAnother, None) => self.ask(&lies::neighbour(request)).await?,
+            (Lie::FakeOutcome, Some(transaction)) => {
+                let absent = self.ask(&request).await?;
+                lies::with_receipt(&transaction, &self.catalogue, &absent).map_or(absent, Bytes::from)
+            }
+            (Lie::SwallowWrites, Some(_)) => self.ask(&request).await?,
+            (Lie::ReplayStale | Lie::AnswerAnother, Some(_)) | (Lie::FakeOutcome | Lie::SwallowWrites, None) => {
+                truth.await?
+            }
+            (Lie::Refuse, _) => return Err((StatusCode::TOO_MANY_REQUESTS, BUSY.into())),
+            (Lie::Silent, _) => future::pending().await,
+            (Lie::Trickle, _) => return Ok(trickle(truth.await?)),
+            (Lie::Endless, _) => return Ok(endless()),
+            (Lie::Slow, _) => {
+                sleep(SLOW_BY).await;
+                truth.await?
+            }
+        };
+        Ok(reply.into_response())
+    }
+
+    async fn replay(&self, request: &Request) -> Relayed {
+        let query = wire::encode(&request.query);
+        if let Some(stale) = self.first_replies.lock().get(&query) {
+            return Ok(stale.clone());
+        }
+        let reply = self.ask(request).await?;
+        let mut kept = self.first_replies.lock();
+        if kept.len() < REPLIES_KEPT {
+            kept.insert(query, reply.clone());
+        }
+        Ok(reply)
+    }
+
+    async fn ask(&self, request: &Request) -> Relayed {
+        self.relay(Method::POST, QUERY, request.encode().into()).await
+    }
+
+    async fn relay(&self, method: Method, path: &str, body: Bytes) -> Relayed {
+        let unreachable = |error: reqwest::Error| (StatusCode::BAD_GATEWAY, error.to_string().into());
+        let request = self.http.request(method, format!("{}{path}", self.honest_url)).body(body);
+        let response = request.send().await.map_err(unreachable)?;
+        let (status, body) = (response.status(), response.bytes().await.map_err(unreachable)?);
+        if status.is_success() { Ok(body) } else { Err((status, body)) }
+    }
+}
+
+fn trickle(reply: Bytes) -> Response {
+    let length = [(CONTENT_LENGTH, reply.len())];
+    let drops = stream::iter(reply).then(|byte| async move {
+        sleep(TRICKLE_GAP).await;
+        Ok::<_, Infallible>(vec![byte])
+    });
+    (length, Body::from_stream(drops)).into_response()
+}
+
+/// It names no length, which would give it away at once.
+fn endless() -> Response {
+    Body::from_stream(stream::repeat(Ok::<_, Infallible>(Bytes::from_static(&[0; 16 << 10])))).into_response()
+}
