@@ -63,7 +63,15 @@ impl Choice {
         let ranked = self.standings.iter().enumerate().filter_map(|(server, standing)| {
             let Standing { pace, avoided_until, .. } = *standing;
             let (slowness, is_other) = (pace.unwrap_or_default().max(fast_enough), self.favourite != Some(server));
-            Some((tries(server)?, avoided_until.max(now), slowness, is_other, avoided_until, self.random.u32(..), server))
+            Some((
+                tries(server)?,
+                avoided_until.max(now),
+                slowness,
+                is_other,
+                avoided_until,
+                self.random.u32(..),
+                server,
+            ))
         });
         let (.., server) = ranked.min()?;
         self.favourite.get_or_insert(server);

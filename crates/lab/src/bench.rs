@@ -145,7 +145,8 @@ fn run(
 ) -> Result<(Report, Usage), BenchError> {
     let (runtime, ledger) = (Runtime::new()?, Arc::new(ledger));
     let Setting { liars, dead, bad_after_seconds, phones, binary } = &load.setting;
-    let pid = |&server| pids.get(server).and_then(|&pid: &u32| Pid::from_raw(pid as i32)).ok_or(BenchError::NotHere(server));
+    let pid =
+        |&server| pids.get(server).and_then(|&pid: &u32| Pid::from_raw(pid as i32)).ok_or(BenchError::NotHere(server));
     let doomed = dead.iter().map(pid).collect::<Result<Vec<_>, _>>()?;
     let bad_from = Instant::now() + Duration::from_secs(*bad_after_seconds).min(load.window().end);
     let liars = runtime.block_on(Liars::start(network, liars, bad_from, None))?;

@@ -20,7 +20,8 @@ use std::{
 };
 
 const MEMORY_KIB: u32 = 64 << 10;
-const DUTY: [(Signal, Duration); 2] = [(Signal::CONT, Duration::from_millis(1)), (Signal::STOP, Duration::from_millis(3))];
+const DUTY: [(Signal, Duration); 2] =
+    [(Signal::CONT, Duration::from_millis(1)), (Signal::STOP, Duration::from_millis(3))];
 
 /// Stops and wakes its processes, for as long as it or one of them lasts.
 #[derive(Clone)]

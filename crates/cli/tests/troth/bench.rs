@@ -9,7 +9,14 @@ use troth_lab::{
 };
 
 fn load(rows_per_s: u64) -> Load {
-    Load { classes: Class::ALL.into(), queries_per_s: 100, rows_per_s, warm_up_seconds: 0, seconds: 2, setting: Setting::default() }
+    Load {
+        classes: Class::ALL.into(),
+        queries_per_s: 100,
+        rows_per_s,
+        warm_up_seconds: 0,
+        seconds: 2,
+        setting: Setting::default(),
+    }
 }
 
 #[test]

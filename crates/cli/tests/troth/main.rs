@@ -9,4 +9,5 @@ mod harness;
 mod liars;
 mod rejoining;
 mod sandbox;
+mod surrounded;
 mod writes;

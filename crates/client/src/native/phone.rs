@@ -8,7 +8,10 @@ use crate::{
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use std::{
     path::Path,
-    sync::{Arc, Mutex, MutexGuard, atomic::{AtomicUsize, Ordering}},
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicUsize, Ordering},
+    },
     time::SystemTime,
 };
 use tokio::time::Instant;
@@ -128,7 +131,9 @@ impl Phone {
                 Step::Wait { call, until } => (call, self.started + until),
             };
             if let Some(call) = call {
-                calls.push(async { Event::Returned { server: call.server, result: self.servers.call(call, &heard).await } });
+                calls.push(async {
+                    Event::Returned { server: call.server, result: self.servers.call(call, &heard).await }
+                });
             }
             event = if calls.is_empty() {
                 tokio::time::sleep_until(until).await;

@@ -3,13 +3,24 @@
 use crate::{Call, Certifier, Delivery, Fault};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
-use hyper::{Request, StatusCode, Uri, body::{Body, Incoming}, http::response::Parts};
+use hyper::{
+    Request, StatusCode, Uri,
+    body::{Body, Incoming},
+    http::response::Parts,
+};
 use hyper_util::{
     client::legacy::{self, connect::HttpConnector},
     rt::{TokioExecutor, TokioTimer},
 };
 use serde::Deserialize;
-use std::{error::Error, sync::{Arc, atomic::{AtomicUsize, Ordering}}, time::Duration};
+use std::{
+    error::Error,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
 use troth_model::{Catalogue, Height, Network, Reply};
 use troth_verify::Rejection;
 

@@ -1,9 +1,9 @@
 //! Whom a client asks, and when it stops.
 
 use super::stage::*;
-use crate::{Client, Error, Fault, Limits, Outcome};
+use crate::{Client, Errand, Error, Event, Fault, Limits, Now, Outcome, Step};
 use std::{collections::BTreeSet, time::Duration};
-use troth_model::{SecretKey, SignedTransaction, Submission, Timestamp, system};
+use troth_model::{Query, SecretKey, SignedTransaction, Submission, Timestamp, system};
 
 /// One of each way to be useless.
 fn bad(stage: &Stage, kind: usize) -> Response {
@@ -113,4 +113,77 @@ fn a_write_is_unknown_until_its_absence_is_proven_after_its_expiry() {
 
     let (signed, Outcome::Expired(warrant)) = swallowed(Duration::from_secs(70)) else { panic!("it has expired") };
     assert!(warrant.header.header().time > signed.id().expiry);
+}
+
+const MS: Duration = Duration::from_millis(1);
+
+#[test]
+fn a_phone_leaves_a_slow_server_but_not_one_that_is_fast_enough() {
+    let stage = Stage::new();
+    for (first_takes, stays) in [(90 * MS, true), (140 * MS, false)] {
+        let mut client = stage.client(SERVERS, 0);
+        client.prefer(0);
+        let mut ask = || {
+            let takes = |server| if server == 0 { first_takes } else { 60 * MS };
+            run(&mut client, short_query(), |call, _| (takes(call.server), stage.honest(1).1))
+        };
+        let last = (0..5).map(|_| ask()).last().unwrap();
+        assert_eq!((last.asked.len(), last.asked[0] == 0), (1, stays));
+    }
+}
+
+#[test]
+fn servers_that_are_all_late_or_all_busy_get_few_spare_calls() {
+    let stage = Stage::new();
+    let mut client = stage.client(SERVERS, 0);
+    let calls: usize =
+        (0..4).map(|_| run(&mut client, query(), |_, _| (1400 * MS, stage.honest(1).1)).asked.len()).sum();
+    assert_eq!(calls, 4 + 2);
+
+    let mut calls_at = Vec::new();
+    run(&mut stage.client(SERVERS, 0), query(), |_, now| {
+        calls_at.push(now.steady);
+        failing(Fault::refusal(429, "busy"))
+    });
+    assert_eq!(calls_at[..4], [Duration::ZERO, 50 * MS, 100 * MS, 1600 * MS]);
+    assert!(calls_at.len() < 20, "{calls_at:?}");
+}
+
+/// When a second server is asked, if the first sends `bytes` every 50 ms.
+fn second_call_at(query: Query, bytes: usize) -> Duration {
+    let mut client = Stage::new().client(SERVERS, 0);
+    let mut errand = Errand::new(query, &client, now(Duration::ZERO));
+    let mut calls = (0..).map(|tick| tick * 50 * MS).filter(|&clock| {
+        let step = errand.step(&mut client, now(clock), Event::Wake);
+        errand.hear(bytes);
+        matches!(step, Step::Wait { call: Some(_), .. })
+    });
+    calls.nth(1).unwrap()
+}
+
+#[test]
+fn only_a_long_reply_that_keeps_arriving_is_not_late() {
+    let late = second_call_at(query(), 0);
+    assert!(late < 300 * MS);
+    assert_eq!(second_call_at(query(), 100), late, "a trickle");
+    assert_eq!(second_call_at(short_query(), 50_000), late, "more than was asked for");
+    assert_eq!(second_call_at(query(), 50_000), Limits::default().timeout / 2);
+}
+
+#[test]
+fn a_restarted_phone_avoids_a_liar_for_what_is_left_of_the_while() {
+    let stage = Stage::new();
+    let mut client = stage.client(SERVERS, 0);
+    client.prefer(4);
+    let ran =
+        run(&mut client, query(), |call, _| if call.server == 4 { forged(stage.honest(1)) } else { stage.honest(1) });
+    let (favourite, stored) = (ran.result.unwrap().warrant.server, client.experience(now(ran.took)));
+
+    let order = |minutes: u32, seed| {
+        let mut restarted = stage.client(SERVERS, seed);
+        restarted.recall_experience(&stored, Now { steady: Duration::ZERO, ..now(minutes * 60_000 * MS) });
+        run(&mut restarted, query(), |_, _| failing(Fault::refusal(400, "no"))).asked
+    };
+    assert!((0..20).map(|seed| order(9, seed)).all(|asked| asked[0] == favourite && asked[SERVERS - 1] == 4));
+    assert!((0..20).map(|seed| order(11, seed)).any(|asked| asked[SERVERS - 1] != 4));
 }

@@ -112,6 +112,12 @@ pub fn query() -> Query {
     Query { as_of: Moment::Now, scans: vec![Scan { rows, ..Scan::new(system::keys::TABLE, Condition::TRUE) }] }
 }
 
+pub fn short_query() -> Query {
+    let mut query = query();
+    query.scans[0].rows = Some(Rows { order: Order(Vec::new()), limit: Some(100) });
+    query
+}
+
 pub fn now(steady: Duration) -> Now {
     Now { wall: START.after(steady), steady }
 }
