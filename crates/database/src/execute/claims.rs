@@ -7,8 +7,8 @@ use crate::{
 };
 use std::collections::{BTreeMap, btree_map::Entry};
 use troth_model::{
-    Balance, Cell, Claim, Comparison, Condition, Era, Figure, Guard, Measure, RuleKind, Scalar, Table, TableId, Tally,
-    Value, row,
+    Balance, Cell, Claim, ColumnId, Comparison, Condition, Era, Figure, Guard, Measure, RuleKind, Scalar, Table,
+    TableId, Tally, Value, row,
 };
 
 pub fn check_guard(tables: &mut Tables, Guard { figures, claim }: &Guard) -> Result<(), Failure> {
@@ -26,9 +26,15 @@ pub fn check_guard(tables: &mut Tables, Guard { figures, claim }: &Guard) -> Res
 /// So a hot fund costs no more than a quiet one, and no trie has to be brought up to date in the middle of the block.
 #[derive(Default)]
 pub struct Balances {
-    committed: BTreeMap<GroupName, Vec<i128>>,
-    /// What the current transaction has added to each figure.
-    changes: BTreeMap<GroupName, Vec<i128>>,
+    committed: BTreeMap<GroupName, Figures>,
+    /// What the current transaction has added.
+    changes: BTreeMap<GroupName, Figures>,
+}
+
+struct Figures {
+    values: Vec<i128>,
+    /// Beyond those of the parent state, which are counted only if the group may have none left.
+    rows_added: i128,
 }
 
 /// A table, the number of one of its rules, and the values that the rule groups by.
@@ -40,8 +46,10 @@ impl Balances {
         for (number, rule) in table.rules.iter().enumerate() {
             let RuleKind::Balance(Balance { group_by, figures, .. }) = &rule.kind else { continue };
             let group = group_by.iter().map(|&column| row::cell(row, column).to_value()).collect();
-            let changes = self.changes.entry((id, number, group)).or_insert_with(|| vec![0; figures.len()]);
-            changes.iter_mut().zip(figures).for_each(|(change, figure)| *change += sign * share(figure, row));
+            let none = || Figures { values: vec![0; figures.len()], rows_added: 0 };
+            let Figures { values, rows_added } = self.changes.entry((id, number, group)).or_insert_with(none);
+            values.iter_mut().zip(figures).for_each(|(value, figure)| *value += sign * share(figure, row));
+            *rows_added += sign;
         }
     }
 
@@ -52,16 +60,24 @@ impl Balances {
     /// Checks every group that the transaction touched. Only if all hold are its changes kept.
     pub fn settle(&mut self, parent: &State, work: &mut Work) -> Result<(), Failure> {
         let mut changed = std::mem::take(&mut self.changes);
-        for (name @ (id, number, group), figures) in &mut changed {
+        for (name @ (id, number, group), Figures { values, rows_added }) in &mut changed {
             let table = &parent.catalogue().tables()[usize::from(id.0)];
             let rule = &table.rules[*number];
             let RuleKind::Balance(balance) = &rule.kind else { unreachable!("only balances are noted") };
+            let mut add_up = |figure: &Figure| add_up(parent, *id, &balance.group_by, group, figure, work);
             let before = match self.committed.entry(name.clone()) {
                 Entry::Occupied(known) => known.into_mut(),
-                Entry::Vacant(place) => place.insert(add_up(parent, *id, balance, group, work)?),
+                Entry::Vacant(place) => {
+                    let values = balance.figures.iter().map(&mut add_up).collect::<Result<_, _>>()?;
+                    place.insert(Figures { values, rows_added: 0 })
+                }
             };
-            figures.iter_mut().zip(before).for_each(|(figure, before)| *figure += *before);
-            if let Err(why) = check(&balance.claim, &figures.iter().copied().map(Scalar::Int).collect::<Vec<_>>()) {
+            values.iter_mut().zip(&before.values).for_each(|(value, before)| *value += before);
+            *rows_added += before.rows_added;
+            // A group that has lost its last row is no group. Otherwise one whose shares must make 100 could never go.
+            if let Err(why) = check(&balance.claim, &Vec::from_iter(values.iter().copied().map(Scalar::Int)))
+                && (*rows_added > 0 || add_up(&Figure { condition: Condition::TRUE, measure: None })? + *rows_added > 0)
+            {
                 let mut like = row::Cells::from_elem(Cell::Null, table.columns.len());
                 balance.group_by.iter().zip(group).for_each(|(column, value)| like[column.index()] = value.cell());
                 let group = rules::describe(table, &balance.group_by, &like);
@@ -86,27 +102,21 @@ fn share(figure: &Figure, row: &[Cell]) -> i128 {
 fn add_up(
     state: &State,
     table: TableId,
-    balance: &Balance,
+    group_by: &[ColumnId],
     group: &[Value],
+    figure: &Figure,
     work: &mut Work,
-) -> Result<Vec<i128>, Failure> {
+) -> Result<i128, Failure> {
     let pin = |(&column, value): (_, &Value)| match value {
         Value::Null => Condition::IsNull(column),
         value => Condition::equal(column, value.clone()),
     };
-    let add_up = |figure: &Figure| {
-        let condition =
-            Condition::And(balance.group_by.iter().zip(group).map(pin).chain([figure.condition.clone()]).collect());
-        let figure = Figure { condition, measure: figure.measure };
-        let position = state.0.schema.position(
-            table,
-            choose::index_to_search(state, table, Era::Live, Sought::Figure(&figure)),
-            Era::Live,
-        );
-        let tally = Search { walk: state.walk(position), top: state.0.roots[position].node(), work }.figure(&figure)?;
-        Ok(if let Scalar::Int(n) = scalar(&tally) { n } else { 0 })
-    };
-    balance.figures.iter().map(add_up).collect()
+    let condition = Condition::And(group_by.iter().zip(group).map(pin).chain([figure.condition.clone()]).collect());
+    let figure = Figure { condition, measure: figure.measure };
+    let index = choose::index_to_search(state, table, Era::Live, Sought::Figure(&figure));
+    let position = state.0.schema.position(table, index, Era::Live);
+    let tally = Search { walk: state.walk(position), top: state.0.roots[position].node(), work }.figure(&figure)?;
+    Ok(if let Scalar::Int(n) = scalar(&tally) { n } else { 0 })
 }
 
 fn scalar(tally: &Tally) -> Scalar<'_> {
