@@ -6,6 +6,7 @@ mod bench;
 mod demo;
 mod faults;
 mod harness;
+mod isolation;
 mod liars;
 mod rejoining;
 mod sandbox;

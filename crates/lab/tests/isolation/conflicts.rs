@@ -1,0 +1,106 @@
+//! Where a read ends: which writes abort it, and which do not.
+
+use crate::story;
+
+const SCHEMA: &str = "
+    CREATE TABLE bins (id BIGINT PRIMARY KEY, name TEXT);
+    CREATE TABLE parts (id BIGINT PRIMARY KEY, bin BIGINT, weight BIGINT);
+    CREATE INDEX ON parts (bin, weight);";
+
+/// For each of `writes`, the reader goes first and commits last.
+fn after(reader: &str, ending: &str, writes: &[&str]) {
+    for write in writes {
+        let story = format!(
+            "
+            writer: INSERT INTO bins VALUES (1, 'one'), (2, 'two')                              => committed
+            writer: INSERT INTO parts VALUES (1, 1, 10), (2, 1, 20), (3, 1, 30), (4, 2, 40), (5, 9, 50) => committed
+            reader: BEGIN; {reader}
+            writer: {} => committed
+            reader: COMMIT => {ending}",
+            write.replace(';', " => committed\nwriter:")
+        );
+        story::tell(SCHEMA, &story);
+    }
+}
+
+#[test]
+fn a_row_that_enters_or_leaves_a_total_is_a_conflict() {
+    let reader = "SELECT sum(weight) FROM parts WHERE bin = 1 AND weight >= 20 => (50)";
+    after(
+        reader,
+        "aborted by writer",
+        &[
+            "INSERT INTO parts VALUES (6, 1, 20)",
+            "DELETE FROM parts WHERE id = 2",
+            "UPDATE parts SET bin = 1 WHERE id = 4",
+            "UPDATE parts SET bin = NULL WHERE id = 3",
+            "INSERT INTO parts VALUES (6, 1, 20); DELETE FROM parts WHERE id = 6",
+            "UPDATE parts SET weight = 0 WHERE id = 2; UPDATE parts SET weight = 20 WHERE id = 2",
+        ],
+    );
+    after(
+        reader,
+        "committed",
+        &[
+            "INSERT INTO parts VALUES (6, 1, 19), (7, 2, 20), (8, NULL, 20), (9, 1, NULL)",
+            "UPDATE parts SET weight = 19 WHERE id = 1; DELETE FROM parts WHERE bin > 1",
+        ],
+    );
+}
+
+#[test]
+fn a_page_ends_at_its_last_row() {
+    let reader = "SELECT id FROM parts ORDER BY weight DESC LIMIT 2 OFFSET 1 => (4) (3)";
+    after(
+        reader,
+        "aborted by writer",
+        &[
+            "DELETE FROM parts WHERE id = 5",
+            "DELETE FROM parts WHERE id = 3",
+            "INSERT INTO parts VALUES (0, 1, 30)",
+            "INSERT INTO parts VALUES (6, 1, NULL)",
+        ],
+    );
+    after(reader, "committed", &["INSERT INTO parts VALUES (6, 1, 30)", "DELETE FROM parts WHERE id < 3"]);
+}
+
+#[test]
+fn a_page_that_is_not_full_has_no_end() {
+    let reader = "SELECT id FROM parts WHERE bin = 2 ORDER BY weight LIMIT 2 => (4)";
+    after(reader, "aborted by writer", &["INSERT INTO parts VALUES (6, 2, 99)"]);
+}
+
+#[test]
+fn a_join_reads_the_partners_that_it_did_not_find() {
+    let reader = "SELECT p.id, name FROM parts p JOIN bins b ON b.id = p.bin WHERE weight >= 40 => (4, two)";
+    after(reader, "aborted by writer", &["INSERT INTO bins VALUES (9, 'nine')", "DELETE FROM bins WHERE id = 2"]);
+    after(reader, "committed", &["INSERT INTO bins VALUES (8, 'eight')", "DELETE FROM bins WHERE id = 1"]);
+}
+
+#[test]
+fn a_row_that_a_reader_overwrites_counts_as_read() {
+    let reader = "SELECT name FROM bins WHERE id = 1 => (one)\nreader: UPDATE parts SET weight = 0 WHERE bin = 2";
+    after(reader, "aborted by writer", &["UPDATE parts SET weight = 41 WHERE id = 4"]);
+    after(reader, "committed", &["UPDATE parts SET weight = 11 WHERE id = 1"]);
+}
+
+#[test]
+fn a_read_of_the_history_conflicts_with_its_next_line() {
+    let reader = "SELECT id FROM parts FOR SYSTEM_TIME ALL WHERE id = 1 AND _until IS NOT NULL => nothing";
+    after(reader, "aborted by writer", &["DELETE FROM parts WHERE id = 1"]);
+    after(reader, "committed", &["DELETE FROM parts WHERE id = 2"]);
+}
+
+#[test]
+fn no_transaction_is_blamed_for_a_new_header() {
+    story::tell(
+        SCHEMA,
+        "
+        reader: BEGIN; SELECT * FROM bins => nothing
+        reader: SELECT count(*) > 0 FROM troth_headers => (true)
+        reader: INSERT INTO bins VALUES (1, 'one')
+        writer: INSERT INTO parts VALUES (1, 1, 1) => committed
+        writer: SELECT id FROM parts => (1)
+        reader: COMMIT => aborted by the network",
+    );
+}
