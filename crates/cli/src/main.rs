@@ -2,9 +2,12 @@
 
 mod bench;
 mod cluster;
+mod connect;
 mod demo;
 mod files;
+mod key;
 mod measure;
+mod outcome;
 mod serve;
 mod show;
 mod sql;
@@ -28,6 +31,10 @@ enum Command {
     Demo,
     /// Ask and write in SQL, believing only what is proven
     Sql(sql::Args),
+    /// Find out how a write ended, if that was unknown or its client died
+    Outcome(outcome::Args),
+    /// Make or show a key to sign writes with
+    Key(key::Args),
     /// Check a saved answer again, without asking any server
     Verify(verify::Args),
     /// Show what each server says of itself
@@ -46,6 +53,8 @@ fn main() -> ExitCode {
     let result = match Command::parse() {
         Command::Demo => demo::run(),
         Command::Sql(args) => sql::run(args),
+        Command::Outcome(args) => outcome::run(args),
+        Command::Key(args) => key::run(args),
         Command::Verify(args) => verify::run(args),
         Command::Status(args) => status::run(args),
         Command::Cluster(args) => cluster::run(args),

@@ -6,44 +6,33 @@ mod runner;
 mod script;
 mod shell;
 
+pub use runner::Runner;
+
 use crate::{
-    files,
+    connect, files,
     show::{Format, Report},
     verify::Archive,
 };
-use anyhow::{Context, Result};
-use runner::Runner;
+use anyhow::Result;
 use std::{
-    env,
     io::{self, BufReader, IsTerminal},
     path::PathBuf,
     process::ExitCode,
     time::Duration,
 };
-use troth_client::{Limits, Phone, Servers};
-use troth_model::ServerAddress;
+use troth_client::Limits;
 
 #[derive(clap::Args)]
 #[command(after_help = Report::EXIT_CODES)]
 pub struct Args {
-    /// The network's network.json: all that this client takes on trust
-    #[arg(long, env = "TROTH_NETWORK", value_name = "FILE")]
-    network: PathBuf,
-    /// Where this client keeps the newest header that it has seen [default: ~/.local/state/troth]
-    #[arg(long, env = "TROTH_HOME", value_name = "DIR")]
-    home: Option<PathBuf>,
-    /// A member's key, to sign writes with
+    #[command(flatten)]
+    connect: connect::Args,
+    /// The key of a member or of its staff, to sign writes with
     #[arg(long, env = "TROTH_KEY", value_name = "FILE")]
     key: Option<PathBuf>,
-    /// Ask this server in place of the network's own. May be repeated
-    #[arg(long = "server", value_name = "URL")]
-    servers: Vec<String>,
-    /// How long to try for each answer, or each page of a long one [default: 20]
-    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
-    timeout: Option<Duration>,
-    /// Refuse a header that is older than this [default: 10]
-    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
-    max_age: Option<Duration>,
+    /// No block may include a write later than this [default: 5 less than the timeout, and at least 10]
+    #[arg(long, value_name = "SECONDS", value_parser = life)]
+    expire: Option<Duration>,
     #[arg(long, value_enum, default_value_t)]
     format: Format,
     /// Run these statements. With neither this nor --file, they are read from stdin
@@ -61,14 +50,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let mut network = files::network(&args.network)?;
-    if !args.servers.is_empty() {
-        network.servers = args.servers.into_iter().map(|url| ServerAddress { url }).collect();
-    }
-    let usual = Limits::default();
-    let (timeout, max_age) = (args.timeout.unwrap_or(usual.timeout), args.max_age.unwrap_or(usual.max_age));
-    let home = args.home.or_else(usual_home).context("there is no home folder to be found; give one with --home")?;
-    let phone = Phone::new(&Servers::new(&network)?, Limits { timeout, max_age, ..usual }).with_home(&home)?;
+    let (network, home) = (args.connect.network()?, args.connect.home()?);
+    let phone = args.connect.phone(Limits { life: args.expire, ..Limits::default() })?;
 
     let mut runner = Runner::new(phone, args.format)?;
     runner.key = args.key.as_deref().map(files::key).transpose()?;
@@ -83,12 +66,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
 }
 
-fn usual_home() -> Option<PathBuf> {
-    let state = env::var_os("XDG_STATE_HOME").filter(|dir| !dir.is_empty()).map(PathBuf::from);
-    Some(state.or_else(|| Some(env::home_dir()?.join(".local/state")))?.join("troth"))
-}
-
-fn seconds(text: &str) -> Result<Duration, &'static str> {
-    let seconds = text.parse().ok().filter(|seconds| (0.001..=1e10).contains(seconds));
-    seconds.map(Duration::from_secs_f64).ok_or("write a number of seconds above 0, such as 10 or 0.5")
+fn life(text: &str) -> Result<Duration, String> {
+    let life = Some(connect::seconds(text)?).filter(|life| *life <= Limits::LIFE_MAX);
+    life.ok_or_else(|| format!("the most is {}", Limits::LIFE_MAX.as_secs()))
 }

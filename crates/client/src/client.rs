@@ -5,8 +5,10 @@ use std::{sync::Arc, time::Duration};
 use troth_model::{Catalogue, Height, Reply, SecretKey, SignedTransaction, Timestamp, Transaction};
 use troth_verify::{Certified, Rejection, Verified};
 
-/// Long enough to outlast a few faulty leaders, and short enough that a lost write is soon proven to be lost.
-const TRANSACTION_LIFE: Duration = Duration::from_secs(60);
+/// The usual life of a transaction ends this long before the timeout, which leaves time to prove that it expired.
+const TIME_TO_PROVE_EXPIRY: Duration = Duration::from_secs(5);
+/// But it is long enough to outlast a few faulty leaders.
+const USUAL_LIFE_MIN: Duration = Duration::from_secs(10);
 
 /// The state of one phone. Any number of [`crate::Errand`]s may be under way on it.
 #[derive(Debug)]
@@ -27,6 +29,8 @@ pub struct Limits {
     pub patience: Duration,
     /// How long to wait for a receipt, which has to wait for a block.
     pub write_patience: Duration,
+    /// How long after its signing a block may include a transaction. `None` fits that to the timeout.
+    pub life: Option<Duration>,
 }
 
 /// A reading of the phone's clocks.
@@ -45,7 +49,18 @@ impl Default for Limits {
             max_age: Duration::from_secs(10),
             patience: Duration::from_millis(100),
             write_patience: Duration::from_secs(2),
+            life: None,
         }
+    }
+}
+
+impl Limits {
+    /// Short of what servers allow, since their newest block is dated a little before now.
+    pub const LIFE_MAX: Duration = Transaction::LIFE_MAX.saturating_sub(Duration::from_secs(600));
+
+    pub fn life(&self) -> Duration {
+        let usual = self.timeout.saturating_sub(TIME_TO_PROVE_EXPIRY).max(USUAL_LIFE_MIN);
+        self.life.unwrap_or(usual).min(Self::LIFE_MAX)
     }
 }
 
@@ -95,7 +110,7 @@ impl Client {
         // A phone whose clock is slow would otherwise sign what has already expired.
         let latest = self.memory.newest.as_ref().map_or(now.wall, |newest| newest.header().time.max(now.wall));
         let transaction =
-            Transaction { signer: key.public(), salt, expiry: latest.after(TRANSACTION_LIFE), reads, statements };
+            Transaction { signer: key.public(), salt, expiry: latest.after(self.limits.life()), reads, statements };
         let signed = transaction.sign(self.certifier.trust().id(), key);
         match signed.bytes().len() {
             bytes if bytes > SignedTransaction::BYTES_MAX => Err(TooLarge { bytes }),

@@ -24,6 +24,8 @@ pub struct Errand<Q> {
     tempo: Tempo,
     /// One for each server asked so far, in the order of their latest calls.
     attempts: Vec<Attempt>,
+    /// It ends once this many servers have lied, or refused for good.
+    refusals_max: usize,
 }
 
 #[derive(Debug)]
@@ -84,12 +86,18 @@ impl Call {
 impl<Q: Question> Errand<Q> {
     pub fn new(question: Q, client: &Client, now: Now) -> Self {
         let tempo = Tempo::new(question.expected(client.memory().catalogue()), client.limits.timeout, now.steady);
-        Self { question, tempo, attempts: Vec::new() }
+        Self { question, tempo, attempts: Vec::new(), refusals_max: client.choice.servers() }
     }
 
     /// Before each step, say how many bytes of replies have arrived since the last, whole or not.
     pub fn hear(&mut self, bytes: usize) {
         self.tempo.hear(bytes);
+    }
+
+    /// Ends it with [`Error::Refused`] once so many servers have refused, though one of the others might not.
+    #[must_use]
+    pub fn until_refused_by(self, servers: usize) -> Self {
+        Self { refusals_max: self.refusals_max.min(servers), ..self }
     }
 
     pub fn step(&mut self, client: &mut Client, now: Now, event: Event) -> Step<Q::Answer> {
@@ -103,7 +111,7 @@ impl<Q: Question> Errand<Q> {
         let given_up = self.attempts.iter().filter(|attempt| attempt.state == State::GivenUp).count();
         if let Some(fork) = &client.memory().fork {
             Step::Done(Err(fork.clone().into()))
-        } else if given_up == client.choice.servers() {
+        } else if given_up >= self.refusals_max {
             Step::Done(Err(Error::Refused(Failures(self.failures(client, now)))))
         } else if now.steady >= self.tempo.deadline {
             Step::Done(Err(Error::Timeout(Failures(self.failures(client, now)))))

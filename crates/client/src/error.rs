@@ -1,7 +1,7 @@
 //! What went wrong, and whose fault it is. A server that lags is not a liar.
 
 use std::{fmt, time::Duration};
-use troth_model::{Height, Reply};
+use troth_model::{Height, PublicKey, Reply};
 use troth_verify::{AnswerError, Certified, Rejection};
 
 /// Why there is no answer.
@@ -18,6 +18,12 @@ pub enum Error {
     /// The replies were true, and the fault lies in the query.
     #[error(transparent)]
     Answer(#[from] AnswerError),
+    /// It is no outcome yet: a block could include the transaction if the key were granted before it expires.
+    #[error(
+        "it is proven that no member has the key {key} at height {height}: it was revoked or never granted, so servers \
+         refuse what it signs; sign with another, or have a member GRANT it"
+    )]
+    UnknownKey { key: PublicKey, height: Height },
     /// What was seen could not be read or stored, so no answer may be handed over.
     #[error("{0}")]
     Home(String),
@@ -99,7 +105,7 @@ impl Error {
     pub fn failures(&self) -> &[Failure] {
         match self {
             Self::Timeout(failures) | Self::Refused(failures) => &failures.0,
-            Self::Fork(_) | Self::Answer(_) | Self::Home(_) => &[],
+            Self::Fork(_) | Self::Answer(_) | Self::UnknownKey { .. } | Self::Home(_) => &[],
         }
     }
 }

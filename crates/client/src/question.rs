@@ -1,7 +1,9 @@
 //! The two things that a phone asks: "what does this query find?" and "how did this transaction end?"
 
 use crate::{Accepted, Error, Expected, Fault, Warrant};
-use troth_model::{Catalogue, Ending, Hash, Height, Query, Receipt, Request, SignedTransaction, Submission};
+use troth_model::{
+    Catalogue, Ending, Hash, Height, Query, Receipt, Request, SignedTransaction, Submission, TransactionId,
+};
 use troth_verify::{Certified, Findings, Rejection, Verified};
 
 /// What an [`crate::Errand`] carries.
@@ -76,6 +78,36 @@ impl Question for Query {
     }
 }
 
+impl Question for TransactionId {
+    type Answer = Option<Receipt>;
+
+    const PATH: &str = Query::PATH;
+
+    fn encode(&self, floor: Height, catalogue: Hash) -> Vec<u8> {
+        Receipt::query(*self).encode(floor, catalogue)
+    }
+
+    fn expected(&self, _: &Catalogue) -> Expected {
+        Expected::Short
+    }
+
+    fn check(
+        &self,
+        header: &Certified,
+        catalogue: &Catalogue,
+        proofs: &[u8],
+    ) -> Result<Verified<Option<Receipt>>, Rejection> {
+        troth_verify::receipt(*self, header, catalogue, proofs)
+    }
+
+    /// Headers' times only rise, so once one is dated after the expiry, "not yet" has become "never".
+    fn settle(&self, receipt: &Verified<Option<Receipt>>) -> Result<Height, Fault> {
+        let header = receipt.header().header();
+        if receipt.is_some() || header.time > self.expiry { Ok(header.height) } else { Err(Fault::Pending) }
+    }
+}
+
+/// The same question, with the transaction itself for a server that lacks it.
 impl Question for SignedTransaction {
     type Answer = Option<Receipt>;
 
@@ -96,13 +128,11 @@ impl Question for SignedTransaction {
         catalogue: &Catalogue,
         proofs: &[u8],
     ) -> Result<Verified<Option<Receipt>>, Rejection> {
-        troth_verify::receipt(self.id(), header, catalogue, proofs)
+        self.id().check(header, catalogue, proofs)
     }
 
-    /// Headers' times only rise, so once one is dated after the expiry, "not yet" has become "never".
     fn settle(&self, receipt: &Verified<Option<Receipt>>) -> Result<Height, Fault> {
-        let header = receipt.header().header();
-        if receipt.is_some() || header.time > self.id().expiry { Ok(header.height) } else { Err(Fault::Pending) }
+        self.id().settle(receipt)
     }
 }
 

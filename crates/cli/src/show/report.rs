@@ -130,11 +130,9 @@ Exit codes, of which the highest counts:
             Self::Expired { id } => {
                 format!("no block includes transaction {id}, and none ever can; it is safe to redo")
             }
-            Self::Unknown { id, reason } => format!(
-                "{reason}\nIt may have committed, or may yet. Before you redo it, look for its receipt:\n  \
-                 SELECT ending FROM troth_receipts WHERE expiry_ms = {} AND id = '\\x{}';",
-                id.expiry.0, id.hash
-            ),
+            Self::Unknown { id, reason } => {
+                format!("{reason}\nIts ending is not proven. Before you redo it, ask again:\n  troth outcome {id}")
+            }
             Self::Cancelled => "no rows are shown, since they might not be all".into(),
             Self::Invalid { reason, excerpt: Some(excerpt) } => format!("{reason}\n{excerpt}"),
             Self::Invalid { reason, .. } | Self::Refused { reason } | Self::Timeout { reason } => reason,

@@ -57,7 +57,9 @@ fn rule(rule: &Rule, table: &Table, catalogue: &Catalogue) -> String {
         RuleKind::OwnedBy(column) => format!("a member writes only rows whose {} is its own", names(table, &[*column])),
         RuleKind::Check(_) => "a CHECK on each row".into(),
         RuleKind::Unique(columns) => format!("UNIQUE ({})", names(table, columns)),
-        RuleKind::Balance(balance) => format!("CHECK over the sums of each ({})", names(table, &balance.group_by)),
+        RuleKind::Balance(balance) => {
+            format!("FOR EACH ({}), a CHECK on its counts and sums", names(table, &balance.group_by))
+        }
         RuleKind::References { columns, parent, parent_columns } => {
             let parent = &catalogue.tables()[usize::from(parent.0)];
             format!(

@@ -1,18 +1,18 @@
 //! Runs one statement after another on a phone.
 
 use crate::{
-    show::{self, Format, Report, Sheet},
+    show::{self, Format, Report, Sheet, Style},
     verify::Archive,
 };
 use anyhow::{Context, Result};
 use futures_util::future::OptionFuture;
-use std::{cell::RefCell, sync::Arc};
+use std::{cell::RefCell, io, sync::Arc};
 use tokio::{
     runtime::Runtime,
     signal::unix::{Signal, SignalKind, signal},
 };
 use troth_client::{Action, Error, Intent, Invalid, Outcome, Phone, Reading, Session, Warrant};
-use troth_model::{Catalogue, Datum, Hash, Height, SecretKey};
+use troth_model::{Catalogue, Datum, Hash, Height, SecretKey, TransactionId};
 
 const NO_ROOM: &str = "cannot hold the rows in a temporary file; set TMPDIR to a folder with room";
 
@@ -63,6 +63,18 @@ impl Runner {
         }
     }
 
+    /// A transaction stays outstanding until its proven outcome has been printed, so that no crash can lose that.
+    pub fn print(&self, report: Report, style: Style) -> io::Result<()> {
+        let settled = match &report {
+            Report::Included { receipt, .. } => Some(receipt.id),
+            Report::Expired { id } => Some(*id),
+            _ => None,
+        };
+        report.print(self.format, style)?;
+        settled.into_iter().for_each(|id| self.phone.forget(id));
+        Ok(())
+    }
+
     /// Stands in for a statement that could not be read.
     pub fn refuse(&mut self, reason: &str) -> Report {
         self.session.spoil();
@@ -108,14 +120,22 @@ impl Runner {
             Ok(signed) => signed,
             Err(too_large) => return Report::invalid(too_large),
         };
-        match self.wait(self.phone.submit(&signed)) {
+        match self.phone.keep(&signed) {
+            Ok(()) => self.settle(signed.id()),
+            Err(error) => Report::invalid(format!("nothing was sent: {error}")),
+        }
+    }
+
+    /// Sends the transaction if the home keeps it, and reports how it ended.
+    pub fn settle(&self, id: TransactionId) -> Report {
+        match self.wait(self.phone.settle(id)) {
             Some(Outcome::Included { receipt, warrant }) => {
                 let block = (self.format == Format::Json).then(|| self.block(receipt.version.height(), &warrant));
                 Report::Included { receipt, warrant, block: block.flatten() }
             }
-            Some(Outcome::Expired(_)) => Report::Expired { id: signed.id() },
-            Some(Outcome::Unknown(error)) => Report::Unknown { id: signed.id(), reason: error.to_string() },
-            None => Report::Unknown { id: signed.id(), reason: "cancelled after it was sent".into() },
+            Some(Outcome::Expired(_)) => Report::Expired { id },
+            Some(Outcome::Unknown(error)) => Report::Unknown { id, reason: error.to_string() },
+            None => Report::Unknown { id, reason: "cancelled after it was sent".into() },
         }
     }
 

@@ -36,7 +36,7 @@ pub fn run(mut runner: Runner, mut input: impl BufRead) -> Result<ExitCode> {
                 *reason = format!("in the statement that starts on line {first}: {reason}");
             }
             exit_code = exit_code.max(report.exit_code());
-            report.print(runner.format, Style::default())?;
+            runner.print(report, Style::default())?;
         }
         if is_over {
             break;

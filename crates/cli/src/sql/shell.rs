@@ -18,7 +18,7 @@ const HELP: &str = r"Statements end with a semicolon. Tab completes names, and C
 
   SELECT ...           ask, and check the proof
   EXPLAIN SELECT ...   show which index answered, and what the proof was made of
-  INSERT, UPDATE, DELETE, BEGIN, COMMIT, ROLLBACK
+  INSERT, UPDATE, DELETE, ASSERT, GRANT KEY, REVOKE KEY, BEGIN, COMMIT, ROLLBACK
                        write, signing with --key
 
   \d TABLE   a table's columns, indexes and rules
@@ -111,7 +111,7 @@ impl Shell {
         let started = Instant::now();
         let report = self.runner.run(statement)?;
         let took = started.elapsed();
-        report.print(self.runner.format, self.style)?;
+        self.runner.print(report, self.style)?;
         if self.is_timing {
             writeln!(io::stdout(), "Time: {:.1} ms", took.as_secs_f64() * 1000.0)?;
         }

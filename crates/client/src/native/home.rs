@@ -1,5 +1,6 @@
-//! A client's [`Memory`], kept in a folder that several processes may share.
+//! A client's [`Memory`] and its [`Outbox`], kept in a folder that several processes may share.
 
+use super::outbox::Outbox;
 use crate::{Certifier, Client, Error, Memory};
 use std::{
     fs::{self, File},
@@ -14,13 +15,14 @@ pub(super) struct Home {
     /// Named after the network, so that one home serves many.
     file: PathBuf,
     certifier: Arc<Certifier>,
+    pub outbox: Outbox,
 }
 
 impl Home {
     pub fn open(dir: &Path, certifier: Arc<Certifier>) -> Result<Self, Error> {
-        let home = Self { dir: dir.into(), file: dir.join(format!("{}.seen", certifier.trust().id())), certifier };
-        fs::create_dir_all(dir).map_err(|error| home.unusable(error))?;
-        Ok(home)
+        let network = certifier.trust().id();
+        let outbox = Outbox::open(dir, network).map_err(|error| unusable(dir, error))?;
+        Ok(Self { dir: dir.into(), file: dir.join(format!("{network}.seen")), certifier, outbox })
     }
 
     /// Runs `act` on a client that knows all that the home does, and stores what it learnt before returning.
@@ -64,8 +66,12 @@ impl Home {
         File::open(&self.dir)?.sync_all()
     }
 
-    fn unusable(&self, error: io::Error) -> Error {
-        let dir = self.dir.display();
-        Error::Home(format!("cannot keep what this client has seen in {dir}: {error}; mend that, or use another home"))
+    pub fn unusable(&self, error: io::Error) -> Error {
+        unusable(&self.dir, error)
     }
+}
+
+fn unusable(dir: &Path, error: io::Error) -> Error {
+    let dir = dir.display();
+    Error::Home(format!("cannot keep what this client has seen in {dir}: {error}; mend that, or use another home"))
 }

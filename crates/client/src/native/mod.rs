@@ -2,7 +2,9 @@
 
 mod diary;
 mod home;
+mod outbox;
 mod phone;
+mod sending;
 mod servers;
 mod transaction;
 

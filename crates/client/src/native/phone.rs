@@ -2,8 +2,7 @@
 
 use super::{Servers, diary::Diary, home::Home};
 use crate::{
-    Accepted, Backoff, Client, Errand, Error, Event, Intent, Limits, Now, Outcome, Question, Reading, Step, TooLarge,
-    Warrant,
+    Accepted, Backoff, Client, Errand, Error, Event, Intent, Limits, Now, Question, Reading, Step, TooLarge, Warrant,
 };
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use std::{
@@ -22,10 +21,10 @@ use troth_verify::{Findings, Verified};
 /// One light client. It is cheap to make, and its requests may overlap.
 #[derive(Debug)]
 pub struct Phone {
-    servers: Servers,
+    pub(super) servers: Servers,
     client: Mutex<Client>,
     backoff: Mutex<Backoff>,
-    home: Option<Home>,
+    pub(super) home: Option<Home>,
     diary: Option<Diary>,
     started: Instant,
 }
@@ -103,20 +102,18 @@ impl Phone {
 
     /// One reply's worth of `query`.
     pub async fn ask(&self, query: &Query) -> Result<Accepted<Verified<Findings>>, Error> {
-        self.run(query.clone()).await
+        self.run(self.errand(query.clone())).await
     }
 
     pub fn sign(&self, key: &SecretKey, intent: impl Into<Intent>) -> Result<SignedTransaction, TooLarge> {
         self.client().sign(key, intent, self.now(), rand::random())
     }
 
-    /// However often a transaction is submitted, it applies at most once.
-    pub async fn submit(&self, transaction: &SignedTransaction) -> Outcome {
-        self.run(transaction.clone()).await.into()
+    pub(super) fn errand<Q: Question>(&self, question: Q) -> Errand<Q> {
+        Errand::new(question, &self.client(), self.now())
     }
 
-    async fn run<Q: Question>(&self, question: Q) -> Result<Accepted<Verified<Q::Answer>>, Error> {
-        let mut errand = Errand::new(question, &self.client(), self.now());
+    pub(super) async fn run<Q: Question>(&self, mut errand: Errand<Q>) -> Result<Accepted<Verified<Q::Answer>>, Error> {
         let heard = AtomicUsize::new(0);
         let (mut calls, mut event) = (FuturesUnordered::new(), Event::Wake);
         loop {

@@ -91,9 +91,9 @@ fn without_an_honest_server_the_error_names_each_failure() {
 }
 
 /// Submits a transaction to servers that swallow it, and truthfully prove that it is not there.
-fn swallowed(timeout: Duration) -> (SignedTransaction, Outcome) {
+fn swallowed(timeout: Duration, life: Option<Duration>) -> (SignedTransaction, Outcome) {
     let stage = Stage::new();
-    let mut client = Client::new(stage.certifier().into(), SERVERS, Limits { timeout, ..Limits::default() }, 0);
+    let mut client = Client::new(stage.certifier().into(), SERVERS, Limits { timeout, life, ..Limits::default() }, 0);
     let signed = client.sign(&SecretKey::from_seed([7; 32]), Vec::new(), now(Duration::ZERO), [0; 16]).unwrap();
     let ran = run(&mut client, signed.clone(), |call, now| {
         assert_eq!(Submission::decode(&call.body).unwrap().transaction, signed.bytes(), "it is never signed again");
@@ -106,12 +106,15 @@ fn swallowed(timeout: Duration) -> (SignedTransaction, Outcome) {
 
 #[test]
 fn a_write_is_unknown_until_its_absence_is_proven_after_its_expiry() {
-    let (_, Outcome::Unknown(Error::Timeout(failures))) = swallowed(Duration::from_secs(59)) else {
+    let life = Some(Duration::from_secs(60));
+    let (_, Outcome::Unknown(Error::Timeout(failures))) = swallowed(Duration::from_secs(59), life) else {
         panic!("it might still have been included");
     };
     assert!(failures.0.iter().all(|failure| failure.fault == Fault::Pending));
 
-    let (signed, Outcome::Expired(warrant)) = swallowed(Duration::from_secs(70)) else { panic!("it has expired") };
+    let (signed, Outcome::Expired(warrant)) = swallowed(Duration::from_secs(70), life) else {
+        panic!("it has expired")
+    };
     assert!(warrant.header.header().time > signed.id().expiry);
 }
 
@@ -186,4 +189,10 @@ fn a_restarted_phone_avoids_a_liar_for_what_is_left_of_the_while() {
     };
     assert!((0..20).map(|seed| order(9, seed)).all(|asked| asked[0] == favourite && asked[SERVERS - 1] == 4));
     assert!((0..20).map(|seed| order(11, seed)).any(|asked| asked[SERVERS - 1] != 4));
+}
+
+#[test]
+fn with_the_usual_limits_a_lost_write_is_proven_to_have_expired() {
+    let (_, outcome) = swallowed(Limits::default().timeout, None);
+    assert!(matches!(outcome, Outcome::Expired(_)), "{outcome:?}");
 }

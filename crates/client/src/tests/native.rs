@@ -14,6 +14,7 @@ const LIMITS: Limits = Limits {
     max_age: Duration::MAX,
     patience: Duration::from_secs(60),
     write_patience: Duration::from_secs(60),
+    life: None,
 };
 
 fn http(length: usize, body: &[u8]) -> Vec<u8> {

@@ -1,0 +1,59 @@
+//! The options of every command that acts as a phone.
+
+use crate::files;
+use anyhow::{Context, Result};
+use std::{env, path::PathBuf, time::Duration};
+use troth_client::{Limits, Phone, Servers};
+use troth_model::{Network, ServerAddress};
+
+#[derive(clap::Args)]
+#[group(id = "connect")]
+pub struct Args {
+    /// The network's network.json: all that this client takes on trust
+    #[arg(long, env = "TROTH_NETWORK", value_name = "FILE")]
+    network: PathBuf,
+    /// Where this client keeps the newest header that it has seen, and writes whose outcome it has not
+    /// [default: ~/.local/state/troth]
+    #[arg(long, env = "TROTH_HOME", value_name = "DIR")]
+    home: Option<PathBuf>,
+    /// Ask this server in place of the network's own. May be repeated
+    #[arg(long = "server", value_name = "URL")]
+    servers: Vec<String>,
+    /// How long to try for each answer, or each page of a long one [default: 20]
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    timeout: Option<Duration>,
+    /// Refuse a header that is older than this [default: 10]
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    max_age: Option<Duration>,
+}
+
+impl Args {
+    pub fn network(&self) -> Result<Network> {
+        let mut network = files::network(&self.network)?;
+        if !self.servers.is_empty() {
+            network.servers = self.servers.iter().map(|url| ServerAddress { url: url.clone() }).collect();
+        }
+        Ok(network)
+    }
+
+    pub fn home(&self) -> Result<PathBuf> {
+        self.home.clone().or_else(usual_home).context("there is no home folder to be found; give one with --home")
+    }
+
+    /// `usual` has the limits that these options do not set.
+    pub fn phone(&self, usual: Limits) -> Result<Phone> {
+        let (timeout, max_age) = (self.timeout.unwrap_or(usual.timeout), self.max_age.unwrap_or(usual.max_age));
+        Ok(Phone::new(&Servers::new(&self.network()?)?, Limits { timeout, max_age, ..usual })
+            .with_home(&self.home()?)?)
+    }
+}
+
+fn usual_home() -> Option<PathBuf> {
+    let state = env::var_os("XDG_STATE_HOME").filter(|dir| !dir.is_empty()).map(PathBuf::from);
+    Some(state.or_else(|| Some(env::home_dir()?.join(".local/state")))?.join("troth"))
+}
+
+pub fn seconds(text: &str) -> Result<Duration, &'static str> {
+    let seconds = text.parse().ok().filter(|seconds| (0.001..=1e10).contains(seconds));
+    seconds.map(Duration::from_secs_f64).ok_or("write a number of seconds above 0, such as 10 or 0.5")
+}

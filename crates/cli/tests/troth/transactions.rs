@@ -1,0 +1,179 @@
+//! Transactions that read, guards, the solvency rule, and the keys of staff.
+
+use crate::harness::*;
+use serde_json::{Value, json};
+use std::{
+    io::{BufRead, BufReader, Write},
+    os::unix::fs::PermissionsExt,
+    process::{Child, ChildStdout, Stdio},
+    sync::Arc,
+};
+use troth_client::Unsent;
+use troth_lab::openhand;
+use troth_model::{Datum, Ending};
+
+/// `troth sql`, kept open and spoken to one statement at a time.
+struct Conversation(Child, BufReader<ChildStdout>);
+
+impl Conversation {
+    fn start(site: &Site) -> Self {
+        let mut process =
+            site.troth(&Site::sql_args(&[])).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        let answers = BufReader::new(process.stdout.take().unwrap());
+        Self(process, answers)
+    }
+
+    #[track_caller]
+    fn expect(&mut self, sql: &str, status: &str) -> Value {
+        writeln!(self.0.stdin.as_mut().unwrap(), "{sql};").unwrap();
+        let line: Value = serde_json::from_str(&(&mut self.1).lines().next().unwrap().unwrap()).unwrap();
+        assert_eq!(line["status"], status, "{sql}: {line}");
+        line
+    }
+}
+
+impl Drop for Conversation {
+    fn drop(&mut self) {
+        drop(self.0.wait());
+    }
+}
+
+fn donation(id: u64, amount: i64) -> String {
+    payment(id, 1, 7, amount).replace("payment", "donation")
+}
+
+#[track_caller]
+fn assert_says(line: &Value, words: &str) {
+    assert!(line["reason"].as_str().is_some_and(|reason| reason.contains(words)), "wanted {words:?} in {line}");
+}
+
+#[test]
+fn a_transaction_loses_to_a_write_in_what_it_read_and_to_no_other() {
+    let site = Site::openhand(4);
+    let mut ana = Conversation::start(&site);
+    let total = "SELECT count(*) FROM entries WHERE fund = 7";
+
+    ana.expect("BEGIN", "ok");
+    let first = ana.expect(total, "verified");
+    let winner = site.sql(&donation(1, 10)).expect("committed");
+    let second = ana.expect(total, "verified");
+    assert_eq!((&second["rows"], &second["as_of"]), (&json!([[0]]), &first["as_of"]));
+    ana.expect("UPDATE funds SET name = 'Empty' WHERE id = 7", "ok");
+    assert_says(&ana.expect("COMMIT", "aborted"), winner["id"].as_str().unwrap());
+    assert_eq!(site.rows("SELECT name FROM funds WHERE id = 7"), json!([["Wells"]]));
+
+    ana.expect("BEGIN", "ok");
+    ana.expect(total, "verified");
+    site.sql_with(&["--key", "net/keys/charity-2.key"], &payment(2, 2, 8, 10)).expect("committed");
+    ana.expect("UPDATE funds SET budget = budget + 1 WHERE id = 7", "ok");
+    assert_eq!(ana.expect("SELECT budget FROM funds ORDER BY id", "verified")["rows"], json!([[1], [0]]));
+    ana.expect("COMMIT", "committed");
+}
+
+#[test]
+fn a_transaction_that_only_reads_needs_no_key_and_its_answers_can_be_saved() {
+    let site = Site::openhand(4);
+    let script = "BEGIN; SELECT name FROM funds WHERE id = 7; SELECT count(*) FROM funds; COMMIT;";
+    assert_eq!(site.sql(script).statuses(), ["ok", "verified", "verified", "committed"]);
+
+    let options = ["--network", "net/network.json", "--format", "json"];
+    let keyless = site.run(&[&["sql", "--home", "donor", "--save", "saved", "-c", script], &options[..]].concat());
+    assert_eq!(keyless.statuses(), ["ok", "verified", "verified", "ok"]);
+    let saved = site.run(&[&["verify", "saved"], &options[..]].concat()).lines();
+    assert_eq!([&saved[0]["rows"], &saved[1]["rows"]], [&json!([["Wells"]]), &json!([[2]])]);
+
+    let unforeseen = "BEGIN; DELETE FROM funds WHERE id = 7; SELECT _since FROM funds; COMMIT;";
+    assert_eq!(site.sql(unforeseen).statuses(), ["ok", "ok", "invalid", "invalid"]);
+}
+
+#[tokio::test]
+async fn phones_that_read_and_then_write_one_row_all_get_through_by_trying_again() {
+    let site = Site::openhand(4);
+    let start = Arc::new(tokio::sync::Barrier::new(4));
+    let raise = |_| {
+        let (phone, key, mut start) = (site.phone(), site.key(), Some(start.clone()));
+        tokio::spawn(async move {
+            let raised = phone.transact(&key, 50, async move |transaction| {
+                let budget = transaction.run("SELECT budget + 1 FROM funds WHERE id = 7", &[]).await?.concat();
+                if let Some(start) = start.take() {
+                    start.wait().await;
+                }
+                transaction.run("UPDATE funds SET budget = $1 WHERE id = 7", &budget).await?;
+                Ok::<_, Unsent>(budget)
+            });
+            raised.await.unwrap()
+        })
+    };
+    let (mut budgets, mut tries) = (Vec::new(), 0);
+    for phone in Vec::from_iter((0..4).map(raise)) {
+        let raised = phone.await.unwrap();
+        assert_eq!(raised.outcome.ending(), Some(&Ending::Committed));
+        budgets.extend(raised.value);
+        tries += raised.tries;
+    }
+    assert!((1..=4).all(|n| budgets.contains(&Datum::Integer(n))), "{budgets:?}");
+    assert!(tries >= 7, "all read before any wrote, so three had to try again");
+}
+
+#[test]
+fn a_guard_is_judged_at_the_commit_and_never_conflicts() {
+    let site = Site::openhand(4);
+    let mut ana = Conversation::start(&site);
+    let holds_100 = "ASSERT (SELECT sum(amount) FROM entries WHERE fund = 7 AND kind = 'donation')
+                          - (SELECT sum(amount) FROM entries WHERE fund = 7 AND kind = 'payment') >= 100";
+    for (id, meanwhile, status) in [(1, donation(11, 250), "committed"), (2, payment(12, 1, 7, 51), "rejected")] {
+        ana.expect("BEGIN", "ok");
+        ana.expect(holds_100, "ok");
+        ana.expect(payment(id, 1, 7, 100).trim_end_matches(';'), "ok");
+        site.sql(&meanwhile).expect("committed");
+        let line = ana.expect("COMMIT", status);
+        if status == "rejected" {
+            assert_says(&line, "99 >= 100");
+        }
+    }
+    assert_eq!(site.rows("SELECT id FROM entries ORDER BY id"), json!([[1], [11], [12]]));
+}
+
+#[test]
+fn no_fund_pays_out_more_than_it_received_and_no_charity_uses_another_s() {
+    let mut site = Site::new();
+    site.write("schema.sql", openhand::SCHEMA);
+    site.write("solvency.sql", openhand::SOLVENCY);
+    site.up(&["--servers", "4", "--schema", "schema.sql", "--schema", "solvency.sql"]);
+    site.sql_with(&["--key", "net/keys/charity-2.key"], "INSERT INTO funds VALUES (8, 2)").expect("committed");
+    let script = ["INSERT INTO funds VALUES (7, 1);", &donation(1, 100), &payment(2, 1, 7, 100)];
+    assert_eq!(site.sql(&script.concat()).statuses(), ["committed"; 3]);
+
+    assert_says(&site.sql(&payment(3, 1, 7, 1)).expect("rejected"), "solvent");
+    assert_says(&site.sql("DELETE FROM entries WHERE id = 1").expect("rejected"), "solvent");
+    assert_says(&site.sql(&payment(3, 1, 8, 0)).expect("rejected"), "entries_fund_charity_fkey");
+    assert_eq!(site.rows("SELECT id FROM entries ORDER BY id"), json!([[1], [2]]));
+}
+
+#[test]
+fn a_key_of_staff_writes_is_named_in_the_history_and_is_revoked_at_once() {
+    let site = Site::openhand(4);
+    let made = site.run(&["key", "new", "ana.key"]).stdout;
+    assert_eq!(site.path("ana.key").metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    site.run(&["key", "new", "ana.key"]).expect_complaint(&["ana.key", "exists"]);
+    assert_eq!(site.run(&["key", "show", "ana.key"]).stdout, made);
+    let (key, as_ana) = (made.trim(), |sql: &str| site.sql_with(&["--key", "ana.key"], sql));
+
+    site.sql(&format!("GRANT KEY '{key}' TO 'Ana'")).expect("committed");
+    as_ana(&payment(1, 1, 7, 10)).expect("committed");
+    as_ana(&payment(2, 2, 8, 10)).expect("rejected");
+    as_ana(&format!("REVOKE KEY '{key}'")).expect("rejected");
+    site.sql("UPDATE entries SET amount = 11 WHERE id = 1").expect("committed");
+
+    // The refusal does not wait for a server that is down.
+    site.kill([3]);
+    site.sql(&format!("REVOKE KEY '{key}'")).expect("committed");
+    assert_says(&as_ana("DELETE FROM entries").expect("unknown"), "proven that no member has the key");
+
+    let history = "SELECT e.amount, r.key, k.staff FROM entries FOR SYSTEM_TIME ALL e
+                   JOIN troth_receipts r ON r._since = e._since JOIN troth_keys FOR SYSTEM_TIME ALL k ON k.key = r.key
+                   WHERE e.id = 1 ORDER BY e._since";
+    let own = site.key().public();
+    assert_eq!(site.rows(history), json!([[10, format!("\\x{key}"), "Ana"], [11, format!("\\x{own}"), null]]));
+    assert_eq!(site.rows("SELECT amount FROM entries"), json!([[11]]));
+}
