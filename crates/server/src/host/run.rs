@@ -10,18 +10,22 @@ use std::{
     path::Path,
     pin::pin,
     sync::Arc,
+    thread,
     time::Duration,
 };
 use tokio::signal::unix::{SignalKind, signal};
 use troth_trie::DiskStore;
 
 use super::{
+    address::Address,
     folder::{self, Claim, Folder},
     http, peers, snapshot,
 };
 use crate::{Error, Server};
 
 const STOP_WAIT: Duration = Duration::from_secs(2);
+/// A block has too little work for more threads than this.
+const HASHERS_MAX: usize = 8;
 
 /// Runs the server in `dir` until SIGTERM or SIGINT, or until it fails. It must not be called from an async task.
 ///
@@ -31,9 +35,16 @@ pub fn run(dir: &Path) -> Result<(), Error> {
     let _claim = Claim::take(dir)?;
     // Each phone's connection is an open file, and the usual allowance is 1,024.
     rlimit::increase_nofile_limit(u64::MAX).map_err(Error::System)?;
+    let cores = share_of_cores(&folder.settings.peers);
+    // It fails only if this process has a pool already, which will do.
+    let _ = rayon::ThreadPoolBuilder::new()
+        .num_threads(cores.min(HASHERS_MAX))
+        .thread_name(|_| "hasher".into())
+        .build_global();
     loop {
         // Phones have threads of their own, so that they and consensus cannot hold each other up.
-        let phones = tokio::runtime::Builder::new_multi_thread().thread_name("http").enable_all().build();
+        let phones =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(cores).thread_name("http").enable_all().build();
         let phones = phones.map_err(Error::System)?;
         match serve(dir, &folder, &phones) {
             Err(failure) if failure.calls_for_snapshot() => tracing::warn!("{failure}; replacing the state"),
@@ -44,6 +55,12 @@ pub fn run(dir: &Path) -> Result<(), Error> {
         }
         snapshot::demand(dir)?;
     }
+}
+
+/// An idle thread spins for a while before it sleeps, so servers that share a machine must not each take all its cores.
+fn share_of_cores(peers: &[Address]) -> usize {
+    let here = peers.iter().filter(|peer| peer.listen().ip().is_loopback()).count().max(1);
+    thread::available_parallelism().map_or(1, usize::from).div_ceil(here).max(2)
 }
 
 fn serve(dir: &Path, folder: &Folder, phones: &tokio::runtime::Runtime) -> Result<(), Error> {
