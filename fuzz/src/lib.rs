@@ -12,11 +12,15 @@ pub static INSIDER: LazyLock<Insider> = LazyLock::new(|| Insider::new(&SOLO));
 pub static QUERIES: LazyLock<Vec<Query>> =
     LazyLock::new(|| specimen::QUESTIONS.iter().map(|sql| specimen::query(&SOLO, sql)).collect());
 
-pub const WRITES: [&str; 4] = [
+pub const WRITES: [&str; 6] = [
     "INSERT INTO entries VALUES (20, 7, -5, '2026-03-01', 'new'), (21, NULL, NULL, 0, NULL)",
     "UPDATE entries SET id = id + 100, amount = amount / 2 - fund WHERE memo LIKE 'r%' OR fund IN (8, 9)",
     "DELETE FROM funds WHERE id = 7 AND logo IS NOT NULL; INSERT INTO funds VALUES (7, 'again', x'00ff')",
     "DELETE FROM entries WHERE NOT (month(at) = '2026-03-01' AND amount > id)",
+    "ASSERT (SELECT sum(amount) FILTER (WHERE fund = 7) - count(*) FROM entries) >= (SELECT min(id) FROM funds)
+        AND NOT EXISTS (SELECT * FROM nothing)",
+    "GRANT KEY '5866666666666666666666666666666666666666666666666666666666666666' TO 'ana';
+     REVOKE KEY '5866666666666666666666666666666666666666666666666666666666666666'",
 ];
 
 /// Writes the first inputs of `target`, before the fuzzer looks for them.

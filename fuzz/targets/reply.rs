@@ -12,7 +12,8 @@ static HEAD: std::sync::LazyLock<Vec<u8>> = std::sync::LazyLock::new(|| {
 fn seeds() -> impl Iterator<Item = Vec<u8>> {
     QUERIES.iter().enumerate().flat_map(|(n, query)| {
         let end = Some(Cursor { order: Order(vec![Sort::ascending(ColumnId(2))]), position: vec![7.into()] });
-        let (honest, cut) = (INSIDER.honest(query), INSIDER.prove(query, |_| PieceHead { end: end.clone(), ..PieceHead::default() }));
+        let (honest, cut) =
+            (INSIDER.honest(query), INSIDER.prove(query, |_| PieceHead { end: end.clone(), ..PieceHead::default() }));
         [INSIDER.opened(&honest), honest, cut].map(|reply| [&[n as u8], &reply.encode()[HEAD.len()..]].concat())
     })
 }

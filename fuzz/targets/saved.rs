@@ -31,7 +31,8 @@ static DIR: LazyLock<TempDir> = LazyLock::new(|| {
 });
 
 fn honest(n: usize) -> String {
-    let (reply, catalogue) = (SOLO.reply(&QUERIES[n]).unwrap(), if n % 2 == 0 { SOLO.catalogue().bytes() } else { &[] });
+    let (reply, catalogue) =
+        (SOLO.reply(&QUERIES[n]).unwrap(), if n % 2 == 0 { SOLO.catalogue().bytes() } else { &[] });
     let reply = hex::encode(Reply { catalogue, ..Reply::decode(&reply).unwrap() }.encode());
     let query = serde_json::json!({ "query": { "sql": spelt_out(QUESTIONS[n]), "parameters": [] } });
     format!("{query}\n{}\n", serde_json::json!({ "reply": reply }))

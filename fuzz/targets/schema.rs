@@ -11,7 +11,8 @@ const SEEDS: [&str; 2] = [
     "CREATE TABLE a (x TEXT, y BYTEA UNIQUE, z BOOLEAN DEFAULT true, PRIMARY KEY (x, z) INCLUDE (y));
      CREATE TABLE \"b c\" (id BIGINT PRIMARY KEY, x VARCHAR(9), z BOOLEAN, t TIMESTAMPTZ,
          CONSTRAINT k FOREIGN KEY (x, z) REFERENCES a, CHECK (x LIKE 'a%' OR id * 2 IN (1, 2)));
-     CREATE UNIQUE INDEX i ON \"b c\" (x, t) INCLUDE (z); CREATE INDEX ON \"b c\" (date_trunc('week', t));",
+     CREATE UNIQUE INDEX i ON \"b c\" (x, t) INCLUDE (z); CREATE INDEX ON \"b c\" (date_trunc('week', t));
+     ALTER TABLE \"b c\" ADD FOR EACH (x) CHECK (sum(id) FILTER (WHERE z) <= count(*) * 2);",
 ];
 
 libfuzzer_sys::fuzz_target!(init: seed("schema", SEEDS), |bytes: &[u8]| {

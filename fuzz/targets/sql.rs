@@ -34,7 +34,7 @@ libfuzzer_sys::fuzz_target!(init: seed("sql", QUESTIONS.iter().chain(&WRITES).ch
             Ok(Command::Select(plan)) => complete(Answer::new(plan, budget)),
             Ok(Command::Explain(plan)) => complete(Answer::explaining(plan, budget, SOLO.catalogue())),
             // Servers must be able to read whatever a phone can sign.
-            Ok(Command::Write(write)) => execute(SignedTransaction::decode(SOLO.network.id, signed(vec![write]).bytes()).unwrap()),
+            Ok(Command::Write(write)) => execute(SignedTransaction::decode(SOLO.network.id, signed(write).bytes()).unwrap()),
             Ok(_) => {}
             Err(error) => drop(error.to_string()),
         }
