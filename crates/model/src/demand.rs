@@ -147,3 +147,10 @@ impl<'a> Demand<'a> {
         self.horizon.is_some_and(|horizon| version > Cell::Int(horizon.0))
     }
 }
+
+#[test]
+fn the_last_transaction_of_a_full_block_is_part_of_its_height() {
+    let scan = Scan::new(crate::TableId(0), Condition::TRUE);
+    let (demand, last) = (Demand::new(&scan, Condition::TRUE, Some(Height(1))), Version::end_of(Height(1)).0);
+    assert!(!demand.is_future(Cell::Int(last)) && demand.is_future(Cell::Int(last + 1)));
+}

@@ -143,3 +143,11 @@ impl Cursor {
         orderings.find(|ordering| ordering.is_ne()) != Some(Ordering::Less)
     }
 }
+
+#[test]
+fn a_total_order_tells_even_versions_of_one_row_apart() {
+    let (table, id) = (&crate::system::tables()[1], crate::system::headers::HEIGHT);
+    let total = |versions| Order::total([Sort::descending(id)], table, versions).0;
+    assert_eq!(total(Versions::Live), [Sort::descending(id)]);
+    assert_eq!(total(Versions::All), [Sort::descending(id), Sort::ascending(ColumnId::SINCE)]);
+}

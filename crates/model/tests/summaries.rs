@@ -2,7 +2,7 @@
 
 use proptest::{collection::vec, prelude::*, sample::select};
 use troth_model::{
-    Column, ColumnId, Comparison, Condition, Cursor, Era, Grouping, Layout, Match, Measure, Order, Period, Sort,
+    Cell, Column, ColumnId, Comparison, Condition, Cursor, Era, Grouping, Layout, Match, Measure, Order, Period, Slot, Sort,
     Summary, Table, Totals, Type, Value, row,
     wire::{self, Reader},
 };
@@ -91,6 +91,16 @@ proptest! {
         });
     }
 
+    /// Servers seal all that this lets them, so a judge that were only more cautious would refuse honest proofs.
+    #[test]
+    fn and_of_one_number_it_claims_all_that_is_true(number in number(), listed in vec(number(), 0..4), negated: bool) {
+        let row = vec![0.into(), Value::Null, number, Value::Null];
+        let among = Condition::among(NUMBER, listed);
+        let condition = if negated { Condition::Not(among.into()) } else { among };
+        let truth = if condition.selects(&row::cells(&row)) { Match::All } else { Match::None };
+        with_summary(&[row], |_, summary| assert_eq!(condition.judge(summary), truth));
+    }
+
     #[test]
     fn of_cursors(rows in rows(), at in rows(), sorts in vec((2..5u8, any::<bool>(), any::<bool>()), 0..4)) {
         let sort = |(column, descending, nulls_first)| Sort { column: ColumnId(column), descending, nulls_first };
@@ -121,4 +131,14 @@ proptest! {
             assert_eq!(Some(claimed), added);
         });
     }
+}
+
+#[test]
+fn the_last_column_of_the_widest_table_has_bounds_too() {
+    let last = ColumnId(127);
+    let layout = Layout { slots: vec![Slot { column: last, nullable: false, bytes_kept: None, summed: false }] };
+    let (mut bytes, mut summary) = (Vec::new(), Summary::default());
+    layout.summarise(&[Cell::Int(7); 128], &mut bytes);
+    layout.read(&mut Reader(&bytes), &mut summary).unwrap();
+    assert_eq!(summary.bounds(last).map(|bounds| bounds.least), Some(Cell::Int(7)));
 }

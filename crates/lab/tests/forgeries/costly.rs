@@ -48,6 +48,13 @@ fn a_head_cannot_be_as_long_as_a_reply() {
     assert_eq!(refused, Malformed("head of a proof").into());
 }
 
+#[test]
+fn a_head_has_room_for_a_whole_row() {
+    let (query, mut reply) = asked("SELECT * FROM entries ORDER BY memo LIMIT 1");
+    reply.pieces[0].head.last = Some(vec![Value::Bytes(vec![0; row::BYTES_MAX])]);
+    INSIDER.check(&query, &reply.encode()).unwrap();
+}
+
 /// A catalogue is used before the root proves it. With these, a row of one byte would cost a megabyte.
 #[test]
 fn a_false_catalogue_cannot_make_small_rows_costly() {

@@ -10,6 +10,9 @@ fn the_truth_is_believed() {
     let findings = INSIDER.check(&query, &honest.encode()).unwrap();
     let ids: Vec<_> = findings.pieces[0].rows.iter().map(|row| row[ID.index()].clone()).collect();
     assert_eq!(ids, [2, 3, 4].map(Value::Int));
+    let header = findings.header();
+    assert_eq!((header.hash(), header.signers()), (SOLO.header().hash(), &Solo::QUORUM[..]));
+    assert_eq!(SOLO.trust.id(), SOLO.network.id);
     for sql in specimen::QUESTIONS {
         let (query, honest) = asked(sql);
         assert_eq!(honest.encode(), SOLO.reply(&query).unwrap(), "taking a reply apart loses nothing: {sql}");
