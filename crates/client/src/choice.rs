@@ -122,6 +122,18 @@ impl Choice {
         self.avoid(server, now + if bytes < PAGE_BYTES_MIN { AVOID_AFTER_FAILURE } else { AVOID_AFTER_PAGE });
     }
 
+    /// Asks `server` again after a page that it cut, unless more than that is held against it.
+    pub fn stay_with(&mut self, server: usize, now: Duration) {
+        if self.standings[server].avoided_until <= now + AVOID_AFTER_PAGE {
+            self.prefer(server);
+        }
+    }
+
+    /// For a server that may have spoilt an answer.
+    pub fn suspect(&mut self, server: usize, now: Duration) {
+        self.avoid(server, now + AVOID_AFTER_LIE);
+    }
+
     fn avoid(&mut self, server: usize, until: Duration) {
         let standing = &mut self.standings[server];
         standing.avoided_until = standing.avoided_until.max(until);

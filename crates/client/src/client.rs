@@ -1,8 +1,8 @@
 //! Which replies are acceptable: those that are certified, proven, recent, and no older than any accepted before.
 
-use crate::{Certifier, Fault, Fork, Intent, Memory, Question, TooLarge, choice::Choice};
+use crate::{Certifier, Error, Fault, Fork, Intent, Memory, Question, Reading, TooLarge, choice::Choice};
 use std::{sync::Arc, time::Duration};
-use troth_model::{Catalogue, Height, Reply, SecretKey, SignedTransaction, Timestamp, Transaction};
+use troth_model::{Catalogue, Height, Query, Reply, SecretKey, SignedTransaction, Timestamp, Transaction};
 use troth_verify::{Certified, Rejection, Verified};
 
 /// The usual life of a transaction ends this long before the timeout, which leaves time to prove that it expired.
@@ -86,6 +86,18 @@ impl Client {
     /// Asks this server first, for as long as it serves well.
     pub fn prefer(&mut self, server: usize) {
         self.choice.prefer(server);
+    }
+
+    /// The query for the next page of `reading`, which should be asked at once. `None` if it is complete.
+    pub fn next_page(&mut self, reading: &Reading, now: Now) -> Option<Query> {
+        reading.sole_server().into_iter().for_each(|server| self.choice.stay_with(server, now.steady));
+        reading.next_query().cloned()
+    }
+
+    /// Whether `reading` has gone back to its beginning after `error`. If so, drop the rows that it had yielded.
+    pub fn start_over(&mut self, reading: &mut Reading, error: &Error, now: Now) -> bool {
+        let suspect = reading.start_over(error, self.certifier.trust().committee().faults());
+        suspect.inspect(|&server| self.choice.suspect(server, now.steady)).is_some()
     }
 
     /// What this client has learnt of the servers. Unlike its [`Memory`], losing it costs only time.

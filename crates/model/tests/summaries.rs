@@ -2,8 +2,8 @@
 
 use proptest::{collection::vec, prelude::*, sample::select};
 use troth_model::{
-    Cell, Column, ColumnId, Comparison, Condition, Cursor, Era, Grouping, Layout, Match, Measure, Order, Period, Slot, Sort,
-    Summary, Table, Totals, Type, Value, row,
+    Cell, Column, ColumnId, Comparison, Condition, Cursor, Era, Grouping, Layout, Match, Measure, Order, Period, Slot,
+    Sort, Summary, Table, Totals, Type, Value, row,
     wire::{self, Reader},
 };
 

@@ -11,7 +11,7 @@ use tokio::{
     runtime::Runtime,
     signal::unix::{Signal, SignalKind, signal},
 };
-use troth_client::{Action, Error, Intent, Invalid, Outcome, Phone, Reading, Session, Warrant};
+use troth_client::{Action, Intent, Invalid, Outcome, Phone, Reading, Session, Warrant};
 use troth_model::{Catalogue, Datum, Hash, Height, SecretKey, TransactionId};
 
 const NO_ROOM: &str = "cannot hold the rows in a temporary file; set TMPDIR to a folder with room";
@@ -91,16 +91,15 @@ impl Runner {
             Some(archive) => Some(archive.draft(sql, &self.parameters, self.session.height())?),
             None => None,
         };
-        while let Some(query) = reading.next_query() {
-            let page = match self.wait(self.phone.ask(query)) {
-                Some(Ok(page)) => page,
-                Some(Err(error)) => return Ok(error.into()),
-                None => return Ok(Report::Cancelled),
-            };
-            draft.iter_mut().try_for_each(|draft| draft.add(&page, &self.catalogue()))?;
-            match reading.accept(page) {
+        while let Some(query) = self.phone.next_page(&reading) {
+            let Some(page) = self.wait(self.phone.ask(&query)) else { return Ok(Report::Cancelled) };
+            if let (Ok(page), Some(draft)) = (&page, &mut draft) {
+                draft.add(page, &self.catalogue())?;
+            }
+            match page.and_then(|page| Ok(reading.accept(page)?)) {
                 Ok(rows) => rows.iter().try_for_each(|row| sheet.push(row)).context(NO_ROOM)?,
-                Err(error) => return Ok(Error::from(error).into()),
+                Err(error) if self.phone.start_over(&mut reading, &error) => return self.read(sql, reading),
+                Err(error) => return Ok(error.into()),
             }
         }
         if let (Some(archive), Some(draft)) = (&mut self.archive, draft) {

@@ -80,11 +80,24 @@ impl Phone {
 
     pub(super) async fn complete(&self, reading: &mut Reading) -> Result<Vec<Vec<Datum>>, Error> {
         let mut rows = Vec::new();
-        while let Some(query) = reading.next_query() {
-            let page = self.ask(query).await?;
-            rows.append(&mut reading.accept(page)?);
+        while let Some(query) = self.next_page(reading) {
+            match self.ask(&query).await.and_then(|page| Ok(reading.accept(page)?)) {
+                Ok(mut more) => rows.append(&mut more),
+                Err(error) if self.start_over(reading, &error) => rows.clear(),
+                Err(error) => return Err(error),
+            }
         }
         Ok(rows)
+    }
+
+    /// See [`Client::next_page`].
+    pub fn next_page(&self, reading: &Reading) -> Option<Query> {
+        self.client().next_page(reading, self.now())
+    }
+
+    /// See [`Client::start_over`].
+    pub fn start_over(&self, reading: &mut Reading, error: &Error) -> bool {
+        self.client().start_over(reading, error, self.now())
     }
 
     /// The header at `height`, proven under a later one. `None` unless there is a later one.

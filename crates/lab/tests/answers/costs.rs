@@ -123,7 +123,10 @@ fn explain_adds_up_what_the_replies_held() {
             let findings = solo.ask(query);
             let (wanted, cost) = (findings.pieces[0].rows.len(), findings.pieces[0].cost);
             assert!(cost.rows > 0 && cost.seals > 0);
-            expected.iter_mut().zip([1, wanted, cost.rows, cost.seals, cost.bytes]).for_each(|(all, more)| *all += more);
+            expected
+                .iter_mut()
+                .zip([1, wanted, cost.rows, cost.seals, cost.bytes])
+                .for_each(|(all, more)| *all += more);
             assert_eq!(answer.take_rows().len(), 0);
             answer.accept(findings).unwrap();
         }

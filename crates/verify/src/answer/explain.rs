@@ -11,7 +11,7 @@ use crate::Piece;
 /// Enough to see how a query goes, without paying for all of a costly one.
 const REPLIES_MAX: usize = 8;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Explanation {
     pub headings: Vec<Heading>,
     /// One for each source.
@@ -20,7 +20,7 @@ pub struct Explanation {
     cut_short: bool,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 struct Usage {
     table: Option<Table>,
     /// Servers may differ in their choice.

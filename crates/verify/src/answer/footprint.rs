@@ -20,7 +20,7 @@ const KEY_BYTES_MAX: usize = 64 << 10;
 /// Keys of several columns are spelt out one by one. With more than this, each column's values are listed apart.
 const SPELT_OUT_MAX: usize = 32;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Footprint {
     /// The source that is read in the answer's order, if a limit may end that early.
     leader: Option<usize>,
@@ -28,7 +28,7 @@ pub struct Footprint {
     keys: Vec<Keys>,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 struct Keys {
     /// Each with the earliest place from which it was asked, if the first source leads.
     asked: BTreeMap<Vec<Value>, Option<Cursor>>,

@@ -8,7 +8,7 @@ use troth_sql::{Aggregate, Aggregation, Function, Operand};
 
 use super::Row;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Groups(BTreeMap<Vec<Operand>, Vec<Total>>);
 
 /// One aggregate of the rows so far.

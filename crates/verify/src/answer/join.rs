@@ -12,7 +12,7 @@ use super::{AnswerBudget, AnswerError, Row};
 use crate::Piece;
 
 /// Joined rows that await their partners in one table.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Batch {
     /// That table's place among the plan's sources.
     pub source: usize,

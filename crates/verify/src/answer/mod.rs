@@ -35,7 +35,7 @@ use crate::{Findings, Piece, Verified};
 ///
 /// Ask any server [`Self::next_query`], verify the reply, and [`Self::accept`] it, until there is no next query.
 /// A reply that fails to verify never gets here, so it changes nothing, and another server can be asked the same.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Answer {
     plan: Plan,
     budget: AnswerBudget,
@@ -56,7 +56,7 @@ pub struct Answer {
     footprint: Option<Footprint>,
 }
 
-/// Why an answer was given up. None of these is a server's fault, so asking another will not help.
+/// Why an answer was given up. None of these shows a lie, though a server that cuts its pieces badly can cause the first two.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum AnswerError {
     #[error(
@@ -123,6 +123,11 @@ impl Answer {
             *moment = Moment::Height(height);
         }
         self
+    }
+
+    #[must_use]
+    pub fn within(self, budget: AnswerBudget) -> Answer {
+        Answer { budget, ..self }
     }
 
     pub fn columns(&self) -> &[Heading] {

@@ -9,7 +9,7 @@ use troth_sql::{Operand, Plan, SortKey};
 
 use super::groups::{Total, bytes_of};
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Output {
     /// One for each of the plan's windows.
     totals: Vec<Total>,
@@ -24,7 +24,7 @@ pub struct Output {
     last_place: Option<Cursor>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Held {
     sort_keys: Vec<Operand>,
     row: Vec<Datum>,

@@ -18,10 +18,10 @@ use super::{AnswerBudget, AnswerError};
 use crate::Piece;
 
 /// For each table that the query reads and the transaction has written to.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct OwnWrites(BTreeMap<TableId, Written>);
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Written {
     primary_key: Vec<ColumnId>,
     statements: Vec<Statement>,

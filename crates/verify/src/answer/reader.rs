@@ -13,7 +13,7 @@ use troth_sql::Plan;
 use super::{AnswerBudget, Row, join};
 use crate::Piece;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Reader {
     /// What remains of this round. Its limit is how many rows the round may still yield.
     scan: Scan,

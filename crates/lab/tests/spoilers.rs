@@ -1,0 +1,80 @@
+//! Servers that never lie, but cut their pieces so that honest ones cannot finish the answer.
+
+use axum::{Router, body::Bytes, http::StatusCode, routing::post};
+use std::{
+    sync::{
+        LazyLock,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
+use tokio::net::TcpListener;
+use troth_client::{Error, Limits, Phone, Servers};
+use troth_database::Budget;
+use troth_lab::{Solo, forgery::Forgery};
+use troth_model::{ColumnId, Cursor, Datum, Network, Order, Query, Request, ServerAddress, Sort, TableId, Value};
+use troth_sql::Command;
+
+const ROWS: i64 = 2000;
+
+/// Its table takes about 20 pages of 40 KB.
+static SOLO: LazyLock<Solo> = LazyLock::new(|| {
+    let mut solo = Solo::with_rows("CREATE TABLE t (id BIGINT PRIMARY KEY, text TEXT)", |genesis| {
+        (0..ROWS).try_for_each(|id| genesis.insert(TableId(3), [id.into(), Value::Bytes(vec![b'a'; 400])]))
+    });
+    solo.iter_mut().for_each(|solo| solo.budget = Budget { nodes: 400, ..Budget::DEFAULT });
+    solo.unwrap()
+});
+
+/// An empty piece, which ends before every row in an order that is as long as can be, and new each time.
+/// It keeps the rows of an honest page, so that it does not look scant.
+fn entangled(query: &Query) -> Option<Vec<u8>> {
+    let mut first = query.clone();
+    first.scans[0].after.clear();
+    let mut forgery = Forgery::read(&first, SOLO.catalogue(), &SOLO.reply(&first).ok()?).unwrap();
+    let sorts = 480 + query.scans[0].after.len();
+    let position = [vec![Value::Int(-1)], vec![Value::Int(0); sorts - 1]].concat();
+    forgery.pieces[0].head.end = Some(Cursor { order: Order(vec![Sort::ascending(ColumnId(2)); sorts]), position });
+    Some(forgery.encode())
+}
+
+/// Asks for the whole table, of `spoilers` and then `honest` servers. Also returns how many answers were begun.
+async fn select(spoilers: usize, honest: usize) -> (Result<Vec<Vec<Datum>>, Error>, usize) {
+    let (mut servers, begun) = (Vec::new(), &*Box::leak(Box::new(AtomicUsize::new(0))));
+    for server in 0..spoilers + honest {
+        let answer = move |body: Bytes| async move {
+            let Request { query, .. } = Request::decode(&body).unwrap();
+            begun.fetch_add(query.scans[0].after.is_empty().into(), Ordering::Relaxed);
+            let spoils = server < spoilers && query.scans[0].is_within_bounds();
+            if spoils { entangled(&query) } else { SOLO.reply(&query).ok() }.ok_or(StatusCode::BAD_REQUEST)
+        };
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        servers.push(ServerAddress { url: format!("http://{}", listener.local_addr().unwrap()) });
+        tokio::spawn(axum::serve(listener, Router::new().route("/v1/query", post(answer))).into_future());
+    }
+
+    let servers = Servers::new(&Network { servers, ..SOLO.network.clone() }).unwrap();
+    let long = Duration::from_secs(600);
+    let phone =
+        Phone::new(&servers, Limits { max_age: Duration::MAX, patience: long, timeout: long, ..Limits::default() });
+    phone.prefer(0);
+    let Ok(Command::Select(plan)) = troth_sql::parse("SELECT id FROM t", &[], SOLO.catalogue()) else { panic!() };
+    (phone.select(plan).await.map(|selected| selected.rows), begun.load(Ordering::Relaxed))
+}
+
+#[test]
+fn an_answer_that_was_spoilt_is_started_over_until_an_honest_server_has_sent_all_of_it() {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    for _ in 0..5 {
+        let (rows, begun) = runtime.block_on(select(3, 1));
+        assert_eq!(rows.unwrap(), (0..ROWS).map(|id| [Datum::Integer(id.into())]).collect::<Vec<_>>());
+        assert!(begun > 1, "the spoilers had no effect");
+    }
+}
+
+#[test]
+fn it_is_started_over_only_so_often() {
+    let (rows, begun) = tokio::runtime::Runtime::new().unwrap().block_on(select(12, 0));
+    assert!(matches!(rows, Err(Error::Refused(_))), "{rows:?}");
+    assert_eq!(begun, 1 + SOLO.trust.committee().faults() + 1);
+}
