@@ -51,7 +51,7 @@ pub enum Refusal {
     Inadmissible(Inadmissible),
     #[error("the query cannot be answered: {0}")]
     Unanswerable(&'static str),
-    #[error("this server has no room for more of this member's transactions; try again soon")]
+    #[error("this server has no room for this now; try again soon, or ask another")]
     Busy,
     #[error("this server has not caught up since it started; ask another")]
     CatchingUp,

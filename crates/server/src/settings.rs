@@ -70,6 +70,10 @@ pub struct Limits {
     pub unsaved_bytes: usize,
     /// The block log keeps at least this many blocks, or all if this is unset. No row, receipt or header depends on it.
     pub blocks_kept: Option<u64>,
+    /// Phones' connections. One more is closed at once.
+    pub connections: usize,
+    /// All the large requests and replies that are on their way. One more is refused.
+    pub large_message_bytes: usize,
 }
 
 impl Default for Limits {
@@ -82,6 +86,8 @@ impl Default for Limits {
             cache_bytes: 256 << 20,
             unsaved_bytes: 128 << 20,
             blocks_kept: None,
+            connections: 16_384,
+            large_message_bytes: 256 << 20,
         }
     }
 }

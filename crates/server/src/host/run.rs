@@ -81,7 +81,7 @@ fn serve(dir: &Path, folder: &Folder, phones: &tokio::runtime::Runtime) -> Resul
 
     let store = Arc::new(DiskStore::open(&dir.join(folder::STATE))?);
     let server = Server::open(&network.founding, key, store, settings.timing, settings.limits)?;
-    phones.spawn(http::serve(listener, server.service(), server.number(), settings.timing));
+    phones.spawn(http::serve(listener, server.service(), server.number(), settings.timing, settings.limits));
 
     let config = engine::Config::new()
         .with_storage_directory(dir.join(folder::LOG))

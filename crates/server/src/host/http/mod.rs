@@ -1,5 +1,6 @@
 //! The [`Service`] over HTTP.
 
+mod connections;
 mod problem;
 
 use axum::{
@@ -7,7 +8,6 @@ use axum::{
     body::{Body, Bytes},
     extract::State,
     routing::{get, post},
-    serve::ListenerExt,
 };
 use serde::{Deserialize, Serialize};
 use std::{io, net::SocketAddr, time::Duration};
@@ -17,7 +17,7 @@ use tokio::{
 };
 use troth_model::{Hash, Height, Request, SignedTransaction, Submission, Timestamp};
 
-use crate::{Refusal, Service, Timing, settings::millis};
+use crate::{Limits, Refusal, Service, Timing, settings::millis};
 
 /// What `GET /v1/status` says. It is a server's own word, for operators and scripts: nothing proves it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,7 +48,7 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(4096)
 }
 
-pub async fn serve(listener: TcpListener, service: Service, server: u16, timing: Timing) -> io::Result<()> {
+pub async fn serve(listener: TcpListener, service: Service, server: u16, timing: Timing, limits: Limits) {
     let (floor_wait, receipt_wait) = (millis(timing.floor_wait_ms), millis(timing.receipt_wait_ms));
     let routes = Router::new()
         .route("/v1/query", post(query))
@@ -57,9 +57,7 @@ pub async fn serve(listener: TcpListener, service: Service, server: u16, timing:
         .fallback(problem::no_such_path)
         .method_not_allowed_fallback(problem::wrong_method)
         .with_state(Api { service, server, floor_wait, receipt_wait });
-    // It can fail only on a connection that is already closed.
-    let listener = listener.tap_io(|connection| drop(connection.set_nodelay(true)));
-    axum::serve(listener, routes.into_make_service()).await
+    connections::serve(listener, routes, limits).await;
 }
 
 async fn query(State(api): State<Api>, body: Body) -> Result<Vec<u8>, Refusal> {
