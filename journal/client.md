@@ -50,7 +50,7 @@ later reply for a known header is not read, so a saved answer is written with th
 ## Writes
 A transaction is signed once, and the same bytes go to each server until a receipt is proven. Even "bad signature" from
 all twelve ends as `unknown`, since a server's word is not an outcome. It lives 60 s and the default timeout is 20 s, so
-`expired` is seen only with a longer timeout.
+`expired` is seen only with a longer timeout. ([transactions.md](transactions.md) has since changed that.)
 
 A receipt may be proven under a later header than its own block's. Printing the block's height beside that header's hash
 would look like a fork to anyone who compares clients. So `height` and `header` both name the block, and `proven_at` the other.

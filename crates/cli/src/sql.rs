@@ -5,6 +5,7 @@ mod describe;
 mod runner;
 mod script;
 mod shell;
+mod spell;
 
 pub use runner::Runner;
 

@@ -85,7 +85,7 @@ impl Call {
 
 impl<Q: Question> Errand<Q> {
     pub fn new(question: Q, client: &Client, now: Now) -> Self {
-        let tempo = Tempo::new(question.expected(client.memory().catalogue()), client.limits.timeout, now.steady);
+        let tempo = Tempo::new(question.expected(client.memory().catalogue()), &client.limits, now.steady);
         Self { question, tempo, attempts: Vec::new(), refusals_max: client.choice.servers() }
     }
 

@@ -2,7 +2,7 @@
 
 use crate::{Cell, ColumnId, Expression, Scalar, Value, row, wire};
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::{cmp::Ordering, io};
+use std::{cmp::Ordering, fmt, io};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
 pub enum Condition {
@@ -42,6 +42,20 @@ impl Comparison {
             Self::GreaterOrEqual => ordering.is_ge(),
             Self::Greater => ordering.is_gt(),
         }
+    }
+}
+
+/// As SQL writes it.
+impl fmt::Display for Comparison {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(match self {
+            Self::Less => "<",
+            Self::LessOrEqual => "<=",
+            Self::Equal => "=",
+            Self::NotEqual => "<>",
+            Self::GreaterOrEqual => ">=",
+            Self::Greater => ">",
+        })
     }
 }
 

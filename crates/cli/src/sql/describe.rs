@@ -1,8 +1,9 @@
 //! `\d`, `\dt` and `\di`. They ask no server: the catalogue is already proven.
 
+use super::spell::{self, names};
 use crate::show::{self, Format, Sheet, Style, inert};
 use std::io::{self, Write};
-use troth_model::{Catalogue, ColumnId, Datum, Index, Rule, RuleKind, Table, Value, system};
+use troth_model::{Catalogue, Datum, Index, Rule, RuleKind, Table, Value, system};
 
 pub fn tables(catalogue: &Catalogue) -> io::Result<()> {
     let row = |table: &Table| {
@@ -26,11 +27,8 @@ pub fn table(catalogue: &Catalogue, name: &str) -> io::Result<()> {
         return Ok(());
     };
     let rows = table.declared().iter().map(|column| {
-        let default = match (&column.default, Datum::new(&column.kind, column.default.cell())) {
-            (Value::Null, _) => String::new(),
-            (_, Datum::Text(text)) => format!("'{text}'"),
-            (_, other) => other.to_string(),
-        };
+        let default =
+            if column.default == Value::Null { String::new() } else { spell::constant(&column.kind, &column.default) };
         let kind = match &column.kind {
             troth_model::Type::Enum { name, labels } => format!("{name} ({})", labels.join(", ")),
             kind => kind.to_string(),
@@ -55,11 +53,9 @@ fn rule(rule: &Rule, table: &Table, catalogue: &Catalogue) -> String {
     match &rule.kind {
         RuleKind::System => "only the network writes here".into(),
         RuleKind::OwnedBy(column) => format!("a member writes only rows whose {} is its own", names(table, &[*column])),
-        RuleKind::Check(_) => "a CHECK on each row".into(),
+        RuleKind::Check(check) => format!("CHECK ({})", spell::condition(table, check)),
         RuleKind::Unique(columns) => format!("UNIQUE ({})", names(table, columns)),
-        RuleKind::Balance(balance) => {
-            format!("FOR EACH ({}), a CHECK on its counts and sums", names(table, &balance.group_by))
-        }
+        RuleKind::Balance(balance) => spell::balance(table, balance),
         RuleKind::References { columns, parent, parent_columns } => {
             let parent = &catalogue.tables()[usize::from(parent.0)];
             format!(
@@ -70,10 +66,6 @@ fn rule(rule: &Rule, table: &Table, catalogue: &Catalogue) -> String {
             )
         }
     }
-}
-
-fn names(table: &Table, columns: &[ColumnId]) -> String {
-    columns.iter().map(|column| table.columns[column.index()].name.as_str()).collect::<Vec<_>>().join(", ")
 }
 
 fn print<const N: usize>(columns: [&str; N], mut rows: impl Iterator<Item = [String; N]>) -> io::Result<()> {

@@ -6,7 +6,7 @@
 //! - One goes out together with the second call. With 3 bad servers of 12, one new phone in 22 draws two of them in a
 //!   row, and cannot afford to wait for both.
 
-use crate::{Expected, Fault, choice::Choice};
+use crate::{Expected, Fault, Limits, choice::Choice};
 use std::time::Duration;
 
 /// How long a server has to itself when no call can be spared.
@@ -18,6 +18,8 @@ const ARRIVING_BYTES_MIN: usize = 4 << 10;
 pub(super) struct Tempo {
     pub expected: Expected,
     pub deadline: Duration,
+    /// Every server must have had its turn by then. A write is of no use to one that hears of it after its expiry.
+    turns_end: Duration,
     /// After this, even a reply that is arriving must let the other servers have their turns.
     half_time: Duration,
     owed_at: Duration,
@@ -30,10 +32,16 @@ pub(super) struct Tempo {
 }
 
 impl Tempo {
-    pub fn new(expected: Expected, timeout: Duration, now: Duration) -> Self {
+    pub fn new(expected: Expected, limits: &Limits, now: Duration) -> Self {
+        let timeout = limits.timeout;
         Self {
             expected,
             deadline: now.saturating_add(timeout),
+            turns_end: now.saturating_add(if expected == Expected::Held {
+                timeout.min(limits.life())
+            } else {
+                timeout
+            }),
             half_time: now.saturating_add(timeout / 2),
             owed_at: now,
             late_at: now,
@@ -76,7 +84,7 @@ impl Tempo {
             choice.spare_a_call(now);
         }
         // However short the timeout, the last server must get its turn after all the others stayed silent.
-        let share = (self.deadline - now) / (unasked as u32 + 2);
+        let share = self.turns_end.saturating_sub(now) / (unasked as u32 + 2);
         let turn = TURN.max(patience).min(if unasked > 0 { share } else { TURN });
         (self.calls, self.patience, self.bytes_heard) = (self.calls + 1, patience, 0);
         self.owed_at = now + turn;

@@ -196,3 +196,16 @@ fn with_the_usual_limits_a_lost_write_is_proven_to_have_expired() {
     let (_, outcome) = swallowed(Limits::default().timeout, None);
     assert!(matches!(outcome, Outcome::Expired(_)), "{outcome:?}");
 }
+
+#[test]
+fn however_many_are_silent_every_server_hears_of_a_write_before_it_expires() {
+    let limits = Limits { life: Some(Duration::from_secs(5)), ..Limits::default() };
+    let mut client = Client::new(Stage::new().certifier().into(), SERVERS, limits, 0);
+    let signed = client.sign(&SecretKey::from_seed([7; 32]), Vec::new(), now(Duration::ZERO), [0; 16]).unwrap();
+    let mut in_time = BTreeSet::new();
+    run(&mut client, signed.clone(), |call, now| {
+        in_time.extend((now.wall < signed.id().expiry).then_some(call.server));
+        silent()
+    });
+    assert_eq!(in_time.len(), SERVERS);
+}

@@ -7,8 +7,8 @@ use crate::{
 };
 use std::collections::{BTreeMap, btree_map::Entry};
 use troth_model::{
-    Balance, Cell, Claim, ColumnId, Comparison, Condition, Era, Figure, Guard, Measure, RuleKind, Scalar, Table,
-    TableId, Tally, Value, row,
+    Balance, Cell, Claim, ColumnId, Condition, Era, Figure, Guard, Measure, RuleKind, Scalar, Table, TableId, Tally,
+    Value, row,
 };
 
 pub fn check_guard(tables: &mut Tables, Guard { figures, claim }: &Guard) -> Result<(), Failure> {
@@ -133,13 +133,6 @@ fn check(claim: &Claim, figures: &[Scalar]) -> Result<(), String> {
         Scalar::Int(n) => n.to_string(),
         Scalar::Bytes(bytes) => format!("'{:.40}'", String::from_utf8_lossy(bytes)),
     };
-    let sign = match claim.comparison {
-        Comparison::Less => "<",
-        Comparison::LessOrEqual => "<=",
-        Comparison::Equal => "=",
-        Comparison::NotEqual => "<>",
-        Comparison::GreaterOrEqual => ">=",
-        Comparison::Greater => ">",
-    };
+    let sign = claim.comparison;
     claim.check(figures).map_err(|[left, right]| format!("{} {sign} {} is not true", show(left), show(right)))
 }

@@ -1,5 +1,7 @@
 //! All that follows from one seed: a database and its mirror, written to and asked in turn.
 
+mod transaction;
+
 use crate::{
     coverage::{Coverage, Feature},
     dialects::Sql,
