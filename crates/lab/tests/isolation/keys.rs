@@ -12,12 +12,15 @@ fn tell(story: &str) {
 
 #[test]
 fn staff_write_for_their_member_alone_and_are_named_for_good() {
-    tell("
+    tell(
+        "
         ana: INSERT INTO notes VALUES (1, 1) => committed
         ana: INSERT INTO notes VALUES (2, 2) => rejected: only its own rows
         ben: INSERT INTO notes VALUES (3, 1) => left out
         we: REVOKE KEY $ana                  => committed
-        we: SELECT n.id, staff FROM notes n JOIN troth_receipts r ON r._since = n._since JOIN troth_keys FOR SYSTEM_TIME ALL k ON k.key = r.key => (1, Ana)");
+        we: SELECT n.id, staff FROM notes n JOIN troth_receipts r ON r._since = n._since \
+            JOIN troth_keys FOR SYSTEM_TIME ALL k ON k.key = r.key => (1, Ana)",
+    );
 }
 
 #[test]
@@ -70,9 +73,12 @@ fn a_revoked_key_never_comes_back() {
 
 #[test]
 fn a_grant_or_a_revocation_that_is_rejected_does_nothing() {
-    tell("
-        we: BEGIN; GRANT KEY $ben TO 'Ben'; REVOKE KEY $ana; INSERT INTO notes VALUES (1, 2); COMMIT => rejected: only its own rows
+    tell(
+        "
+        we: BEGIN; GRANT KEY $ben TO 'Ben'; REVOKE KEY $ana
+        we: INSERT INTO notes VALUES (1, 2); COMMIT => rejected: only its own rows
         ana: INSERT INTO notes VALUES (1, 1) => committed
         we: SELECT id FROM notes             => (1)
-        ben: INSERT INTO notes VALUES (2, 1) => left out");
+        ben: INSERT INTO notes VALUES (2, 1) => left out",
+    );
 }

@@ -228,8 +228,8 @@ fn a_fund_may_be_overdrawn_only_on_the_way() {
 
 #[test]
 fn a_guard_sees_the_block_so_far_and_its_own_transaction() {
-    let keeps_15 = "ASSERT (SELECT sum(amount) FILTER (WHERE kind = 'donation') - sum(amount) FILTER (WHERE kind = 'payment') \
-                    FROM entries WHERE fund = 7) >= 15";
+    let keeps_15 = "ASSERT (SELECT sum(amount) FILTER (WHERE kind = 'donation') \
+                    - sum(amount) FILTER (WHERE kind = 'payment') FROM entries WHERE fund = 7) >= 15";
     tell(&format!(
         "
         we: BEGIN; {}; {keeps_15}; COMMIT => committed

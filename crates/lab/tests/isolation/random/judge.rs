@@ -105,7 +105,8 @@ impl Judge {
                 let (null, not_null) =
                     if sort[3] == "FIRST" { (column, value.as_str()) } else { (value.as_str(), column) };
                 own += &format!(
-                    " AND ({column} {before} {value} OR {null} IS NULL AND {not_null} NOT NULL OR {column} IS {value} AND id <= {id})"
+                    " AND ({column} {before} {value} OR {null} IS NULL AND {not_null} NOT NULL \
+                     OR {column} IS {value} AND id <= {id})"
                 );
             }
         }
@@ -150,7 +151,11 @@ impl Judge {
         assert!(broken.is_empty(), "it committed, but broke {broken:?}\n{record:#?}");
 
         let before = std::mem::replace(&mut self.state, self.sqlite.state());
-        self.commits.push(Commit { receipt, old: only_in(&before, &self.state), new: only_in(&self.state, &before) });
+        let (old, new) = (only_in(&before, &self.state), only_in(&self.state, &before));
+        let is_unseen =
+            |(table, rows): (_, &Rows)| changes.get(table).into_iter().flatten().any(|row| rows.contains(row));
+        assert!(!old.iter().any(is_unseen), "it overwrote a row that came after its reads\n{record:#?}");
+        self.commits.push(Commit { receipt, old, new });
         let was_written = |(table, _): &Area| changes.get(table).is_some_and(|rows| !rows.is_empty());
         self.note("committed", true);
         self.note("committed: past a write to a table that it read", record.surely_read.iter().any(was_written));
@@ -181,7 +186,10 @@ impl Judge {
 
     /// Why the row that `reason` names is a real conflict.
     fn cause(&self, record: &Record, winner: &Commit, reason: &str) -> &'static str {
-        let is_named = |table: &str, id: &Value| matches!(id, Value::Integer(id) if reason.ends_with(&format!("row of {table} with id = {id}")));
+        let is_named = |table: &str, id: &Value| {
+            let Value::Integer(id) = id else { panic!("an id is a number") };
+            reason.ends_with(&format!("row of {table} with id = {id}"))
+        };
         let [old, new] = [&winner.old, &winner.new].map(|rows| {
             let mut rows = rows.clone();
             rows.iter_mut().for_each(|(table, rows)| rows.retain(|row| is_named(table, &row[0])));

@@ -59,7 +59,8 @@ fn concurrent_transactions_agree_with_sqlite() {
     let failed: Vec<_> = results.iter().filter_map(|result| result.as_ref().err()).collect();
     assert!(
         failed.is_empty(),
-        "{} cases failed: {failed:?}. Replay one with TROTH_SEED={} TROTH_CASES=1 cargo test -p troth-lab --test isolation random",
+        "{} cases failed: {failed:?}. Replay one with \
+         TROTH_SEED={} TROTH_CASES=1 cargo test -p troth-lab --test isolation random",
         failed.len(),
         failed[0]
     );
