@@ -85,6 +85,19 @@ fn a_row_that_a_reader_overwrites_counts_as_read() {
 }
 
 #[test]
+fn a_read_of_its_own_update_depends_on_the_rows_that_were_updated() {
+    let reader = "UPDATE parts SET bin = 7 WHERE weight = 40; SELECT id FROM parts WHERE bin = 7 => (4)";
+    after(reader, "aborted by writer", &["DELETE FROM parts WHERE id = 4", "INSERT INTO parts VALUES (6, 1, 40)"]);
+    after(reader, "committed", &["DELETE FROM parts WHERE id = 5"]);
+}
+
+#[test]
+fn a_page_with_totals_reads_past_its_last_row() {
+    let reader = "SELECT id, count(*) OVER () FROM parts ORDER BY weight LIMIT 1 => (1, 5)";
+    after(reader, "aborted by writer", &["DELETE FROM parts WHERE id = 5"]);
+}
+
+#[test]
 fn a_read_of_the_history_conflicts_with_its_next_line() {
     let reader = "SELECT id FROM parts FOR SYSTEM_TIME ALL WHERE id = 1 AND _until IS NOT NULL => nothing";
     after(reader, "aborted by writer", &["DELETE FROM parts WHERE id = 1"]);

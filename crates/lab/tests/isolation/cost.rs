@@ -11,7 +11,8 @@ const SCHEMA: &str = "
     CREATE TABLE parts (id BIGINT PRIMARY KEY, bin BIGINT NOT NULL, weight BIGINT NOT NULL, colour BIGINT NOT NULL);
     CREATE INDEX ON parts (bin, weight);
     CREATE INDEX ON parts (weight);
-    CREATE TABLE jobs (id BIGINT PRIMARY KEY, queue BIGINT NOT NULL);
+    CREATE TABLE jobs (id BIGINT PRIMARY KEY, queue BIGINT NOT NULL, tries BIGINT NOT NULL);
+    CREATE INDEX ON jobs (tries);
     CREATE INDEX ON jobs (queue);";
 const PARTS: TableId = TableId(3);
 const FIRST_ROWS: i64 = 10_000;
@@ -22,8 +23,8 @@ const SUITED: [&str; 6] = [
     "SELECT * FROM parts WHERE bin = 50 AND weight BETWEEN 2000 AND 7000",
     "SELECT * FROM parts ORDER BY weight DESC LIMIT 10",
     "SELECT * FROM parts p JOIN jobs j ON j.id = p.id WHERE p.bin = 50 AND p.weight < 500",
-    // This table never holds more than one row, but its history grows.
-    "SELECT * FROM jobs WHERE queue = 50",
+    // This table never holds more than one row, so only its history can tell which index suits.
+    "SELECT * FROM jobs WHERE tries = 0 AND queue = 50",
 ];
 /// It shows what the others would look like if the check did walk.
 const UNSUITED: &str = "SELECT * FROM parts WHERE colour = 1";
@@ -81,7 +82,7 @@ fn write_around_the_reads(solo: &mut Solo, dice: &Dice, block: i64) {
     let sql = format!(
         "INSERT INTO parts VALUES ({id}, {bin}, {weight}, 0);
          UPDATE parts SET bin = {bin}, weight = {weight} WHERE id = {old} AND bin <> 50 AND weight < 9000;
-         DELETE FROM jobs; INSERT INTO jobs VALUES ({id}, {bin})"
+         DELETE FROM jobs; INSERT INTO jobs VALUES ({id}, {bin}, 0)"
     );
     let signed = solo.sign(&Solo::key(2), solo.statements(&sql));
     assert_eq!(solo.commit(&[signed]), []);

@@ -75,7 +75,18 @@ impl Author<'_> {
             92.. => Step::Guard(self.guard()),
             _ => self.write(),
         };
-        self.dice.several(1..=5, step)
+        if self.dice.percent(10) { self.move_and_look() } else { self.dice.several(1..=5, step) }
+    }
+
+    /// Reads rows that only its own update has put in range, which two steps by chance would seldom do.
+    fn move_and_look(&self) -> Vec<Step> {
+        let (party, table) = (self.dice.within(1..=8), "entries");
+        let touches = format!("({}) AND charity = {}", self.on_entries().replace("a.", ""), self.charity);
+        let (sql, condition) =
+            (format!("UPDATE entries SET party = {party} WHERE {touches}"), format!("party = {party}"));
+        let select = format!("SELECT * FROM entries WHERE {condition} ORDER BY id");
+        let read = Read { shape: "rows", sql: select, table, condition, page: None, join: None };
+        vec![Step::Write { sql, table, touches }, Step::Read(read), Step::Read(self.read())]
     }
 
     fn read(&self) -> Read {
