@@ -48,6 +48,22 @@ fn nonsense_is_rejected_or_keeps_the_rules() {
     assert!(endings.iter().all(|&count| count > 100) && versions > 50);
 }
 
+#[test]
+fn work_that_is_refused_does_not_fill_the_block() {
+    let mut solo = Solo::new(SCHEMA);
+    let funds = Vec::from_iter((0..1000).map(|id| format!("({id}, 1)"))).join(",");
+    assert_eq!(solo.write(1, &format!("INSERT INTO funds (id, charity) VALUES {funds}")), Ending::Committed);
+
+    let set = vec![(ColumnId(5), Expression::Value(0.into())); 100_000];
+    let greedy =
+        solo.sign(&Solo::key(1), vec![Statement::Update { table: TableId(3), set, condition: Condition::TRUE }]);
+    let modest = solo.sign(&Solo::key(2), solo.statements("INSERT INTO funds (id, charity) VALUES (-1, 2)"));
+    assert_eq!(solo.commit(&[greedy.clone(), modest]), []);
+    assert!(
+        matches!(solo.receipt(greedy.id()).unwrap().ending, Ending::Rejected(why) if why.contains("too much work"))
+    );
+}
+
 /// Makes what no SQL would: wrong types, columns and tables that do not exist, and the ends of every range.
 struct Forger(Dice);
 
