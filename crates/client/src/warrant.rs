@@ -36,14 +36,19 @@ impl Warrant {
     /// The warrant of an answer whose next page came with `next`.
     #[must_use]
     pub fn followed_by(self, mut next: Self) -> Self {
-        for failure in self.failures {
-            match next.failures.iter_mut().find(|later| later.server == failure.server) {
-                Some(later) if failure.fault.is_lie() => *later = failure,
-                Some(_) => {}
-                None => next.failures.push(failure),
-            }
-        }
+        next.recall(self.failures);
         let (wire_bytes, replies) = (self.wire_bytes + next.wire_bytes, self.replies + next.replies);
         Self { as_of: self.as_of, wire_bytes, replies, ..next }
+    }
+
+    /// Adds the failures of an earlier errand. A lie is never forgotten for a later failure of the same server.
+    pub(crate) fn recall(&mut self, earlier: impl IntoIterator<Item = Failure>) {
+        for failure in earlier {
+            match self.failures.iter_mut().find(|later| later.server == failure.server) {
+                Some(later) if failure.fault.is_lie() => *later = failure,
+                Some(_) => {}
+                None => self.failures.push(failure),
+            }
+        }
     }
 }

@@ -51,10 +51,13 @@ impl Phone {
             ended => return ended.into(),
         };
         match self.prove_unknown(key).await {
-            Ok(Some(unknown)) => Outcome::Unknown(unknown),
-            Ok(None) => self.run(self.errand(transaction.clone())).await.into(),
-            Err(_) => Outcome::Unknown(refusals),
+            Ok(Some(unknown)) => return Outcome::Unknown(unknown),
+            Ok(None) => {}
+            Err(_) => return Outcome::Unknown(refusals),
         }
+        let mut ended = self.run(self.errand(transaction.clone())).await;
+        ended.iter_mut().for_each(|accepted| accepted.warrant.recall(refusals.failures().to_vec()));
+        ended.into()
     }
 
     async fn prove_unknown(&self, key: PublicKey) -> Result<Option<Error>, Error> {
