@@ -12,7 +12,7 @@ static HEAD: std::sync::LazyLock<Vec<u8>> = std::sync::LazyLock::new(|| {
 });
 
 fn seeds() -> impl Iterator<Item = Vec<u8>> {
-    let request = |query| Request { floor: Height(0), catalogue: Hash::default(), query }.encode();
+    let request = |query| Request::new(Height(0), Hash::default(), query).encode();
     QUERIES.iter().flat_map(move |query| [0, 8].map(|nodes| [vec![nodes], request(query.clone())].concat()))
 }
 

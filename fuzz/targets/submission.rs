@@ -7,7 +7,7 @@ use troth_model::{Hash, Height, Receipt, Request, SignedTransaction, Submission}
 
 fn submission(sql: &str) -> Vec<u8> {
     let transaction = signed(SOLO.statements(sql));
-    let request = Request { floor: Height(0), catalogue: Hash::default(), query: Receipt::query(transaction.id()) };
+    let request = Request::new(Height(0), Hash::default(), Receipt::query(transaction.id()));
     Submission { transaction: transaction.bytes().to_vec(), request }.encode()
 }
 

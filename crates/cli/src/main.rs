@@ -5,6 +5,7 @@ mod cluster;
 mod connect;
 mod demo;
 mod files;
+mod header;
 mod key;
 mod measure;
 mod outcome;
@@ -35,7 +36,9 @@ enum Command {
     Outcome(outcome::Args),
     /// Make or show a key to sign writes with
     Key(key::Args),
-    /// Check a saved answer again, without asking any server
+    /// Fetch and check the header of any block
+    Header(header::Args),
+    /// Check a saved answer or the evidence of a fork, without asking any server
     Verify(verify::Args),
     /// Show what each server says of itself
     Status(status::Args),
@@ -55,6 +58,7 @@ fn main() -> ExitCode {
         Command::Sql(args) => sql::run(args),
         Command::Outcome(args) => outcome::run(args),
         Command::Key(args) => key::run(args),
+        Command::Header(args) => header::run(args),
         Command::Verify(args) => verify::run(args),
         Command::Status(args) => status::run(args),
         Command::Cluster(args) => cluster::run(args),

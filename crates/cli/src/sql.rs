@@ -34,6 +34,9 @@ pub struct Args {
     /// No block may include a write later than this [default: 5 less than the timeout, and at least 10]
     #[arg(long, value_name = "SECONDS", value_parser = life)]
     expire: Option<Duration>,
+    /// See every write that was confirmed, to anyone, before the query began. It adds over a second to each
+    #[arg(long)]
+    strict: bool,
     #[arg(long, value_enum, default_value_t)]
     format: Format,
     /// Run these statements. With neither this nor --file, they are read from stdin
@@ -52,7 +55,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let (network, home) = (args.connect.network()?, args.connect.home()?);
-    let phone = args.connect.phone(Limits { life: args.expire, ..Limits::default() })?;
+    let phone = args.connect.phone(Limits { life: args.expire, strict: args.strict, ..Limits::default() })?;
 
     let mut runner = Runner::new(phone, args.format)?;
     runner.key = args.key.as_deref().map(files::key).transpose()?;

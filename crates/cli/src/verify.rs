@@ -1,7 +1,8 @@
 //! `troth verify`, and the files that `troth sql --save` writes for it.
 //!
 //! Such a file is lines of JSON: for each answer, its SQL and then every reply. It holds no rows. They are worked out
-//! again from the proofs, so there is nothing in it to believe.
+//! again from the proofs, so there is nothing in it to believe. A client that meets a fork leaves a file of one line,
+//! which holds the evidence.
 
 use crate::{
     files,
@@ -19,14 +20,14 @@ use std::{
 use tempfile::SpooledTempFile;
 use troth_client::{Accepted, Action, Reading, Session, Warrant};
 use troth_model::{Catalogue, Datum, Hash, Height, Network, Query, Reply, Timestamp, time};
-use troth_verify::{Findings, Trust, Verified};
+use troth_verify::{Findings, Fork, Trust, Verified};
 
 const LINE_BYTES_MAX: u64 = 3 * Reply::BYTES_MAX as u64;
 
 #[derive(clap::Args)]
-#[command(after_help = "The exit code is 0 if every answer in the file is proven, and 5 if one is refused.")]
+#[command(after_help = "The exit code is 0 if all that the file claims is proven, and 5 if anything is refused.")]
 pub struct Args {
-    /// What `troth sql --save` wrote
+    /// What `troth sql --save` wrote, or the .fork file in a client's home
     file: PathBuf,
     /// The network's network.json, from someone you trust
     #[arg(long, env = "TROTH_NETWORK", value_name = "FILE")]
@@ -46,6 +47,7 @@ enum Line {
         pinned_at: Option<Height>,
     },
     Reply(#[serde(with = "hex")] Vec<u8>),
+    Fork(#[serde(with = "hex")] Vec<u8>),
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
@@ -65,7 +67,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 /// Checks the next answer as a phone would have, except that it may be of any age.
 fn check(lines: &mut Lines, trust: &Trust, format: Format) -> Result<Report> {
-    let Some(Line::Query { sql, parameters, pinned_at }) = lines.next()? else { bail!("a query should start here") };
+    let (sql, parameters, pinned_at) = match lines.next()? {
+        Some(Line::Query { sql, parameters, pinned_at }) => (sql, parameters, pinned_at),
+        Some(Line::Fork(evidence)) => return Ok(Report::Fork(Fork::decode(&evidence, trust)?)),
+        _ => bail!("a query should start here"),
+    };
     let mut reply = lines.next_reply()?;
     // The first reply proves the catalogue that gives the SQL its meaning.
     let catalogue = catalogue(&Reply::decode(&reply)?, trust)?;
@@ -95,7 +101,17 @@ fn page(query: &Query, bytes: Vec<u8>, trust: &Trust) -> Result<Accepted<Verifie
     let value = troth_verify::verify(query, &header, &catalogue(&reply, trust)?, reply.proofs)?;
     let age = Timestamp(0).after(SystemTime::UNIX_EPOCH.elapsed()?).since(reply.header.time);
     let (as_of, wire_bytes) = (value.as_of, bytes.len() as u64);
-    let warrant = Warrant { as_of, header, age, wire_bytes, replies: 1, server: 0, failures: Vec::new() };
+    let warrant = Warrant {
+        as_of,
+        header,
+        age,
+        wire_bytes,
+        replies: 1,
+        with_reading: false,
+        lineage_bytes: 0,
+        server: 0,
+        failures: Vec::new(),
+    };
     Ok(Accepted { value, warrant, proofs: reply.proofs.to_vec().into() })
 }
 
@@ -170,7 +186,7 @@ impl Draft {
     pub fn add(&mut self, page: &Accepted<Verified<Findings>>, catalogue: &Catalogue) -> Result<()> {
         let (header, certificate) = (page.warrant.header.header().clone(), page.warrant.header.certificate());
         let catalogue = if catalogue.hash() == self.first_catalogue { &[] } else { catalogue.bytes() };
-        self.write(&Line::Reply(Reply { header, certificate, catalogue, proofs: &page.proofs }.encode()))
+        self.write(&Line::Reply(Reply::new(header, certificate, catalogue, &page.proofs).encode()))
     }
 
     fn write(&mut self, line: &Line) -> Result<()> {

@@ -1,24 +1,29 @@
 //! Checks each header's signatures once.
 //!
 //! They cost ten times what a page's proof does, and every reply for a quarter of a second has the same header.
+//! Phones in one process likewise share the stamps on a batch of nonces.
 
 use std::sync::RwLock;
-use troth_model::{Header, Height, Network};
-use troth_verify::{Certified, Rejection, Trust};
+use troth_model::{Header, Height, Network, Nonce, TimeReading, Timestamp};
+use troth_verify::{Certified, Rejection, Stamped, Trust};
 
 /// How many of the latest heights are kept.
 const RECENT: usize = 64;
+/// How many batches of nonces are kept. The replies of one batch come close together.
+const BATCHES: usize = 256;
 
 /// A network's [`Trust`], and the headers that it certified lately. Any number of clients may share one.
 #[derive(Debug)]
 pub struct Certifier {
     trust: Trust,
     recent: [RwLock<Option<Certified>>; RECENT],
+    batches: [RwLock<Option<Stamped>>; BATCHES],
 }
 
 impl Certifier {
     pub fn new(network: &Network) -> Result<Self, Rejection> {
-        Ok(Self { trust: Trust::new(network)?, recent: [const { RwLock::new(None) }; RECENT] })
+        let (recent, batches) = ([const { RwLock::new(None) }; RECENT], [const { RwLock::new(None) }; BATCHES]);
+        Ok(Self { trust: Trust::new(network)?, recent, batches })
     }
 
     pub fn trust(&self) -> &Trust {
@@ -38,6 +43,17 @@ impl Certifier {
             *slot = Some(certified.clone());
         }
         Ok(certified)
+    }
+
+    /// The latest that the network's time can have been when `nonce` was drawn.
+    pub(crate) fn time(&self, nonce: Nonce, reading: &TimeReading) -> Result<Timestamp, Rejection> {
+        let slot = &self.batches[reading.stamps.first().map_or(0, |stamp| usize::from(stamp.signature.0[0]) % BATCHES)];
+        let covers = |known: &Stamped| known.covers(nonce, reading);
+        if !slot.read().expect("nothing panics under this lock").as_ref().is_some_and(covers) {
+            let stamped = self.trust.check_time(nonce, reading)?;
+            *slot.write().expect("nothing panics under this lock") = Some(stamped);
+        }
+        Ok(reading.latest())
     }
 
     pub(crate) fn known_at(&self, height: Height) -> Option<Certified> {

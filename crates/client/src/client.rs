@@ -1,9 +1,8 @@
-//! Which replies are acceptable: those that are certified, proven, recent, and no older than any accepted before.
+//! All that one phone knows. `current` says which replies it accepts.
 
-use crate::{Certifier, Error, Fault, Fork, Intent, Memory, Question, Reading, TooLarge, choice::Choice};
+use crate::{Certifier, Error, Intent, Memory, Now, Reading, TooLarge, choice::Choice, clock::Clock, turns::Turns};
 use std::{sync::Arc, time::Duration};
-use troth_model::{Catalogue, Height, Query, Reply, SecretKey, SignedTransaction, Timestamp, Transaction};
-use troth_verify::{Certified, Rejection, Verified};
+use troth_model::{Query, SecretKey, SignedTransaction, Timestamp, Transaction};
 
 /// The usual life of a transaction ends this long before the timeout, which leaves time to prove that it expired.
 const TIME_TO_PROVE_EXPIRY: Duration = Duration::from_secs(5);
@@ -13,8 +12,10 @@ const USUAL_LIFE_MIN: Duration = Duration::from_secs(10);
 /// The state of one phone. Any number of [`crate::Errand`]s may be under way on it.
 #[derive(Debug)]
 pub struct Client {
-    certifier: Arc<Certifier>,
-    memory: Memory,
+    pub(crate) certifier: Arc<Certifier>,
+    pub(crate) memory: Memory,
+    pub(crate) clock: Clock,
+    pub(crate) turns: Turns,
     pub(crate) limits: Limits,
     pub(crate) choice: Choice,
 }
@@ -25,6 +26,8 @@ pub struct Limits {
     pub timeout: Duration,
     /// A header dated longer ago than this is refused.
     pub max_age: Duration,
+    /// Whether a query must see every write that was confirmed, to anyone, before it began. It takes over a second.
+    pub strict: bool,
     /// The least time to wait for a server's answer before asking another as well. A slow link adds to it.
     pub patience: Duration,
     /// How long to wait for a receipt, which has to wait for a block.
@@ -33,20 +36,12 @@ pub struct Limits {
     pub life: Option<Duration>,
 }
 
-/// A reading of the phone's clocks.
-#[derive(Clone, Copy, Debug)]
-pub struct Now {
-    /// Dates headers and expiries.
-    pub wall: Timestamp,
-    /// Counts from any moment, and never runs backwards. It times every wait.
-    pub steady: Duration,
-}
-
 impl Default for Limits {
     fn default() -> Self {
         Self {
             timeout: Duration::from_secs(20),
             max_age: Duration::from_secs(10),
+            strict: false,
             patience: Duration::from_millis(100),
             write_patience: Duration::from_secs(2),
             life: None,
@@ -65,9 +60,11 @@ impl Limits {
 }
 
 impl Client {
-    /// A client that has seen nothing, and can ask `servers` servers. `seed` decides which it asks first.
-    pub fn new(certifier: Arc<Certifier>, servers: usize, limits: Limits, seed: u64) -> Self {
-        Self { memory: Memory::blank(&certifier), certifier, limits, choice: Choice::new(servers, seed) }
+    /// A client that has seen nothing, and can ask `servers` servers. `seed` must be random and secret.
+    pub fn new(certifier: Arc<Certifier>, servers: usize, limits: Limits, seed: [u8; 32]) -> Self {
+        let mut clock = Clock::new(seed);
+        let choice = Choice::new(servers, u64::from_le_bytes(std::array::from_fn(|_| clock.draw().0[0])));
+        Self { memory: Memory::blank(&certifier), certifier, clock, turns: Turns::default(), limits, choice }
     }
 
     pub fn memory(&self) -> &Memory {
@@ -110,72 +107,31 @@ impl Client {
         self.choice.restore(stored, now);
     }
 
-    /// Sign once, and send the result as often as it takes. `salt` must be random.
+    /// Say this whenever the device wakes, if it tells you. Otherwise only its wall clock shows that it slept.
+    pub fn resume(&mut self) {
+        (self.clock.fix, self.clock.wakings) = (None, self.clock.wakings.wrapping_add(1));
+    }
+
+    /// The latest that the network's time can be. If that is not known, the answer to any question makes it so.
+    pub fn time(&self, now: Now) -> Option<Timestamp> {
+        self.clock.time(now)
+    }
+
+    /// Sign once, and send the result as often as it takes. `time` is from [`Self::time`], and `salt` must be random.
     pub fn sign(
         &self,
         key: &SecretKey,
         intent: impl Into<Intent>,
-        now: Now,
+        time: Timestamp,
         salt: [u8; 16],
     ) -> Result<SignedTransaction, TooLarge> {
         let Intent { reads, statements } = intent.into();
-        // A phone whose clock is slow would otherwise sign what has already expired.
-        let latest = self.memory.newest.as_ref().map_or(now.wall, |newest| newest.header().time.max(now.wall));
         let transaction =
-            Transaction { signer: key.public(), salt, expiry: latest.after(self.limits.life()), reads, statements };
+            Transaction { signer: key.public(), salt, expiry: time.after(self.limits.life()), reads, statements };
         let signed = transaction.sign(self.certifier.trust().id(), key);
         match signed.bytes().len() {
             bytes if bytes > SignedTransaction::BYTES_MAX => Err(TooLarge { bytes }),
             _ => Ok(signed),
         }
-    }
-
-    /// Judges a reply by what is known at this moment. `floor_asked` is the floor that its request named.
-    pub(crate) fn accept<Q: Question>(
-        &mut self,
-        question: &Q,
-        reply: Reply,
-        floor_asked: Height,
-        now: Now,
-    ) -> Result<Verified<Q::Answer>, Fault> {
-        let header = self.certifier.certify(reply.header, reply.certificate)?;
-        if self.finds_fork(&header) {
-            return Err(Fault::Forked);
-        }
-        self.check_current(&header, floor_asked, now)?;
-        let catalogue = match reply.catalogue {
-            [] => self.memory.catalogue.clone(),
-            bytes => Catalogue::decode(bytes).map_err(Rejection::from)?.into(),
-        };
-        let answer = question.check(&header, &catalogue, reply.proofs)?;
-
-        // Only now, or a liar could hand out the newest header with a bad proof, and so shut out every honest
-        // server that is one block behind.
-        (self.memory.newest, self.memory.catalogue) = (Some(header), catalogue);
-        Ok(answer)
-    }
-
-    fn check_current(&self, header: &Certified, floor_asked: Height, now: Now) -> Result<(), Fault> {
-        let (got, seen) = (header.header().height, self.memory.floor());
-        let age = now.wall.since(header.header().time);
-        if got < floor_asked {
-            Err(Fault::Stale { got, seen })
-        } else if got < seen {
-            Err(Fault::Overtaken)
-        } else if age > self.limits.max_age {
-            Err(Fault::TooOld { height: got, age, max_age: self.limits.max_age })
-        } else {
-            Ok(())
-        }
-    }
-
-    /// Whether this client must stop, because of `header` or from before.
-    fn finds_fork(&mut self, header: &Certified) -> bool {
-        let height = header.header().height;
-        let mut seen = self.memory.newest.clone().into_iter().chain(self.certifier.known_at(height));
-        if let Some(first) = seen.find(|seen| seen.header().height == height && seen.hash() != header.hash()) {
-            self.memory.fork.get_or_insert(Fork { first, second: header.clone() });
-        }
-        self.memory.fork.is_some()
     }
 }

@@ -5,11 +5,11 @@
 
 mod tempo;
 
-use crate::{Accepted, Client, Error, Expected, Failure, Failures, Fault, Now, Question, Warrant};
+use crate::{Accepted, Client, Error, Expected, Failure, Failures, Fault, Now, Question, Warrant, current::Terms};
 use bytes::Bytes;
 use std::time::Duration;
 use tempo::Tempo;
-use troth_model::{Height, Reply};
+use troth_model::Reply;
 use troth_verify::{Rejection, Verified};
 
 /// A server that failed is left alone for about one block, and then for twice as long each time.
@@ -21,6 +21,7 @@ const TOGETHER: Duration = Duration::from_millis(10);
 #[derive(Debug)]
 pub struct Errand<Q> {
     question: Q,
+    began: Duration,
     tempo: Tempo,
     /// One for each server asked so far, in the order of their latest calls.
     attempts: Vec<Attempt>,
@@ -72,9 +73,9 @@ struct Attempt {
     fault: Option<Fault>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Debug)]
 enum State {
-    Called { floor: Height },
+    Called(Terms),
     Paused { until: Duration },
     GivenUp,
 }
@@ -85,8 +86,10 @@ impl Call {
 
 impl<Q: Question> Errand<Q> {
     pub fn new(question: Q, client: &Client, now: Now) -> Self {
-        let tempo = Tempo::new(question.expected(client.memory().catalogue()), &client.limits, now.steady);
-        Self { question, tempo, attempts: Vec::new(), refusals_max: client.choice.servers() }
+        let is_strict = client.is_strict_about(&question);
+        let expected = if is_strict { Expected::Held } else { question.expected(client.memory().catalogue()) };
+        let tempo = Tempo::new(expected, &client.limits, now.steady);
+        Self { question, began: now.steady, tempo, attempts: Vec::new(), refusals_max: client.choice.servers() }
     }
 
     /// Before each step, say how many bytes of replies have arrived since the last, whole or not.
@@ -101,6 +104,14 @@ impl<Q: Question> Errand<Q> {
     }
 
     pub fn step(&mut self, client: &mut Client, now: Now, event: Event) -> Step<Q::Answer> {
+        let step = self.advance(client, now, event);
+        if let Step::Done(_) = step {
+            client.turns.end(self.began);
+        }
+        step
+    }
+
+    fn advance(&mut self, client: &mut Client, now: Now, event: Event) -> Step<Q::Answer> {
         if let Event::Returned { server, result } = event {
             match result.and_then(|delivery| self.accept(client, now, server, delivery)) {
                 Ok(accepted) => return Step::Done(Ok(accepted)),
@@ -108,13 +119,15 @@ impl<Q: Question> Errand<Q> {
             }
         }
 
-        let given_up = self.attempts.iter().filter(|attempt| attempt.state == State::GivenUp).count();
+        let given_up = self.attempts.iter().filter(|attempt| matches!(attempt.state, State::GivenUp)).count();
         if let Some(fork) = &client.memory().fork {
-            Step::Done(Err(fork.clone().into()))
+            Step::Done(Err(Error::Fork(fork.clone())))
         } else if given_up >= self.refusals_max {
             Step::Done(Err(Error::Refused(Failures(self.failures(client, now)))))
         } else if now.steady >= self.tempo.deadline {
             Step::Done(Err(Error::Timeout(Failures(self.failures(client, now)))))
+        } else if let Some(until) = client.turns.held_until(self.began, client.limits.timeout, now.steady) {
+            Step::Wait { call: None, until }
         } else {
             let call = self.tempo.is_due(&client.choice, now.steady).then(|| self.call(client, now)).flatten();
             Step::Wait { call, until: self.tempo.next() }
@@ -132,19 +145,21 @@ impl<Q: Question> Errand<Q> {
             return None;
         };
 
-        let (floor, catalogue) = (client.memory().floor(), client.memory().catalogue().hash());
+        let (request, terms) = client.request(&self.question, now);
         let earlier = self.attempts.extract_if(.., |attempt| attempt.server == server).next();
         let (tries, fault) = earlier.map_or((0, None), |earlier| (earlier.tries, earlier.fault));
-        let state = State::Called { floor };
+        let (detour, state) = (terms.detour(), State::Called(terms));
         self.attempts.push(Attempt { server, tries: tries + 1, called_at: now.steady, state, fault });
 
         let patience = match self.tempo.expected {
-            Expected::Short | Expected::Long => client.choice.patience(server, client.limits.patience, now.steady),
+            Expected::Short | Expected::Long => {
+                client.choice.patience(server, client.limits.patience, now.steady) + detour
+            }
             Expected::Held => client.limits.write_patience,
         };
         let unasked = client.choice.servers() - self.attempts.len();
         self.tempo.called(&mut client.choice, patience, unasked, now.steady);
-        Some(Call { server, path: Q::PATH, body: self.question.encode(floor, catalogue) })
+        Some(Call { server, path: Q::PATH, body: self.question.encode(request) })
     }
 
     fn accept(
@@ -154,10 +169,12 @@ impl<Q: Question> Errand<Q> {
         server: usize,
         Delivery { body, wire_bytes }: Delivery,
     ) -> Result<Accepted<Verified<Q::Answer>>, Fault> {
-        let (place, floor) = self.called(server);
+        let (place, terms) = self.called(server);
         let reply = Reply::decode(&body).map_err(Rejection::from)?;
         let proofs = body.slice_ref(reply.proofs);
-        let value = client.accept(&self.question, reply, floor, now)?;
+        let (with_reading, lineage_bytes) = (terms.freshness.nonce().is_some(), reply.lineage.len() as u64);
+        let detour = terms.detour();
+        let (value, age) = client.accept(&self.question, reply, terms, now)?;
         let as_of = self.question.settle(&value)?;
 
         // A server that was called with the winner, or after it, has not had its chance to be late.
@@ -165,7 +182,7 @@ impl<Q: Question> Errand<Q> {
         self.attempts.retain(|attempt| attempt.fault.is_some() || attempt.called_at + TOGETHER < called_at);
         let failures = self.failures(client, now);
         if self.tempo.expected == Expected::Short {
-            client.choice.timed(server, called_at, now.steady - called_at);
+            client.choice.timed(server, called_at, (now.steady - called_at).saturating_sub(detour));
         }
         client.choice.answered(server, now.steady);
         if Q::is_cut_short(&value) {
@@ -173,20 +190,31 @@ impl<Q: Question> Errand<Q> {
         }
 
         let header = value.header().clone();
-        let age = now.wall.since(header.header().time);
         Ok(Accepted {
             value,
-            warrant: Warrant { as_of, header, age, wire_bytes, replies: 1, server, failures },
+            warrant: Warrant {
+                as_of,
+                header,
+                age,
+                wire_bytes,
+                replies: 1,
+                with_reading,
+                lineage_bytes,
+                server,
+                failures,
+            },
             proofs,
         })
     }
 
     fn fail(&mut self, client: &mut Client, now: Now, server: usize, fault: Fault) {
-        let (place, _) = self.called(server);
+        let (place, terms) = self.called(server);
+        if fault == Fault::Overtaken {
+            client.turns.claim(self.began, now.steady - terms.sent.steady, now.steady);
+        }
         let attempt = &mut self.attempts[place];
         self.tempo.failed(&fault, now.steady);
-        if fault == Fault::Overtaken {
-            // The server did as it was asked, so it may be asked again at once, with the new floor.
+        if fault.is_blameless() {
             attempt.state = State::Paused { until: now.steady };
         } else {
             client.choice.failed(server, &fault, now.steady);
@@ -208,10 +236,10 @@ impl<Q: Question> Errand<Q> {
         self.attempts.drain(..).map(end).collect()
     }
 
-    /// Where the server stands among the attempts, and the floor that its call named.
-    fn called(&self, server: usize) -> (usize, Height) {
-        let mut calls = self.attempts.iter().enumerate().filter_map(|(place, attempt)| match attempt.state {
-            State::Called { floor } if attempt.server == server => Some((place, floor)),
+    /// Where the server stands among the attempts, and what its call asked.
+    fn called(&self, server: usize) -> (usize, &Terms) {
+        let mut calls = self.attempts.iter().enumerate().filter_map(|(place, attempt)| match &attempt.state {
+            State::Called(terms) if attempt.server == server => Some((place, terms)),
             _ => None,
         });
         calls.next().expect("the transport returned a call that was not made")

@@ -2,7 +2,7 @@
 
 use std::{fmt, time::Duration};
 use troth_model::{Height, PublicKey, Reply};
-use troth_verify::{AnswerError, Certified, Rejection};
+use troth_verify::{AnswerError, Fork, Rejection};
 
 /// Why there is no answer.
 #[derive(Debug, thiserror::Error)]
@@ -13,8 +13,12 @@ pub enum Error {
     /// Every server lied, or refused for good.
     #[error("no server gave an acceptable reply: {0}")]
     Refused(Failures),
-    #[error(transparent)]
-    Fork(#[from] Fork),
+    #[error(
+        "{0}. This client accepts nothing more from them. Its home holds the evidence, {id}.fork: show that to the \
+         network's members, who can check it with `troth verify`",
+        id = .0.earlier().header().network
+    )]
+    Fork(Fork),
     /// The replies were true, and the fault lies in the query.
     #[error(transparent)]
     Answer(#[from] AnswerError),
@@ -29,18 +33,6 @@ pub enum Error {
     Home(String),
 }
 
-/// Two certified headers at one height, which takes more liars than the network can bear.
-#[derive(Clone, Debug, thiserror::Error)]
-#[error(
-    "the servers signed two different headers at height {}, {} and {}, so this client accepts nothing more from \
-     them; show this to the network's members",
-    .first.header().height, .first.hash(), .second.hash()
-)]
-pub struct Fork {
-    pub first: Certified,
-    pub second: Certified,
-}
-
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 #[error("the transaction takes {bytes} bytes, and the most is 512 KiB; split it into several")]
 pub struct TooLarge {
@@ -52,7 +44,7 @@ pub struct TooLarge {
 pub enum Unsent {
     #[error(transparent)]
     Invalid(#[from] crate::Invalid),
-    /// One of its reads got no answer.
+    /// One of its reads got no answer, or no server told the time for its expiry.
     #[error(transparent)]
     Unanswered(#[from] Error),
     #[error(transparent)]
@@ -88,16 +80,21 @@ pub enum Fault {
     #[error("answered at height {got}, but this client has already seen {seen}")]
     Stale { got: Height, seen: Height },
     #[error(
-        "answered at height {height}, which by this device's clock is {} s old, and the limit is {} s",
+        "answered at height {height}, which by the servers' own clocks is {} s old, and the limit is {} s",
         .age.as_secs(), .max_age.as_secs_f64()
     )]
     TooOld { height: Height, age: Duration, max_age: Duration },
+    #[error("answered at height {height}, which by the servers' own clocks is dated {} s ahead", .lead.as_secs())]
+    Postdated { height: Height, lead: Duration },
     /// Nobody's fault.
     #[error("answered, but a newer header had come meanwhile")]
     Overtaken,
+    /// Nor is this. The next request carries a new nonce.
+    #[error("answered, but this client had to read the time again")]
+    Lapsed,
     #[error("proved that no block includes the transaction yet")]
     Pending,
-    #[error("sent a second header for one height")]
+    #[error("sent a header of another history")]
     Forked,
 }
 
@@ -128,6 +125,11 @@ impl Fault {
     /// Whether the server says that it has too much to do, as all the others then may.
     pub(crate) fn is_busy(&self) -> bool {
         matches!(self, Self::Refused { status: 429, .. })
+    }
+
+    /// Whether the server did as it was asked, and may be asked again at once.
+    pub(crate) fn is_blameless(&self) -> bool {
+        matches!(self, Self::Overtaken | Self::Lapsed)
     }
 
     /// Whether asking the same server again might end differently.

@@ -12,6 +12,8 @@ mod backoff;
 mod certifier;
 mod choice;
 mod client;
+mod clock;
+mod current;
 mod draft;
 mod errand;
 mod error;
@@ -24,14 +26,16 @@ mod reading;
 mod session;
 #[cfg(test)]
 mod tests;
+mod turns;
 mod warrant;
 
 pub use backoff::Backoff;
 pub use certifier::Certifier;
-pub use client::{Client, Limits, Now};
+pub use client::{Client, Limits};
+pub use clock::Now;
 pub use draft::{Draft, Intent};
 pub use errand::{Call, Delivery, Errand, Event, Step};
-pub use error::{Error, Failure, Failures, Fault, Fork, TooLarge, Unsent};
+pub use error::{Error, Failure, Failures, Fault, TooLarge, Unsent};
 pub use expected::Expected;
 pub use memory::Memory;
 #[cfg(feature = "native")]

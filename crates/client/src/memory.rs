@@ -1,10 +1,10 @@
 //! What a client must not forget.
 
-use crate::{Certifier, Fork};
+use crate::Certifier;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
 use troth_model::{Catalogue, FORMAT, Hash, Header, Height, Malformed, wire};
-use troth_verify::{Certified, Rejection};
+use troth_verify::{Certified, Fork, Rejection};
 
 /// Store this whenever it changes, and before handing over the answer that changed it. Otherwise a crash would let a
 /// server show this client an older state than it has already seen.
@@ -21,13 +21,13 @@ struct Stored {
     newest: Option<Signed>,
     /// Absent while it is the network's first.
     catalogue: Option<Vec<u8>>,
-    fork: Option<(Signed, Signed)>,
+    fork: Option<Vec<u8>>,
 }
 
 type Signed = (Header, Vec<u8>);
 
 impl Memory {
-    pub const BYTES_MAX: usize = Catalogue::BYTES_MAX + (64 << 10);
+    pub const BYTES_MAX: usize = Catalogue::BYTES_MAX + Fork::BYTES_MAX + (64 << 10);
 
     pub(crate) fn blank(certifier: &Certifier) -> Self {
         Self { newest: None, catalogue: certifier.trust().catalogue().clone(), fork: None }
@@ -36,6 +36,11 @@ impl Memory {
     /// No answer from below this height is accepted.
     pub fn floor(&self) -> Height {
         self.newest.as_ref().map_or(Height(0), |newest| newest.header().height)
+    }
+
+    /// What stopped this client, if anything has.
+    pub fn fork(&self) -> Option<&Fork> {
+        self.fork.as_ref()
     }
 
     /// The catalogue under the newest header.
@@ -50,7 +55,7 @@ impl Memory {
             format: FORMAT,
             newest: self.newest.as_ref().map(signed),
             catalogue: is_changed.then(|| self.catalogue.bytes().to_vec()),
-            fork: self.fork.as_ref().map(|fork| (signed(&fork.first), signed(&fork.second))),
+            fork: self.fork.as_ref().map(Fork::encode),
         })
     }
 
@@ -65,9 +70,7 @@ impl Memory {
         if let Some(catalogue) = stored.catalogue {
             memory.catalogue = Catalogue::decode(&catalogue)?.into();
         }
-        if let Some((first, second)) = stored.fork {
-            memory.fork = Some(Fork { first: certify(first)?, second: certify(second)? });
-        }
+        memory.fork = stored.fork.map(|fork| Fork::decode(&fork, certifier.trust())).transpose()?;
         Ok(memory)
     }
 

@@ -1,8 +1,8 @@
-//! The two things that a phone asks: "what does this query find?" and "how did this transaction end?"
+//! What a phone asks: "what does this query find?", "how did this transaction end?" and "which header was that?"
 
 use crate::{Accepted, Error, Expected, Fault, Warrant};
 use troth_model::{
-    Catalogue, Ending, Hash, Height, Query, Receipt, Request, SignedTransaction, Submission, TransactionId,
+    Catalogue, Ending, Header, Height, Moment, Query, Receipt, Request, SignedTransaction, Submission, TransactionId,
 };
 use troth_verify::{Certified, Findings, Rejection, Verified};
 
@@ -13,7 +13,17 @@ pub trait Question {
     /// Where to POST it, under a server's URL.
     const PATH: &str;
 
-    fn encode(&self, floor: Height, catalogue: Hash) -> Vec<u8>;
+    fn query(&self) -> Query;
+
+    /// The body to POST, given the request for [`Self::query`].
+    fn encode(&self, request: Request) -> Vec<u8> {
+        request.encode()
+    }
+
+    /// Whether a later block could change the answer, so that a strict client waits for one.
+    fn is_about_now(&self) -> bool {
+        false
+    }
 
     fn expected(&self, catalogue: &Catalogue) -> Expected;
 
@@ -26,6 +36,11 @@ pub trait Question {
 
     /// The height whose state the answer shows, or why the question is still open though the reply was true.
     fn settle(&self, answer: &Verified<Self::Answer>) -> Result<Height, Fault>;
+
+    /// Whether the answer is as true under an old header as under the newest.
+    fn is_timeless(_answer: &Self::Answer) -> bool {
+        false
+    }
 
     /// Whether the server left part of the answer for another reply.
     fn is_cut_short(_answer: &Self::Answer) -> bool {
@@ -57,8 +72,12 @@ impl Question for Query {
 
     const PATH: &str = "/v1/query";
 
-    fn encode(&self, floor: Height, catalogue: Hash) -> Vec<u8> {
-        Request { floor, catalogue, query: self.clone() }.encode()
+    fn query(&self) -> Query {
+        self.clone()
+    }
+
+    fn is_about_now(&self) -> bool {
+        self.as_of == Moment::Now
     }
 
     fn expected(&self, catalogue: &Catalogue) -> Expected {
@@ -83,8 +102,8 @@ impl Question for TransactionId {
 
     const PATH: &str = Query::PATH;
 
-    fn encode(&self, floor: Height, catalogue: Hash) -> Vec<u8> {
-        Receipt::query(*self).encode(floor, catalogue)
+    fn query(&self) -> Query {
+        Receipt::query(*self)
     }
 
     fn expected(&self, _: &Catalogue) -> Expected {
@@ -113,8 +132,11 @@ impl Question for SignedTransaction {
 
     const PATH: &str = "/v1/submit";
 
-    fn encode(&self, floor: Height, catalogue: Hash) -> Vec<u8> {
-        let request = Request { floor, catalogue, query: Receipt::query(self.id()) };
+    fn query(&self) -> Query {
+        Receipt::query(self.id())
+    }
+
+    fn encode(&self, request: Request) -> Vec<u8> {
         Submission { transaction: self.bytes().to_vec(), request }.encode()
     }
 
@@ -133,6 +155,38 @@ impl Question for SignedTransaction {
 
     fn settle(&self, receipt: &Verified<Option<Receipt>>) -> Result<Height, Fault> {
         self.id().settle(receipt)
+    }
+}
+
+/// Asks for the header at this height. The answer is `None` if there is no such block yet.
+impl Question for Height {
+    type Answer = Option<Header>;
+
+    const PATH: &str = Query::PATH;
+
+    fn query(&self) -> Query {
+        Header::query(*self)
+    }
+
+    fn expected(&self, _: &Catalogue) -> Expected {
+        Expected::Short
+    }
+
+    fn check(
+        &self,
+        header: &Certified,
+        catalogue: &Catalogue,
+        proofs: &[u8],
+    ) -> Result<Verified<Self::Answer>, Rejection> {
+        troth_verify::past_header(*self, header, catalogue, proofs)
+    }
+
+    fn settle(&self, found: &Verified<Self::Answer>) -> Result<Height, Fault> {
+        Ok(found.header().header().height)
+    }
+
+    fn is_timeless(found: &Self::Answer) -> bool {
+        found.is_some()
     }
 }
 

@@ -21,11 +21,15 @@ pub struct Warrant {
     pub as_of: Height,
     /// The header that proved the answer, or its last page.
     pub header: Certified,
-    /// How old that header was when it was accepted.
+    /// The most that this header's age can have been when it was accepted.
     pub age: Duration,
     /// The accepted replies in full, HTTP's own lines included.
     pub wire_bytes: u64,
     pub replies: u32,
+    /// Whether one of them brought a time reading, as the first after waking does.
+    pub with_reading: bool,
+    /// How many of their bytes showed that the last header seen before is in this history.
+    pub lineage_bytes: u64,
     /// Who sent the last of them.
     pub server: usize,
     /// The servers that lied or failed on the way, each once.
@@ -38,7 +42,9 @@ impl Warrant {
     pub fn followed_by(self, mut next: Self) -> Self {
         next.recall(self.failures);
         let (wire_bytes, replies) = (self.wire_bytes + next.wire_bytes, self.replies + next.replies);
-        Self { as_of: self.as_of, wire_bytes, replies, ..next }
+        let (with_reading, lineage_bytes) =
+            (self.with_reading || next.with_reading, self.lineage_bytes + next.lineage_bytes);
+        Self { as_of: self.as_of, wire_bytes, replies, with_reading, lineage_bytes, ..next }
     }
 
     /// Adds the failures of an earlier errand. A lie is never forgotten for a later failure of the same server.

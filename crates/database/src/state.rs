@@ -3,8 +3,7 @@
 use crate::schema::Schema;
 use std::sync::Arc;
 use troth_model::{
-    Catalogue, Hash, Height, Malformed,
-    state::{self, Tries},
+    Catalogue, Hash, Height, Malformed, Tree, state,
     wire::{self, Reader},
 };
 use troth_trie::{Pages, Root, Snapshot, StoreError, Walk};
@@ -26,7 +25,7 @@ pub(crate) struct Inner {
     pub schema: Arc<Schema>,
     /// One for each of the schema's shapes.
     pub roots: Vec<Root>,
-    pub tries: Tries,
+    pub tries: Tree,
     pub pages: Pages,
     /// For each of the pages' unsaved layers, the root of the state that it led to.
     pub lineage: Vec<Hash>,
@@ -40,7 +39,7 @@ impl State {
         pages: Pages,
         mut lineage: Vec<Hash>,
     ) -> Self {
-        let tries = Tries::new(&roots.iter().map(|root| state::trie_hash(root.seal())).collect::<Vec<_>>());
+        let tries = state::tries(&roots.iter().map(|root| state::trie_hash(root.seal())).collect::<Vec<_>>());
         lineage.resize(pages.unsaved().len(), state::root(schema.catalogue.hash(), tries.hash()));
         Self(Arc::new(Inner { height, schema, roots, tries, pages, lineage }))
     }

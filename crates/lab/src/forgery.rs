@@ -15,7 +15,7 @@ pub use pruned::{Node, Pruned};
 pub use whim::Whim;
 
 use troth_model::{
-    Catalogue, Era, Header, Malformed, Moment, Query, Reply, Scan, TrieId, Versions,
+    Catalogue, Era, Header, Malformed, Moment, Query, Reply, Scan, TimeReading, TrieId, Versions,
     proof::PieceHead,
     wire::{self, Reader},
 };
@@ -23,9 +23,11 @@ use troth_model::{
 /// A reply, taken apart.
 #[derive(Clone, Debug)]
 pub struct Forgery<'a> {
+    pub reading: Option<TimeReading>,
     pub header: Header,
     pub certificate: Vec<u8>,
     pub catalogue: Vec<u8>,
+    pub lineage: Vec<u8>,
     /// If the query names a time, the proof of its height comes first.
     pub pieces: Vec<PieceProof<'a>>,
 }
@@ -58,7 +60,8 @@ impl<'a> Forgery<'a> {
             pieces.push(piece(scan, is_past)?);
         }
         let (certificate, catalogue) = (reply.certificate.to_vec(), reply.catalogue.to_vec());
-        Ok(Self { header: reply.header, certificate, catalogue, pieces })
+        let Reply { reading, header, lineage, .. } = reply;
+        Ok(Self { reading, header, certificate, catalogue, lineage: lineage.to_vec(), pieces })
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -67,8 +70,9 @@ impl<'a> Forgery<'a> {
             wire::put(&mut proofs, head);
             tries.iter().for_each(|trie| trie.write(&mut proofs));
         }
-        let (certificate, catalogue) = (&self.certificate, &self.catalogue);
-        Reply { header: self.header.clone(), certificate, catalogue, proofs: &proofs }.encode()
+        let Self { reading, header, certificate, catalogue, lineage, .. } = self;
+        Reply { reading: reading.clone(), header: header.clone(), certificate, catalogue, lineage, proofs: &proofs }
+            .encode()
     }
 
     /// The live trie of the first piece, which is where most lies are told.

@@ -24,4 +24,4 @@ pub mod workload;
 
 pub use interrupt::Interrupt;
 pub use sandbox::Sandbox;
-pub use solo::{Ran, Selected, Solo};
+pub use solo::{Handset, Ran, Selected, Solo};

@@ -7,7 +7,7 @@ use std::{
     path::{Path, PathBuf},
     sync::Arc,
 };
-use troth_client::{Outcome, Phone, Selected, TooLarge};
+use troth_client::{Outcome, Phone, Selected, Unsent};
 use troth_database::{Genesis, GenesisError};
 use troth_model::{Catalogue, Network, SecretKey};
 use troth_server::{Addresses, Plan};
@@ -45,7 +45,7 @@ pub enum OpenhandError {
     #[error("the statement is not a {0}")]
     NotA(&'static str),
     #[error(transparent)]
-    TooLarge(#[from] TooLarge),
+    Unsent(#[from] Unsent),
     #[error(transparent)]
     Unanswered(#[from] troth_client::Error),
     #[error("interrupted")]
@@ -97,7 +97,7 @@ pub async fn ask(phone: &Phone, sql: &str) -> Result<Selected, OpenhandError> {
 
 pub async fn write(phone: &Phone, key: &SecretKey, sql: &str) -> Result<Outcome, OpenhandError> {
     match troth_sql::parse(sql, &[], &phone.catalogue())? {
-        Command::Write(statements) => Ok(phone.submit(&phone.sign(key, statements)?).await),
+        Command::Write(statements) => Ok(phone.submit(&phone.sign(key, statements).await?).await),
         _ => Err(OpenhandError::NotA("write")),
     }
 }

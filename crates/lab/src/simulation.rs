@@ -7,7 +7,7 @@ mod disk;
 mod founding;
 
 use commonware_p2p::{
-    Recipients, Sender,
+    Receiver, Recipients, Sender,
     simulated::{self, Link, Oracle},
 };
 use commonware_runtime::{
@@ -16,8 +16,11 @@ use commonware_runtime::{
 };
 use commonware_utils::{NZUsize, probability};
 use std::{convert::Infallible, sync::Arc, time::Duration};
-use troth_model::{Height, Network, Query, Receipt, Reply, Request, SecretKey, SignedTransaction, TransactionId};
-use troth_server::{CHANNELS, Error, Limits, Links, PeerKey, Refusal, Server, Service, Timing};
+use troth_model::{
+    Height, Network, Query, Receipt, Reply, Request, SecretKey, SignedTransaction, StampDomain, Timestamp,
+    TransactionId, wire,
+};
+use troth_server::{CHANNELS, Error, Limits, Links, PeerKey, Refusal, Server, Service, TimeMessage, Timing, now};
 use troth_verify::{Trust, Verified};
 
 use disk::Disk;
@@ -91,6 +94,11 @@ impl Simulation {
         self.runtime.sleep(time).await;
     }
 
+    /// What every honest clock says.
+    pub fn now(&self) -> Timestamp {
+        now(&self.runtime)
+    }
+
     /// Signs the insertion of a note.
     pub fn note(&self, id: i64) -> SignedTransaction {
         self.founded.note(id, self.runtime.current())
@@ -105,7 +113,7 @@ impl Simulation {
     }
 
     fn ask(&self, server: usize, query: Query) -> Result<Vec<u8>, Refusal> {
-        self.service(server).answer(&Request { floor: Height(0), catalogue: self.trust.catalogue().hash(), query })
+        self.service(server).answer(&Request::new(Height(0), self.trust.catalogue().hash(), query))
     }
 
     /// Starts a server from what its disk holds.
@@ -140,11 +148,26 @@ impl Simulation {
 
     /// Sends gossip to all in the name of a server that has been killed.
     pub async fn gossip_as(&self, server: usize, transactions: &[SignedTransaction]) {
-        let ([.., (channel, quota)], mut bytes) = (CHANNELS, Vec::new());
+        let ((channel, quota), mut bytes) = (CHANNELS[5], Vec::new());
         troth_server::write_transactions(transactions, &mut bytes);
         let control = self.wires.control(self.machines[server].address.clone());
         let (mut peers, _) = control.register(channel, quota).await.expect("the network is up");
         peers.send(Recipients::All, bytes, false);
+    }
+
+    /// From now on, answers in the name of a killed server whoever asks it the time: with `key`, and `shift_ms` wrong.
+    pub async fn stamp_as(&self, server: usize, key: SecretKey, shift_ms: i64) {
+        let ((channel, quota), domain) = (CHANNELS[7], StampDomain::new(&self.network().founding));
+        let control = self.wires.control(self.machines[server].address.clone());
+        let (mut to_peers, mut from_peers) = control.register(channel, quota).await.expect("the network is up");
+        self.runtime.child("false_clock").spawn(async move |clock| {
+            while let Ok((peer, bytes)) = from_peers.recv().await {
+                let Ok(TimeMessage::Ask { root }) = TimeMessage::decode(bytes.as_ref()) else { continue };
+                let time = Timestamp(now(&clock).0.saturating_add_signed(shift_ms));
+                let tell = TimeMessage::Tell { root, time, signature: key.sign(&domain.message(root, time)) };
+                to_peers.send(Recipients::One(peer), wire::encode(&tell), true);
+            }
+        });
     }
 
     /// Makes the server's store refuse or accept writes.

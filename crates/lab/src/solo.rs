@@ -1,16 +1,18 @@
 //! One database, and a committee whose keys it holds: real blocks, certificates and proofs, with no consensus and no
 //! sockets. It is for tests and measurements, so it panics where a server would report.
 
+mod handset;
 mod session;
 
+pub use handset::Handset;
 pub use session::Ran;
 
 use std::{path::Path, sync::Arc, time::Duration};
 use troth_client::Intent;
 use troth_database::{Budget, Database, Genesis, GenesisError, Inadmissible, ProveError, State};
 use troth_model::{
-    Catalogue, Committee, Datum, Ending, Founding, Header, Network, Query, Receipt, Reply, Request, SecretKey,
-    SignedTransaction, Statement, Timestamp, Transaction, TransactionId, wire,
+    Catalogue, Committee, Datum, Ending, Founding, Header, Network, Nonce, Query, Receipt, Reply, Request, SecretKey,
+    SignedTransaction, Stamp, StampDomain, Statement, TimeReading, Timestamp, Transaction, TransactionId, wire,
 };
 use troth_sql::{Command, Schema};
 use troth_trie::{MemoryStore, Store};
@@ -120,7 +122,11 @@ impl Solo {
 
     /// Makes and certifies a block. Returns the candidates that it could not include.
     pub fn commit(&mut self, candidates: &[SignedTransaction]) -> Vec<(usize, Inadmissible)> {
-        let (parent, time) = (&self.header, self.header.time.after(Self::BLOCK_INTERVAL));
+        self.commit_at(self.header.time.after(Self::BLOCK_INTERVAL), candidates)
+    }
+
+    pub fn commit_at(&mut self, time: Timestamp, candidates: &[SignedTransaction]) -> Vec<(usize, Inadmissible)> {
+        let parent = &self.header;
         let executed = self.database.execute(&self.state, parent, time, candidates).expect("the store works");
         let is_included = |&(n, _): &(usize, _)| executed.left_out.binary_search_by_key(&n, |(out, _)| *out).is_err();
         let included: Vec<_> = candidates.iter().cloned().enumerate().filter(is_included).map(|(_, one)| one).collect();
@@ -176,15 +182,35 @@ impl Solo {
         self.reply_within(self.budget, query)
     }
 
+    /// What a server would send to a phone, if the servers' clocks said `time`.
+    pub fn serve(&self, request: &Request, time: Timestamp) -> Result<Vec<u8>, ProveError> {
+        let mut reply = Vec::new();
+        self.state.prove_within(self.budget, request, &self.head, &mut reply)?;
+        if let Some(nonce) = request.freshness.nonce() {
+            Reply::add_reading(&mut reply, &self.reading(nonce, &[0, 1, 2, 3].map(|server| (server, time))));
+        }
+        Ok(reply)
+    }
+
+    /// A reading of `nonce`, one of a batch of 16, for which each of these servers stamped that time.
+    pub fn reading(&self, nonce: Nonce, times: &[(u16, Timestamp)]) -> TimeReading {
+        let (batch, domain) = (Nonce::batch([nonce; 16]), StampDomain::new(&self.network.founding));
+        let stamp = |&(server, time): &(u16, Timestamp)| {
+            let signature = self.servers[usize::from(server)].sign(&domain.message(batch.hash(), time));
+            Stamp { server, time, signature }
+        };
+        TimeReading::new(&batch, 5, times.iter().map(stamp).collect())
+    }
+
     fn reply_within(&self, budget: Budget, query: &Query) -> Result<Vec<u8>, ProveError> {
-        let request = Request { floor: self.header.height, catalogue: self.catalogue().hash(), query: query.clone() };
+        let request = Request::new(self.header.height, self.catalogue().hash(), query.clone());
         let mut reply = Vec::with_capacity(16 << 10);
         self.state.prove_within(budget, &request, &self.head, &mut reply).map(|()| reply)
     }
 
     /// What a phone would make of `reply`, whoever made it. The newest certificate is not checked again.
     pub fn check(&self, query: &Query, reply: &[u8]) -> Result<Verified<Findings>, Rejection> {
-        let Reply { header, certificate, catalogue, proofs } = Reply::decode(reply)?;
+        let Reply { header, certificate, catalogue, proofs, .. } = Reply::decode(reply)?;
         let known = self.certified.clone().filter(|_| reply.starts_with(&self.head));
         let header = known.map_or_else(|| self.trust.certify(header, certificate), Ok)?;
         let sent = (!catalogue.is_empty()).then(|| Catalogue::decode(catalogue)).transpose()?;

@@ -11,10 +11,11 @@ use troth_lab::{
     forgery::{Forgery, Insider, specimen},
 };
 use troth_model::{
-    Catalogue, Cell, ColumnId, Cursor, FORMAT, Group, Hash, Height, Moment, Network, Order, Query, Receipt, Reply,
-    Request, Scan, SignedTransaction, Sort, Tally, Value, proof::PieceHead, row, system::receipts, wire,
+    Catalogue, Cell, ColumnId, Cursor, FORMAT, Group, Hash, Header, Height, Moment, Network, Nonce, Order, Query,
+    Receipt, Reply, Request, Scan, SignedTransaction, Sort, Tally, TimeReading, Timestamp, Value, proof::PieceHead,
+    row, system::receipts, wire,
 };
-use troth_verify::{Findings, Piece, Rejection, Trust};
+use troth_verify::{Findings, Fork, Piece, Rejection, Trust};
 
 const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/vectors.json");
 
@@ -43,10 +44,26 @@ fn the_format_is_as_pinned() {
         let verdict = verify(&trust, &request.query, &reply).map_or(json!("refused"), |findings| show(&findings));
         assert_eq!(verdict, case["expect"], "{}", case["name"]);
     }
+    for case in file["readings"].as_array().unwrap() {
+        let nonce = Nonce(bytes(&case["nonce"]).try_into().unwrap());
+        let reading: TimeReading = wire::decode(&bytes(&case["reading"]), 1000, "reading").unwrap();
+        assert_eq!(judge_reading(&trust, nonce, &reading), case["expect"], "{}", case["name"]);
+    }
+    for case in file["forks"].as_array().unwrap() {
+        assert_eq!(judge_fork(&trust, &bytes(&case["evidence"])), case["expect"], "{}", case["name"]);
+    }
+}
+
+fn judge_reading(trust: &Trust, nonce: Nonce, reading: &TimeReading) -> Json {
+    trust.check_time(nonce, reading).map_or(json!("refused"), |_| json!(reading.latest()))
+}
+
+fn judge_fork(trust: &Trust, evidence: &[u8]) -> Json {
+    json!(Fork::decode(evidence, trust).map_or("refused", |_| "fork"))
 }
 
 fn verify(trust: &Trust, query: &Query, reply: &[u8]) -> Result<Findings, Rejection> {
-    let Reply { header, certificate, catalogue, proofs } = Reply::decode(reply)?;
+    let Reply { header, certificate, catalogue, proofs, .. } = Reply::decode(reply)?;
     let sent = (!catalogue.is_empty()).then(|| Catalogue::decode(catalogue)).transpose()?;
     let header = trust.certify(header, certificate)?;
     Ok(troth_verify::verify(query, &header, sent.as_ref().unwrap_or(trust.catalogue()), proofs)?.into_inner())
@@ -87,7 +104,7 @@ fn write() -> String {
     let case = |(name, query, forgery): (&str, Query, Forgery)| {
         let (reply, own_start) = (forgery.encode(), Reply::head(&forgery.header, &forgery.certificate));
         let expect = insider.check(&query, &reply).map_or(json!("refused"), |findings| show(&findings));
-        let request = hex::encode(Request { floor: Height(0), catalogue: solo.catalogue().hash(), query }.encode());
+        let request = hex::encode(Request::new(Height(0), solo.catalogue().hash(), query).encode());
         let rest = hex::encode(&reply[own_start.len()..]);
         let mut case = json!({ "name": name, "request": request, "rest": rest, "expect": expect });
         if own_start != start {
@@ -97,10 +114,59 @@ fn write() -> String {
     };
     let cases: Vec<_> = truths(&insider).into_iter().chain(lies(&insider)).map(case).collect();
     let (network, start, cases) = (json!(solo.network), hex::encode(&start), cases.join(",\n"));
+    let (readings, forks) = (readings(&solo).join(",\n"), forks().join(",\n"));
     format!(
         "{{\"format\": {FORMAT},\n\"network\": {network},\n\"transaction\": {transaction},\n\"start\": \"{start}\",\n\
-         \"cases\": [\n{cases}\n]}}\n"
+         \"cases\": [\n{cases}\n],\n\"readings\": [\n{readings}\n],\n\"forks\": [\n{forks}\n]}}\n"
     )
+}
+
+fn readings(solo: &Solo) -> Vec<String> {
+    let nonce = Nonce([7; 32]);
+    let of = |nonce, stamps: &[(u16, u64)]| {
+        solo.reading(
+            nonce,
+            &Vec::from_iter(stamps.iter().map(|&(server, ms)| (server, Timestamp(Solo::FOUNDED.0 + ms)))),
+        )
+    };
+    let cases = [
+        ("four stamps a second apart", of(nonce, &[(0, 0), (3, 1000), (4, 40), (11, 41)])),
+        ("further apart", of(nonce, &[(0, 0), (3, 1001), (4, 40), (11, 41)])),
+        ("three stamps", of(nonce, &[(0, 0), (1, 0), (2, 0)])),
+        ("a server twice", of(nonce, &[(0, 0), (1, 0), (2, 0), (2, 1)])),
+        ("another nonce", of(Nonce([8; 32]), &[(0, 0), (1, 0), (2, 0), (3, 0)])),
+    ];
+    let case = |(name, reading): (&str, TimeReading)| {
+        let (expect, reading) = (judge_reading(&solo.trust, nonce, &reading), hex::encode(wire::encode(&reading)));
+        json!({ "name": name, "nonce": hex::encode(nonce.0), "reading": reading, "expect": expect }).to_string()
+    };
+    cases.map(case).into()
+}
+
+/// One header, against the next three of its own history and of another.
+fn forks() -> Vec<String> {
+    let [mut ours, mut theirs] = [specimen::database(), specimen::database()];
+    ours.commit(&[]);
+    theirs.write(0, "DELETE FROM funds");
+    let (mut first, floor, mut cases) = (Vec::new(), ours.header().height, Vec::new());
+    wire::put(&mut first, ours.header());
+    wire::put_bytes(&mut first, &ours.certificate(ours.header(), "_FINALIZE", &Solo::QUORUM));
+    for gap in 0..3 {
+        for (history, solo) in [("its own", &mut ours), ("another", &mut theirs)] {
+            let request = Request { catching_up: true, ..Request::new(floor, Hash::default(), Header::query(floor)) };
+            let bytes = solo.serve(&request, Solo::FOUNDED).unwrap();
+            let Reply { header, certificate, catalogue, lineage, .. } = Reply::decode(&bytes).unwrap();
+            let mut evidence = [first.clone(), wire::encode(&header)].concat();
+            for part in [certificate, if lineage.is_empty() { &[] } else { catalogue }, lineage] {
+                wire::put_bytes(&mut evidence, part);
+            }
+            let (name, expect) = (format!("{gap} higher in {history} history"), judge_fork(&solo.trust, &evidence));
+            assert_eq!(expect == "fork", history == "another");
+            cases.push(json!({ "name": name, "evidence": hex::encode(evidence), "expect": expect }).to_string());
+            solo.commit(&[]);
+        }
+    }
+    cases
 }
 
 type Cases<'a> = Vec<(&'static str, Query, Forgery<'a>)>;
@@ -149,7 +215,7 @@ fn lies<'a>(insider: &Insider<'a>) -> Cases<'a> {
     let other = |name, ours, theirs| (name, ask(ours), insider.honest(&ask(theirs)));
     let mut resumed = audit.clone();
     resumed.scans[0].resume(cut(2, 2));
-    let dated = Query { as_of: Moment::Time(troth_model::Timestamp(solo.header().time.0 - 1)), ..audit.clone() };
+    let dated = Query { as_of: Moment::Time(Timestamp(solo.header().time.0 - 1)), ..audit.clone() };
     vec![
         edited("a row behind its true seal", &|forgery, at| forgery.trie().seal(at)),
         edited("a row dropped", &|forgery, at| forgery.trie().remove(at)),

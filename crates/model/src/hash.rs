@@ -24,6 +24,10 @@ pub enum Domain {
     Committee = 9,
     Network = 10,
     Transaction = 11,
+    Nonce = 12,
+    Nonces = 13,
+    /// How a phone draws its nonces from a secret. It is no part of the protocol.
+    Draw = 14,
 }
 
 /// The domain goes in BLAKE3's key, where it costs nothing. A prefix would push a branch into another block.

@@ -1,6 +1,8 @@
 //! What a quorum signs.
 
-use crate::{Domain, Hash, Height, Timestamp, digest, wire};
+use crate::{
+    Condition, Domain, Hash, Height, Moment, Order, Query, Rows, Scan, Timestamp, digest, system::headers, wire,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// A block's header. Its hash is the block's name in consensus, so one certificate covers all of this.
@@ -29,5 +31,17 @@ pub struct Header {
 impl Header {
     pub fn hash(&self) -> Hash {
         digest(Domain::Header, &wire::encode(self))
+    }
+
+    /// Looks up the header at `height`, which every later state holds.
+    pub fn query(height: Height) -> Query {
+        let condition = Condition::equal(headers::HEIGHT, i64::try_from(height.0).unwrap_or(i64::MAX).into());
+        let rows = Some(Rows { order: Order(Vec::new()), limit: None });
+        Query { as_of: Moment::Now, scans: vec![Scan { rows, ..Scan::new(headers::TABLE, condition) }] }
+    }
+
+    /// Whether it takes a lookup to show what this history holds at `height`. A header names its own parent.
+    pub fn needs_lineage_to(&self, height: Height) -> bool {
+        self.height.0.saturating_sub(height.0) > 1
     }
 }

@@ -5,6 +5,7 @@
 //! - What is asked: a [`Query`] of [`Scan`]s, and the [`Demand`] that a scan makes of its proof.
 //! - What is written: a [`Transaction`], which leaves a [`Receipt`].
 //! - What is agreed: a [`Header`], by the [`Committee`] of a [`Network`].
+//! - What shows it to be current: a [`TimeReading`] of the phone's [`Nonce`].
 //!
 //! Nothing here does I/O or reads a clock.
 
@@ -14,6 +15,7 @@ mod condition;
 mod datum;
 mod demand;
 mod expression;
+mod freshness;
 mod hash;
 mod header;
 mod judge;
@@ -36,6 +38,7 @@ mod table;
 pub mod time;
 mod totals;
 mod transaction;
+mod tree;
 mod value;
 mod version;
 pub mod wire;
@@ -46,6 +49,7 @@ pub use condition::{Comparison, Condition};
 pub use datum::Datum;
 pub use demand::{Demand, Need, Place};
 pub use expression::{Expression, Operator, Scalar, Undefined};
+pub use freshness::{CLOCK_SKEW_MAX, Freshness, Nonce, Stamp, StampDomain, TimeReading};
 pub use hash::{Domain, Hash, digest};
 pub use header::Header;
 pub use judge::Match;
@@ -62,6 +66,7 @@ pub use table::{Column, ColumnId, Index, Rule, RuleKind, Table};
 pub use time::{Period, Timestamp};
 pub use totals::{Group, Grouping, Measure, Tally, Totals};
 pub use transaction::{SignedTransaction, Statement, Transaction, TransactionId};
+pub use tree::Tree;
 pub use value::{Cell, Type, Value};
 pub use version::{Height, Version};
 pub use wire::Malformed;

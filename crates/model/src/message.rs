@@ -1,7 +1,7 @@
 //! What passes between a phone and a server. Each message starts with the number of its format.
 
 use crate::{
-    Hash, Header, Height, Malformed, Query, SignedTransaction,
+    Freshness, Hash, Header, Height, Malformed, Query, SignedTransaction, TimeReading,
     wire::{self, Reader},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -12,6 +12,9 @@ pub const FORMAT: u8 = 1;
 pub struct Request {
     /// The newest height that the phone has seen. It will accept nothing older.
     pub floor: Height,
+    /// Whether the phone has been away, and wants [`Reply::lineage`].
+    pub catching_up: bool,
+    pub freshness: Freshness,
     /// The catalogue that the phone holds. If the server's differs, the reply carries it.
     pub catalogue: Hash,
     pub query: Query,
@@ -28,16 +31,26 @@ pub struct Submission {
 /// A server's claim, of which nothing is believed yet. It does not echo the query: the phone knows what it asked.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Reply<'a> {
+    /// Present if the request carried a nonce.
+    pub reading: Option<TimeReading>,
     pub header: Header,
     pub certificate: &'a [u8],
     /// Empty unless it differs from the request's.
     pub catalogue: &'a [u8],
+    /// The proof of [`Header::query`] for the request's floor. Empty unless the phone is catching up, and
+    /// [`Header::needs_lineage_to`] that height.
+    pub lineage: &'a [u8],
     /// The proof of one piece for each scan.
     pub proofs: &'a [u8],
 }
 
 impl Request {
     pub const BYTES_MAX: usize = 256 << 10;
+
+    /// From a phone that knows the time and has not been away.
+    pub fn new(floor: Height, catalogue: Hash, query: Query) -> Self {
+        Self { floor, catching_up: false, freshness: Freshness::Known, catalogue, query }
+    }
 
     pub fn encode(&self) -> Vec<u8> {
         wire::encode(&(FORMAT, self))
@@ -62,17 +75,29 @@ impl Submission {
 
 impl<'a> Reply<'a> {
     pub const BYTES_MAX: usize = 8 << 20;
+    /// An honest one takes under 4 KB at any height. It may have to be kept as evidence.
+    pub const LINEAGE_BYTES_MAX: usize = 16 << 10;
 
-    /// How every reply under one header starts. The catalogue and the proofs follow.
+    /// With neither a reading nor a lineage.
+    pub fn new(header: Header, certificate: &'a [u8], catalogue: &'a [u8], proofs: &'a [u8]) -> Self {
+        Self { reading: None, header, certificate, catalogue, lineage: &[], proofs }
+    }
+
+    /// How every reply under one header starts, until it is given a reading.
     pub fn head(header: &Header, certificate: &[u8]) -> Vec<u8> {
-        let mut bytes = wire::encode(&(FORMAT, header));
+        let mut bytes = wire::encode(&(FORMAT, None::<TimeReading>, header));
         wire::put_bytes(&mut bytes, certificate);
         bytes
     }
 
+    /// Puts a reading into the bytes of a reply that has none. So a server can prove a query while it waits for one.
+    pub fn add_reading(reply: &mut Vec<u8>, reading: &TimeReading) {
+        reply.splice(1..2, wire::encode(&Some(reading)));
+    }
+
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = Self::head(&self.header, self.certificate);
-        wire::put_bytes(&mut bytes, self.catalogue);
+        let mut bytes = wire::encode(&(FORMAT, &self.reading, &self.header));
+        [self.certificate, self.catalogue, self.lineage].into_iter().for_each(|part| wire::put_bytes(&mut bytes, part));
         bytes.extend_from_slice(self.proofs);
         bytes
     }
@@ -82,8 +107,12 @@ impl<'a> Reply<'a> {
             return Err(Malformed("reply: it is too long"));
         }
         let mut reader = Reader(after_format(bytes)?);
-        let (header, certificate, catalogue) = (reader.get("header")?, reader.bytes()?, reader.bytes()?);
-        Ok(Self { header, certificate, catalogue, proofs: reader.0 })
+        let (reading, header) = (reader.get("time reading")?, reader.get("header")?);
+        let (certificate, catalogue, lineage) = (reader.bytes()?, reader.bytes()?, reader.bytes()?);
+        if lineage.len() > Self::LINEAGE_BYTES_MAX {
+            return Err(Malformed("reply: its lineage is too long"));
+        }
+        Ok(Self { reading, header, certificate, catalogue, lineage, proofs: reader.0 })
     }
 }
 

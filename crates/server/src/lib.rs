@@ -7,6 +7,8 @@
 //!                                               store     block log
 //! ```
 //!
+//! Beside these a timekeeper has the peers stamp phones' nonces with the time.
+//!
 //! The core, [`Server`], has no threads, files, sockets or clocks of its own. It takes them from a [`Runtime`], its
 //! [`Links`] and a store, so the same code runs in a deterministic simulation. The host gives it real ones: [`found`]
 //! writes the folders of a new network, and [`run`] runs the server of one folder.
@@ -23,12 +25,14 @@ mod server;
 mod service;
 mod settings;
 mod signatures;
+mod timekeeper;
 
 pub use consensus::write_transactions;
 pub use error::Error;
 pub use host::{Addresses, Plan, Status, found, run};
 pub use links::{CHANNELS, Links, PeerKey, message_bytes_max, peer_keys};
-pub use runtime::Runtime;
+pub use runtime::{Runtime, now};
 pub use server::Server;
 pub use service::{Newest, Refusal, Service};
 pub use settings::{BadSetting, Limits, Timing};
+pub use timekeeper::TimeMessage;

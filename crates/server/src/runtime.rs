@@ -10,6 +10,6 @@ pub trait Runtime: Spawner + Clock + Storage + Metrics + CryptoRng {}
 
 impl<T: Spawner + Clock + Storage + Metrics + CryptoRng> Runtime for T {}
 
-pub(crate) fn now(clock: &impl Clock) -> Timestamp {
+pub fn now(clock: &impl Clock) -> Timestamp {
     Timestamp(0).after(clock.current().duration_since(UNIX_EPOCH).unwrap_or_default())
 }

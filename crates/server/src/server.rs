@@ -16,7 +16,19 @@ use crate::{
     runtime::now,
     service::Inbox,
     settings::millis,
+    timekeeper::Timekeeper,
 };
+
+const PARTS: [&str; 8] = [
+    "voting",
+    "rejoining",
+    "the block log",
+    "broadcast",
+    "gossip out",
+    "gossip in",
+    "the intake's clock",
+    "the timekeeper",
+];
 
 pub struct Server {
     seat: Seat,
@@ -29,6 +41,7 @@ pub struct Server {
     pending: Pending,
     service: Service,
     inbox: Inbox,
+    timekeeper: Timekeeper,
 }
 
 impl Server {
@@ -48,7 +61,8 @@ impl Server {
         let (service, inbox) = Service::new(founding.id(), pending.clone());
         let anchor = database.anchor()?.map(|(header, certificate)| seat.anchor_at(certificate).map(|()| header));
         let anchor = anchor.transpose()?.filter(|header| header.height == saved.height());
-        Ok(Self { seat, anchor, timing, limits, database, saved, pending, service, inbox })
+        let timekeeper = Timekeeper::new(founding, seat.number, key)?;
+        Ok(Self { seat, anchor, timing, limits, database, saved, pending, service, inbox, timekeeper })
     }
 
     pub fn number(&self) -> u16 {
@@ -71,11 +85,19 @@ impl Server {
             impl Blocker<PublicKey = PeerKey>,
         >,
     ) -> Result<Infallible, Error> {
-        let Self { seat, anchor, timing, limits, database, saved, pending, service, inbox } = self;
-        let Inbox { news, mut failures } = inbox;
+        let Self { seat, anchor, timing, limits, database, saved, pending, service, inbox, timekeeper } = self;
+        let Inbox { news, wishes, mut failures } = inbox;
         let Links { channels, peers, blocker } = links;
-        let [votes, certificates, missing_certificates, blocks, missing_blocks, (gossip_out, gossip_in), inquiries] =
-            channels;
+        let [
+            votes,
+            certificates,
+            missing_certificates,
+            blocks,
+            missing_blocks,
+            (gossip_out, gossip_in),
+            inquiries,
+            stamps,
+        ] = channels;
         let started = now(&runtime);
 
         let (mailbox, jobs) = execution::mailbox();
@@ -99,11 +121,12 @@ impl Server {
         let (teller, timer) = (gossip.clone(), gossip.clone());
         let telling = runtime.child("telling").spawn(|runtime| teller.tell(runtime, news, gossip_out));
         let intake = runtime.child("intake").spawn(|runtime| timer.keep_time(runtime));
-        // These three block, so each has a thread to itself and none holds up the engine.
+        // These four block, so each has a thread to itself and none holds up the engine.
         let thread = |name| runtime.child(name).dedicated();
         let executor = thread("executor").spawn(|runtime| worker.run(runtime, jobs));
         let saver = thread("saver").spawn(|runtime| saver.run(runtime));
         let listening = thread("peers").spawn(|runtime| gossip.listen(runtime, gossip_in));
+        let stamping = thread("timekeeper").spawn(|runtime| timekeeper.run(runtime, wishes, stamps));
 
         // When one part fails others soon end too, so those that can say why are heard first.
         tokio::select! {
@@ -111,9 +134,8 @@ impl Server {
             Some(failure) = failures.recv() => Err(failure.into()),
             Ok(Err(failure)) = saver => Err(failure),
             Ok(Err(failure)) = executor => Err(failure),
-            (_, part, _) = future::select_all([simplex, rejoin, marshal, broadcast, telling, listening, intake]) => {
-                let part = ["voting", "rejoining", "the block log", "broadcast", "gossip out", "gossip in", "the intake's clock"][part];
-                Err(Error::Failed(format!("{part} ended")))
+            (_, part, _) = future::select_all([simplex, rejoin, marshal, broadcast, telling, listening, intake, stamping]) => {
+                Err(Error::Failed(format!("{} ended", PARTS[part])))
             }
         }
     }

@@ -2,12 +2,17 @@
 
 use arc_swap::ArcSwapOption;
 use std::sync::Arc;
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Notify, mpsc, oneshot};
 use troth_database::{Inadmissible, ProveError, Signer, State};
-use troth_model::{Hash, Header, Height, Malformed, Reply, Request, SignedTransaction, TransactionId};
+use troth_model::{
+    Hash, Header, Height, Malformed, Nonce, Reply, Request, SignedTransaction, TimeReading, Timestamp, TransactionId,
+};
 use troth_trie::StoreError;
 
-use crate::pending::{Added, Pending};
+use crate::{
+    pending::{Added, Pending},
+    timekeeper::{WISHES_MAX, Wish},
+};
 
 /// How many transactions may wait for gossip to take them.
 const NEWS_MAX: usize = 16_384;
@@ -21,12 +26,14 @@ struct Shared {
     advanced: Notify,
     pending: Pending,
     news: mpsc::Sender<SignedTransaction>,
+    wishes: mpsc::Sender<Wish>,
     failures: mpsc::Sender<StoreError>,
 }
 
 /// The other ends of a service's queues.
 pub(crate) struct Inbox {
     pub news: mpsc::Receiver<SignedTransaction>,
+    pub wishes: mpsc::Receiver<Wish>,
     pub failures: mpsc::Receiver<StoreError>,
 }
 
@@ -57,6 +64,8 @@ pub enum Refusal {
     CatchingUp,
     #[error("this server is at height {0}, and the request is about a later one; ask another")]
     Behind(Height),
+    #[error("this server could not get enough others to tell it the time; ask another")]
+    NoReading,
     #[error("this server is stopping; ask another")]
     Stopping,
 }
@@ -64,8 +73,9 @@ pub enum Refusal {
 impl Service {
     pub(crate) fn new(network: Hash, pending: Pending) -> (Self, Inbox) {
         let ((news, told), (failures, failed)) = (mpsc::channel(NEWS_MAX), mpsc::channel(1));
-        let shared = Shared { network, newest: None.into(), advanced: Notify::new(), pending, news, failures };
-        (Self(Arc::new(shared)), Inbox { news: told, failures: failed })
+        let (wishes, wished) = mpsc::channel(WISHES_MAX);
+        let shared = Shared { network, newest: None.into(), advanced: Notify::new(), pending, news, wishes, failures };
+        (Self(Arc::new(shared)), Inbox { news: told, wishes: wished, failures: failed })
     }
 
     pub fn network(&self) -> Hash {
@@ -81,7 +91,7 @@ impl Service {
         self.0.newest.load_full().ok_or(Refusal::CatchingUp)
     }
 
-    /// The bytes of a [`Reply`] under the newest header.
+    /// The bytes of a [`Reply`] under the newest header, as yet without a reading.
     pub fn answer(&self, request: &Request) -> Result<Vec<u8>, Refusal> {
         let newest = self.0.newest.load();
         let Newest { header, state, head } = newest.as_deref().ok_or(Refusal::CatchingUp)?;
@@ -95,6 +105,13 @@ impl Service {
             Err(ProveError::NotYet(height)) => Err(Refusal::Behind(height)),
             Err(ProveError::Store(failure)) => Err(self.fail(failure)),
         }
+    }
+
+    /// Starts on a reading at once, so that the query can be proven before it is awaited.
+    pub fn read_time(&self, nonce: Nonce) -> impl Future<Output = Result<TimeReading, Refusal>> + use<> {
+        let (reading, read) = oneshot::channel();
+        drop(self.0.wishes.try_send(Wish { nonce, reading })); // If there is no room, `read` says so.
+        async { read.await.map_err(|_| Refusal::NoReading) }
     }
 
     /// Takes a transaction. Once this returns, it is pending here, or its fate can already be proven.
@@ -137,6 +154,14 @@ impl Service {
                 Ok(newest) if newest.header.height >= height => return newest,
                 _ => advanced.await,
             }
+        }
+    }
+
+    /// Waits until the newest header is dated after `time`.
+    pub async fn passed(&self, time: Timestamp) {
+        let mut newest = self.reached(Height(0)).await;
+        while newest.header.time <= time {
+            newest = self.reached(newest.header.height.next()).await;
         }
     }
 

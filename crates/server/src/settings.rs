@@ -29,7 +29,7 @@ pub struct Timing {
     pub save_interval_ms: u32,
     /// How long a query waits for this server to reach the height that the phone has seen.
     pub floor_wait_ms: u32,
-    /// How long the reply to a transaction waits for its receipt.
+    /// How long the reply to a transaction waits for its receipt, and a strictly current read for its header.
     pub receipt_wait_ms: u32,
     /// A server that is far behind, and gets no next block for this long, fetches a snapshot instead.
     pub catch_up_timeout_ms: u32,

@@ -95,7 +95,7 @@ impl Fixture {
     }
 
     fn request(&self, transaction: &SignedTransaction, floor: Height) -> Request {
-        Request { floor, catalogue: self.network.founding.catalogue, query: Receipt::query(transaction.id()) }
+        Request::new(floor, self.network.founding.catalogue, Receipt::query(transaction.id()))
     }
 
     fn submission(&self, transaction: &SignedTransaction) -> Vec<u8> {

@@ -11,7 +11,7 @@
 use crate::Rejection;
 use std::sync::Arc;
 use troth_model::{
-    Catalogue, Committee, Hash, Header, Malformed, Network, PublicKey,
+    Catalogue, Committee, Hash, Header, Malformed, Network, PublicKey, StampDomain,
     wire::{self, Reader},
 };
 
@@ -23,6 +23,7 @@ pub struct Trust {
     catalogue: Arc<Catalogue>,
     /// What precedes a proposal in a vote to finalise it. Any other vote is for a block that may yet be abandoned.
     vote_prefix: Vec<u8>,
+    pub(crate) stamp_domain: StampDomain,
 }
 
 /// A header that a quorum has finalised. Cloning one is cheap.
@@ -51,7 +52,8 @@ impl Trust {
         let catalogue = catalogue.ok_or(Rejection::BadNetwork("its catalogue is not the one it was founded with"))?;
         let mut vote_prefix = Vec::new();
         wire::put_bytes(&mut vote_prefix, &[&founding.namespace(), b"_FINALIZE".as_slice()].concat());
-        Ok(Self { id: *id, committee: founding.committee.clone(), catalogue: catalogue.into(), vote_prefix })
+        let (committee, stamp_domain) = (founding.committee.clone(), StampDomain::new(founding));
+        Ok(Self { id: *id, committee, catalogue: catalogue.into(), vote_prefix, stamp_domain })
     }
 
     pub fn certify(&self, header: Header, certificate: &[u8]) -> Result<Certified, Rejection> {

@@ -3,8 +3,8 @@
 use crate::{Certified, Piece, Rejection, Verified, piece::Proofs};
 use std::borrow::Cow;
 use troth_model::{
-    Catalogue, Condition, Demand, Height, Malformed, Moment, Query, Receipt, Scan, Timestamp, TransactionId, Value,
-    row, system::headers,
+    Catalogue, Cell, Condition, Demand, Header, Height, Malformed, Moment, Query, Receipt, Scan, Timestamp,
+    TransactionId, Value, row, system::headers, wire,
 };
 
 /// What one reply shows.
@@ -59,6 +59,23 @@ pub fn receipt(
     let findings = verify(&Receipt::query(id), header, catalogue, proofs)?;
     let found = only_row(&findings.pieces[0])?.map(|row| Receipt::from_row(&row).ok_or(Malformed("receipt")));
     Ok(Verified::new(found.transpose()?, header.clone()))
+}
+
+/// Checks the answer to [`Header::query`]. `None` proves that the history of `header` has no block at `height`.
+pub fn past_header(
+    height: Height,
+    header: &Certified,
+    catalogue: &Catalogue,
+    proofs: &[u8],
+) -> Result<Verified<Option<Header>>, Rejection> {
+    let findings = verify(&Header::query(height), header, catalogue, proofs)?;
+    let found = match only_row(&findings.pieces[0])?.as_deref().map(|row| row::cell(row, headers::HEADER)) {
+        // A header cannot be in the state that it commits to.
+        _ if height == header.header().height => Some(header.header().clone()),
+        Some(Cell::Bytes(bytes)) => Some(wire::decode(bytes, bytes.len(), "header")?),
+        _ => None,
+    };
+    Ok(Verified::new(found, header.clone()))
 }
 
 fn rows_to_link<'a>(piece: &'a Piece, scan: &Scan) -> Cow<'a, [Vec<Value>]> {

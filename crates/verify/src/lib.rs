@@ -6,19 +6,25 @@
 //! 3. `piece` does so for one scan: it rebuilds a trie's root and holds every sealed subtree to the one rule,
 //!    [`troth_model::Demand::need`].
 //! 4. An [`Answer`] puts the pieces of many replies together into the rows of one SELECT.
+//! 5. [`Trust::check_time`] bounds the network's time, by which a header's age is judged.
+//! 6. A [`Fork`] shows that two certified headers are not in one history.
 //!
 //! It knows hashes and summaries, never keys. It does no I/O, and no input makes it panic.
 
 mod answer;
 mod certificate;
 mod findings;
+mod fork;
 mod piece;
 mod rejection;
+mod time;
 mod verified;
 
 pub use answer::{Answer, AnswerBudget, AnswerError, Unforeseen};
 pub use certificate::{Certified, Trust};
-pub use findings::{Findings, receipt, verify};
+pub use findings::{Findings, past_header, receipt, verify};
+pub use fork::Fork;
 pub use piece::{Cost, Piece};
 pub use rejection::Rejection;
+pub use time::Stamped;
 pub use verified::Verified;

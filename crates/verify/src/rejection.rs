@@ -21,6 +21,19 @@ pub enum Rejection {
     #[error("server {0} did not sign the certificate that names it")]
     BadSignature(usize),
 
+    #[error("the reply has no time reading, though the request carried a nonce")]
+    NoReading,
+    #[error("the time reading is not stamped by exactly {needed} different servers")]
+    TooFewStamps { needed: usize },
+    #[error("the stamps of the time reading disagree about the time")]
+    StampsDisagree,
+    #[error("server {0} did not stamp the nonce that was sent, so the reply may be of any age")]
+    BadStamp(u16),
+    #[error("the header is dated too early for a strictly current read")]
+    NotStrict,
+    #[error("the two headers may well be in one history")]
+    NoFork,
+
     #[error("the rows are not those that the signed header commits to")]
     WrongRoot,
     #[error("the proof hides {hidden} row(s) that may belong in the answer")]

@@ -37,7 +37,9 @@ pub fn print_classes(report: &Report, format: Format) -> io::Result<()> {
     let phones = report.phones.iter().flat_map(|PhoneReport { new, returning, open, whole, .. }| {
         [("phone: new", new), ("phone: returning", returning), ("phone: open", open), ("phone: whole", whole)]
     });
-    for (name, requests) in [("all queries", &report.queries), ("writes", &report.writes)].into_iter().chain(phones) {
+    let Report { waking, awake, queries, writes, .. } = report;
+    let crowd = [("on waking", waking), ("awake", awake), ("all queries", queries), ("writes", writes)];
+    for (name, requests) in crowd.into_iter().chain(phones) {
         sheet.push(&row(name, requests, [const { Datum::Null }; 3]))?;
     }
     sheet.print(Style::default())

@@ -25,6 +25,11 @@ pub fn print(report: Report) -> io::Result<()> {
                 },
             ),
         ],
+        Report::Fork(fork) => vec![
+            ("heights", json!([fork.earlier(), fork.later()].map(|header| header.header().height))),
+            ("headers", json!([fork.earlier().hash(), fork.later().hash()])),
+            ("signers", json!(fork.signers_of_both())),
+        ],
         Report::Expired { id, .. } => vec![("id", json!(id.to_string()))],
         Report::Unknown { id, reason } => vec![("id", json!(id.to_string())), ("reason", json!(reason))],
         Report::Invalid { reason, .. } | Report::Refused { reason } | Report::Timeout { reason } => {

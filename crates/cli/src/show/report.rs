@@ -9,7 +9,7 @@ use std::{
 use troth_client::{Error, Warrant};
 use troth_model::{Ending, Hash, Receipt, TransactionId};
 use troth_sql::SqlError;
-use troth_verify::AnswerError;
+use troth_verify::{AnswerError, Fork};
 
 pub enum Report {
     Verified {
@@ -41,6 +41,8 @@ pub enum Report {
     Timeout {
         reason: String,
     },
+    /// Evidence that `troth verify` found to be sound.
+    Fork(Fork),
     /// By Ctrl-C in the shell.
     Cancelled,
 }
@@ -78,13 +80,14 @@ Exit codes, of which the highest counts:
             Self::Invalid { .. } => "invalid",
             Self::Refused { .. } => "refused",
             Self::Timeout { .. } => "timeout",
+            Self::Fork(_) => "fork",
             Self::Cancelled => "cancelled",
         }
     }
 
     pub fn exit_code(&self) -> u8 {
         match self {
-            Self::Verified { .. } | Self::Ok => 0,
+            Self::Verified { .. } | Self::Ok | Self::Fork(_) => 0,
             Self::Included { receipt, .. } if receipt.ending == Ending::Committed => 0,
             Self::Invalid { .. } => 1,
             Self::Included { .. } | Self::Expired { .. } => 3,
@@ -115,6 +118,9 @@ Exit codes, of which the highest counts:
             Self::Verified { sheet, warrant } => {
                 let footer = super::warrant(sheet.rows, &warrant);
                 return sheet.print(layout).map(|()| Some(footer));
+            }
+            Self::Fork(fork) => {
+                return Ok(Some(format!("Proven: {fork}. Servers {:?} signed both.", fork.signers_of_both())));
             }
             Self::Ok => return Ok(Some(status.into())),
             Self::Included { receipt, warrant, .. } => {

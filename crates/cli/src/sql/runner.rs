@@ -11,7 +11,7 @@ use tokio::{
     runtime::Runtime,
     signal::unix::{Signal, SignalKind, signal},
 };
-use troth_client::{Action, Intent, Invalid, Outcome, Phone, Reading, Session, Warrant};
+use troth_client::{Action, Error, Intent, Invalid, Outcome, Phone, Reading, Session, Unsent, Warrant};
 use troth_model::{Catalogue, Datum, Hash, Height, SecretKey, TransactionId};
 
 const NO_ROOM: &str = "cannot hold the rows in a temporary file; set TMPDIR to a folder with room";
@@ -115,13 +115,24 @@ impl Runner {
             None if intent.statements.is_empty() => return Report::Ok,
             None => return Report::invalid("a write must be signed; give a member's key with --key FILE"),
         };
-        let signed = match self.phone.sign(key, intent) {
+        let (signed, offline) = match self.wait(self.phone.sign(key, intent.clone())) {
+            Some(Err(Unsent::Unanswered(error @ (Error::Timeout(_) | Error::Refused(_))))) => {
+                (self.phone.sign_offline(key, intent).map_err(Unsent::from), Some(error))
+            }
+            Some(Err(Unsent::Unanswered(error))) => return error.into(),
+            Some(signed) => (signed, None),
+            None => return Report::Cancelled,
+        };
+        let signed = match signed {
             Ok(signed) => signed,
             Err(too_large) => return Report::invalid(too_large),
         };
-        match self.phone.keep(&signed) {
-            Ok(()) => self.settle(signed.id()),
-            Err(error) => Report::invalid(format!("nothing was sent: {error}")),
+        match (self.phone.keep(&signed), offline) {
+            (Ok(()), None) => self.settle(signed.id()),
+            (Ok(()), Some(error)) => {
+                Report::Unknown { id: signed.id(), reason: format!("it is kept, unsent: {error}") }
+            }
+            (Err(error), _) => Report::invalid(format!("nothing was sent: {error}")),
         }
     }
 
@@ -143,7 +154,7 @@ impl Runner {
         match header.header().height {
             proven_at if proven_at == height => Some(header.hash()),
             proven_at if proven_at == height.next() => Some(header.header().parent),
-            _ => Some(self.wait(self.phone.past_header(height))?.ok()??.hash()),
+            _ => Some(self.wait(self.phone.header(height))?.ok()?.value.into_inner()?.hash()),
         }
     }
 

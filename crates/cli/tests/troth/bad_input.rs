@@ -118,7 +118,7 @@ async fn bad_requests_and_signatures_change_nothing() {
     }
 
     let phone = site.phone();
-    let mut bytes = phone.sign(&site.key(), raise_budget(&site)).unwrap().bytes().to_vec();
+    let mut bytes = phone.sign(&site.key(), raise_budget(&site)).await.unwrap().bytes().to_vec();
     *bytes.iter_mut().nth_back(40).unwrap() ^= 1;
     let outcome = phone.submit(&SignedTransaction::decode(site.network().id, &bytes).unwrap()).await;
     let Outcome::Unknown(Error::Refused(failures)) = outcome else { panic!("{outcome:?}") };

@@ -3,9 +3,10 @@
 use crate::harness::*;
 use serde_json::json;
 use std::{
-    io::Read,
-    net::TcpListener,
+    io::{self, Read, Write},
+    net::{TcpListener, TcpStream},
     process::{Command, Stdio},
+    thread,
 };
 
 const RAISE: &str = "UPDATE funds SET budget = budget + 5 WHERE id = 7";
@@ -24,7 +25,19 @@ fn a_client_that_dies_while_sending_settles_its_write_after_a_restart() {
     let args = Site::sql_args(&["--server", &url, "--expire", "300", "-c", RAISE]);
     let mut client = site.troth(&args).stdout(Stdio::null()).spawn().unwrap();
     let (mut call, _) = swallower.accept().unwrap();
-    call.read_exact(&mut [0]).unwrap();
+    // The client must first learn the time. All but its write is passed on.
+    let mut server = TcpStream::connect(("127.0.0.1", site.ports.first())).unwrap();
+    let (mut from_server, mut to_client) = (server.try_clone().unwrap(), call.try_clone().unwrap());
+    thread::spawn(move || io::copy(&mut from_server, &mut to_client));
+    loop {
+        let mut bytes = [0; 4096];
+        let count = call.read(&mut bytes).unwrap();
+        assert_ne!(count, 0, "the client hung up");
+        if bytes.starts_with(b"POST /v1/submit") {
+            break;
+        }
+        server.write_all(&bytes[..count]).unwrap();
+    }
     client.kill().unwrap();
     client.wait().unwrap();
     assert_eq!(site.rows(BUDGET), json!([[0]]));

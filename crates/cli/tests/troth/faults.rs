@@ -88,7 +88,9 @@ fn a_restarted_client_refuses_a_true_answer_that_is_older_than_what_it_has_seen(
     site.sql("UPDATE funds SET budget = 9 WHERE id = 7").expect("committed");
 
     let ask = |home| site.sql_with(&["--home", home, "--server", &replay, "--max-age", "600", "--timeout", "3"], sql);
-    assert_eq!(ask("another-home").expect("verified")["rows"], json!([[0]]), "the old answer is sound in itself");
+    let old = site.run(&["verify", "old", "--network", "net/network.json", "--format", "json"]);
+    assert_eq!(old.expect("verified")["rows"], json!([[0]]), "the old answer is sound in itself");
+    assert!(reason(&ask("another-home").expect("refused")).contains("no time reading"));
     assert!(reason(&ask("home").expect("timeout")).contains("this client has already seen"));
 }
 

@@ -3,6 +3,7 @@
 mod answers;
 mod bad_input;
 mod bench;
+mod current;
 mod demo;
 mod endings;
 mod faults;

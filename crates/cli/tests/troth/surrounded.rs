@@ -125,6 +125,10 @@ fn with_no_honest_server_nothing_is_accepted_and_the_error_says_why() {
         (Lie::Silent, soon, Some(late), Some(late)),
         (Lie::Trickle, soon, Some(late), Some(late)),
     ];
+    // A phone that nobody has told the time signs nothing, and it is the sending that is on trial.
+    let (runtime, informed) =
+        (Runtime::new().unwrap(), &Phone::new(&Servers::new(sandbox.network()).unwrap(), Limits::default()));
+    runtime.block_on(informed.time()).unwrap();
     let trial = async |((lie, timeout, of_reads, of_writes), n): ((Lie, _, Option<&str>, Option<&str>), u64)| {
         let victim = Victim::new(sandbox, ledger, 5_000 + 10 * n, &[lie; 2], 0, timeout).await;
         if let Some(why) = of_reads {
@@ -132,11 +136,12 @@ fn with_no_honest_server_nothing_is_accepted_and_the_error_says_why() {
             assert!(error.contains(why), "{lie:?}: {error}");
         }
         if let Some(why) = of_writes {
+            victim.phone.share_time(informed);
             let error = victim.write(victim.owner, "lost").await.unwrap_err();
             assert!(error.contains(why), "{lie:?}: {error}");
         }
     };
-    Runtime::new().unwrap().block_on(join_all(cases.into_iter().zip(0..).map(trial)));
+    runtime.block_on(join_all(cases.into_iter().zip(0..).map(trial)));
 }
 
 #[test]

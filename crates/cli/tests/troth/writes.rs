@@ -60,7 +60,7 @@ fn a_transaction_is_all_or_nothing() {
 async fn a_signed_transaction_applies_once_however_often_it_is_sent() {
     let site = Site::openhand(4);
     let phone = site.phone();
-    let signed = phone.sign(&site.key(), raise_budget(&site)).unwrap();
+    let signed = phone.sign(&site.key(), raise_budget(&site)).await.unwrap();
     let send_to = async |server| {
         let phone = site.phone();
         phone.prefer(server);
@@ -70,12 +70,12 @@ async fn a_signed_transaction_applies_once_however_often_it_is_sent() {
     assert_eq!([second, send_to(2).await], [first.clone(), first.clone()]);
 
     // The same words signed again are another transaction.
-    let other = committed(phone.submit(&phone.sign(&site.key(), raise_budget(&site)).unwrap()).await);
+    let other = committed(phone.submit(&phone.sign(&site.key(), raise_budget(&site)).await.unwrap()).await);
     assert_eq!(send_to(3).await, first);
     let as_of = other.version.height();
     site.sql(&payment(1, 1, 7, 10)).expect("committed");
     assert_eq!(site.rows("SELECT budget FROM funds WHERE id = 7"), json!([[10]]));
-    assert_eq!(phone.past_header(as_of).await.unwrap().map(|header| header.height), Some(as_of));
+    assert_eq!(phone.header(as_of).await.unwrap().value.into_inner().map(|header| header.height), Some(as_of));
 }
 
 #[tokio::test]

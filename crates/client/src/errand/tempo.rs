@@ -92,7 +92,7 @@ impl Tempo {
     }
 
     pub fn failed(&mut self, fault: &Fault, now: Duration) {
-        self.may_double &= !fault.is_busy() && *fault != Fault::Overtaken;
+        self.may_double &= !fault.is_busy() && !fault.is_blameless();
         (self.late_at, self.bytes_heard) = (now, 0);
         self.owed_at = if fault.is_busy() { self.owed_at.min(now + TURN) } else { now };
     }

@@ -56,13 +56,22 @@ impl Home {
         }
     }
 
-    /// A crash at any point leaves the old file or the new one, whole.
+    /// A fork also gets a file of its own, which `troth verify` reads.
     fn store(&self, memory: &Memory) -> io::Result<()> {
+        if let Some(fork) = memory.fork() {
+            let line = serde_json::json!({ "fork": hex::encode(fork.encode()) });
+            self.replace(&self.file.with_extension("fork"), format!("{line}\n").as_bytes())?;
+        }
+        self.replace(&self.file, &memory.encode(&self.certifier))
+    }
+
+    /// A crash at any point leaves the old file or the new one, whole.
+    fn replace(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
         let draft = self.file.with_extension("draft");
         let mut file = File::create(&draft)?;
-        file.write_all(&memory.encode(&self.certifier))?;
+        file.write_all(bytes)?;
         file.sync_all()?;
-        fs::rename(draft, &self.file)?;
+        fs::rename(draft, path)?;
         File::open(&self.dir)?.sync_all()
     }
 

@@ -2,7 +2,8 @@
 
 use super::{Servers, diary::Diary, home::Home};
 use crate::{
-    Accepted, Backoff, Client, Errand, Error, Event, Intent, Limits, Now, Question, Reading, Step, TooLarge, Warrant,
+    Accepted, Backoff, Client, Errand, Error, Event, Intent, Limits, Now, Question, Reading, Step, TooLarge, Unsent,
+    Warrant, clock::Fix,
 };
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use std::{
@@ -11,12 +12,15 @@ use std::{
         Arc, Mutex, MutexGuard,
         atomic::{AtomicUsize, Ordering},
     },
-    time::SystemTime,
+    time::{Duration, SystemTime},
 };
 use tokio::time::Instant;
 use troth_model::{Catalogue, Datum, Header, Height, Query, SecretKey, SignedTransaction, Timestamp};
-use troth_sql::{Command, Heading, Plan};
+use troth_sql::{Heading, Plan};
 use troth_verify::{Findings, Verified};
+
+/// So that two phones do not pass one reading back and forth, and round its time down at each turn.
+const SHARING_GAIN_MIN: Duration = Duration::from_secs(1);
 
 /// One light client. It is cheap to make, and its requests may overlap.
 #[derive(Debug)]
@@ -66,6 +70,22 @@ impl Phone {
         self.client().prefer(server);
     }
 
+    /// See [`Client::resume`].
+    pub fn resume(&self) {
+        self.client().resume();
+    }
+
+    /// Takes another phone's time reading, if it will last longer than its own. That saves this one a nonce.
+    pub fn share_time(&self, other: &Self) {
+        // Read first, so that the time between the two readings of the clocks is counted twice and not lost.
+        let now = self.now();
+        let Some(theirs) = other.client().clock.fix.and_then(|fix| fix.advanced(other.now())) else { return };
+        let ours = &mut self.client().clock.fix;
+        if ours.and_then(|fix| fix.advanced(now)).is_none_or(|ours| ours.life + SHARING_GAIN_MIN < theirs.life) {
+            *ours = Some(Fix { at: now, ..theirs });
+        }
+    }
+
     /// The newest catalogue that was proven to this phone. SQL is read against it.
     pub fn catalogue(&self) -> Arc<Catalogue> {
         self.client().memory().catalogue().clone()
@@ -100,17 +120,18 @@ impl Phone {
         self.client().start_over(reading, error, self.now())
     }
 
-    /// The header at `height`, proven under a later one. `None` unless there is a later one.
-    pub async fn past_header(&self, height: Height) -> Result<Option<Header>, Error> {
-        let sql = "SELECT header FROM troth_headers WHERE height = $1";
-        let Ok(Command::Select(plan)) = troth_sql::parse(sql, &[Datum::Integer(height.0.into())], &self.catalogue())
-        else {
-            return Ok(None);
-        };
-        Ok(match self.select(plan).await?.rows.concat().as_slice() {
-            [Datum::Bytes(header)] => borsh::from_slice(header).ok(),
-            _ => None,
-        })
+    /// The header at `height`, or the proof that there is no such block yet.
+    pub async fn header(&self, height: Height) -> Result<Accepted<Verified<Option<Header>>>, Error> {
+        self.run(self.errand(height)).await
+    }
+
+    /// The latest that the network's time can be. It takes a round trip unless this phone holds a reading.
+    pub async fn time(&self) -> Result<Timestamp, Error> {
+        if let Some(time) = self.client().time(self.now()) {
+            return Ok(time);
+        }
+        let Warrant { header, age, .. } = self.header(Height(0)).await?.warrant;
+        Ok(header.header().time.after(age))
     }
 
     /// One reply's worth of `query`.
@@ -118,8 +139,17 @@ impl Phone {
         self.run(self.errand(query.clone())).await
     }
 
-    pub fn sign(&self, key: &SecretKey, intent: impl Into<Intent>) -> Result<SignedTransaction, TooLarge> {
-        self.client().sign(key, intent, self.now(), rand::random())
+    /// The expiry counts from [`Self::time`]. By a fast wall clock it could let a liar keep the write for a day.
+    pub async fn sign(&self, key: &SecretKey, intent: impl Into<Intent>) -> Result<SignedTransaction, Unsent> {
+        let time = self.time().await?;
+        Ok(self.client().sign(key, intent, time, rand::random())?)
+    }
+
+    /// For when no server tells the time. The expiry counts from the newest header seen, so it may be past already.
+    pub fn sign_offline(&self, key: &SecretKey, intent: impl Into<Intent>) -> Result<SignedTransaction, TooLarge> {
+        let client = self.client();
+        let time = client.memory.newest.as_ref().map_or(Timestamp(0), |newest| newest.header().time);
+        client.sign(key, intent, time, rand::random())
     }
 
     pub(super) fn errand<Q: Question>(&self, question: Q) -> Errand<Q> {

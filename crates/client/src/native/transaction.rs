@@ -76,7 +76,7 @@ impl Transaction<'_> {
     }
 
     pub async fn commit(self, key: &SecretKey) -> Result<Outcome, Unsent> {
-        let signed = self.phone.sign(key, self.draft.close()?)?;
+        let signed = self.phone.sign(key, self.draft.close()?).await?;
         Ok(self.phone.submit(&signed).await)
     }
 }

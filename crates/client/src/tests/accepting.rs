@@ -27,10 +27,11 @@ fn the_floor_is_that_of_the_moment_of_acceptance() {
     let stage = Stage::new();
     let (mut client, start) = (stage.client(1, 0), now(Duration::ZERO));
     let mut slow = Errand::new(query(), &client, start);
-    assert!(matches!(slow.step(&mut client, start, Event::Wake), Step::Wait { call: Some(_), .. }));
+    let Step::Wait { call: Some(first), .. } = slow.step(&mut client, start, Event::Wake) else { panic!("it calls") };
+    let overtaken = stage.date(&first.body, stage.reply(Script::at(7)), START);
     run(&mut client, query(), |_, _| stage.honest(8)).result.unwrap();
 
-    let Step::Wait { call: Some(again), .. } = slow.step(&mut client, start, returned(0, stage.honest(7).1)) else {
+    let Step::Wait { call: Some(again), .. } = slow.step(&mut client, start, returned(0, Ok(overtaken))) else {
         panic!("an overtaken request is asked again at once");
     };
     assert_eq!(Request::decode(&again.body).unwrap().floor, Height(8));
@@ -91,7 +92,7 @@ fn a_fork_stops_the_client_for_good() {
         let Err(Error::Fork(fork)) = run(&mut client, query(), |_, _| soon(rival.clone())).result else {
             panic!("a second header at height {forked_height} went unnoticed");
         };
-        assert_ne!(fork.first.hash(), fork.second.hash());
+        assert_ne!(fork.earlier().hash(), fork.later().hash());
 
         let mut restarted = stage.client(SERVERS, 0);
         restarted.recall(Memory::decode(&client.memory().encode(&stage.certifier()), &stage.certifier()).unwrap());
@@ -113,9 +114,9 @@ fn memory_is_restored_whole_and_never_lowers_the_floor() {
     assert_eq!((stored.floor(), stored.catalogue().hash()), (Height(5), wider_catalogue().hash()));
 
     let mut ahead = stage.client(1, 0);
-    run(&mut ahead, query(), |_, _| stage.honest(6)).result.unwrap();
+    run(&mut ahead, query(), |_, _| stage.honest(7)).result.unwrap();
     ahead.recall(stored);
-    assert_eq!(ahead.memory().floor(), Height(6));
+    assert_eq!(ahead.memory().floor(), Height(7));
 }
 
 #[test]

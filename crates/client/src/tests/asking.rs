@@ -23,7 +23,7 @@ fn one_honest_server_is_enough_however_short_the_timeout() {
     let stage = Stage::new();
     for seed in 0..96 {
         let limits = Limits { timeout: Duration::from_secs(2), ..Limits::default() };
-        let mut client = Client::new(stage.certifier().into(), SERVERS, limits, seed);
+        let mut client = Client::new(stage.certifier().into(), SERVERS, limits, secret(seed));
         // Seven rounds have one kind of bad server, and the eighth has them all.
         let (honest, round) = (seed as usize % SERVERS, seed as usize / SERVERS);
         let kind = |server| if round == 7 { server % 7 } else { round };
@@ -93,11 +93,12 @@ fn without_an_honest_server_the_error_names_each_failure() {
 /// Submits a transaction to servers that swallow it, and truthfully prove that it is not there.
 fn swallowed(timeout: Duration, life: Option<Duration>) -> (SignedTransaction, Outcome) {
     let stage = Stage::new();
-    let mut client = Client::new(stage.certifier().into(), SERVERS, Limits { timeout, life, ..Limits::default() }, 0);
-    let signed = client.sign(&SecretKey::from_seed([7; 32]), Vec::new(), now(Duration::ZERO), [0; 16]).unwrap();
+    let mut client =
+        Client::new(stage.certifier().into(), SERVERS, Limits { timeout, life, ..Limits::default() }, secret(0));
+    let signed = client.sign(&SecretKey::from_seed([7; 32]), Vec::new(), START, [0; 16]).unwrap();
     let ran = run(&mut client, signed.clone(), |call, now| {
         assert_eq!(Submission::decode(&call.body).unwrap().transaction, signed.bytes(), "it is never signed again");
-        let (height, table) = (now.steady.as_millis() as u64, system::receipts::TABLE);
+        let (height, table) = (now.steady.as_millis() as u64 / 25, system::receipts::TABLE);
         soon(stage.reply(Script { time: now.wall, table, ..Script::at(height) }))
     });
     assert_eq!(BTreeSet::from_iter(ran.asked).len(), SERVERS);
@@ -200,8 +201,8 @@ fn with_the_usual_limits_a_lost_write_is_proven_to_have_expired() {
 #[test]
 fn however_many_are_silent_every_server_hears_of_a_write_before_it_expires() {
     let limits = Limits { life: Some(Duration::from_secs(5)), ..Limits::default() };
-    let mut client = Client::new(Stage::new().certifier().into(), SERVERS, limits, 0);
-    let signed = client.sign(&SecretKey::from_seed([7; 32]), Vec::new(), now(Duration::ZERO), [0; 16]).unwrap();
+    let mut client = Client::new(Stage::new().certifier().into(), SERVERS, limits, secret(0));
+    let signed = client.sign(&SecretKey::from_seed([7; 32]), Vec::new(), START, [0; 16]).unwrap();
     let mut in_time = BTreeSet::new();
     run(&mut client, signed.clone(), |call, now| {
         in_time.extend((now.wall < signed.id().expiry).then_some(call.server));

@@ -4,4 +4,5 @@ mod accepting;
 mod asking;
 #[cfg(feature = "native")]
 mod native;
+mod overlapping;
 mod stage;

@@ -7,11 +7,12 @@ use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpListener,
 };
-use troth_model::{Height, Network, Reply, ServerAddress};
+use troth_model::{Freshness, Hash, Height, Network, Nonce, Reply, Request, ServerAddress};
 
 const LIMITS: Limits = Limits {
     timeout: Duration::from_secs(60),
     max_age: Duration::MAX,
+    strict: false,
     patience: Duration::from_secs(60),
     write_patience: Duration::from_secs(60),
     life: None,
@@ -21,22 +22,30 @@ fn http(length: usize, body: &[u8]) -> Vec<u8> {
     [format!("HTTP/1.1 200 OK\r\ncontent-length: {length}\r\n\r\n").as_bytes(), body].concat()
 }
 
-fn honest(stage: &Stage, height: u64) -> Vec<u8> {
+/// The HTTP response to a request with this body.
+type Respond = Box<dyn Fn(&[u8]) -> Vec<u8> + Send>;
+
+fn honest(stage: &Stage, height: u64) -> Respond {
     let reply = stage.reply(Script::at(height));
-    http(reply.len(), &reply)
+    Box::new(move |body| {
+        let reply = Stage::new().date(body, reply.clone(), START);
+        http(reply.len(), &reply)
+    })
 }
 
 /// A phone whose one server takes one connection, and answers its requests with `responses` in turn.
-async fn phone(stage: &Stage, responses: Vec<Vec<u8>>) -> Phone {
+async fn phone(stage: &Stage, responses: Vec<Respond>) -> Phone {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(async move {
         let (mut socket, _) = listener.accept().await?;
-        for response in responses {
+        for respond in responses {
             let mut request = Vec::new();
             while !request.ends_with(&troth_model::wire::encode(&query())) {
                 request.push(socket.read_u8().await?);
             }
+            let body = request.windows(4).position(|bytes| bytes == b"\r\n\r\n").unwrap() + 4;
+            let response = respond(&request[body..]);
             socket.write_all(&response).await?;
         }
         socket.read_u8().await
@@ -51,15 +60,19 @@ async fn phone(stage: &Stage, responses: Vec<Vec<u8>>) -> Phone {
 async fn one_connection_carries_many_replies_and_every_byte_is_counted() {
     let stage = Stage::new();
     let phone = phone(&stage, vec![honest(&stage, 1), honest(&stage, 2)]).await;
-    for height in [1, 2] {
+    for (height, freshness) in [(1, Freshness::Nonce(Nonce([0; 32]))), (2, Freshness::Known)] {
+        let request = Request { freshness, ..Request::new(Height(0), Hash::default(), query()) };
         let warrant = phone.ask(&query()).await.unwrap().warrant;
-        assert_eq!((warrant.as_of, warrant.wire_bytes), (Height(height), honest(&stage, height).len() as u64));
+        assert_eq!(
+            (warrant.as_of, warrant.wire_bytes),
+            (Height(height), honest(&stage, height)(&request.encode()).len() as u64)
+        );
     }
 }
 
 #[tokio::test]
 async fn an_endless_reply_is_cut_off() {
-    let phone = phone(&Stage::new(), vec![http(1 << 40, &vec![0; Reply::BYTES_MAX + 1])]).await;
+    let phone = phone(&Stage::new(), vec![Box::new(|_| http(1 << 40, &vec![0; Reply::BYTES_MAX + 1]))]).await;
     assert_eq!(phone.ask(&query()).await.unwrap_err().failures()[0].fault, Fault::Endless);
 }
 

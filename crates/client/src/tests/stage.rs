@@ -1,18 +1,19 @@
 //! A network of twelve keys whose tables are all empty, and a clock that jumps from one event to the next.
 
 use crate::{Accepted, Call, Certifier, Client, Delivery, Errand, Error, Event, Fault, Limits, Now, Question, Step};
-use std::time::Duration;
+use std::{sync::LazyLock, time::Duration};
 use troth_model::{
-    Catalogue, Committee, Condition, Era, Founding, Hash, Header, Height, Moment, Network, Order, Query, Reply, Rows,
-    Scan, SecretKey, Table, TableId, Timestamp, TrieId,
+    Catalogue, Committee, Condition, Era, Founding, Hash, Header, Moment, Network, Nonce, Order, Query, Reply, Request,
+    Rows, Scan, SecretKey, Stamp, StampDomain, Submission, Table, TableId, TimeReading, Timestamp, Tree, TrieId,
     proof::{Node, PieceHead, ProofWriter},
-    state::{self, Tries},
-    system, wire,
+    state, system, wire,
 };
 use troth_verify::Verified;
 
 pub const START: Timestamp = Timestamp(1_800_000_000_000);
 pub const SERVERS: usize = 12;
+
+static STAGE: LazyLock<Stage> = LazyLock::new(Stage::new);
 
 pub struct Stage {
     pub network: Network,
@@ -55,13 +56,15 @@ impl Stage {
     }
 
     pub fn client(&self, servers: usize, seed: u64) -> Client {
-        Client::new(self.certifier().into(), servers, Limits::default(), seed)
+        Client::new(self.certifier().into(), servers, Limits::default(), secret(seed))
     }
 
     pub fn reply(&self, Script { height, time, signers, table, catalogue }: Script) -> Vec<u8> {
         let (founding, tries) = (&self.network.founding, tries(&catalogue));
         let state = state::root(catalogue.hash(), tries.hash());
-        let header = Header { height: Height(height), time, state, ..founding.header() };
+        // Every header follows those of the honest scripts.
+        let next = |parent: Header, _| Header { height: parent.height.next(), parent: parent.hash(), ..parent };
+        let header = Header { time, state, ..(0..height).fold(founding.header(), next) };
 
         let mut proofs = wire::encode(&PieceHead::default());
         let layout = catalogue.table(table).unwrap().indexes[0].layout(Era::Live);
@@ -71,7 +74,20 @@ impl Stage {
 
         let certificate = self.certificate(header.hash(), signers);
         let catalogue = if catalogue.hash() == founding.catalogue { &[] } else { catalogue.bytes() };
-        Reply { header, certificate: &certificate, catalogue, proofs: &proofs }.encode()
+        Reply::new(header, &certificate, catalogue, &proofs).encode()
+    }
+
+    /// Gives `reply` the reading that the request in `body` asks for, unless it has one already.
+    pub fn date(&self, body: &[u8], mut reply: Vec<u8>, time: Timestamp) -> Vec<u8> {
+        let request = Request::decode(body).or_else(|_| Submission::decode(body).map(|submission| submission.request));
+        let is_undated = Reply::decode(&reply).is_ok_and(|reply| reply.reading.is_none());
+        if let Some(nonce) = request.unwrap().freshness.nonce().filter(|_| is_undated) {
+            let (batch, domain) = (Nonce::batch([nonce]), StampDomain::new(&self.network.founding));
+            let signature = |server: u16| self.keys[usize::from(server)].sign(&domain.message(batch.hash(), time));
+            let stamps = (0..4).map(|server| Stamp { server, time, signature: signature(server) });
+            Reply::add_reading(&mut reply, &TimeReading::new(&batch, 0, stamps.collect()));
+        }
+        reply
     }
 
     pub fn honest(&self, height: u64) -> Response {
@@ -98,8 +114,8 @@ impl Script {
     }
 }
 
-fn tries(catalogue: &Catalogue) -> Tries {
-    Tries::new(&vec![state::trie_hash(&[]); catalogue.trie_count()])
+fn tries(catalogue: &Catalogue) -> Tree {
+    state::tries(&vec![state::trie_hash(&[]); catalogue.trie_count()])
 }
 
 pub fn wider_catalogue() -> Catalogue {
@@ -118,6 +134,11 @@ pub fn short_query() -> Query {
     query
 }
 
+pub fn secret(seed: u64) -> [u8; 32] {
+    std::array::from_fn(|n| seed.to_le_bytes()[n % 8])
+}
+
+/// Clocks that are right.
 pub fn now(steady: Duration) -> Now {
     Now { wall: START.after(steady), steady }
 }
@@ -147,6 +168,7 @@ pub fn returned(server: usize, reply: Result<Vec<u8>, Fault>) -> Event {
 }
 
 /// Runs one errand to its end. `servers` is given each call, and the time at which it was made.
+/// Their replies are given a reading of that time.
 pub fn run<Q: Question>(
     client: &mut Client,
     question: Q,
@@ -162,6 +184,7 @@ pub fn run<Q: Question>(
         assert!(until > clock || call.is_some(), "the errand would spin");
         if let Some(call) = call {
             let (delay, reply) = servers(&call, now(clock));
+            let reply = reply.map(|reply| STAGE.date(&call.body, reply, now(clock).wall));
             asked.push(call.server);
             under_way.push((clock + delay, returned(call.server, reply)));
             under_way.sort_by_key(|(at, _)| std::cmp::Reverse(*at));

@@ -7,7 +7,7 @@ mod search;
 use crate::State;
 use piece::{Gathered, Piece};
 use troth_model::{
-    Condition, Demand, Height, Moment, Query, Reply, Request, Scan, Timestamp,
+    Condition, Demand, Header, Height, Moment, Query, Reply, Request, Scan, Timestamp,
     proof::NODES_MAX,
     system::headers,
     wire::{self, Reader},
@@ -67,10 +67,11 @@ impl State {
         out.extend_from_slice(head);
         let is_known = request.catalogue == self.catalogue().hash();
         wire::put_bytes(out, if is_known { &[] } else { self.catalogue().bytes() });
+        wire::put_bytes(out, &if request.catching_up { self.prove_lineage(request.floor, head)? } else { Vec::new() });
         let as_of = match *as_of {
             Moment::Now => self.height(),
             Moment::Height(past) if past <= self.height() => past,
-            Moment::Time(past) if past < time_in(head)? => self.prove_height_at(past, utmost, out)?,
+            Moment::Time(past) if past < header_in(head)?.time => self.prove_height_at(past, utmost, out)?,
             _ => return Err(ProveError::NotYet(self.height())),
         };
 
@@ -83,6 +84,15 @@ impl State {
             gathered.push(Piece { state: self, demand, gathers }.prove(budget, utmost, out)?);
         }
         Ok(())
+    }
+
+    fn prove_lineage(&self, floor: Height, head: &[u8]) -> Result<Vec<u8>, ProveError> {
+        let (query, mut lineage) = (Header::query(floor), Vec::new());
+        if header_in(head)?.needs_lineage_to(floor) {
+            let demand = Demand::new(&query.scans[0], Condition::TRUE, None);
+            Piece { state: self, demand, gathers: false }.prove(Budget::DEFAULT, Budget::DEFAULT, &mut lineage)?;
+        }
+        Ok(lineage)
     }
 
     fn prove_height_at(&self, time: Timestamp, budget: Budget, out: &mut Vec<u8>) -> Result<Height, ProveError> {
@@ -98,6 +108,7 @@ impl State {
     }
 }
 
-fn time_in(head: &[u8]) -> Result<Timestamp, StoreError> {
-    Ok(Reader(head).get::<(u8, troth_model::Header)>("head of a reply")?.1.time)
+fn header_in(head: &[u8]) -> Result<Header, StoreError> {
+    let (_format, _no_reading, header) = Reader(head).get::<(u8, u8, Header)>("head of a reply")?;
+    Ok(header)
 }

@@ -23,6 +23,8 @@ use troth_client::{Limits, Phone, Servers};
 
 /// Of donors, and as many of charities' staff. Even at peak, each makes no more than a request a second.
 const PHONES: usize = 50_000;
+/// One query in this many is a phone's first since waking, and so carries a nonce.
+const QUERIES_PER_WAKING: u64 = 5;
 /// How many answers are kept to be compared with the plain database.
 const SAMPLES: u64 = 1_000;
 /// A request holds a socket. Beyond this many of a kind, one fails at once, so that overload cannot exhaust the machine.
@@ -35,6 +37,8 @@ pub struct Crowd {
     keys: Keys,
     donors: Vec<Phone>,
     staff: Vec<Phone>,
+    /// Holds a recent time reading for the phones that are to be awake already. It asks nothing itself.
+    timekeeper: Phone,
     in_flight_max: usize,
     start: Instant,
     record: Mutex<Record>,
@@ -48,8 +52,19 @@ impl Crowd {
         let in_flight_max = IN_FLIGHT_MAX.min(sockets / 2) as usize;
         let phones = || (0..PHONES).map(|_| Phone::new(servers, Limits::default())).collect();
         let (donors, staff) = (phones(), phones());
+        let timekeeper = Phone::new(servers, Limits::default());
         let record = Mutex::new(Record { window: load.window(), ..Record::default() });
-        Ok(Arc::new(Self { ledger, load, keys, donors, staff, in_flight_max, start: Instant::now(), record }))
+        Ok(Arc::new(Self {
+            ledger,
+            load,
+            keys,
+            donors,
+            staff,
+            timekeeper,
+            in_flight_max,
+            start: Instant::now(),
+            record,
+        }))
     }
 
     pub fn start(&self) -> Instant {
@@ -93,11 +108,20 @@ impl Crowd {
         let sent = self.start.elapsed();
         let writes = (due.as_secs_f64() * self.load.rows_per_s as f64) as u64;
         let question = self.ledger.question(n, writes, &self.load.classes);
+        let (phone, wakes) = (&self.donors[n as usize % PHONES], n.is_multiple_of(QUERIES_PER_WAKING));
+        if wakes {
+            phone.resume()
+        } else {
+            phone.share_time(&self.timekeeper)
+        }
         let answer = match has_room {
-            true => openhand::ask(&self.donors[n as usize % PHONES], &question.sql()).await.map_err(|e| e.to_string()),
+            true => openhand::ask(phone, &question.sql()).await.map_err(|e| e.to_string()),
             false => Err(OVERFLOW.into()),
         };
         let timing = Timing { due, sent, finished: self.start.elapsed() };
+        if wakes {
+            self.timekeeper.share_time(phone);
+        }
         let mut record = self.record.lock();
         record.question(timing, &question, &answer);
         let stride = (self.load.queries_per_s * self.load.window().end.as_secs()).div_ceil(SAMPLES);
@@ -109,6 +133,7 @@ impl Crowd {
     async fn write(self: Arc<Self>, Turn { n, due, has_room }: Turn) {
         let sent = self.start.elapsed();
         let (phone, write) = (&self.staff[n as usize % PHONES], self.ledger.write(n));
+        phone.share_time(&self.timekeeper);
         let outcome = match has_room {
             true => openhand::write(phone, self.keys.of(write.entry().charity), &write.sql())
                 .await
@@ -116,6 +141,7 @@ impl Crowd {
             false => Err(OVERFLOW.into()),
         };
         let timing = Timing { due, sent, finished: self.start.elapsed() };
+        self.timekeeper.share_time(phone);
         self.record.lock().write(timing, n, outcome);
     }
 }

@@ -9,6 +9,9 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 use troth_client::{Outcome, Selected};
 use troth_model::Ending;
 
+/// How many more bytes a reply may take if it brings a time reading.
+const READING_BYTES_ALLOWED: u64 = 1_000;
+
 /// When a request was due, sent and finished, as times since the run began.
 #[derive(Clone, Copy)]
 pub struct Timing {
@@ -26,6 +29,9 @@ pub struct Record {
     /// This and what follows are of the requests that were due within it.
     pub waits: Waits,
     pub classes: BTreeMap<Class, ClassRecord>,
+    /// The waits of the answers that brought a time reading, and of those that did not.
+    pub waking_ms: Spread,
+    pub awake_ms: Spread,
     pub rerouted: u64,
     pub header_age_ms: Spread,
     pub lateness_ms: Spread,
@@ -51,6 +57,7 @@ pub struct ClassRecord {
     pub wait_ms: Spread,
     pub bytes: Spread,
     /// Each reply's bytes, as a share of what the class allows at p50 and at p99 for a result of its size.
+    /// A lineage has an allowance of its own, and is left out.
     pub share_of_p50_limit: Spread,
     pub share_of_p99_limit: Spread,
 }
@@ -67,10 +74,15 @@ impl Record {
         self.waits.queries.add_wait(wait);
         record.wait_ms.add_wait(wait);
         if let Ok(Selected { rows, warrant, .. }) = answer {
-            let (bytes, result) = (warrant.wire_bytes as f64, result_bytes(rows));
-            record.bytes.add(bytes);
-            record.share_of_p50_limit.add(bytes / class.bytes_allowed_at_p50(result) as f64);
-            record.share_of_p99_limit.add(bytes / class.bytes_allowed_at_p99(result) as f64);
+            let (bytes, result) = ((warrant.wire_bytes - warrant.lineage_bytes) as f64, result_bytes(rows));
+            let (waits, more) = match warrant.with_reading {
+                true => (&mut self.waking_ms, READING_BYTES_ALLOWED),
+                false => (&mut self.awake_ms, 0),
+            };
+            waits.add_wait(wait);
+            record.bytes.add(warrant.wire_bytes as f64);
+            record.share_of_p50_limit.add(bytes / (class.bytes_allowed_at_p50(result) + more) as f64);
+            record.share_of_p99_limit.add(bytes / (class.bytes_allowed_at_p99(result) + more) as f64);
             self.rerouted += u64::from(!warrant.failures.is_empty());
             self.header_age_ms.add_wait(Some(warrant.age));
         }

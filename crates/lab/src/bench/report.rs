@@ -31,6 +31,9 @@ pub struct Report {
     #[serde(flatten)]
     pub server_costs: Option<ServerCosts>,
     pub queries: Requests,
+    /// The answers that were a phone's first since waking, and so waited for a time reading; and the rest.
+    pub waking: Requests,
+    pub awake: Requests,
     pub writes: Requests,
     pub classes: Vec<ClassReport>,
     /// Throttled phones, which count in no other figure. Absent if there were none.
@@ -103,6 +106,8 @@ impl Report {
             undecided: with(Verdict::Undecided).count() as u64,
             server_costs: None,
             queries,
+            waking: Requests::of(&record.waking_ms),
+            awake: Requests::of(&record.awake_ms),
             writes,
             classes: record.classes.iter().map(|(&class, record)| ClassReport::of(class, record)).collect(),
             phones: None,

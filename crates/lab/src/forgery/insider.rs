@@ -8,12 +8,7 @@ use crate::Solo;
 use std::collections::BTreeMap;
 use troth_model::{
     Cell, ColumnId, Condition, Cursor, Demand, Era, Group, Height, Moment, Need, Order, Query, Rows, Scan, Summary,
-    TableId, Value, Version, Versions,
-    proof::PieceHead,
-    row, seal,
-    state::{self, Tries},
-    system::headers,
-    wire::Reader,
+    TableId, Value, Version, Versions, proof::PieceHead, row, seal, state, system::headers, wire::Reader,
 };
 use troth_verify::{Findings, Piece, Rejection, Verified};
 
@@ -50,13 +45,14 @@ impl<'a> Insider<'a> {
             grow(&keyed, &mut trie.nodes);
             tries.push(trie);
         }
-        let all = Tries::new(&tries.iter().map(|trie| state::trie_hash(&trie.seal_of(0))).collect::<Vec<_>>());
+        let all = state::tries(&tries.iter().map(|trie| state::trie_hash(&trie.seal_of(0))).collect::<Vec<_>>());
         assert_eq!(all.hash(), solo.state().tries(), "these rows make the state");
         tries.iter_mut().enumerate().for_each(|(position, trie)| trie.path = all.path(position).collect());
 
         let header = solo.header().clone();
         let certificate = solo.certificate(&header, "_FINALIZE", &Solo::QUORUM);
-        Self { solo, rows, tries, blank: Forgery { header, certificate, catalogue: Vec::new(), pieces: Vec::new() } }
+        let (reading, catalogue, lineage, pieces) = Default::default();
+        Self { solo, rows, tries, blank: Forgery { reading, header, certificate, catalogue, lineage, pieces } }
     }
 
     /// What the real prover sends.

@@ -49,6 +49,11 @@ pub fn with_receipt(transaction: &[u8], catalogue: &Catalogue, absent: &[u8]) ->
     Some(forgery.encode())
 }
 
+/// The reply `stale`, with the true time reading of `fresh`, so that only its header gives it away.
+pub fn with_reading_of(fresh: &[u8], stale: &[u8]) -> Option<Vec<u8>> {
+    Some(Reply { reading: Reply::decode(fresh).ok()?.reading, ..Reply::decode(stale).ok()? }.encode())
+}
+
 /// The same request, but with the first number that a column must equal raised by one.
 pub fn neighbour(mut request: Request) -> Request {
     fn raise(condition: &mut Condition) -> bool {

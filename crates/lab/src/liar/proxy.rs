@@ -94,8 +94,13 @@ impl Proxy {
 
     async fn replay(&self, request: &Request) -> Relayed {
         let query = wire::encode(&request.query);
-        if let Some(stale) = self.first_replies.lock().get(&query) {
-            return Ok(stale.clone());
+        let kept = self.first_replies.lock().get(&query).cloned();
+        match kept {
+            Some(stale) if request.freshness.nonce().is_none() => return Ok(stale),
+            Some(stale) => {
+                return Ok(lies::with_reading_of(&self.ask(request).await?, &stale).map_or(stale, Bytes::from));
+            }
+            None => {}
         }
         let reply = self.ask(request).await?;
         let mut kept = self.first_replies.lock();

@@ -28,7 +28,17 @@ impl Solo {
         while let Some(query) = reading.next_query() {
             let value = self.ask(query);
             let (as_of, header, age, failures) = (value.as_of, value.header().clone(), Duration::ZERO, Vec::new());
-            let warrant = Warrant { as_of, header, age, wire_bytes: 0, replies: 1, server: 0, failures };
+            let warrant = Warrant {
+                as_of,
+                header,
+                age,
+                wire_bytes: 0,
+                replies: 1,
+                with_reading: false,
+                lineage_bytes: 0,
+                server: 0,
+                failures,
+            };
             rows.append(&mut reading.accept(Accepted { value, warrant, proofs: Default::default() })?);
         }
         Ok(Ran::Rows { rows, as_of: session.finish(reading).as_of })

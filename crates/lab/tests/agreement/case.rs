@@ -199,7 +199,7 @@ impl Case {
 
     fn over_the_wire(&self, query: &Query) -> Query {
         let (floor, catalogue) = (Height(0), self.solo.catalogue().hash());
-        Request::decode(&Request { floor, catalogue, query: query.clone() }.encode()).expect("servers read it").query
+        Request::decode(&Request::new(floor, catalogue, query.clone()).encode()).expect("servers read it").query
     }
 
     /// Among ties SQL allows many pages, but Troth promises one, however servers cut their pieces.

@@ -277,7 +277,7 @@ fn no_13_an_unused_leaf_and_a_path_of_another_length() {
     assert_eq!(longer, Malformed("data: bytes follow its end").into());
 }
 
-/// There is no consistency proof yet. The past is proven as rows: old versions and old headers.
+/// The past is proven as rows: old versions and old headers.
 #[test]
 fn no_14_history_rewritten_in_the_middle() {
     let past = "SELECT * FROM entries AS OF HEIGHT 4 WHERE fund = 7";

@@ -8,6 +8,7 @@ use commonware_cryptography::Digested;
 use commonware_runtime::Clock;
 use futures::StreamExt;
 use std::{future, time::Duration};
+use troth_model::CLOCK_SKEW_MAX;
 
 use super::{Block, Scheme, Slot};
 use crate::{
@@ -16,8 +17,6 @@ use crate::{
     runtime::now,
 };
 
-/// How far ahead of its own clock a voter lets a block's date be.
-const CLOCK_SKEW_MAX: Duration = Duration::from_millis(500);
 const RETRY: Duration = Duration::from_millis(50);
 
 #[derive(Clone)]

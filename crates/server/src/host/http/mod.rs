@@ -15,7 +15,7 @@ use tokio::{
     net::{TcpListener, TcpSocket},
     time::{Instant, timeout, timeout_at},
 };
-use troth_model::{Hash, Height, Request, SignedTransaction, Submission, Timestamp};
+use troth_model::{Freshness, Hash, Height, Reply, Request, SignedTransaction, Submission, Timestamp};
 
 use crate::{Limits, Refusal, Service, Timing, settings::millis};
 
@@ -61,7 +61,8 @@ pub async fn serve(listener: TcpListener, service: Service, server: u16, timing:
 }
 
 async fn query(State(api): State<Api>, body: Body) -> Result<Vec<u8>, Refusal> {
-    api.answer(&Request::decode(&read(body, Request::BYTES_MAX).await?)?).await
+    let request = Request::decode(&read(body, Request::BYTES_MAX).await?)?;
+    api.dated(request.freshness, api.answer(&request)).await
 }
 
 /// Answers the submission's request once the transaction has settled, or after a while in any case.
@@ -70,8 +71,11 @@ async fn submit(State(api): State<Api>, body: Body) -> Result<Vec<u8>, Refusal> 
     let transaction = SignedTransaction::decode(api.service.network(), &transaction)?;
     let id = transaction.id();
     api.service.offer(transaction)?;
-    timeout(api.receipt_wait, api.service.settled(id)).await.unwrap_or(Ok(()))?;
-    api.answer(&request).await
+    let answer = async {
+        timeout(api.receipt_wait, api.service.settled(id)).await.unwrap_or(Ok(()))?;
+        api.answer(&request).await
+    };
+    api.dated(request.freshness, answer).await
 }
 
 async fn status(State(api): State<Api>) -> Json<Status> {
@@ -88,6 +92,30 @@ async fn status(State(api): State<Api>) -> Json<Status> {
 }
 
 impl Api {
+    /// Gives `answer` the reading that the phone asked for.
+    async fn dated(
+        &self,
+        freshness: Freshness,
+        answer: impl Future<Output = Result<Vec<u8>, Refusal>>,
+    ) -> Result<Vec<u8>, Refusal> {
+        let (mut reply, reading) = match freshness {
+            Freshness::Known => return answer.await,
+            Freshness::Nonce(nonce) => {
+                let reading = self.service.read_time(nonce);
+                (answer.await?, reading.await?)
+            }
+            Freshness::Strict(nonce) => {
+                let height = self.service.newest()?.header.height;
+                let reading = self.service.read_time(nonce).await?;
+                let passed = timeout(self.receipt_wait, self.service.passed(reading.strict_bound())).await;
+                passed.map_err(|_| Refusal::Behind(height))?;
+                (answer.await?, reading)
+            }
+        };
+        Reply::add_reading(&mut reply, &reading);
+        Ok(reply)
+    }
+
     /// Servers learn of a block at slightly different times, so a phone is often just ahead of an honest one.
     async fn answer(&self, request: &Request) -> Result<Vec<u8>, Refusal> {
         let (mut answer, mut deadline) = (self.service.answer(request), None);

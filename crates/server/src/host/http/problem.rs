@@ -21,6 +21,7 @@ impl IntoResponse for Refusal {
             Self::Busy => (StatusCode::TOO_MANY_REQUESTS, "busy"),
             Self::CatchingUp => (StatusCode::SERVICE_UNAVAILABLE, "catching_up"),
             Self::Behind(_) => (StatusCode::SERVICE_UNAVAILABLE, "behind"),
+            Self::NoReading => (StatusCode::SERVICE_UNAVAILABLE, "no_reading"),
             Self::Stopping => (StatusCode::SERVICE_UNAVAILABLE, "stopping"),
         };
         problem(status, code, &self.to_string())

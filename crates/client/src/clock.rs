@@ -1,0 +1,69 @@
+//! The phone's sense of the network's time: a signed reading, and how long ago its nonce was sent.
+//!
+//! The wall clock may say anything. It serves only to notice that the steady clock has stopped, as it does in sleep.
+
+use std::time::Duration;
+use troth_model::{Domain, Nonce, Timestamp, digest, wire};
+
+/// A quartz clock drifts by under 30 ms in this time.
+const READING_LIFE: Duration = Duration::from_secs(300);
+/// How far the phone's two clocks may drift apart before neither is believed.
+const DRIFT_MAX: Duration = Duration::from_secs(1);
+
+/// What the phone's own clocks say.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Now {
+    /// It need not be right, but it should go on while the phone sleeps.
+    pub wall: Timestamp,
+    /// Counts from any moment, and never runs backwards. It times every wait.
+    pub steady: Duration,
+}
+
+/// When the phone's clocks said `at`, the network's time was at most `time`. It is never stored, so a restart ends it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Fix {
+    pub at: Now,
+    pub time: Timestamp,
+    pub life: Duration,
+}
+
+#[derive(Debug)]
+pub(crate) struct Clock {
+    pub fix: Option<Fix>,
+    /// How often the phone has said that it woke. A nonce from before that is of no use.
+    pub wakings: u32,
+    secret: [u8; 32],
+    drawn: u64,
+}
+
+impl Fix {
+    /// From the reading of a nonce that was `sent` then.
+    pub fn new(sent: Now, time: Timestamp) -> Self {
+        Self { at: sent, time, life: READING_LIFE }
+    }
+
+    /// The same fix, as of `now`. `None` if it has lapsed.
+    pub fn advanced(self, now: Now) -> Option<Self> {
+        let lead = |now: Now| i128::from(now.wall.0) - now.steady.as_millis() as i128;
+        let (drift_ms, elapsed) = (lead(now) - lead(self.at), now.steady.saturating_sub(self.at.steady));
+        let life = self.life.checked_sub(elapsed).filter(|_| drift_ms.unsigned_abs() <= DRIFT_MAX.as_millis())?;
+        // A nap too short to end it still counts.
+        Some(Self { at: now, time: self.time.after(elapsed + Duration::from_millis(drift_ms.max(0) as u64)), life })
+    }
+}
+
+impl Clock {
+    /// Whoever can guess `secret` can have its nonces stamped today, and pass for the present next week.
+    pub fn new(secret: [u8; 32]) -> Self {
+        Self { fix: None, wakings: 0, secret, drawn: 0 }
+    }
+
+    pub fn time(&self, now: Now) -> Option<Timestamp> {
+        Some(self.fix?.advanced(now)?.time)
+    }
+
+    pub fn draw(&mut self) -> Nonce {
+        self.drawn += 1;
+        Nonce(digest(Domain::Draw, &wire::encode(&(self.secret, self.drawn))).0)
+    }
+}

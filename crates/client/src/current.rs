@@ -1,0 +1,140 @@
+//! Which replies are acceptable: those that are certified, proven, recent, no older than any accepted before, and in
+//! the same history. `journal/current.md` has the reasons.
+
+use crate::{Client, Fault, Now, Question, clock::Fix};
+use std::time::Duration;
+use troth_model::{Catalogue, Freshness, Height, Reply, Request, TimeReading};
+use troth_verify::{Certified, Fork, Rejection, Verified};
+
+/// A phone whose newest header is older than this has been away, whether or not it slept.
+const ABSENCE: Duration = Duration::from_secs(60);
+const DETOUR: Duration = Duration::from_millis(100);
+
+/// What one call asked, which its reply is held to.
+#[derive(Clone, Debug)]
+pub(crate) struct Terms {
+    pub sent: Now,
+    pub freshness: Freshness,
+    floor: Height,
+    /// The header at the floor, if the reply must show that it descends from it.
+    left_at: Option<Certified>,
+    wakings: u32,
+}
+
+impl Terms {
+    /// How much longer the call may take because its server must ask the others for the time.
+    pub fn detour(&self) -> Duration {
+        if self.freshness == Freshness::Known { Duration::ZERO } else { DETOUR }
+    }
+}
+
+impl Client {
+    pub(crate) fn is_strict_about(&self, question: &impl Question) -> bool {
+        self.limits.strict && question.is_about_now()
+    }
+
+    /// Each call has a nonce of its own, since a reading is the looser the longer ago its nonce was drawn.
+    pub(crate) fn request(&mut self, question: &impl Question, now: Now) -> (Request, Terms) {
+        let time = self.clock.time(now);
+        let freshness = match time {
+            _ if self.is_strict_about(question) => Freshness::Strict(self.clock.draw()),
+            None => Freshness::Nonce(self.clock.draw()),
+            Some(_) => Freshness::Known,
+        };
+        let was_away = |newest: &&Certified| time.is_none_or(|time| time.since(newest.header().time) > ABSENCE);
+        let (floor, left_at) = (self.memory.floor(), self.memory.newest.as_ref().filter(was_away).cloned());
+        let (catching_up, catalogue) = (left_at.is_some(), self.memory.catalogue.hash());
+        let request = Request { floor, catching_up, freshness, catalogue, query: question.query() };
+        (request, Terms { sent: now, freshness, floor, left_at, wakings: self.clock.wakings })
+    }
+
+    /// Judges a reply by what is known at this moment. Returns its answer, and the most that its age can be.
+    pub(crate) fn accept<Q: Question>(
+        &mut self,
+        question: &Q,
+        reply: Reply,
+        terms: &Terms,
+        now: Now,
+    ) -> Result<(Verified<Q::Answer>, Duration), Fault> {
+        let header = self.certifier.certify(reply.header, reply.certificate)?;
+        let catalogue = match reply.catalogue {
+            [] => self.memory.catalogue.clone(),
+            bytes => Catalogue::decode(bytes).map_err(Rejection::from)?.into(),
+        };
+        self.check_history(&header, terms, &catalogue, reply.lineage)?;
+        let answer = question.check(&header, &catalogue, reply.proofs)?;
+        let max_age = if Q::is_timeless(&answer) { Duration::MAX } else { self.limits.max_age };
+        let (fix, age) = self.check_age(&header, terms, reply.reading.as_ref(), max_age, now)?;
+
+        // Only now, or a liar could hand out the newest header with a bad proof, and so shut out every honest
+        // server that is one block behind.
+        (self.memory.newest, self.memory.catalogue, self.clock.fix) = (Some(header), catalogue, Some(fix));
+        Ok((answer, age))
+    }
+
+    fn check_history(
+        &mut self,
+        header: &Certified,
+        terms: &Terms,
+        catalogue: &Catalogue,
+        lineage: &[u8],
+    ) -> Result<(), Fault> {
+        let (got, seen) = (header.header().height, self.memory.floor());
+        if self.finds_fork(header) {
+            return Err(Fault::Forked);
+        }
+        if got < terms.floor {
+            return Err(Fault::Stale { got, seen });
+        }
+        if let Some(left_at) = &terms.left_at {
+            self.memory.fork = Fork::by_lineage(left_at, header, catalogue, lineage)?;
+        }
+        match self.memory.fork {
+            Some(_) => Err(Fault::Forked),
+            None if got < seen => Err(Fault::Overtaken),
+            None => Ok(()),
+        }
+    }
+
+    fn check_age(
+        &mut self,
+        header: &Certified,
+        terms: &Terms,
+        reading: Option<&TimeReading>,
+        max_age: Duration,
+        now: Now,
+    ) -> Result<(Fix, Duration), Fault> {
+        let (height, dated) = (header.header().height, header.header().time);
+        let fix = match terms.freshness.nonce() {
+            None => self.clock.fix,
+            Some(nonce) => {
+                let reading = reading.ok_or(Rejection::NoReading)?;
+                let time = self.certifier.time(nonce, reading)?;
+                if terms.freshness == Freshness::Strict(nonce) && dated <= reading.strict_bound() {
+                    return Err(Rejection::NotStrict.into());
+                }
+                (terms.wakings == self.clock.wakings).then_some(Fix::new(terms.sent, time))
+            }
+        };
+        let (fix, time) = fix.and_then(|fix| Some((fix, fix.advanced(now)?.time))).ok_or(Fault::Lapsed)?;
+        let fault = match (time.since(dated), dated.since(time)) {
+            (age, _) if age > max_age => Fault::TooOld { height, age, max_age },
+            // It would pass for fresh until that date came.
+            (_, lead) if lead > TimeReading::LEAD_MAX => Fault::Postdated { height, lead },
+            (age, _) => return Ok((fix, age)),
+        };
+        if terms.freshness != Freshness::Known {
+            return Err(fault);
+        }
+        // The reading that is held may be at fault: a liar sat on its nonce, or both of the phone's clocks stood still.
+        self.clock.fix = None;
+        Err(Fault::Lapsed)
+    }
+
+    /// Whether this client must stop, because of `header` or from before.
+    pub(crate) fn finds_fork(&mut self, header: &Certified) -> bool {
+        let mut seen = self.memory.newest.clone().into_iter().chain(self.certifier.known_at(header.header().height));
+        self.memory.fork = self.memory.fork.take().or_else(|| seen.find_map(|seen| Fork::between(&seen, header)));
+        self.memory.fork.is_some()
+    }
+}

@@ -1,0 +1,74 @@
+//! Requests that overlap on one phone.
+
+use super::stage::*;
+use crate::{Client, Errand, Event, Step};
+use std::time::Duration;
+use troth_model::{Height, Query};
+
+const TICK: Duration = Duration::from_millis(10);
+
+struct Running {
+    errand: Errand<Query>,
+    began: Duration,
+    /// How long its replies take to come.
+    delay: Duration,
+    reply: Option<(Duration, Event)>,
+}
+
+/// When an errand began and ended, and the height of its answer.
+type Ended = (Duration, Duration, Height);
+
+/// For five seconds, starts an errand every 50 ms on a network that makes a block every 250. Returns them as they end.
+fn overlap(stage: &Stage, client: &mut Client, delay: impl Fn(Duration) -> Duration) -> Vec<Ended> {
+    let (mut running, mut ended) = (Vec::new(), Vec::new());
+    for clock in (0..2_500).map(|tick| TICK * tick) {
+        if clock.as_secs() < 5 && clock.as_millis() % 50 == 0 {
+            let errand = Errand::new(query(), client, now(clock));
+            running.push(Running { errand, began: clock, delay: delay(clock), reply: None });
+        }
+        running.retain_mut(|Running { errand, began, delay, reply }| {
+            let event = reply.take_if(|(at, _)| *at <= clock).map_or(Event::Wake, |(_, event)| event);
+            match errand.step(client, now(clock), event) {
+                Step::Done(result) => ended.push((*began, clock, result.unwrap().warrant.as_of)),
+                Step::Wait { call: None, .. } => return true,
+                Step::Wait { call: Some(call), .. } => {
+                    let bytes = stage.reply(Script::at(1 + clock.as_millis().min(6_000) as u64 / 250));
+                    *reply = Some((clock + *delay, returned(0, Ok(stage.date(&call.body, bytes, now(clock).wall)))));
+                    return true;
+                }
+            }
+            false
+        });
+    }
+    assert!(running.is_empty());
+    ended
+}
+
+#[test]
+fn slow_requests_are_not_starved_and_no_answer_is_older_than_one_before_it() {
+    let (stage, slow) = (Stage::new(), Duration::from_millis(600));
+    let is_slow = |began: Duration| [100, 400].contains(&began.as_millis());
+    let ended = overlap(&stage, &mut stage.client(1, 0), |began| if is_slow(began) { slow } else { 5 * TICK });
+
+    assert!(ended.len() == 100 && ended.is_sorted_by_key(|(.., height)| *height));
+    for (began, at, _) in ended {
+        let most = if began.as_secs() >= 3 { 5 * TICK } else { 4 * slow };
+        assert!(at - began <= most, "the errand of {began:?} ended at {at:?}");
+    }
+}
+
+#[test]
+fn a_reply_that_slept_on_the_way_says_nothing_of_the_time() {
+    let stage = Stage::new();
+    let slept = |sleep: fn(&mut Client, &mut crate::Now)| {
+        let (mut client, mut clocks) = (stage.client(1, 0), now(Duration::ZERO));
+        let mut errand = Errand::new(query(), &client, clocks);
+        let Step::Wait { call: Some(call), .. } = errand.step(&mut client, clocks, Event::Wake) else { panic!() };
+        sleep(&mut client, &mut clocks);
+        let reply = stage.date(&call.body, stage.reply(Script::at(1)), START);
+        matches!(errand.step(&mut client, clocks, returned(0, Ok(reply))), Step::Wait { call: Some(_), .. })
+    };
+    assert!(!slept(|_, _| ()));
+    assert!(slept(|_, clocks| clocks.wall.0 += 60_000));
+    assert!(slept(|client, _| client.resume()));
+}

@@ -1,0 +1,159 @@
+//! Whatever the phone's own clocks say.
+
+use crate::*;
+use troth_model::{Nonce, SecretKey};
+
+const KINDS: usize = 6;
+
+/// Answers from `old`. The liars hold the keys of servers 9 to 11, and can have any nonce stamped by the others.
+fn lie(kind: usize, old: &Solo, request: &Request, time: Timestamp) -> Vec<u8> {
+    let (then, bytes) = (old.header().time, old.serve(request, time).unwrap());
+    let (reply, Some(nonce)) = (Reply::decode(&bytes).unwrap(), request.freshness.nonce()) else { return bytes };
+    let with_honest = |honest| old.reading(nonce, &[(0, honest), (9, then), (10, then), (11, then)]);
+    let recorded = old.reading(Nonce([0; 32]), &[0, 9, 10, 11].map(|server| (server, then)));
+    let reading = match kind % KINDS {
+        0 => reply.reading.clone(),
+        1 => None,
+        2 => Some(recorded),
+        3 => Some(old.reading(nonce, &[(9, then), (10, then), (11, then)])),
+        4 => Some(with_honest(time)),
+        _ => {
+            let mut reading = with_honest(time);
+            reading.stamps[0] = recorded.stamps[0];
+            Some(reading)
+        }
+    };
+    Reply { reading, ..reply }.encode()
+}
+
+/// The network, and the same a week later, when it has one note.
+fn a_week_apart() -> (Solo, Solo) {
+    let (old, mut new) = (chain(5), chain(5));
+    new.commit_at(old.header().time.after(WEEK), &[]);
+    new.write(0, "INSERT INTO notes VALUES (1)");
+    (old, new)
+}
+
+/// Twelve liars get nothing accepted, and one honest server among eleven is enough.
+fn assert_current(old: &Solo, new: &Solo, phone: impl Fn() -> Handset) {
+    for kind in 0..KINDS {
+        let refused = phone().ask(notes(old), |_, request, time| lie(kind, old, request, time));
+        assert_eq!(refused.expect_err("a week-old answer was accepted").failures().len(), 12);
+    }
+    for honest in 0..12 {
+        let answer = phone().ask(notes(old), |server, request, time| match server == honest {
+            true => new.serve(request, time).unwrap(),
+            false => lie(server, old, request, time),
+        });
+        let answer = answer.unwrap();
+        assert_eq!((answer.warrant.server, answer.value.pieces[0].rows.len()), (honest, 1));
+        assert!(answer.warrant.age < 5 * SECOND);
+    }
+    let mut phone = phone();
+    phone.ask_of(notes(new), new).unwrap();
+    assert_eq!(nonces(&phone), [true], "its first query takes one round trip");
+}
+
+fn with_wall(solo: &Solo, wall: Timestamp) -> Handset {
+    let mut phone = Handset::new(solo, 12, Limits::default());
+    phone.now.wall = wall;
+    phone
+}
+
+#[test]
+fn a_phone_whose_clock_is_a_week_slow() {
+    let (old, new) = a_week_apart();
+    assert_current(&old, &new, || with_wall(&new, old.header().time));
+}
+
+#[test]
+fn a_phone_whose_clock_is_a_day_fast() {
+    let (old, new) = a_week_apart();
+    assert_current(&old, &new, || with_wall(&new, new.header().time.after(DAY)));
+}
+
+#[test]
+fn a_phone_whose_steady_clock_stopped_for_a_week() {
+    let (old, new) = a_week_apart();
+    assert_current(&old, &new, || {
+        let mut phone = with_wall(&old, old.header().time);
+        phone.ask_of(notes(&old), &old).unwrap();
+        phone.sleep(WEEK + SECOND);
+        phone
+    });
+}
+
+#[test]
+fn a_phone_whose_clocks_both_stopped_and_that_knows_that_it_woke() {
+    let (old, new) = a_week_apart();
+    assert_current(&old, &new, || {
+        let mut phone = with_wall(&old, old.header().time);
+        phone.ask_of(notes(&old), &old).unwrap();
+        phone.time = new.header().time;
+        phone.client.resume();
+        phone
+    });
+}
+
+#[test]
+fn a_reading_lasts_five_minutes_unless_the_clocks_part() {
+    let after = |passing: fn(&mut Handset)| {
+        let mut solo = chain(1);
+        let mut phone = awake(&solo);
+        passing(&mut phone);
+        solo.commit_at(phone.time, &[]);
+        phone.ask_of(notes(&solo), &solo).unwrap();
+        nonces(&phone)
+    };
+    assert_eq!(after(|phone| phone.wait(299 * SECOND)), [false]);
+    assert_eq!(after(|phone| phone.wait(301 * SECOND)), [true]);
+    assert_eq!(after(|phone| phone.sleep(SECOND / 2)), [false]);
+    assert_eq!(after(|phone| phone.sleep(2 * SECOND)), [true]);
+    assert_eq!(after(|phone| phone.now.wall.0 -= 2000), [true]);
+    // Both clocks stood still, and a header from what seems the future gives that away.
+    assert_eq!(after(|phone| phone.time = phone.time.after(DAY)), [false, true]);
+}
+
+#[test]
+fn a_reading_that_a_liar_made_late_costs_one_more_round_trip_and_blames_nobody() {
+    let solo = chain(1);
+    let mut phone = Handset::new(&solo, 1, Limits::default());
+    phone.ask(notes(&solo), |_, request, time| solo.serve(request, time.after(9 * SECOND)).unwrap()).unwrap();
+    phone.wait(2 * SECOND);
+    let warrant = phone.ask_of(notes(&solo), &solo).unwrap().warrant;
+    assert_eq!((nonces(&phone), warrant.failures), (vec![false, true], Vec::new()));
+    assert_eq!(warrant.age, 2 * SECOND + 3 * Handset::ROUND_TRIP);
+
+    phone.wait(8 * SECOND);
+    assert!(matches!(fault(phone.ask_of(notes(&solo), &solo)), Fault::TooOld { .. }));
+    assert_eq!(nonces(&phone)[..2], [false, true]);
+}
+
+#[test]
+fn a_strict_read_takes_only_a_header_from_after_it_began() {
+    let mut solo = chain(1);
+    let (query, mut phone) = (notes(&solo), Handset::new(&solo, 1, Limits { strict: true, ..Limits::default() }));
+    let mut after = |phone: &mut Handset, millis| {
+        phone.wait(2 * SECOND);
+        phone.ask(query.clone(), |_, request, time| {
+            solo.commit_at(time.after(Duration::from_millis(millis)), &[]);
+            solo.serve(request, time).unwrap()
+        })
+    };
+    for _ in 0..2 {
+        assert_eq!(fault(after(&mut phone, 1000)), Rejection::NotStrict.into());
+        assert!(after(&mut phone, 1001).is_ok());
+    }
+}
+
+#[test]
+fn an_expiry_counts_from_the_networks_time_even_while_it_makes_no_blocks() {
+    let solo = chain(1);
+    let mut phone = with_wall(&solo, solo.header().time.after(DAY));
+    phone.wait(600 * SECOND);
+    assert_eq!(phone.client.time(phone.now), None);
+    phone.ask_of(troth_model::Height(0), &solo).unwrap();
+    let time = phone.client.time(phone.now).unwrap();
+    let expiry = phone.client.sign(&SecretKey::from_seed([0; 32]), Vec::new(), time, [0; 16]).unwrap().id().expiry;
+    assert!(time == phone.time && (5 * SECOND..=60 * SECOND).contains(&expiry.since(time)));
+}

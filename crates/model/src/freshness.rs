@@ -1,0 +1,108 @@
+//! How a phone learns the time without trusting its own clock, a block's date, or any one server.
+//!
+//! It sends a [`Nonce`]. The server gathers nonces under one Merkle root, and voters sign that root together with what
+//! their clocks say. None of them could have signed before the nonce was drawn.
+
+use crate::{Domain, Founding, Hash, Signature, Timestamp, Tree, digest, wire};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::time::Duration;
+
+/// How far honest servers' clocks may differ. A voter waits out a block that is dated further ahead of its own.
+pub const CLOCK_SKEW_MAX: Duration = Duration::from_millis(500);
+
+/// How a phone will judge the age of a reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Freshness {
+    /// By a reading that it already holds.
+    Known,
+    /// By a reading of this nonce, which must come with the reply.
+    Nonce(Nonce),
+    /// The same, and the header must be dated after [`TimeReading::strict_bound`].
+    Strict(Nonce),
+}
+
+/// Bytes that nobody could foresee.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Nonce(pub [u8; 32]);
+
+/// What the clocks of f + 1 voters said, some time after a nonce was drawn.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TimeReading {
+    /// The nonce's place in its batch, and its path to the batch's root.
+    pub position: u16,
+    pub path: Vec<Hash>,
+    /// In the order of the servers' numbers.
+    pub stamps: Vec<Stamp>,
+}
+
+/// One voter's signature on a batch's root and the time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Stamp {
+    pub server: u16,
+    pub time: Timestamp,
+    pub signature: Signature,
+}
+
+/// What precedes all that a stamp signs. No vote and no other network's stamp starts the same way.
+#[derive(Clone, Debug)]
+pub struct StampDomain(Vec<u8>);
+
+impl Freshness {
+    pub fn nonce(self) -> Option<Nonce> {
+        match self {
+            Self::Known => None,
+            Self::Nonce(nonce) | Self::Strict(nonce) => Some(nonce),
+        }
+    }
+}
+
+impl Nonce {
+    pub fn batch(nonces: impl IntoIterator<Item = Self>) -> Tree {
+        Tree::new(Domain::Nonces, &Vec::from_iter(nonces.into_iter().map(Self::leaf)))
+    }
+
+    fn leaf(self) -> Hash {
+        digest(Domain::Nonce, &self.0)
+    }
+}
+
+impl TimeReading {
+    /// So a batch holds at most 4,096 nonces.
+    pub const PATH_MAX: usize = 12;
+    /// How far apart the stamps of one reading may be: the skew of honest clocks, and as much again for the way to them.
+    pub const SPREAD_MAX: Duration = CLOCK_SKEW_MAX.saturating_mul(2);
+    /// How far a final block's date may lead an honest stamp: it may lead its voters' clocks, and they the stamp's.
+    pub const LEAD_MAX: Duration = CLOCK_SKEW_MAX.saturating_mul(2);
+
+    pub fn new(batch: &Tree, position: usize, stamps: Vec<Stamp>) -> Self {
+        Self { position: position as u16, path: batch.path(position).collect(), stamps }
+    }
+
+    /// The root that the stamps must have signed, if this is a reading of `nonce`.
+    pub fn root(&self, nonce: Nonce) -> Hash {
+        Tree::climb(Domain::Nonces, nonce.leaf(), self.position.into(), &self.path)
+    }
+
+    /// One stamp is honest and was made after the nonce. So when the nonce was drawn, it was no later than this.
+    pub fn latest(&self) -> Timestamp {
+        self.stamps.iter().map(|stamp| stamp.time).max().unwrap_or(Timestamp(u64::MAX))
+    }
+
+    /// No block that was final when the nonce was drawn is dated later.
+    pub fn strict_bound(&self) -> Timestamp {
+        self.latest().after(Self::LEAD_MAX)
+    }
+}
+
+impl StampDomain {
+    pub fn new(founding: &Founding) -> Self {
+        let mut prefix = Vec::new();
+        wire::put_bytes(&mut prefix, &[&founding.namespace(), b"_TIME".as_slice()].concat());
+        Self(prefix)
+    }
+
+    /// The bytes to sign.
+    pub fn message(&self, root: Hash, time: Timestamp) -> Vec<u8> {
+        [self.0.as_slice(), &root.0, &time.0.to_le_bytes()].concat()
+    }
+}

@@ -1,0 +1,117 @@
+//! Two certified headers that cannot be in one history.
+//!
+//! Any two quorums share an honest server, so a fork takes more liars than the network can bear. Nothing that it signs
+//! can be believed afterwards.
+
+use crate::{Certified, Rejection, Trust, past_header};
+use std::fmt;
+use troth_model::{
+    Catalogue, Malformed, Reply,
+    wire::{self, Reader},
+};
+
+/// Evidence that convinces anyone who holds the network's file. Only true evidence can be made.
+#[derive(Clone, Debug)]
+pub struct Fork {
+    earlier: Certified,
+    later: Certified,
+    /// These two are empty unless it takes a lookup to show what came before `later`.
+    catalogue: Vec<u8>,
+    lineage: Vec<u8>,
+}
+
+impl Fork {
+    pub const BYTES_MAX: usize = Catalogue::BYTES_MAX + Reply::LINEAGE_BYTES_MAX + (32 << 10);
+
+    /// What two headers show by themselves, which is nothing if there are heights between them.
+    pub fn between(one: &Certified, other: &Certified) -> Option<Self> {
+        let (earlier, later) = if one.header().height <= other.header().height { (one, other) } else { (other, one) };
+        let rival = match later.header().height.0 - earlier.header().height.0 {
+            0 => later.hash(),
+            1 => later.header().parent,
+            _ => return None,
+        };
+        (rival != earlier.hash()).then(|| Self::new(earlier, later, &[], &[]))
+    }
+
+    /// Checks a reply's [`Reply::lineage`]. `None` proves that `earlier` is in the history of `later`.
+    pub fn by_lineage(
+        earlier: &Certified,
+        later: &Certified,
+        catalogue: &Catalogue,
+        lineage: &[u8],
+    ) -> Result<Option<Self>, Rejection> {
+        let height = earlier.header().height;
+        if later.header().height < height {
+            return Err(Rejection::NotYet(later.header().height));
+        }
+        if !later.header().needs_lineage_to(height) {
+            return Ok(Self::between(earlier, later));
+        }
+        let found = past_header(height, later, catalogue, lineage)?.into_inner();
+        Ok((found.as_ref() != Some(earlier.header())).then(|| Self::new(earlier, later, catalogue.bytes(), lineage)))
+    }
+
+    fn new(earlier: &Certified, later: &Certified, catalogue: &[u8], lineage: &[u8]) -> Self {
+        Self { earlier: earlier.clone(), later: later.clone(), catalogue: catalogue.into(), lineage: lineage.into() }
+    }
+
+    pub fn earlier(&self) -> &Certified {
+        &self.earlier
+    }
+
+    /// It is at the same height, or else its history has another header at that height.
+    pub fn later(&self) -> &Certified {
+        &self.later
+    }
+
+    pub fn signers_of_both(&self) -> Vec<usize> {
+        self.earlier.signers().iter().copied().filter(|signer| self.later.signers().contains(signer)).collect()
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        for header in [&self.earlier, &self.later] {
+            wire::put(&mut bytes, header.header());
+            wire::put_bytes(&mut bytes, header.certificate());
+        }
+        wire::put_bytes(&mut bytes, &self.catalogue);
+        wire::put_bytes(&mut bytes, &self.lineage);
+        bytes
+    }
+
+    /// Checks all of it again.
+    pub fn decode(bytes: &[u8], trust: &Trust) -> Result<Self, Rejection> {
+        if bytes.len() > Self::BYTES_MAX {
+            return Err(Malformed("evidence: it is too long").into());
+        }
+        let mut reader = Reader(bytes);
+        let mut certified = || trust.certify(reader.get("header")?, reader.bytes()?);
+        let (earlier, later) = (certified()?, certified()?);
+        let (catalogue, lineage) = (reader.bytes()?, reader.bytes()?);
+        reader.finish()?;
+        let fork = match (catalogue, lineage) {
+            ([], []) => Self::between(&earlier, &later),
+            _ => Self::by_lineage(&earlier, &later, &Catalogue::decode(catalogue)?, lineage)?,
+        };
+        fork.ok_or(Rejection::NoFork)
+    }
+}
+
+impl fmt::Display for Fork {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let [(height, hash), (later_height, later_hash)] =
+            [&self.earlier, &self.later].map(|header| (header.header().height, header.hash()));
+        if height == later_height {
+            write!(f, "the servers signed two different headers at height {height}, {hash} and {later_hash}")
+        } else {
+            write!(
+                f,
+                "the servers signed {hash} at height {height}, and also {later_hash} at height {later_height}, which \
+                 does not descend from it"
+            )
+        }
+    }
+}
+
+impl std::error::Error for Fork {}

@@ -1,0 +1,48 @@
+//! From a nonce that the phone drew to a bound on the network's time.
+
+use crate::{Rejection, Trust};
+use troth_model::{Hash, Malformed, Nonce, Stamp, TimeReading, Timestamp};
+
+/// The root of a batch of nonces, and f + 1 stamps on it that agree. Any nonce of that batch may rest on it.
+#[derive(Clone, Debug)]
+pub struct Stamped {
+    root: Hash,
+    stamps: Vec<Stamp>,
+}
+
+impl Trust {
+    /// Checks that `reading` was made after `nonce` was drawn, which must be the nonce that *we* sent.
+    pub fn check_time(&self, nonce: Nonce, reading: &TimeReading) -> Result<Stamped, Rejection> {
+        let (root, stamps) = (root(nonce, reading)?, &reading.stamps);
+        // With fewer they might all be liars', and date a week-old header today.
+        let needed = self.committee().faults() + 1;
+        if stamps.len() != needed || !stamps.is_sorted_by(|a, b| a.server < b.server) {
+            return Err(Rejection::TooFewStamps { needed });
+        }
+        // The latest counts, so one liar who dated its stamp next week would make every header look old.
+        let is_near = |time: Timestamp| reading.latest().since(time) <= TimeReading::SPREAD_MAX;
+        if !stamps.iter().all(|stamp| is_near(stamp.time)) {
+            return Err(Rejection::StampsDisagree);
+        }
+        for Stamp { server, time, signature } in stamps {
+            let key = self.committee().0.get(usize::from(*server));
+            if !key.is_some_and(|key| key.signed(&self.stamp_domain.message(root, *time), signature)) {
+                return Err(Rejection::BadStamp(*server));
+            }
+        }
+        Ok(Stamped { root, stamps: stamps.clone() })
+    }
+}
+
+impl Stamped {
+    /// Whether `reading` leads from `nonce` to these very stamps, whose signatures then need no second check.
+    pub fn covers(&self, nonce: Nonce, reading: &TimeReading) -> bool {
+        reading.stamps == self.stamps && root(nonce, reading) == Ok(self.root)
+    }
+}
+
+fn root(nonce: Nonce, reading: &TimeReading) -> Result<Hash, Malformed> {
+    let depth = reading.path.len();
+    let is_sound = depth <= TimeReading::PATH_MAX && reading.position >> depth == 0;
+    if is_sound { Ok(reading.root(nonce)) } else { Err(Malformed("time reading: its path")) }
+}
