@@ -6,3 +6,4 @@ mod asking;
 mod native;
 mod overlapping;
 mod stage;
+mod waits;

@@ -169,16 +169,21 @@ pub fn returned(server: usize, reply: Result<Vec<u8>, Fault>) -> Event {
 
 /// Runs one errand to its end. `servers` is given each call, and the time at which it was made.
 /// Their replies are given a reading of that time.
-pub fn run<Q: Question>(
+pub fn run<Q: Question>(client: &mut Client, question: Q, servers: impl FnMut(&Call, Now) -> Response) -> Run<Q::Answer> {
+    run_from(Duration::ZERO, client, question, servers)
+}
+
+pub fn run_from<Q: Question>(
+    start: Duration,
     client: &mut Client,
     question: Q,
     mut servers: impl FnMut(&Call, Now) -> Response,
 ) -> Run<Q::Answer> {
-    let (mut clock, mut event) = (Duration::ZERO, Event::Wake);
+    let (mut clock, mut event) = (start, Event::Wake);
     let (mut errand, mut asked, mut under_way) = (Errand::new(question, client, now(clock)), Vec::new(), Vec::new());
     loop {
         let (call, until) = match errand.step(client, now(clock), event) {
-            Step::Done(result) => return Run { result, asked, took: clock },
+            Step::Done(result) => return Run { result, asked, took: clock - start },
             Step::Wait { call, until } => (call, until),
         };
         assert!(until > clock || call.is_some(), "the errand would spin");
