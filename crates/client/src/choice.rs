@@ -85,6 +85,10 @@ impl Choice {
         if self.is_open(server, now) { patience } else { patience.saturating_add(patience / 2) }
     }
 
+    pub fn is_connected(&self, now: Duration) -> bool {
+        (0..self.servers()).any(|server| self.is_open(server, now))
+    }
+
     pub fn can_spare_a_call(&self, now: Duration) -> bool {
         self.in_debt_until <= now + SPARE_CALL
     }

@@ -88,7 +88,7 @@ impl<Q: Question> Errand<Q> {
     pub fn new(question: Q, client: &Client, now: Now) -> Self {
         let is_strict = client.is_strict_about(&question);
         let expected = if is_strict { Expected::Held } else { question.expected(client.memory().catalogue()) };
-        let tempo = Tempo::new(expected, &client.limits, now.steady);
+        let tempo = Tempo::new(expected, &client.choice, &client.limits, now.steady);
         Self { question, began: now.steady, tempo, attempts: Vec::new(), refusals_max: client.choice.servers() }
     }
 

@@ -3,8 +3,8 @@
 //! A call is *owed* when the last one failed, or has had its whole turn. Those calls are always made, so one honest
 //! server is enough. Any earlier call is *spare*: it may add to an overload, so the phone has a budget of them.
 //! - One is made when a reply is late, or when a server says that it is busy.
-//! - One goes out together with the second call. With 3 bad servers of 12, one new phone in 22 draws two of them in a
-//!   row, and cannot afford to wait for both.
+//! - One goes out together with the second call of a write, or of a phone that has no open connection. With 3 bad
+//!   servers of 12, one such phone in 22 draws two of them in a row, and cannot afford to wait for both.
 
 use crate::{Expected, Fault, Limits, choice::Choice};
 use std::time::Duration;
@@ -32,7 +32,7 @@ pub(super) struct Tempo {
 }
 
 impl Tempo {
-    pub fn new(expected: Expected, limits: &Limits, now: Duration) -> Self {
+    pub fn new(expected: Expected, choice: &Choice, limits: &Limits, now: Duration) -> Self {
         let timeout = limits.timeout;
         Self {
             expected,
@@ -48,8 +48,12 @@ impl Tempo {
             patience: Duration::ZERO,
             bytes_heard: 0,
             calls: 0,
-            // Two long replies at once would each take twice as long.
-            may_double: expected != Expected::Long,
+            may_double: match expected {
+                Expected::Short => !choice.is_connected(now),
+                // Two at once would each take twice as long.
+                Expected::Long => false,
+                Expected::Held => true,
+            },
         }
     }
 
@@ -92,7 +96,7 @@ impl Tempo {
     }
 
     pub fn failed(&mut self, fault: &Fault, now: Duration) {
-        self.may_double &= !fault.is_busy() && !fault.is_blameless();
+        self.may_double &= !fault.is_blameless();
         (self.late_at, self.bytes_heard) = (now, 0);
         self.owed_at = if fault.is_busy() { self.owed_at.min(now + TURN) } else { now };
     }

@@ -144,8 +144,9 @@ fn servers_that_are_all_late_or_all_busy_get_few_spare_calls() {
         (0..4).map(|_| run(&mut client, query(), |_, _| (1400 * MS, stage.honest(1).1)).asked.len()).sum();
     assert_eq!(calls, 4 + 2);
 
-    let mut calls_at = Vec::new();
-    run(&mut stage.client(SERVERS, 0), query(), |_, now| {
+    let (mut client, mut calls_at) = (stage.client(SERVERS, 0), Vec::new());
+    run(&mut client, query(), |_, _| stage.honest(1)).result.unwrap();
+    run(&mut client, short_query(), |_, now| {
         calls_at.push(now.steady);
         failing(Fault::refusal(429, "busy"))
     });

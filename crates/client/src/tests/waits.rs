@@ -28,6 +28,8 @@ struct Tally {
     /// Of each phone's first query, and of all the others.
     first: Vec<Duration>,
     later: Vec<Duration>,
+    /// Of the one query before which servers turn bad.
+    turning: Vec<Duration>,
     first_calls: usize,
     later_calls: usize,
 }
@@ -57,6 +59,7 @@ fn simulate(kinds: &[Kind]) -> Tally {
             });
             ran.asked.iter().for_each(|&server| is_open[server] = false);
             is_open[ran.result.unwrap().warrant.server] = true;
+            tally.turning.extend((n > 0 && n == bad_from).then_some(ran.took));
             if n > 0 {
                 tally.later.push(ran.took);
                 tally.later_calls += ran.asked.len();
@@ -77,7 +80,8 @@ impl Tally {
             format!("p50 {p50} ms, p99 {p99} ms, {:.2} calls", calls as f64 / waits.len() as f64)
         };
         let (first, later) = (figures(&self.first, self.first_calls), figures(&self.later, self.later_calls));
-        println!("{:?}: first {first}; later {later}", &kinds[..kinds.len().min(3)]);
+        let (kinds, turning) = (&kinds[..kinds.len().min(3)], percentile(&self.turning, 99));
+        println!("{kinds:?}: first {first}; later {later}; turning p99 {turning} ms");
     }
 }
 
