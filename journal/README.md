@@ -17,6 +17,7 @@ numbers, what failed, and the limits of what was measured.
 | [sql.md](sql.md) | A small grammar, totals as weighted rows, and order in bounded memory |
 | [client.md](client.md) | One server at a time and another when it is late; a floor on disk; answers shown whole or not at all |
 | [transactions.md](transactions.md) | Conflicts by ranges, running balances, reading one's own writes, and an ending for every write |
+| [choice.md](choice.md) | Stay with a server that is fast enough; when it is late ask others, within a budget |
 | [speculative-states.md](speculative-states.md) | One task executes every block; the block log is the write-ahead log; slow blocks shrink |
 | [pending-transactions.md](pending-transactions.md) | A transaction is sent once to every server, and its signature is checked once on each |
 | [agreement.md](agreement.md) | 100,000 random queries and a real ledger, compared with SQLite |

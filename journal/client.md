@@ -16,13 +16,13 @@ The options below were weighed by argument, not by trial, unless a number is giv
 | **Keep waiting, and ask another as well** | Chosen |
 
 Another is asked after 500 ms for a query and 2 s for a write, or sooner if the timeout would not otherwise give every
-server a turn. Every server is asked once before any is asked twice. These waits are fixed, which has two costs that are
-not yet measured: a new phone loses 500 ms to each silent server, and an overloaded network is sent more requests.
+server a turn. Every server is asked once before any is asked twice. These fixed waits missed the targets, and
+[choice.md](choice.md) replaced them.
 
 ## Which server
 A phone draws one at random and stays while it serves well. Drawing for each request would spread one phone's load, but
 costs a handshake each time and meets servers that are a block behind the phone. A server that failed is asked last for
-10 s, and one that lied for 10 minutes. This is not remembered across restarts.
+10 s, and one that lied for 10 minutes. [choice.md](choice.md) adds speed and memory to this.
 
 Staying has a hole. A server can send true pages of one row each, until the client's budget refuses the query though
 honest servers are at hand. Our first mend was to leave a server whose page was small. That was a wrong guess: a page can

@@ -1,0 +1,65 @@
+# Which server to ask, and when to ask another
+
+The first client waited 500 ms for a server and then asked one more ([client.md](client.md)). With 3 bad servers of 12, a
+new phone's first draw is bad one time in 4, its first two one time in 22, and its first three one time in 220. So the
+slowest 1% meet two bad servers. Connecting and a time reading make an honest first answer take 200 ms, and the target is
+500: there is room for two tries, and the phone needs three servers.
+
+## The policies tried
+They ran in the real sans-I/O core, in simulated time (`cargo test -p troth-client waits -- --nocapture`; the other
+policies were small edits of `errand/tempo.rs`). 2,000 phones each ask 20 times, 2 s apart. The link takes 50 ms,
+connecting 50 more, and a time reading 90. An honest server takes 0 to 20 ms, and one time in 200 another 100.
+
+p99 of a new phone's first query, in ms, by the three bad servers (*measured* in that model; the target is 500):
+
+| Policy | none | silent | lying | slow | refusing | mixed |
+|---|--:|--:|--:|--:|--:|--:|
+| 1. Another after 500 ms | 209 | 1,205 | 607 | 409 | 405 | 899 |
+| 2. Another after twice the best pace known | 209 | 705 | 604 | 409 | 405 | 653 |
+| 3. Always two at once, then as 2 | 208 | 454 | 402 | 400 | 302 | 388 |
+| 4. As 2, but the second call is two calls | 209 | 457 | 412 | 408 | 308 | 452 |
+| **5. As 4, within a budget** | 209 | 457 | 412 | 408 | 307 | 453 |
+
+| Policy | Later queries: p99, worst of those | Calls a query: healthy | Overloaded, first query | Overloaded, later |
+|---|--:|--:|--:|--:|
+| 1 | 252 | 1.00 | 1.99 | 1.55 |
+| 2 | 166 | 1.01 | 3.35 | 1.45 |
+| 3 | 106 | 2.00 | 4.12 | 2.44 |
+| 4 | 167 | 1.01 | 4.37 | 1.44 |
+| **5** | 167 | 1.01 | 3.00 | 1.21 |
+
+"Mixed" is one silent, one lying and one refusing. "Overloaded" is every server 300 to 700 ms late and refusing nothing.
+Policy 3 halves the queries for each core, so it was never a candidate.
+
+Two wrong guesses:
+- **No doubling after "busy",** to spare an overloaded network. One refusing server beside a silent one then cost 541 ms.
+- **Doubling for every phone.** One hiccup emptied the budget, and a phone whose server fell silent just afterwards
+  waited a whole turn: the p99 of the one query that meets the failure was 1,713 ms. Only writes, and phones with no open
+  connection, double now. That p99 is 452 ms, and it happens to a phone once.
+
+## The rules
+- **Pace** is a running mean of a server's short answers, less connecting and the time reading. A phone stays with a
+  server whose pace is under 100 ms or within a quarter of the best. Otherwise it tries strangers, until it has timed
+  over a third of the servers. Seeking the very fastest would crowd it.
+- **Patience** is twice the best pace known, at least 100 ms; half as much again to connect, and 100 ms for a reading. Going
+  by the server's own pace would let it slow down little by little.
+- **The budget** is two spare calls, and one more for every ten answers or ten seconds. A call after a lie or a failure
+  is free, and so is one after 1.5 s of waiting, so the budget never keeps a phone from the one honest server.
+- **A long reply is not late while it arrives,** at 4 KB or more for each spell of patience, for up to half the timeout.
+  A query for at most 200 rows, or for totals, earns no such time: otherwise junk sent at full speed would hold it.
+- No reply may take over 8 MiB or 15 s. A server that failed is asked last for 10 s, and a liar for 10 minutes.
+- All this is kept in the home, in a file that is overwritten without a sync. It is advice, and losing it costs only time.
+
+## Throttled phones
+`troth bench --phones N` runs `troth sql` processes, each behind a relay of its own. A control group's quota needs root
+and does not slow a request shorter than the quota, so a phone is stopped for 3 ms in every 4 instead, and `ulimit -d`
+caps its memory. The relay adds 50 ms, shares 10 Mbit/s among the phone's connections, and charges a round trip for
+connecting. It has no slow start, loss or TLS.
+
+FIGURES
+
+## What remains
+- **A budget for each phone cannot protect servers from a crowd of new phones.** If every server queues for half a
+  second, each new phone sends three requests. Servers must refuse quickly rather than queue.
+- A liar can hold a query with no `LIMIT` for half its timeout by sending junk steadily.
+- Each call under way may hold 8 MiB. Three liars fit in a phone's 64 MiB; eleven that act together do not.
