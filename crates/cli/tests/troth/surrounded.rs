@@ -26,7 +26,7 @@ struct Victim<'a> {
     sandbox: &'a Sandbox,
     id: u64,
     owner: i64,
-    _liars: Liars,
+    liars: Liars,
 }
 
 impl<'a> Victim<'a> {
@@ -43,7 +43,7 @@ impl<'a> Victim<'a> {
         let roles: Vec<_> = lies.iter().enumerate().map(|(server, &lie)| Role { server, lie }).collect();
         let liars = Liars::start(&network, &roles, Instant::now(), None).await.unwrap();
         let phone = Phone::new(&Servers::new(liars.network()).unwrap(), Limits { timeout, ..Limits::default() });
-        Self { phone, sandbox, id, owner: ledger.entry(id).charity, _liars: liars }
+        Self { phone, sandbox, id, owner: ledger.entry(id).charity, liars }
     }
 
     async fn read(&self) -> Result<(Datum, Warrant), String> {
@@ -142,6 +142,23 @@ fn with_no_honest_server_nothing_is_accepted_and_the_error_says_why() {
         }
     };
     runtime.block_on(join_all(cases.into_iter().zip(0..).map(trial)));
+}
+
+#[test]
+fn a_restarted_phone_goes_straight_to_the_server_that_served_it() {
+    let ledger = &small_ledger(1);
+    let (sandbox, home) = (&four_servers(ledger), tempfile::tempdir().unwrap());
+    Runtime::new().unwrap().block_on(async {
+        let mut victim = Victim::new(sandbox, ledger, 5_000, &[Lie::AlterRow; 11], 1, AMPLE).await;
+        // With less patience, a busy machine would have it ask a liar as well.
+        let limits = Limits { timeout: AMPLE, patience: AMPLE, ..Limits::default() };
+        for start in 0..4 {
+            let servers = Servers::new(victim.liars.network()).unwrap();
+            victim.phone = Phone::new(&servers, limits).with_home(home.path()).unwrap();
+            let (_, warrant) = victim.read().await.unwrap();
+            assert!(start == 0 || warrant.failures.is_empty(), "{:?}", warrant.failures);
+        }
+    });
 }
 
 #[test]

@@ -169,7 +169,11 @@ pub fn returned(server: usize, reply: Result<Vec<u8>, Fault>) -> Event {
 
 /// Runs one errand to its end. `servers` is given each call, and the time at which it was made.
 /// Their replies are given a reading of that time.
-pub fn run<Q: Question>(client: &mut Client, question: Q, servers: impl FnMut(&Call, Now) -> Response) -> Run<Q::Answer> {
+pub fn run<Q: Question>(
+    client: &mut Client,
+    question: Q,
+    servers: impl FnMut(&Call, Now) -> Response,
+) -> Run<Q::Answer> {
     run_from(Duration::ZERO, client, question, servers)
 }
 

@@ -40,7 +40,8 @@ fn simulate(kinds: &[Kind]) -> Tally {
     let (certifier, (_, truth)) = (Arc::new(stage.certifier()), stage.honest(1));
     let limits = Limits { max_age: 2 * QUERIES * GAP, ..Limits::default() };
     for phone in 0..PHONES {
-        let (mut client, mut is_open) = (Client::new(certifier.clone(), SERVERS, limits, secret(phone)), [false; SERVERS]);
+        let (mut client, mut is_open) =
+            (Client::new(certifier.clone(), SERVERS, limits, secret(phone)), [false; SERVERS]);
         let bad_from = if phone % 2 == 0 { 0 } else { QUERIES / 2 };
         for n in 0..QUERIES {
             let ran = run_from(n * GAP, &mut client, short_query(), |call: &Call, _: Now| {
