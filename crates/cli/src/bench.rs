@@ -93,6 +93,12 @@ struct Elsewhere {
     /// With --network: the folder of the charities' keys
     #[arg(long, value_name = "DIR", requires = "network")]
     keys: Option<PathBuf>,
+    /// With --network: how many machines share the load. Start them together, with the same options but for --machine
+    #[arg(long, value_name = "N", default_value_t = 1, requires = "network", value_parser = value_parser!(u64).range(1..=1_000))]
+    machines: u64,
+    /// Which of them this is, from 0. Each reports its own share
+    #[arg(long, value_name = "N", default_value_t = 0, requires = "machines")]
+    machine: u64,
 }
 
 const RATE_MAX: u64 = 10_000_000;
@@ -143,7 +149,17 @@ impl Args {
         let Self { queries_per_s, rows_per_s, warm_up, seconds, .. } = *self;
         let Adversity { phones, ref liars, ref dead, bad_after } = self.adversity;
         let (liars, dead, binary) = (liars.clone(), dead.clone(), std::env::current_exe()?);
-        let setting = Setting { liars, dead, bad_after_seconds: bad_after, phones, binary };
+        let Elsewhere { machine, machines, .. } = self.elsewhere;
+        anyhow::ensure!(machine < machines, "--machine counts from 0, so it must be below --machines");
+        let setting = Setting {
+            liars,
+            dead,
+            bad_after_seconds: bad_after,
+            phones,
+            machine,
+            other_machines: machines - 1,
+            binary,
+        };
         Ok(Load { classes, queries_per_s, rows_per_s, warm_up_seconds: warm_up, seconds, setting })
     }
 }

@@ -64,6 +64,10 @@ pub struct Setting {
     pub bad_after_seconds: u64,
     /// How many throttled phones run at once.
     pub phones: u64,
+    /// Which of several load machines this is, and how many others there are. They share the queries. The first sends all
+    /// the writes, so only it can compare answers with a plain database. The others still verify every one.
+    pub machine: u64,
+    pub other_machines: u64,
     /// `troth`, for those phones to run.
     #[serde(skip)]
     pub binary: PathBuf,
@@ -119,7 +123,10 @@ pub fn remote(
     interrupt: &Interrupt,
 ) -> Result<Report, BenchError> {
     let phone = Phone::new(&Servers::new(network)?, Limits::default());
-    Runtime::new()?.block_on(check_untouched(&phone, &ledger))?;
+    match Runtime::new()?.block_on(check_untouched(&phone, &ledger)) {
+        Err(BenchError::Written) if load.setting.machine > 0 => {}
+        checked => checked?,
+    }
     Ok(run(network, keys, ledger, load, &[], interrupt)?.0)
 }
 
@@ -144,7 +151,7 @@ fn run(
     interrupt: &Interrupt,
 ) -> Result<(Report, Usage), BenchError> {
     let (runtime, ledger) = (Runtime::new()?, Arc::new(ledger));
-    let Setting { liars, dead, bad_after_seconds, phones, binary } = &load.setting;
+    let Setting { liars, dead, bad_after_seconds, phones, binary, .. } = &load.setting;
     let pid =
         |&server| pids.get(server).and_then(|&pid: &u32| Pid::from_raw(pid as i32)).ok_or(BenchError::NotHere(server));
     let doomed = dead.iter().map(pid).collect::<Result<Vec<_>, _>>()?;

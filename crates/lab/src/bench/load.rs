@@ -1,7 +1,7 @@
 //! A crowd of phones that ask and write on schedule, each through the real client and with its own floor.
 
 use super::{
-    Load,
+    Load, Setting,
     plain::Sample,
     record::{Record, Timing},
     schedule::{arrivals, sleep_until},
@@ -76,7 +76,9 @@ impl Crowd {
         let Load { queries_per_s, rows_per_s, .. } = self.load;
         thread::scope(|scope| {
             scope.spawn(|| self.pace(Stream::QuestionArrival, queries_per_s, runtime, interrupt, Self::ask));
-            self.pace(Stream::WriteArrival, rows_per_s, runtime, interrupt, Self::write);
+            if self.load.setting.machine == 0 {
+                self.pace(Stream::WriteArrival, rows_per_s, runtime, interrupt, Self::write);
+            }
         });
         std::mem::take(&mut self.record.lock())
     }
@@ -93,7 +95,9 @@ impl Crowd {
         let ticket = Arc::new(());
         let in_flight = || Arc::strong_count(&ticket) - 1;
         let schedule = arrivals(self.ledger.seed(), stream, per_s).take_while(|&due| due < self.load.window().end);
-        for (n, due) in (0..).zip(schedule).take_while(|_| !interrupt.happened()) {
+        let Setting { machine, other_machines, .. } = self.load.setting;
+        let is_ours = |(n, _): &(u64, _)| matches!(stream, Stream::WriteArrival) || n % (other_machines + 1) == machine;
+        for (n, due) in (0..).zip(schedule).filter(is_ours).take_while(|_| !interrupt.happened()) {
             sleep_until(self.start + due);
             let request = request(self.clone(), Turn { n, due, has_room: in_flight() < self.in_flight_max });
             let ticket = ticket.clone();
@@ -125,7 +129,7 @@ impl Crowd {
         let mut record = self.record.lock();
         record.question(timing, &question, &answer);
         let stride = (self.load.queries_per_s * self.load.window().end.as_secs()).div_ceil(SAMPLES);
-        if let (true, Ok(answer)) = (n.is_multiple_of(stride), answer) {
+        if let (true, Ok(answer)) = (self.load.setting.machine == 0 && n.is_multiple_of(stride), answer) {
             record.samples.push(Sample { question, as_of: answer.warrant.as_of, rows: answer.rows });
         }
     }

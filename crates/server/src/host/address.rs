@@ -80,7 +80,7 @@ mod tests {
             ("localhost:7000", "127.0.0.1:7000"),
             ("10.0.0.7:7000", "0.0.0.0:7000"),
             ("[2001:db8::7]:7000", "[::]:7000"),
-            ("node3:7000", "0.0.0.0:7000"),
+            ("host3:7000", "0.0.0.0:7000"),
         ] {
             let parsed: Address = address.parse().unwrap();
             assert_eq!((parsed.to_string(), parsed.listen().to_string()), (address.into(), listen.into()));
@@ -89,7 +89,7 @@ mod tests {
 
     #[test]
     fn an_address_needs_a_host_and_a_port() {
-        for text in ["", "node3", ":7000", "node3:", "node3:0", "node3:70000", "http://node3:7000"] {
+        for text in ["", "host3", ":7000", "host3:", "host3:0", "host3:70000", "http://host3:7000"] {
             assert!(text.parse::<Address>().is_err(), "{text}");
         }
     }
