@@ -1,6 +1,7 @@
 //! `troth`. Data goes to stdout; notes, progress and errors go to stderr.
 
 mod bench;
+mod chaos;
 mod cluster;
 mod connect;
 mod demo;
@@ -48,6 +49,8 @@ enum Command {
     Serve(serve::Args),
     /// Offer Openhand's work to a cluster, check the answers and measure the waits
     Bench(bench::Args),
+    /// Harm a cluster under load, and hold what its clients were told to the five promises
+    Chaos(chaos::Args),
     /// Measure one server's database alone: its load, disk, blocks and replies
     Measure(measure::Args),
 }
@@ -64,6 +67,7 @@ fn main() -> ExitCode {
         Command::Cluster(args) => cluster::run(args),
         Command::Serve(args) => serve::run(args),
         Command::Bench(args) => bench::run(args),
+        Command::Chaos(args) => chaos::run(args),
         Command::Measure(args) => measure::run(args),
     };
     result.unwrap_or_else(|error| {

@@ -6,11 +6,13 @@
 //! - [`cluster`]: a network on one machine, with one process for each server.
 //! - [`Sandbox`]: such a network, founded with the workload and gone when dropped.
 //! - [`bench`](mod@bench): load on a schedule, measured and checked.
+//! - [`chaos`]: faults under load, and a check of what clients were told.
 //! - [`throttle`]: client processes with a phone's CPU, memory and link.
 //! - [`Solo`]: one database with real proofs, and no consensus.
 //! - [`forgery`]: replies that lie, and [`liar`]: a proxy that tells them to real clients.
 
 pub mod bench;
+pub mod chaos;
 pub mod cluster;
 pub mod forgery;
 mod interrupt;

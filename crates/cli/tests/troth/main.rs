@@ -3,6 +3,7 @@
 mod answers;
 mod bad_input;
 mod bench;
+mod chaos;
 mod current;
 mod demo;
 mod endings;

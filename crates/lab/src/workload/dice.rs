@@ -14,6 +14,8 @@ pub(crate) enum Stream {
     QuestionArrival = 4,
     WriteArrival = 5,
     Phone = 6,
+    Client = 20,
+    Fault = 21,
 }
 
 pub(crate) struct Dice(u64);

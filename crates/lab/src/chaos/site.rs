@@ -1,0 +1,176 @@
+//! A local cluster with a relay on every link, and the ways to harm it.
+
+use super::{ChaosError, RETURN_TIME_MAX, relay::Relay};
+use crate::{
+    Interrupt,
+    cluster::{self, Cluster, Ports},
+    liar::{Liar, Role},
+    openhand::{self, OpenhandError, Rules},
+};
+use rustix::process::{Pid, Signal, kill_process};
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+    thread,
+    time::{Duration, Instant},
+};
+use tokio::{runtime::Handle, time::timeout};
+use troth_client::Servers;
+use troth_model::Network;
+use troth_server::{Addresses, Plan};
+
+const POLL: Duration = Duration::from_millis(100);
+
+pub struct Site {
+    pub cluster: Cluster,
+    dir: PathBuf,
+    addresses: Vec<Addresses>,
+    /// Clients come in by these, so that a liar can take a server's place.
+    doors: Vec<Relay>,
+    /// The server that dials, the server that is dialled, and what is between them.
+    links: Vec<(usize, usize, Relay)>,
+    liars: Vec<Liar>,
+    servers: Servers,
+    runtime: Handle,
+    _ports: Ports,
+}
+
+impl Site {
+    pub fn start(
+        binary: &Path,
+        dir: &Path,
+        servers: usize,
+        runtime: &Handle,
+        interrupt: &Interrupt,
+    ) -> Result<Self, ChaosError> {
+        let ports = Ports::reserve()?;
+        let addresses = cluster::loopback(ports.first(), servers)?;
+        let plan = Plan {
+            catalogue: openhand::catalogue(Rules::Plain),
+            members: openhand::MEMBERS,
+            member_name: openhand::MEMBER_NAME.into(),
+            servers: addresses.clone(),
+        };
+        let network = troth_server::found(dir, plan, |_| Ok::<_, OpenhandError>(()))?;
+
+        let (mut doors, mut links) = (Vec::new(), Vec::new());
+        for (from, own) in addresses.iter().enumerate() {
+            doors.push(runtime.block_on(Relay::start(&own.http))?);
+            let mut peers = Vec::new();
+            for (to, other) in addresses.iter().enumerate() {
+                let link = runtime.block_on(Relay::start(&other.peer))?;
+                peers.push(link.address().to_string());
+                links.push((from, to, link));
+            }
+            set_peers(&dir.join(format!("server-{from}/settings.toml")), peers)?;
+        }
+
+        let mut cluster = Cluster::start(binary, dir)?;
+        cluster.wait_until_ready(interrupt)?;
+        let (servers, runtime) = (Servers::new(&network)?, runtime.clone());
+        Ok(Self {
+            cluster,
+            dir: dir.into(),
+            addresses,
+            doors,
+            links,
+            liars: Vec::new(),
+            servers,
+            runtime,
+            _ports: ports,
+        })
+    }
+
+    /// With the servers' own addresses.
+    pub fn network(&self) -> &Network {
+        self.cluster.network()
+    }
+
+    pub fn network_for_clients(&self) -> Network {
+        let mut network = self.network().clone();
+        for (server, door) in network.servers.iter_mut().zip(&self.doors) {
+            server.url = format!("http://{}", door.address());
+        }
+        network
+    }
+
+    /// Every other server tells the truth.
+    pub fn set_liars(&mut self, roles: &[Role]) -> io::Result<()> {
+        self.doors.iter().zip(&self.addresses).for_each(|(door, own)| door.lead_to(Some(&own.http)));
+        self.liars.clear();
+        for role in roles {
+            let honest = &self.network().servers[role.server].url;
+            let liar = self.runtime.block_on(Liar::start(role.lie, honest, self.servers.catalogue().clone()))?;
+            self.doors[role.server].lead_to(Some(liar.url().trim_start_matches("http://")));
+            self.liars.push(liar);
+        }
+        Ok(())
+    }
+
+    /// Parts `side` from the other servers, and mends every other link. Clients still reach both sides.
+    pub fn cut_off(&self, side: &[usize]) {
+        for (from, to, link) in &self.links {
+            link.lead_to((side.contains(from) == side.contains(to)).then_some(&self.addresses[*to].peer));
+        }
+    }
+
+    pub fn signal(&self, server: usize, signal: Signal) -> io::Result<()> {
+        let pid = self.cluster.pid(server).and_then(|pid| Pid::from_raw(pid as i32));
+        Ok(pid.map_or(Ok(()), |pid| kill_process(pid, signal))?)
+    }
+
+    pub fn wipe(&self, server: usize) -> io::Result<()> {
+        fs::remove_dir_all(self.path(server, "data"))
+    }
+
+    pub fn back_up(&self, server: usize) -> io::Result<()> {
+        copy(&self.path(server, "data"), &self.path(server, "backup"))
+    }
+
+    pub fn restore(&self, server: usize) -> io::Result<()> {
+        self.wipe(server)?;
+        fs::rename(self.path(server, "backup"), self.path(server, "data"))
+    }
+
+    /// Waits until every server has a block that none had before. If one never does, it says which and why.
+    pub fn recover(&mut self, interrupt: &Interrupt) -> Result<(), String> {
+        let began = Instant::now();
+        let before = (0..self.addresses.len()).filter_map(|server| self.height(server)).max();
+        for server in 0..self.addresses.len() {
+            while self.height(server) <= before && !interrupt.happened() {
+                if let Some(stopped) = self.cluster.next_stopped() {
+                    return Err(stopped.to_string());
+                }
+                if began.elapsed() > RETURN_TIME_MAX {
+                    return Err(format!("server {server} had no new block after {} s", RETURN_TIME_MAX.as_secs()));
+                }
+                thread::sleep(POLL);
+            }
+        }
+        Ok(())
+    }
+
+    fn height(&self, server: usize) -> Option<u64> {
+        let status = self.runtime.block_on(async { timeout(10 * POLL, self.servers.status(server)).await });
+        let status = status.ok()?.ok().filter(|status| status.ready)?;
+        Some(status.height?.0)
+    }
+
+    fn path(&self, server: usize, name: &str) -> PathBuf {
+        self.dir.join(format!("server-{server}/{name}"))
+    }
+}
+
+fn set_peers(path: &Path, peers: Vec<String>) -> io::Result<()> {
+    let mut settings: toml::Table = fs::read_to_string(path)?.parse().map_err(io::Error::other)?;
+    settings.insert("peers".into(), peers.into());
+    fs::write(path, settings.to_string())
+}
+
+fn copy(from: &Path, to: &Path) -> io::Result<()> {
+    if !from.is_dir() {
+        return fs::copy(from, to).map(drop);
+    }
+    fs::create_dir(to)?;
+    fs::read_dir(from)?.try_for_each(|entry| entry.and_then(|entry| copy(&entry.path(), &to.join(entry.file_name()))))
+}
