@@ -16,7 +16,7 @@ use std::{
 };
 use troth_lab::{
     Interrupt, Sandbox,
-    bench::{self, Load, Report, Setting},
+    bench::{self, Load, Report, Setting, Stress, Way},
     liar::Role,
     openhand::{self, Keys, Rules},
     workload::{Class, Ledger, Scale},
@@ -25,7 +25,7 @@ use troth_server::Addresses;
 
 #[derive(clap::Args)]
 #[command(after_help = "A local run keeps its data under TMPDIR, and removes it.\n\
-    The exit code is 1 if an answer was wrong or the run could not be made. Failed requests are only counted.")]
+    The exit code is 1 if an answer was wrong, a rule was broken or the run could not be made. Failed requests are only counted.")]
 pub struct Args {
     /// Entries at the founding. Openhand writes 8,300,000 a month
     #[arg(long, value_name = "N", default_value_t = 1_000_000, value_parser = value_parser!(u64).range(4_000..=10_000_000_000))]
@@ -54,6 +54,12 @@ pub struct Args {
     /// Only these, in their usual proportions: page, mine, free, total, row, whole
     #[arg(long, value_name = "CLASS", value_delimiter = ',', conflicts_with = "work")]
     classes: Vec<Class>,
+    /// One charity sends this many forged, replayed, unlawful, costly and oversized transactions a second as well
+    #[arg(long, value_name = "N", num_args = 0..=1, default_missing_value = "10000", conflicts_with = "machines", value_parser = value_parser!(u64).range(1..=RATE_MAX))]
+    flood: Option<u64>,
+    /// One fund takes 80% of the rows, and is asked for more than it holds. This says how its payments are made
+    #[arg(long, value_enum, value_name = "WAY", conflicts_with_all = ["flood", "work", "machines"])]
+    hot_fund: Option<Payments>,
     #[arg(long, value_enum, default_value_t)]
     format: Format,
     #[command(flatten)]
@@ -116,12 +122,25 @@ enum Work {
     Baseline2,
 }
 
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Payments {
+    /// A plain INSERT, under the rule that no fund pays out more than it received
+    Insert,
+    /// An ASSERT that the fund holds enough, then the INSERT. No such rule
+    Guard,
+    /// A SELECT of what the fund holds, then the INSERT, tried again after each conflict. No such rule
+    ReadThenWrite,
+}
+
 pub fn run(args: Args) -> Result<ExitCode> {
     let interrupt = Interrupt::watch()?;
     // Short enough to type again, and to survive a JSON reader that has only doubles.
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let (ledger, load) = (Ledger::new(seed, Scale::full(args.rows)), args.load()?);
-    let rules = if let Work::Openhand = args.work { Rules::Solvent } else { Rules::Plain };
+    let rules = match (args.work, args.hot_fund) {
+        (Work::Openhand, None | Some(Payments::Insert)) => Rules::Solvent,
+        _ => Rules::Plain,
+    };
     let report = match args.elsewhere {
         Elsewhere { found: Some(dir), addresses, .. } => return found(&dir, &ledger, rules, addresses, &interrupt),
         Elsewhere { network: Some(network), keys: Some(keys), .. } => {
@@ -136,7 +155,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         Format::Csv => summary::print_classes(&report, Format::Csv)?,
         Format::Table => summary::print(&report)?,
     }
-    Ok(if report.wrong == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if report.is_sound() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 impl Args {
@@ -147,6 +166,12 @@ impl Args {
             Work::Openhand | Work::Baseline2 => Class::ALL.into(),
         };
         let Self { queries_per_s, rows_per_s, warm_up, seconds, .. } = *self;
+        let stress = match self.hot_fund {
+            Some(Payments::Insert) => Stress::HotFund(Way::Insert),
+            Some(Payments::Guard) => Stress::HotFund(Way::Guard),
+            Some(Payments::ReadThenWrite) => Stress::HotFund(Way::ReadThenWrite),
+            None => self.flood.map_or(Stress::None, Stress::Flood),
+        };
         let Adversity { phones, ref liars, ref dead, bad_after } = self.adversity;
         let (liars, dead, binary) = (liars.clone(), dead.clone(), std::env::current_exe()?);
         let Elsewhere { machine, machines, .. } = self.elsewhere;
@@ -158,6 +183,7 @@ impl Args {
             phones,
             machine,
             other_machines: machines - 1,
+            stress,
             binary,
         };
         Ok(Load { classes, queries_per_s, rows_per_s, warm_up_seconds: warm_up, seconds, setting })

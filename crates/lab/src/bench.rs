@@ -1,9 +1,13 @@
 //! The benchmark: Openhand's work, offered on schedule to a cluster of real servers through the real client.
 //!
 //! `load` makes the requests, `record` notes how each ended, `plain` checks a sample of the answers, and `report` sums
-//! up. `journal/benchmark.md` says why it measures as it does. [`Alone`] measures one database with no cluster.
+//! up. `journal/benchmark.md` says why it measures as it does. `company` adds a flood or a hot fund.
+//! [`Alone`] measures one database with no cluster.
 
 mod alone;
+mod company;
+mod flood;
+mod hot;
 mod load;
 mod phones;
 mod plain;
@@ -15,6 +19,9 @@ mod usage;
 
 pub use alone::{Alone, BLOCK_ROWS, Costs};
 pub use phones::PhoneReport;
+pub use company::Stress;
+pub use flood::{FloodReport, Harm};
+pub use hot::{HotReport, Way};
 pub use report::{ClassReport, Report, Requests, ServerCosts, WarmUp};
 pub use spread::Percentiles;
 
@@ -24,9 +31,11 @@ use crate::{
     openhand::{self, Keys, OpenhandError},
     workload::{Class, Ledger, Question},
 };
+use company::Company;
 use load::Crowd;
 use phones::Phones;
 use rustix::process::{Pid, Signal, kill_process};
+use schedule::Pacer;
 use serde::Serialize;
 use std::{
     io,
@@ -37,8 +46,8 @@ use std::{
     time::{Duration, Instant},
 };
 use tokio::runtime::Runtime;
-use troth_client::{Limits, Phone, Servers, SetupError};
-use troth_model::Network;
+use troth_client::{Limits, Outcome, Phone, Servers, SetupError};
+use troth_model::{Ending, Network, Receipt, SecretKey};
 use usage::Usage;
 
 /// The load to offer.
@@ -68,6 +77,7 @@ pub struct Setting {
     /// the writes, so only it can compare answers with a plain database. The others still verify every one.
     pub machine: u64,
     pub other_machines: u64,
+    pub stress: Stress,
     /// `troth`, for those phones to run.
     #[serde(skip)]
     pub binary: PathBuf,
@@ -89,11 +99,21 @@ pub enum BenchError {
     OtherLedger,
     #[error("the network has been written to since its founding, so answers cannot be checked; found a new one")]
     Written,
+    #[error("the run could not be set up: {0}")]
+    SetUp(String),
     #[error("interrupted")]
     Interrupted,
 }
 
 impl Load {
+    fn hot_rows_per_s(&self) -> u64 {
+        if matches!(self.setting.stress, Stress::HotFund(_)) { self.rows_per_s * 4 / 5 } else { 0 }
+    }
+
+    fn ordinary_rows_per_s(&self) -> u64 {
+        self.rows_per_s - self.hot_rows_per_s()
+    }
+
     /// The part of the run that is measured, in time since its start.
     fn window(&self) -> Range<Duration> {
         Duration::from_secs(self.warm_up_seconds)..Duration::from_secs(self.warm_up_seconds + self.seconds)
@@ -141,6 +161,14 @@ async fn check_untouched(phone: &Phone, ledger: &Ledger) -> Result<(), BenchErro
     }
 }
 
+/// A write that must commit for the run to go on.
+async fn set_up(phone: &Phone, key: &SecretKey, sql: &str) -> Result<(), BenchError> {
+    match openhand::write(phone, key, sql).await? {
+        Outcome::Included { receipt: Receipt { ending: Ending::Committed, .. }, .. } => Ok(()),
+        other => Err(BenchError::SetUp(format!("{other:?}"))),
+    }
+}
+
 /// Also returns what the processes `pids` used while it measured.
 fn run(
     network: &Network,
@@ -150,6 +178,8 @@ fn run(
     pids: &[u32],
     interrupt: &Interrupt,
 ) -> Result<(Report, Usage), BenchError> {
+    // Each request in flight holds a socket, and the usual limit is 1,024.
+    rlimit::increase_nofile_limit(u64::MAX)?;
     let (runtime, ledger) = (Runtime::new()?, Arc::new(ledger));
     let Setting { liars, dead, bad_after_seconds, phones, binary, .. } = &load.setting;
     let pid =
@@ -159,8 +189,12 @@ fn run(
     let liars = runtime.block_on(Liars::start(network, liars, bad_from, None))?;
     let network = liars.network();
 
-    let crowd = Crowd::new(ledger.clone(), load.clone(), &Servers::new(network)?, keys)?;
+    let phones_servers = Servers::new(network)?;
+    let company = runtime.block_on(Company::prepare(load, network, &phones_servers, &keys))?;
+    let crowd = Crowd::new(ledger.clone(), load.clone(), &phones_servers, keys);
     let (start, window) = (crowd.start(), load.window());
+    let machine = (load.setting.machine, load.setting.other_machines + 1);
+    let pacer = Pacer { start, length: window.end, seed: ledger.seed(), machine, runtime: runtime.handle(), interrupt };
     let throttled = Phones { binary, ledger: &ledger, load, start, interrupt };
     let wait_until = |moment: Instant| {
         while Instant::now() < moment && !interrupt.happened() {
@@ -172,7 +206,8 @@ fn run(
         [pids, &[std::process::id()]].map(Usage::of)
     };
     let (record, phones, [servers_before, own_before], [servers, own]) = thread::scope(|scope| {
-        let record = scope.spawn(|| crowd.run(runtime.handle(), interrupt));
+        let record = scope.spawn(|| crowd.run(&pacer));
+        scope.spawn(|| company.run(&pacer));
         let phones = scope.spawn(|| (*phones > 0).then(|| throttled.run(network)).transpose());
         scope.spawn(|| {
             wait_until(bad_from);
@@ -185,6 +220,6 @@ fn run(
     if interrupt.happened() {
         return Err(BenchError::Interrupted);
     }
-    let report = Report::new(&ledger, load, network.servers.len(), record);
+    let report = runtime.block_on(company.check(Report::new(&ledger, load, network.servers.len(), record)))?;
     Ok((Report { phones: phones?, load_cpu_s: own.since(own_before).cpu_s, ..report }, servers.since(servers_before)))
 }

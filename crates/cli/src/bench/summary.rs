@@ -2,7 +2,7 @@
 
 use crate::show::{self, Format, Sheet, Style};
 use std::io::{self, Write};
-use troth_lab::bench::{Percentiles, PhoneReport, Report, Requests, ServerCosts};
+use troth_lab::bench::{FloodReport, HotReport, Percentiles, PhoneReport, Report, Requests, ServerCosts};
 use troth_model::Datum;
 
 pub fn print(report: &Report) -> io::Result<()> {
@@ -23,6 +23,8 @@ pub fn print(report: &Report) -> io::Result<()> {
     let phone_failure = report.phones.as_ref().and_then(|phones| phones.first_failure.clone());
     lines.extend(phone_failure.map(|why| ("phone failure", why)));
     lines.extend(report.first_wrong.clone().map(|sql| ("first wrong", sql)));
+    lines.extend(report.flood.iter().flat_map(flood));
+    lines.extend(report.hot_fund.iter().flat_map(hot_fund));
     lines.iter().try_for_each(|(label, text)| writeln!(io::stdout(), "{label:>13}  {}", show::inert(text)))
 }
 
@@ -52,6 +54,29 @@ fn row(name: &str, Requests { count, failed, wait_ms }: &Requests, bytes: [Datum
     };
     let counts = [Datum::Text(name.into()), Datum::Integer((*count).into()), Datum::Integer((*failed).into())];
     [counts, [wait_ms.p50, wait_ms.p99, wait_ms.worst].map(tenths), bytes].concat()
+}
+
+fn flood(flood: &FloodReport) -> Vec<(&'static str, String)> {
+    let replies = flood.replies.iter().map(|(harm, statuses)| {
+        let statuses = Vec::from_iter(statuses.iter().map(|(status, n)| format!("{} x {status}", show::number(*n))));
+        ("flood", format!("{harm:?}: {}", statuses.join(", ")))
+    });
+    let once = ("replayed", format!("{} applied once each", flood.applied_once));
+    replies.chain([once]).chain(flood.breaches.iter().map(|breach| ("BREACH", breach.clone()))).collect()
+}
+
+fn hot_fund(fund: &HotReport) -> Vec<(&'static str, String)> {
+    let HotReport { payments_per_s: paid, declined_per_s: declined, donations_per_s: given, .. } = fund;
+    let HotReport { payments_offered, payments_made, given_up, aborts, tries, tries_worst, failed, .. } = fund;
+    let mut lines = vec![
+        ("hot fund", format!("{paid:.1} payments, {given:.1} donations and {declined:.1} declined a second")),
+        ("payments", format!("{payments_made} made of {payments_offered}; {given_up} given up; {failed} writes failed")),
+        ("conflicts", format!("{aborts} aborts in {tries} tries; at most {tries_worst} tries for one payment")),
+        ("history", format!("lowest balance {}; {} entries mismatched", fund.lowest_balance, fund.mismatched)),
+    ];
+    lines.extend(fund.wait_ms.map(|wait| ("payments wait", waits(&wait))));
+    lines.extend(fund.first_failure.clone().map(|why| ("first failure", why)));
+    lines
 }
 
 fn waits(Percentiles { p50, p99, worst }: &Percentiles) -> String {

@@ -1,7 +1,7 @@
 //! The figures of a run. Serialised, this is the line that `troth bench --format json` prints.
 
 use super::{
-    Load, PhoneReport,
+    FloodReport, HotReport, Load, PhoneReport,
     plain::{self, Verdict},
     record::{ClassRecord, Record},
     spread::{Percentiles, Spread},
@@ -47,6 +47,11 @@ pub struct Report {
     pub warm_up: WarmUp,
     pub first_failure: Option<String>,
     pub first_wrong: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub flood: Option<FloodReport>,
+    /// Its writes are left out of all the figures above.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub hot_fund: Option<HotReport>,
     pub seed: u64,
     pub rows: u64,
     pub servers: usize,
@@ -89,6 +94,13 @@ pub struct ClassReport {
 }
 
 impl Report {
+    /// Whether nothing was seen that breaks a promise. Being slow breaks none.
+    pub fn is_sound(&self) -> bool {
+        self.wrong == 0
+            && self.flood.iter().all(|flood| flood.breaches.is_empty())
+            && self.hot_fund.iter().all(|fund| fund.lowest_balance >= 0 && fund.mismatched == 0)
+    }
+
     /// Compares the sampled answers with the plain database, and sums up. Costs and phones are left for the caller.
     pub(super) fn new(ledger: &Ledger, load: &Load, servers: usize, record: Record) -> Self {
         let verdicts = plain::judge(ledger, &record.history, &record.samples);
@@ -122,6 +134,8 @@ impl Report {
             first_wrong: with(Verdict::Wrong)
                 .next()
                 .map(|sample| format!("{} (as of height {})", sample.question.sql(), sample.as_of)),
+            flood: None,
+            hot_fund: None,
             seed: ledger.seed(),
             rows: ledger.scale().rows,
             servers,

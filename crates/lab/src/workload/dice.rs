@@ -16,6 +16,7 @@ pub(crate) enum Stream {
     Phone = 6,
     Client = 20,
     Fault = 21,
+    CompanyArrival = 22,
 }
 
 pub(crate) struct Dice(u64);

@@ -1,0 +1,58 @@
+//! What goes on beside the ordinary load, if anything does.
+
+use super::{
+    BenchError, Load, Report,
+    flood::Flood,
+    hot::{HotFund, Way},
+    schedule::Pacer,
+};
+use crate::openhand::Keys;
+use serde::Serialize;
+use std::sync::Arc;
+use troth_client::{Limits, Phone, Servers};
+use troth_model::Network;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stress {
+    #[default]
+    None,
+    /// One charity sends this many harmful transactions a second, in place of its ordinary writes.
+    Flood(u64),
+    /// One fund takes most of the writes.
+    HotFund(Way),
+}
+
+pub(super) enum Company {
+    None,
+    Flood(Arc<Flood>, u64),
+    HotFund(Arc<HotFund>),
+}
+
+impl Company {
+    pub async fn prepare(load: &Load, network: &Network, servers: &Servers, keys: &Keys) -> Result<Self, BenchError> {
+        let phone = Phone::new(servers, Limits::default());
+        Ok(match load.setting.stress {
+            Stress::None => Self::None,
+            Stress::Flood(per_s) => Self::Flood(Flood::prepare(network, keys.clone(), phone).await?, per_s),
+            Stress::HotFund(way) => Self::HotFund(HotFund::prepare(way, load, servers, keys).await?),
+        })
+    }
+
+    pub fn run(&self, pacer: &Pacer) {
+        match self {
+            Self::None => {}
+            Self::Flood(flood, per_s) => flood.run(pacer, *per_s),
+            Self::HotFund(fund) => fund.run(pacer),
+        }
+    }
+
+    /// Adds its own findings to `report`.
+    pub async fn check(&self, report: Report) -> Result<Report, BenchError> {
+        Ok(match self {
+            Self::None => report,
+            Self::Flood(flood, _) => Report { flood: Some(flood.check().await?), ..report },
+            Self::HotFund(fund) => Report { hot_fund: Some(fund.check().await?), ..report },
+        })
+    }
+}
