@@ -1,6 +1,5 @@
 //! `troth cluster up` and `troth cluster init`.
 
-mod csv;
 mod liars;
 mod load;
 

@@ -4,9 +4,11 @@ mod bench;
 mod chaos;
 mod cluster;
 mod connect;
+mod csv;
 mod demo;
 mod files;
 mod header;
+mod import;
 mod key;
 mod measure;
 mod outcome;
@@ -37,6 +39,8 @@ enum Command {
     Outcome(outcome::Args),
     /// Make or show a key to sign writes with
     Key(key::Args),
+    /// Send a CSV file to a running network. It can be interrupted, and run again
+    Import(import::Args),
     /// Fetch and check the header of any block
     Header(header::Args),
     /// Check a saved answer or the evidence of a fork, without asking any server
@@ -62,6 +66,7 @@ fn main() -> ExitCode {
         Command::Outcome(args) => outcome::run(args),
         Command::Key(args) => key::run(args),
         Command::Header(args) => header::run(args),
+        Command::Import(args) => import::run(args),
         Command::Verify(args) => verify::run(args),
         Command::Status(args) => status::run(args),
         Command::Cluster(args) => cluster::run(args),

@@ -64,9 +64,15 @@ fn transactions() -> Vec<(&'static str, String)> {
         ("full scan, 1,000 comparisons", scan(&list(0..1000, " OR ", |n| format!("memo = '{n}'")))),
         ("full scan, 1,000 divisions", scan(&list(0..1000, " OR ", |n| format!("at * at / {} = 0", n + 1)))),
         ("full scan, LIKE", scan("memo LIKE '%___________x'")),
-        ("scattered IN", scan(&format!("id IN ({}) AND memo = ''", list(0..40_000, ",", |n| (scattered(n) % ROWS).to_string())))),
+        (
+            "scattered IN",
+            scan(&format!("id IN ({}) AND memo = ''", list(0..40_000, ",", |n| (scattered(n) % ROWS).to_string()))),
+        ),
         ("guards on every fund", list(0..8000, ";", sum)),
-        ("insert, then scan, again and again", list(0..3000, ";", |n| entries(n..n + 1) + "; DELETE FROM entries WHERE fund = -1")),
+        (
+            "insert, then scan, again and again",
+            list(0..3000, ";", |n| entries(n..n + 1) + "; DELETE FROM entries WHERE fund = -1"),
+        ),
         ("long rows, LIKE", format!("DELETE FROM long WHERE body LIKE '%{}b'", "a".repeat(200))),
         ("long rows, compared", format!("DELETE FROM long WHERE {}", list(0..1000, " OR ", |_| "body < twin".into()))),
         ("long rows, rewritten", "UPDATE long SET n = n + 1".into()),
@@ -76,7 +82,10 @@ fn transactions() -> Vec<(&'static str, String)> {
         ("100 summarised columns, scanned", list(0..100, ";", |_| "DELETE FROM wide WHERE c0 + c1 = -1".into())),
         ("200 CHECKs", list(0..10, ";", |_| "UPDATE checked SET n = n + 1".into())),
         ("a path of 4,000 nodes, redone", list(0..400, ";", |_| touch_deepest.clone())),
-        ("a path of 4,000 nodes, followed", list(0..800, ";", |_| format!("DELETE FROM deep WHERE id = {} AND n = -1", deep(3999)))),
+        (
+            "a path of 4,000 nodes, followed",
+            list(0..800, ";", |_| format!("DELETE FROM deep WHERE id = {} AND n = -1", deep(3999))),
+        ),
     ]
 }
 
@@ -95,9 +104,9 @@ fn awkward_tables() -> String {
 }
 
 fn fill(genesis: &mut Genesis, ledger: &Ledger) -> Result<(), GenesisError> {
-    let mut insert = |table: &str, rows: &mut dyn Iterator<Item = Vec<Value>>| {
+    let mut insert = |table: &str, mut rows: &mut dyn Iterator<Item = Vec<Value>>| {
         let table = genesis.catalogue().find(table).expect("it is declared").0;
-        rows.map(|row| genesis.insert(table, row)).collect::<Result<(), _>>()
+        Iterator::try_for_each(&mut rows, |row| genesis.insert(table, row))
     };
     let text = Value::Bytes(vec![b'a'; 30_000]);
     insert("funds", &mut ledger.funds().map(|fund| fund.values()))?;

@@ -4,7 +4,7 @@ use crate::{
     Layer, Node, Pages, Shape, StoreError, Walk,
     merge::{Change, Edit},
     page::Page,
-    tree::Tree,
+    tree::{Parts, Tree},
 };
 use std::{
     collections::BTreeMap,
@@ -79,6 +79,23 @@ impl<'a> Draft<'a> {
     pub fn node(&mut self) -> Result<Option<Node<'_>>, StoreError> {
         self.catch_up()?;
         Ok(self.tree.as_ref().map(Node::from))
+    }
+
+    /// Applies the changes that wait, and counts up to `most` of the nodes whose summaries are yet to be worked out.
+    pub fn unsummarised(&mut self, most: usize) -> Result<usize, StoreError> {
+        self.catch_up()?;
+        let (mut ahead, mut count) = (Vec::from_iter(&self.tree), 0);
+        while let Some(tree) = ahead.pop().filter(|_| count < most) {
+            if let Tree::New(new) = tree
+                && !new.is_summarised()
+            {
+                count += 1;
+                if let Parts::Branch { left, right, .. } = &new.parts {
+                    ahead.extend([left, right]);
+                }
+            }
+        }
+        Ok(count)
     }
 
     pub fn seal(mut self) -> Result<(Root, Layer), StoreError> {

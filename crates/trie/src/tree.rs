@@ -130,6 +130,10 @@ impl Tree {
 }
 
 impl New {
+    pub fn is_summarised(&self) -> bool {
+        self.summary.get().is_some()
+    }
+
     pub fn summary(&self, shape: &Shape) -> &[u8] {
         self.summary.get_or_init(|| {
             let (layout, mut summary) = (shape.layout(), Vec::with_capacity(64));

@@ -70,7 +70,10 @@ fn hot_fund(fund: &HotReport) -> Vec<(&'static str, String)> {
     let HotReport { payments_offered, payments_made, given_up, aborts, tries, tries_worst, failed, .. } = fund;
     let mut lines = vec![
         ("hot fund", format!("{paid:.1} payments, {given:.1} donations and {declined:.1} declined a second")),
-        ("payments", format!("{payments_made} made of {payments_offered}; {given_up} given up; {failed} writes failed")),
+        (
+            "payments",
+            format!("{payments_made} made of {payments_offered}; {given_up} given up; {failed} writes failed"),
+        ),
         ("conflicts", format!("{aborts} aborts in {tries} tries; at most {tries_worst} tries for one payment")),
         ("history", format!("lowest balance {}; {} entries mismatched", fund.lowest_balance, fund.mismatched)),
     ];

@@ -1,7 +1,7 @@
 //! The benchmark: that it runs, cleans up, and can tell a wrong answer.
 
 use crate::sandbox::{Run, four_servers, read_until, small_ledger};
-use serde_json::Value;
+use serde_json::{Value, json};
 use troth_lab::{
     Interrupt,
     bench::{self, BenchError, Load, Setting},
@@ -35,6 +35,44 @@ fn a_short_run_reports_right_answers_of_every_class_and_cleans_up() {
     }
     assert!(report["compared"].as_u64() > Some(900), "{line}");
     assert_eq!(report["classes"].as_array().unwrap().len(), 6);
+}
+
+/// The report of a short run on four servers, which must end well.
+fn report(options: &str) -> Value {
+    let usual = "--rows 20000 --servers 4 --queries-per-s 20 --warm-up 0 --seconds 4 --seed 1 --format json";
+    let mut run = Run::start(&format!("bench {usual} {options}"));
+    let line = read_until("{", &mut run.process.stdout).unwrap_or_else(|_| panic!("{}", run.complaint()));
+    assert!(run.wait().success(), "{line}");
+    let report: Value = serde_json::from_str(&line).unwrap();
+    assert_eq!([&report["failed"], &report["wrong"], &report["servers_lost"]], [0; 3], "{line}");
+    report
+}
+
+#[test]
+fn a_flood_breaks_no_rule_applies_nothing_twice_and_fails_no_honest_write() {
+    let flood = &report("--rows-per-s 50 --flood 500")["flood"];
+    assert_eq!(flood["breaches"], json!([]));
+    let replies = |harm: &str, status: &str| flood["replies"][harm][status].as_u64().unwrap_or(0);
+    let applied = flood["applied_once"].as_u64().unwrap();
+    assert!(applied > 0 && replies("replayed", "200") > 3 * applied, "{flood}");
+    assert!(replies("forged", "400") > 500 && replies("forged", "200") + replies("oversized", "200") == 0, "{flood}");
+    assert!(["unlawful", "costly", "large"].iter().all(|harm| replies(harm, "200") > 0), "{flood}");
+}
+
+#[test]
+fn inserts_and_guarded_payments_never_conflict_and_never_overdraw_a_hot_fund() {
+    for way in ["insert", "guard"] {
+        let fund = &report(&format!("--rows-per-s 250 --hot-fund {way}"))["hot_fund"];
+        assert_eq!([&fund["aborts"], &fund["failed"], &fund["mismatched"], &fund["lowest_balance"]], [0; 4], "{fund}");
+        assert!(fund["payments_made"].as_u64() > Some(400) && fund["payments_declined"].as_u64() > Some(0), "{fund}");
+    }
+}
+
+#[test]
+fn payments_that_read_a_hot_fund_first_conflict_but_never_overdraw_it() {
+    let fund = &report("--rows-per-s 10 --hot-fund read-then-write")["hot_fund"];
+    assert!(fund["aborts"].as_u64() > Some(0) && fund["payments_made"].as_u64() > Some(0), "{fund}");
+    assert!(fund["lowest_balance"].as_i64() >= Some(0) && fund["mismatched"] == 0, "{fund}");
 }
 
 #[test]

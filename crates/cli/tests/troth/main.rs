@@ -10,6 +10,7 @@ mod endings;
 mod faults;
 mod harness;
 mod isolation;
+mod import;
 mod liars;
 mod rejoining;
 mod sandbox;

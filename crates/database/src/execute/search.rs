@@ -84,7 +84,7 @@ impl Search<'_> {
 
     /// `size` is how many comparisons `meet` makes each time.
     fn visit(self, size: usize, mut meet: impl FnMut(Met) -> Next) -> Result<(), Failure> {
-        let (shape, step) = (self.walk.shape(), 1 + size as u64 / 16);
+        let (shape, step) = (self.walk.shape(), Work::of_visit(self.walk.shape(), size));
         let (mut ahead, mut summary, mut row) = (Vec::from_iter(self.top), Summary::default(), Cells::new());
         while let Some(node) = ahead.pop() {
             self.work.charge(step)?;

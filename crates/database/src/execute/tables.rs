@@ -104,8 +104,9 @@ impl<'a> Tables<'a> {
         new: Option<Arc<[u8]>>,
     ) -> Result<(), Failure> {
         for position in self.schema().indexes(table, era) {
-            self.work.charge(Work::ROW + new.as_ref().map_or(0, |bytes| bytes.len() as u64 / 64))?;
-            let key = key_within_bounds(&self.schema().shapes[position], row).map_err(Failure::Rejected)?;
+            let shape = &self.schema().shapes[position];
+            self.work.charge(Work::of_change(shape, new.as_ref().map_or(0, |bytes| bytes.len())))?;
+            let key = key_within_bounds(shape, row).map_err(Failure::Rejected)?;
             self.undo.push((position, (key.clone(), old.cloned())));
             self.drafts[position].set(key, new.clone());
         }
@@ -115,7 +116,7 @@ impl<'a> Tables<'a> {
     /// The live row that has the primary key of `like`.
     pub fn get(&mut self, table: TableId, like: &[Cell]) -> Result<Option<Arc<[u8]>>, Failure> {
         let position = self.schema().primary(table);
-        self.work.charge(Work::ROW / 2 + u64::from(self.drafts[position].height() / 64))?;
+        self.work.charge(Work::LOOK_UP + u64::from(self.drafts[position].height() / 64))?;
         Ok(self.drafts[position].get(&self.schema().shapes[position].key.of(like, Era::Live))?)
     }
 
@@ -137,7 +138,10 @@ impl<'a> Tables<'a> {
         self.work.charge((indexes * (4 + sought.condition().size() / 4)) as u64)?;
         let position = self.schema().position(id, choose::index_to_search(self.parent, id, era, sought), era);
         // Bringing a trie up to date redoes the summaries along each changed path, however long a writer has made it.
-        self.work.charge(u64::from(self.drafts[position].height() / 4))?;
+        // The search pays for one path at most, since the other changes may not be its own, and were paid for.
+        let (draft, redoing) =
+            (&mut self.drafts[position], 4 * Work::of_visit(&self.parent.0.schema.shapes[position], 0));
+        self.work.charge(redoing * draft.unsummarised(draft.height().into())? as u64)?;
         Ok(Search { walk: self.parent.walk(position), top: self.drafts[position].node()?, work: &mut self.work })
     }
 

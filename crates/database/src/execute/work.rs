@@ -5,6 +5,7 @@
 use super::Failure;
 use std::collections::BTreeMap;
 use troth_model::SignedTransaction;
+use troth_trie::Shape;
 
 /// A transaction that needs more is rejected.
 pub const TRANSACTION_MAX: u64 = 600_000;
@@ -62,8 +63,18 @@ pub(crate) struct Work {
 }
 
 impl Work {
-    /// What it costs to change one row in one trie, beside a unit for every 64 bytes.
-    pub const ROW: u64 = 16;
+    /// Finding a row by its primary key, which may be far from any that was found before.
+    pub const LOOK_UP: u64 = 20;
+
+    /// Changing one row in one trie. Its neighbours' summaries are redone too, so a wide table costs more.
+    pub fn of_change(shape: &Shape, row_bytes: usize) -> u64 {
+        ((shape.table.columns.len() + shape.layout().slots.len()).max(16) + row_bytes / 64) as u64
+    }
+
+    /// Reading one node's summary, and making this many comparisons with it.
+    pub fn of_visit(shape: &Shape, comparisons: usize) -> u64 {
+        (1 + shape.layout().slots.len() / 32 + comparisons / 16) as u64
+    }
 
     pub fn up_to(most: u64) -> Self {
         Self { done: 0, most }

@@ -85,7 +85,8 @@ fn offence(n: u64) -> String {
 }
 
 fn payments(numbers: Range<u64>, charity: i64, fund: i64) -> String {
-    let row = |n| format!("({}, {charity}, {fund}, 'payment', 1, {}, {})", FIRST_ID + n, n * 7919 % (1 << 30), n % 4000);
+    let row =
+        |n| format!("({}, {charity}, {fund}, 'payment', 1, {}, {})", FIRST_ID + n, n * 7919 % (1 << 30), n % 4000);
     let rows = Vec::from_iter(numbers.map(row)).join(", ");
     format!("INSERT INTO entries (id, charity, fund, kind, amount, at, party) VALUES {rows}")
 }

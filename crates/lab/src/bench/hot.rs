@@ -93,7 +93,9 @@ enum End {
 
 fn insert(id: u64, kind: &str, amount: i128) -> String {
     let at = 1_798_668_000 + (id - FIRST_ID) / 4000;
-    format!("INSERT INTO entries (id, charity, fund, kind, amount, at) VALUES ({id}, {OWNER}, {FUND}, '{kind}', {amount}, {at})")
+    format!(
+        "INSERT INTO entries (id, charity, fund, kind, amount, at) VALUES ({id}, {OWNER}, {FUND}, '{kind}', {amount}, {at})"
+    )
 }
 
 impl HotFund {
@@ -117,8 +119,11 @@ impl HotFund {
 
     async fn write(self: Arc<Self>, Turn { n, due, has_room }: Turn, start: Instant) {
         let (id, is_payment, phone) = (FIRST_ID + 1 + n, n % 4 > 0, &self.phones[n as usize % PHONES]);
+        // The compiler sees that the closure may go between threads only if it borrows nothing.
+        let fund = self.clone();
+        let attempt = async move |tx: &mut Transaction| fund.attempt(tx, id, is_payment).await;
         let (end, tries) = match has_room {
-            true => end_of(phone.transact(&self.key, TRIES_MAX, async |tx| self.attempt(tx, id, is_payment).await).await),
+            true => end_of(phone.transact(&self.key, TRIES_MAX, attempt).await),
             false => (End::Failed(OVERFLOW.into()), 0),
         };
         let (finished, window) = (start.elapsed(), self.load.window());

@@ -12,11 +12,7 @@ use crate::{
     workload::{Ledger, Stream},
 };
 use parking_lot::Mutex;
-use std::{
-    sync::Arc,
-    thread,
-    time::Instant,
-};
+use std::{sync::Arc, thread, time::Instant};
 use troth_client::{Limits, Phone, Servers};
 
 /// Of donors, and as many of charities' staff. Even at peak, each makes no more than a request a second.

@@ -1,6 +1,9 @@
 //! When requests are due. The loop is open: nothing here waits for a reply, so a slow server gets no mercy.
 
-use crate::{Interrupt, workload::{Dice, Stream}};
+use crate::{
+    Interrupt,
+    workload::{Dice, Stream},
+};
 use std::{
     sync::Arc,
     thread,
@@ -32,7 +35,12 @@ pub struct Turn {
 
 impl Pacer<'_> {
     /// Blocks until every request has been sent and has ended, or until an interrupt.
-    pub fn pace<F: Future<Output = ()> + Send + 'static>(&self, stream: Stream, per_s: u64, request: impl Fn(Turn) -> F) {
+    pub fn pace<F: Future<Output = ()> + Send + 'static>(
+        &self,
+        stream: Stream,
+        per_s: u64,
+        request: impl Fn(Turn) -> F,
+    ) {
         // Each request holds a clone until it ends.
         let ticket = Arc::new(());
         let in_flight = || Arc::strong_count(&ticket) - 1;

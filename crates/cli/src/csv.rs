@@ -1,0 +1,91 @@
+//! A CSV file as the rows of one table. Its first line names the columns, and the others take their defaults.
+
+mod records;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use records::Records;
+use std::io::Read;
+use troth_model::{Catalogue, Column, Table, TableId, Type, Value, system};
+
+pub struct Rows<'a, R> {
+    records: Records<R>,
+    table: &'a Table,
+    places: Vec<usize>,
+    row: Vec<Value>,
+}
+
+/// One of the schema's own tables.
+pub fn table<'a>(catalogue: &'a Catalogue, name: &str) -> Result<(TableId, &'a Table)> {
+    let is_declared = |table: &Table| !table.name.starts_with(system::PREFIX);
+    catalogue.find(name).filter(|(_, table)| is_declared(table)).with_context(|| {
+        let names: Vec<_> = catalogue.tables().iter().filter(|t| is_declared(t)).map(|t| t.name.as_str()).collect();
+        format!("the table {name:?} is not in the schema; use one of: {}", names.join(", "))
+    })
+}
+
+impl<'a, R: Read> Rows<'a, R> {
+    pub fn new(input: R, table: &'a Table) -> Self {
+        let row = table.declared().iter().map(|column| column.default.clone()).collect();
+        Self { records: Records::new(input), table, places: Vec::new(), row }
+    }
+
+    /// Moves to the next row, and says whether there is one. After an error, nothing more can be read.
+    pub fn advance(&mut self) -> Result<bool> {
+        if self.places.is_empty() {
+            ensure!(self.records.advance()?, "the file is empty; its first line must name the columns");
+            self.places = places(self.records.fields(), self.table)?;
+        }
+        self.records.advance()
+    }
+
+    /// A value for each declared column. An error is this row's alone.
+    pub fn row(&mut self) -> Result<&[Value]> {
+        let (got, wanted) = (self.records.fields().len(), self.places.len());
+        ensure!(got == wanted, "there are {got} fields, and the header has {wanted}; quote a field that holds a comma");
+        for (field, &place) in self.records.fields().zip(&self.places) {
+            let column = &self.table.declared()[place];
+            self.row[place] = value(field, column).with_context(|| format!("column {}", column.name))?;
+        }
+        Ok(&self.row)
+    }
+
+    /// Where the row starts, counted from 1.
+    pub fn line(&self) -> u64 {
+        self.records.line()
+    }
+}
+
+/// Where each field of a record goes among the table's declared columns.
+fn places<'a>(header: impl Iterator<Item = Option<&'a [u8]>>, table: &Table) -> Result<Vec<usize>> {
+    let (columns, mut places) = (table.declared(), Vec::new());
+    for name in header {
+        let name = String::from_utf8_lossy(name.unwrap_or_default().trim_ascii());
+        let find = |name: &str| columns.iter().position(|column| column.name == name);
+        let Some(place) = find(&name).or_else(|| find(&name.to_lowercase())) else {
+            let names: Vec<_> = columns.iter().map(|column| column.name.as_str()).collect();
+            bail!("{} has no column {name:?}; the first line must name some of: {}", table.name, names.join(", "));
+        };
+        ensure!(!places.contains(&place), "the column {name} is named twice; keep one");
+        places.push(place);
+    }
+    let is_needed = |column: &Column| !column.nullable && column.default == Value::Null;
+    match (0..columns.len()).find(|place| is_needed(&columns[*place]) && !places.contains(place)) {
+        Some(place) => bail!("the column {} is NOT NULL and has no default; add it to the file", columns[place].name),
+        None => Ok(places),
+    }
+}
+
+fn value(field: Option<&[u8]>, column: &Column) -> Result<Value> {
+    let is_text = matches!(column.kind, Type::Text { .. });
+    // Some programs quote every field, so "" means nothing unless text is wanted.
+    match field.filter(|field| is_text || !field.is_empty()) {
+        Some(field) => {
+            let text = str::from_utf8(field).map_err(|_| anyhow!("this is not UTF-8; save the file as UTF-8"))?;
+            column.kind.parse(text).map_err(anyhow::Error::msg)
+        }
+        None if column.nullable => Ok(Value::Null),
+        None if column.default != Value::Null => Ok(column.default.clone()),
+        None if is_text => Ok("".into()),
+        None => bail!("it is empty, but the column is NOT NULL and has no default; fill it in"),
+    }
+}

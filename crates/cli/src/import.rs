@@ -1,0 +1,153 @@
+//! `troth import`.
+//!
+//! It works in rounds: sign a number of batches, store them, send them side by side, and wait for every receipt. A run
+//! that finds a stored round sends the very same transactions again, so each applies once and tells how it ended.
+
+mod progress;
+mod record;
+
+use crate::{
+    connect,
+    csv::{self, Rows},
+    files, show,
+};
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::future;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use progress::{BadLine, Batch, Fate, Progress};
+use record::Record;
+use std::{
+    io::{self, Read, Seek, Write},
+    path::PathBuf,
+    process::ExitCode,
+};
+use troth_client::{Limits, Outcome, Phone};
+use troth_model::{Ending, Hash, SecretKey, SignedTransaction, Statement, TableId};
+
+/// So many rounds in a row in which everything expired mean that the network is taking no writes.
+const IDLE_ROUNDS_MAX: u32 = 3;
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "Bad lines are listed on stdout and passed over, and make the exit code 1. Put the mended lines in a \
+    new file.\nAfter an interruption, run the same command again: no row is lost or written twice.\n\
+    Lines may commit out of order, but one is called bad only once all those before it have been settled."
+)]
+pub struct Args {
+    table: String,
+    /// Its first line names the columns. Those that it leaves out take their defaults
+    file: PathBuf,
+    /// A member's key, to sign with
+    #[arg(long, env = "TROTH_KEY", value_name = "FILE")]
+    key: PathBuf,
+    #[command(flatten)]
+    connect: connect::Args,
+}
+
+struct Import {
+    phone: Phone,
+    network: Hash,
+    key: SecretKey,
+    table: TableId,
+    record: Record,
+    progress: Progress,
+    bar: ProgressBar,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let (network, key) = (args.connect.network()?, files::key(&args.key)?);
+    let phone = args.connect.phone(Limits::default())?;
+    let (catalogue, name) = (phone.catalogue(), args.file.display());
+    let (id, table) = csv::table(&catalogue, &args.table)?;
+
+    // An import goes by what the file holds, so that a moved file is resumed and a changed one is not.
+    let (mut file, mut identity) = (files::open(&args.file)?, blake3::Hasher::new());
+    identity.update(&network.id.0).update(&key.public().0).update(&id.0.to_be_bytes());
+    identity.update_reader(&file).with_context(|| format!("cannot read {name}"))?;
+    file.rewind().with_context(|| format!("cannot read {name} a second time; give a file, not a pipe"))?;
+    let (record, progress) = Record::open(&args.connect.home()?, &identity.finalize().to_hex())?;
+    if progress.last_line > 0 {
+        let (rows, record) = (show::count(progress.imported, "row"), record.path().display());
+        show::note(&format!("Resuming after {rows}. To import this file afresh, delete {record}"));
+    }
+
+    let style = ProgressStyle::with_template("{msg} {wide_bar} {percent}%, {eta} left").expect("the template is sound");
+    let bar = ProgressBar::new(file.metadata()?.len()).with_style(style).with_finish(ProgressFinish::AndClear);
+    let mut rows = Rows::new(bar.wrap_read(file), table);
+    let mut import = Import { phone, network: network.id, key, table: id, record, progress, bar };
+    let ended = tokio::runtime::Runtime::new()?.block_on(import.all(&mut rows));
+    import.bar.finish_and_clear();
+
+    let Progress { imported, bad, .. } = import.progress;
+    show::note(&format!("{} imported; {}", show::count(imported, "row"), show::count(bad, "bad line")));
+    ended.with_context(|| name.to_string())?;
+    Ok(if bad == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+impl Import {
+    async fn all(&mut self, rows: &mut Rows<'_, impl Read>) -> Result<()> {
+        let (mut has_more, mut idle_rounds) = (Ok(true), 0);
+        loop {
+            if matches!(has_more, Ok(true)) {
+                has_more = self.read(rows);
+            }
+            let round = self.sign_round().await?;
+            // Nothing is sent before this, and every bad line so far has been printed.
+            self.record.store(&self.progress)?;
+            if round.is_empty() {
+                return has_more.map(drop);
+            }
+            let fates = self.send(&round).await?;
+            idle_rounds = if fates.iter().all(|fate| *fate == Fate::Expired) { idle_rounds + 1 } else { 0 };
+            self.progress.settle(fates).into_iter().try_for_each(|line| self.print(line))?;
+            self.bar.set_message(show::count(self.progress.imported, "row"));
+            ensure!(idle_rounds < IDLE_ROUNDS_MAX, "the transactions keep expiring; run this again later to go on");
+        }
+    }
+
+    /// Reads until there is enough for a round, and says whether the file has more.
+    fn read(&mut self, rows: &mut Rows<impl Read>) -> Result<bool> {
+        while self.progress.wants_more() {
+            if !rows.advance().with_context(|| format!("line {}, and nothing after it was read", rows.line()))? {
+                return Ok(false);
+            }
+            let line = rows.line();
+            if line > self.progress.last_line {
+                let row = rows.row().map(<[_]>::to_vec).map_err(|why| format!("{why:#}"));
+                self.progress.take(line, row).into_iter().try_for_each(|line| self.print(line))?;
+            }
+        }
+        Ok(true)
+    }
+
+    async fn sign_round(&mut self) -> Result<Vec<SignedTransaction>> {
+        let mut round = Vec::new();
+        for Batch { rows, signed, .. } in self.progress.round() {
+            let transaction = match signed {
+                Some(bytes) => SignedTransaction::decode(self.network, bytes)?,
+                None => {
+                    self.phone.sign(&self.key, vec![Statement::Insert { table: self.table, rows: rows.clone() }])?
+                }
+            };
+            *signed = Some(transaction.bytes().to_vec());
+            round.push(transaction);
+        }
+        Ok(round)
+    }
+
+    async fn send(&self, round: &[SignedTransaction]) -> Result<Vec<Fate>> {
+        let fate = async |transaction| match self.phone.submit(transaction).await {
+            Outcome::Included { receipt, .. } => Ok(match receipt.ending {
+                Ending::Committed => Fate::Committed(receipt.version),
+                Ending::Aborted(why) | Ending::Rejected(why) => Fate::Rejected(receipt.version, why),
+            }),
+            Outcome::Expired(_) => Ok(Fate::Expired),
+            Outcome::Unknown(error) => bail!("{error}; run this again to go on"),
+        };
+        future::try_join_all(round.iter().map(fate)).await
+    }
+
+    fn print(&self, BadLine { line, why }: BadLine) -> io::Result<()> {
+        self.bar.suspend(|| writeln!(io::stdout(), "line {line}: {}", show::inert(&why)))
+    }
+}

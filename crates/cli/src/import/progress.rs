@@ -1,0 +1,130 @@
+//! How far an import has come. Every line up to `last_line` is imported, bad, or in one of the batches.
+//!
+//! A receipt names the rule that was broken but not the line, so a rejected batch is split until a line stands alone.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use troth_model::{Value, Version};
+
+/// A batch is closed once it has this many rows or bytes. One more row of any size still fits in a transaction.
+const BATCH_ROWS: usize = 2000;
+const BATCH_BYTES: usize = 200 << 10;
+/// The file is read on while there are fewer batches than this.
+const BATCHES_AHEAD: usize = 8;
+/// Each holds a connection.
+const ROUND_MAX: usize = 256;
+/// Three rounds narrow a full batch down to a line.
+const PARTS: usize = 16;
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct Progress {
+    pub last_line: u64,
+    pub imported: u64,
+    pub bad: u64,
+    /// In the order of their lines.
+    batches: Vec<Batch>,
+}
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct Batch {
+    lines: Vec<u64>,
+    pub rows: Vec<Vec<Value>>,
+    /// Once there is one, the rows may be sent in no other transaction until this one's fate is proven.
+    pub signed: Option<Vec<u8>>,
+    /// How many more bytes may join it.
+    room: usize,
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Fate {
+    Committed(Version),
+    Rejected(Version, String),
+    Expired,
+}
+
+#[derive(Debug, PartialEq)]
+pub struct BadLine {
+    pub line: u64,
+    pub why: String,
+}
+
+impl Batch {
+    fn is_open(&self) -> bool {
+        self.signed.is_none() && self.room > 0 && self.rows.len() < BATCH_ROWS
+    }
+}
+
+impl Progress {
+    pub fn wants_more(&self) -> bool {
+        self.batches.len() < BATCHES_AHEAD || self.batches.last().is_some_and(Batch::is_open)
+    }
+
+    /// Takes the next line of the file, or why it could not be read.
+    pub fn take(&mut self, line: u64, row: Result<Vec<Value>, String>) -> Option<BadLine> {
+        self.last_line = line;
+        let row = match row {
+            Ok(row) => row,
+            Err(why) => return Some(self.give_up(line, why)),
+        };
+        let mut batch =
+            self.batches.pop_if(|last| last.is_open()).unwrap_or(Batch { room: BATCH_BYTES, ..Batch::default() });
+        batch.room = batch.room.saturating_sub(borsh::object_length(&row).unwrap_or(usize::MAX));
+        batch.lines.push(line);
+        batch.rows.push(row);
+        self.batches.push(batch);
+        None
+    }
+
+    /// The batches to send next.
+    pub fn round(&mut self) -> impl Iterator<Item = &mut Batch> {
+        self.batches.iter_mut().take(ROUND_MAX)
+    }
+
+    /// Takes the fate of each batch of the round.
+    ///
+    /// A line may need those before it, as a payment needs a donation. So its rejection stands only if all of them had
+    /// been settled by then.
+    pub fn settle(&mut self, fates: Vec<Fate>) -> Vec<BadLine> {
+        let (mut batches, mut bad, mut last_commit) = (std::mem::take(&mut self.batches).into_iter(), Vec::new(), None);
+        for (fate, Batch { lines, rows, .. }) in fates.into_iter().zip(&mut batches) {
+            let part_rows = match fate {
+                Fate::Committed(version) => {
+                    self.imported += rows.len() as u64;
+                    last_commit = last_commit.max(Some(version));
+                    continue;
+                }
+                Fate::Rejected(at, why) if rows.len() == 1 && self.batches.is_empty() && last_commit < Some(at) => {
+                    bad.push(self.give_up(lines[0], why));
+                    continue;
+                }
+                Fate::Rejected(..) => rows.len().div_ceil(PARTS),
+                Fate::Expired => rows.len(),
+            };
+            let parts = lines.chunks(part_rows).zip(rows.chunks(part_rows));
+            self.batches.extend(parts.map(|(lines, rows)| Batch {
+                lines: lines.into(),
+                rows: rows.into(),
+                ..Batch::default()
+            }));
+        }
+        self.batches.extend(batches);
+        bad
+    }
+
+    fn give_up(&mut self, line: u64, why: String) -> BadLine {
+        self.bad += 1;
+        BadLine { line, why }
+    }
+}
+
+#[test]
+fn a_line_that_was_rejected_before_an_earlier_one_committed_is_tried_again() {
+    let mut progress = Progress::default();
+    (2..6).for_each(|line| assert_eq!(progress.take(line, Ok(vec![Value::Null])), None));
+    let rejected = |at| Fate::Rejected(Version(at), "no".into());
+    let mut bad_lines = |fates| Vec::from_iter(progress.settle(fates).iter().map(|bad| bad.line));
+    assert!(bad_lines(vec![rejected(1)]).is_empty());
+    assert_eq!(bad_lines(vec![rejected(2), Fate::Committed(Version(4)), rejected(3), rejected(5)]), [2]);
+    assert!(bad_lines(vec![Fate::Expired, rejected(6)]).is_empty());
+    assert_eq!(bad_lines(vec![Fate::Committed(Version(7)), rejected(8)]), [5]);
+    assert_eq!((progress.imported, progress.bad, progress.round().count()), (2, 2, 0));
+}

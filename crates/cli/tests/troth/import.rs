@@ -1,0 +1,90 @@
+//! `troth import`.
+
+use crate::harness::{Site, until};
+use serde_json::json;
+use std::process::Stdio;
+
+const HEADER: &str = "id,charity,fund,kind,amount,at\n";
+
+fn args(file: &str) -> Vec<&str> {
+    let options = "--network net/network.json --home home --key net/keys/charity-1.key --timeout 55";
+    ["import", "entries", file].into_iter().chain(options.split(' ')).collect()
+}
+
+/// The entry on line `n` has the id `n`, and that amount.
+fn donation(n: u64) -> String {
+    format!("{n},1,7,donation,{n},2026-03-14\n")
+}
+
+#[test]
+fn bad_lines_are_named_and_all_the_others_are_imported() {
+    let site = Site::openhand(4);
+    let line = |n| match n {
+        3 => "3,1,7,donation,lots,2026-03-14\n".into(),
+        777 => "777,2,8,donation,1,2026-03-14\n".into(),
+        778 => "778,1\n".into(),
+        1500 => donation(2),
+        4999 => "4999,1,99,donation,1,2026-03-14\n".into(),
+        _ => donation(n),
+    };
+    site.write("gifts.csv", HEADER.to_string() + &(2..=5000).map(line).collect::<String>());
+    let output = site.run(&args("gifts.csv"));
+
+    let mut lines: Vec<_> = output.stdout.lines().collect();
+    lines.sort_by_key(|line| line[5..line.find(':').unwrap()].parse::<u64>().unwrap());
+    assert_eq!(lines.len(), 5, "{}{}", output.stdout, output.stderr);
+    // Either of the two lines with one id may come first.
+    let twin = lines.iter().position(|line| line.contains("another row has id = 2")).unwrap();
+    assert!(["line 2:", "line 1500:"].iter().any(|start| lines[twin].starts_with(start)));
+    lines.remove(twin);
+    let expected =
+        [("line 3:", "amount"), ("line 777:", "its own rows"), ("line 778:", "2 fields"), ("line 4999:", "funds")];
+    for (line, (start, why)) in lines.iter().zip(expected) {
+        assert!(line.starts_with(start) && line.contains(why), "{line}");
+    }
+    assert!(output.code == 1 && output.stderr.contains("4,994 rows imported; 5 bad lines"), "{}", output.stderr);
+    assert_eq!(site.rows("SELECT count(*) FROM entries"), json!([[4994]]));
+}
+
+/// The table has a primary key, so a row that was sent in two transactions would be reported as bad.
+#[test]
+fn an_import_that_is_killed_again_and_again_writes_each_row_once() {
+    const LAST: u64 = 80_001;
+    let site = Site::openhand(4);
+    site.write("gifts.csv", HEADER.to_string() + &(2..=LAST).map(donation).collect::<String>());
+    let count = || site.rows("SELECT count(*) FROM entries")[0][0].as_u64().unwrap();
+    let mut seen = 0;
+    for _ in 0..3 {
+        let mut import = site.troth(&args("gifts.csv")).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+        until("more rows have come", || count() > seen);
+        import.kill().unwrap();
+        assert_eq!(import.wait_with_output().unwrap().stdout, b"");
+        seen = count();
+    }
+    assert!(seen < LAST - 1, "it was never interrupted");
+
+    for _finished_or_not in 0..2 {
+        let output = site.run(&args("gifts.csv"));
+        assert_eq!((output.code, output.stdout.as_str()), (0, ""), "{}", output.stderr);
+        assert!(
+            output.stderr.contains("Resuming") && output.stderr.contains("80,000 rows imported"),
+            "{}",
+            output.stderr
+        );
+        assert_eq!(
+            site.rows("SELECT count(*), sum(amount) FROM entries"),
+            json!([[LAST - 1, (2..=LAST).sum::<u64>()]])
+        );
+    }
+    assert_eq!(site.rows("SELECT count(*) FROM troth_receipts WHERE ending <> 'committed'"), json!([[0]]));
+}
+
+#[test]
+fn a_file_that_cannot_be_read_on_stops_the_import_at_that_line() {
+    let site = Site::openhand(4);
+    site.write("header.csv", "id,colour\n1,red\n");
+    site.run(&args("header.csv")).expect_complaint(&["header.csv", "line 1", "no column \"colour\""]);
+    site.write("quote.csv", [HEADER, &donation(2), "3,1,7,\"donation\n", &donation(4)].concat());
+    site.run(&args("quote.csv")).expect_complaint(&["1 row imported", "line 3", "never closed"]);
+    assert_eq!(site.rows("SELECT id FROM entries"), json!([[2]]));
+}
