@@ -82,6 +82,10 @@ struct Record {
     committed: BTreeSet<u64>,
     /// These may or may not have committed.
     failed: BTreeSet<u64>,
+    /// These three count what ended while the run was measured.
+    paid: u64,
+    given: u64,
+    declined: u64,
 }
 
 enum End {
@@ -127,8 +131,8 @@ impl HotFund {
             false => (End::Failed(OVERFLOW.into()), 0),
         };
         let (finished, window) = (start.elapsed(), self.load.window());
-        let per_s = f64::from(window.contains(&finished)) / self.load.seconds as f64;
-        let Record { report, waits, committed, failed } = &mut *self.record.lock();
+        let is_measured = u64::from(window.contains(&finished));
+        let Record { report, waits, committed, failed, paid, given, declined } = &mut *self.record.lock();
         report.aborts += u64::from(tries.saturating_sub(1)) + u64::from(matches!(end, End::GivenUp));
         if is_payment {
             report.payments_offered += 1;
@@ -141,12 +145,12 @@ impl HotFund {
         match end {
             End::Committed if is_payment => {
                 report.payments_made += 1;
-                report.payments_per_s += per_s;
+                *paid += is_measured;
             }
-            End::Committed => report.donations_per_s += per_s,
+            End::Committed => *given += is_measured,
             End::Declined => {
                 report.payments_declined += 1;
-                report.declined_per_s += per_s;
+                *declined += is_measured;
             }
             End::GivenUp => report.given_up += 1,
             End::Failed(why) => {
@@ -181,8 +185,12 @@ impl HotFund {
             Some(*balance)
         });
         let found = BTreeSet::from_iter(rows.iter().map(|row| integer(&row[1]) as u64));
-        let Record { report, waits, committed, failed } = &*self.record.lock();
+        let Record { report, waits, committed, failed, paid, given, declined } = &*self.record.lock();
+        let per_s = |count: &u64| *count as f64 / self.load.seconds as f64;
         Ok(HotReport {
+            payments_per_s: per_s(paid),
+            donations_per_s: per_s(given),
+            declined_per_s: per_s(declined),
             wait_ms: Some(waits.percentiles()),
             failed: failed.len() as u64,
             lowest_balance: balances.min().unwrap_or(0) as i64,
