@@ -18,10 +18,10 @@ mod spread;
 mod usage;
 
 pub use alone::{Alone, BLOCK_ROWS, Costs};
-pub use phones::PhoneReport;
 pub use company::Stress;
 pub use flood::{FloodReport, Harm};
 pub use hot::{HotReport, Way};
+pub use phones::PhoneReport;
 pub use report::{ClassReport, Report, Requests, ServerCosts, WarmUp};
 pub use spread::Percentiles;
 
