@@ -126,7 +126,9 @@ impl Import {
             let transaction = match signed {
                 Some(bytes) => SignedTransaction::decode(self.network, bytes)?,
                 None => {
-                    self.phone.sign(&self.key, vec![Statement::Insert { table: self.table, rows: rows.clone() }])?
+                    self.phone
+                        .sign(&self.key, vec![Statement::Insert { table: self.table, rows: rows.clone() }])
+                        .await?
                 }
             };
             *signed = Some(transaction.bytes().to_vec());

@@ -95,7 +95,8 @@ impl Search<'_> {
             match self.walk.open(node)? {
                 Opened::Branch { left, right, .. } => ahead.extend([right, left]),
                 Opened::Row(bytes) => {
-                    self.work.charge(step * (bytes.len() as u64 / 64))?;
+                    // Rows are most of what a scan waits for, and nothing of a scan is shared among cores.
+                    self.work.charge(step * (3 + bytes.len() as u64 / 32))?;
                     row::read(&shape.table, &mut Reader(bytes), &mut row)?;
                     if meet(Met::Row(bytes, &row)) == Next::Stop {
                         break;

@@ -138,7 +138,7 @@ impl Flood {
         let mut transaction = signed.bytes().to_vec();
         transaction.resize(if is_padded { Submission::BYTES_MAX + 1 } else { transaction.len() }, 0);
         let catalogue = self.phone.catalogue().hash();
-        let request = Request { floor: Height(0), catalogue, query: Receipt::query(signed.id()) };
+        let request = Request::new(Height(0), catalogue, Receipt::query(signed.id()));
         let body = Submission { transaction, request }.encode();
         let reply = self.http.post(format!("{url}/v1/submit")).body(body).send().await.ok()?;
         let status = reply.status().as_u16();

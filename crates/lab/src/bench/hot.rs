@@ -123,6 +123,7 @@ impl HotFund {
 
     async fn write(self: Arc<Self>, Turn { n, due, has_room }: Turn, start: Instant) {
         let (id, is_payment, phone) = (FIRST_ID + 1 + n, n % 4 > 0, &self.phones[n as usize % PHONES]);
+        phone.share_time(&self.phones[0]);
         // The compiler sees that the closure may go between threads only if it borrows nothing.
         let fund = self.clone();
         let attempt = async move |tx: &mut Transaction| fund.attempt(tx, id, is_payment).await;

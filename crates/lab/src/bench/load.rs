@@ -51,9 +51,9 @@ impl Crowd {
     pub fn run(self: &Arc<Self>, pacer: &Pacer) -> Record {
         thread::scope(|scope| {
             scope.spawn(|| pacer.pace(Stream::QuestionArrival, self.load.queries_per_s, |turn| self.clone().ask(turn)));
-if self.load.setting.machine == 0 {
-            pacer.pace(Stream::WriteArrival, self.load.ordinary_rows_per_s(), |turn| self.clone().write(turn));
-}
+            if self.load.setting.machine == 0 {
+                pacer.pace(Stream::WriteArrival, self.load.ordinary_rows_per_s(), |turn| self.clone().write(turn));
+            }
         });
         std::mem::take(&mut self.record.lock())
     }

@@ -45,7 +45,8 @@ impl Pacer<'_> {
         let ticket = Arc::new(());
         let in_flight = || Arc::strong_count(&ticket) - 1;
         let schedule = arrivals(self.seed, stream, per_s).take_while(|&due| due < self.length);
-        let is_ours = |(n, _): &(u64, _)| !matches!(stream, Stream::QuestionArrival) || n % self.machine.1 == self.machine.0;
+        let is_ours =
+            |(n, _): &(u64, _)| !matches!(stream, Stream::QuestionArrival) || n % self.machine.1 == self.machine.0;
         for (n, due) in (0..).zip(schedule).filter(is_ours).take_while(|_| !self.interrupt.happened()) {
             // A thread wakes within about 0.1 ms, where the async timers would take up to 2.
             thread::sleep((self.start + due).saturating_duration_since(Instant::now()));
