@@ -21,7 +21,7 @@ numbers, what failed, and the limits of what was measured.
 | [speculative-states.md](speculative-states.md) | One task executes every block; the block log is the write-ahead log; slow blocks shrink |
 | [pending-transactions.md](pending-transactions.md) | A transaction is sent once to every server, and its signature is checked once on each |
 | [agreement.md](agreement.md) | 100,000 random queries and a real ledger, compared with SQLite |
-| [isolation.md](isolation.md) | Hermitage, random transactions against SQLite, and a conflict check after 100,000 blocks |
+| [isolation.md](isolation.md) | Hermitage, random transactions against SQLite, and a conflict check after 600,000 blocks |
 | [checks.md](checks.md) | What `./check` enforces, and how |
 | [benchmark.md](benchmark.md) | Open-loop load from a seed, with a sample of answers checked by plain loops |
 | [baseline.md](baseline.md) | The two commits, and their figures, that later versions are measured against |

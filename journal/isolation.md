@@ -72,17 +72,17 @@ with no failure.
 ## The cost of a check
 
 10,000 rows at first. Each block inserts and updates rows on both sides of every read. The figures are units of work, about one
-for each node visited, beyond those of an empty transaction. *Measured*, as far as 100,000 blocks (`TROTH_BLOCKS`):
+for each node visited, beyond those of an empty transaction. *Measured*, with `TROTH_BLOCKS=600000`:
 
-| Read, after this many blocks | 1 | 100 | 10,000 | 100,000 |
-|---|---|---|---|---|
-| one row by its key | 48 | 86 | 102 | 116 |
-| a sum over one bin | 47 | 71 | 76 | 77 |
-| a bin and a range of weights | 50 | 74 | 79 | 80 |
-| the 10 heaviest | 44 | 48 | 51 | 53 |
-| a join | 79 | 99 | 112 | 114 |
-| a table of one row with a long history | 30 | 43 | 47 | 48 |
-| a column with no index | 80 | 1,644 | 54,978 | 414,336 |
+| Read, after this many blocks | 1 | 100 | 10,000 | 100,000 | 600,000 |
+|---|---|---|---|---|---|
+| one row by its key | 48 | 86 | 102 | 116 | 131 |
+| a sum over one bin | 47 | 71 | 76 | 77 | 80 |
+| a bin and a range of weights | 50 | 74 | 79 | 80 | 83 |
+| the 10 heaviest | 44 | 48 | 51 | 53 | 54 |
+| a join | 79 | 99 | 112 | 114 | 118 |
+| a table of one row with a long history | 30 | 43 | 47 | 48 | 49 |
+| a column with no index | 80 | 1,644 | 54,978 | 414,336 | over budget |
 
 What growth there is comes from the depth of the tries. The test itself stops at 2,000 blocks, and the table of one row has since
 gained a second index, to try the choice between them.
