@@ -133,7 +133,7 @@ fn a_long_row_cannot_blow_up_a_join() {
     while let Some(query) = answer.next_query() {
         answer.accept(solo.ask(query)).unwrap();
         let more = answer.take_rows().len();
-        assert!(more * 60_000 < budget.memory_bytes, "{more} rows at once");
+        assert!(more * 60_000 < budget.memory_bytes && (more > 100 || rows + more == 2000), "{more} rows at once");
         rows += more;
     }
     assert_eq!(rows, 2000);

@@ -1,9 +1,10 @@
 //! What a transaction's queries show, and which later writes they make it lose to.
 
-use troth_client::{Intent, Invalid, Session};
+use troth_client::{Action, Intent, Invalid, Session};
 use troth_database::Budget;
 use troth_lab::{Ran, Solo};
-use troth_model::Ending;
+use troth_model::{Ending, Value};
+use troth_verify::{AnswerBudget, AnswerError, Unforeseen};
 
 use crate::{STINGY, commit, shown};
 
@@ -164,4 +165,82 @@ fn what_cannot_be_foreseen_is_refused_and_spoils_the_transaction() {
         assert_eq!(run(&solo, &mut session, "SELECT count(_since) FROM players"), "5");
         assert!(matches!(solo.run(&mut session, "COMMIT"), Err(Invalid::Spoiled)));
     }
+}
+
+#[test]
+fn a_key_counts_from_the_first_row_that_asked_for_it() {
+    // Rows beyond the limit are fetched, and ask for the second team too.
+    let (join, rename) = ("JOIN teams t ON t.id = p.team", "UPDATE teams SET name = 'wasps' WHERE id = 2");
+    covers(&format!("SELECT name FROM players p {join} WHERE abs(score) > 20 ORDER BY p.id LIMIT 1"), &[rename], &[]);
+}
+
+#[test]
+fn a_table_that_too_many_keys_reached_is_read_at_every_key() {
+    let mut solo = Solo::new("CREATE TABLE a (id BIGINT PRIMARY KEY, key TEXT); CREATE TABLE b (id BIGINT PRIMARY KEY, key TEXT)");
+    let rows: Vec<_> = (0..200).map(|id| format!("({id}, '{id:01000}')")).collect();
+    commit(&mut solo, 1, &format!("INSERT INTO a VALUES {}", rows.join(", ")));
+    let mut session = begun(&solo);
+    run(&solo, &mut session, "SELECT a.id FROM a LEFT JOIN b ON a.key = b.key");
+    commit(&mut solo, 1, &format!("INSERT INTO b VALUES {}", rows[199]));
+    let intent = close(&solo, session);
+    assert!(troth_model::wire::encode(&intent.reads).len() < 1000);
+    assert!(matches!(ending(&mut solo, intent), Ending::Aborted(_)));
+}
+
+#[test]
+fn only_a_query_of_a_table_that_was_written_shows_own_writes() {
+    let solo = league();
+    for (query, shows) in [("SELECT * FROM teams", true), ("SELECT * FROM players", false)] {
+        let mut session = begun(&solo);
+        run(&solo, &mut session, "DELETE FROM teams WHERE id = 1");
+        let Ok(Action::Read(reading)) = session.read(query, &[], solo.catalogue()) else { panic!("it is a query") };
+        assert_eq!(reading.shows_own_writes(), shows);
+    }
+}
+
+#[test]
+fn own_writes_are_read_back_in_pages_as_far_as_memory_and_a_request_allow() {
+    let schema = "CREATE TABLE short (id BIGINT PRIMARY KEY, text TEXT); CREATE TABLE long (id TEXT PRIMARY KEY);
+                  CREATE TABLE pairs (a BIGINT, b BIGINT, PRIMARY KEY (a, b))";
+    let mut solo = Solo::with_rows(schema, |genesis| {
+        let [short, long, pairs] = ["short", "long", "pairs"].map(|name| genesis.catalogue().find(name).unwrap().0);
+        (0..1000).try_for_each(|id: i64| {
+            let text = Value::from(&*format!("{id:0400}"));
+            genesis.insert(short, [id.into(), text.clone()])?;
+            genesis.insert(long, [text])?;
+            genesis.insert(pairs, [id.into(), 0.into()])
+        })
+    })
+    .unwrap();
+    solo.budget = Budget { nodes: 400, ..Budget::DEFAULT };
+    let rows_left = |table: &str, deleted: &str, memory_bytes| {
+        let writes = solo.statements(&format!("DELETE FROM {table} WHERE {deleted}"));
+        let budget = AnswerBudget { memory_bytes, ..AnswerBudget::default() };
+        let mut answer =
+            solo.answer(&format!("SELECT count(*) FROM {table}"), budget).in_transaction(&writes, solo.catalogue())?;
+        while let Some(query) = answer.next_query() {
+            answer.accept(solo.ask(query))?;
+        }
+        Ok(shown(&answer.take_rows()))
+    };
+    let too_many = Err(AnswerError::Unforeseen(Unforeseen::TooMany));
+    // Each of these rows takes about 510 bytes, twice.
+    assert_eq!(rows_left("short", "id > 0", 1_100_000), Ok("1".into()));
+    assert_eq!(rows_left("short", "id > 0", 950_000), too_many);
+    // The keys of the rows to pass over must fit in a request, and their comparisons in a scan.
+    assert_eq!(rows_left("long", &format!("id < '{:0400}'", 500), 1 << 30), Ok("500".into()));
+    assert_eq!(rows_left("long", "id > ''", 1 << 30), too_many);
+    assert_eq!(rows_left("pairs", "a >= 0", 1 << 30), too_many);
+}
+
+#[test]
+fn a_query_that_saw_an_update_depends_on_which_rows_it_touches() {
+    let mut solo = league();
+    let mut session = begun(&solo);
+    run(&solo, &mut session, "UPDATE players SET team = 3 WHERE score > 45 AND _since > 0");
+    assert_eq!(run(&solo, &mut session, "SELECT id FROM players WHERE team = 3"), "5");
+    // This takes the row out of the update's reach, and it was never in the query's own.
+    commit(&mut solo, 1, "UPDATE players SET score = 0 WHERE id = 5");
+    let intent = close(&solo, session);
+    assert!(matches!(ending(&mut solo, intent), Ending::Aborted(_)));
 }

@@ -20,6 +20,14 @@ fn the_truth_is_believed() {
 }
 
 #[test]
+fn any_nine_or_more_may_sign() {
+    for signers in [Vec::from_iter(3..12), Vec::from_iter(0..12)] {
+        let certificate = SOLO.certificate(SOLO.header(), "_FINALIZE", &signers);
+        assert_eq!(SOLO.trust.certify(SOLO.header().clone(), &certificate).unwrap().signers(), signers);
+    }
+}
+
+#[test]
 fn a_dropped_row_is_refused() {
     let dropped = refusal_of(AUDIT, |forgery| {
         let at = place_of(forgery, 3);
