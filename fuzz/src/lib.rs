@@ -30,6 +30,13 @@ pub fn seed(target: &str, inputs: impl IntoIterator<Item = impl AsRef<[u8]>>) {
     inputs.into_iter().enumerate().for_each(|(n, input)| fs::write(corpus.join(format!("seed-{n}")), input).unwrap());
 }
 
+/// The bytes of one field of each test vector of one kind. They are of the same network as [`SOLO`].
+pub fn vectors(kind: &str, field: &str) -> Vec<Vec<u8>> {
+    let file: serde_json::Value = serde_json::from_str(include_str!("../../docs/vectors.json")).unwrap();
+    assert_eq!(file["network"]["id"], SOLO.network.id.to_string(), "write the vectors anew");
+    file[kind].as_array().unwrap().iter().map(|case| hex::decode(case[field].as_str().unwrap()).unwrap()).collect()
+}
+
 /// Inputs for a fuzzer that reads its bytes as choices.
 pub fn choices() -> impl Iterator<Item = Vec<u8>> {
     (1..64).map(|n: usize| (0..200).map(|at| (n * (at + 7) * (at + n) / 3) as u8).collect())

@@ -12,7 +12,7 @@ static CERTIFIER: LazyLock<Certifier> = LazyLock::new(|| Certifier::new(&SOLO.ne
 fn stored() -> Vec<u8> {
     let reply = INSIDER.honest(&QUERIES[0]);
     let signed = (reply.header, reply.certificate);
-    let bytes = wire::encode(&(FORMAT, Some(&signed), Some(SOLO.catalogue().bytes()), Some((&signed, &signed))));
+    let bytes = wire::encode(&(FORMAT, Some(&signed), Some(SOLO.catalogue().bytes()), None::<Vec<u8>>));
     Memory::decode(&bytes, &CERTIFIER).expect("this is how a phone stores it");
     bytes
 }

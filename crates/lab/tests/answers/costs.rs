@@ -77,12 +77,12 @@ fn proof_is_charged_only_since_the_last_row() {
     assert_eq!(within(first_and_last, 500_000), Err(AnswerError::TooCostly(500_000)));
 
     // A reply counts for its header too, however little it proves.
-    let mut answer = solo.answer("SELECT count(text) FROM t", AnswerBudget::default());
+    let answer = solo.answer("SELECT count(text) FROM t", AnswerBudget::default());
     let first = solo.ask(answer.next_query().unwrap());
     let charge = 1024 + first.pieces[0].cost.bytes as u64;
     for (proof_bytes, verdict) in [(charge, Ok(())), (charge - 1, Err(AnswerError::TooCostly(charge - 1)))] {
-        answer = solo.answer("SELECT count(text) FROM t", AnswerBudget { proof_bytes, ..AnswerBudget::default() });
-        assert_eq!(answer.accept(first.clone()), verdict);
+        let budget = AnswerBudget { proof_bytes, ..AnswerBudget::default() };
+        assert_eq!(answer.clone().within(budget).accept(first.clone()), verdict);
     }
 }
 

@@ -2,8 +2,8 @@
 
 use troth_client::{Action, Intent, Invalid, Session};
 use troth_database::Budget;
-use troth_lab::{Ran, Solo};
-use troth_model::{Ending, Value};
+use troth_lab::{Ran, Solo, forgery::Insider};
+use troth_model::{Cell, ColumnId, Cursor, Ending, Order, Scan, Sort, Value, proof::PieceHead};
 use troth_verify::{AnswerBudget, AnswerError, Unforeseen};
 
 use crate::{STINGY, commit, shown};
@@ -219,6 +219,7 @@ fn own_writes_are_read_back_in_pages_as_far_as_memory_and_a_request_allow() {
         let mut answer =
             solo.answer(&format!("SELECT count(*) FROM {table}"), budget).in_transaction(&writes, solo.catalogue())?;
         while let Some(query) = answer.next_query() {
+            assert!(query.scans[0].size() < 100, "keys of one column go in one list");
             answer.accept(solo.ask(query))?;
         }
         Ok(shown(&answer.take_rows()))
@@ -243,4 +244,23 @@ fn a_query_that_saw_an_update_depends_on_which_rows_it_touches() {
     commit(&mut solo, 1, "UPDATE players SET score = 0 WHERE id = 5");
     let intent = close(&solo, session);
     assert!(matches!(ending(&mut solo, intent), Ending::Aborted(_)));
+}
+
+#[test]
+fn a_key_counts_from_the_first_row_even_if_a_later_one_asked_before_it() {
+    let solo = league();
+    let sql = "SELECT name FROM players a JOIN players b ON b.id = a.id JOIN teams t ON t.id = b.team
+               WHERE abs(a.score) < 45 ORDER BY a.id DESC LIMIT 1";
+    let mut answer = solo.answer(sql, AnswerBudget::default()).in_transaction(&[], solo.catalogue()).unwrap();
+    // The server cuts `b` so that player 3 reaches the second team before player 4, who is the answer.
+    let end = Cursor { order: Order(vec![Sort::ascending(ColumnId(2))]), position: vec![3.into()] };
+    let insider = Insider::new(&solo);
+    while let Some(query) = answer.next_query() {
+        let is_b = |scan: &Scan| query.scans.len() == 3 && *scan == query.scans[1];
+        let reply = insider.prove(query, |scan| PieceHead { end: is_b(scan).then(|| end.clone()), ..Default::default() });
+        answer.accept(insider.check(query, &reply.encode()).unwrap()).unwrap();
+    }
+    assert_eq!(shown(&answer.take_rows()), "bees");
+    let second_team = [Cell::Null, Cell::Null, Cell::Int(2)];
+    assert!(answer.reads().unwrap().ranges[2].condition.selects(&second_team));
 }

@@ -2,6 +2,7 @@
 
 mod costly;
 mod every;
+mod evidence;
 mod named;
 mod plain;
 

@@ -1,0 +1,25 @@
+//! Any bytes as evidence of a fork. Two headers of one history are never taken for one.
+
+#![no_main]
+
+use std::sync::LazyLock;
+use troth_fuzz::{SOLO, seed, vectors};
+use troth_lab::forgery::specimen;
+use troth_model::Header;
+use troth_verify::Fork;
+
+/// The history that the test vectors call their own.
+static HISTORY: LazyLock<Vec<Header>> = LazyLock::new(|| {
+    let mut solo = specimen::database();
+    let next = |_| {
+        solo.commit(&[]);
+        solo.header().clone()
+    };
+    (0..3).map(next).collect()
+});
+
+libfuzzer_sys::fuzz_target!(init: seed("fork", vectors("forks", "evidence")), |bytes: &[u8]| {
+    if let Ok(fork) = Fork::decode(bytes, &SOLO.trust) {
+        assert!(HISTORY.contains(fork.earlier().header()) != HISTORY.contains(fork.later().header()));
+    }
+});

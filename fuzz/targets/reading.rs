@@ -1,0 +1,15 @@
+//! Any bytes as a time reading. None holds for a nonce that was never stamped, or at a time that was never signed.
+
+#![no_main]
+
+use troth_fuzz::{SOLO, seed, vectors};
+use troth_lab::Solo;
+use troth_model::{Nonce, TimeReading, wire};
+
+libfuzzer_sys::fuzz_target!(init: seed("reading", vectors("readings", "reading")), |bytes: &[u8]| {
+    let Ok(reading) = wire::decode::<TimeReading>(bytes, bytes.len(), "reading") else { return };
+    assert!(SOLO.trust.check_time(Nonce([9; 32]), &reading).is_err());
+    if SOLO.trust.check_time(Nonce([7; 32]), &reading).is_ok() {
+        assert!(reading.latest().0 - Solo::FOUNDED.0 <= 1001);
+    }
+});
