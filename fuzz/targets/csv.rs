@@ -5,14 +5,13 @@
 #[allow(dead_code)]
 #[path = "../../crates/cli/src"]
 mod cli {
-    #[path = "cluster/csv.rs"]
-    mod csv;
+    pub mod csv;
     pub mod files;
     #[path = "cluster/load.rs"]
     pub mod load;
 }
 
-use cli::{files, load::Load};
+use cli::{csv, files, load::Load};
 use std::{
     fs,
     sync::{Arc, LazyLock},

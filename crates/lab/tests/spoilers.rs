@@ -12,7 +12,7 @@ use tokio::net::TcpListener;
 use troth_client::{Error, Limits, Phone, Servers};
 use troth_database::Budget;
 use troth_lab::{Solo, forgery::Forgery};
-use troth_model::{ColumnId, Cursor, Datum, Network, Order, Query, Request, ServerAddress, Sort, TableId, Value};
+use troth_model::{ColumnId, Cursor, Datum, Network, Order, Request, ServerAddress, Sort, TableId, Value};
 use troth_sql::Command;
 
 const ROWS: i64 = 2000;
@@ -26,13 +26,15 @@ static SOLO: LazyLock<Solo> = LazyLock::new(|| {
     solo.unwrap()
 });
 
+fn truth(request: Request) -> Option<Vec<u8>> {
+    SOLO.serve(&request, SOLO.header().time).ok()
+}
+
 /// An empty piece, which ends before every row in an order that is as long as can be, and new each time.
 /// It keeps the rows of an honest page, so that it does not look scant.
-fn entangled(query: &Query) -> Option<Vec<u8>> {
-    let mut first = query.clone();
-    first.scans[0].after.clear();
-    let mut forgery = Forgery::read(&first, SOLO.catalogue(), &SOLO.reply(&first).ok()?).unwrap();
-    let sorts = 480 + query.scans[0].after.len();
+fn entangled(mut request: Request) -> Option<Vec<u8>> {
+    let sorts = 480 + std::mem::take(&mut request.query.scans[0].after).len();
+    let mut forgery = Forgery::read(&request.query, SOLO.catalogue(), &truth(request.clone())?).unwrap();
     let position = [vec![Value::Int(-1)], vec![Value::Int(0); sorts - 1]].concat();
     forgery.pieces[0].head.end = Some(Cursor { order: Order(vec![Sort::ascending(ColumnId(2)); sorts]), position });
     Some(forgery.encode())
@@ -43,10 +45,10 @@ async fn select(spoilers: usize, honest: usize) -> (Result<Vec<Vec<Datum>>, Erro
     let (mut servers, begun) = (Vec::new(), &*Box::leak(Box::new(AtomicUsize::new(0))));
     for server in 0..spoilers + honest {
         let answer = move |body: Bytes| async move {
-            let Request { query, .. } = Request::decode(&body).unwrap();
-            begun.fetch_add(query.scans[0].after.is_empty().into(), Ordering::Relaxed);
-            let spoils = server < spoilers && query.scans[0].is_within_bounds();
-            if spoils { entangled(&query) } else { SOLO.reply(&query).ok() }.ok_or(StatusCode::BAD_REQUEST)
+            let request = Request::decode(&body).unwrap();
+            begun.fetch_add(request.query.scans[0].after.is_empty().into(), Ordering::Relaxed);
+            let spoils = server < spoilers && request.query.scans[0].is_within_bounds();
+            if spoils { entangled(request) } else { truth(request) }.ok_or(StatusCode::BAD_REQUEST)
         };
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         servers.push(ServerAddress { url: format!("http://{}", listener.local_addr().unwrap()) });
