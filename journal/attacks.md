@@ -65,10 +65,10 @@ With [cargo-fuzz](../fuzz/README.md), one core each, overflow checks on, and a l
 | `answer` | 30 | 1.2M | `page` | 10 | 18.1M |
 | `certificate` | 5 | 9.2M | `block` | 5 | 31.1M |
 | `catalogue` | 10 | 25.1M | `network` | 5 | 18.3M |
-| `request` | 10 | @REQ@ | `memory` | 5 | 20.9M |
+| `request` | 10 | 39.8M | `memory` | 5 | 20.9M |
 | `submission` | 10 | 17.1M | `saved` | 5 | 0.12M |
-| `reading` | 5 | @READ@ | `csv` | 5 | 0.12M |
-| `fork` | 5 | @FORK@ | | | |
+| `reading` | 5 | 8.8M | `csv` | 5 | 0.12M |
+| `fork` | 5 | 1.0M | | | |
 
 The three long runs came before time readings and transactions that read. Inputs were at most 16 KB. `saved` and `csv` go through
 files, so they are slow, and their runs say least.
@@ -78,11 +78,16 @@ files, so they are slow, and their runs say least.
 With cargo-mutants, against `lab`'s tests `forgeries`, `answers`, `vectors`, `hostile` and `current`, and `model`'s own. After tests
 were added, only the survivors were run again. A mutant that makes a test run for ever counts as caught.
 
-@MUT@
+| Code | Mutants | Did not compile | Caught | Survive |
+|---|--:|--:|--:|--:|
+| all of `verify` | 525 | 81 | 432 | 12 |
+| `model`'s judge, demand, order, totals, summary, proof and state | 306 | 43 | 259 | 4 |
 
-Most of the first survivors were in budgets and EXPLAIN, hence `answers/costs.rs`. Five mattered more, since no test would have noticed: servers 10 and
+A first run on `verify`, when it had 372 mutants, left 55, and one on `model` 12.
+
+Most of those were in budgets and EXPLAIN, hence `answers/costs.rs`. Five mattered more, since none of those tests would have noticed: servers 10 and
 11 being unable to sign; versions of one row tying in an order; a transaction's read set losing keys, or its own updates; and checked stamps
-covering any nonce. A first run showed no survivor at all, only because one test already failed. Check the baseline.
+covering any nonce. One run showed no survivor at all, only because one test already failed. Check the baseline.
 
 | Survivor | Why it is harmless |
 |---|---|
@@ -92,11 +97,10 @@ covering any nonce. A first run showed no survivor at all, only because one test
 | `is_totalling` as false, or inverted | the reader already holds rows back until its totals are whole |
 | `Keys::condition` without its case of no keys | an empty list matches nothing too |
 | `<` as `<=` in `resembles` and `Tally::merge` (two); the guard in `need_given` | they give the same result |
-| `ProofWriter::length` (two) | only the prover's budget reads it; `hostile` was not in that run |
 
 ## The protocol
 
-To see whether [docs/protocol.md](../docs/protocol.md) is exact, a second verifier of replies was written from it, in 260 lines of Python. It
+To see whether [docs/protocol.md](../docs/protocol.md) is exact, a second verifier of replies was written from it, in 270 lines of Python. It
 agreed at its first run on the 55 cases then in the vectors, and on 30,320 more: the fuzzer's queries, with subtrees sealed in turn.
 Its author had also written the document from the code, so this shows that the document is complete and true, not that it is clear. It
 came before readings and lineages, and is not kept.

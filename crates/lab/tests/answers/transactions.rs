@@ -176,7 +176,8 @@ fn a_key_counts_from_the_first_row_that_asked_for_it() {
 
 #[test]
 fn a_table_that_too_many_keys_reached_is_read_at_every_key() {
-    let mut solo = Solo::new("CREATE TABLE a (id BIGINT PRIMARY KEY, key TEXT); CREATE TABLE b (id BIGINT PRIMARY KEY, key TEXT)");
+    let mut solo =
+        Solo::new("CREATE TABLE a (id BIGINT PRIMARY KEY, key TEXT); CREATE TABLE b (id BIGINT PRIMARY KEY, key TEXT)");
     let rows: Vec<_> = (0..200).map(|id| format!("({id}, '{id:01000}')")).collect();
     commit(&mut solo, 1, &format!("INSERT INTO a VALUES {}", rows.join(", ")));
     let mut session = begun(&solo);
@@ -257,7 +258,8 @@ fn a_key_counts_from_the_first_row_even_if_a_later_one_asked_before_it() {
     let insider = Insider::new(&solo);
     while let Some(query) = answer.next_query() {
         let is_b = |scan: &Scan| query.scans.len() == 3 && *scan == query.scans[1];
-        let reply = insider.prove(query, |scan| PieceHead { end: is_b(scan).then(|| end.clone()), ..Default::default() });
+        let reply =
+            insider.prove(query, |scan| PieceHead { end: is_b(scan).then(|| end.clone()), ..Default::default() });
         answer.accept(insider.check(query, &reply.encode()).unwrap()).unwrap();
     }
     assert_eq!(shown(&answer.take_rows()), "bees");
