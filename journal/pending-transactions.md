@@ -1,7 +1,7 @@
 # Pending transactions: sent once, to everyone
 
 **Decision.** The server that takes a transaction checks it and sends it to the other eleven, in batches 20 ms apart.
-Nobody passes it further. Every server holds it, in order of arrival, until it is final or expired.
+Nobody passes it further. Every server holds it until it is final or expired.
 
 ## The problem
 
@@ -33,7 +33,4 @@ transactions are kept only in memory, so if that server dies too, the phone send
 - **A full block is not a refusal.** A leader forgets what execution left out, except what merely did not fit.
 - **An included or expired transaction is not an error.** The phone is owed the proof, so the reply carries it.
 
-## What is not done
-
-The queue is bounded (32 MiB as sent, and more once decoded) but not shared fairly: one member can fill it. A peer's
-forged gossip is dropped, but costs a check of its whole batch, and the peer is not cut off.
+Room, order and signature checks are shared among members: see [fair-shares.md](fair-shares.md).
