@@ -56,10 +56,33 @@ and does not slow a request shorter than the quota, so a phone is stopped for 3 
 caps its memory. The relay adds 50 ms, shares 10 Mbit/s among the phone's connections, and charges a round trip for
 connecting. It has no slow start, loss or TLS.
 
-FIGURES
+Waits in ms as p50 / p99, for all classes but `whole`, on a quiet machine of 32 cores (*measured*, one run of each):
+
+    troth bench --rows 1000000 --queries-per-s 5000 --rows-per-s 500 --seconds 40 --phones 64 --liar 0=silent,4=silent,8=silent
+
+| Bad servers of 12 | New | Returning, must connect | Open connection | Writes of the load, p99 |
+|---|--:|--:|--:|--:|
+| *Target for p99: none bad; three bad* | *500* | *500* | *150; 250* | *1,000; 4,000* |
+| none | 131 / 189 | 131 / 161 | 70 / 116 | 375 |
+| 3 killed | 135 / 206 | 131 / 163 | 70 / 105 | 331 |
+| 3 silent | 133 / 499 | 130 / 183 | 69 / 111 | 1,469 |
+| 3 slow by 200 ms | 132 / 347 | 130 / 215 | 69 / 191 | 510 |
+| omitting, altering, answering another query | 132 / 305 | 129 / 198 | 68 / 138 | 322 |
+| trickling, refusing, swallowing | 130 / 394 | 128 / 163 | 68 / 113 | 1,157 |
+| 3 killed and silent from mid-run | 129 / 394 | 129 / 160 | 68 / 116 | 1,456 |
+| 3 endless (100 queries a second) | 126 / 425 | 125 / 148 | 69 / 123 | 326 |
+
+No request failed, and none of the load's 1,000 or so compared answers in each run was wrong. Read the figures with care:
+- A run has about 740 new phones, so their p99 is the eighth slowest. With silent servers most of those who meet one wait
+  about 400 ms, and the 499 meets its target by chance. A shorter run on a busy machine gave 414.
+- The servers share one machine. 80 ms apart, they would add that much to each time reading, and so to the first two
+  columns: about 480 ms for a new phone that meets a silent server (*computed*). There is little to spare.
+- The load is a tenth of the peak.
 
 ## What remains
 - **A budget for each phone cannot protect servers from a crowd of new phones.** If every server queues for half a
   second, each new phone sends three requests. Servers must refuse quickly rather than queue.
-- A liar can hold a query with no `LIMIT` for half its timeout by sending junk steadily.
+- A liar can hold a query with no `LIMIT` for half its timeout, by sending junk steadily. Among endless liars the slowest
+  `whole` took 7 s, the time of 8 MiB on the link, against 0.24 s with none.
+- The one new phone in 220 that draws all three silent servers has no spare call left, and waits 1.9 s.
 - Each call under way may hold 8 MiB. Three liars fit in a phone's 64 MiB; eleven that act together do not.
