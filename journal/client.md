@@ -39,8 +39,7 @@ avoided as well. Liars can still waste their share of the pages.
   lock spans reading the file, judging the reply and writing.
 - A damaged file is an error. Treating it as empty would lower the floor without a word.
 
-Freshness still rests on the wall clock: a phone whose clock is a week slow would accept a week-old header that is above
-its floor.
+[current.md](current.md) says how a header's age is judged, and how a slow request gets its turn.
 
 ## Certificates
 Nine signatures cost about ten times a page's proof, and all replies for 250 ms share a header. So the last 64 heights are

@@ -194,7 +194,8 @@ impl Solo {
 
     /// A reading of `nonce`, one of a batch of 16, for which each of these servers stamped that time.
     pub fn reading(&self, nonce: Nonce, times: &[(u16, Timestamp)]) -> TimeReading {
-        let (batch, domain) = (Nonce::batch([nonce; 16]), StampDomain::new(&self.network.founding));
+        let batch = Nonce::batch((0..16).map(|n| if n == 5 { nonce } else { Nonce([100 + n; 32]) }));
+        let domain = StampDomain::new(&self.network.founding);
         let stamp = |&(server, time): &(u16, Timestamp)| {
             let signature = self.servers[usize::from(server)].sign(&domain.message(batch.hash(), time));
             Stamp { server, time, signature }

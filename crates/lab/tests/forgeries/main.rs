@@ -5,6 +5,7 @@ mod every;
 mod evidence;
 mod named;
 mod plain;
+mod timely;
 
 use std::sync::LazyLock;
 use troth_lab::{

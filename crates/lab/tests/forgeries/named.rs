@@ -1,4 +1,4 @@
-//! The twenty forgeries of journal/prior-art.md, by number. journal/attacks.md says what of them does not apply yet.
+//! The twenty forgeries of journal/prior-art.md, by number. Those that need a whole phone go on in `timely`.
 
 use crate::*;
 use troth_lab::forgery::{Node, specimen::AUDIT};
@@ -365,7 +365,6 @@ fn no_18_a_true_signature_under_another_name_and_an_altered_time() {
     assert_eq!(refusal_of(AUDIT, |forgery| forgery.header.time.0 += 1), Rejection::OtherHeader);
 }
 
-/// Whether a header is too old is for the client to say, and its own tests replay one.
 #[test]
 fn no_19_heights_mixed_across_pages_and_a_page_replayed() {
     let (first, _) = asked("SELECT * FROM entries");
