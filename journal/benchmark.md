@@ -34,6 +34,9 @@ run exactly, also give its seed, sizes and rates, which every report states.
   cluster with the backlog that it cleared afterwards.
 - **The real client.** 50,000 phones ask and 50,000 write, each with its own floor and its own server. The wait includes
   parsing the SQL and verifying the proof; for a write, signing and verifying the receipt.
+- **Every fifth query is a phone's first since waking.** It carries a nonce, may take 1 KB more, and has its waits reported
+  apart as well. Its [lineage](current.md), if it has one, counts in its bytes but not against its class's limit. The other
+  phones are lent a reading, as if they had been awake. The two baselines had no nonces, and asked the same queries.
 - **The load's own lateness is reported**, with its CPU. If lateness is most of the wait, the run measured the load machine.
 - **Waiting requests are bounded**, by 32,768 of a kind or by the sockets allowed. One more fails at once, and is counted.
 - **The warm-up is reported apart**, with its failures. The servers' CPU covers the measured seconds only.
@@ -50,8 +53,8 @@ keep only the rows asked about. An answer that differs while a write to its rows
 its own run, so a network that has been written to is refused. For the same reason there is one load machine.
 
 ## What it does not measure
-- The phones share open connections and one cache of checked certificates, and are not throttled. A real phone also pays
-  for its link, and for each certificate that it sees.
+- The phones share open connections and one cache of checked certificates and time stamps, and are not throttled. A real phone also pays
+  for its link, and for each certificate and reading that it sees.
 - In a local run, servers and load compete for one machine's cores and disk, and are not 80 ms apart.
 - A server's memory is its resident set, without the page cache. Its disk is all of its data, logs and history included.
 - Under a month of rows, answers about a month are smaller than Openhand's.

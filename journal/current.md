@@ -1,0 +1,85 @@
+# Current: the time, the floor, catching up and forks
+
+**The problem.** A true proof under an old header is the easiest lie. The floor stops it only down to what the phone has
+seen, and a new phone has seen nothing. Our first client judged age by its wall clock, so one whose clock was a week slow
+took a week-old answer, and one a day fast took none. The bytes are in [the protocol](../docs/protocol.md).
+
+Options were weighed by argument unless a number is given. The machine was overloaded throughout (32 cores, load 75 to 85).
+
+## Where the time comes from
+| Option | Why not |
+|---|---|
+| The phone's wall clock | It may be wrong, or be set by whoever runs the phone's network |
+| The newest block's date | That is the very thing in doubt |
+| Ask f + 1 servers directly | Four connections, and one honest server is no longer enough |
+| Put the nonce in a block | A write for each waking, and up to a second's wait |
+| **One server has f + 1 voters stamp a root over many nonces**, as in Roughtime | Chosen: it rides on the first answer |
+
+One of f + 1 stamps is honest, and was made after the nonce. So the *latest* stamp, plus the time since the nonce was sent,
+is never behind the network's time, and liars cannot make an old header look fresh. A median could be theirs.
+
+They can err the other way. One could stamp next week, so the stamps must agree within a second, and a server takes any
+f + 1 that do. Or one could sit on the nonce for 9 s. So a header that looks too old by a *held* reading blames nobody: the
+phone drops the reading and asks again with a nonce. A header from the future is treated alike, and then refused.
+
+Steady clocks stop in sleep. The wall clock is used only to notice that: a reading ends when the two have drifted a second
+apart, after five minutes, or on `resume`, which an app should call when it wakes.
+
+## What a reading costs
+A server closes a batch every 10 ms, or at once if it was idle, and does this on a thread of its own. It asks only the 2f
+peers after it, since those include f honest ones: 6 in place of 11. It asks the rest after 200 ms and gives up after 2 s.
+Asking only the f fastest would halve the cost again, but would let one faulty peer delay every reading.
+
+| *Measured* | |
+|---|---|
+| Bytes, in a batch of 16 | 434. Each doubling adds 32, up to 690 at the limit of 4,096 nonces (*computed*) |
+| Wait in simulation, 12 servers 80 ms apart with jitter; median / worst of 100 | 92 / 110 ms |
+| The same with 3 of its 6 peers dead, stamping wrong times or signing badly | 94 to 106 / 119 to 140 ms |
+| CPU of one batch, all 12 servers together | 1.2 ms, so at most 0.12 of a core each however many nonces come (*computed*) |
+| `troth bench` on loopback, 2,000 queries a second, one run; p50 / p99 | on waking 12 / 71 ms; awake 5 / 52 ms |
+| A strict read, whole process, three runs | 1.21 to 1.27 s |
+
+The allowance was 100 ms. The median keeps to it while all is well, and the tail does not: it is a round trip between servers,
+plus up to one batch's wait. With three peers faulty, the slowest of the other three decides.
+
+## Strict reads
+A block that was final when the nonce was drawn is dated at most 500 ms ahead of its voters' clocks, and those are at most
+500 ms ahead of the honest stamp's. Dates only rise, so a header dated over a second after the latest stamp is later than
+every such block. The server waits for one, so it is still one round trip. Later pages name their height, and do not wait.
+
+## A write's expiry
+By a clock that is a day fast, a write would expire tomorrow, and a liar could keep it until then. No reply could mend that
+once it was signed. So a phone with no reading gets one first, and its first write takes two round trips. It takes that
+reading under a header of any age, so that a halted network still gets the write. If nobody tells the time, `troth sql` dates
+the write from the newest header that it has seen, which can only be too early, and keeps it unsent as `unknown`.
+
+## A slow request among quick ones
+The floor is judged when a reply arrives, and quick requests raise it with every block. A reply that takes 600 ms would be
+overtaken for ever. Now the oldest overtaken request holds back those that began after it, until it ends or for twice the time
+that it took, and never for more than half of their timeout. Nothing is held until something has been overtaken. Processes
+that share a home share the floor, but do not wait for each other.
+
+## Catching up
+Every state holds all earlier headers as rows. So one lookup, the *lineage*, shows that the phone's last header is in this
+history, and there is no second tree or kind of proof. A phone asks for it when it has no reading, or when its newest header
+is over a minute old. On every reply it would nearly double a small answer, to guard against something that takes six liars.
+
+FIGURES
+
+## Forks
+Two headers at one height, a wrong parent, or a lineage that shows another header: each is a `Fork`, which only true evidence
+can make. A lineage that merely fails its proof is one server's lie, or any liar could stop a phone. The client stores the
+evidence before it reports, refuses everything afterwards, and leaves a file for `troth verify`.
+
+## What was shown, and what is not covered
+`crates/lab/tests/current` runs the real client with a clock a week slow, a day fast, and stopped for a week. Twelve liars with
+three voters' keys and six ways to fake a reading get nothing accepted, and one honest server among eleven is enough. The
+binary also wrote and read on a real cluster with its wall clock shifted by those amounts. `tests/forgeries/timely.rs` has the
+named forgeries that need a phone.
+
+- If *both* of a phone's clocks stop and nobody calls `resume`, liars can show it the state of when it slept, for up to the five
+  minutes that its reading has left. Any honest reply ends that.
+- A phone in use that is moved to another history, two or more blocks ahead, does not notice. Nor does one that only ever
+  sees a single history. People can compare `troth header`.
+- With fewer than f + 1 servers up, a phone with no reading gets no answer, whatever age it would allow.
+- All of this assumes that honest servers' clocks are within 500 ms of each other. Nothing else that a phone believes does.
