@@ -7,6 +7,7 @@ mod session;
 pub use handset::Handset;
 pub use session::Ran;
 
+use rayon::prelude::*;
 use std::{path::Path, sync::Arc, time::Duration};
 use troth_client::Intent;
 use troth_database::{Budget, Database, Genesis, GenesisError, Inadmissible, ProveError, State};
@@ -126,6 +127,30 @@ impl Solo {
     }
 
     pub fn commit_at(&mut self, time: Timestamp, candidates: &[SignedTransaction]) -> Vec<(usize, Inadmissible)> {
+        let left_out = self.advance(time, candidates);
+        let certified = self.certify(&self.header);
+        self.head = Reply::head(&self.header, certified.certificate());
+        self.certified = Some(certified);
+        left_out
+    }
+
+    /// Makes empty blocks, quickly: they are certified side by side, and saved as they go.
+    pub fn idle(&mut self, mut blocks: u64) {
+        const BATCH: u64 = 256;
+        while blocks > BATCH {
+            let mut next = || {
+                self.advance(self.header.time.after(Self::BLOCK_INTERVAL), &[]);
+                self.header.clone()
+            };
+            let headers: Vec<_> = (0..BATCH).map(|_| next()).collect();
+            headers.par_iter().for_each(|header| drop(self.certify(header)));
+            self.database.save().expect("the store works");
+            blocks -= BATCH;
+        }
+        (0..blocks).for_each(|_| drop(self.commit(&[])));
+    }
+
+    fn advance(&mut self, time: Timestamp, candidates: &[SignedTransaction]) -> Vec<(usize, Inadmissible)> {
         let parent = &self.header;
         let executed = self.database.execute(&self.state, parent, time, candidates).expect("the store works");
         let is_included = |&(n, _): &(usize, _)| executed.left_out.binary_search_by_key(&n, |(out, _)| *out).is_err();
@@ -142,11 +167,13 @@ impl Solo {
         };
         self.database.finalize(&executed.state);
         self.state = executed.state;
-
-        let certificate = self.certificate(&self.header, "_FINALIZE", &Self::QUORUM);
-        self.head = Reply::head(&self.header, &certificate);
-        self.certified = Some(self.trust.certify(self.header.clone(), &certificate).expect("a quorum signed"));
         executed.left_out
+    }
+
+    fn certify(&self, header: &Header) -> Certified {
+        self.trust
+            .certify(header.clone(), &self.certificate(header, "_FINALIZE", &Self::QUORUM))
+            .expect("a quorum signed")
     }
 
     /// Runs `sql` as one transaction, in a block of its own, and returns how it is proven to have ended.

@@ -1,7 +1,7 @@
 //! Coming back after any absence. To see the figures of a week's:
 //!
 //! ```text
-//! TROTH_HEADERS=600000 cargo test --release -p troth-lab --test current a_long_absence -- --nocapture
+//! RAYON_NUM_THREADS=4 TROTH_HEADERS=600000 cargo test --release -p troth-lab --test current a_long_absence -- --nocapture
 //! ```
 
 use crate::*;
@@ -19,7 +19,7 @@ fn a_long_absence_takes_one_round_trip_and_under_two_kilobytes() {
         let mut phone = Handset::new(&solo, 1, Limits::default());
         phone.ask_of(query.clone(), &solo).unwrap();
         stored.push((solo.header().height.0, phone.stored()));
-        grow(&mut solo, blocks);
+        solo.idle(blocks);
     }
 
     // The phone's own time, with a certificate and stamps that are new to it: the median of 101.
@@ -58,7 +58,7 @@ fn a_phone_asks_for_its_lineage_only_when_it_has_been_away() {
     let mut phone = awake(&solo);
     let mut lineage_after = |time, blocks: u64| {
         phone.wait(time);
-        grow(&mut solo, blocks - 1);
+        solo.idle(blocks - 1);
         solo.commit_at(phone.time, &[]);
         phone.ask_of(notes(&solo), &solo).unwrap().warrant.lineage_bytes
     };

@@ -7,8 +7,8 @@ use troth_verify::Fork;
 fn parted(lead: u64) -> (Solo, Solo) {
     let (mut ours, mut theirs) = (chain(3), chain(3));
     ours.write(0, "INSERT INTO notes VALUES (1)");
-    grow(&mut ours, 3);
-    grow(&mut theirs, 4 + lead);
+    ours.idle(3);
+    theirs.idle(4 + lead);
     (ours, theirs)
 }
 

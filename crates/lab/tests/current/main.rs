@@ -18,12 +18,8 @@ const WEEK: Duration = Duration::from_secs(7 * 24 * 3600);
 /// A network with this many blocks. Each call makes the same one.
 fn chain(blocks: u64) -> Solo {
     let mut solo = Solo::new("CREATE TABLE notes (id BIGINT PRIMARY KEY)");
-    grow(&mut solo, blocks - 1);
+    solo.idle(blocks - 1);
     solo
-}
-
-fn grow(solo: &mut Solo, blocks: u64) {
-    (0..blocks).for_each(|_| drop(solo.commit(&[])));
 }
 
 fn notes(solo: &Solo) -> Query {

@@ -13,9 +13,9 @@ fn audit(solo: &Solo) -> Query {
 }
 
 /// The specimen, some blocks later.
-fn later(blocks: usize) -> Solo {
+fn later(blocks: u64) -> Solo {
     let mut solo = specimen::database();
-    (0..blocks).for_each(|_| drop(solo.commit(&[])));
+    solo.idle(blocks);
     solo
 }
 
@@ -36,7 +36,7 @@ fn refusal(phone: &mut Handset, query: Query, reply: impl Fn(&Request, Timestamp
 fn no_14_history_rewritten_behind_a_lineage_that_is_missing_borrowed_or_of_another_height() {
     let (seen, truth, mut rewritten) = (later(2), later(10), later(0));
     rewritten.write(0, "DELETE FROM funds");
-    (0..9).for_each(|_| drop(rewritten.commit(&[])));
+    rewritten.idle(9);
     let with_lineage = |source: &Solo, floor: Option<Height>| {
         refusal(&mut restarted(&seen, &truth), audit(&seen), |request, time| {
             let other = Request { catching_up: floor.is_some(), floor: floor.unwrap_or_default(), ..request.clone() };
