@@ -1,6 +1,6 @@
 //! Real servers under load and faults, and a check of what their clients were told.
 //!
-//! Clients write down all that they send and get. [`check`] then holds that [`record`] to the five promises of
+//! Clients write down all that they send and get. [`check()`] then holds that [`record`] to the five promises of
 //! `docs/guarantees.md`. It shares no code with the servers, and knows only what the documents say.
 
 mod audit;
