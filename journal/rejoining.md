@@ -42,6 +42,10 @@ fetching server is a light client: lying and vanishing peers, retries and proofs
 in parts from several peers, into files that survive an interruption. The bulk loader builds the indexes, and the root must
 equal the certified header's. The log then starts from that header's certificate.
 
+**Measured once,** on 12 machines of 4 cores in three sites 80 ms apart, with 8.2M rows and 4,800 rows a second being written:
+an empty server fetched the rows in about 14 s, had built its indexes after 37 s, and answered after **52 s**. The p99 of 5,000
+queries a second to the other servers, 50 ms away, was 82 ms before and 139 ms meanwhile.
+
 **What it costs.** One damaged page means fetching the whole state; mending the page alone is not built. A server that has
 taken a snapshot no longer has the blocks before it, though it has every row, version, receipt and header.
 

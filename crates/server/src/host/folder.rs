@@ -18,12 +18,15 @@ use std::{
     net::SocketAddr,
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
+    thread,
+    time::{Duration, Instant},
 };
 use troth_model::{Network, SecretKey};
 
 use super::address::Address;
 use crate::{Error, Limits, Timing};
 
+const DYING_TIME_MAX: Duration = Duration::from_secs(3);
 const SETTINGS: &str = "settings.toml";
 const KEY: &str = "key";
 const NETWORK: &str = "network.json";
@@ -89,6 +92,11 @@ impl Folder {
 impl Claim {
     pub fn take(dir: &Path) -> Result<Self, Error> {
         let lock = File::open(dir).map_err(cannot("open", dir))?;
+        // A server that was just killed keeps its lock and its ports until the system has freed its memory.
+        let began = Instant::now();
+        while matches!(lock.try_lock(), Err(TryLockError::WouldBlock)) && began.elapsed() < DYING_TIME_MAX {
+            thread::sleep(Duration::from_millis(20));
+        }
         match lock.try_lock() {
             Ok(()) => {}
             Err(TryLockError::WouldBlock) => return Err(Error::AlreadyRunning(dir.into())),
