@@ -1,79 +1,85 @@
 //! Real servers in the engine's deterministic runtime. Time, the network and the disks are simulated, so a story takes
 //! far less than the time that it tells of, and one seed always tells it the same way.
 //!
+//! A story is written by hand, or drawn at random by [`storm`]. See `journal/simulation.md`.
+//!
 //! The network has one member and one table, `notes (id BIGINT PRIMARY KEY)`.
 
 mod disk;
+mod files;
 mod founding;
+mod hardware;
+mod machine;
+mod phone;
+mod storm;
+mod traitor;
+mod watch;
+mod wires;
 
-use commonware_p2p::{
-    Receiver, Recipients, Sender,
-    simulated::{self, Link, Oracle},
-};
+pub use disk::Disk;
+pub use storm::{Counts, storm};
+pub use traitor::Treachery;
+pub use watch::{LastVote, Misdeed};
+pub use wires::Meddling;
+
+use commonware_p2p::{Receiver, Recipients, Sender, simulated::Link};
 use commonware_runtime::{
-    Clock, Handle, Runner, Spawner, Supervisor,
+    Clock, Runner, Spawner, Supervisor,
     deterministic::{self, Context},
 };
-use commonware_utils::{NZUsize, probability};
-use std::{convert::Infallible, sync::Arc, time::Duration};
-use troth_model::{
-    Height, Network, Query, Receipt, Reply, Request, SecretKey, SignedTransaction, StampDomain, Timestamp,
-    TransactionId, wire,
+use parking_lot::MutexGuard;
+use std::{
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
 };
-use troth_server::{CHANNELS, Error, Limits, Links, PeerKey, Refusal, Server, Service, TimeMessage, Timing, now};
-use troth_verify::{Trust, Verified};
+use troth_model::{Network, SecretKey, SignedTransaction, StampDomain, Timestamp, wire};
+use troth_server::{Service, TimeMessage, now};
+use troth_verify::Trust;
 
-use disk::Disk;
 use founding::Founded;
+use machine::Machine;
+use watch::Watch;
+use wires::{GOSSIP, STAMPS, USUAL_LINK, Wires};
 
 /// A story that has not ended after this much simulated time has hung.
 const PATIENCE: Duration = Duration::from_secs(300);
-const LINK: Link =
-    Link { latency: Duration::from_millis(40), jitter: Duration::from_millis(10), success_rate: probability!(1.0) };
+/// Late enough that a clock can be behind.
+const START: Duration = Duration::from_secs(1000);
 
 pub struct Simulation {
     runtime: Context,
     founded: Founded,
     trust: Trust,
-    wires: Oracle<PeerKey, Context>,
+    wires: Wires,
     machines: Vec<Machine>,
-}
-
-struct Machine {
-    address: PeerKey,
-    disk: Arc<Disk>,
-    running: Option<(Service, Handle<Result<Infallible, Error>>)>,
 }
 
 impl Simulation {
     /// Starts `servers` servers, 80 ms apart there and back, and tells `story` about them.
     pub fn run<T>(seed: u64, servers: usize, story: impl AsyncFnOnce(&mut Self) -> T) -> T {
-        let config = deterministic::Config::new().with_seed(seed).with_timeout(Some(PATIENCE));
-        deterministic::Runner::new(config).start(async |runtime| story(&mut Self::new(runtime, servers).await).await)
+        Self::run_unstarted(seed, servers, async |simulation| {
+            for server in 0..servers {
+                simulation.start(server).await;
+            }
+            story(simulation).await
+        })
+    }
+
+    /// The same, for a story that starts them itself.
+    pub fn run_unstarted<T>(seed: u64, servers: usize, story: impl AsyncFnOnce(&mut Self) -> T) -> T {
+        let config = deterministic::Config::new().with_seed(seed).with_start_time(UNIX_EPOCH + START);
+        deterministic::Runner::new(config.with_timeout(Some(PATIENCE)))
+            .start(async |runtime| story(&mut Self::new(runtime, servers).await).await)
     }
 
     async fn new(mut runtime: Context, servers: usize) -> Self {
         let founded = Founded::new(servers, &mut runtime);
-        let founding = &founded.network.founding;
-        let addresses = troth_server::peer_keys(&founding.committee).expect("the committee is sound");
-        let config = simulated::Config {
-            max_size: troth_server::message_bytes_max(founding).expect("the committee is sound"),
-            max_peers_per_set: NZUsize!(servers),
-            disconnect_on_block: true,
-            tracked_peer_sets: NZUsize!(1),
-        };
-        let (network, wires) =
-            simulated::Network::new_with_peers(runtime.child("network"), config, addresses.clone()).await;
-        network.start();
-
-        let machine = |address| Machine { address, disk: Arc::new(Disk::copy_of(&founded.first_state)), running: None };
-        let machines = addresses.into_iter().map(machine).collect();
+        let wires = Wires::new(&runtime, &founded.network.founding).await;
+        let machine = |_| Machine::new(Disk { state: founded.first_state.copy(), log: Arc::default() });
+        let machines = (0..servers).map(machine).collect();
         let trust = Trust::new(&founded.network).expect("the network is sound");
-        let mut simulation = Self { runtime, founded, trust, wires, machines };
-        for server in 0..servers {
-            simulation.reconnect(server).await;
-            simulation.start(server).await;
-        }
+        let simulation = Self { runtime, founded, trust, wires, machines };
+        simulation.set_links(|_, _| true, Some(USUAL_LINK)).await;
         simulation
     }
 
@@ -94,72 +100,66 @@ impl Simulation {
         self.runtime.sleep(time).await;
     }
 
-    /// What every honest clock says.
+    /// What a true clock says.
     pub fn now(&self) -> Timestamp {
         now(&self.runtime)
     }
 
     /// Signs the insertion of a note.
     pub fn note(&self, id: i64) -> SignedTransaction {
-        self.founded.note(id, self.runtime.current())
+        self.founded.note(id, self.now())
     }
 
-    /// Asks for a receipt, and checks the reply as a phone would. Panics if it does not hold.
-    pub fn receipt(&self, server: usize, id: TransactionId) -> Result<Verified<Option<Receipt>>, Refusal> {
-        let bytes = self.ask(server, Receipt::query(id))?;
-        let reply = Reply::decode(&bytes).expect("the reply is well formed");
-        let header = self.trust.certify(reply.header, reply.certificate).expect("the certificate holds");
-        Ok(troth_verify::receipt(id, &header, self.trust.catalogue(), reply.proofs).expect("the proof holds"))
+    /// Signs its deletion.
+    pub fn erasure(&self, id: i64) -> SignedTransaction {
+        self.founded.erasure(id, self.now())
     }
 
-    fn ask(&self, server: usize, query: Query) -> Result<Vec<u8>, Refusal> {
-        self.service(server).answer(&Request::new(Height(0), self.trust.catalogue().hash(), query))
+    pub fn last_vote(&self, server: usize) -> LastVote {
+        self.watch().last_vote(server)
     }
 
-    /// Starts a server from what its disk holds.
-    pub async fn start(&mut self, server: usize) {
-        self.start_with(server, Limits::default()).await;
+    /// What honest servers have sent, and should not have.
+    pub fn misdeeds(&self) -> Vec<Misdeed> {
+        self.watch().misdeeds.clone()
     }
 
-    pub async fn start_with(&mut self, server: usize, limits: Limits) {
-        let Machine { address, disk, .. } = &self.machines[server];
-        let (founding, key) = (&self.network().founding, self.key(server));
-        let opened = Server::open(founding, key, disk.clone(), Timing::default(), limits);
-        let opened = opened.expect("the server opens");
+    fn watch(&self) -> MutexGuard<'_, Watch> {
+        self.wires.shared.watch.lock()
+    }
 
-        let control = self.wires.control(address.clone());
-        let mut channels = Vec::new();
-        for (channel, quota) in CHANNELS {
-            channels.push(control.register(channel, quota).await.expect("the network is up"));
+    pub fn meddle(&self, meddling: Option<Meddling>) {
+        *self.wires.shared.meddling.lock() = meddling;
+    }
+
+    pub async fn cut_off(&self, server: usize) {
+        self.set_links(|from, to| from == server || to == server, None).await;
+    }
+
+    pub async fn reconnect(&self, server: usize) {
+        self.set_links(|from, to| from == server || to == server, Some(USUAL_LINK)).await;
+    }
+
+    async fn set_links(&self, mut is_chosen: impl FnMut(usize, usize) -> bool, link: Option<Link>) {
+        let servers = self.machines.len();
+        for (from, to) in (0..servers).flat_map(|from| (0..servers).map(move |to| (from, to))) {
+            if from != to && is_chosen(from, to) {
+                self.wires.set_link(from, to, link.clone()).await;
+            }
         }
-        let channels = channels.try_into().expect("there is one for each");
-        let links = Links { channels, peers: self.wires.manager(), blocker: control };
-        let runtime = self.runtime.child("server").with_attribute("number", server);
-        self.machines[server].running = Some((opened.service(), runtime.spawn(|runtime| opened.run(runtime, links))));
-    }
-
-    /// Ends a server at once. It loses all that it had in memory.
-    pub async fn kill(&mut self, server: usize) {
-        let (_, task) = self.machines[server].running.take().expect("the server is running");
-        task.abort();
-        // Its tasks let go of their files as they are next scheduled.
-        self.wait(Duration::from_millis(10)).await;
     }
 
     /// Sends gossip to all in the name of a server that has been killed.
     pub async fn gossip_as(&self, server: usize, transactions: &[SignedTransaction]) {
-        let ((channel, quota), mut bytes) = (CHANNELS[5], Vec::new());
+        let mut bytes = Vec::new();
         troth_server::write_transactions(transactions, &mut bytes);
-        let control = self.wires.control(self.machines[server].address.clone());
-        let (mut peers, _) = control.register(channel, quota).await.expect("the network is up");
-        peers.send(Recipients::All, bytes, false);
+        self.wires.open(server, GOSSIP).await.0.send(Recipients::All, bytes, false);
     }
 
     /// From now on, answers in the name of a killed server whoever asks it the time: with `key`, and `shift_ms` wrong.
     pub async fn stamp_as(&self, server: usize, key: SecretKey, shift_ms: i64) {
-        let ((channel, quota), domain) = (CHANNELS[7], StampDomain::new(&self.network().founding));
-        let control = self.wires.control(self.machines[server].address.clone());
-        let (mut to_peers, mut from_peers) = control.register(channel, quota).await.expect("the network is up");
+        let domain = StampDomain::new(&self.network().founding);
+        let (mut to_peers, mut from_peers) = self.wires.open(server, STAMPS).await;
         self.runtime.child("false_clock").spawn(async move |clock| {
             while let Ok((peer, bytes)) = from_peers.recv().await {
                 let Ok(TimeMessage::Ask { root }) = TimeMessage::decode(bytes.as_ref()) else { continue };
@@ -168,35 +168,5 @@ impl Simulation {
                 to_peers.send(Recipients::One(peer), wire::encode(&tell), true);
             }
         });
-    }
-
-    /// Makes the server's store refuse or accept writes.
-    pub fn set_disk_full(&self, server: usize, full: bool) {
-        self.machines[server].disk.set_full(full);
-    }
-
-    /// Waits for a server to stop by itself, and says why it did.
-    pub async fn failure(&mut self, server: usize) -> Error {
-        let (_, task) = self.machines[server].running.take().expect("the server is running");
-        let Err(failure) = task.await.expect("the server does not panic");
-        failure
-    }
-
-    pub async fn cut_off(&self, server: usize) {
-        for (from, to) in self.links_of(server) {
-            let _ = self.wires.remove_link(from, to).await; // Its other end may be cut off already.
-        }
-    }
-
-    pub async fn reconnect(&self, server: usize) {
-        for (from, to) in self.links_of(server) {
-            let _ = self.wires.add_link(from, to, LINK).await; // It may be there already.
-        }
-    }
-
-    fn links_of(&self, server: usize) -> impl Iterator<Item = (PeerKey, PeerKey)> {
-        let own = &self.machines[server].address;
-        let others = self.machines.iter().map(|machine| &machine.address).filter(move |&other| other != own);
-        others.flat_map(move |other| [(own.clone(), other.clone()), (other.clone(), own.clone())])
     }
 }

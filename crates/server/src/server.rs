@@ -55,7 +55,7 @@ impl Server {
     ) -> Result<Self, Error> {
         timing.check()?;
         limits.check()?;
-        let mut seat = Seat::new(founding, key, timing)?;
+        let mut seat = Seat::new(founding, key, timing, limits)?;
         let (database, saved) = Database::open(store, limits.cache_bytes)?;
         let pending = Pending::new(limits.pending_bytes, limits.member_bytes_per_s);
         let (service, inbox) = Service::new(founding.id(), pending.clone());
@@ -107,7 +107,7 @@ impl Server {
         let header = header.filter(|header| header.state == saved.root()).ok_or(Error::Mismatched(saved.height()))?;
         tracing::info!(server = seat.number, height = %header.height, "started");
         let [simplex, rejoin] =
-            seat.vote(&runtime, &log, mailbox, blocker, [votes, certificates, missing_certificates, inquiries]);
+            seat.vote(&runtime, &log, mailbox, blocker, [votes, certificates, missing_certificates, inquiries]).await?;
 
         let (saving, saver) = execution::saver(database.clone(), millis(timing.save_interval_ms), limits.unsaved_bytes);
         let gossip =

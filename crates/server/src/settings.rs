@@ -1,7 +1,8 @@
 //! What an operator may change. Nothing here decides whether a block is valid, so servers need not agree on it.
 
+use commonware_utils::NZU64;
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
+use std::{num::NonZeroU64, time::Duration};
 use troth_model::SignedTransaction;
 
 use crate::consensus::BODY_BYTES_MAX;
@@ -70,6 +71,9 @@ pub struct Limits {
     pub unsaved_bytes: usize,
     /// The block log keeps at least this many blocks, or all if this is unset. No row, receipt or header depends on it.
     pub blocks_kept: Option<u64>,
+    /// The log is trimmed a file at a time. Only a test changes this: a log cannot be read with another size.
+    #[serde(skip)]
+    pub blocks_per_file: NonZeroU64,
     /// Phones' connections. One more is closed at once.
     pub connections: usize,
     /// All the large requests and replies that are on their way. One more is refused.
@@ -86,6 +90,8 @@ impl Default for Limits {
             cache_bytes: 256 << 20,
             unsaved_bytes: 128 << 20,
             blocks_kept: None,
+            // About an hour's. Every file is kept open.
+            blocks_per_file: NZU64!(1 << 14),
             connections: 16_384,
             large_message_bytes: 256 << 20,
         }

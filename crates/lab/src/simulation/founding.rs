@@ -1,25 +1,24 @@
 //! The small network that a simulation starts from.
 
 use rand::RngExt;
-use std::{
-    sync::Arc,
-    time::{Duration, SystemTime, UNIX_EPOCH},
-};
+use std::{sync::Arc, time::Duration};
 use troth_database::Genesis;
 use troth_model::{
-    Catalogue, Column, Committee, Founding, Network, SecretKey, SignedTransaction, Statement, Table, TableId,
-    Timestamp, Transaction, Type, system,
+    Catalogue, Column, ColumnId, Committee, Comparison, Condition, Founding, Network, SecretKey, SignedTransaction,
+    Statement, Table, TableId, Timestamp, Transaction, Type, system,
 };
-use troth_trie::MemoryStore;
+
+use super::disk::StateStore;
 
 const NOTE_LIFE: Duration = Duration::from_secs(120);
 
 pub struct Founded {
     pub network: Network,
     pub server_keys: Vec<SecretKey>,
-    pub first_state: Arc<MemoryStore>,
+    pub first_state: Arc<StateStore>,
     member: SecretKey,
     notes: TableId,
+    id: ColumnId,
 }
 
 impl Founded {
@@ -34,7 +33,7 @@ impl Founded {
         let catalogue = Catalogue::new(system::tables().into_iter().chain([table]).collect());
         let (notes, _) = catalogue.find("notes").expect("it was just added");
 
-        let (first_state, scratch) = (Arc::new(MemoryStore::default()), tempfile::tempdir().expect("a scratch folder"));
+        let (first_state, scratch) = (Arc::new(StateStore::default()), tempfile::tempdir().expect("a scratch folder"));
         let mut genesis =
             Genesis::new(first_state.clone(), catalogue.clone(), scratch.path()).expect("the table is sound");
         genesis.add_key(0, member.public()).expect("the key is sound");
@@ -45,12 +44,20 @@ impl Founded {
             tries: genesis.finish().expect("memory does not fail").tries(),
         };
         let network = Network { id: founding.id(), servers: Vec::new(), founding, catalogue: catalogue.bytes().into() };
-        Self { network, server_keys, first_state, member, notes }
+        Self { network, server_keys, first_state, member, notes, id }
     }
 
-    pub fn note(&self, id: i64, now: SystemTime) -> SignedTransaction {
-        let expiry = Timestamp(0).after(now.duration_since(UNIX_EPOCH).unwrap_or_default() + NOTE_LIFE);
-        let statements = vec![Statement::Insert { table: self.notes, rows: vec![vec![id.into()]] }];
+    pub fn note(&self, id: i64, now: Timestamp) -> SignedTransaction {
+        self.sign(Statement::Insert { table: self.notes, rows: vec![vec![id.into()]] }, now)
+    }
+
+    pub fn erasure(&self, id: i64, now: Timestamp) -> SignedTransaction {
+        let condition = Condition::Compare(self.id, Comparison::Equal, id.into());
+        self.sign(Statement::Delete { table: self.notes, condition }, now)
+    }
+
+    fn sign(&self, statement: Statement, now: Timestamp) -> SignedTransaction {
+        let (expiry, statements) = (now.after(NOTE_LIFE), vec![statement]);
         Transaction { signer: self.member.public(), salt: [0; 16], expiry, reads: None, statements }
             .sign(self.network.id, &self.member)
     }

@@ -3,6 +3,9 @@
 //! The engine's only memory of its votes is its journal. With an old or empty one it would sign a second, different
 //! vote for a round, and so count as a liar. [`super::rejoin`] decides how far the gate stays shut. A server behind it
 //! still follows the chain.
+//!
+//! A gate never moves while the engine runs. The engine takes a refused vote for one that it has journalled, and would
+//! send its next try without journalling it.
 
 use commonware_codec::Read;
 use commonware_consensus::{
@@ -16,36 +19,21 @@ use commonware_cryptography::{
 use commonware_parallel::Strategy;
 use commonware_utils::{N3f1, iter::NonEmpty, ordered::Set};
 use rand::CryptoRng;
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, AtomicU64, Ordering},
-};
 
 #[derive(Clone, Debug)]
 pub struct Gated {
     keys: Keys,
-    gate: Arc<Gate>,
-}
-
-#[derive(Debug)]
-struct Gate {
-    silent_through: AtomicU64,
-    was_tried: AtomicBool,
+    silent_through: u64,
 }
 
 impl Gated {
-    /// It starts shut.
+    /// It is shut, and only verifies.
     pub fn new(keys: Keys) -> Self {
-        Self { keys, gate: Arc::new(Gate { silent_through: u64::MAX.into(), was_tried: false.into() }) }
+        Self { keys, silent_through: u64::MAX }
     }
 
-    pub fn open_above(&self, view: u64) {
-        self.gate.silent_through.store(view, Ordering::SeqCst);
-    }
-
-    /// Whether the engine has wanted to vote since it started. It does not before it has read its whole journal.
-    pub fn was_tried(&self) -> bool {
-        self.gate.was_tried.load(Ordering::SeqCst)
+    pub fn open_above(self, view: u64) -> Self {
+        Self { silent_through: view, ..self }
     }
 }
 
@@ -53,8 +41,7 @@ impl Scheme for Gated {
     type Signature = <Keys as Scheme>::Signature;
 
     fn sign<D: Digest>(&self, subject: Subject<'_, D>) -> Option<Attestation<Self>> {
-        self.gate.was_tried.store(true, Ordering::SeqCst);
-        let is_open = subject.view().get() > self.gate.silent_through.load(Ordering::SeqCst);
+        let is_open = subject.view().get() > self.silent_through;
         is_open.then(|| self.keys.sign(subject)).flatten().map(retag)
     }
 

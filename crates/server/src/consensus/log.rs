@@ -99,9 +99,11 @@ impl Log {
         Some(self.0.get_finalization(types::Height::new(height.0)).await?.encode().into())
     }
 
-    /// Lets the blocks below `height` go, in whole files. It keeps any whose state is not yet saved.
-    pub fn trim(&self, height: Height) {
-        self.0.prune(types::Height::new(height.0));
+    /// Lets all but the `kept` blocks before `delivered` go, in whole files.
+    pub fn trim(&self, delivered: Height, kept: u64) {
+        // The engine ignores the whole request if it reaches a block whose state is not yet saved.
+        let kept = kept.max(UNSAVED_BLOCKS_MAX.get() as u64);
+        self.0.prune(types::Height::new(delivered.0.saturating_sub(kept)));
     }
 
     pub(super) fn mailbox(&self) -> Mailbox {
@@ -119,8 +121,7 @@ fn archive<C>(seat: &Seat, name: &str, codec_config: C) -> prunable::Config<Eigh
         value_partition: format!("{name}-values"),
         compression: None,
         codec_config,
-        // About an hour of blocks. Every section keeps its files open.
-        items_per_section: NZU64!(1 << 14),
+        items_per_section: seat.blocks_per_file,
         key_write_buffer: SMALL_BUFFER_BYTES,
         value_write_buffer: LARGE_BUFFER_BYTES,
         replay_buffer: LARGE_BUFFER_BYTES,

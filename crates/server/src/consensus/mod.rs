@@ -6,13 +6,14 @@ mod block;
 mod gate;
 mod log;
 mod rejoin;
+mod witness;
 
 pub use block::{BODY_BYTES_MAX, Block, Chain, Slot, encoded_len, read_transactions, write_transactions};
 pub use log::{Log, UNSAVED_BLOCKS_MAX};
 
 use commonware_codec::{Decode, DecodeExt};
 use commonware_consensus::{
-    Reporters,
+    Reporters, Viewable,
     marshal::standard::Deferred,
     simplex::{self, elector::RoundRobin, types::Finalization},
     types::{Epoch, FixedEpocher, ViewDelta},
@@ -27,13 +28,18 @@ use commonware_runtime::{
     buffer::paged::{CacheRef, page_size},
 };
 use commonware_utils::{NZDuration, NZU64, NZUsize};
-use std::{num::NonZeroUsize, time::Duration};
+use std::{
+    num::{NonZeroU64, NonZeroUsize},
+    time::Duration,
+};
+use tokio::sync::oneshot;
 use troth_model::{Founding, Malformed, SecretKey};
 use troth_trie::StoreError;
 
-use crate::{Error, PeerKey, Runtime, Timing, execution, settings::millis};
+use crate::{Error, Limits, PeerKey, Runtime, Timing, execution, settings::millis};
 use application::Application;
-use rejoin::{Rejoin, Witness};
+use rejoin::Rejoin;
+use witness::Witness;
 
 pub type Scheme = gate::Gated;
 
@@ -57,6 +63,7 @@ pub struct Seat {
     epochs: FixedEpocher,
     pages: CacheRef,
     timing: Timing,
+    blocks_per_file: NonZeroU64,
 }
 
 /// The same key, as the engine holds it.
@@ -65,7 +72,7 @@ pub fn signer(key: &SecretKey) -> PrivateKey {
 }
 
 impl Seat {
-    pub fn new(founding: &Founding, key: &SecretKey, timing: Timing) -> Result<Self, Error> {
+    pub fn new(founding: &Founding, key: &SecretKey, timing: Timing, limits: Limits) -> Result<Self, Error> {
         let chain = Chain::new(founding)?;
         let outsider = || Error::Outsider(key.public());
         let number = founding.committee.0.iter().position(|&member| member == key.public()).ok_or_else(outsider)?;
@@ -83,6 +90,7 @@ impl Seat {
             pages: CacheRef::new(page_size(4096), NZUsize!(2048)),
             chain,
             timing,
+            blocks_per_file: limits.blocks_per_file,
         })
     }
 
@@ -93,8 +101,8 @@ impl Seat {
         Ok(())
     }
 
-    /// Starts to follow the rounds, and to propose and vote once it is sure not to repeat itself.
-    pub fn vote<R: Runtime>(
+    /// Finds out in which rounds it may have voted already, and then takes part in the rest.
+    pub async fn vote<R: Runtime>(
         &self,
         runtime: &R,
         log: &Log,
@@ -102,7 +110,7 @@ impl Seat {
         blocker: impl Blocker<PublicKey = PeerKey>,
         [votes, certificates, missing, inquiries]: [(impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>);
             4],
-    ) -> [Handle<()>; 2] {
+    ) -> Result<[Handle<()>; 2], Error> {
         let (timing, witness) = (self.timing, Witness::default());
         let application = Application { executor, block_interval: millis(timing.block_interval_ms) };
         // Deferred executes a block while its first votes gather, and withholds the final vote until that is done.
@@ -138,11 +146,16 @@ impl Seat {
             fetch_retry_delay: FETCH_RETRY,
             forward: simplex::ForwardPolicy::Disabled,
         };
-        let rejoin = Rejoin { scheme: self.scheme.clone(), witness, faults: self.faults };
-        [
-            simplex::Engine::new(runtime.child("simplex"), config).start(votes, certificates, missing),
-            runtime.child("rejoin").spawn(|runtime| rejoin.run(runtime, inquiries)),
-        ]
+        witness.read_journal(runtime, &config.partition, &self.scheme, self.pages.clone()).await?;
+        let snapshot_view = self.anchor.as_ref().map_or(0, |anchor| anchor.view().get());
+        let rejoin = Rejoin { scheme: self.scheme.clone(), witness, faults: self.faults, snapshot_view };
+        let (decide, decision) = oneshot::channel();
+        let voting = runtime.child("voting").spawn(async move |runtime| {
+            let Ok(silent_through) = decision.await else { return };
+            let config = simplex::Config { scheme: config.scheme.open_above(silent_through), ..config };
+            let _ = simplex::Engine::new(runtime.child("simplex"), config).start(votes, certificates, missing).await;
+        });
+        Ok([voting, runtime.child("rejoin").spawn(|runtime| rejoin.run(runtime, inquiries, decide))])
     }
 
     /// Names a set of the engine's files. In a simulation all servers share one disk.

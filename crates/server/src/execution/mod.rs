@@ -43,7 +43,7 @@ pub struct Worker {
 
 /// Up to here a server is only lagging, and a peer that trims its log has the blocks anyway.
 const BLOCKS_BEHIND_MAX: u64 = 256;
-const BLOCKS_BETWEEN_TRIMS: u64 = 1024;
+const BLOCKS_BETWEEN_TRIMS: u64 = 64;
 
 impl Worker {
     /// Blocks its thread while it executes.
@@ -74,7 +74,7 @@ impl Worker {
         let header = block.header();
         self.stuck_since = None;
         if let Some(kept) = self.blocks_kept.filter(|_| header.height.0.is_multiple_of(BLOCKS_BETWEEN_TRIMS)) {
-            self.log.trim(Height(header.height.0.saturating_sub(kept)));
+            self.log.trim(header.height, kept);
         }
         if let Some(state) = self.executor.apply(block, runtime)?
             && (self.service.newest().is_ok() || self.is_caught_up(header))

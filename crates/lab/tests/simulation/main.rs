@@ -1,5 +1,8 @@
 //! The real server, in simulated time. Every receipt here is checked by the phone's verifier.
 
+mod rejoining;
+mod storms;
+
 use std::time::Duration;
 use troth_lab::simulation::Simulation;
 use troth_model::{Ending, Header, Height, Receipt, SignedTransaction};

@@ -1,0 +1,154 @@
+//! The engine's files on one machine. Until it is synced, any byte of a write may be lost.
+//!
+//! The engine's own simulated disk is shared by all servers, syncs in no time, and tears writes only when the whole
+//! simulation crashes.
+
+use commonware_runtime::{
+    Blob, Clock, Error, Handle, IoBufMut, IoBufs, IoBufsMut, ReadOptions, Spawner, Supervisor, WriteOptions,
+    deterministic::Context,
+};
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+type Partition = BTreeMap<Vec<u8>, Arc<Mutex<File>>>;
+
+#[derive(Default)]
+pub struct Files(Mutex<BTreeMap<String, Partition>>);
+
+#[derive(Default)]
+struct File {
+    bytes: Vec<u8>,
+    durable: Vec<u8>,
+    unsynced: Vec<Change>,
+}
+
+enum Change {
+    Write(usize, Vec<u8>),
+    Resize(usize),
+}
+
+/// What a sync runs on. It ends with the server, so a crash can come between a sync's start and its end.
+pub struct Drive {
+    pub context: Context,
+    pub sync_time: Duration,
+}
+
+pub struct OpenFile {
+    file: Arc<Mutex<File>>,
+    drive: Arc<Drive>,
+}
+
+impl Files {
+    /// What a crash at this moment would leave. `survives` is asked of each byte and each resize that is not synced.
+    pub fn after_crash(&self, mut survives: impl FnMut() -> bool) -> Self {
+        let mut partitions = self.0.lock().clone();
+        for file in partitions.values_mut().flat_map(Partition::values_mut) {
+            let bytes = file.lock().after_crash(&mut survives);
+            *file = Arc::new(Mutex::new(File { durable: bytes.clone(), bytes, unsynced: Vec::new() }));
+        }
+        Self(partitions.into())
+    }
+
+    /// Also returns the file's length.
+    pub fn open(&self, partition: &str, name: &[u8], drive: Arc<Drive>) -> (OpenFile, u64) {
+        let file = self.0.lock().entry(partition.into()).or_default().entry(name.into()).or_default().clone();
+        let len = file.lock().bytes.len() as u64;
+        (OpenFile { file, drive }, len)
+    }
+
+    pub fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
+        let (mut partitions, missing) = (self.0.lock(), || Error::PartitionMissing(partition.into()));
+        let Some(name) = name else { return partitions.remove(partition).map(drop).ok_or_else(missing) };
+        let removed = partitions.get_mut(partition).ok_or_else(missing)?.remove(name);
+        removed.map(drop).ok_or_else(|| Error::BlobMissing(partition.into(), format!("{name:?}")))
+    }
+
+    pub fn names(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
+        let names = self.0.lock().get(partition).map(|files| files.keys().cloned().collect());
+        names.ok_or_else(|| Error::PartitionMissing(partition.into()))
+    }
+}
+
+impl File {
+    fn change(&mut self, change: Change) {
+        change.apply(&mut self.bytes);
+        self.unsynced.push(change);
+    }
+
+    fn sync(&mut self) {
+        self.unsynced.drain(..).for_each(|change| change.apply(&mut self.durable));
+    }
+
+    fn after_crash(&self, survives: &mut impl FnMut() -> bool) -> Vec<u8> {
+        let mut left = self.durable.clone();
+        for change in &self.unsynced {
+            match change {
+                Change::Write(offset, bytes) => (*offset..)
+                    .zip(bytes)
+                    .filter(|_| survives())
+                    .for_each(|(offset, &byte)| write(&mut left, offset, &[byte])),
+                Change::Resize(_) if survives() => change.apply(&mut left),
+                Change::Resize(_) => {}
+            }
+        }
+        left
+    }
+}
+
+impl Change {
+    fn apply(&self, file: &mut Vec<u8>) {
+        match self {
+            Self::Write(offset, bytes) => write(file, *offset, bytes),
+            Self::Resize(len) => file.resize(*len, 0),
+        }
+    }
+}
+
+fn write(file: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
+    file.resize(file.len().max(offset + bytes.len()), 0);
+    file[offset..][..bytes.len()].copy_from_slice(bytes);
+}
+
+impl Blob for OpenFile {
+    async fn read_at(&self, offset: u64, len: usize, _: ReadOptions) -> Result<IoBufsMut, Error> {
+        let file = self.file.lock();
+        let bytes = file.bytes.get(offset as usize..offset as usize + len).ok_or(Error::BlobInsufficientLength)?;
+        Ok(IoBufMut::from(bytes).into())
+    }
+
+    /// Filling the caller's buffers would take unsafe code, and the engine reads only those that it gets back.
+    async fn read_at_buf(
+        &self,
+        offset: u64,
+        len: usize,
+        _: impl Into<IoBufsMut> + Send,
+        options: ReadOptions,
+    ) -> Result<IoBufsMut, Error> {
+        self.read_at(offset, len, options).await
+    }
+
+    async fn write_at(&self, offset: u64, bytes: impl Into<IoBufs> + Send, options: WriteOptions) -> Result<(), Error> {
+        let bytes = bytes.into().coalesce().as_ref().to_vec();
+        self.file.lock().change(Change::Write(offset as usize, bytes));
+        if options.contains(WriteOptions::SYNC) { self.sync().await } else { Ok(()) }
+    }
+
+    async fn resize(&self, len: u64) -> Result<(), Error> {
+        self.file.lock().change(Change::Resize(len as usize));
+        Ok(())
+    }
+
+    async fn sync(&self) -> Result<(), Error> {
+        self.drive.context.sleep(self.drive.sync_time).await;
+        self.file.lock().sync();
+        Ok(())
+    }
+
+    async fn start_sync(&self) -> Handle<()> {
+        let (file, done) = (self.file.clone(), self.drive.context.sleep(self.drive.sync_time));
+        self.drive.context.child("sync").spawn(async move |_| {
+            done.await;
+            file.lock().sync();
+        })
+    }
+}

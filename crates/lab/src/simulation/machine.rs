@@ -1,0 +1,140 @@
+//! Starting and ending servers, and what can befall their machines.
+
+use commonware_runtime::{Handle, Spawner, Supervisor};
+use futures_util::{FutureExt, future};
+use rand::RngExt;
+use std::{sync::Arc, time::Duration};
+use troth_model::Timestamp;
+use troth_server::{Error, Limits, Links, Server, Service, Timing};
+
+use super::{
+    Disk, Simulation, Treachery,
+    hardware::{Hardware, Skew, SkewedSender},
+    traitor::Traitor,
+};
+
+pub struct Machine {
+    pub disk: Disk,
+    pub skew: Skew,
+    /// These three take effect at the next start.
+    pub sync_time: Duration,
+    pub limits: Limits,
+    pub treachery: Option<Treachery>,
+    pub running: Option<(Service, Handle<Error>)>,
+}
+
+impl Machine {
+    pub fn new(disk: Disk) -> Self {
+        let (sync_time, limits) = (Duration::from_millis(2), Limits::default());
+        Self { disk, skew: Skew::default(), sync_time, limits, treachery: None, running: None }
+    }
+}
+
+impl Simulation {
+    /// Starts a server from what its disk holds.
+    pub async fn start(&mut self, server: usize) {
+        // The real runtime syncs the whole disk as it starts, and the engine counts on that.
+        self.machines[server].disk = self.backup(server);
+        let Machine { disk, skew, sync_time, limits, treachery, .. } = &self.machines[server];
+        let (founding, key) = (&self.network().founding, self.key(server));
+        let traitor = treachery.map(|treachery| Traitor::new(treachery, founding, key));
+        let links = self.wires.connect(&self.runtime, server, traitor).await;
+        let limits =
+            if *treachery == Some(Treachery::Censors) { Limits { pending_bytes: 0, ..*limits } } else { *limits };
+
+        // A twin starts from a copy of the disk, and its clock differs, so that its blocks do.
+        let twin = (links.len() > 1).then(|| (disk.after_crash(|| true), Skew::default()));
+        twin.iter().for_each(|(_, twins_skew)| twins_skew.set(skew.ahead_ms() + 7));
+        let copies = [(disk, skew)].into_iter().chain(twin.iter().map(|(disk, skew)| (disk, skew)));
+        let copies = Vec::from_iter(copies.zip(links).map(|((disk, skew), links)| {
+            let opened = Server::open(founding, key, disk.state.clone(), Timing::default(), limits);
+            let Links { channels, peers, blocker } = links;
+            let channels = channels.map(|(sender, receiver)| (SkewedSender(sender, skew.clone()), receiver));
+            (
+                opened.expect("the server opens"),
+                Links { channels, peers, blocker },
+                skew.clone(),
+                disk.log.clone(),
+                *sync_time,
+            )
+        }));
+
+        let service = copies[0].0.service();
+        let task = self.runtime.child("server").with_attribute("number", server).spawn(async move |runtime| {
+            let runs = copies.into_iter().enumerate().map(|(copy, (opened, links, skew, files, sync_time))| {
+                let runtime = runtime.child("copy").with_attribute("copy", copy);
+                opened.run(Hardware::new(runtime, skew, files, sync_time), links).boxed()
+            });
+            let (Err(failure), ..) = future::select_all(runs).await;
+            failure
+        });
+        self.machines[server].running = Some((service, task));
+    }
+
+    /// The same, with other limits from now on.
+    pub async fn start_with(&mut self, server: usize, limits: Limits) {
+        self.machines[server].limits = limits;
+        self.start(server).await;
+    }
+
+    /// Ends a server at once. It loses all that it had not synced.
+    pub async fn kill(&mut self, server: usize) {
+        self.crash(&[server], 0.0).await;
+    }
+
+    /// Ends `servers` at one moment. Each byte that they had not synced survives with the chance `kept`.
+    pub async fn crash(&mut self, servers: &[usize], kept: f64) {
+        let running = servers.iter().filter_map(|&server| self.machines[server].running.take());
+        running.for_each(|(_, task)| task.abort());
+        // Their tasks end as they are next scheduled.
+        self.wait(Duration::from_millis(10)).await;
+        for &server in servers {
+            let disk = &mut self.machines[server].disk;
+            *disk = disk.after_crash(|| self.runtime.random_bool(kept));
+        }
+    }
+
+    /// Waits for a server to stop by itself, and says why it did.
+    pub async fn failure(&mut self, server: usize) -> Error {
+        loop {
+            match self.take_failure(server) {
+                Some(failure) => return failure,
+                None => self.wait(Duration::from_millis(10)).await,
+            }
+        }
+    }
+
+    pub(super) fn take_failure(&mut self, server: usize) -> Option<Error> {
+        let running = &mut self.machines[server].running;
+        let failure = (&mut running.as_mut()?.1).now_or_never()?.expect("the server does not panic");
+        *running = None;
+        Some(failure)
+    }
+
+    /// What a server's own clock says.
+    pub(super) fn clock(&self, server: usize) -> Timestamp {
+        Timestamp(self.now().0.saturating_add_signed(self.machines[server].skew.ahead_ms()))
+    }
+
+    /// Makes the server's store refuse or accept writes.
+    pub fn set_disk_full(&self, server: usize, full: bool) {
+        self.machines[server].disk.state.set_full(full);
+    }
+
+    /// A copy of all that a server has written up to this moment.
+    pub fn backup(&self, server: usize) -> Disk {
+        self.machines[server].disk.after_crash(|| true)
+    }
+
+    /// Gives a stopped server an old disk, or with `Disk::default()` an empty one.
+    pub fn replace_disk(&mut self, server: usize, disk: Disk) {
+        self.machines[server].disk = disk;
+        self.watch().discount(server);
+    }
+
+    /// Takes a stopped server's blocks and votes, and leaves its state.
+    pub fn lose_log(&mut self, server: usize) {
+        let state = self.machines[server].disk.state.clone();
+        self.replace_disk(server, Disk { state, log: Arc::default() });
+    }
+}

@@ -1,0 +1,59 @@
+//! Asking a server, and checking its reply as a phone would. These panic if a reply does not hold.
+
+use std::sync::Arc;
+use troth_database::Genesis;
+use troth_model::{
+    Condition, Height, Moment, Order, Query, Receipt, Reply, Request, Rows, Scan, TableId, TransactionId, Value,
+    Versions, row,
+};
+use troth_server::Refusal;
+use troth_verify::{Certified, Verified};
+
+use super::{Simulation, disk::StateStore};
+
+impl Simulation {
+    pub fn receipt(&self, server: usize, id: TransactionId) -> Result<Verified<Option<Receipt>>, Refusal> {
+        let (header, proofs) = self.ask(server, Receipt::query(id))?;
+        Ok(troth_verify::receipt(id, &header, self.trust.catalogue(), &proofs).expect("the proof holds"))
+    }
+
+    /// For each table, every version of every row as of `height`. The server must have reached it.
+    pub fn everything(&self, server: usize, height: Height) -> Vec<Vec<Vec<Value>>> {
+        let catalogue = self.trust.catalogue();
+        let whole = |(id, table)| {
+            let rows = Some(Rows { order: Order::total([], table, Versions::All), limit: None });
+            let (mut scan, mut all) =
+                (Scan { versions: Versions::All, rows, ..Scan::new(id, Condition::TRUE) }, Vec::new());
+            loop {
+                let query = Query { as_of: Moment::Height(height), scans: vec![scan.clone()] };
+                let (header, proofs) = self.ask(server, query.clone()).expect("the server answers");
+                let found = troth_verify::verify(&query, &header, catalogue, &proofs).expect("the proof holds");
+                let piece = found.into_inner().pieces.remove(0);
+                all.extend(piece.rows);
+                let Some(end) = piece.end else { return all };
+                scan.resume(end);
+            }
+        };
+        (0..).map(TableId).zip(catalogue.tables()).map(whole).collect()
+    }
+
+    /// Replaces a stopped server's state with `peer`'s newest, as its host would over HTTP.
+    pub fn take_snapshot(&mut self, server: usize, peer: usize) {
+        let (newest, _) = self.ask(peer, Receipt::query(self.note(0).id())).expect("the peer answers");
+        let (state, catalogue) = (Arc::new(StateStore::default()), (**self.trust.catalogue()).clone());
+        let mut genesis = Genesis::new(state.clone(), catalogue, &std::env::temp_dir()).expect("the tables are sound");
+        for (table, rows) in (0..).map(TableId).zip(self.everything(peer, newest.header().height)) {
+            let restore = |values: &Vec<Value>| genesis.restore(table, &row::encode(&row::cells(values)));
+            rows.iter().try_for_each(restore).expect("the rows fit their table");
+        }
+        genesis.finish_as(newest.header(), newest.certificate()).expect("the rows are the header's state");
+        self.machines[server].disk.state = state;
+    }
+
+    fn ask(&self, server: usize, query: Query) -> Result<(Certified, Vec<u8>), Refusal> {
+        let bytes = self.service(server).answer(&Request::new(Height(0), self.trust.catalogue().hash(), query))?;
+        let reply = Reply::decode(&bytes).expect("the reply is well formed");
+        let header = self.trust.certify(reply.header, reply.certificate).expect("the certificate holds");
+        Ok((header, reply.proofs.into()))
+    }
+}

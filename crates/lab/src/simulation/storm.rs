@@ -1,0 +1,206 @@
+//! A story drawn from a seed: faults come at random while writes go on, then they heal, and the promises are checked.
+//!
+//! Any number of servers may crash, be cut off, or have a wrong clock. At most f at once are traitors, or have lost part
+//! of a disk and not yet recovered. Traitors go on lying to the end.
+
+mod faults;
+mod record;
+
+use rand::{RngExt, seq::IndexedRandom};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use troth_model::{Hash, Height, Timestamp};
+use troth_server::{Error, Newest};
+use troth_trie::StoreError;
+
+use super::{Disk, LastVote, Simulation, Treachery, wires::USUAL_LINK};
+use record::Record;
+
+const STORM: Duration = Duration::from_secs(20);
+/// How soon after the storm every honest server must answer, vote, and get a write committed.
+const RECOVERY_MAX: Duration = Duration::from_secs(60);
+
+/// How often each thing happened.
+pub type Counts = BTreeMap<String, u64>;
+
+struct Storm<'a> {
+    simulation: &'a mut Simulation,
+    servers: Vec<Condition>,
+    record: Record,
+    counts: Counts,
+}
+
+/// What the storm knows of one server.
+#[derive(Default)]
+struct Condition {
+    backup: Option<(Disk, LastVote)>,
+    needs_snapshot: bool,
+    /// When its host began to wait for a peer's snapshot, by its own clock.
+    fetching_since: Option<Timestamp>,
+    /// Set from the loss of data until it answers again, and has cast a later vote than this.
+    forgetful_since: Option<LastVote>,
+    /// It lost votes that too few peers saw, so it may contradict them. See `journal/rejoining.md`.
+    is_excused: bool,
+}
+
+/// Panics if a promise is broken. Returns what happened, and the hash of the last header.
+pub fn storm(seed: u64, servers: usize) -> (Counts, Hash) {
+    Simulation::run_unstarted(seed, servers, async |simulation| {
+        let conditions = (0..servers).map(|_| Condition::default()).collect();
+        let mut storm = Storm { simulation, servers: conditions, record: Record::default(), counts: Counts::new() };
+        storm.begin(seed as usize).await;
+        storm.rage().await;
+        storm.heal().await;
+        let last = storm.record.assert_all_is_kept(storm.simulation, &storm.honest()).await;
+        let false_blocks = storm.simulation.watch().false_blocks.len();
+        storm.counts.extend([("false blocks".into(), false_blocks as u64)].into_iter().chain(storm.record.counts()));
+        (storm.counts, last)
+    })
+}
+
+impl Storm<'_> {
+    /// Seeds take turns at each number and kind of traitor, so that any short run has them all.
+    async fn begin(&mut self, seed: usize) {
+        let faults = self.simulation.network().founding.committee.faults();
+        let mut treachery = Treachery::ALL[seed / (faults + 1) % Treachery::ALL.len()];
+        for _ in 0..seed % (faults + 1) {
+            let server = self.draw(&self.honest());
+            self.simulation.machines[server].treachery = Some(treachery);
+            println!("server {server} is a traitor: {treachery:?}");
+            self.count(format!("traitor: {treachery:?}"));
+            let other = self.draw(&Treachery::ALL);
+            treachery = self.draw(&[treachery, other]);
+        }
+        for server in 0..self.servers.len() {
+            self.simulation.machines[server].sync_time = Duration::from_millis(self.draw(&[1, 2, 5, 20]));
+            self.set_clock_well(server);
+            self.start(server).await;
+        }
+    }
+
+    async fn rage(&mut self) {
+        let end = self.simulation.now().after(STORM);
+        let gap_max_ms = self.draw(&[500, 1500, 4000]);
+        while self.simulation.now() < end {
+            let gap = Duration::from_millis(self.simulation.runtime.random_range(0..gap_max_ms));
+            let due = self.simulation.now().after(gap);
+            while self.simulation.now() < due {
+                if self.simulation.runtime.random_bool(0.1) {
+                    let server = self.draw(&self.honest());
+                    self.record.write(self.simulation, server);
+                }
+                self.tick().await;
+            }
+            self.pardon().await;
+            self.strike().await;
+        }
+    }
+
+    async fn heal(&mut self) {
+        self.simulation.set_links(|_, _| true, Some(USUAL_LINK)).await;
+        self.pardon().await;
+        for server in 0..self.servers.len() {
+            self.set_clock_well(server);
+            self.simulation.set_disk_full(server, false);
+        }
+        let (healed, honest) = (self.simulation.now(), self.honest());
+        let mut waiting =
+            Vec::from_iter(honest.iter().map(|&server| (server, self.simulation.last_vote(server), None)));
+        while !waiting.is_empty() {
+            let waited = self.simulation.now().since(healed);
+            assert!(waited < RECOVERY_MAX, "no progress after the faults healed: {waiting:?}");
+            for server in 0..self.servers.len() {
+                self.start(server).await;
+            }
+            self.tick().await;
+            waiting.retain_mut(|(server, voted, write)| {
+                *write = write.or_else(|| self.record.write(self.simulation, *server));
+                let vote = self.simulation.last_vote(*server);
+                !(write.is_some_and(|id| self.record.is_confirmed(id)) && vote.view > voted.view && vote.is_final)
+            });
+        }
+        self.pardon().await;
+        let seconds = self.simulation.now().since(healed).as_secs() / 5 * 5 + 5;
+        self.count(format!("recovered within {seconds:2} s"));
+    }
+
+    /// Lets a moment pass, and then does what each server's host would.
+    async fn tick(&mut self) {
+        let moment = Duration::from_millis(self.simulation.runtime.random_range(1..50));
+        self.simulation.wait(moment).await;
+        for server in 0..self.servers.len() {
+            match self.simulation.take_failure(server) {
+                Some(Error::Store(StoreError::Failed(_))) => self.count("stopped by a full disk"),
+                Some(failure @ Error::Mismatched(_)) => {
+                    let may_have = self.servers[server].forgetful_since.is_some();
+                    assert!(may_have, "server {server} lost nothing, but stopped: {failure}");
+                    self.servers[server].needs_snapshot = true;
+                    self.start(server).await;
+                }
+                Some(failure) => panic!("server {server} stopped: {failure}"),
+                None => {}
+            }
+            self.try_snapshot(server).await;
+            if let Some(newest) = self.newest(server) {
+                self.record.observe(self.simulation, server, &newest.header);
+                let vote = self.simulation.last_vote(server);
+                self.servers[server].forgetful_since.take_if(|since| vote > *since && vote.is_final);
+            }
+        }
+        assert_eq!(self.simulation.misdeeds(), [], "an honest server cast a vote that it must not");
+    }
+
+    /// Does nothing to a server that is running or fetching.
+    async fn start(&mut self, server: usize) {
+        if self.servers[server].needs_snapshot {
+            self.servers[server].fetching_since.get_or_insert(self.simulation.clock(server));
+        } else if self.simulation.machines[server].running.is_none() {
+            self.record.note_start(self.simulation, server);
+            self.simulation.start(server).await;
+        }
+    }
+
+    async fn try_snapshot(&mut self, server: usize) {
+        let Some(since) = self.servers[server].fetching_since else { return };
+        let is_recent = |&peer: &usize| self.newest(peer).is_some_and(|newest| newest.header.time > since);
+        let Some(peer) = (0..self.servers.len()).find(is_recent) else { return };
+        self.simulation.take_snapshot(server, peer);
+        (self.servers[server].needs_snapshot, self.servers[server].fetching_since) = (false, None);
+        self.count("snapshots");
+        self.start(server).await;
+    }
+
+    async fn pardon(&mut self) {
+        let honest = self.honest();
+        for [by, banned] in self.simulation.wires.pardon().await {
+            let is_innocent = honest.contains(&banned) && !self.servers[banned].is_excused;
+            assert!(!(honest.contains(&by) && is_innocent), "server {by} banned the honest server {banned}");
+            self.count("traitors banned");
+        }
+        *self.simulation.wires.shared.sides.lock() = self.simulation.runtime.random();
+    }
+
+    /// Any two such clocks are within the half second that servers allow each other.
+    fn set_clock_well(&mut self, server: usize) {
+        self.simulation.machines[server].skew.set(self.simulation.runtime.random_range(-200..=200));
+    }
+
+    fn newest(&self, server: usize) -> Option<Arc<Newest>> {
+        self.simulation.machines[server].running.as_ref()?.0.newest().ok()
+    }
+
+    fn honest(&self) -> Vec<usize> {
+        (0..self.servers.len()).filter(|&server| self.simulation.machines[server].treachery.is_none()).collect()
+    }
+
+    fn draw<T: Copy>(&mut self, choices: &[T]) -> T {
+        *choices.choose(&mut self.simulation.runtime).expect("there is a choice")
+    }
+
+    fn count(&mut self, what: impl Into<String>) {
+        *self.counts.entry(what.into()).or_default() += 1;
+    }
+
+    fn highest(&self) -> Option<Height> {
+        (0..self.servers.len()).filter_map(|server| Some(self.newest(server)?.header.height)).max()
+    }
+}

@@ -1,0 +1,184 @@
+//! The engine's simulated network, with a tap on all that a server sends.
+
+use commonware_p2p::{
+    Channel, Recipients, Sender as _,
+    simulated::{self, Link, Oracle, Receiver, Sender, SplitForwarder, SplitOrigin, SplitSender, SplitTarget},
+};
+use commonware_runtime::{IoBuf, Supervisor, deterministic::Context};
+use commonware_utils::{NZUsize, ordered::Set, probability};
+use parking_lot::Mutex;
+use std::{sync::Arc, time::Duration};
+use troth_model::Founding;
+use troth_server::{CHANNELS, Links, PeerKey};
+
+use super::{traitor::Traitor, watch::Watch};
+
+pub const VOTES: Channel = 0;
+pub const CERTIFICATES: Channel = 1;
+pub const BLOCKS: Channel = 3;
+pub const GOSSIP: Channel = 5;
+pub const INQUIRIES: Channel = 6;
+pub const STAMPS: Channel = 7;
+
+/// 80 ms there and back.
+pub const USUAL_LINK: Link =
+    Link { latency: Duration::from_millis(40), jitter: Duration::from_millis(10), success_rate: probability!(1.0) };
+/// An answer to a restarted server that says that nothing was ever signed.
+const BLANK_TESTIMONY: [u8; 3] = [0; 3];
+
+type TappedLinks<Forwarder> = Links<
+    SplitSender<PeerKey, Context, Forwarder>,
+    Receiver<PeerKey>,
+    simulated::Manager<PeerKey, Context>,
+    simulated::Control<PeerKey, Context>,
+>;
+
+pub struct Wires {
+    oracle: Oracle<PeerKey, Context>,
+    pub shared: Arc<Shared>,
+}
+
+pub struct Shared {
+    pub addresses: Set<PeerKey>,
+    pub watch: Mutex<Watch>,
+    pub meddling: Mutex<Option<Meddling>>,
+    /// A bit for each server. Traitors tell the two sides different things.
+    pub sides: Mutex<u64>,
+}
+
+/// What a story may do to everybody's messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Meddling {
+    /// Nothing arrives but restarted servers' questions, and the answers.
+    InquiriesOnly,
+    /// The same, but every answer says that it never voted. That holds its gate open.
+    BlankInquiriesOnly,
+}
+
+/// One server's end of the wires.
+pub struct Tap {
+    pub server: usize,
+    pub shared: Arc<Shared>,
+    senders: Vec<Sender<PeerKey, Context>>,
+    traitor: Option<Traitor>,
+}
+
+impl Wires {
+    pub async fn new(runtime: &Context, founding: &Founding) -> Self {
+        let addresses = troth_server::peer_keys(&founding.committee).expect("the committee is sound");
+        let config = simulated::Config {
+            max_size: troth_server::message_bytes_max(founding).expect("the committee is sound"),
+            max_peers_per_set: NZUsize!(addresses.len()),
+            disconnect_on_block: true,
+            tracked_peer_sets: NZUsize!(1),
+        };
+        let (network, oracle) =
+            simulated::Network::new_with_peers(runtime.child("network"), config, addresses.clone()).await;
+        network.start();
+        let shared = Shared { addresses, watch: Mutex::default(), meddling: None.into(), sides: 0.into() };
+        Self { oracle, shared: Arc::new(shared) }
+    }
+
+    /// Sets, or with `None` cuts, one direction.
+    pub async fn set_link(&self, from: usize, to: usize, link: Option<Link>) {
+        let [from, to] = [from, to].map(|server| self.shared.addresses[server].clone());
+        let _ = self.oracle.remove_link(from.clone(), to.clone()).await; // It may be cut already.
+        if let Some(link) = link {
+            self.oracle.add_link(from, to, link).await.expect("the network is up");
+        }
+    }
+
+    /// Ends every ban, as time does on a real network, and says who had banned whom.
+    pub async fn pardon(&self) -> Vec<[usize; 2]> {
+        let mut bans = self.oracle.blocked().await.expect("the network is up");
+        bans.sort();
+        for (by, banned) in bans.clone() {
+            self.oracle.unblock(by, banned).await.expect("the network is up");
+        }
+        let number = |address| self.shared.addresses.position(&address).expect("it is a server's");
+        bans.into_iter().map(|(by, banned)| [by, banned].map(number)).collect()
+    }
+
+    /// Takes over one of a server's channels, untapped.
+    pub async fn open(&self, server: usize, channel: Channel) -> (Sender<PeerKey, Context>, Receiver<PeerKey>) {
+        let control = self.oracle.control(self.shared.addresses[server].clone());
+        control.register(channel, CHANNELS[channel as usize].1).await.expect("the network is up")
+    }
+
+    /// Links for a server, and for its twin if it has one. Both hear everything.
+    pub async fn connect(
+        &self,
+        runtime: &Context,
+        server: usize,
+        traitor: Option<Traitor>,
+    ) -> Vec<TappedLinks<impl SplitForwarder<PeerKey> + use<>>> {
+        let (mut senders, mut receivers) = (Vec::new(), Vec::new());
+        for (channel, _) in CHANNELS {
+            let (sender, receiver) = self.open(server, channel).await;
+            senders.push(sender);
+            receivers.push(receiver);
+        }
+        let has_twin = traitor.as_ref().is_some_and(Traitor::has_twin);
+        let tap = Arc::new(Tap { server, shared: self.shared.clone(), senders: senders.clone(), traitor });
+
+        let (mut own, mut twins) = (Vec::new(), Vec::new());
+        for ((channel, sender), mut receiver) in (0..).zip(senders).zip(receivers) {
+            let tap = tap.clone();
+            let (sender, twins_sender) = sender.split_with(move |twin, to: &Recipients<PeerKey>, bytes: &IoBuf| {
+                tap.pass(twin, channel, to, bytes.as_ref())
+            });
+            if has_twin {
+                let (own, twins_receiver) = receiver.split_with(runtime.child("twins"), |_: &_| SplitTarget::Both);
+                twins.push((twins_sender, twins_receiver));
+                receiver = own;
+            }
+            own.push((sender, receiver));
+        }
+        let (peers, blocker) = (self.oracle.manager(), self.oracle.control(self.shared.addresses[server].clone()));
+        let links = |channels| Links { channels, peers: peers.clone(), blocker: blocker.clone() };
+        [own, twins].into_iter().filter_map(|channels| channels.try_into().ok()).map(links).collect()
+    }
+}
+
+impl Tap {
+    /// Who is to get a message, if anybody.
+    fn pass(
+        &self,
+        twin: SplitOrigin,
+        channel: Channel,
+        to: &Recipients<PeerKey>,
+        bytes: &[u8],
+    ) -> Option<Recipients<PeerKey>> {
+        let Shared { addresses, watch, meddling, .. } = &*self.shared;
+        let meddling = *meddling.lock();
+        let is_testimony = channel == INQUIRIES && !bytes.is_empty();
+        if is_testimony && (self.traitor.is_some() || meddling == Some(Meddling::BlankInquiriesOnly)) {
+            self.send(channel, to.clone(), BLANK_TESTIMONY.into());
+            return None;
+        }
+        match (&self.traitor, channel) {
+            (Some(traitor), _) => return traitor.pass(self, twin, channel, to, bytes),
+            (None, VOTES) => watch.lock().saw_vote(self.server, bytes),
+            (None, CERTIFICATES) => watch.lock().saw_certificate(self.server, bytes, addresses.len()),
+            (None, _) => {}
+        }
+        (channel == INQUIRIES || meddling.is_none()).then(|| to.clone())
+    }
+
+    pub fn send(&self, channel: Channel, to: Recipients<PeerKey>, bytes: Vec<u8>) {
+        self.senders[channel as usize].clone().send(to, bytes, true);
+    }
+
+    /// Those of `recipients` who are on one side.
+    pub fn on_side(&self, side: bool, recipients: &Recipients<PeerKey>) -> Recipients<PeerKey> {
+        let sides = *self.shared.sides.lock();
+        let peers = self.shared.addresses.iter().enumerate();
+        let peers = peers.filter(|&(peer, _)| peer != self.server && (sides >> peer & 1 == 1) == side);
+        let is_recipient = |address: &PeerKey| match recipients {
+            Recipients::All => true,
+            Recipients::Some(some) => some.contains(address),
+            Recipients::One(one) => one == address,
+        };
+        Recipients::Some(peers.map(|(_, address)| address.clone()).filter(is_recipient).collect())
+    }
+}

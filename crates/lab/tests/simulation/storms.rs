@@ -1,0 +1,60 @@
+//! Random faults. `TROTH_SEEDS` sets how many storms each test runs, and `TROTH_SEED` the first seed.
+//! A failed storm prints its faults, and `RUST_LOG` adds what the servers log.
+
+use std::{iter, panic, sync::Mutex, thread};
+use tracing_subscriber::EnvFilter;
+use troth_lab::simulation::{Counts, Treachery, storm};
+
+const STORMS_AT_ONCE: usize = 8;
+
+#[test]
+fn of_4_servers() {
+    weather(4, 40);
+}
+
+#[test]
+fn of_12_servers() {
+    weather(12, 4);
+}
+
+#[test]
+fn replay_from_their_seeds() {
+    assert_eq!(storm(1, 4), storm(1, 4));
+    assert_ne!(storm(1, 4), storm(2, 4));
+}
+
+fn weather(servers: usize, seeds_in_ci: u64) {
+    let log = tracing_subscriber::fmt().with_env_filter(EnvFilter::from_default_env()).without_time();
+    let _ = log.with_test_writer().try_init(); // Another test may have.
+    let (first, count) = (setting("TROTH_SEED", 0), setting("TROTH_SEEDS", seeds_in_ci));
+    let seeds = Mutex::new(first..first + count);
+    let run = |seed| {
+        let replay = format!(
+            "TROTH_SEED={seed} TROTH_SEEDS=1 cargo test -p troth-lab --test simulation storms::of_{servers}_servers\n"
+        );
+        panic::catch_unwind(|| storm(seed, servers).0).map_err(|_| replay).inspect_err(|replay| print!("{replay}"))
+    };
+    let work = || iter::from_fn(|| seeds.lock().unwrap().next()).map(run).collect::<Vec<_>>();
+    let storms: Vec<_> = thread::scope(|scope| {
+        let workers = [(); STORMS_AT_ONCE].map(|()| scope.spawn(work));
+        workers.into_iter().flat_map(|worker| worker.join().unwrap()).collect()
+    });
+
+    let mut counts = Counts::new();
+    storms.iter().flatten().flatten().for_each(|(what, count)| *counts.entry(what.clone()).or_default() += count);
+    println!("{counts:#?}");
+    let failures: String = storms.into_iter().filter_map(Result::err).collect();
+    assert!(failures.is_empty(), "some storms broke a promise. To replay them:\n{failures}");
+    if count >= 40 {
+        let traitors = Treachery::ALL.map(|treachery| format!("traitor: {treachery:?}"));
+        let others =
+            ["CrashAll", "RollBack", "Wipe", "snapshots", "false blocks", "confirmed writes"].map(String::from);
+        for what in traitors.into_iter().chain(others) {
+            assert!(counts.get(&what) > Some(&0), "these storms had no {what}");
+        }
+    }
+}
+
+fn setting(name: &str, default: u64) -> u64 {
+    std::env::var(name).map_or(default, |text| text.parse().unwrap_or_else(|_| panic!("{name} must be a number")))
+}

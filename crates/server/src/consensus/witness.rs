@@ -1,0 +1,149 @@
+//! The newest thing that this server has seen each server sign, since it started or in its journal.
+
+use commonware_actor::Feedback;
+use commonware_consensus::{
+    Reporter, Viewable,
+    simplex::types::{self, Activity, Artifact, Attributable},
+};
+use commonware_cryptography::{blake3::Digest, certificate::Verifier};
+use commonware_runtime::{ReadOptions, buffer::paged::CacheRef};
+use commonware_storage::journal::{self, segmented::variable};
+use commonware_utils::Participant;
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, sync::Arc};
+
+use super::{LARGE_BUFFER_BYTES, SMALL_BUFFER_BYTES, Scheme};
+use crate::{Error, Runtime};
+
+pub type Certificate = types::Certificate<Scheme, Digest>;
+pub type Vote = types::Vote<Scheme, Digest>;
+/// The highest certificate; the highest that one server signed; and its highest vote.
+pub type Testimony = (Option<Certificate>, Option<Certificate>, Option<Vote>);
+
+#[derive(Clone, Default)]
+pub struct Witness(Arc<Mutex<Seen>>);
+
+#[derive(Default)]
+struct Seen {
+    highest: Option<Certificate>,
+    signed_by: BTreeMap<Participant, Certificate>,
+    voted_by: BTreeMap<Participant, Vote>,
+}
+
+/// Where a signature comes among one server's. A disk can be from between the two votes of one round.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Step {
+    pub view: u64,
+    /// A vote to finalise the round's block, or to give the round up.
+    is_second: bool,
+}
+
+pub trait Signed: Clone {
+    fn step(&self) -> Step;
+
+    fn signers(&self) -> Vec<Participant>;
+}
+
+impl Witness {
+    /// Reads the engine's journal as the engine will, which must not have started yet.
+    pub async fn read_journal(
+        &self,
+        runtime: &impl Runtime,
+        partition: &str,
+        scheme: &Scheme,
+        pages: CacheRef,
+    ) -> Result<(), Error> {
+        let unreadable = |cause: journal::Error| Error::Failed(format!("the journal of votes cannot be read: {cause}"));
+        let config = variable::Config {
+            partition: partition.into(),
+            compression: None,
+            codec_config: scheme.certificate_codec_config(),
+            page_cache: pages,
+            write_buffer: SMALL_BUFFER_BYTES,
+        };
+        let journal = variable::Journal::init(runtime.child("witness"), config).await.map_err(unreadable)?;
+        let mut replay = journal.replay(0, 0, LARGE_BUFFER_BYTES, ReadOptions::DONT_CACHE).await.map_err(unreadable)?;
+        while let Some(entry) = replay.next().await {
+            match entry.map_err(unreadable)?.3 {
+                Artifact::Notarize(vote) => self.saw_vote(Vote::Notarize(vote)),
+                Artifact::Nullify(vote) => self.saw_vote(Vote::Nullify(vote)),
+                Artifact::Finalize(vote) => self.saw_vote(Vote::Finalize(vote)),
+                Artifact::Notarization(certificate) => self.saw_certificate(Certificate::Notarization(certificate)),
+                Artifact::Nullification(certificate) => self.saw_certificate(Certificate::Nullification(certificate)),
+                Artifact::Finalization(certificate) => self.saw_certificate(Certificate::Finalization(certificate)),
+                Artifact::Certification(..) => {}
+            }
+        }
+        Ok(())
+    }
+
+    pub fn testify(&self, about: Participant) -> Testimony {
+        let seen = self.0.lock();
+        (seen.highest.clone(), seen.signed_by.get(&about).cloned(), seen.voted_by.get(&about).cloned())
+    }
+
+    fn saw_vote(&self, vote: Vote) {
+        keep_newest(&mut self.0.lock().voted_by, &vote);
+    }
+
+    fn saw_certificate(&self, certificate: Certificate) {
+        let seen = &mut *self.0.lock();
+        keep_newest(&mut seen.signed_by, &certificate);
+        if seen.highest.as_ref().is_none_or(|highest| highest.step() < certificate.step()) {
+            seen.highest = Some(certificate);
+        }
+    }
+}
+
+impl Reporter for Witness {
+    type Activity = Activity<Scheme, Digest>;
+
+    fn report(&mut self, activity: Self::Activity) -> Feedback {
+        match activity {
+            Activity::Notarize(vote) => self.saw_vote(Vote::Notarize(vote)),
+            Activity::Nullify(vote) => self.saw_vote(Vote::Nullify(vote)),
+            Activity::Finalize(vote) => self.saw_vote(Vote::Finalize(vote)),
+            Activity::Notarization(certificate) => self.saw_certificate(Certificate::Notarization(certificate)),
+            Activity::Nullification(certificate) => self.saw_certificate(Certificate::Nullification(certificate)),
+            Activity::Finalization(certificate) => self.saw_certificate(Certificate::Finalization(certificate)),
+            _ => {}
+        }
+        Feedback::Ok
+    }
+}
+
+fn keep_newest<T: Signed>(newest: &mut BTreeMap<Participant, T>, signed: &T) {
+    for signer in signed.signers() {
+        if newest.get(&signer).is_none_or(|kept| kept.step() < signed.step()) {
+            newest.insert(signer, signed.clone());
+        }
+    }
+}
+
+impl Signed for Vote {
+    fn step(&self) -> Step {
+        Step { view: self.view().get(), is_second: !matches!(self, Self::Notarize(_)) }
+    }
+
+    fn signers(&self) -> Vec<Participant> {
+        match self {
+            Self::Notarize(vote) => vec![vote.signer()],
+            Self::Nullify(vote) => vec![vote.signer()],
+            Self::Finalize(vote) => vec![vote.signer()],
+        }
+    }
+}
+
+impl Signed for Certificate {
+    fn step(&self) -> Step {
+        Step { view: self.view().get(), is_second: !matches!(self, Self::Notarization(_)) }
+    }
+
+    fn signers(&self) -> Vec<Participant> {
+        match self {
+            Self::Notarization(one) => one.certificate.signers.iter().collect(),
+            Self::Nullification(one) => one.certificate.signers.iter().collect(),
+            Self::Finalization(one) => one.certificate.signers.iter().collect(),
+        }
+    }
+}
