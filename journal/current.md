@@ -4,7 +4,7 @@
 seen, and a new phone has seen nothing. Our first client judged age by its wall clock, so one whose clock was a week slow
 took a week-old answer, and one a day fast took none. The bytes are in [the protocol](../docs/protocol.md).
 
-Options were weighed by argument unless a number is given. The machine was overloaded throughout (32 cores, load 75 to 85).
+Options were weighed by argument unless a number is given. The machine was overloaded throughout (32 cores, load 25 to 85).
 
 ## Where the time comes from
 | Option | Why not |
@@ -62,9 +62,21 @@ that share a home share the floor, but do not wait for each other.
 ## Catching up
 Every state holds all earlier headers as rows. So one lookup, the *lineage*, shows that the phone's last header is in this
 history, and there is no second tree or kind of proof. A phone asks for it when it has no reading, or when its newest header
-is over a minute old. On every reply it would nearly double a small answer, to guard against something that takes six liars.
+is over a minute old. On every reply it would double a small answer, to guard against something that takes six liars.
 
-After 2,000 headers it took 906 bytes and no extra round trip, and the phone stored 834 bytes (*measured*).
+*Measured* on a chain of 600,001 empty blocks, each executed and signed by nine keys, for a lookup of one row. The phone's time is
+the median of 101, with a certificate and stamps that are new to it, in a lightly optimised test build.
+
+| Phone | Round trips | Bytes | Its time | It stores |
+|---|--:|--:|--:|--:|
+| awake | 1 | 966 | | |
+| new | 1 | 1,400 | 1.08 ms | |
+| missed 100 headers | 1 | 1,104 more than new | 1.11 ms | 836 bytes |
+| missed 300,000 | 1 | 1,480 more | 1.12 ms | 836 bytes |
+| missed 600,000 | 1 | 1,475 more | 1.12 ms | 836 bytes |
+| *Target* | 1 | 2 KB more | | 64 KB |
+
+The bytes grow with the logarithm of the chain's length, and hardly with the absence.
 
 ## Forks
 Two headers at one height, a wrong parent, or a lineage that shows another header: each is a `Fork`, which only true evidence
