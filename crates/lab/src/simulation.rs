@@ -1,7 +1,7 @@
 //! Real servers in the engine's deterministic runtime. Time, the network and the disks are simulated, so a story takes
 //! far less than the time that it tells of, and one seed always tells it the same way.
 //!
-//! A story is written by hand, or drawn at random by [`storm`]. See `journal/simulation.md`.
+//! A story is written by hand, or drawn at random by [`storm()`]. See `journal/simulation.md`.
 //!
 //! The network has one member and one table, `notes (id BIGINT PRIMARY KEY)`.
 
