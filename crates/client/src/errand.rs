@@ -178,7 +178,9 @@ impl<Q: Question> Errand<Q> {
         let as_of = self.question.settle(&value)?;
 
         // A server that was called with the winner, or after it, has not had its chance to be late.
-        let Attempt { called_at, .. } = self.attempts.remove(place);
+        let called_at = self.attempts[place].called_at;
+        // The winner is named too if it failed before. It may have swallowed the very write whose receipt it now shows.
+        self.attempts[place].fault.take_if(|fault| fault.is_blameless());
         self.attempts.retain(|attempt| attempt.fault.is_some() || attempt.called_at + TOGETHER < called_at);
         let failures = self.failures(client, now);
         if self.tempo.expected == Expected::Short {

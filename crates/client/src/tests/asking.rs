@@ -47,6 +47,19 @@ fn a_slow_link_is_not_mistaken_for_a_dead_server() {
 }
 
 #[test]
+fn a_server_that_failed_is_named_even_if_it_answers_in_the_end() {
+    let stage = Stage::new();
+    let ran =
+        run(
+            &mut stage.client(1, 0),
+            query(),
+            |_, now| if now.steady < 100 * MS { bad(&stage, 4) } else { stage.honest(1) },
+        );
+    assert!(ran.result.is_ok());
+    assert_eq!(ran.fault(), Fault::refusal(503, "behind"));
+}
+
+#[test]
 fn phones_spread_over_the_servers_and_ask_only_one() {
     let stage = Stage::new();
     let asked: Vec<_> = (0..100)
