@@ -8,21 +8,23 @@ is not in the log and the log may be trimmed.
 
 ## Votes: a gate, opened on evidence
 
-The signing scheme starts shut. The server asks its peers for their highest certificate (view M) and the newest thing that
-they saw it sign. If that is newer than its journal, or its journal has no vote and M > 0, it is silent through M + 2.
-Otherwise it votes at once. Silence on *every* start was tried first, and stopped the chain for good when all 12 restarted.
+Before the engine starts, the server reads its journal, and asks its peers for their highest certificate (view M) and the
+newest thing that they saw it sign. If that is newer than its journal, or it has a snapshot and no journal, it neither votes
+nor proposes through M + 2. Otherwise it votes from M on. Silence on *every* start was tried first, and stopped the chain for
+good when all 12 restarted.
 
-Two things differ from the trial.
+This differs from the trial, mostly for reasons that [the simulation](simulation.md) found.
 
-- **Nobody asks or answers from a half-read journal.** The engine does not say when it has read it, but never tries to sign
-  before. So its first attempt to sign is the signal. After a restart of all servers that costs one round's timeout.
+- **The gate is settled before the engine starts.** Opening it later made the engine send a vote that it had not journalled.
+- **A round's second vote is newer than its first.** A disk can be from between the two.
+- **A journal with no vote is not proof of a loss.** The server may never have voted, or the engine may have pruned its votes.
 - **It waits for min(2f + 1, n - 1 - f) peers:** 7 of 11, but 2 of 3 with four servers. Waiting for all 3 would let one dead
   server keep a restarted one out. 2f peers suffice when the forgetful server is itself counted among the f faults.
 
 **Not covered.**
 
-- A vote that was lost with the disk and that none of the answering peers saw, or still remembers after its own restart. The
-  server may then sign twice, and counts as one of the f faulty.
+- An old disk, when none of the answering peers saw any of the lost votes, or still remembers one after its own restart. The
+  server may then sign twice in view M or later, and counts as one of the f faulty.
 - Two copies of one server running at once. That is a faulty server.
 - A silent server counts as down. With 3 dead, a fourth that loses its disk stops the chain until one of the 3 returns.
 - Once the gate opens, a server that is still behind may cast the first of a round's two votes, which claims nothing about
@@ -49,6 +51,13 @@ queries a second to the other servers, 50 ms away, was 82 ms before and 139 ms m
 **What it costs.** One damaged page means fetching the whole state; mending the page alone is not built. A server that has
 taken a snapshot no longer has the blocks before it, though it has every row, version, receipt and header.
 
-**When.** If the state is missing, fails its checks, or does not match the log; or if the server is over 256 blocks behind and
+**When.** If the state or the log is missing, or the state fails its checks, or does not match the log; or if the server is over 256 blocks behind and
 no peer supplies the next block for 30 s. Distance alone is not the test: a large snapshot takes long enough to leave a
 server far behind again, for ever.
+
+**Not covered** (reasoned, not tried).
+
+- A snapshot needs a new block. So if f servers are dead, one that needs a snapshot stops the chain until one of them returns.
+  That includes a server that is merely behind its peers' trimmed logs.
+- A damaged log stops the server. Deleting `data/log` mends it.
+- A lying peer can slow a snapshot with valid but tiny pieces.

@@ -27,7 +27,7 @@ pub enum Error {
     NotEmpty(PathBuf),
     #[error("a server is already running in {}; stop it first (its process id is in the file `pid`)", .0.display())]
     AlreadyRunning(PathBuf),
-    #[error("this server's state is lost or damaged, and its network.json lists no peer to fetch another from")]
+    #[error("this server's data is lost or damaged, and its network.json lists no peer to fetch a state from")]
     NoPeers,
     #[error("no peer has supplied the block after {0}, which they may have trimmed")]
     FarBehind(Height),

@@ -190,9 +190,9 @@ fn a_bad_file_is_named_with_its_fault() {
 }
 
 #[test]
-fn a_lone_server_that_has_lost_its_state_says_so_every_time() {
-    let fixture = Fixture::new();
-    for part in ["data/state", "data"] {
+fn a_lone_server_that_has_lost_data_says_so_every_time() {
+    for part in ["data/log", "data/state", "data"] {
+        let fixture = Fixture::new();
         fs::remove_dir_all(fixture.server().join(part)).unwrap();
         for _ in 0..2 {
             let failure = fixture.failure();

@@ -89,6 +89,17 @@ fn from_an_old_disk() {
 }
 
 #[test]
+fn from_a_lost_log() {
+    let mut site = site();
+    write_some(&site, 1);
+    site.kill([0]);
+    fs::remove_dir_all(site.path(DATA).join("log")).unwrap();
+    write_some(&site, 2);
+    site.serve(0);
+    assert_server_0_is_whole_and_votes(&site);
+}
+
+#[test]
 fn from_damaged_pages() {
     let mut site = site();
     write_some(&site, 1);

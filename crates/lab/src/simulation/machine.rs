@@ -3,7 +3,7 @@
 use commonware_runtime::{Handle, Spawner, Supervisor};
 use futures_util::{FutureExt, future};
 use rand::RngExt;
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 use troth_model::Timestamp;
 use troth_server::{Error, Limits, Links, Server, Service, Timing};
 
@@ -132,9 +132,9 @@ impl Simulation {
         self.watch().discount(server);
     }
 
-    /// Takes a stopped server's blocks and votes, and leaves its state.
-    pub fn lose_log(&mut self, server: usize) {
+    /// The same for its blocks and votes alone.
+    pub fn replace_log(&mut self, server: usize, disk: Disk) {
         let state = self.machines[server].disk.state.clone();
-        self.replace_disk(server, Disk { state, log: Arc::default() });
+        self.replace_disk(server, Disk { state, ..disk });
     }
 }

@@ -74,6 +74,25 @@ fn with_its_gate_held_open_it_would() {
 }
 
 #[test]
+fn a_log_older_than_the_state_calls_for_a_snapshot() {
+    Simulation::run(25, 4, async |simulation| {
+        commit(simulation, 3, 1).await;
+        let old = simulation.backup(3);
+        let forgotten = commit(simulation, 3, 2).await;
+        simulation.wait(5 * SECOND).await;
+        simulation.kill(3).await;
+        simulation.replace_log(3, old);
+        simulation.start(3).await;
+        assert!(matches!(simulation.failure(3).await, Error::Mismatched(_)));
+
+        simulation.take_snapshot(3, 0);
+        simulation.start(3).await;
+        assert_kept(simulation, 3..4, &[forgotten]).await;
+        assert_eq!(simulation.misdeeds(), []);
+    });
+}
+
+#[test]
 fn a_server_that_has_never_voted_is_not_silenced() {
     Simulation::run_unstarted(23, 4, async |simulation| {
         for server in 0..3 {

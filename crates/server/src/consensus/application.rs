@@ -23,6 +23,8 @@ const RETRY: Duration = Duration::from_millis(50);
 pub struct Application {
     pub executor: Mailbox,
     pub block_interval: Duration,
+    /// Up to this view it may have proposed a block already, and forgotten.
+    pub silent_through: u64,
 }
 
 impl<R: Runtime> commonware_consensus::Application<R> for Application {
@@ -37,6 +39,9 @@ impl<R: Runtime> commonware_consensus::Application<R> for Application {
         ancestry: impl Ancestry<Block>,
         (): (),
     ) -> Option<Digested<Block>> {
+        if slot.round.view().get() <= self.silent_through {
+            return None;
+        }
         let parent_time = ancestry.peek()?.inner().header().time;
         // Never more than one interval, or a leader who dates its block ahead could make the next one time out.
         let wait = parent_time.after(self.block_interval).since(now(&runtime)).min(self.block_interval);

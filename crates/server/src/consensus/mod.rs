@@ -43,6 +43,7 @@ use witness::Witness;
 
 pub type Scheme = gate::Gated;
 
+const JOURNAL: &str = "votes-epoch-0";
 const MAILBOX_SIZE: NonZeroUsize = NZUsize!(1024);
 const SMALL_BUFFER_BYTES: NonZeroUsize = NZUsize!(64 << 10);
 const LARGE_BUFFER_BYTES: NonZeroUsize = NZUsize!(1 << 20);
@@ -51,6 +52,7 @@ const FETCH_RETRY: Duration = Duration::from_millis(100);
 const VIEWS_KEPT: ViewDelta = ViewDelta::new(16);
 
 /// One server's seat in one committee: all that the engine's parts are told.
+#[derive(Clone)]
 pub struct Seat {
     pub number: u16,
     key: PeerKey,
@@ -111,20 +113,42 @@ impl Seat {
         [votes, certificates, missing, inquiries]: [(impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>);
             4],
     ) -> Result<[Handle<()>; 2], Error> {
-        let (timing, witness) = (self.timing, Witness::default());
-        let application = Application { executor, block_interval: millis(timing.block_interval_ms) };
+        let witness = Witness::default();
+        witness.read_journal(runtime, &self.partition(JOURNAL), &self.scheme, self.pages.clone()).await?;
+        let snapshot_view = self.anchor.as_ref().map_or(0, |anchor| anchor.view().get());
+        let rejoin = Rejoin { scheme: self.scheme.clone(), witness: witness.clone(), faults: self.faults, snapshot_view };
+
+        let ((decide, decision), seat, log) = (oneshot::channel(), self.clone(), log.clone());
+        let voting = runtime.child("voting").spawn(async move |runtime| {
+            let Ok(silent_through) = decision.await else { return };
+            let application = Application { executor, block_interval: millis(seat.timing.block_interval_ms), silent_through };
+            let _ = seat.start_engine(&runtime, &log, application, witness, blocker, [votes, certificates, missing]).await;
+        });
+        Ok([voting, runtime.child("rejoin").spawn(|runtime| rejoin.run(runtime, inquiries, decide))])
+    }
+
+    fn start_engine<R: Runtime>(
+        &self,
+        runtime: &R,
+        log: &Log,
+        application: Application,
+        witness: Witness,
+        blocker: impl Blocker<PublicKey = PeerKey>,
+        [votes, certificates, missing]: [(impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>); 3],
+    ) -> Handle<()> {
+        let (timing, scheme) = (self.timing, self.scheme.clone().open_above(application.silent_through));
         // Deferred executes a block while its first votes gather, and withholds the final vote until that is done.
         let deferred = Deferred::new(runtime.child("application"), application, log.mailbox(), self.epochs.clone());
         let config = simplex::Config {
-            scheme: self.scheme.clone(),
+            scheme,
             elector: RoundRobin::<Blake3>::default(),
             blocker,
             automaton: deferred.clone(),
             relay: deferred.clone(),
-            reporter: Reporters::from((deferred, witness.clone())),
+            reporter: Reporters::from((deferred, witness)),
             track_historical_votes: false,
             strategy: Sequential,
-            partition: self.partition("votes-epoch-0"),
+            partition: self.partition(JOURNAL),
             mailbox_size: MAILBOX_SIZE,
             epoch: Epoch::zero(),
             floor: self
@@ -146,19 +170,10 @@ impl Seat {
             fetch_retry_delay: FETCH_RETRY,
             forward: simplex::ForwardPolicy::Disabled,
         };
-        witness.read_journal(runtime, &config.partition, &self.scheme, self.pages.clone()).await?;
-        let snapshot_view = self.anchor.as_ref().map_or(0, |anchor| anchor.view().get());
-        let rejoin = Rejoin { scheme: self.scheme.clone(), witness, faults: self.faults, snapshot_view };
-        let (decide, decision) = oneshot::channel();
-        let voting = runtime.child("voting").spawn(async move |runtime| {
-            let Ok(silent_through) = decision.await else { return };
-            let config = simplex::Config { scheme: config.scheme.open_above(silent_through), ..config };
-            let _ = simplex::Engine::new(runtime.child("simplex"), config).start(votes, certificates, missing).await;
-        });
-        Ok([voting, runtime.child("rejoin").spawn(|runtime| rejoin.run(runtime, inquiries, decide))])
+        simplex::Engine::new(runtime.child("simplex"), config).start(votes, certificates, missing)
     }
 
-    /// Names a set of the engine's files. In a simulation all servers share one disk.
+    /// Names a set of the engine's files.
     fn partition(&self, name: &str) -> String {
         format!("server-{}-{name}", self.number)
     }

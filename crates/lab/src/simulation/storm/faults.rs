@@ -136,10 +136,10 @@ impl Storm<'_> {
         match fault {
             Fault::RollBack => self.roll_back(server),
             Fault::Wipe => self.simulation.replace_disk(server, Disk::default()),
-            Fault::LoseLog => self.simulation.lose_log(server),
+            Fault::LoseLog => self.simulation.replace_log(server, Disk::default()),
             _ => self.simulation.machines[server].disk.state = Arc::default(),
         }
-        self.servers[server].needs_snapshot |= matches!(fault, Fault::Wipe | Fault::LoseState);
+        self.servers[server].needs_snapshot |= !matches!(fault, Fault::RollBack);
         self.servers[server].forgetful_since = Some(last_vote);
         if self.simulation.runtime.random_bool(0.8) {
             self.start(server).await;

@@ -24,7 +24,7 @@ use troth_database::{Genesis, GenesisError};
 use troth_model::{Catalogue, Header, Moment, Network, Timestamp, wire};
 use troth_trie::DiskStore;
 
-use super::folder::{SNAPSHOT, STATE, cannot};
+use super::folder::{LOG, SNAPSHOT, STATE, cannot};
 use crate::Error;
 use part::Part;
 
@@ -42,8 +42,9 @@ struct Plan {
     rows: u64,
 }
 
+/// Without its log, a server that had saved nothing yet would take itself for one that has never voted.
 pub fn is_needed(dir: &Path) -> bool {
-    dir.join(SNAPSHOT).exists() || !dir.join(STATE).exists()
+    dir.join(SNAPSHOT).exists() || !dir.join(STATE).exists() || !dir.join(LOG).exists()
 }
 
 /// Has the next start fetch a snapshot. The old state stays until the new one is whole.
