@@ -16,6 +16,7 @@ good when all 12 restarted.
 This differs from the trial, mostly for reasons that [the simulation](simulation.md) found.
 
 - **The gate is settled before the engine starts.** Opening it later made the engine send a vote that it had not journalled.
+- **The decision is saved.** After the next restart, the peers may have forgotten the vote that was its ground.
 - **A round's second vote is newer than its first.** A disk can be from between the two.
 - **A journal with no vote is not proof of a loss.** The server may never have voted, or the engine may have pruned its votes.
 - **It waits for min(2f + 1, n - 1 - f) peers:** 7 of 11, but 2 of 3 with four servers. Waiting for all 3 would let one dead

@@ -45,6 +45,12 @@ fn misdeeds_after(loss: Loss, meanwhile: Meddling) -> Vec<Misdeed> {
         simulation.meddle(Some(meanwhile));
         simulation.start(3).await;
         simulation.wait(5 * SECOND).await;
+        // A restart makes the others forget every vote that is not in a certificate.
+        simulation.crash(&[0, 1, 2, 3], 0.0).await;
+        for server in 0..4 {
+            simulation.start(server).await;
+        }
+        simulation.wait(5 * SECOND).await;
         assert!(matches!(simulation.receipt(3, before.id), Err(Refusal::CatchingUp)));
 
         simulation.meddle(None);

@@ -116,13 +116,21 @@ impl Seat {
         let witness = Witness::default();
         witness.read_journal(runtime, &self.partition(JOURNAL), &self.scheme, self.pages.clone()).await?;
         let snapshot_view = self.anchor.as_ref().map_or(0, |anchor| anchor.view().get());
-        let rejoin = Rejoin { scheme: self.scheme.clone(), witness: witness.clone(), faults: self.faults, snapshot_view };
+        let rejoin =
+            Rejoin { scheme: self.scheme.clone(), witness: witness.clone(), faults: self.faults, snapshot_view };
 
         let ((decide, decision), seat, log) = (oneshot::channel(), self.clone(), log.clone());
         let voting = runtime.child("voting").spawn(async move |runtime| {
-            let Ok(silent_through) = decision.await else { return };
-            let application = Application { executor, block_interval: millis(seat.timing.block_interval_ms), silent_through };
-            let _ = seat.start_engine(&runtime, &log, application, witness, blocker, [votes, certificates, missing]).await;
+            let Ok(decided) = decision.await else { return };
+            let silent_through =
+                match rejoin::keep_decision(runtime.child("gate"), seat.partition("gate"), decided).await {
+                    Ok(silent_through) => silent_through,
+                    Err(cause) => return tracing::error!("the rounds to sit out cannot be saved: {cause}"),
+                };
+            let application =
+                Application { executor, block_interval: millis(seat.timing.block_interval_ms), silent_through };
+            let _ =
+                seat.start_engine(&runtime, &log, application, witness, blocker, [votes, certificates, missing]).await;
         });
         Ok([voting, runtime.child("rejoin").spawn(|runtime| rejoin.run(runtime, inquiries, decide))])
     }

@@ -15,7 +15,8 @@ use commonware_cryptography::{
 };
 use commonware_p2p::{Receiver, Recipients, Sender};
 use commonware_parallel::Sequential;
-use commonware_utils::{Participant, ordered::Quorum};
+use commonware_storage::metadata::{self, Metadata};
+use commonware_utils::{Participant, ordered::Quorum, sequence::U64};
 use std::{collections::BTreeSet, time::Duration};
 use tokio::sync::oneshot;
 
@@ -106,6 +107,18 @@ impl Rejoin {
         tracing::info!(?own, silent_through, "this server may have forgotten votes, so it sits some out");
         silent_through
     }
+}
+
+/// Makes a decision outlast restarts, after which the peers may no longer remember its grounds. Returns the strictest yet.
+pub async fn keep_decision(
+    runtime: impl Runtime,
+    partition: String,
+    silent_through: u64,
+) -> Result<u64, metadata::Error> {
+    let (kept, key) = (Metadata::init(runtime, metadata::Config { partition, codec_config: () }).await?, U64::new(0));
+    let silent_through = silent_through.max(kept.get(&key).copied().unwrap_or(0));
+    kept.put_sync(key, silent_through).await?;
+    Ok(silent_through)
 }
 
 impl Inquiry {
