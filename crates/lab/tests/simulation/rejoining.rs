@@ -80,6 +80,31 @@ fn with_its_gate_held_open_it_would() {
 }
 
 #[test]
+fn a_server_stays_silent_after_a_restart_has_made_its_peers_forget_why() {
+    Simulation::run(26, 12, async |simulation| {
+        let before = commit(simulation, 0, 1).await;
+        simulation.crash(&[8, 9, 10, 11], 0.0).await;
+        simulation.wait(SECOND / 2).await;
+        // It will give the round up. No certificate holds that vote, so no peer's journal does.
+        let old = simulation.backup(0);
+        simulation.wait(3 * SECOND).await;
+        simulation.kill(0).await;
+        simulation.replace_disk(0, old);
+        simulation.start(0).await;
+        simulation.wait(SECOND).await;
+
+        simulation.crash(&Vec::from_iter(0..8), 0.0).await;
+        for server in 0..9 {
+            simulation.start(server).await;
+        }
+        simulation.wait(20 * SECOND).await;
+        assert!(matches!(simulation.receipt(1, before.id), Err(Refusal::CatchingUp)), "server 0 made up the quorum");
+        simulation.start(9).await;
+        assert_kept(simulation, 0..10, &[before]).await;
+    });
+}
+
+#[test]
 fn a_log_older_than_the_state_calls_for_a_snapshot() {
     Simulation::run(25, 4, async |simulation| {
         commit(simulation, 3, 1).await;

@@ -24,8 +24,10 @@ fn replay_from_their_seeds() {
 }
 
 fn weather(servers: usize, seeds_in_ci: u64) {
-    let log = tracing_subscriber::fmt().with_env_filter(EnvFilter::from_default_env()).without_time();
-    let _ = log.with_test_writer().try_init(); // Another test may have.
+    if let Ok(filter) = EnvFilter::try_from_default_env() {
+        // Another test may have done this already.
+        let _ = tracing_subscriber::fmt().with_env_filter(filter).without_time().with_test_writer().try_init();
+    }
     let (first, count) = (setting("TROTH_SEED", 0), setting("TROTH_SEEDS", seeds_in_ci));
     let seeds = Mutex::new(first..first + count);
     let run = |seed| {
