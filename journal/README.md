@@ -13,6 +13,7 @@ numbers, what failed, and the limits of what was measured.
 | [quorum.md](quorum.md) | 9 of 12 servers sign, because 7 is unsafe |
 | [signatures.md](signatures.md) | Ed25519 by the ZIP-215 rules, and BLAKE3 |
 | [rejoining.md](rejoining.md) | A snapshot is a query, and a gate keeps a server with an old disk from voting twice |
+| [simulation.md](simulation.md) | The real server in storms of faults and traitors, from a seed, and the bugs that they found |
 | [store.md](store.md) | fjall, with snapshots opened only between commits |
 | [sql.md](sql.md) | A small grammar, totals as weighted rows, and order in bounded memory |
 | [client.md](client.md) | One server at a time and another when it is late; a floor on disk; answers shown whole or not at all |
