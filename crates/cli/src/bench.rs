@@ -27,8 +27,8 @@ use troth_server::Addresses;
 #[command(after_help = "A local run keeps its data under TMPDIR, and removes it.\n\
     The exit code is 1 if an answer was wrong, a rule was broken or the run could not be made. Failed requests are only counted.")]
 pub struct Args {
-    /// Entries at the founding. Openhand writes 8,300,000 a month
-    #[arg(long, value_name = "N", default_value_t = 1_000_000, value_parser = value_parser!(u64).range(4_000..=10_000_000_000))]
+    /// Entries at the founding, raised to 4,000 if fewer: two for each fund. Openhand writes 8,300,000 a month
+    #[arg(long, value_name = "N", default_value_t = 1_000_000, value_parser = value_parser!(u64).range(..=10_000_000_000))]
     rows: u64,
     /// Servers to start on this machine
     #[arg(long, value_name = "N", default_value_t = 12, conflicts_with_all = ["found", "network"])]

@@ -79,7 +79,13 @@ fn main() -> ExitCode {
         if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
             return BROKEN_PIPE.into();
         }
-        show::complain("error", &format!("{error:#}"));
+        show::complain("error", &with_causes(&error));
         ExitCode::FAILURE
     })
+}
+
+/// Some errors already tell their cause, which is then not told again.
+fn with_causes(error: &anyhow::Error) -> String {
+    let causes = error.chain().skip(1).map(ToString::to_string);
+    causes.fold(error.to_string(), |told, cause| if told.contains(&cause) { told } else { format!("{told}: {cause}") })
 }

@@ -43,6 +43,11 @@ fn an_insert_fills_in_defaults() {
 }
 
 #[test]
+fn a_byte_order_mark_is_passed_over() {
+    assert_eq!(command("\u{feff}DELETE FROM funds"), command("DELETE FROM funds"));
+}
+
+#[test]
 fn an_update_is_worked_out_by_servers() {
     let (budget, id) = (column("funds", "budget"), column("funds", "id"));
     let less = Expression::Arithmetic(

@@ -41,6 +41,14 @@ fn a_bad_csv_file_founds_nothing() {
 }
 
 #[test]
+fn a_cause_is_told_once() {
+    let site = Site::new();
+    site.write("funds.csv", "id,charity\n1,1\n1,1\n");
+    let output = site.run(&["cluster", "init", "net", "--server", "a:1", "--load", "funds=funds.csv"]);
+    assert_eq!(output.stderr.matches("another row has id = 1").count(), 1, "{}", output.stderr);
+}
+
+#[test]
 fn a_bad_schema_or_size_founds_nothing() {
     let site = Site::new();
     site.write("schema.sql", "CREATE TABLE t (\n  id FLOAT PRIMARY KEY\n);");

@@ -37,6 +37,15 @@ fn a_short_run_reports_right_answers_of_every_class_and_cleans_up() {
     assert_eq!(report["classes"].as_array().unwrap().len(), 6);
 }
 
+#[test]
+fn too_few_rows_are_raised_to_two_for_each_fund() {
+    let mut run =
+        Run::start("bench --rows 1000 --servers 1 --queries-per-s 50 --warm-up 0 --seconds 1 --seed 1 --format json");
+    let line = read_until("{", &mut run.process.stdout).unwrap_or_else(|_| panic!("{}", run.complaint()));
+    assert!(run.wait().success(), "{line}");
+    assert!(line.contains(r#""rows":4000"#), "{line}");
+}
+
 /// The report of a short run on four servers, which must end well.
 fn report(options: &str) -> Value {
     let usual = "--rows 20000 --servers 4 --queries-per-s 20 --warm-up 0 --seconds 4 --seed 1 --format json";

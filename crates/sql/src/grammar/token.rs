@@ -94,9 +94,14 @@ fn quoted<'t>(quote: char) -> impl Parser<Letters<'t>, (), EmptyError> {
     repeat(1.., (quote, take_till(0.., quote), quote))
 }
 
+/// Some editors begin every file with a byte order mark.
+fn is_space(letter: char) -> bool {
+    letter.is_whitespace() || letter == '\u{feff}'
+}
+
 fn skip_space(letters: &mut Letters) -> Checked<()> {
     loop {
-        let space = alt((take_while(1.., char::is_whitespace).void(), ("--", take_till(0.., '\n')).void()));
+        let space = alt((take_while(1.., is_space).void(), ("--", take_till(0.., '\n')).void()));
         let skipped: Matched<_> = opt(space).parse_next(letters);
         if letters.starts_with("/*") {
             skip_block_comment(letters)?;
