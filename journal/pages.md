@@ -37,6 +37,10 @@ order, so each level now streams into fjall's sorted files directly: 194 bytes a
 light. All of it fell into one page of megabytes, too large for the cache, so a 500-row INSERT decoded it 500 times and ran for
 5 s. A level now also rises with every 40 nodes of height.
 
+**Checking every first row against the foreign key and the solvency rule.** That added half to the load's CPU. Rows that agree
+in the columns of such rules are now checked once: 8M rows took 57 s of CPU in place of 89, and 499,000 rows a second in place of
+365,000 (one run each, on 8 cores of a busy machine).
+
 **Two fjall workers.** The first worker hands compactions to the others, and spins while none is free: 5 to 8% of all
 samples in a profile. There are now four.
 

@@ -16,6 +16,7 @@ use crate::{
 use rayon::prelude::*;
 use sorter::{Rows, Sorter};
 use std::{
+    collections::{BTreeSet, HashSet},
     io, iter,
     path::{Path, PathBuf},
     sync::{
@@ -192,9 +193,9 @@ impl Genesis {
 
     fn check_between_rows(&self, state: &State) -> Result<(), GenesisError> {
         for (id, table) in (0..).map(TableId).zip(state.catalogue().tables()) {
-            if !table.rules.iter().any(|rule| {
-                matches!(rule.kind, RuleKind::Unique(_) | RuleKind::References { .. } | RuleKind::Balance(_))
-            }) {
+            let lists: Vec<_> = table.rules.iter().filter_map(|rule| columns_between_rows(&rule.kind)).collect();
+            let columns = BTreeSet::from_iter(lists.concat());
+            if lists.is_empty() {
                 continue;
             }
             let check = |tables: &mut Tables, bytes: &Arc<[u8]>| {
@@ -203,11 +204,25 @@ impl Genesis {
                 tables.balances.note(id, table, &row, 0);
                 rules::fits_among_others(tables, id, &row).and_then(|()| tables.end())
             };
+            // Rows that agree in those columns pass or fail together, and millions may share a few parents.
+            let essence = |bytes: &[u8]| {
+                let row = row::decode(table, bytes).unwrap_or_default();
+                row::encode(&columns.iter().map(|&column| row::cell(&row, column)).collect::<Cells>())
+            };
+            let mut checked = HashSet::new();
             self.for_each_chunk(self.schema.primary(id), |chunk| {
-                let rows = chunk.par_iter().with_min_len(8192).filter_map(|(_, row)| row.as_ref());
-                rows.try_for_each_init(|| Tables::new(state), check).map_err(|failure| match failure {
-                    Failure::Rejected(reason) | Failure::Aborted(reason) => GenesisError::Rule(reason),
-                    Failure::Store(error) => error.into(),
+                if checked.iter().map(|one: &Vec<u8>| one.len() + HELD_BYTES_A_ROW).sum::<usize>() > CHUNK_BYTES {
+                    checked.clear();
+                }
+                let rows: Vec<_> =
+                    chunk.into_par_iter().filter_map(|(_, row)| row).map(|row| (essence(&row), row)).collect();
+                let rows: Vec<_> =
+                    rows.into_iter().filter_map(|(essence, row)| checked.insert(essence).then_some(row)).collect();
+                rows.par_iter().with_min_len(256).try_for_each_init(|| Tables::new(state), check).map_err(|failure| {
+                    match failure {
+                        Failure::Rejected(reason) | Failure::Aborted(reason) => GenesisError::Rule(reason),
+                        Failure::Store(error) => error.into(),
+                    }
                 })
             })?;
         }
@@ -232,5 +247,14 @@ impl Genesis {
             scope.spawn(move || chunks.map(|chunk| sender.send(chunk)).take_while(Result::is_ok).count());
             receiver.into_iter().try_for_each(|chunk| use_chunk(chunk?))
         })
+    }
+}
+
+/// The columns by which a rule compares a row with others, if it does.
+fn columns_between_rows(rule: &RuleKind) -> Option<&[ColumnId]> {
+    match rule {
+        RuleKind::Unique(columns) | RuleKind::References { columns, .. } => Some(columns),
+        RuleKind::Balance(balance) => Some(&balance.group_by),
+        RuleKind::System | RuleKind::OwnedBy(_) | RuleKind::Check(_) => None,
     }
 }
