@@ -55,6 +55,10 @@ runtime syncs the disk as it starts. And a rate limiter on the true clock made a
 | 4 | 2,000 | 0 | 75,770 | 95,867 | 11,443 (3,651) | 2,799 | under 10 s | 18 min |
 | 12 | 200 | 0 | 7,613 | 10,725 | 919 (310) | 460 | under 5 s | 8 min |
 
+Another 200 seeds with 12 servers passed. Of another 2,000 with 4, **seed 3906 fails**. A rollback loses one vote to give a round
+up, which is in no certificate; every peer restarts and forgets it; and the server then votes to finalise that round. This is
+[the case that the gate does not cover](rejoining.md). To cover it, servers would have to journal each other's votes.
+
 The checks can fail. Each of these bugs was planted once, with 4 servers:
 
 | Planted | Seeds that failed |
@@ -68,7 +72,8 @@ The checks can fail. Each of these bugs was planted once, with 4 servers:
 ## Not covered
 
 - In 55 of 914 rollbacks, too few peers held a certificate with a lost vote. [The gate promises nothing](rejoining.md) then, so
-  that server's earlier votes were not held against it. All other checks stayed.
+  that server's earlier votes were not held against it. All other checks stayed. The loss of only a vote to give up
+  the same round is not excused in this way.
 - The host is imitated, not run: HTTP, the store on disk, the download of a snapshot, and the decision to fetch one.
 - Execution takes no simulated time, and blocks hold a few rows.
 - Traitors do not collude beyond sharing their two sides, and send no malformed bytes.
