@@ -65,8 +65,8 @@ in its warm-up. ∞ means that failures reach that percentile.
 
 **What was the limit?** The cores that servers and load shared. From 35,000 up, the two together used 26 to 27 of the 32,
 the servers 61% to 72% of that, and the load itself began requests 240 to 390 ms late at p99. In every run with failures,
-the first was the load's own: at these commits it fails a request at once if 8,192 of its kind are waiting. Later commits
-allow more, so counts of failures do not compare. These runs cannot say what 12 servers of 4 cores each would carry.
+the first was the load's own: it fails a request at once if 8,192 of its kind are waiting.
+These runs cannot say what 12 servers of 4 cores each would carry.
 
 ## One database
 Commit `8d20f81`, 8M rows. A block is 5,000 one-row transactions; times are the median of 20 blocks, and the worst.
@@ -82,3 +82,48 @@ Commit `8d20f81`, 8M rows. A block is 5,000 one-row transactions; times are the 
 
 **A block misses its target** of 150 ms on 4 cores, executed, hashed and stored. The bulk load meets its target of 500,000
 rows a second on 8. Bytes, disk and memory are in [reply-sizes.md](reply-sizes.md).
+
+## Since the baselines
+Commit `12d8ae9` and baseline 2 took turns on one machine, with `--work baseline-2 --seconds 12`, so CPU compares only within
+this section. A fifth of the later commit's queries carry a nonce and wait for a [time reading](current.md). Nothing
+failed, no sampled answer was wrong or undecided, and no server stopped.
+
+| Offered | Commit | Seed | Query wait | p99 with no nonce; with one | Write wait | CPU | Memory |
+|--:|---|---|---|---|---|---|--:|
+| 2,000 | baseline 2 | 2378820405 | 0.8 / 5.1 / 21 | | 173 / 308 / 342 | 36 + 10 | 425 |
+| | | 3141635965 | 0.9 / 2.8 / 9 | | 171 / 303 / 347 | 32 + 11 | 430 |
+| | | 925045405 | 1.0 / 3.5 / 11 | | 175 / 307 / 325 | 35 + 12 | 427 |
+| | `12d8ae9` | 1764594615 | 1.1 / 12.1 / 20 | 3.2; 13.3 | 169 / 300 / 326 | 34 + 13 | 297 |
+| | | 309662491 § | 1.1 / 12.2 / 20 | 3.3; 13.5 | 167 / 303 / 342 | 35 + 13 | 292 |
+| | | 3852867583 | 1.0 / 11.9 / 16 | 3.0; 13.1 | 164 / 296 / 322 | 31 + 12 | 293 |
+| 15,000 | baseline 2 | 3981538573 | 1.4 / 127 / 296 | | 266 / 651 / 800 | 142 + 64 | 1,051 |
+| | | 2912830751 | 1.3 / 29 / 114 | | 244 / 583 / 740 | 121 + 63 | 1,029 |
+| | | 4077022361 | 1.3 / 36 / 230 | | 240 / 655 / 832 | 119 + 62 | 1,041 |
+| | `12d8ae9` | 278858747 | 1.6 / 47 / 212 | 45; 57 | 256 / 624 / 780 | 132 + 81 | 807 |
+| | | 321886449 § | 4.0 / 78 / 210 | 74; 90 | 286 / 779 / 1,003 | 137 + 85 | 792 |
+| | | 318976014 | 1.4 / 22 / 212 | 19; 27 | 239 / 677 / 862 | 119 + 72 | 805 |
+
+§ The virtual machine's cores waited for their host ten times as long as in any other of these rounds.
+
+- **Worse:** the query p99 at light load, 12 ms against 3.5. Queries with no nonce are as quick as before.
+- **Worse:** the load's CPU, which includes the phones' checks, by 19% at light load and 29% at heavy (medians; not profiled).
+  At heavy load, 20 to 85 answers in 180,000 came only after some server had failed or refused. The baseline counted none.
+- **Better:** memory, by 31% and 23%.
+- The servers' CPU, the heavy query p99 and the heavy write waits have overlapping ranges. Three runs cannot tell them apart.
+
+### Towards the peak
+Commit `795ddfa`, the default work (`openhand`, which adds the rule that no fund pays out more than it received), 2M rows, 12 s.
+**No run was free of failures.** 25,000 queries a second were carried in the measured seconds of two runs out of three.
+
+| Offered | Seed | Verified queries; rows | Failed queries; writes | Failed in warm-up | Query wait | Write wait | Late p99 | CPU | Memory |
+|--:|---|---|---|--:|---|---|--:|---|--:|
+| 25,000 | 1812369342 | 22,626; 2,486 | 24,095; 0 | 0 | 30 / ∞ | 431 / 1,306 / 1,792 | 278 | 199 + 114 | 915 |
+| 25,000 | 4071515975 | 24,950; 2,504 | 0 | 1,766 | 6.1 / 140 / 471 | 346 / 1,000 / 1,296 | 31 | 177 + 116 | 892 |
+| 25,000 | 751610294 | 24,933; 2,513 | 0 | 14,606 | 20 / 246 / 896 | 409 / 1,191 / 1,453 | 35 | 176 + 118 | 906 |
+| 35,000 | 2966616954 | 23,076; 3,390 | 145,094; 0 | 28,667 | 310 / ∞ | 816 / 1,435 / 1,728 | 212 | 203 + 119 | 1,024 |
+| 35,000 | 174530234 | 24,119; 3,538 | 134,586; 0 | 35,208 | 297 / ∞ | 791 / 1,791 / 2,138 | 213 | 202 + 125 | 1,016 |
+| 35,000 | 927994739 | 25,746; 3,457 | 111,745; 0 | 27,225 | 260 / ∞ | 712 / 1,251 / 1,623 | 204 | 199 + 124 | 1,042 |
+| 50,000 | 3535810939 | 22,979; 4,868 | 325,174; 1,782 | 123,216 | ∞ | 1,161 / ∞ | 202 | 214 + 122 | 1,122 |
+
+As before, servers and load together used 24 to 28 of the 32 cores, and the first failure was always the load's own limit.
+No sampled answer was wrong or undecided (479 to 994 were compared), and no server stopped.

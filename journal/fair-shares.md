@@ -56,9 +56,17 @@ a rule, 4.6% scan every entry, and the rest hold 5,000 rows or are oversized. Ab
 |---|---|---|---|
 | 5,000 | 344 / 914 ms | 682 / 1,199 ms | 1.3 times (1.5 with twice the flood) |
 | 500 | 192 / 335 ms | 454 / 784 ms | **2.3 times**, against a target of 2 |
-| 500, once each row that a scan opens cost 3 more | 199 / 354 ms | 245 / 389 ms | 1.1 times |
+| 500, once each row that a scan opens cost 3 more (busy machine) | 199 / 354 ms | 245 / 389 ms | 1.1 times |
+| 500, with that charge, at commit `795ddfa` | 185 / 325 ms | 302 / 462 ms | 1.4 times |
+| The same again | 181 / 310 ms | 294 / 427 ms | 1.4 times |
+| And again | 179 / 312 ms | 284 / 430 ms | 1.4 times |
 
-The last line is from a busy machine, so it is not strictly comparable with the others. The flood has not been tuned against that charge.
+The busy machine flattered the charge: on the quiet one p99 rises 1.4 times, which meets the target. In those three floods 5% got no
+reply, and the servers used 117 to 132 s of CPU, against 43 to 49 without. The flood has not been tuned against that charge.
+
+```sh
+troth bench --rows 500000 --queries-per-s 1000 --rows-per-s 500 --seconds 15 --flood    # and again without --flood
+```
 
 No honest write failed, no rule was broken, and 200 transactions that were sent 67,000 times applied once each.
 The flooder is owed as much work as the busiest honest member needs, and both leader and voters must do it. That is the delay.
