@@ -26,7 +26,7 @@ Steady clocks stop in sleep. The wall clock is used only to notice that: a readi
 apart, after five minutes, or on `resume`, which an app should call when it wakes.
 
 ## What a reading costs
-A server closes a batch every 10 ms, or at once if it was idle, and does this on a thread of its own. It asks only the 2f
+A server closes a batch every 10 ms, or at once if it has lately been idle, and does this on a thread of its own. It asks only the 2f
 peers after it, since those include f honest ones: 6 in place of 11. It asks the rest after 200 ms and gives up after 2 s.
 Asking only the f fastest would halve the cost again, but would let one faulty peer delay every reading.
 
@@ -95,3 +95,9 @@ named forgeries that need a phone.
   sees a single history. People can compare `troth header`.
 - With fewer than f + 1 servers up, a phone with no reading gets no answer, whatever age it would allow.
 - All of this assumes that honest servers' clocks are within 500 ms of each other. Nothing else that a phone believes does.
+
+## A regression, mended
+
+At light load the nonces set the p99 of all queries: 12 ms against the baseline's 3.5, because one that came just after another
+waited out the whole pause. Each beat with no nonce now saves up one batch that need not wait, so a busy server sends no more than
+before. With 12 servers and 2,000 queries a second on one machine, alternately: 11.6 and 11.8 ms before, 2.0 and 2.3 after.

@@ -21,6 +21,9 @@ pub use round::Wish;
 
 /// The pause after each batch. A lone nonce goes at once, and under load batches form by themselves.
 const BEAT: Duration = Duration::from_millis(10);
+/// A beat with no nonce saves one batch, up to this many, that need not wait for a pause to end. Without them, a nonce
+/// that came just after another would wait a whole beat on a server with nothing to do.
+const SPARE_BATCHES_MAX: u32 = 8;
 const BATCH_MAX: usize = 1 << TimeReading::PATH_MAX;
 /// How many nonces may wait for a batch.
 pub const WISHES_MAX: usize = 2 * BATCH_MAX;
@@ -40,6 +43,11 @@ impl TimeMessage {
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
         wire::decode(bytes, 128, "message about the time")
     }
+}
+
+enum Asked {
+    First,
+    Rest,
 }
 
 pub struct Timekeeper {
@@ -66,13 +74,13 @@ impl Timekeeper {
         mut wishes: mpsc::Receiver<Wish>,
         (mut to_peers, mut from_peers): (impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>),
     ) {
-        let mut pause = pin!(Fuse::terminated());
+        let (mut pause, mut spare_batches) = (pin!(Fuse::terminated()), 0);
         loop {
             let is_idle = pause.is_terminated();
             let first = tokio::select! {
                 biased;
                 () = &mut pause => None,
-                Some(wish) = wishes.recv(), if is_idle => Some(wish),
+                Some(wish) = wishes.recv(), if is_idle || spare_batches > 0 => Some(wish),
                 heard = from_peers.recv() => {
                     let Ok((peer, bytes)) = heard else { return };
                     if let Some(reply) = self.hear(&peer, bytes.as_ref(), now(&clock)) {
@@ -83,12 +91,17 @@ impl Timekeeper {
             };
             let batch =
                 Vec::from_iter(first.into_iter().chain(iter::from_fn(|| wishes.try_recv().ok())).take(BATCH_MAX));
-            if !batch.is_empty() {
+            if batch.is_empty() {
+                spare_batches = SPARE_BATCHES_MAX.min(spare_batches + 1);
+            } else {
                 let mut round = Round::new(batch, self.committee.faults() + 1);
                 round.add(self.stamp(round.root(), now(&clock)));
+                self.ask(&mut to_peers, &round, Asked::First);
                 self.rounds.push_back(round);
             }
-            if !self.rounds.is_empty() {
+            if !pause.is_terminated() {
+                spare_batches -= 1;
+            } else if !self.rounds.is_empty() {
                 self.beat(&mut to_peers);
                 pause.set(clock.sleep(BEAT).fuse());
             }
@@ -97,18 +110,21 @@ impl Timekeeper {
 
     fn beat(&mut self, to_peers: &mut impl Sender<PublicKey = PeerKey>) {
         self.rounds.retain(|round| round.is_open() && round.beats < BEATS_MAX);
+        self.rounds.iter_mut().for_each(|round| round.beats += 1);
+        for round in self.rounds.iter().filter(|round| round.beats == BEATS_UNTIL_LATE) {
+            self.ask(to_peers, round, Asked::Rest);
+        }
+    }
+
+    fn ask(&self, to_peers: &mut impl Sender<PublicKey = PeerKey>, round: &Round, asked: Asked) {
         // Any 2f peers include f honest ones, whose stamps make f + 1 with this server's own.
         let (servers, first) = (self.servers.len(), 2 * self.committee.faults());
-        let peers = || self.servers.iter().cycle().skip(usize::from(self.number) + 1).take(servers - 1).cloned();
-        for round in &mut self.rounds {
-            round.beats += 1;
-            let asked = match round.beats {
-                1 => peers().take(first).collect(),
-                BEATS_UNTIL_LATE => peers().skip(first).collect(),
-                _ => continue,
-            };
-            to_peers.send(Recipients::Some(asked), wire::encode(&TimeMessage::Ask { root: round.root() }), true);
-        }
+        let peers = self.servers.iter().cycle().skip(usize::from(self.number) + 1).take(servers - 1).cloned();
+        let asked = match asked {
+            Asked::First => peers.take(first).collect(),
+            Asked::Rest => peers.skip(first).collect(),
+        };
+        to_peers.send(Recipients::Some(asked), wire::encode(&TimeMessage::Ask { root: round.root() }), true);
     }
 
     /// Returns what to say in reply.
