@@ -26,6 +26,7 @@ numbers, what failed, and the limits of what was measured.
 | [isolation.md](isolation.md) | Hermitage, random transactions against SQLite, and a conflict check after 600,000 blocks |
 | [fair-shares.md](fair-shares.md) | What a unit of work takes; each member's share of the queue and the block; a flood |
 | [hot-fund.md](hot-fund.md) | One fund takes 80% of the writes: rules and guards against reading first |
+| [chaos.md](chaos.md) | An independent checker of the five promises, planted bugs, and faults on 12 machines |
 | [checks.md](checks.md) | What `./check` enforces, and how |
 | [attacks.md](attacks.md) | What an independent review, forgeries, fuzzing and mutation found; an answer that liars spoil is started over |
 | [benchmark.md](benchmark.md) | Open-loop load from a seed, with a sample of answers checked by plain loops |
