@@ -58,7 +58,8 @@ pub enum Step<T> {
 #[derive(Debug)]
 pub struct Call {
     pub server: usize,
-    pub path: &'static str,
+    /// What follows the server's URL.
+    pub target: String,
     pub body: Vec<u8>,
 }
 
@@ -158,8 +159,9 @@ impl<Q: Question> Errand<Q> {
             Expected::Held => client.limits.write_patience,
         };
         let unasked = client.choice.servers() - self.attempts.len();
+        let mark = if self.tempo.is_spare(now.steady) { "?spare" } else { "" };
         self.tempo.called(&mut client.choice, patience, unasked, now.steady);
-        Some(Call { server, path: Q::PATH, body: self.question.encode(request) })
+        Some(Call { server, target: [Q::PATH, mark].concat(), body: self.question.encode(request) })
     }
 
     fn accept(

@@ -1,7 +1,8 @@
 //! When an errand makes its next call.
 //!
 //! A call is *owed* when the last one failed, or has had its whole turn. Those calls are always made, so one honest
-//! server is enough. Any earlier call is *spare*: it may add to an overload, so the phone has a budget of them.
+//! server is enough. Any earlier call is *spare*: it may add to an overload, so the phone has a budget of them,
+//! and marks each. A server with a queue refuses those before any other.
 //! - One is made when a reply is late, or when a server says that it is busy.
 //! - One goes out together with the second call of a write, or of a phone that has no open connection. With 3 bad
 //!   servers of 12, one such phone in 22 draws two of them in a row, and cannot afford to wait for both.
@@ -82,9 +83,13 @@ impl Tempo {
         is_due
     }
 
+    pub fn is_spare(&self, now: Duration) -> bool {
+        now < self.owed_at
+    }
+
     /// A call was made, after which `unasked` servers have yet to be asked.
     pub fn called(&mut self, choice: &mut Choice, patience: Duration, unasked: usize, now: Duration) {
-        if now < self.owed_at {
+        if self.is_spare(now) {
             choice.spare_a_call(now);
         }
         // However short the timeout, the last server must get its turn after all the others stayed silent.

@@ -93,7 +93,7 @@ impl Servers {
     /// Adds to `heard` as the bytes of the reply arrive.
     pub(super) async fn call(&self, call: Call, heard: &AtomicUsize) -> Result<Delivery, Fault> {
         let server = &self.servers[call.server];
-        let request = Request::post([&server.url, call.path].concat()).body(call.body.into());
+        let request = Request::post(server.url.clone() + &call.target).body(call.body.into());
         server.exchange(request, Call::TIME_MAX, heard).await
     }
 }

@@ -157,14 +157,37 @@ fn servers_that_are_all_late_or_all_busy_get_few_spare_calls() {
         (0..4).map(|_| run(&mut client, query(), |_, _| (1400 * MS, stage.honest(1).1)).asked.len()).sum();
     assert_eq!(calls, 4 + 2);
 
-    let (mut client, mut calls_at) = (stage.client(SERVERS, 0), Vec::new());
-    run(&mut client, query(), |_, _| stage.honest(1)).result.unwrap();
-    run(&mut client, short_query(), |_, now| {
-        calls_at.push(now.steady);
-        failing(Fault::refusal(429, "busy"))
-    });
-    assert_eq!(calls_at[..4], [Duration::ZERO, 50 * MS, 100 * MS, 1600 * MS]);
-    assert!(calls_at.len() < 20, "{calls_at:?}");
+    let first_calls_ms = |client: &mut Client, query| {
+        let mut calls_ms = Vec::new();
+        run(client, query, |_, now| {
+            calls_ms.push(now.steady.as_millis());
+            failing(Fault::refusal(429, "busy"))
+        });
+        assert!(calls_ms.len() < 20, "{calls_ms:?}");
+        calls_ms[..4].to_vec()
+    };
+    let mut connected = stage.client(SERVERS, 0);
+    run(&mut connected, query(), |_, _| stage.honest(1)).result.unwrap();
+    assert_eq!(first_calls_ms(&mut connected, short_query()), [0, 50, 100, 1600]);
+    assert_eq!(first_calls_ms(&mut stage.client(SERVERS, 0), query()), [0, 50, 100, 1600]);
+    assert_eq!(first_calls_ms(&mut stage.client(SERVERS, 0), short_query()), [0, 50, 50, 1550]);
+}
+
+#[test]
+fn every_call_that_could_deepen_an_overload_is_marked_as_spare() {
+    let stage = Stage::new();
+    let marks = |response: Response| {
+        let mut marks = Vec::new();
+        run(&mut stage.client(SERVERS, 0), short_query(), |call, _| {
+            marks.push(call.target.ends_with("?spare"));
+            response.clone()
+        });
+        marks
+    };
+    assert_eq!(marks((1400 * MS, stage.honest(1).1)), [false, true, true]);
+    // The calls that are owed carry no mark, or a crowded honest server could never be reached.
+    assert_eq!(marks(failing(Fault::refusal(429, "busy")))[..4], [false, true, true, false]);
+    assert_eq!(marks(silent())[..4], [false, true, true, false]);
 }
 
 /// When a second server is asked, if the first sends `bytes` every 50 ms.

@@ -50,14 +50,15 @@ impl Proxy {
     pub fn routes(self) -> Router {
         Router::new()
             .fallback(async |State(proxy): State<Arc<Self>>, method, uri: Uri, body| {
-                proxy.respond(method, uri.path(), body).await
+                proxy.respond(method, &uri, body).await
             })
             .layer(DefaultBodyLimit::max(Submission::BYTES_MAX))
             .with_state(Arc::new(self))
     }
 
-    async fn respond(&self, method: Method, path: &str, body: Bytes) -> Relayed<Response> {
-        let truth = self.relay(method, path, body.clone());
+    async fn respond(&self, method: Method, uri: &Uri, body: Bytes) -> Relayed<Response> {
+        let path = uri.path();
+        let truth = self.relay(method, uri.path_and_query().map_or(path, |target| target.as_str()), body.clone());
         let (request, transaction) = match (path, Request::decode(&body), Submission::decode(&body)) {
             _ if Instant::now() < self.from => return Ok(truth.await?.into_response()),
             (QUERY, Ok(request), _) => (request, None),

@@ -2,6 +2,7 @@
 
 mod connections;
 mod problem;
+mod queue;
 
 use axum::{
     Json, Router,
