@@ -66,7 +66,9 @@ pub struct Call {
 #[derive(Debug)]
 struct Attempt {
     server: usize,
+    /// A spare call that was refused as busy is none: the server is still owed its turn.
     tries: u32,
+    is_spare: bool,
     /// This and all other times are by the steady clock.
     called_at: Duration,
     state: State,
@@ -149,8 +151,8 @@ impl<Q: Question> Errand<Q> {
         let (request, terms) = client.request(&self.question, now);
         let earlier = self.attempts.extract_if(.., |attempt| attempt.server == server).next();
         let (tries, fault) = earlier.map_or((0, None), |earlier| (earlier.tries, earlier.fault));
-        let (detour, state) = (terms.detour(), State::Called(terms));
-        self.attempts.push(Attempt { server, tries: tries + 1, called_at: now.steady, state, fault });
+        let (detour, state, is_spare) = (terms.detour(), State::Called(terms), self.tempo.is_spare(now.steady));
+        self.attempts.push(Attempt { server, tries: tries + 1, is_spare, called_at: now.steady, state, fault });
 
         let patience = match self.tempo.expected {
             Expected::Short | Expected::Long => {
@@ -158,8 +160,8 @@ impl<Q: Question> Errand<Q> {
             }
             Expected::Held => client.limits.write_patience,
         };
-        let unasked = client.choice.servers() - self.attempts.len();
-        let mark = if self.tempo.is_spare(now.steady) { "?spare" } else { "" };
+        let unasked = client.choice.servers() - self.attempts.iter().filter(|attempt| attempt.tries > 0).count();
+        let mark = if is_spare { "?spare" } else { "" };
         self.tempo.called(&mut client.choice, patience, unasked, now.steady);
         Some(Call { server, target: [Q::PATH, mark].concat(), body: self.question.encode(request) })
     }
@@ -225,6 +227,7 @@ impl<Q: Question> Errand<Q> {
             let pause = PAUSE.saturating_mul(2u32.saturating_pow(attempt.tries - 1)).min(PAUSE_MAX);
             attempt.state = if fault.may_pass() { State::Paused { until: now.steady + pause } } else { State::GivenUp };
         }
+        attempt.tries -= u32::from(attempt.is_spare && fault.is_busy());
         attempt.fault = Some(fault);
     }
 

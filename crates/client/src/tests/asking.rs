@@ -39,6 +39,21 @@ fn one_honest_server_is_enough_however_short_the_timeout() {
 }
 
 #[test]
+fn one_honest_server_is_enough_though_it_refuses_spare_calls() {
+    let stage = Stage::new();
+    for seed in 0..48 {
+        let limits = Limits { timeout: Duration::from_secs(5), ..Limits::default() };
+        let mut client = Client::new(stage.certifier().into(), SERVERS, limits, secret(seed));
+        let ran = run(&mut client, short_query(), |call, _| match (call.server, call.target.ends_with("?spare")) {
+            (0, true) => failing(Fault::refusal(429, "busy")),
+            (0, false) => stage.honest(2),
+            _ => silent(),
+        });
+        assert!(ran.result.is_ok(), "seed {seed}: {:?}", ran.asked);
+    }
+}
+
+#[test]
 fn a_slow_link_is_not_mistaken_for_a_dead_server() {
     let stage = Stage::new();
     let ran = run(&mut stage.client(SERVERS, 0), query(), |_, _| (Duration::from_secs(3), stage.honest(1).1));

@@ -4,6 +4,7 @@ use axum::{
     Router,
     body::{Body, Bytes, HttpBody},
     extract::Request,
+    http::Uri,
     response::{IntoResponse, Response},
 };
 use hyper::{
@@ -23,7 +24,7 @@ use tokio::{
 };
 use troth_model::Submission;
 
-use super::queue::{Place, QUERY_WAIT_MAX, Queue, SPARE_WAIT_MAX};
+use super::queue::{QUERY_WAIT_MAX, Queue, SPARE_WAIT_MAX};
 use crate::{Limits, Refusal};
 
 /// Longer than a client keeps an idle connection, so that it is the client that closes it.
@@ -55,7 +56,10 @@ pub async fn serve(listener: TcpListener, routes: Router, limits: Limits) {
         let (door, place) = (door.clone(), queue.join());
         let pass = service_fn({
             let place = place.clone();
-            move |request| door.clone().pass(is_shed(&request, &place), request)
+            move |request: Request<Incoming>| {
+                let is_shed = wait_max(request.uri()).is_some_and(|wait_max| place.is_overdue(wait_max));
+                door.clone().pass(is_shed, request)
+            }
         });
         let connection = place.hold(http.serve_connection(TokioIo::new(stream), pass));
         tokio::spawn(async move { drop((connection.await, permit)) });
@@ -63,11 +67,11 @@ pub async fn serve(listener: TcpListener, routes: Router, limits: Limits) {
 }
 
 /// A write is never refused for having waited, unless it is spare: there are few, and each member's are limited.
-fn is_shed(request: &Request<Incoming>, place: &Place) -> bool {
-    match (request.uri().path(), request.uri().query()) {
-        (_, Some("spare")) => place.is_overdue(SPARE_WAIT_MAX),
-        ("/v1/query", _) => place.is_overdue(QUERY_WAIT_MAX),
-        _ => false,
+fn wait_max(target: &Uri) -> Option<Duration> {
+    match (target.path(), target.query()) {
+        (_, Some("spare")) => Some(SPARE_WAIT_MAX),
+        ("/v1/query", _) => Some(QUERY_WAIT_MAX),
+        _ => None,
     }
 }
 
@@ -80,6 +84,8 @@ impl Door {
     /// An error closes the connection.
     async fn pass(self: Arc<Self>, is_shed: bool, request: Request<Incoming>) -> Result<Response, Elapsed> {
         if is_shed {
+            // Left unread, the body would close the connection, and the phone would have to open another.
+            timeout(STALL_TIME_MAX, axum::body::to_bytes(Body::new(request.into_body()), SMALL_BYTES)).await?.ok();
             return Ok(Refusal::Busy.into_response());
         }
         // A handler reads no more than the largest message, whatever the request says of its length.
@@ -118,59 +124,4 @@ impl AsRef<[u8]> for Held {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use std::{
-        io::{BufRead, BufReader, Read, Write},
-        net::TcpStream,
-        thread,
-    };
-
-    /// Sends each target at once to a server of one thread, on which any request takes `takes`. Says which were served.
-    fn served(targets: &[&str], takes: Duration) -> Vec<bool> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-        let listener = runtime.block_on(async { super::super::listen(([127, 0, 0, 1], 0).into()) }).unwrap();
-        let address = listener.local_addr().unwrap();
-        let send = |phone: &mut TcpStream, target: &str| {
-            phone.write_all(format!("POST {target} HTTP/1.1\r\ncontent-length: 2\r\n\r\nhi").as_bytes()).unwrap();
-        };
-        let mut phones: Vec<_> = targets.iter().map(|_| TcpStream::connect(address).unwrap()).collect();
-        phones.iter_mut().zip(targets).for_each(|(phone, target)| send(phone, target));
-        runtime.spawn(serve(
-            listener,
-            Router::new().fallback(async move |_: Bytes| thread::sleep(takes)),
-            Limits::default(),
-        ));
-
-        let read = move |mut phone: TcpStream| {
-            let is_served = is_ok(&phone);
-            send(&mut phone, "/v1/status");
-            assert!(is_ok(&phone), "a refusal must leave the connection open");
-            is_served
-        };
-        runtime.block_on(runtime.spawn_blocking(move || phones.into_iter().map(read).collect())).unwrap()
-    }
-
-    fn is_ok(phone: &TcpStream) -> bool {
-        let mut reply = BufReader::new(phone);
-        let head: Vec<_> = reply.by_ref().lines().map(Result::unwrap).take_while(|line| !line.is_empty()).collect();
-        let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok()).unwrap();
-        reply.read_exact(&mut vec![0; length]).unwrap();
-        assert!(head[0].contains("200") || head[0].contains("429"), "{head:?}");
-        head[0].contains("200")
-    }
-
-    #[test]
-    fn an_overload_refuses_spare_calls_first_and_then_queries_but_no_write() {
-        let kinds = ["/v1/query?spare", "/v1/query", "/v1/submit"];
-        let served = served(&kinds.repeat(30), Duration::from_millis(4));
-        // The last few have no crowd behind them.
-        let count = |kind| served[..served.len() - 9].iter().skip(kind).step_by(3).filter(|&&is| is).count();
-        assert!(count(0) <= 1 && count(1) <= 7 && count(2) == 27, "{served:?}");
-    }
-
-    #[test]
-    fn a_late_request_with_few_behind_it_is_served() {
-        assert_eq!(served(&["/v1/query?spare"; 4], Duration::from_millis(60)), [true; 4]);
-    }
-}
+mod tests;
