@@ -23,6 +23,8 @@ const OPEN_FOR: Duration = Duration::from_secs(60);
 /// two at once, and then one for every ten answers or ten seconds, however slow the servers are.
 const SPARE_CALL: Duration = Duration::from_secs(10);
 const ANSWERS_PER_SPARE_CALL: u32 = 10;
+/// The debt of a phone that has met an overload.
+const OVERLOAD: Duration = Duration::from_secs(300);
 
 /// All times are by the steady clock.
 #[derive(Debug)]
@@ -95,6 +97,11 @@ impl Choice {
 
     pub fn spare_a_call(&mut self, now: Duration) {
         self.in_debt_until = self.in_debt_until.max(now) + SPARE_CALL;
+    }
+
+    /// Three servers have said that they are busy. Liars seldom draw all three calls, and an overload always does.
+    pub fn overloaded(&mut self, now: Duration) {
+        self.in_debt_until = now + OVERLOAD;
     }
 
     /// Forgets what was held against `server`.

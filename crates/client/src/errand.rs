@@ -229,6 +229,9 @@ impl<Q: Question> Errand<Q> {
         }
         attempt.tries -= u32::from(attempt.is_spare && fault.is_busy());
         attempt.fault = Some(fault);
+        if self.attempts.iter().filter(|attempt| attempt.fault.as_ref().is_some_and(Fault::is_busy)).count() >= 3 {
+            client.choice.overloaded(now.steady);
+        }
     }
 
     /// Ends every attempt. A server that has yet to say anything was too slow.

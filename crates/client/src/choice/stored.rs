@@ -3,7 +3,7 @@
 //! The steady clock starts anew with each run, so moments are stored by the wall clock. Should that be wrong, or the
 //! bytes be damaged, the worst that follows is a poor choice for a few minutes.
 
-use super::{AVOID_AFTER_LIE, Choice, SPARE_CALL, Standing};
+use super::{AVOID_AFTER_LIE, Choice, OVERLOAD, Standing};
 use crate::Now;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::time::Duration;
@@ -52,7 +52,7 @@ impl Choice {
             avoided_until: steady(server.avoided_until, AVOID_AFTER_LIE),
         };
         self.favourite = stored.favourite.map(usize::from);
-        self.in_debt_until = steady(stored.in_debt_until, 2 * SPARE_CALL);
+        self.in_debt_until = steady(stored.in_debt_until, OVERLOAD);
         self.standings = stored.servers.iter().map(standing).collect();
     }
 }

@@ -189,6 +189,22 @@ fn servers_that_are_all_late_or_all_busy_get_few_spare_calls() {
 }
 
 #[test]
+fn a_phone_that_has_met_an_overload_makes_no_spare_calls_for_minutes_even_if_it_restarts() {
+    let stage = Stage::new();
+    let mut client = stage.client(SERVERS, 0);
+    let busy_at_first =
+        |_: &_, now: Now| if now.steady < 1000 * MS { failing(Fault::refusal(429, "busy")) } else { stage.honest(1) };
+    let ran = run(&mut client, short_query(), busy_at_first);
+    let stored = client.experience(now(ran.took));
+    let calls_after = |minutes: u32| {
+        let mut restarted = stage.client(SERVERS, 1);
+        restarted.recall_experience(&stored, Now { steady: Duration::ZERO, ..now(minutes * 60_000 * MS) });
+        run(&mut restarted, short_query(), |_, _| (1400 * MS, stage.honest(1).1)).asked.len()
+    };
+    assert_eq!((calls_after(4), calls_after(6)), (1, 3));
+}
+
+#[test]
 fn every_call_that_could_deepen_an_overload_is_marked_as_spare() {
     let stage = Stage::new();
     let marks = |response: Response| {
