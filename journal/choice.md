@@ -81,7 +81,7 @@ No request failed, and none of the load's 1,000 or so compared answers in each r
 
 ## What remains
 - **A budget for each phone cannot protect servers from a crowd of new phones.** If every server queues for half a
-  second, each new phone sends three requests. Servers must refuse quickly rather than queue.
+  second, each new phone sends three requests. [overload.md](overload.md) has the mend.
 - A liar can hold a query with no `LIMIT` for half its timeout, by sending junk steadily. Among endless liars the slowest
   `whole` took 7 s, the time of 8 MiB on the link, against 0.24 s with none.
 - The one new phone in 220 that draws all three silent servers has no spare call left, and waits 1.9 s.
