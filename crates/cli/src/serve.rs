@@ -10,6 +10,9 @@ use std::{
 };
 use tracing_subscriber::EnvFilter;
 
+/// These log a failed disk in their own words, which the server's last error says better.
+const ECHOES: &str = "commonware_runtime::utils::handle=off,fjall::batch=off,fjall::journal=off";
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The server's folder, such as DIR/server-0
@@ -23,7 +26,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let log = tracing_subscriber::fmt().with_env_filter(EnvFilter::try_new(&args.log)?);
+    let filter = EnvFilter::try_new(format!("{ECHOES},{}", args.log))?;
+    let log = tracing_subscriber::fmt().with_env_filter(filter);
     log.with_writer(io::stderr).with_ansi(io::stderr().is_terminal()).init();
     if args.tethered {
         thread::spawn(|| {

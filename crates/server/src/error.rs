@@ -39,7 +39,14 @@ pub enum Error {
     Genesis(#[from] GenesisError),
     #[error(transparent)]
     Store(#[from] StoreError),
-    #[error("the state at height {0} does not belong with the block log; they must come from one copy of one network")]
+    #[error("the disk of {} failed: {problem}; check it and its free space, then start again", path.display())]
+    Disk { path: PathBuf, problem: String },
+    #[error("the log of blocks and votes is damaged: {0}")]
+    DamagedLog(String),
+    #[error(
+        "the state at height {0} does not belong with the block log: they come from different copies, \
+         or the disk lost writes that it had called synced"
+    )]
     Mismatched(Height),
     #[error("the network finalised block {height}, but here {problem}; this server's data or version is wrong")]
     Diverged { height: Height, problem: String },
@@ -48,8 +55,11 @@ pub enum Error {
 }
 
 impl Error {
-    /// Whether the trouble lies in this server's state alone, which its peers can replace.
+    /// Whether the trouble lies in this server's data alone, which its peers can replace.
     pub(crate) fn calls_for_snapshot(&self) -> bool {
-        matches!(self, Self::Store(StoreError::Damaged(_)) | Self::Mismatched(_) | Self::FarBehind(_))
+        matches!(
+            self,
+            Self::Store(StoreError::Damaged(_)) | Self::DamagedLog(_) | Self::Mismatched(_) | Self::FarBehind(_)
+        )
     }
 }

@@ -2,7 +2,7 @@
 
 use commonware_p2p::{Blocker, Provider, Receiver, Sender};
 use futures::future;
-use std::{convert::Infallible, sync::Arc};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 use troth_database::{Database, State};
 use troth_model::{Founding, Header, SecretKey};
 use troth_trie::Store;
@@ -29,6 +29,9 @@ const PARTS: [&str; 8] = [
     "the intake's clock",
     "the timekeeper",
 ];
+
+/// How long a part that has ended without a reason waits for another to give one.
+const REASON_WAIT: Duration = Duration::from_secs(5);
 
 pub struct Server {
     seat: Seat,
@@ -128,15 +131,19 @@ impl Server {
         let listening = thread("peers").spawn(|runtime| gossip.listen(runtime, gossip_in));
         let stamping = thread("timekeeper").spawn(|runtime| timekeeper.run(runtime, wishes, stamps));
 
-        // When one part fails others soon end too, so those that can say why are heard first.
+        // A failing executor or saver drops its blocks' acknowledgements, which ends the log before it can say why.
+        let ended = async {
+            let (_, part, _) =
+                future::select_all([simplex, rejoin, marshal, broadcast, telling, listening, intake, stamping]).await;
+            runtime.sleep(REASON_WAIT).await;
+            Error::Failed(format!("{} ended", PARTS[part]))
+        };
         tokio::select! {
             biased;
             Some(failure) = failures.recv() => Err(failure.into()),
             Ok(Err(failure)) = saver => Err(failure),
             Ok(Err(failure)) = executor => Err(failure),
-            (_, part, _) = future::select_all([simplex, rejoin, marshal, broadcast, telling, listening, intake, stamping]) => {
-                Err(Error::Failed(format!("{} ended", PARTS[part])))
-            }
+            failure = ended => Err(failure),
         }
     }
 }

@@ -43,6 +43,13 @@ impl DiskStore {
         };
         Ok(Self { pages: database.keyspace("pages", options)?, database, turn: Mutex::new(()) })
     }
+
+    /// fjall says only "poisoned" once a compaction has failed, whether it met damage or a full disk. It would meet
+    /// damage again after every start, so all is read to find out which it was.
+    fn why_poisoned(&self) -> StoreError {
+        let unreadable = self.pages.iter().find_map(|entry| entry.key().err());
+        unreadable.map_or_else(|| StoreError::Failed("a write in the background did not succeed".into()), Into::into)
+    }
 }
 
 impl Store for DiskStore {
@@ -54,8 +61,13 @@ impl Store for DiskStore {
                 None => batch.remove(&self.pages, key),
             }
         }
-        let _turn = self.turn.lock().expect("no holder panics");
-        Ok(batch.commit()?)
+        let turn = self.turn.lock().expect("no holder panics");
+        let committed = batch.commit();
+        drop(turn);
+        match committed {
+            Err(fjall::Error::Poisoned) => Err(self.why_poisoned()),
+            committed => Ok(committed?),
+        }
     }
 
     fn snapshot(&self) -> Arc<dyn Snapshot> {

@@ -85,6 +85,13 @@ impl Site {
         self.processes.push(process);
     }
 
+    /// Like `serve`, but what the server says goes to the file `said-N`.
+    pub fn serve_aloud(&mut self, server: usize) {
+        let said = fs::File::create(self.path(format!("said-{server}"))).unwrap();
+        let process = self.troth(&["serve", &format!("net/server-{server}")]).stderr(said).spawn().unwrap();
+        self.processes.push(process);
+    }
+
     pub fn pid(&self, server: usize) -> u32 {
         self.read(&format!("net/server-{server}/pid")).trim().parse().unwrap()
     }

@@ -12,6 +12,7 @@ mod harness;
 mod import;
 mod isolation;
 mod liars;
+mod mending;
 mod rejoining;
 mod sandbox;
 mod surrounded;

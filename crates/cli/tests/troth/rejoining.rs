@@ -4,11 +4,11 @@ use crate::harness::{Site, payment, until};
 use serde_json::{Value, json};
 use std::{fmt::Write, fs, path::Path};
 
-const DATA: &str = "net/server-0/data";
-const EVERYTHING: &str = "SELECT count(*), sum(amount), sum(id), count(_until) FROM entries FOR SYSTEM_TIME ALL";
+pub const DATA: &str = "net/server-0/data";
+pub const EVERYTHING: &str = "SELECT count(*), sum(amount), sum(id), count(_until) FROM entries FOR SYSTEM_TIME ALL";
 
 /// Four servers, with enough rows that a snapshot takes several parts and pieces.
-fn site() -> Site {
+pub fn site() -> Site {
     let mut site = Site::new();
     let mut entries = String::from("id,charity,fund,kind,amount,at,party,memo\n");
     (1000..121_000)
@@ -19,14 +19,14 @@ fn site() -> Site {
     site
 }
 
-fn write_some(site: &Site, round: u64) {
+pub fn write_some(site: &Site, round: u64) {
     site.sql(&payment(round, 1, 7, 500)).expect("committed");
     site.sql(&format!("UPDATE entries SET amount = amount + 1 WHERE id BETWEEN {round} AND 1100")).expect("committed");
     site.sql(&format!("DELETE FROM entries WHERE id = {}", 5000 + round)).expect("committed");
 }
 
 /// What server 0 alone proves, once it does.
-fn from_server_0(site: &Site, sql: &str) -> Value {
+pub fn from_server_0(site: &Site, sql: &str) -> Value {
     let (url, mut rows) = (site.network().servers[0].url.clone(), Value::Null);
     until("server 0 answers", || {
         rows = site.sql_with(&["--server", &url, "--timeout", "5"], sql).lines()[0]["rows"].clone();
@@ -36,7 +36,7 @@ fn from_server_0(site: &Site, sql: &str) -> Value {
 }
 
 /// With server 1 gone, nothing commits unless server 0 votes.
-fn assert_server_0_is_whole_and_votes(site: &Site) {
+pub fn assert_server_0_is_whole_and_votes(site: &Site) {
     assert_eq!(from_server_0(site, EVERYTHING), site.rows(EVERYTHING));
     until("server 0 signs a block", || {
         site.sql("SELECT 1 FROM funds").lines()[0]["signers"].as_array().unwrap().contains(&json!(0))
@@ -46,7 +46,7 @@ fn assert_server_0_is_whole_and_votes(site: &Site) {
     assert_eq!(from_server_0(site, "SELECT amount FROM entries WHERE id = 9"), json!([[501]]));
 }
 
-fn files_in(dir: &Path) -> Vec<std::path::PathBuf> {
+pub fn files_in(dir: &Path) -> Vec<std::path::PathBuf> {
     let entries = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
     entries.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect()
 }

@@ -125,7 +125,8 @@ impl Seat {
             let silent_through =
                 match rejoin::keep_decision(runtime.child("gate"), seat.partition("gate"), decided).await {
                     Ok(silent_through) => silent_through,
-                    Err(cause) => return tracing::error!("the rounds to sit out cannot be saved: {cause}"),
+                    // As the engine reports its own files, so that the host can tell damage from a full disk.
+                    Err(cause) => std::panic::resume_unwind(Box::new(format!("the gate cannot be saved: {cause}"))),
                 };
             let application =
                 Application { executor, block_interval: millis(seat.timing.block_interval_ms), silent_through };

@@ -8,6 +8,7 @@
 //! data/state/     the tries
 //! data/log/       the engine's blocks, certificates and votes
 //! data/snapshot/  a state that is being fetched from peers
+//! data/damaged/   the last log that was found damaged, which is never read and may be deleted
 //! ```
 
 use serde::{Deserialize, Serialize};
@@ -33,6 +34,7 @@ const NETWORK: &str = "network.json";
 const PID: &str = "pid";
 pub const STATE: &str = "data/state";
 pub const LOG: &str = "data/log";
+pub const DAMAGED_LOG: &str = "data/damaged";
 pub const SNAPSHOT: &str = "data/snapshot";
 
 #[derive(Debug, Serialize, Deserialize)]

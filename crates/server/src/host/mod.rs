@@ -1,6 +1,7 @@
 //! The edge of the server: its folder, its sockets, its threads and its signals.
 
 mod address;
+mod diagnosis;
 mod folder;
 mod found;
 mod http;

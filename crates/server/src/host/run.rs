@@ -3,10 +3,8 @@
 use commonware_runtime::{Runner, Spawner, Supervisor, tokio as engine};
 use futures::future::{self, Either};
 use std::{
-    any::Any,
     io,
     net::{SocketAddr, TcpListener},
-    panic::{self, AssertUnwindSafe},
     path::Path,
     pin::pin,
     sync::Arc,
@@ -18,6 +16,7 @@ use troth_trie::DiskStore;
 
 use super::{
     address::Address,
+    diagnosis,
     folder::{self, Claim, Folder},
     http, peers, snapshot,
 };
@@ -29,7 +28,8 @@ const HASHERS_MAX: usize = 8;
 
 /// Runs the server in `dir` until SIGTERM or SIGINT, or until it fails. It must not be called from an async task.
 ///
-/// A server whose state is missing, damaged or out of reach of the log fetches another from its peers, and carries on.
+/// A server whose state or log is missing or damaged, or that is too far behind, fetches a state from its peers and
+/// carries on.
 pub fn run(dir: &Path) -> Result<(), Error> {
     let folder = Folder::read(dir)?;
     let _claim = Claim::take(dir)?;
@@ -41,19 +41,22 @@ pub fn run(dir: &Path) -> Result<(), Error> {
         .num_threads(cores.min(HASHERS_MAX))
         .thread_name(|_| "hasher".into())
         .build_global();
+    let mut trouble = None;
     loop {
         // Phones have threads of their own, so that they and consensus cannot hold each other up.
         let phones =
             tokio::runtime::Builder::new_multi_thread().worker_threads(cores).thread_name("http").enable_all().build();
         let phones = phones.map_err(Error::System)?;
-        match serve(dir, &folder, &phones) {
-            Err(failure) if failure.calls_for_snapshot() => tracing::warn!("{failure}; replacing the state"),
+        match serve(dir, &folder, &phones, trouble.as_ref()) {
+            Err(failure) if failure.calls_for_snapshot() => {
+                tracing::warn!("{failure}; replacing the state");
+                trouble = Some(failure);
+            }
             ended => {
                 phones.shutdown_background();
                 return ended;
             }
         }
-        snapshot::demand(dir)?;
     }
 }
 
@@ -63,11 +66,12 @@ fn share_of_cores(peers: &[Address]) -> usize {
     thread::available_parallelism().map_or(1, usize::from).div_ceil(here).max(2)
 }
 
-fn serve(dir: &Path, folder: &Folder, phones: &tokio::runtime::Runtime) -> Result<(), Error> {
+/// `trouble` is what ended the last attempt.
+fn serve(dir: &Path, folder: &Folder, phones: &tokio::runtime::Runtime, trouble: Option<&Error>) -> Result<(), Error> {
     let Folder { settings, key, network } = folder;
     let mut asked_to_stop = Box::pin(phones.block_on(async { stop_signal() })?);
-    if snapshot::is_needed(dir) {
-        let fetch = pin!(snapshot::fetch(dir, network));
+    if trouble.is_some() || snapshot::is_needed(dir) {
+        let fetch = pin!(snapshot::fetch(dir, network, trouble));
         match phones.block_on(future::select(fetch, &mut asked_to_stop)) {
             Either::Left((fetched, _)) => fetched?,
             Either::Right(_) => return Ok(()),
@@ -83,8 +87,9 @@ fn serve(dir: &Path, folder: &Folder, phones: &tokio::runtime::Runtime) -> Resul
     let server = Server::open(&network.founding, key, store, settings.timing, settings.limits)?;
     phones.spawn(http::serve(listener, server.service(), server.number(), settings.timing, settings.limits));
 
+    let log = dir.join(folder::LOG);
     let config = engine::Config::new()
-        .with_storage_directory(dir.join(folder::LOG))
+        .with_storage_directory(&log)
         .with_read_write_timeout(peers::SILENCE_MAX)
         .with_catch_panics(false);
     let serve = |runtime: engine::Context| async move {
@@ -99,9 +104,14 @@ fn serve(dir: &Path, folder: &Folder, phones: &tokio::runtime::Runtime) -> Resul
             }
         }
     };
-    // The engine reports a failed write or sync by panicking, once it has ended all its tasks.
-    panic::catch_unwind(AssertUnwindSafe(|| engine::Runner::new(config).start(serve)))
-        .unwrap_or_else(|panic| Err(Error::Failed(message(&*panic).into())))
+    let mut ended = None;
+    let caught =
+        diagnosis::catch(|| engine::Runner::new(config).start(async |runtime| ended = Some(serve(runtime).await)));
+    // Stopping can itself make a task panic, which must not hide why the server stopped.
+    match ended {
+        Some(ended @ (Ok(()) | Err(Error::Store(_) | Error::FarBehind(_)))) => ended,
+        _ => caught.and(ended.unwrap_or(Ok(()))).map_err(|failure| diagnosis::explain(failure, &log)),
+    }
 }
 
 fn stop_signal() -> Result<impl Future<Output = ()> + use<>, Error> {
@@ -118,9 +128,4 @@ fn stop_signal() -> Result<impl Future<Output = ()> + use<>, Error> {
 
 fn taken(setting: &'static str, address: SocketAddr) -> impl FnOnce(io::Error) -> Error {
     move |cause| Error::Listen { setting, address, cause }
-}
-
-fn message(panic: &(dyn Any + Send)) -> &str {
-    let owned = panic.downcast_ref::<String>().map(String::as_str);
-    owned.or_else(|| panic.downcast_ref::<&str>().copied()).unwrap_or("it gave no reason")
 }

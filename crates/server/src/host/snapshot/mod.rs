@@ -4,13 +4,15 @@
 //! from whichever peers answer, and every piece is proven under a certified header. Peers need hold nothing back for it,
 //! since the past stays in the history while writes go on. Each row travels once, and the indexes are built here.
 //!
-//! Work in progress is kept in `data/snapshot/`, and a server that finds that folder carries on with it.
+//! Work in progress is kept in `data/snapshot/`, and a server that finds that folder carries on with it. Nothing on
+//! the disk changes until peers have proven a state, so a server that waits in vain can be started again as it was.
 
 mod part;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{StreamExt, TryStreamExt, stream};
 use std::{
+    convert::Infallible,
     fs, io,
     path::{Path, PathBuf},
     sync::{
@@ -24,13 +26,14 @@ use troth_database::{Genesis, GenesisError};
 use troth_model::{Catalogue, Header, Moment, Network, Timestamp, wire};
 use troth_trie::DiskStore;
 
-use super::folder::{LOG, SNAPSHOT, STATE, cannot};
+use super::folder::{DAMAGED_LOG, LOG, SNAPSHOT, STATE, cannot};
 use crate::Error;
 use part::Part;
 
 /// How many parts are fetched at once. Each draws its own peer.
 const PARTS_AT_ONCE: usize = 8;
 const REPORT_EVERY: Duration = Duration::from_secs(2);
+const COMPLAIN_EVERY: Duration = Duration::from_secs(15);
 
 /// What is being fetched. It is decided once, so that an interruption loses nothing.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -47,21 +50,24 @@ pub fn is_needed(dir: &Path) -> bool {
     dir.join(SNAPSHOT).exists() || !dir.join(STATE).exists() || !dir.join(LOG).exists()
 }
 
-/// Has the next start fetch a snapshot. The old state stays until the new one is whole.
-pub fn demand(dir: &Path) -> Result<(), Error> {
-    let work = dir.join(SNAPSHOT);
-    fs::create_dir_all(&work).map_err(cannot("create", &work))
-}
-
 /// Returns once the server's state is a recent one. It waits for as long as no peer answers.
-pub async fn fetch(dir: &Path, network: &Network) -> Result<(), Error> {
+///
+/// The old state stays until the new one is whole. `trouble` is what is wrong with the data, unless it is just missing.
+pub async fn fetch(dir: &Path, network: &Network, trouble: Option<&Error>) -> Result<(), Error> {
     let (began, work) = (Instant::now(), dir.join(SNAPSHOT));
     let peers = Servers::new(network).ok().filter(|peers| peers.urls().len() > 1).ok_or(Error::NoPeers)?;
-    demand(dir)?;
 
     let plan = match fs::read(work.join("plan")).ok().and_then(|bytes| borsh::from_slice(&bytes).ok()) {
         Some(plan) => plan,
-        None => Plan::make(&peers, &work).await?,
+        None => {
+            let plan =
+                tokio::select! { plan = Plan::make(&peers) => plan?, never = complain(trouble) => match never {} };
+            if let Some(Error::DamagedLog(_)) = trouble {
+                set_log_aside(dir)?;
+            }
+            plan.save(&work)?;
+            plan
+        }
     };
     tracing::info!(height = %plan.header.height, rows = plan.rows, "fetching a snapshot from peers");
     plan.download(&peers, &work).await?;
@@ -74,10 +80,29 @@ pub async fn fetch(dir: &Path, network: &Network) -> Result<(), Error> {
     Ok(())
 }
 
+async fn complain(trouble: Option<&Error>) -> Infallible {
+    let trouble = trouble.map_or("its state or its log is missing".into(), Error::to_string);
+    loop {
+        tokio::time::sleep(COMPLAIN_EVERY).await;
+        tracing::error!(
+            "this server needs a state from its peers, because {trouble}. But they have proven no new block, which takes a \
+             quorum without it. Start those that are down. If too many say this, waiting will not help: stop them, put \
+             back copies of their `data` folders, and start them again"
+        );
+    }
+}
+
+/// From here on the server is one that has lost its log, and so sits out the rounds in which it may have voted.
+fn set_log_aside(dir: &Path) -> Result<(), Error> {
+    let (log, aside) = (dir.join(LOG), dir.join(DAMAGED_LOG));
+    remove(&aside)?;
+    fs::rename(&log, &aside).map_err(cannot("set aside", &log))?;
+    tracing::warn!("the damaged log is now in {}, and may be deleted", aside.display());
+    Ok(())
+}
+
 impl Plan {
-    async fn make(peers: &Servers, work: &Path) -> Result<Self, Error> {
-        remove(work)?;
-        fs::create_dir(work).map_err(cannot("create", work))?;
+    async fn make(peers: &Servers) -> Result<Self, Error> {
         // A block dated after this moment is later than any that this server's log has delivered.
         let (phone, now) = (Phone::new(peers, Limits::default()), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
         let certified = loop {
@@ -90,16 +115,20 @@ impl Plan {
 
         let (header, catalogue) = (certified.header().clone(), phone.catalogue());
         let (parts, rows) = Part::all(&phone, &catalogue, header.height).await?;
-        let plan = Self {
+        Ok(Self {
             header,
             certificate: certified.certificate().into(),
             catalogue: catalogue.bytes().into(),
             parts,
             rows,
-        };
+        })
+    }
+
+    fn save(&self, work: &Path) -> Result<(), Error> {
+        remove(work)?;
+        fs::create_dir_all(work).map_err(cannot("create", work))?;
         let path = work.join("plan");
-        fs::write(&path, wire::encode(&plan)).map_err(cannot("write", &path))?;
-        Ok(plan)
+        fs::write(&path, wire::encode(self)).map_err(cannot("write", &path))
     }
 
     async fn download(&self, peers: &Servers, work: &Path) -> Result<(), Error> {

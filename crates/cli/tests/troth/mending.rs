@@ -1,0 +1,184 @@
+//! Damage is mended from peers, wherever it is found. A disk that fails stops the server, and harms nothing.
+
+use crate::{
+    harness::{Site, until},
+    rejoining::{DATA, EVERYTHING, assert_server_0_is_whole_and_votes, files_in, from_server_0, site, write_some},
+};
+use std::{
+    fs::{self, File},
+    ops::Range,
+    os::unix::fs::FileExt,
+    path::Path,
+    process::{Command, Stdio},
+    thread,
+    time::Duration,
+};
+use troth_trie::{DiskStore, Store};
+
+/// Each of the log's files begins with a head, and what the engine stores comes after it.
+const HEAD: Range<usize> = 0..4096;
+const BODY: Range<usize> = 4096..usize::MAX;
+/// Words from the names of the log's folders.
+const KINDS: [&str; 6] = ["votes", "0-blocks-", "0-certificates-", "marshal-cache", "application", "gate"];
+
+/// Spoils one byte in 50, in place.
+fn damage(path: &Path, bytes: Range<usize>) {
+    let file = File::options().write(true).open(path).unwrap();
+    let length = file.metadata().unwrap().len() as usize;
+    (bytes.start..bytes.end.min(length)).step_by(50).for_each(|at| file.write_all_at(b"?", at as u64).unwrap());
+}
+
+fn damage_log(site: &Site, kind: &str, bytes: Range<usize>) {
+    let mut files = files_in(&site.path(DATA).join("log"));
+    files.retain(|file| file.parent().unwrap().file_name().unwrap().to_str().unwrap().contains(kind));
+    assert!(!files.is_empty(), "the log has no {kind}");
+    files.iter().for_each(|file| damage(file, bytes.clone()));
+}
+
+fn has_set_its_log_aside(site: &Site) -> bool {
+    site.path(DATA).join("damaged").exists()
+}
+
+#[test]
+fn a_log_that_cannot_be_opened_is_set_aside() {
+    let mut site = site();
+    for (round, kind) in (1..).zip(KINDS) {
+        write_some(&site, round);
+        until("server 0 has saved its gate", || site.path(DATA).join("log/server-0-gate").exists());
+        site.kill([0]);
+        damage_log(&site, kind, HEAD);
+        site.serve_aloud(0);
+        until(kind, || site.read("said-0").contains("the damaged log is now in"));
+        assert_eq!(from_server_0(&site, EVERYTHING), site.rows(EVERYTHING));
+        until("server 0 doubts its votes", || site.read("said-0").contains("sits some out"));
+    }
+    assert_server_0_is_whole_and_votes(&site);
+}
+
+/// The engine takes some of this for a torn write, and drops it without a word.
+#[test]
+fn damage_within_each_kind_of_file_is_mended() {
+    let mut site = site();
+    for (round, kind) in (1..).zip(KINDS) {
+        write_some(&site, round);
+        site.kill([0]);
+        damage_log(&site, kind, BODY);
+        site.serve(0);
+        assert_eq!(from_server_0(&site, EVERYTHING), site.rows(EVERYTHING), "{kind}");
+    }
+    assert_server_0_is_whole_and_votes(&site);
+}
+
+#[test]
+fn a_damaged_block_is_mended_when_a_peer_asks_for_it() {
+    let mut site = site();
+    let url = site.network().servers[3].url.clone();
+    // Server 3 may ask any peer for the blocks that it missed.
+    until("server 0 reads a damaged block", || {
+        site.kill([3]);
+        thread::sleep(Duration::from_secs(3));
+        damage_log(&site, "0-blocks-values", BODY);
+        site.serve(3);
+        until("server 3 answers", || site.sql_with(&["--server", &url], "SELECT 1 FROM funds").code == 0);
+        site.read("net/server-0/log").contains("the log of blocks and votes is damaged")
+    });
+    assert_server_0_is_whole_and_votes(&site);
+    assert!(has_set_its_log_aside(&site));
+}
+
+#[test]
+fn a_damaged_log_stays_in_place_until_peers_prove_a_state() {
+    let mut site = site();
+    write_some(&site, 1);
+    site.kill([0, 1]);
+    damage_log(&site, "0-blocks-", HEAD);
+    site.serve_aloud(0);
+    until("server 0 complains", || site.read("said-0").contains("needs a state from its peers"));
+    assert!(!has_set_its_log_aside(&site));
+
+    site.serve(1);
+    assert_server_0_is_whole_and_votes(&site);
+    assert!(has_set_its_log_aside(&site));
+}
+
+#[test]
+fn servers_that_are_all_ahead_of_their_logs_say_so_and_lose_nothing() {
+    let mut site = site();
+    write_some(&site, 1);
+    let log = |site: &Site, server, name| site.path(format!("net/server-{server}/data/{name}"));
+    // A server saves its state every 3 s, which is 12 blocks.
+    let height = |site: &Site| site.sql("SELECT 1 FROM funds").expect("verified")["height"].as_u64().unwrap();
+    let saved = height(&site) + 40;
+    until("every server has saved a state", || height(&site) > saved);
+    site.kill(0..4);
+    for server in 0..4 {
+        fs::rename(log(&site, server, "log"), log(&site, server, "whole")).unwrap();
+        fs::create_dir(log(&site, server, "log")).unwrap();
+        site.serve_aloud(server);
+    }
+    let says = |said: String| said.lines().any(|line| line.contains("called synced") && line.contains("will not help"));
+    until("all say what is wrong", || (0..4).all(|server| says(site.read(&format!("said-{server}")))));
+
+    site.kill(0..4);
+    for server in 0..4 {
+        fs::remove_dir_all(log(&site, server, "log")).unwrap();
+        fs::rename(log(&site, server, "whole"), log(&site, server, "log")).unwrap();
+        site.serve(server);
+    }
+    assert_server_0_is_whole_and_votes(&site);
+}
+
+#[test]
+fn damage_that_only_a_compaction_meets_is_mended() {
+    let mut site = site();
+    site.kill([0]);
+    let state = site.path(DATA).join("state");
+    // No query reads these keys. Loads that overlap must be compacted together.
+    let load = |keys: u32, bytes: usize| {
+        let store = DiskStore::open(&state).unwrap();
+        let mut load = store.load().unwrap();
+        for key in (0..keys).chain([u32::MAX]) {
+            load.put(&[b"\xff\xffunused".as_slice(), &key.to_be_bytes()].concat(), &vec![7; bytes]).unwrap();
+        }
+        load.finish().unwrap();
+    };
+    let sound = files_in(&state);
+    load(100, 4096);
+    let is_unused =
+        |file: &_| !sound.contains(file) && fs::read(file).unwrap().windows(4096).any(|all| all == [7; 4096]);
+    let unused = files_in(&state).into_iter().find(is_unused).unwrap();
+    damage(&unused, 100_000..200_000);
+    (0..4).for_each(|_| load(1, 1));
+
+    site.serve_aloud(0);
+    until("server 0 has a new state", || site.read("said-0").contains("installed the snapshot"));
+    assert_server_0_is_whole_and_votes(&site);
+}
+
+#[test]
+fn a_full_disk_stops_the_server_with_one_error_and_it_resumes() {
+    let mut site = site();
+    write_some(&site, 1);
+    site.kill([0]);
+    // No file may grow past this many blocks of 512 bytes. The log meets the first limit, and the state the second.
+    for (blocks, error) in [(1, "error: the disk of net/server-0/data/log failed"), (2048, "error: the store failed")] {
+        let script = format!("trap '' XFSZ; ulimit -f {blocks}; exec \"$0\" serve net/server-0 --tethered");
+        let mut serve = Command::new("sh");
+        serve.args(["-c", &script, env!("CARGO_BIN_EXE_troth")]).current_dir(site.path("")).env_clear();
+        let mut server = serve.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        until("server 0 stops", || {
+            site.sql("UPDATE entries SET amount = amount + 1 WHERE id BETWEEN 2000 AND 2500").expect("committed");
+            server.try_wait().unwrap().is_some()
+        });
+        let output = server.wait_with_output().unwrap();
+        let said = String::from_utf8(output.stderr).unwrap();
+        let last = said.lines().last().unwrap();
+        assert!(last.starts_with(error) && last.contains("File too large") && !said.contains("panic"), "{said}");
+        assert_eq!(said.to_lowercase().matches("error:").count() + said.matches("ERROR").count(), 1, "{said}");
+        assert_eq!(output.status.code(), Some(1));
+    }
+
+    site.serve_aloud(0);
+    assert_server_0_is_whole_and_votes(&site);
+    assert!(!site.read("said-0").contains("snapshot"), "{}", site.read("said-0"));
+}
