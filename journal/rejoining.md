@@ -52,7 +52,7 @@ queries a second to the other servers, 50 ms away, was 82 ms before and 139 ms m
 **What it costs.** One damaged page means fetching the whole state; mending the page alone is not built. A server that has
 taken a snapshot no longer has the blocks before it, though it has every row, version, receipt and header.
 
-**When.** If the state or the log is missing, or the state fails its checks, or does not match the log; or if the server is over 256 blocks behind and
+**When.** If the state or the log is missing, or either is damaged, or they do not match; or if the server is over 256 blocks behind and
 no peer supplies the next block for 30 s. Distance alone is not the test: a large snapshot takes long enough to leave a
 server far behind again, for ever.
 
@@ -60,5 +60,29 @@ server far behind again, for ever.
 
 - A snapshot needs a new block. So if f servers are dead, one that needs a snapshot stops the chain until one of them returns.
   That includes a server that is merely behind its peers' trimmed logs.
-- A damaged log stops the server. Deleting `data/log` mends it.
 - A lying peer can slow a snapshot with valid but tiny pieces.
+
+## Damage, or a disk that fails?
+
+Damage calls for a snapshot. A full or failing disk calls for a stop, with one error and exit code 1. Neither library says which it was.
+
+**The engine** panics with a sentence. Wrapping its two archives would give typed errors for them alone: the recent blocks, the
+votes and the saved height are in files that it keeps to itself, and one sentence about them drops the cause. So the server writes
+and syncs 1 MiB beside the log. If that fails, or the sentence names an error of the system, it is the disk. If the sentence is
+about a read, it is damage. Anything else stops the server. The tests damage the head and the body of each kind of file.
+
+A damaged log is moved to `data/damaged`, in place of the last one, and the server goes on as one whose log is lost. That happens
+only once its peers have proven a new state. Until then nothing on the disk changes, so a wrong diagnosis destroys nothing.
+
+**fjall** says only `Poisoned` after a compaction has failed, and would after every start. The store then reads all its entries:
+an unreadable one means damage.
+
+**Not covered.**
+
+- The engine drops some damage without a word, as a torn write. For votes, that is an old disk, with the limits above.
+- A server whose state is sound and whose log is not still fetches every row. Starting the log from its own state would need that
+  block from a peer, which may have trimmed it, and a second way for the gate to learn of a loss.
+- If every server's state is ahead of its log, which takes disks that lie about syncs, none can give a snapshot. Each says so
+  every 15 s, and changes nothing. The mend is to put back copies of `data`.
+- Nothing looks for damage in what is never read.
+- The test of a full disk is a limit on the size of files. No test makes a sync alone fail.
