@@ -77,6 +77,11 @@ only once its peers have proven a new state. Until then nothing on the disk chan
 **fjall** says only `Poisoned` after a compaction has failed, and would after every start. The store then reads all its entries:
 an unreadable one means damage.
 
+**A race hid the reason.** `from_damaged_pages` timed out once in about 35 runs. An executor that meets damage drops its block's
+acknowledgement, which ends the log. If the server heard of that first, it stopped with "the block log ended", and mended nothing.
+That came in none of 234 runs with two cores each, nor in 2,500 bare starts, but in 1 of 267 with four runs to two cores. Now a part
+that ends without a reason waits 5 s for another's. The test then passed 205 such runs of 205, and with the executor held up on purpose.
+
 **Not covered.**
 
 - The engine drops some damage without a word, as a torn write. For votes, that is an old disk, with the limits above.

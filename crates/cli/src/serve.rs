@@ -10,8 +10,9 @@ use std::{
 };
 use tracing_subscriber::EnvFilter;
 
-/// These log a failed disk in their own words, which the server's last error says better.
-const ECHOES: &str = "commonware_runtime::utils::handle=off,fjall::batch=off,fjall::journal=off";
+/// These log a failed disk, or the stop that follows it, in their own words. The server's last error says it better.
+const ECHOES: &str = "commonware_runtime::utils::handle=off,fjall::batch=off,fjall::journal=off,\
+    commonware_broadcast::buffered::engine=off,commonware_resolver::p2p::engine=off";
 
 #[derive(clap::Args)]
 pub struct Args {
