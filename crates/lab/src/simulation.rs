@@ -9,6 +9,7 @@ mod disk;
 mod files;
 mod founding;
 mod hardware;
+mod knowledge;
 mod machine;
 mod phone;
 mod storm;
@@ -134,6 +135,11 @@ impl Simulation {
 
     pub async fn cut_off(&self, server: usize) {
         self.set_links(|from, to| from == server || to == server, None).await;
+    }
+
+    /// It is still heard.
+    pub async fn deafen(&self, server: usize) {
+        self.set_links(|_, to| to == server, None).await;
     }
 
     pub async fn reconnect(&self, server: usize) {

@@ -19,9 +19,10 @@ use crate::{
     timekeeper::Timekeeper,
 };
 
-const PARTS: [&str; 8] = [
+const PARTS: [&str; 9] = [
     "voting",
     "rejoining",
+    "the saving of peers' votes",
     "the block log",
     "broadcast",
     "gossip out",
@@ -109,8 +110,9 @@ impl Server {
         let header = if anchor.is_some() { anchor } else { log.header(saved.height()).await };
         let header = header.filter(|header| header.state == saved.root()).ok_or(Error::Mismatched(saved.height()))?;
         tracing::info!(server = seat.number, height = %header.height, "started");
-        let [simplex, rejoin] =
-            seat.vote(&runtime, &log, mailbox, blocker, [votes, certificates, missing_certificates, inquiries]).await?;
+        service.note_executed(&header);
+        let channels = [votes, certificates, missing_certificates, inquiries];
+        let [simplex, rejoin, noting] = seat.vote(&runtime, &log, mailbox, service.clone(), blocker, channels).await?;
 
         let (saving, saver) = execution::saver(database.clone(), millis(timing.save_interval_ms), limits.unsaved_bytes);
         let gossip =
@@ -134,7 +136,8 @@ impl Server {
         // A failing executor or saver drops its blocks' acknowledgements, which ends the log before it can say why.
         let ended = async {
             let (_, part, _) =
-                future::select_all([simplex, rejoin, marshal, broadcast, telling, listening, intake, stamping]).await;
+                future::select_all([simplex, rejoin, noting, marshal, broadcast, telling, listening, intake, stamping])
+                    .await;
             runtime.sleep(REASON_WAIT).await;
             Error::Failed(format!("{} ended", PARTS[part]))
         };

@@ -1,7 +1,10 @@
 //! What a server offers phones, whatever the transport. Nothing here waits for a block's execution.
 
 use arc_swap::ArcSwapOption;
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering},
+};
 use tokio::sync::{Notify, mpsc, oneshot};
 use troth_database::{Inadmissible, ProveError, Signer, State};
 use troth_model::{
@@ -23,6 +26,7 @@ pub struct Service(Arc<Shared>);
 struct Shared {
     network: Hash,
     newest: ArcSwapOption<Newest>,
+    executed_view: AtomicU64,
     advanced: Notify,
     pending: Pending,
     news: mpsc::Sender<SignedTransaction>,
@@ -74,7 +78,16 @@ impl Service {
     pub(crate) fn new(network: Hash, pending: Pending) -> (Self, Inbox) {
         let ((news, told), (failures, failed)) = (mpsc::channel(NEWS_MAX), mpsc::channel(1));
         let (wishes, wished) = mpsc::channel(WISHES_MAX);
-        let shared = Shared { network, newest: None.into(), advanced: Notify::new(), pending, news, wishes, failures };
+        let shared = Shared {
+            network,
+            newest: None.into(),
+            executed_view: 0.into(),
+            advanced: Notify::new(),
+            pending,
+            news,
+            wishes,
+            failures,
+        };
         (Self(Arc::new(shared)), Inbox { news: told, wishes: wished, failures: failed })
     }
 
@@ -89,6 +102,11 @@ impl Service {
 
     pub fn newest(&self) -> Result<Arc<Newest>, Refusal> {
         self.0.newest.load_full().ok_or(Refusal::CatchingUp)
+    }
+
+    /// The view of the last final block that this server has executed, whether or not it answers yet.
+    pub fn executed_view(&self) -> u64 {
+        self.0.executed_view.load(Ordering::Relaxed)
     }
 
     /// The bytes of a [`Reply`] under the newest header, as yet without a reading.
@@ -172,6 +190,10 @@ impl Service {
             newest = self.reached(newest.header.height.next()).await;
         }
         Ok(())
+    }
+
+    pub(crate) fn note_executed(&self, header: &Header) {
+        self.0.executed_view.store(header.view, Ordering::Relaxed);
     }
 
     pub(crate) fn publish(&self, header: Header, certificate: &[u8], state: State) {

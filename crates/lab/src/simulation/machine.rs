@@ -60,6 +60,7 @@ impl Simulation {
         }));
 
         let service = copies[0].0.service();
+        self.watch().started(server, service.clone(), self.now());
         let task = self.runtime.child("server").with_attribute("number", server).spawn(async move |runtime| {
             let runs = copies.into_iter().enumerate().map(|(copy, (opened, links, skew, files, sync_time))| {
                 let runtime = runtime.child("copy").with_attribute("copy", copy);
@@ -89,6 +90,7 @@ impl Simulation {
         // Their tasks end as they are next scheduled.
         self.wait(Duration::from_millis(10)).await;
         for &server in servers {
+            self.watch().stopped(server, self.now());
             let disk = &mut self.machines[server].disk;
             *disk = disk.after_crash(|| self.runtime.random_bool(kept));
         }
@@ -108,6 +110,7 @@ impl Simulation {
         let running = &mut self.machines[server].running;
         let failure = (&mut running.as_mut()?.1).now_or_never()?.expect("the server does not panic");
         *running = None;
+        self.watch().stopped(server, self.now());
         Some(failure)
     }
 
@@ -129,7 +132,7 @@ impl Simulation {
     /// Gives a stopped server an old disk, or with `Disk::default()` an empty one.
     pub fn replace_disk(&mut self, server: usize, disk: Disk) {
         self.machines[server].disk = disk;
-        self.watch().discount(server);
+        self.watch().knowledge.discount(server);
     }
 
     /// The same for its blocks and votes alone.

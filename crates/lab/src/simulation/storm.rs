@@ -38,8 +38,6 @@ struct Condition {
     fetching_since: Option<Timestamp>,
     /// Set from the loss of data until it answers again, and has cast a later vote than this.
     forgetful_since: Option<LastVote>,
-    /// It lost votes that too few peers saw, so it may contradict them. See `journal/rejoining.md`.
-    is_excused: bool,
 }
 
 /// Panics if a promise is broken. Returns what happened, and the hash of the last header.
@@ -52,6 +50,8 @@ pub fn storm(seed: u64, servers: usize) -> (Counts, Hash) {
         storm.heal().await;
         let last = storm.record.assert_all_is_kept(storm.simulation, &storm.honest()).await;
         let false_blocks = storm.simulation.watch().false_blocks.len();
+        let excused = storm.simulation.watch().excused.len();
+        storm.counts.insert("servers excused a second vote".into(), excused as u64);
         storm.counts.extend([("false blocks".into(), false_blocks as u64)].into_iter().chain(storm.record.counts()));
         (storm.counts, last)
     })
@@ -172,7 +172,7 @@ impl Storm<'_> {
     async fn pardon(&mut self) {
         let honest = self.honest();
         for [by, banned] in self.simulation.wires.pardon().await {
-            let is_innocent = honest.contains(&banned) && !self.servers[banned].is_excused;
+            let is_innocent = honest.contains(&banned) && !self.simulation.watch().excused.contains(&banned);
             assert!(!(honest.contains(&by) && is_innocent), "server {by} banned the honest server {banned}");
             self.count("traitors banned");
         }

@@ -7,23 +7,42 @@ use commonware_consensus::{
 };
 use commonware_cryptography::blake3::Digest;
 use std::collections::{BTreeMap, BTreeSet};
+use troth_model::{Committee, Timestamp};
+use troth_server::Service;
+
+use super::knowledge::{Knowledge, Step};
 
 pub type Vote = types::Vote<Scheme, Digest>;
 type Certificate = types::Certificate<Scheme, Digest>;
 
 #[derive(Default)]
 pub struct Watch {
+    /// How many peers a starting server may do without. It hears 2f + 1, or all but f if that is fewer.
+    unheard: usize,
     /// By server and view.
-    votes: BTreeMap<(usize, u64), Vec<Vote>>,
-    /// By holder and signer, the highest view of a certificate that the one passed on and the other signed.
-    vouched: BTreeMap<(usize, usize), u64>,
+    votes: BTreeMap<(usize, u64), Vec<Sent>>,
+    /// Servers that have not voted since they started.
+    starting: BTreeMap<usize, Service>,
+    voting: BTreeSet<usize>,
+    /// For a server whose lost votes had too few witnesses, the last vote on its old disk. It ends at its next vote.
+    doubts: BTreeMap<usize, LastVote>,
+    pub knowledge: Knowledge,
+    /// Servers that have contradicted a vote of which they could not learn. See `journal/rejoining.md`.
+    pub excused: BTreeSet<usize>,
     /// Blocks with a false root or time.
     pub false_blocks: BTreeSet<Digest>,
     pub misdeeds: Vec<Misdeed>,
 }
 
+struct Sent {
+    vote: Vote,
+    /// A rollback lost it, and no peer that the server then heard could show it that.
+    is_untraceable: bool,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Misdeed {
+    VotedWhileBehind { server: usize, executed_view: u64, final_view: u64 },
     VotedTwice { server: usize, view: u64 },
     FinalisedFalsehood { server: usize, view: u64 },
 }
@@ -37,17 +56,66 @@ pub struct LastVote {
 }
 
 impl Watch {
+    pub fn new(committee: &Committee) -> Self {
+        let (peers, faults) = (committee.0.len() - 1, committee.faults());
+        Self { unheard: peers.saturating_sub(2 * faults + 1).max(faults), ..Self::default() }
+    }
+
+    pub fn started(&mut self, server: usize, service: Service, now: Timestamp) {
+        self.starting.insert(server, service);
+        self.knowledge.started(server, now);
+    }
+
+    pub fn stopped(&mut self, server: usize, now: Timestamp) {
+        self.voting.remove(&server);
+        self.knowledge.stopped(server, now);
+    }
+
+    pub fn rolled_back(&mut self, server: usize, remembered: LastVote) {
+        if self.knowledge.witnesses(server, remembered.view) <= self.unheard && self.last_vote(server) > remembered {
+            self.doubts.insert(server, remembered);
+        }
+    }
+
     pub fn saw_vote(&mut self, server: usize, bytes: &[u8]) {
+        if let Some(service) = self.starting.remove(&server) {
+            self.saw_first_vote(server, service.executed_view());
+        }
         let vote = Vote::decode(bytes.to_vec()).expect("an honest vote is well formed");
         let view = vote.view().get();
         let earlier = self.votes.entry((server, view)).or_default();
-        if earlier.iter().any(|earlier| conflict(earlier, &vote)) {
-            self.misdeeds.push(Misdeed::VotedTwice { server, view });
+        for contradicted in earlier.iter().filter(|earlier| conflict(&earlier.vote, &vote)) {
+            match contradicted.is_untraceable {
+                true => drop(self.excused.insert(server)),
+                false => self.misdeeds.push(Misdeed::VotedTwice { server, view }),
+            }
         }
         if matches!(&vote, Vote::Finalize(vote) if self.false_blocks.contains(&vote.proposal.payload)) {
             self.misdeeds.push(Misdeed::FinalisedFalsehood { server, view });
         }
-        earlier.push(vote);
+        earlier.push(Sent { vote, is_untraceable: false });
+    }
+
+    fn saw_first_vote(&mut self, server: usize, executed_view: u64) {
+        self.voting.insert(server);
+        let final_view = self.knowledge.owed(server, self.unheard);
+        if executed_view < final_view {
+            self.misdeeds.push(Misdeed::VotedWhileBehind { server, executed_view, final_view });
+        }
+        let Some(remembered) = self.doubts.remove(&server) else { return };
+        let shown = self.knowledge.shown(server);
+        for sent in self.votes.range_mut((server, remembered.view)..(server + 1, 0)).flat_map(|(_, votes)| votes) {
+            let is_lost = step(&sent.vote) > (remembered.view, remembered.is_final);
+            sent.is_untraceable |= is_lost && shown.0 <= remembered.view && shown < step(&sent.vote);
+        }
+    }
+
+    /// An engine need heed a vote only if it has come as far as that round.
+    pub fn saw_arrival(&mut self, holder: usize, signer: usize, bytes: &[u8], now: Timestamp) {
+        let step = step(&Vote::decode(bytes.to_vec()).expect("even a traitor's vote is well formed"));
+        if self.voting.contains(&holder) && step.0 <= self.last_vote(holder).view {
+            self.knowledge.received(holder, signer, step, now);
+        }
     }
 
     pub fn saw_certificate(&mut self, holder: usize, bytes: &[u8], servers: usize) {
@@ -57,36 +125,22 @@ impl Watch {
             Certificate::Nullification(one) => &one.certificate.signers,
             Certificate::Finalization(one) => &one.certificate.signers,
         };
-        for signer in signers.iter() {
-            let highest = self.vouched.entry((holder, signer.into())).or_default();
-            *highest = certificate.view().get().max(*highest);
-        }
+        let step = (certificate.view().get(), !matches!(certificate, Certificate::Notarization(_)));
+        let is_final = matches!(certificate, Certificate::Finalization(_));
+        self.knowledge.passed_on(holder, signers.iter().map(usize::from), step, is_final);
     }
 
     pub fn last_vote(&self, server: usize) -> LastVote {
         let last = self.votes.range((server, 0)..(server + 1, 0)).next_back();
         last.map_or_else(LastVote::default, |(&(_, view), votes)| LastVote {
             view,
-            is_final: votes.iter().any(|vote| matches!(vote, Vote::Finalize(_))),
+            is_final: votes.iter().any(|sent| matches!(sent.vote, Vote::Finalize(_))),
         })
     }
+}
 
-    /// How many others can prove that `server` voted after `view`.
-    pub fn witnesses(&self, server: usize, view: u64) -> usize {
-        let is_witness =
-            |&(&(holder, signer), &highest): &(_, _)| signer == server && holder != server && highest > view;
-        self.vouched.iter().filter(is_witness).count()
-    }
-
-    /// For a server that has lost what it knew of the others.
-    pub fn discount(&mut self, witness: usize) {
-        self.vouched.retain(|&(holder, _), _| holder != witness);
-    }
-
-    /// Lets `server` contradict its votes so far.
-    pub fn excuse(&mut self, server: usize) {
-        self.votes.retain(|&(voter, _), _| voter != server);
-    }
+fn step(vote: &Vote) -> Step {
+    (vote.view().get(), !matches!(vote, Vote::Notarize(_)))
 }
 
 fn conflict(one: &Vote, other: &Vote) -> bool {

@@ -8,8 +8,8 @@ use commonware_runtime::{IoBuf, Supervisor, deterministic::Context};
 use commonware_utils::{NZUsize, ordered::Set, probability};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
-use troth_model::Founding;
-use troth_server::{CHANNELS, Links, PeerKey};
+use troth_model::{Founding, Timestamp};
+use troth_server::{CHANNELS, Links, PeerKey, now};
 
 use super::{traitor::Traitor, watch::Watch};
 
@@ -23,8 +23,10 @@ pub const STAMPS: Channel = 7;
 /// 80 ms there and back.
 pub const USUAL_LINK: Link =
     Link { latency: Duration::from_millis(40), jitter: Duration::from_millis(10), success_rate: probability!(1.0) };
-/// An answer to a restarted server that says that nothing was ever signed.
-const BLANK_TESTIMONY: [u8; 3] = [0; 3];
+/// A restarted server's question is a number and a 0. Each answer begins with that number and a 1.
+const NUMBER_BYTES: usize = 8;
+/// The rest of an answer that says that nothing was ever signed, and that the witness is not voting either.
+const BLANK_TESTIMONY: [u8; 6] = [1, 0, 0, 0, 0, 0];
 
 type TappedLinks<Forwarder> = Links<
     SplitSender<PeerKey, Context, Forwarder>,
@@ -75,7 +77,8 @@ impl Wires {
         let (network, oracle) =
             simulated::Network::new_with_peers(runtime.child("network"), config, addresses.clone()).await;
         network.start();
-        let shared = Shared { addresses, watch: Mutex::default(), meddling: None.into(), sides: 0.into() };
+        let shared =
+            Shared { addresses, watch: Watch::new(&founding.committee).into(), meddling: None.into(), sides: 0.into() };
         Self { oracle, shared: Arc::new(shared) }
     }
 
@@ -118,7 +121,7 @@ impl Wires {
             senders.push(sender);
             receivers.push(receiver);
         }
-        let has_twin = traitor.as_ref().is_some_and(Traitor::has_twin);
+        let (is_honest, has_twin) = (traitor.is_none(), traitor.as_ref().is_some_and(Traitor::has_twin));
         let tap = Arc::new(Tap { server, shared: self.shared.clone(), senders: senders.clone(), traitor });
 
         let (mut own, mut twins) = (Vec::new(), Vec::new());
@@ -127,6 +130,14 @@ impl Wires {
             let (sender, twins_sender) = sender.split_with(move |twin, to: &Recipients<PeerKey>, bytes: &IoBuf| {
                 tap.pass(twin, channel, to, bytes.as_ref())
             });
+            if is_honest && matches!(channel, VOTES | INQUIRIES) {
+                let (shared, clock) = (self.shared.clone(), runtime.child("clock"));
+                let watch = move |(peer, bytes): &(PeerKey, IoBuf)| {
+                    shared.arrive(server, peer, channel, bytes.as_ref(), now(&clock));
+                    SplitTarget::Primary
+                };
+                (receiver, _) = receiver.split_with(runtime.child("arrivals"), watch);
+            }
             if has_twin {
                 let (own, twins_receiver) = receiver.split_with(runtime.child("twins"), |_: &_| SplitTarget::Both);
                 twins.push((twins_sender, twins_receiver));
@@ -140,6 +151,21 @@ impl Wires {
     }
 }
 
+impl Shared {
+    fn arrive(&self, server: usize, peer: &PeerKey, channel: Channel, bytes: &[u8], now: Timestamp) {
+        let peer = self.addresses.position(peer).expect("it is a server's");
+        if channel == VOTES {
+            self.watch.lock().saw_arrival(server, peer, bytes, now);
+        } else if is_testimony(channel, bytes) {
+            self.watch.lock().knowledge.answered(server, peer, &bytes[..NUMBER_BYTES]);
+        }
+    }
+}
+
+fn is_testimony(channel: Channel, bytes: &[u8]) -> bool {
+    channel == INQUIRIES && bytes[NUMBER_BYTES] == 1
+}
+
 impl Tap {
     /// Who is to get a message, if anybody.
     fn pass(
@@ -151,15 +177,17 @@ impl Tap {
     ) -> Option<Recipients<PeerKey>> {
         let Shared { addresses, watch, meddling, .. } = &*self.shared;
         let meddling = *meddling.lock();
-        let is_testimony = channel == INQUIRIES && !bytes.is_empty();
-        if is_testimony && (self.traitor.is_some() || meddling == Some(Meddling::BlankInquiriesOnly)) {
-            self.send(channel, to.clone(), BLANK_TESTIMONY.into());
+        if is_testimony(channel, bytes) && (self.traitor.is_some() || meddling == Some(Meddling::BlankInquiriesOnly)) {
+            self.send(channel, to.clone(), [&bytes[..NUMBER_BYTES], &BLANK_TESTIMONY].concat());
             return None;
         }
         match (&self.traitor, channel) {
             (Some(traitor), _) => return traitor.pass(self, twin, channel, to, bytes),
             (None, VOTES) => watch.lock().saw_vote(self.server, bytes),
             (None, CERTIFICATES) => watch.lock().saw_certificate(self.server, bytes, addresses.len()),
+            (None, INQUIRIES) if !is_testimony(channel, bytes) => {
+                watch.lock().knowledge.asked(self.server, &bytes[..NUMBER_BYTES]);
+            }
             (None, _) => {}
         }
         (channel == INQUIRIES || meddling.is_none()).then(|| to.clone())

@@ -1,7 +1,7 @@
 //! The engine's signing scheme, behind a gate that keeps it from voting in rounds where it may have voted already.
 //!
 //! The engine's only memory of its votes is its journal. With an old or empty one it would sign a second, different
-//! vote for a round, and so count as a liar. [`super::rejoin`] decides how far the gate stays shut. A server behind it
+//! vote for a round, and so count as a liar. [`super::inquiry`] decides how far the gate stays shut. A server behind it
 //! still follows the chain.
 //!
 //! A gate never moves while the engine runs. The engine takes a refused vote for one that it has journalled, and would

@@ -3,7 +3,9 @@
 use commonware_broadcast::buffered;
 use commonware_codec::Encode;
 use commonware_consensus::{
+    Reporter,
     marshal::{self, resolver, standard::Standard},
+    simplex::types::Activity,
     types::{self, Epoch},
 };
 use commonware_cryptography::certificate::{ConstantProvider, Verifier};
@@ -18,7 +20,10 @@ use commonware_utils::{NZDuration, NZU64, NZUsize};
 use std::num::NonZeroUsize;
 use troth_model::{Header, Height};
 
-use super::{Block, FETCH_RETRY, LARGE_BUFFER_BYTES, MAILBOX_SIZE, SMALL_BUFFER_BYTES, Scheme, Seat, VIEWS_KEPT};
+use super::{
+    Block, FETCH_RETRY, LARGE_BUFFER_BYTES, MAILBOX_SIZE, SMALL_BUFFER_BYTES, Scheme, Seat, VIEWS_KEPT,
+    witness::Finalization,
+};
 use crate::{Error, PeerKey, Runtime, execution, settings::millis};
 
 /// The log delivers no further block while this many wait for their states to be saved.
@@ -97,6 +102,11 @@ impl Log {
     /// The certificate as phones read it. A block that became final through a descendant has none of its own.
     pub async fn certificate(&self, height: Height) -> Option<Vec<u8>> {
         Some(self.0.get_finalization(types::Height::new(height.0)).await?.encode().into())
+    }
+
+    /// Takes a certificate that has been verified, and fetches and delivers all blocks up to the one that it makes final.
+    pub(super) fn follow(&self, finalization: Finalization) {
+        self.mailbox().report(Activity::Finalization(finalization));
     }
 
     /// Lets all but the `kept` blocks before `delivered` go, in whole files.

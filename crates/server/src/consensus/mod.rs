@@ -4,7 +4,9 @@
 mod application;
 mod block;
 mod gate;
+mod inquiry;
 mod log;
+mod notebook;
 mod rejoin;
 mod witness;
 
@@ -13,14 +15,12 @@ pub use log::{Log, UNSAVED_BLOCKS_MAX};
 
 use commonware_codec::{Decode, DecodeExt};
 use commonware_consensus::{
-    Reporters, Viewable,
+    Reporters,
     marshal::standard::Deferred,
-    simplex::{self, elector::RoundRobin, types::Finalization},
+    simplex::{self, elector::RoundRobin},
     types::{Epoch, FixedEpocher, ViewDelta},
 };
-use commonware_cryptography::{
-    Blake3, Digested, Digestible, blake3::Digest, certificate::Verifier, ed25519::PrivateKey,
-};
+use commonware_cryptography::{Blake3, Digested, Digestible, certificate::Verifier, ed25519::PrivateKey};
 use commonware_p2p::{Blocker, Receiver, Sender};
 use commonware_parallel::Sequential;
 use commonware_runtime::{
@@ -36,10 +36,12 @@ use tokio::sync::oneshot;
 use troth_model::{Founding, Malformed, SecretKey};
 use troth_trie::StoreError;
 
-use crate::{Error, Limits, PeerKey, Runtime, Timing, execution, settings::millis};
+use crate::{Error, Limits, PeerKey, Runtime, Service, Timing, execution, settings::millis};
 use application::Application;
+use inquiry::{Decision, Inquiry};
+use notebook::Notebook;
 use rejoin::Rejoin;
-use witness::Witness;
+use witness::{Finalization, Witness};
 
 pub type Scheme = gate::Gated;
 
@@ -60,8 +62,8 @@ pub struct Seat {
     scheme: Scheme,
     pub faults: usize,
     first_block: Digested<Block>,
-    /// Where the log starts, if not at the first block.
-    anchor: Option<Finalization<Scheme, Digest>>,
+    /// Where the log or the engine starts, if not at the first block.
+    anchor: Option<Finalization>,
     epochs: FixedEpocher,
     pages: CacheRef,
     timing: Timing,
@@ -103,27 +105,29 @@ impl Seat {
         Ok(())
     }
 
-    /// Finds out in which rounds it may have voted already, and then takes part in the rest.
+    /// Catches up, finds out in which rounds it may have voted already, and then takes part in the rest.
     pub async fn vote<R: Runtime>(
         &self,
         runtime: &R,
         log: &Log,
         executor: execution::Mailbox,
+        service: Service,
         blocker: impl Blocker<PublicKey = PeerKey>,
         [votes, certificates, missing, inquiries]: [(impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>);
             4],
-    ) -> Result<[Handle<()>; 2], Error> {
+    ) -> Result<[Handle<()>; 3], Error> {
         let witness = Witness::default();
         witness.read_journal(runtime, &self.partition(JOURNAL), &self.scheme, self.pages.clone()).await?;
-        let snapshot_view = self.anchor.as_ref().map_or(0, |anchor| anchor.view().get());
-        let rejoin =
-            Rejoin { scheme: self.scheme.clone(), witness: witness.clone(), faults: self.faults, snapshot_view };
+        let inquiry = Inquiry::new(self, &witness, runtime.current());
+        let notebook = Notebook::open(runtime.child("notebook"), self.partition("seen"), witness.clone()).await?;
+        let rejoin = Rejoin { scheme: self.scheme.clone(), witness: witness.clone(), log: log.clone(), service };
 
-        let ((decide, decision), seat, log) = (oneshot::channel(), self.clone(), log.clone());
+        let ((decide, decision), mut seat, log) = (oneshot::channel(), self.clone(), log.clone());
         let voting = runtime.child("voting").spawn(async move |runtime| {
-            let Ok(decided) = decision.await else { return };
+            let Ok(Decision { silent_through, floor }) = decision.await else { return };
+            seat.anchor = floor;
             let silent_through =
-                match rejoin::keep_decision(runtime.child("gate"), seat.partition("gate"), decided).await {
+                match rejoin::keep_decision(runtime.child("gate"), seat.partition("gate"), silent_through).await {
                     Ok(silent_through) => silent_through,
                     // As the engine reports its own files, so that the host can tell damage from a full disk.
                     Err(cause) => std::panic::resume_unwind(Box::new(format!("the gate cannot be saved: {cause}"))),
@@ -133,7 +137,8 @@ impl Seat {
             let _ =
                 seat.start_engine(&runtime, &log, application, witness, blocker, [votes, certificates, missing]).await;
         });
-        Ok([voting, runtime.child("rejoin").spawn(|runtime| rejoin.run(runtime, inquiries, decide))])
+        let rejoining = runtime.child("rejoin").spawn(|runtime| rejoin.run(runtime, inquiries, inquiry, decide));
+        Ok([voting, rejoining, runtime.child("noting").spawn(|runtime| notebook.keep(runtime))])
     }
 
     fn start_engine<R: Runtime>(

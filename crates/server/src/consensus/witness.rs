@@ -1,4 +1,4 @@
-//! The newest thing that this server has seen each server sign, since it started or in its journal.
+//! The newest thing that this server has seen each server sign, since it started or on its disk.
 
 use commonware_actor::Feedback;
 use commonware_consensus::{
@@ -17,8 +17,9 @@ use crate::{Error, Runtime};
 
 pub type Certificate = types::Certificate<Scheme, Digest>;
 pub type Vote = types::Vote<Scheme, Digest>;
-/// The highest certificate; the highest that one server signed; and its highest vote.
-pub type Testimony = (Option<Certificate>, Option<Certificate>, Option<Vote>);
+pub type Finalization = types::Finalization<Scheme, Digest>;
+/// The highest certificate; the highest that makes a block final; the highest that one server signed; and its highest vote.
+pub type Testimony = (Option<Certificate>, Option<Finalization>, Option<Certificate>, Option<Vote>);
 
 #[derive(Clone, Default)]
 pub struct Witness(Arc<Mutex<Seen>>);
@@ -26,6 +27,7 @@ pub struct Witness(Arc<Mutex<Seen>>);
 #[derive(Default)]
 struct Seen {
     highest: Option<Certificate>,
+    finalized: Option<Finalization>,
     signed_by: BTreeMap<Participant, Certificate>,
     voted_by: BTreeMap<Participant, Vote>,
 }
@@ -79,16 +81,31 @@ impl Witness {
 
     pub fn testify(&self, about: Participant) -> Testimony {
         let seen = self.0.lock();
-        (seen.highest.clone(), seen.signed_by.get(&about).cloned(), seen.voted_by.get(&about).cloned())
+        let (signed, vote) = (seen.signed_by.get(&about).cloned(), seen.voted_by.get(&about).cloned());
+        (seen.highest.clone(), seen.finalized.clone(), signed, vote)
     }
 
-    fn saw_vote(&self, vote: Vote) {
+    /// The newest of each server's.
+    pub fn votes(&self) -> Vec<Vote> {
+        self.0.lock().voted_by.values().cloned().collect()
+    }
+
+    pub fn final_view(&self) -> u64 {
+        self.0.lock().finalized.as_ref().map_or(0, |finalized| finalized.view().get())
+    }
+
+    pub fn saw_vote(&self, vote: Vote) {
         keep_newest(&mut self.0.lock().voted_by, &vote);
     }
 
     fn saw_certificate(&self, certificate: Certificate) {
         let seen = &mut *self.0.lock();
         keep_newest(&mut seen.signed_by, &certificate);
+        if let Certificate::Finalization(new) = &certificate
+            && seen.finalized.as_ref().is_none_or(|finalized| finalized.view() < new.view())
+        {
+            seen.finalized = Some(new.clone());
+        }
         if seen.highest.as_ref().is_none_or(|highest| highest.step() < certificate.step()) {
             seen.highest = Some(certificate);
         }

@@ -76,8 +76,9 @@ impl Worker {
         if let Some(kept) = self.blocks_kept.filter(|_| header.height.0.is_multiple_of(BLOCKS_BETWEEN_TRIMS)) {
             self.log.trim(header.height, kept);
         }
-        if let Some(state) = self.executor.apply(block, runtime)?
-            && (self.service.newest().is_ok() || self.is_caught_up(header))
+        let Some(state) = self.executor.apply(block, runtime)? else { return Ok(()) };
+        self.service.note_executed(header);
+        if (self.service.newest().is_ok() || self.is_caught_up(header))
             && let Some(certificate) = self.log.certificate(header.height).await
         {
             self.service.publish(header.clone(), &certificate, state);

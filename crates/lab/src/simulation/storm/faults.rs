@@ -150,15 +150,6 @@ impl Storm<'_> {
         let (disk, remembered) = self.servers[server].backup.take().expect("there is a backup");
         self.simulation.replace_disk(server, disk);
         self.servers[server].needs_snapshot = false;
-
-        // It hears from 2f + 1 peers, or all but f if that is fewer. One witness must be among them.
-        let (peers, faults) = (self.servers.len() - 1, self.simulation.network().founding.committee.faults());
-        let unheard = peers.saturating_sub(2 * faults + 1).max(faults);
-        let witnesses = self.simulation.watch().witnesses(server, remembered.view);
-        if witnesses <= unheard && self.simulation.last_vote(server) > remembered {
-            self.simulation.watch().excuse(server);
-            self.servers[server].is_excused = true;
-            self.count("RollBack with too few witnesses");
-        }
+        self.simulation.watch().rolled_back(server, remembered);
     }
 }

@@ -1,0 +1,185 @@
+//! When a server that has just started may vote, and in which rounds. It cannot know that its disk is not an old one.
+//!
+//! Let M be the highest view certified in its peers' first answers. It has never voted after M + 2: to vote in view v it
+//! needed a certificate for v - 1, some honest signer of that is among those who answer, and that one holds a certificate
+//! for v - 2 at least. So it waits for the chain to pass M + 2 without it, and then whatever it forgot does not matter.
+//!
+//! If the chain stands still it may be waiting for this very server, as when all have restarted. Then evidence decides.
+//! A vote is journalled before it is sent, so a server with a sound journal is never shown a newer one, and votes at once.
+//! One that is shown a newer vote, or that has a snapshot and no journal, stays silent through M + 2 all the same.
+//!
+//! Either way it first executes all that its peers showed to be final. `journal/rejoining.md` says what is not covered.
+
+use commonware_consensus::Viewable;
+use commonware_cryptography::{blake3::Digest, certificate::Scheme as _};
+use commonware_parallel::Sequential;
+use commonware_utils::Participant;
+use std::{
+    collections::BTreeMap,
+    time::{Duration, SystemTime},
+};
+
+use super::{
+    Scheme, Seat, VIEWS_KEPT,
+    witness::{Finalization, Signed, Step, Testimony, Vote, Witness},
+};
+use crate::{Runtime, settings::millis};
+
+/// An older answer says nothing of the present. A server that has been cut off must not think that the chain has stopped.
+const ANSWER_LIFE: Duration = Duration::from_secs(1);
+/// A busy chain is always a little ahead of one who follows it.
+const LAG_VIEWS_MAX: u64 = 4;
+
+pub struct Inquiry {
+    scheme: Scheme,
+    me: Participant,
+    faults: usize,
+    /// Longer than a round can last while a quorum is at work.
+    patience: Duration,
+    disk: Remembered,
+    answers: BTreeMap<Participant, Answer>,
+    /// M, and the newest final view in those same answers.
+    first_highest_view: u64,
+    first_final_view: u64,
+    highest_view: u64,
+    /// When a peer last showed a higher view, or answered for the first time.
+    last_news: SystemTime,
+    finalized: Option<Finalization>,
+    /// The newest signature of its own that it has been shown.
+    own: Step,
+}
+
+pub struct Decision {
+    pub silent_through: u64,
+    /// Where the engine begins, if not at the first block.
+    pub floor: Option<Finalization>,
+}
+
+/// What this server's own disk says.
+struct Remembered {
+    vote: Option<Step>,
+    highest_view: u64,
+    /// The view of the snapshot that the state began from, or 0.
+    snapshot_view: u64,
+}
+
+struct Answer {
+    time: SystemTime,
+    is_voting: bool,
+}
+
+impl Inquiry {
+    /// `journal` has read this server's journal, and nothing else.
+    pub fn new(seat: &Seat, journal: &Witness, now: SystemTime) -> Self {
+        let me = Participant::new(seat.number.into());
+        let (highest, finalized, _, vote) = journal.testify(me);
+        let disk = Remembered {
+            vote: vote.map(|vote| vote.step()),
+            highest_view: highest.map_or(0, |certificate| certificate.step().view),
+            snapshot_view: view_of(seat.anchor.as_ref()),
+        };
+        Self {
+            scheme: seat.scheme.clone(),
+            me,
+            faults: seat.faults,
+            patience: millis(seat.timing.silence_timeout_ms),
+            disk,
+            answers: BTreeMap::new(),
+            first_highest_view: 0,
+            first_final_view: 0,
+            highest_view: 0,
+            last_news: now,
+            finalized: finalized.into_iter().chain(seat.anchor.clone()).max_by_key(Viewable::view),
+            own: Step::default(),
+        }
+    }
+
+    /// The newest block known to be final.
+    pub fn finalized(&self) -> Option<&Finalization> {
+        self.finalized.as_ref()
+    }
+
+    pub fn hear(&mut self, peer: Participant, testimony: Testimony, is_voting: bool, runtime: &mut impl Runtime) {
+        let (before, time) = (self.highest_view, runtime.current());
+        self.weigh(testimony, runtime);
+        let is_first = self.answers.insert(peer, Answer { time, is_voting }).is_none();
+        if is_first {
+            (self.first_highest_view, self.first_final_view) = (self.highest_view, view_of(self.finalized()));
+        }
+        if self.highest_view > before || is_first && self.answers.len() <= self.answers_needed() {
+            self.last_news = time;
+        }
+    }
+
+    /// Only signatures count, so a liar can keep nobody waiting for longer than the truth would.
+    fn weigh(&mut self, (highest, finalized, signed, vote): Testimony, random: &mut impl Runtime) {
+        let scheme = &self.scheme;
+        let is_newer = |newest: &Finalization| newest.view().get() > view_of(self.finalized.as_ref());
+        if let Some(newest) = finalized.filter(is_newer).filter(|newest| newest.verify(random, scheme, &Sequential)) {
+            self.finalized = Some(newest);
+        }
+        for certificate in highest.iter().chain(&signed) {
+            let step = certificate.step();
+            let own = if certificate.signers().contains(&self.me) { step.max(self.own) } else { self.own };
+            if (step.view > self.highest_view || own > self.own) && certificate.verify(random, scheme, &Sequential) {
+                (self.highest_view, self.own) = (self.highest_view.max(step.view), own);
+            }
+        }
+        let is_genuine = |vote: &Vote| match vote {
+            Vote::Notarize(vote) => vote.verify(random, scheme, &Sequential),
+            Vote::Nullify(vote) => vote.verify::<_, Digest>(random, scheme, &Sequential),
+            Vote::Finalize(vote) => vote.verify(random, scheme, &Sequential),
+        };
+        if let Some(vote) = vote.filter(|vote| vote.signers() == [self.me] && vote.step() > self.own).filter(is_genuine)
+        {
+            self.own = vote.step();
+        }
+    }
+
+    /// Whether the engine may start, now that the blocks up to the view `executed` have been executed.
+    pub fn is_over(&self, now: SystemTime, executed: u64) -> bool {
+        let fresh = Vec::from_iter(self.answers.values().filter(|answer| now < answer.time + ANSWER_LIFE));
+        let is_caught_up = executed >= self.first_final_view && executed + LAG_VIEWS_MAX >= view_of(self.finalized());
+        let has_passed = self.highest_view > self.first_highest_view + 2;
+        let stands_still = now >= self.last_news + self.patience;
+        // Nobody is left to hear, and too few vote. Liars who claim this falsely could as well stop voting.
+        let cannot_move =
+            fresh.len() == self.peers() && fresh.iter().filter(|answer| !answer.is_voting).count() >= self.faults;
+        fresh.len() >= self.answers_needed() && is_caught_up && (has_passed || stands_still || cannot_move)
+    }
+
+    pub fn decide(self) -> Decision {
+        // Nobody needs a vote in an earlier round.
+        let mut silent_through = self.highest_view.saturating_sub(1);
+        if self.has_forgotten() {
+            silent_through = silent_through.max(self.own.view).max(self.first_highest_view + 2);
+            tracing::info!(own = ?self.own, silent_through, "this server may have forgotten votes, so it sits some out");
+        }
+        Decision { silent_through, floor: self.finalized }
+    }
+
+    fn has_forgotten(&self) -> bool {
+        match self.disk.vote {
+            Some(journalled) => self.own > journalled,
+            // A sound journal has no vote either, if the server has never voted or the engine has pruned its old votes.
+            // Silencing that server too could stop the chain for good.
+            None => {
+                let last_view = self.own.view.max(self.disk.snapshot_view);
+                last_view > 0 && last_view + VIEWS_KEPT.get() >= self.disk.highest_view
+            }
+        }
+    }
+
+    /// Up to f peers were outside any one quorum and up to f lie. But up to f may never answer.
+    fn answers_needed(&self) -> usize {
+        (2 * self.faults + 1).min(self.peers() - self.faults)
+    }
+
+    fn peers(&self) -> usize {
+        self.scheme.participants().len() - 1
+    }
+}
+
+fn view_of(finalization: Option<&Finalization>) -> u64 {
+    finalization.map_or(0, |finalization| finalization.view().get())
+}
