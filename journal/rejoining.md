@@ -6,30 +6,60 @@ The engine's only memory of its votes is its journal. In the trials behind [engi
 copy signed twice for one round in 4 runs of 5. And a server with no state cannot replay its way back, since the first state
 is not in the log and the log may be trimmed.
 
-## Votes: a gate, opened on evidence
+## Votes: catch up, let the chain pass, and only then start the engine
 
-Before the engine starts, the server reads its journal, and asks its peers for their highest certificate (view M) and the
-newest thing that they saw it sign. If that is newer than its journal, or it has a snapshot and no journal, it neither votes
-nor proposes through M + 2. Otherwise it votes from M on. Silence on *every* start was tried first, and stopped the chain for
-good when all 12 restarted.
+A server cannot know that its disk is old, so every start is the same. With no engine running, and so unable to sign, it asks
+its peers ten times a second for their highest certificates and the newest thing that they saw it sign. It hands their newest
+final certificate to the block log, and so follows and executes the chain. Let M be the highest view in each peer's first
+answer. It cannot have voted after M + 2. The engine starts when all of these hold:
 
-This differs from the trial, mostly for reasons that [the simulation](simulation.md) found.
+1. min(2f + 1, n - 1 - f) peers have answered within the last second: 7 of 11, or 2 of 3.
+2. It has executed all that their first answers showed to be final, and is within 4 views of the newest final block.
+3. The chain has passed M + 2 without it. Then no lost vote matters, whether or not anybody saw it.
+   Or the chain has stood still for `silence_timeout_ms` (2 s), or every peer has answered and f of them are not voting either.
 
-- **The gate is settled before the engine starts.** Opening it later made the engine send a vote that it had not journalled.
-- **The decision is saved.** After the next restart, the peers may have forgotten the vote that was its ground.
+A chain that stands still may be waiting for this very server, so then evidence decides. If any peer showed it a vote newer
+than its journal, or it has a snapshot and no journal, it neither votes nor proposes through M + 2. Otherwise it votes from the
+highest view on. Peers keep that evidence across their restarts: certificates are in their journals, and a vote whose round is
+still open after 200 to 400 ms is saved by a task of its own, for which no vote waits.
+
+| Option | Outcome |
+|---|---|
+| Silence through M + 2 on every start | stopped the chain for good when all 12 restarted |
+| Evidence alone, from the first 7 answers | voted while behind; voted twice in 1 storm of 4,000; 55 of 914 rollbacks had too few witnesses |
+| Open the gate once caught up, with the engine running | the engine sent a vote that it had not journalled |
+| Journal each peer's vote as it arrives (reasoned) | more syncs in every round, and still nothing for a vote that reached nobody |
+| **Wait for the chain, and fall back on evidence** | chosen |
+
+**What it costs.** Seconds from a restart to a confirmed write, with 12 simulated servers, in three seeds each:
+
+| Dead | Restarted | Evidence alone | Now |
+|---|---|---|---|
+| 0 | 12 | 0.9 to 1.7 | 1.0 to 1.8 |
+| 0 | 4 | 0.4 to 0.6 | 0.6 to 1.7 |
+| 1 | 11 | 1.9 to 2.4 | 2.9 to 5.1 |
+| 3 | 1 | 0.4 to 1.7 | 2.5 to 3.1 |
+
+Some details, mostly for reasons that [the simulation](simulation.md) found:
+
+- **The decision is saved.** After the next restart, the peer that gave its ground may be out of reach.
 - **A round's second vote is newer than its first.** A disk can be from between the two.
 - **A journal with no vote is not proof of a loss.** The server may never have voted, or the engine may have pruned its votes.
-- **It waits for min(2f + 1, n - 1 - f) peers:** 7 of 11, but 2 of 3 with four servers. Waiting for all 3 would let one dead
-  server keep a restarted one out. 2f peers suffice when the forgetful server is itself counted among the f faults.
+- **Two answers of three must do.** Waiting for all would let one dead server keep a restarted one out. 2f peers suffice when the
+  forgetful server is itself counted among the f faults.
+- **A liar cannot keep it out.** Only signatures count, and each peer's first answer can raise M but once.
 
 **Not covered.**
 
-- An old disk, when none of the answering peers saw any of the lost votes, or still remembers one after its own restart. The
-  server may then sign twice in view M or later, and counts as one of the f faulty.
+- An old disk, when the chain stands still (or seems to, for 2 s) *and* no honest peer that answers holds a lost vote. That takes a vote
+  that reached none of them, or only within 400 ms and a sync of their crash, or while they were rounds behind or not voting.
+  The server may then sign twice in the rounds M to M + 2, and counts as one of the f faulty. To all who answer, it looks
+  like a sound server that the chain needs, and silencing those stops the chain for good.
 - Two copies of one server running at once. That is a faulty server.
-- A silent server counts as down. With 3 dead, a fourth that loses its disk stops the chain until one of the 3 returns.
-- Once the gate opens, a server that is still behind may cast the first of a round's two votes, which claims nothing about
-  the state. It casts the final vote only for a block that it has executed.
+- A waiting or silent server counts as down. With 3 dead, a fourth that loses its disk stops the chain until one of the 3 returns.
+- "Caught up" is as far as the peers that answer can show. And it is a rule for starts: a running server that falls behind may
+  cast the first of a round's two votes, which claims nothing about the state, or give the round up. It casts the final vote only
+  for a block that it has executed.
 - The argument for M + 2 is an argument, not a proof. It assumes one epoch and rotating leaders.
 
 ## State: a snapshot is a query

@@ -21,6 +21,8 @@ Every storm checks that:
 - no two servers show different headers at one height, and every honest server ends with all of them;
 - every honest server ends with every receipt that was ever proven;
 - no honest server sends two conflicting votes, votes to finalise a false block, or is banned by an honest one;
+- no honest server sends any vote after a start until it has executed all that was final for the peers it heard, or for more
+  peers than it may leave unheard. What they held is read from the wires, not from their testimony;
 - no server answers from a state more than 5 s older than its start, which allows for two bad clocks;
 - within 60 s of the healing, every honest server votes, and gets a write committed.
 
@@ -43,6 +45,7 @@ Every storm checks that:
 | A log lost before the first save looked like a new server | voted twice | 1 of 2,000 | a missing log calls for a snapshot |
 | A silent server still proposed | a second block for one round | 7 of 2,000 | it does not |
 | A server that had never voted was silenced | with f dead, the chain stopped | review | a journal with no vote proves no loss |
+| Every peer restarted, and forgot a lost vote that was in no certificate | voted twice | 1 of 4,000; now the story `gate::peers_remember` | peers save such votes |
 | `blocks_kept` of 0 | the log was never trimmed | review, then a test | keep at least the unsaved blocks |
 
 Two failures were the simulation's own. It let a restarted server see unsynced bytes and lose them later, whereas the real
@@ -50,14 +53,12 @@ runtime syncs the disk as it starts. And a rate limiter on the true clock made a
 
 ## Results (measured, after those mends)
 
-| Servers | Seeds | Broken promises | Blocks | Confirmed writes | Crashes (of all at once) | Losses of data | Slowest recovery | CPU |
-|---|---|---|---|---|---|---|---|---|
-| 4 | 2,000 | 0 | 75,770 | 95,867 | 11,443 (3,651) | 2,799 | under 10 s | 18 min |
-| 12 | 200 | 0 | 7,613 | 10,725 | 919 (310) | 460 | under 5 s | 8 min |
+| Servers | Seeds | Broken promises | Blocks | Confirmed writes | Crashes (of all at once) | Losses of data | Slowest recovery |
+|---|---|---|---|---|---|---|---|
+| 4 | 2,000 | 0 | 68,045 | 87,534 | 11,470 (3,896) | 2,384 | under 10 s |
+| 12 | 200 | 0 | 6,771 | 9,795 | 946 (330) | 468 | under 10 s |
 
-Another 200 seeds with 12 servers passed. Of another 2,000 with 4, **seed 3906 fails**. A rollback loses one vote to give a round
-up, which is in no certificate; every peer restarts and forgets it; and the server then votes to finalise that round. This is
-[the case that the gate does not cover](rejoining.md). To cover it, servers would have to journal each other's votes.
+No server needed the excuse below, in 744 rollbacks.
 
 The checks can fail. Each of these bugs was planted once, with 4 servers:
 
@@ -67,13 +68,16 @@ The checks can fail. Each of these bugs was planted once, with 4 servers:
 | a server answers before it has caught up | 9 of 40 |
 | the state root is not checked | 3 of 40 |
 | a block from the future is not waited out | 3 of 40 |
+| a server votes as soon as enough peers have answered | the 40 seeds of CI fail, and so does `gate::a_server_catches_up` |
+| a server does not wait for the chain to pass | not tried in storms; the story of `gate::a_lost_vote_needs_no_witness` shows it |
 | the gate is always open | 11 of 300; the test `with_its_gate_held_open_it_would` shows it every time |
 
 ## Not covered
 
-- In 55 of 914 rollbacks, too few peers held a certificate with a lost vote. [The gate promises nothing](rejoining.md) then, so
-  that server's earlier votes were not held against it. All other checks stayed. The loss of only a vote to give up
-  the same round is not excused in this way.
+- One second vote is excused, since [the gate cannot prevent it](rejoining.md): one that contradicts a vote lost in a rollback,
+  when too few peers held a lost vote for one of them to be surely heard, and none that was heard held one. A peer holds a vote
+  if it passed on a certificate with it, or stayed up for 1 s after it came, having voted in that round itself. The excuse does
+  not ask whether the chain stood still; the stories in `gate` try both sides of that edge.
 - The host is imitated, not run: HTTP, the store on disk, the download of a snapshot, and the decision to fetch one.
 - Execution takes no simulated time, and blocks hold a few rows.
 - Traitors do not collude beyond sharing their two sides, and send no malformed bytes.

@@ -19,7 +19,7 @@ use troth_trie::{DiskStore, Store};
 const HEAD: Range<usize> = 0..4096;
 const BODY: Range<usize> = 4096..usize::MAX;
 /// Words from the names of the log's folders.
-const KINDS: [&str; 6] = ["votes", "0-blocks-", "0-certificates-", "marshal-cache", "application", "gate"];
+const KINDS: [&str; 7] = ["votes", "0-blocks-", "0-certificates-", "marshal-cache", "application", "gate", "seen"];
 
 /// Spoils one byte in 50, in place.
 fn damage(path: &Path, bytes: Range<usize>) {
