@@ -58,7 +58,7 @@ runtime syncs the disk as it starts. And a rate limiter on the true clock made a
 | 4 | 2,000 | 0 | 68,045 | 87,534 | 11,470 (3,896) | 2,384 | under 10 s |
 | 12 | 200 | 0 | 6,771 | 9,795 | 946 (330) | 468 | under 10 s |
 
-No server needed the excuse below, in 744 rollbacks.
+Another 4,000 seeds with 4 servers passed. No server needed the excuse below, in 1,945 rollbacks.
 
 The checks can fail. Each of these bugs was planted once, with 4 servers:
 
