@@ -1,13 +1,18 @@
 //! `troth serve`.
 
 use anyhow::Result;
-use signal_hook::{consts::SIGTERM, low_level::raise};
+use signal_hook::{
+    consts::{SIGINT, SIGTERM},
+    iterator::Signals,
+    low_level::raise,
+};
 use std::{
     io::{self, IsTerminal},
     path::PathBuf,
     process::ExitCode,
     thread,
 };
+use tokio::sync::oneshot;
 use tracing_subscriber::EnvFilter;
 
 /// These log a failed disk, or the stop that follows it, in their own words. The server's last error says it better.
@@ -30,6 +35,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let filter = EnvFilter::try_new(format!("{ECHOES},{}", args.log))?;
     let log = tracing_subscriber::fmt().with_env_filter(filter);
     log.with_writer(io::stderr).with_ansi(io::stderr().is_terminal()).init();
+    let stop = stop_signal()?;
     if args.tethered {
         thread::spawn(|| {
             // An error also means that the other end is gone.
@@ -37,6 +43,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
             raise(SIGTERM)
         });
     }
-    troth_server::run(&args.dir)?;
+    troth_server::run(&args.dir, stop)?;
     Ok(ExitCode::SUCCESS)
+}
+
+fn stop_signal() -> io::Result<impl Future<Output = ()>> {
+    let (mut signals, (tell, told)) = (Signals::new([SIGINT, SIGTERM])?, oneshot::channel());
+    thread::spawn(move || tell.send(signals.forever().next()));
+    Ok(async { drop(told.await) })
 }

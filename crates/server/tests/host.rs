@@ -2,15 +2,15 @@
 
 use serde_json::Value as Json;
 use std::{
-    fs,
+    fs, future,
     io::{Read, Write},
-    net::{TcpListener, TcpStream},
+    net::{TcpListener, TcpStream, UdpSocket},
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
-    process::Command,
     thread,
     time::{Duration, UNIX_EPOCH},
 };
+use tokio::sync::oneshot;
 use troth_model::{
     Catalogue, Height, Network, Receipt, Reply, Request, SecretKey, SignedTransaction, Submission, Timestamp,
     Transaction, system,
@@ -24,6 +24,7 @@ struct Fixture {
     network: Network,
     peer_port: Option<TcpListener>,
     http_port: Option<TcpListener>,
+    _claims: [UdpSocket; 2],
 }
 
 fn plan(servers: &[(&str, &str)]) -> Plan {
@@ -31,18 +32,22 @@ fn plan(servers: &[(&str, &str)]) -> Plan {
     Plan { catalogue: Catalogue::new(system::tables().to_vec()), members: 1, member_name: "member".into(), servers }
 }
 
-/// Below the ports that the system hands out, so that no outgoing connection takes it.
-fn free_port() -> TcpListener {
-    let bind = |_| TcpListener::bind(("127.0.0.1", rand::random_range(2000..7000))).ok();
+/// Below the ports that the system hands out, so that no outgoing connection takes it. The UDP socket of the same
+/// number keeps other tests from choosing it while neither the fixture nor its server listens there.
+fn free_port() -> (TcpListener, UdpSocket) {
+    let bind = |_| {
+        let claim = UdpSocket::bind(("127.0.0.1", rand::random_range(2000..7000))).ok()?;
+        Some((TcpListener::bind(claim.local_addr().ok()?).ok()?, claim))
+    };
     (0..1000).find_map(bind).expect("a free port")
 }
 
 impl Fixture {
     fn new() -> Self {
-        let (dir, peer, http) = (tempfile::tempdir().unwrap(), free_port(), free_port());
+        let (dir, (peer, peer_claim), (http, http_claim)) = (tempfile::tempdir().unwrap(), free_port(), free_port());
         let addresses = [&peer, &http].map(|port| port.local_addr().unwrap().to_string());
         let network = found(dir.path(), plan(&[(&addresses[0], &addresses[1])]), |_| Ok::<_, Error>(())).unwrap();
-        Self { dir, network, peer_port: Some(peer), http_port: Some(http) }
+        Self { dir, network, peer_port: Some(peer), http_port: Some(http), _claims: [peer_claim, http_claim] }
     }
 
     fn server(&self) -> PathBuf {
@@ -50,7 +55,7 @@ impl Fixture {
     }
 
     fn failure(&self) -> String {
-        run(&self.server()).unwrap_err().to_string()
+        run(&self.server(), future::pending()).unwrap_err().to_string()
     }
 
     fn http(&self, method_and_path: &str, body: &[u8]) -> Option<(u16, Vec<u8>)> {
@@ -72,10 +77,10 @@ impl Fixture {
         serde_json::from_slice(&self.http("GET /v1/status", &[])?.1).ok()
     }
 
-    /// Runs the server until `work` is done, and then stops it with SIGTERM.
+    /// Runs the server until `work` is done.
     fn while_running(&self, work: impl FnOnce()) {
-        let dir = self.server();
-        let server = thread::spawn(move || run(&dir));
+        let (dir, (running, stopped)) = (self.server(), oneshot::channel::<()>());
+        let server = thread::spawn(move || run(&dir, async { drop(stopped.await) }));
         while !self.status().is_some_and(|status| status.ready) {
             assert!(!server.is_finished(), "{:?}", server.join());
             thread::sleep(Duration::from_millis(20));
@@ -83,7 +88,7 @@ impl Fixture {
         work();
         let pid = fs::read_to_string(self.server().join("pid")).unwrap();
         assert_eq!(pid.trim(), std::process::id().to_string());
-        assert!(Command::new("sh").args(["-c", &format!("kill {pid}")]).status().unwrap().success());
+        drop(running);
         server.join().unwrap().unwrap();
         assert!(!self.server().join("pid").exists());
     }
@@ -154,6 +159,15 @@ fn a_server_answers_refuses_stops_and_carries_on() {
         let (_, reply) = fixture.http("POST /v1/query", &fixture.request(&payment, floor).encode()).unwrap();
         assert!(Reply::decode(&reply).unwrap().header.height >= floor);
     });
+}
+
+#[test]
+fn a_server_may_be_stopped_while_it_starts_and_leaves_its_ports_free() {
+    let fixture = Fixture { peer_port: None, http_port: None, ..Fixture::new() };
+    for _ in 0..20 {
+        run(&fixture.server(), future::ready(())).unwrap();
+    }
+    fixture.while_running(|| ());
 }
 
 #[test]

@@ -6,12 +6,11 @@ use std::{
     io,
     net::{SocketAddr, TcpListener},
     path::Path,
-    pin::pin,
+    pin::{Pin, pin},
     sync::Arc,
     thread,
     time::Duration,
 };
-use tokio::signal::unix::{SignalKind, signal};
 use troth_trie::DiskStore;
 
 use super::{
@@ -26,11 +25,15 @@ const STOP_WAIT: Duration = Duration::from_secs(2);
 /// A block has too little work for more threads than this.
 const HASHERS_MAX: usize = 8;
 
-/// Runs the server in `dir` until SIGTERM or SIGINT, or until it fails. It must not be called from an async task.
+/// Runs the server in `dir` until `stop` is ready, or until it fails. It must not be called from an async task.
 ///
 /// A server whose state or log is missing or damaged, or that is too far behind, fetches a state from its peers and
 /// carries on.
-pub fn run(dir: &Path) -> Result<(), Error> {
+pub fn run(dir: &Path, stop: impl Future<Output = ()>) -> Result<(), Error> {
+    let mut stop = pin!(async {
+        stop.await;
+        tracing::info!("stopping");
+    });
     let folder = Folder::read(dir)?;
     let _claim = Claim::take(dir)?;
     // Each phone's connection is an open file, and the usual allowance is 1,024.
@@ -47,13 +50,14 @@ pub fn run(dir: &Path) -> Result<(), Error> {
         let phones =
             tokio::runtime::Builder::new_multi_thread().worker_threads(cores).thread_name("http").enable_all().build();
         let phones = phones.map_err(Error::System)?;
-        match serve(dir, &folder, &phones, trouble.as_ref()) {
+        match serve(dir, &folder, &phones, trouble.as_ref(), stop.as_mut()) {
             Err(failure) if failure.calls_for_snapshot() => {
                 tracing::warn!("{failure}; replacing the state");
                 trouble = Some(failure);
             }
             ended => {
-                phones.shutdown_background();
+                // Its port must be free when this returns, but a snapshot that is being installed need not finish.
+                phones.shutdown_timeout(STOP_WAIT);
                 return ended;
             }
         }
@@ -67,12 +71,17 @@ fn share_of_cores(peers: &[Address]) -> usize {
 }
 
 /// `trouble` is what ended the last attempt.
-fn serve(dir: &Path, folder: &Folder, phones: &tokio::runtime::Runtime, trouble: Option<&Error>) -> Result<(), Error> {
+fn serve(
+    dir: &Path,
+    folder: &Folder,
+    phones: &tokio::runtime::Runtime,
+    trouble: Option<&Error>,
+    mut stop: Pin<&mut impl Future<Output = ()>>,
+) -> Result<(), Error> {
     let Folder { settings, key, network } = folder;
-    let mut asked_to_stop = Box::pin(phones.block_on(async { stop_signal() })?);
     if trouble.is_some() || snapshot::is_needed(dir) {
         let fetch = pin!(snapshot::fetch(dir, network, trouble));
-        match phones.block_on(future::select(fetch, &mut asked_to_stop)) {
+        match phones.block_on(future::select(fetch, &mut stop)) {
             Either::Left((fetched, _)) => fetched?,
             Either::Right(_) => return Ok(()),
         }
@@ -97,7 +106,7 @@ fn serve(dir: &Path, folder: &Folder, phones: &tokio::runtime::Runtime, trouble:
         tokio::select! {
             Err(failure) = server.run(runtime.child("server"), links) => Err(failure),
             _ = connections => Err(Error::Failed("the connections to peers ended".into())),
-            () = asked_to_stop => {
+            () = stop => {
                 // The log already holds all that matters, so this is a courtesy to the engine and may be cut short.
                 let _ = runtime.stop(0, Some(STOP_WAIT)).await;
                 Ok(())
@@ -112,18 +121,6 @@ fn serve(dir: &Path, folder: &Folder, phones: &tokio::runtime::Runtime, trouble:
         Some(ended @ (Ok(()) | Err(Error::Store(_) | Error::FarBehind(_)))) => ended,
         _ => caught.and(ended.unwrap_or(Ok(()))).map_err(|failure| diagnosis::explain(failure, &log)),
     }
-}
-
-fn stop_signal() -> Result<impl Future<Output = ()> + use<>, Error> {
-    let mut terminate = signal(SignalKind::terminate()).map_err(Error::System)?;
-    let mut interrupt = signal(SignalKind::interrupt()).map_err(Error::System)?;
-    Ok(async move {
-        tokio::select! {
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
-        }
-        tracing::info!("stopping");
-    })
 }
 
 fn taken(setting: &'static str, address: SocketAddr) -> impl FnOnce(io::Error) -> Error {
