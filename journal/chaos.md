@@ -26,10 +26,25 @@ Each bug was planted by itself, and never committed. The first four ran on 12 lo
 | no conflicts on ranges, only on rows replaced | promise 4, 128 times |
 | no newest header stored | promise 3, 110 times: a step back after a restart |
 | no sync at all, on 12 machines with power loss on all | promise 1, 328 times: confirmed writes gone. Promise 2, 30 times; also 3 and 5 |
+| no sync before voting, likewise | promise 1, 545 times: confirmed writes gone. Promise 2, 26 times; promise 3, 1,373 times |
 
-Dropping only the *block log's* syncs gave no catch. With its sync calls alone taken out, no write was lost and the checker found
-nothing, probably because the engine's writes also ask the kernel to write back at once. With that taken out too, all 12 servers
-found their state ahead of their log, and each waited for a snapshot from the others. That run was ended before its verdict.
+**No sync before voting** was planted by a second reviewer, at `38d3926`, in a copy of the engine. Each sync of the votes and blocks
+was put off until just before the state's next save, so the state was never ahead of the log. Twelve machines lost power together,
+three times in 100 s, under 24 clients. `save_interval_ms` was 20,000, so that all saved at the same heights, every 32 blocks. They
+came back at heights 63, 127 and 191, and built other blocks there. **The same run without the bug kept all five promises,** over
+21,923 answers and 5,508 commits, with no failed request. The checker needed no change.
+
+The hard part was to lose the data. These tries came first:
+
+| Try | What happened |
+|---|---|
+| only the block log's sync calls taken out | nothing was lost, and nothing found |
+| its early write-back taken out too | every state was ahead of its log, and all waited for a snapshot. Ended before its verdict |
+| syncs put off, but new files still synced, and a sound network on the same disks; default settings | the logs reached almost to the last block, but 7 servers had forgotten votes and kept silent, and one could not open its log. The chain stopped for good. The checker reported promise 5, and promise 1 for every write, since none could be read back |
+| the same, with saves every 32 blocks | the chain stopped likewise. Ended before its verdict |
+
+On that ext4, syncing *other* files saves most unsynced data: of 720 KB appended to a file between such syncs, 612 KB outlived a power
+loss. The engine syncs each new file, and starts one for each round's votes. So a power cut can easily hide a missing sync.
 
 ## On 12 machines (measured)
 
