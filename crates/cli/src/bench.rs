@@ -33,6 +33,9 @@ pub struct Args {
     /// Servers to start on this machine
     #[arg(long, value_name = "N", default_value_t = 12, conflicts_with_all = ["found", "network"])]
     servers: usize,
+    /// Mirrors to start beside them
+    #[arg(long, value_name = "N", default_value_t = 0, conflicts_with_all = ["found", "network"])]
+    mirrors: usize,
     /// Openhand's peak is 50,000
     #[arg(long, value_name = "N", default_value_t = 2_000, value_parser = value_parser!(u64).range(..=RATE_MAX))]
     queries_per_s: u64,
@@ -93,6 +96,9 @@ struct Elsewhere {
     /// With --found: where phones reach a server. Give one for each
     #[arg(long = "server", value_name = "HOST[:PORT]", value_delimiter = ',', value_parser = cluster::addresses, requires = "found")]
     addresses: Vec<Addresses>,
+    /// With --found: where phones reach a mirror. Give one for each
+    #[arg(long = "mirror", value_name = "HOST[:PORT]", value_delimiter = ',', value_parser = cluster::addresses, requires = "found")]
+    mirror_addresses: Vec<Addresses>,
     /// Load a network made by --found, given the same --seed and --rows. It must not have been written to
     #[arg(long, value_name = "FILE", requires_all = ["keys", "seed"])]
     network: Option<PathBuf>,
@@ -142,13 +148,15 @@ pub fn run(args: Args) -> Result<ExitCode> {
         _ => Rules::Plain,
     };
     let report = match args.elsewhere {
-        Elsewhere { found: Some(dir), addresses, .. } => return found(&dir, &ledger, rules, addresses, &interrupt),
+        Elsewhere { found: Some(dir), addresses, mirror_addresses, .. } => {
+            return found(&dir, &ledger, rules, addresses, mirror_addresses, &interrupt);
+        }
         Elsewhere { network: Some(network), keys: Some(keys), .. } => {
             let (network, keys) = (files::network(&network)?, Keys::read(&keys)?);
             announce(&load);
             bench::remote(&network, keys, ledger, &load, &interrupt)?
         }
-        _ => local(ledger, rules, args.servers, &load, &interrupt)?,
+        _ => local(ledger, rules, args.servers, args.mirrors, &load, &interrupt)?,
     };
     match args.format {
         Format::Json => writeln!(io::stdout(), "{}", serde_json::to_string(&report)?)?,
@@ -190,11 +198,18 @@ impl Args {
     }
 }
 
-fn local(ledger: Ledger, rules: Rules, servers: usize, load: &Load, interrupt: &Interrupt) -> Result<Report> {
-    Role::check(&load.setting.liars, servers)?;
+fn local(
+    ledger: Ledger,
+    rules: Rules,
+    servers: usize,
+    mirrors: usize,
+    load: &Load,
+    interrupt: &Interrupt,
+) -> Result<Report> {
+    Role::check(&load.setting.liars, servers + mirrors)?;
     let (rows, started) = (show::count(ledger.scale().rows, "row"), Instant::now());
     show::note(&format!("Founding {} with {rows} from seed {}", show::count(servers as u64, "server"), ledger.seed()));
-    let sandbox = Sandbox::start(&load.setting.binary, &ledger, rules, servers, interrupt)?;
+    let sandbox = Sandbox::with_mirrors(&load.setting.binary, &ledger, rules, servers, mirrors, interrupt)?;
     show::note(&format!("Ready in {} after {}", sandbox.dir().display(), show::duration(started.elapsed())));
     announce(load);
     Ok(bench::local(&sandbox, ledger, load, interrupt)?)
@@ -212,9 +227,12 @@ fn found(
     ledger: &Ledger,
     rules: Rules,
     addresses: Vec<Addresses>,
+    mirrors: Vec<Addresses>,
     interrupt: &Interrupt,
 ) -> Result<ExitCode> {
-    cluster::describe(dir, &openhand::found(dir, ledger, rules, addresses, interrupt)?)?;
+    openhand::found(dir, ledger, rules, addresses, interrupt)?;
+    let mirrors = Vec::from_iter(mirrors.into_iter().map(|mirror| mirror.http));
+    cluster::describe(dir, &troth_server::add_mirrors(dir, &mirrors)?)?;
     let (dir, seed, rows) = (dir.display(), ledger.seed(), ledger.scale().rows);
     show::note(&format!(
         "Then run `troth bench --network {dir}/network.json --keys {dir}/keys --seed {seed} --rows {rows}`."

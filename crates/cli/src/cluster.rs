@@ -50,6 +50,9 @@ struct Up {
     /// How many servers [default: 12]
     #[arg(long, value_name = "N")]
     servers: Option<usize>,
+    /// How many mirrors, which network.json lists after the servers
+    #[arg(long, value_name = "N")]
+    mirrors: Option<usize>,
     /// The first of the 100 ports that it may use [default: 7400]
     #[arg(long, value_name = "FIRST")]
     port: Option<u16>,
@@ -93,16 +96,27 @@ pub fn run(args: Args) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn up(Up { dir, servers, port, liars, contents }: &Up, interrupt: &Interrupt) -> Result<()> {
+fn up(Up { dir, servers, mirrors, port, liars, contents }: &Up, interrupt: &Interrupt) -> Result<()> {
     let network_file = dir.join("network.json");
     if !network_file.exists() {
-        found(dir, cluster::loopback(port.unwrap_or(PORT), servers.unwrap_or(SERVERS))?, contents, interrupt)?;
-    } else if servers.is_some() || port.is_some() || !contents.schema.is_empty() || !contents.load.is_empty() {
+        let (voters, mirrors) =
+            cluster::loopback_with_mirrors(port.unwrap_or(PORT), servers.unwrap_or(SERVERS), mirrors.unwrap_or(0))?;
+        found(dir, voters, contents, interrupt)?;
+        troth_server::add_mirrors(dir, &mirrors)?;
+    } else if servers.or(*mirrors).is_some()
+        || port.is_some()
+        || !contents.schema.is_empty()
+        || !contents.load.is_empty()
+    {
         show::note(&format!("Resuming {} as it was founded: the options only shape a new network.", dir.display()));
     }
 
     let mut cluster = Cluster::start(&std::env::current_exe()?, dir)?;
-    let servers = show::count(cluster.network().servers.len() as u64, "server");
+    let (listed, voters) = (cluster.network().servers.len(), cluster.network().founding.committee.0.len());
+    let mut servers = show::count(voters as u64, "server");
+    if listed > voters {
+        servers += &format!(" and {}", show::count((listed - voters) as u64, "mirror"));
+    }
     show::note(&format!("Starting {servers}, with logs in {}/server-N/log. Ctrl-C stops them.", dir.display()));
     let troupe = (!liars.is_empty()).then(|| Troupe::start(dir, cluster.network(), liars)).transpose()?;
     let network_file = troupe.as_ref().map_or(&*network_file, Troupe::network_file);
@@ -112,9 +126,11 @@ fn up(Up { dir, servers, port, liars, contents }: &Up, interrupt: &Interrupt) ->
     while !interrupt.happened() {
         match cluster.next_stopped() {
             Some(stopped) if !interrupt.happened() => {
-                let (server, dir) = (stopped.server, dir.display());
                 show::note(&stopped.to_string());
-                show::note(&format!("Start it again with `troth serve {dir}/server-{server}`."));
+                show::note(&format!(
+                    "Start it again with `troth {}`.",
+                    cluster.arguments(stopped.server).join(" ".as_ref()).display()
+                ));
             }
             _ => thread::sleep(Duration::from_millis(20)),
         }
@@ -131,9 +147,12 @@ pub fn describe(dir: &Path, network: &Network) -> Result<()> {
     let mut out = io::stdout();
     writeln!(out, "founded network {}", network.id)?;
     for (n, server) in network.servers.iter().enumerate() {
-        writeln!(out, "{}/server-{n} serves {}", dir.display(), server.url)?;
+        writeln!(out, "{} serves {}", cluster::folder(dir, network, n).display(), server.url)?;
     }
     show::note("Move each folder to its machine, and run `troth serve` on it there. Give phones network.json.");
+    if network.servers.len() > network.founding.committee.0.len() {
+        show::note("For a mirror, run `troth mirror FOLDER --network FOLDER/network.json --listen 0.0.0.0:PORT`.");
+    }
     Ok(())
 }
 

@@ -25,6 +25,9 @@ pub struct Args {
     /// Refuse a header that is older than this [default: 10]
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     max_age: Option<Duration>,
+    /// Ask first in a way that an HTTP cache in front of a server can answer. Every check stays the same
+    #[arg(long)]
+    cached: bool,
 }
 
 impl Args {
@@ -43,7 +46,7 @@ impl Args {
     /// `usual` has the limits that these options do not set.
     pub fn phone(&self, usual: Limits) -> Result<Phone> {
         let (timeout, max_age) = (self.timeout.unwrap_or(usual.timeout), self.max_age.unwrap_or(usual.max_age));
-        Ok(Phone::new(&Servers::new(&self.network()?)?, Limits { timeout, max_age, ..usual })
+        Ok(Phone::new(&Servers::new(&self.network()?)?, Limits { timeout, max_age, cached: self.cached, ..usual })
             .with_home(&self.home()?)?)
     }
 }

@@ -11,6 +11,7 @@ mod header;
 mod import;
 mod key;
 mod measure;
+mod mirror;
 mod outcome;
 mod serve;
 mod show;
@@ -51,6 +52,8 @@ enum Command {
     Cluster(cluster::Args),
     /// Run one server
     Serve(serve::Args),
+    /// Run a mirror: a server without a vote, which needs nobody's permission
+    Mirror(mirror::Args),
     /// Offer Openhand's work to a cluster, check the answers and measure the waits
     Bench(bench::Args),
     /// Harm a cluster under load, and hold what its clients were told to the five promises
@@ -71,6 +74,7 @@ fn main() -> ExitCode {
         Command::Status(args) => status::run(args),
         Command::Cluster(args) => cluster::run(args),
         Command::Serve(args) => serve::run(args),
+        Command::Mirror(args) => mirror::run(args),
         Command::Bench(args) => bench::run(args),
         Command::Chaos(args) => chaos::run(args),
         Command::Measure(args) => measure::run(args),

@@ -23,6 +23,13 @@ const ECHOES: &str = "commonware_runtime::utils::handle=off,fjall::batch=off,fja
 pub struct Args {
     /// The server's folder, such as DIR/server-0
     dir: PathBuf,
+    #[command(flatten)]
+    process: Process,
+}
+
+/// The options of a server and of a mirror alike.
+#[derive(clap::Args)]
+pub struct Process {
     /// What to log to stderr
     #[arg(long, env = "TROTH_LOG", value_name = "FILTER", default_value = "warn,troth=info")]
     log: String,
@@ -32,19 +39,26 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let filter = EnvFilter::try_new(format!("{ECHOES},{}", args.log))?;
-    let log = tracing_subscriber::fmt().with_env_filter(filter);
-    log.with_writer(io::stderr).with_ansi(io::stderr().is_terminal()).init();
-    let stop = stop_signal()?;
-    if args.tethered {
-        thread::spawn(|| {
-            // An error also means that the other end is gone.
-            let _ = io::copy(&mut io::stdin(), &mut io::sink());
-            raise(SIGTERM)
-        });
-    }
-    troth_server::run(&args.dir, stop)?;
+    troth_server::run(&args.dir, args.process.start()?)?;
     Ok(ExitCode::SUCCESS)
+}
+
+impl Process {
+    /// Starts the log, and returns what says when to stop.
+    pub fn start(self) -> Result<impl Future<Output = ()>> {
+        let filter = EnvFilter::try_new(format!("{ECHOES},{}", self.log))?;
+        let log = tracing_subscriber::fmt().with_env_filter(filter);
+        log.with_writer(io::stderr).with_ansi(io::stderr().is_terminal()).init();
+        let stop = stop_signal()?;
+        if self.tethered {
+            thread::spawn(|| {
+                // An error also means that the other end is gone.
+                let _ = io::copy(&mut io::stdin(), &mut io::sink());
+                raise(SIGTERM)
+            });
+        }
+        Ok(stop)
+    }
 }
 
 fn stop_signal() -> io::Result<impl Future<Output = ()>> {

@@ -28,6 +28,8 @@ pub struct Limits {
     pub max_age: Duration,
     /// Whether a query must see every write that was confirmed, to anyone, before it began. It takes over a second.
     pub strict: bool,
+    /// Whether to ask first in a way that an HTTP cache can answer. What it gives is checked like any reply.
+    pub cached: bool,
     /// The least time to wait for a server's answer before asking another as well. A slow link adds to it.
     pub patience: Duration,
     /// How long to wait for a receipt, which has to wait for a block.
@@ -42,6 +44,7 @@ impl Default for Limits {
             timeout: Duration::from_secs(20),
             max_age: Duration::from_secs(10),
             strict: false,
+            cached: false,
             patience: Duration::from_millis(100),
             write_patience: Duration::from_secs(2),
             life: None,

@@ -3,12 +3,14 @@
 
 use crate::{Client, Fault, Now, Question, clock::Fix};
 use std::time::Duration;
-use troth_model::{Catalogue, Freshness, Height, Reply, Request, TimeReading};
+use troth_model::{Catalogue, Freshness, Height, Query, Reply, Request, TimeReading};
 use troth_verify::{Certified, Fork, Rejection, Verified};
 
 /// A phone whose newest header is older than this has been away, whether or not it slept.
 const ABSENCE: Duration = Duration::from_secs(60);
 const DETOUR: Duration = Duration::from_millis(100);
+/// Written out, it fits in the URLs that caches allow.
+const SHARED_BYTES_MAX: usize = 2000;
 
 /// What one call asked, which its reply is held to.
 #[derive(Clone, Debug)]
@@ -46,6 +48,21 @@ impl Client {
         let (catching_up, catalogue) = (left_at.is_some(), self.memory.catalogue.hash());
         let request = Request { floor, catching_up, freshness, catalogue, query: question.query() };
         (request, Terms { sent: now, freshness, floor, left_at, wakings: self.clock.wakings })
+    }
+
+    /// The target of a GET that every phone with this question would make, if there is one and it is wanted.
+    ///
+    /// It names no floor, since each phone has its own. The reply is still held to this phone's, and if it is below that
+    /// it counts as overtaken.
+    pub(crate) fn shared_target(&self, request: &Request, terms: &mut Terms) -> Option<String> {
+        if !self.limits.cached || request.freshness != Freshness::Known || request.catching_up {
+            return None;
+        }
+        let bytes = Request { floor: Height(0), ..request.clone() }.encode();
+        (bytes.len() <= SHARED_BYTES_MAX).then(|| {
+            terms.floor = Height(0);
+            format!("{}?request={}", Query::PATH, hex::encode(bytes))
+        })
     }
 
     /// Judges a reply by what is known at this moment. Returns its answer, and the most that its age can be.

@@ -53,7 +53,7 @@ pub enum Step<T> {
     Done(Result<Accepted<Verified<T>>, Error>),
 }
 
-/// An HTTP POST. End it with [`Fault::Silent`] after [`Self::TIME_MAX`], and with [`Fault::Endless`] after
+/// An HTTP POST, or a GET if it has no body. End it with [`Fault::Silent`] after [`Self::TIME_MAX`], and with [`Fault::Endless`] after
 /// [`Reply::BYTES_MAX`].
 #[derive(Debug)]
 pub struct Call {
@@ -148,7 +148,10 @@ impl<Q: Question> Errand<Q> {
             return None;
         };
 
-        let (request, terms) = client.request(&self.question, now);
+        let (request, mut terms) = client.request(&self.question, now);
+        // A cache gets one chance, since it would only give the same reply again.
+        let may_share = self.attempts.is_empty() && self.question.is_about_now();
+        let shared = may_share.then(|| client.shared_target(&request, &mut terms)).flatten();
         let earlier = self.attempts.extract_if(.., |attempt| attempt.server == server).next();
         let (tries, fault) = earlier.map_or((0, None), |earlier| (earlier.tries, earlier.fault));
         let (detour, state, is_spare) = (terms.detour(), State::Called(terms), self.tempo.is_spare(now.steady));
@@ -163,7 +166,10 @@ impl<Q: Question> Errand<Q> {
         let unasked = client.choice.servers() - self.attempts.iter().filter(|attempt| attempt.tries > 0).count();
         let mark = if is_spare { "?spare" } else { "" };
         self.tempo.called(&mut client.choice, patience, unasked, now.steady);
-        Some(Call { server, target: [Q::PATH, mark].concat(), body: self.question.encode(request) })
+        Some(match shared {
+            Some(target) => Call { server, target, body: Vec::new() },
+            None => Call { server, target: [Q::PATH, mark].concat(), body: self.question.encode(request) },
+        })
     }
 
     fn accept(

@@ -124,7 +124,9 @@ impl Load {
 pub fn local(sandbox: &Sandbox, ledger: Ledger, load: &Load, interrupt: &Interrupt) -> Result<Report, BenchError> {
     let (pids, keys) = (sandbox.pids(), sandbox.keys().clone());
     let (report, used) = run(sandbox.network(), keys, ledger, load, &pids, interrupt)?;
-    let disks = (0..pids.len()).map(|server| usage::disk_bytes(&sandbox.dir().join(format!("server-{server}/data"))));
+    let disks = (0..pids.len()).map(|server| {
+        usage::disk_bytes(&crate::cluster::folder(sandbox.dir(), sandbox.network(), server).join("data"))
+    });
     let costs = ServerCosts {
         server_cpu_s: used.cpu_s,
         server_memory_bytes: used.memory_bytes,

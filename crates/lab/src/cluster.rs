@@ -5,10 +5,11 @@
 
 mod ports;
 
-pub use ports::{PEER_PORT_OFFSET, Ports, loopback};
+pub use ports::{PEER_PORT_OFFSET, Ports, loopback, loopback_with_mirrors};
 
 use crate::Interrupt;
 use std::{
+    ffi::OsString,
     fs::{self, File},
     io,
     path::{Path, PathBuf},
@@ -36,7 +37,7 @@ pub struct Cluster {
 pub enum ClusterError {
     #[error("cannot listen on {address}: {reason}; stop whatever uses that port, or choose another")]
     Port { address: String, reason: io::Error },
-    #[error("a local cluster has 1 to {PEER_PORT_OFFSET} servers, and its first port is from 1 to 65436")]
+    #[error("a local cluster has 1 to {PEER_PORT_OFFSET} servers and mirrors, and its first port is from 1 to 65436")]
     Size,
     #[error("cannot use {}: {reason}", .path.display())]
     File { path: PathBuf, reason: io::Error },
@@ -59,7 +60,7 @@ pub struct Stopped {
 }
 
 impl Cluster {
-    /// Runs `binary serve` on each server's folder in `dir`. Server N logs to `server-N/log`.
+    /// Runs `binary serve` or `binary mirror` on each [`folder`] in `dir`. Each logs to the file `log` there.
     pub fn start(binary: &Path, dir: &Path) -> Result<Self, ClusterError> {
         let path = dir.join("network.json");
         let read = || Ok(serde_json::from_slice(&fs::read(&path)?)?);
@@ -117,10 +118,10 @@ impl Cluster {
     /// Starts the server from its disk, killing it first if it runs.
     pub fn restart(&mut self, server: usize) -> Result<(), ClusterError> {
         self.kill(server);
-        let (folder, log) = (self.folder(server), self.folder(server).join("log"));
+        let log = self.folder(server).join("log");
         let log = File::options().create(true).append(true).open(&log).map_err(unusable(&log))?;
         let mut command = Command::new(&self.binary);
-        command.args(["serve", "--tethered"]).arg(folder).stdin(Stdio::piped()).stdout(Stdio::null()).stderr(log);
+        command.args(self.arguments(server)).arg("--tethered").stdin(Stdio::piped()).stdout(Stdio::null()).stderr(log);
         self.processes[server] = Some(command.spawn().map_err(unusable(&self.binary))?);
         Ok(())
     }
@@ -135,9 +136,26 @@ impl Cluster {
         Some(Stopped { server, status, log, last_words })
     }
 
-    fn folder(&self, server: usize) -> PathBuf {
-        self.dir.join(format!("server-{server}"))
+    /// What `troth` is told, to run this server or mirror.
+    pub fn arguments(&self, server: usize) -> Vec<OsString> {
+        let folder = self.folder(server).into();
+        if server < self.network.founding.committee.0.len() {
+            return vec!["serve".into(), folder];
+        }
+        let (network, listen) =
+            (self.dir.join("network.json"), self.network.servers[server].url.replace("http://", ""));
+        vec!["mirror".into(), folder, "--network".into(), network.into(), "--listen".into(), listen.into()]
     }
+
+    fn folder(&self, server: usize) -> PathBuf {
+        folder(&self.dir, &self.network, server)
+    }
+}
+
+/// The folder of the server at this place in the list of a network that was founded in `dir`. Mirrors come last.
+pub fn folder(dir: &Path, network: &Network, server: usize) -> PathBuf {
+    let kind = if server < network.founding.committee.0.len() { "server" } else { "mirror" };
+    dir.join(format!("{kind}-{server}"))
 }
 
 impl Drop for Cluster {

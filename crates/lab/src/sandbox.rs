@@ -28,8 +28,22 @@ impl Sandbox {
         servers: usize,
         interrupt: &Interrupt,
     ) -> Result<Self, OpenhandError> {
+        Self::with_mirrors(binary, ledger, rules, servers, 0, interrupt)
+    }
+
+    /// The network lists the mirrors after the servers.
+    pub fn with_mirrors(
+        binary: &Path,
+        ledger: &Ledger,
+        rules: Rules,
+        servers: usize,
+        mirrors: usize,
+        interrupt: &Interrupt,
+    ) -> Result<Self, OpenhandError> {
         let (dir, ports) = (TempDir::with_prefix("troth-").map_err(OpenhandError::Scratch)?, Ports::reserve()?);
-        openhand::found(dir.path(), ledger, rules, cluster::loopback(ports.first(), servers)?, interrupt)?;
+        let (voters, mirrors) = cluster::loopback_with_mirrors(ports.first(), servers, mirrors)?;
+        openhand::found(dir.path(), ledger, rules, voters, interrupt)?;
+        troth_server::add_mirrors(dir.path(), &mirrors)?;
         let keys = Keys::read(&dir.path().join("keys"))?;
         let mut cluster = Cluster::start(binary, dir.path())?;
         cluster.wait_until_ready(interrupt)?;

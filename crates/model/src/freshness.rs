@@ -29,7 +29,7 @@ pub struct Nonce(pub [u8; 32]);
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct TimeReading {
     /// The nonce's place in its batch, and its path to the batch's root.
-    pub position: u16,
+    pub position: u32,
     pub path: Vec<Hash>,
     /// In the order of the servers' numbers.
     pub stamps: Vec<Stamp>,
@@ -58,29 +58,43 @@ impl Freshness {
 
 impl Nonce {
     pub fn batch(nonces: impl IntoIterator<Item = Self>) -> Tree {
-        Tree::new(Domain::Nonces, &Vec::from_iter(nonces.into_iter().map(Self::leaf)))
+        TimeReading::batch(nonces.into_iter().map(Self::leaf))
     }
 
-    fn leaf(self) -> Hash {
+    pub fn leaf(self) -> Hash {
         digest(Domain::Nonce, &self.0)
     }
 }
 
 impl TimeReading {
-    /// So a batch holds at most 4,096 nonces.
-    pub const PATH_MAX: usize = 12;
+    /// Room for a voter's batch, and for those of the mirrors on the way to it.
+    pub const PATH_MAX: usize = 32;
     /// How far apart the stamps of one reading may be: the skew of honest clocks, and as much again for the way to them.
     pub const SPREAD_MAX: Duration = CLOCK_SKEW_MAX.saturating_mul(2);
     /// How far a final block's date may lead an honest stamp: it may lead its voters' clocks, and they the stamp's.
     pub const LEAD_MAX: Duration = CLOCK_SKEW_MAX.saturating_mul(2);
 
-    pub fn new(batch: &Tree, position: usize, stamps: Vec<Stamp>) -> Self {
-        Self { position: position as u16, path: batch.path(position).collect(), stamps }
+    /// A leaf is a nonce's, or the root of a mirror's batch.
+    pub fn batch(leaves: impl IntoIterator<Item = Hash>) -> Tree {
+        Tree::new(Domain::Nonces, &Vec::from_iter(leaves))
     }
 
-    /// The root that the stamps must have signed, if this is a reading of `nonce`.
-    pub fn root(&self, nonce: Nonce) -> Hash {
-        Tree::climb(Domain::Nonces, nonce.leaf(), self.position.into(), &self.path)
+    pub fn new(batch: &Tree, position: usize, stamps: Vec<Stamp>) -> Self {
+        Self { position: position as u32, path: batch.path(position).collect(), stamps }
+    }
+
+    /// From a reading of the root of `batch`, the reading of its leaf at `position`.
+    #[must_use]
+    pub fn below(&self, batch: &Tree, position: usize) -> Self {
+        let mut reading = Self::new(batch, position, self.stamps.clone());
+        reading.position |= self.position << reading.path.len();
+        reading.path.extend(&self.path);
+        reading
+    }
+
+    /// The root that the stamps must have signed, if this is a reading of `leaf`.
+    pub fn root(&self, leaf: Hash) -> Hash {
+        Tree::climb(Domain::Nonces, leaf, self.position as usize, &self.path)
     }
 
     /// One stamp is honest and was made after the nonce. So when the nonce was drawn, it was no later than this.

@@ -33,6 +33,14 @@ pub enum Error {
     FarBehind(Height),
     #[error("cannot listen on {address}: {cause}; free the port, or change `{setting}` in settings.toml")]
     Listen { setting: &'static str, address: SocketAddr, cause: io::Error },
+    #[error("cannot listen on {address}: {cause}; free the port, or change --listen")]
+    MirrorListen { address: SocketAddr, cause: io::Error },
+    #[error("{} is a voter's folder; give the mirror one of its own", .0.display())]
+    VotersFolder(PathBuf),
+    #[error(transparent)]
+    Upstreams(#[from] troth_client::SetupError),
+    #[error("the state here is not this network's at height {0}")]
+    Foreign(Height),
     #[error("the system refused threads or signals: {0}")]
     System(io::Error),
     #[error("the first state cannot be built: {0}")]
@@ -59,7 +67,11 @@ impl Error {
     pub(crate) fn calls_for_snapshot(&self) -> bool {
         matches!(
             self,
-            Self::Store(StoreError::Damaged(_)) | Self::DamagedLog(_) | Self::Mismatched(_) | Self::FarBehind(_)
+            Self::Store(StoreError::Damaged(_))
+                | Self::DamagedLog(_)
+                | Self::Mismatched(_)
+                | Self::Foreign(_)
+                | Self::FarBehind(_)
         )
     }
 }

@@ -11,11 +11,13 @@
 //!
 //! The core, [`Server`], has no threads, files, sockets or clocks of its own. It takes them from a [`Runtime`], its
 //! [`Links`] and a store, so the same code runs in a deterministic simulation. The host gives it real ones: [`found`]
-//! writes the folders of a new network, and [`run`] runs the server of one folder.
+//! writes the folders of a new network, and [`run`] runs the server of one folder. A [`Mirror`] offers the same
+//! [`Service`] without a vote.
 
 mod consensus;
 mod error;
 mod execution;
+mod feed;
 mod gossip;
 mod host;
 mod links;
@@ -29,7 +31,7 @@ mod timekeeper;
 
 pub use consensus::write_transactions;
 pub use error::Error;
-pub use host::{Addresses, Plan, Status, found, run};
+pub use host::{Addresses, Mirror, Plan, Status, add_mirrors, found, run};
 pub use links::{CHANNELS, Links, PeerKey, message_bytes_max, peer_keys};
 pub use runtime::{Runtime, now};
 pub use server::Server;

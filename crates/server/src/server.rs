@@ -11,6 +11,7 @@ use crate::{
     Error, Limits, Links, PeerKey, Runtime, Service, Timing,
     consensus::{Log, Seat},
     execution::{self, BlockSize, Executor, Shares, Worker},
+    feed::Feed,
     gossip::Gossip,
     pending::Pending,
     runtime::now,
@@ -62,7 +63,7 @@ impl Server {
         let mut seat = Seat::new(founding, key, timing, limits)?;
         let (database, saved) = Database::open(store, limits.cache_bytes)?;
         let pending = Pending::new(limits.pending_bytes, limits.member_bytes_per_s);
-        let (service, inbox) = Service::new(founding.id(), pending.clone());
+        let (service, inbox) = Service::new(founding.id(), pending.clone(), Feed::new(limits.feed_bytes));
         let anchor = database.anchor()?.map(|(header, certificate)| seat.anchor_at(certificate).map(|()| header));
         let anchor = anchor.transpose()?.filter(|header| header.height == saved.height());
         let timekeeper = Timekeeper::new(founding, seat.number, key)?;
@@ -111,6 +112,7 @@ impl Server {
         let header = header.filter(|header| header.state == saved.root()).ok_or(Error::Mismatched(saved.height()))?;
         tracing::info!(server = seat.number, height = %header.height, "started");
         service.note_executed(&header);
+        service.feed().log.get_or_init(|| log.clone());
         let channels = [votes, certificates, missing_certificates, inquiries];
         let [simplex, rejoin, noting] = seat.vote(&runtime, &log, mailbox, service.clone(), blocker, channels).await?;
 

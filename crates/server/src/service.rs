@@ -13,6 +13,7 @@ use troth_model::{
 use troth_trie::StoreError;
 
 use crate::{
+    feed::Feed,
     pending::{Added, Pending},
     timekeeper::{WISHES_MAX, Wish},
 };
@@ -29,6 +30,7 @@ struct Shared {
     executed_view: AtomicU64,
     advanced: Notify,
     pending: Pending,
+    feed: Feed,
     news: mpsc::Sender<SignedTransaction>,
     wishes: mpsc::Sender<Wish>,
     failures: mpsc::Sender<StoreError>,
@@ -75,7 +77,7 @@ pub enum Refusal {
 }
 
 impl Service {
-    pub(crate) fn new(network: Hash, pending: Pending) -> (Self, Inbox) {
+    pub(crate) fn new(network: Hash, pending: Pending, feed: Feed) -> (Self, Inbox) {
         let ((news, told), (failures, failed)) = (mpsc::channel(NEWS_MAX), mpsc::channel(1));
         let (wishes, wished) = mpsc::channel(WISHES_MAX);
         let shared = Shared {
@@ -84,6 +86,7 @@ impl Service {
             executed_view: 0.into(),
             advanced: Notify::new(),
             pending,
+            feed,
             news,
             wishes,
             failures,
@@ -127,8 +130,13 @@ impl Service {
 
     /// Starts on a reading at once, so that the query can be proven before it is awaited.
     pub fn read_time(&self, nonce: Nonce) -> impl Future<Output = Result<TimeReading, Refusal>> + use<> {
+        self.stamp(nonce.leaf())
+    }
+
+    /// The same for any leaf of a batch, such as the root of a mirror's.
+    pub(crate) fn stamp(&self, leaf: Hash) -> impl Future<Output = Result<TimeReading, Refusal>> + use<> {
         let (reading, read) = oneshot::channel();
-        drop(self.0.wishes.try_send(Wish { nonce, reading })); // If there is no room, `read` says so.
+        drop(self.0.wishes.try_send(Wish { leaf, reading })); // If there is no room, `read` says so.
         async { read.await.map_err(|_| Refusal::NoReading) }
     }
 
@@ -190,6 +198,10 @@ impl Service {
             newest = self.reached(newest.header.height.next()).await;
         }
         Ok(())
+    }
+
+    pub(crate) fn feed(&self) -> &Feed {
+        &self.0.feed
     }
 
     pub(crate) fn note_executed(&self, header: &Header) {

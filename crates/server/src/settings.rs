@@ -71,6 +71,8 @@ pub struct Limits {
     pub unsaved_bytes: usize,
     /// The block log keeps at least this many blocks, or all if this is unset. No row, receipt or header depends on it.
     pub blocks_kept: Option<u64>,
+    /// The latest blocks that are kept in memory for mirrors. A voter reads older ones from its log; a mirror has none.
+    pub feed_bytes: usize,
     /// The log is trimmed a file at a time. Only a test changes this: a log cannot be read with another size.
     #[serde(skip)]
     pub blocks_per_file: NonZeroU64,
@@ -90,6 +92,7 @@ impl Default for Limits {
             cache_bytes: 256 << 20,
             unsaved_bytes: 128 << 20,
             blocks_kept: None,
+            feed_bytes: 64 << 20,
             // About an hour's. Every file is kept open.
             blocks_per_file: NZU64!(1 << 14),
             connections: 16_384,

@@ -11,9 +11,7 @@ use commonware_runtime::Clock;
 use futures::future::{Fuse, FusedFuture, FutureExt};
 use std::{collections::VecDeque, iter, pin::pin, time::Duration};
 use tokio::sync::mpsc;
-use troth_model::{
-    Committee, Founding, Hash, Malformed, SecretKey, Signature, Stamp, StampDomain, TimeReading, Timestamp, wire,
-};
+use troth_model::{Committee, Founding, Hash, Malformed, SecretKey, Signature, Stamp, StampDomain, Timestamp, wire};
 
 use crate::{Error, PeerKey, peer_keys, runtime::now};
 use round::Round;
@@ -24,7 +22,7 @@ const BEAT: Duration = Duration::from_millis(10);
 /// A beat with no nonce saves one batch, up to this many, that need not wait for a pause to end. Without them, a nonce
 /// that came just after another would wait a whole beat on a server with nothing to do.
 const SPARE_BATCHES_MAX: u32 = 8;
-const BATCH_MAX: usize = 1 << TimeReading::PATH_MAX;
+pub const BATCH_MAX: usize = 4096;
 /// How many nonces may wait for a batch.
 pub const WISHES_MAX: usize = 2 * BATCH_MAX;
 /// After this many beats the remaining peers are asked too.

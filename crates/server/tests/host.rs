@@ -146,7 +146,7 @@ fn a_server_answers_refuses_stops_and_carries_on() {
         assert_eq!(fixture.problem("POST /v1/query", b""), "400 malformed");
         assert_eq!(fixture.problem("POST /v1/query", &far_ahead), "503 behind");
         assert_eq!(fixture.problem("POST /v1/query", &vec![0; Request::BYTES_MAX + 1]), "413 too_large");
-        assert_eq!(fixture.problem("GET /v1/query", b""), "405 wrong_method");
+        assert_eq!(fixture.problem("GET /v1/submit", b""), "405 wrong_method");
         assert_eq!(fixture.problem("GET /", b""), "404 no_such_path");
     });
 

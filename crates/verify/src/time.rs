@@ -13,7 +13,12 @@ pub struct Stamped {
 impl Trust {
     /// Checks that `reading` was made after `nonce` was drawn, which must be the nonce that *we* sent.
     pub fn check_time(&self, nonce: Nonce, reading: &TimeReading) -> Result<Stamped, Rejection> {
-        let (root, stamps) = (root(nonce, reading)?, &reading.stamps);
+        self.check_leaf(nonce.leaf(), reading)
+    }
+
+    /// The same for any leaf of a batch, such as the root of a mirror's.
+    pub fn check_leaf(&self, leaf: Hash, reading: &TimeReading) -> Result<Stamped, Rejection> {
+        let (root, stamps) = (root(leaf, reading)?, &reading.stamps);
         // With fewer they might all be liars', and date a week-old header today.
         let needed = self.committee().faults() + 1;
         if stamps.len() != needed || !stamps.is_sorted_by(|a, b| a.server < b.server) {
@@ -37,12 +42,12 @@ impl Trust {
 impl Stamped {
     /// Whether `reading` leads from `nonce` to these very stamps, whose signatures then need no second check.
     pub fn covers(&self, nonce: Nonce, reading: &TimeReading) -> bool {
-        reading.stamps == self.stamps && root(nonce, reading) == Ok(self.root)
+        reading.stamps == self.stamps && root(nonce.leaf(), reading) == Ok(self.root)
     }
 }
 
-fn root(nonce: Nonce, reading: &TimeReading) -> Result<Hash, Malformed> {
+fn root(leaf: Hash, reading: &TimeReading) -> Result<Hash, Malformed> {
     let depth = reading.path.len();
-    let is_sound = depth <= TimeReading::PATH_MAX && reading.position >> depth == 0;
-    if is_sound { Ok(reading.root(nonce)) } else { Err(Malformed("time reading: its path")) }
+    let is_sound = depth <= TimeReading::PATH_MAX && u64::from(reading.position) >> depth == 0;
+    if is_sound { Ok(reading.root(leaf)) } else { Err(Malformed("time reading: its path")) }
 }

@@ -92,6 +92,15 @@ impl Site {
         self.processes.push(process);
     }
 
+    /// Runs `net/mirror-N` on the Nth port. What it says goes to the file `said-N`.
+    pub fn mirror(&mut self, n: u16, follow: &[String]) {
+        let (dir, listen) = (format!("net/mirror-{n}"), format!("127.0.0.1:{}", self.ports.first() + n));
+        let mut mirror = self.troth(&["mirror", &dir, "--network", "net/network.json", "--listen", &listen]);
+        let said = fs::File::create(self.path(format!("said-{n}"))).unwrap();
+        let process = mirror.args(follow.iter().flat_map(|url| ["--follow", url])).stderr(said).spawn().unwrap();
+        self.processes.push(process);
+    }
+
     pub fn pid(&self, server: usize) -> u32 {
         self.read(&format!("net/server-{server}/pid")).trim().parse().unwrap()
     }

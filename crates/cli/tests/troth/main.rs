@@ -3,6 +3,7 @@
 mod answers;
 mod bad_input;
 mod bench;
+mod caches;
 mod chaos;
 mod current;
 mod demo;
@@ -13,7 +14,9 @@ mod import;
 mod isolation;
 mod liars;
 mod mending;
+mod mirrors;
 mod rejoining;
+mod relay;
 mod sandbox;
 mod surrounded;
 mod transactions;

@@ -4,7 +4,7 @@ use crate::{Call, Certifier, Delivery, Fault};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::{
-    Request, StatusCode, Uri,
+    Method, Request, StatusCode, Uri,
     body::{Body, Incoming},
     http::response::Parts,
 };
@@ -90,10 +90,20 @@ impl Servers {
         serde_json::from_slice(&body).map_err(|_| Fault::Unreachable("what answered is not a Troth server".into()))
     }
 
+    pub fn certifier(&self) -> &Certifier {
+        &self.certifier
+    }
+
+    /// Makes one call. Nothing in what comes back is checked.
+    pub async fn send(&self, call: Call) -> Result<Delivery, Fault> {
+        self.call(call, &AtomicUsize::new(0)).await
+    }
+
     /// Adds to `heard` as the bytes of the reply arrive.
     pub(super) async fn call(&self, call: Call, heard: &AtomicUsize) -> Result<Delivery, Fault> {
         let server = &self.servers[call.server];
-        let request = Request::post(server.url.clone() + &call.target).body(call.body.into());
+        let method = if call.body.is_empty() { Method::GET } else { Method::POST };
+        let request = Request::builder().method(method).uri(server.url.clone() + &call.target).body(call.body.into());
         server.exchange(request, Call::TIME_MAX, heard).await
     }
 }

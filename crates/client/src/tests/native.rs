@@ -13,6 +13,7 @@ const LIMITS: Limits = Limits {
     timeout: Duration::from_secs(60),
     max_age: Duration::MAX,
     strict: false,
+    cached: false,
     patience: Duration::from_secs(60),
     write_patience: Duration::from_secs(60),
     life: None,

@@ -48,6 +48,17 @@ pub fn loopback(first_port: u16, servers: usize) -> Result<Vec<Addresses>, Clust
     (first_port..first_port + servers as u16).map(addresses).collect()
 }
 
+/// The same, and then the addresses of so many mirrors.
+pub fn loopback_with_mirrors(
+    first_port: u16,
+    servers: usize,
+    mirrors: usize,
+) -> Result<(Vec<Addresses>, Vec<String>), ClusterError> {
+    let voters = loopback(first_port, servers)?;
+    let all = loopback(first_port, servers.saturating_add(mirrors))?;
+    Ok((voters, all.into_iter().skip(servers).map(|mirror| mirror.http).collect()))
+}
+
 pub(super) fn check_free(address: &str) -> Result<TcpListener, ClusterError> {
     TcpListener::bind(address).map_err(|reason| ClusterError::Port { address: address.into(), reason })
 }

@@ -8,7 +8,10 @@ use commonware_consensus::{
     simplex::types::Activity,
     types::{self, Epoch},
 };
-use commonware_cryptography::certificate::{ConstantProvider, Verifier};
+use commonware_cryptography::{
+    Digested,
+    certificate::{ConstantProvider, Verifier},
+};
 use commonware_p2p::{Blocker, Provider, Receiver, Sender};
 use commonware_parallel::Sequential;
 use commonware_runtime::Handle;
@@ -95,8 +98,12 @@ impl Log {
         Ok((Self(mailbox), [marshal.start(executor, received, backfill), broadcast.start(proposed)]))
     }
 
+    pub async fn block(&self, height: Height) -> Option<Digested<Block>> {
+        self.0.get_block(types::Height::new(height.0)).await
+    }
+
     pub async fn header(&self, height: Height) -> Option<Header> {
-        Some(self.0.get_block(types::Height::new(height.0)).await?.inner().header().clone())
+        Some(self.block(height).await?.inner().header().clone())
     }
 
     /// The certificate as phones read it. A block that became final through a descendant has none of its own.

@@ -16,6 +16,8 @@ pub use executor::{Executor, Verdict};
 pub use mailbox::{Jobs, Mailbox, mailbox};
 pub use saver::{Saving, saver};
 pub use shares::Shares;
+pub use states::Executed;
+pub use validity::execute;
 
 use commonware_consensus::marshal::Update;
 use std::time::Duration;
@@ -78,6 +80,7 @@ impl Worker {
         }
         let Some(state) = self.executor.apply(block, runtime)? else { return Ok(()) };
         self.service.note_executed(header);
+        self.service.feed().push(block);
         if (self.service.newest().is_ok() || self.is_caught_up(header))
             && let Some(certificate) = self.log.certificate(header.height).await
         {

@@ -28,9 +28,9 @@ use super::address::Address;
 use crate::{Error, Limits, Timing};
 
 const DYING_TIME_MAX: Duration = Duration::from_secs(3);
-const SETTINGS: &str = "settings.toml";
-const KEY: &str = "key";
-const NETWORK: &str = "network.json";
+pub const SETTINGS: &str = "settings.toml";
+pub const KEY: &str = "key";
+pub const NETWORK: &str = "network.json";
 const PID: &str = "pid";
 pub const STATE: &str = "data/state";
 pub const LOG: &str = "data/log";
@@ -130,11 +130,11 @@ pub fn cannot(action: &'static str, path: &Path) -> impl FnOnce(io::Error) -> Er
     move |cause| Error::File { action, path: path.into(), cause }
 }
 
-fn bad_file<P: Display>(path: &Path) -> impl FnOnce(P) -> Error {
+pub fn bad_file<P: Display>(path: &Path) -> impl FnOnce(P) -> Error {
     move |problem| Error::BadFile { path: path.into(), problem: problem.to_string() }
 }
 
-fn parse<T, P: Display>(path: &Path, parse: impl FnOnce(&str) -> Result<T, P>) -> Result<T, Error> {
+pub fn parse<T, P: Display>(path: &Path, parse: impl FnOnce(&str) -> Result<T, P>) -> Result<T, Error> {
     parse(&fs::read_to_string(path).map_err(cannot("read", path))?).map_err(bad_file(path))
 }
 

@@ -5,10 +5,12 @@ mod diagnosis;
 mod folder;
 mod found;
 mod http;
+mod mirror;
 mod peers;
 mod run;
 mod snapshot;
 
 pub use found::{Addresses, Plan, found};
 pub use http::Status;
+pub use mirror::{Mirror, add_mirrors};
 pub use run::run;

@@ -35,10 +35,19 @@ pub fn run(dir: &Path, stop: impl Future<Output = ()>) -> Result<(), Error> {
         tracing::info!("stopping");
     });
     let folder = Folder::read(dir)?;
+    let cores = share_of_cores(&folder.settings.peers);
+    keep_running(dir, cores, |phones, trouble| serve(dir, &folder, phones, trouble, stop.as_mut()))
+}
+
+/// Claims `dir`, and calls `serve` again after each failure that a snapshot can mend.
+pub(super) fn keep_running(
+    dir: &Path,
+    cores: usize,
+    mut serve: impl FnMut(&tokio::runtime::Runtime, Option<&Error>) -> Result<(), Error>,
+) -> Result<(), Error> {
     let _claim = Claim::take(dir)?;
     // Each phone's connection is an open file, and the usual allowance is 1,024.
     rlimit::increase_nofile_limit(u64::MAX).map_err(Error::System)?;
-    let cores = share_of_cores(&folder.settings.peers);
     // It fails only if this process has a pool already, which will do.
     let _ = rayon::ThreadPoolBuilder::new()
         .num_threads(cores.min(HASHERS_MAX))
@@ -50,7 +59,7 @@ pub fn run(dir: &Path, stop: impl Future<Output = ()>) -> Result<(), Error> {
         let phones =
             tokio::runtime::Builder::new_multi_thread().worker_threads(cores).thread_name("http").enable_all().build();
         let phones = phones.map_err(Error::System)?;
-        match serve(dir, &folder, &phones, trouble.as_ref(), stop.as_mut()) {
+        match serve(&phones, trouble.as_ref()) {
             Err(failure) if failure.calls_for_snapshot() => {
                 tracing::warn!("{failure}; replacing the state");
                 trouble = Some(failure);
@@ -65,7 +74,7 @@ pub fn run(dir: &Path, stop: impl Future<Output = ()>) -> Result<(), Error> {
 }
 
 /// An idle thread spins for a while before it sleeps, so servers that share a machine must not each take all its cores.
-fn share_of_cores(peers: &[Address]) -> usize {
+pub(super) fn share_of_cores(peers: &[Address]) -> usize {
     let here = peers.iter().filter(|peer| peer.listen().ip().is_loopback()).count().max(1);
     thread::available_parallelism().map_or(1, usize::from).div_ceil(here).max(2)
 }
@@ -80,6 +89,9 @@ fn serve(
 ) -> Result<(), Error> {
     let Folder { settings, key, network } = folder;
     if trouble.is_some() || snapshot::is_needed(dir) {
+        if network.servers.len() < 2 {
+            return Err(Error::NoPeers);
+        }
         let fetch = pin!(snapshot::fetch(dir, network, trouble));
         match phones.block_on(future::select(fetch, &mut stop)) {
             Either::Left((fetched, _)) => fetched?,
@@ -94,7 +106,7 @@ fn serve(
 
     let store = Arc::new(DiskStore::open(&dir.join(folder::STATE))?);
     let server = Server::open(&network.founding, key, store, settings.timing, settings.limits)?;
-    phones.spawn(http::serve(listener, server.service(), server.number(), settings.timing, settings.limits));
+    phones.spawn(http::serve(listener, server.service(), Some(server.number()), settings.timing, settings.limits));
 
     let log = dir.join(folder::LOG);
     let config = engine::Config::new()

@@ -1,11 +1,11 @@
 //! One batch of nonces, waiting for enough stamps that agree.
 
 use tokio::sync::oneshot;
-use troth_model::{Hash, Nonce, Stamp, TimeReading, Tree};
+use troth_model::{Hash, Stamp, TimeReading, Tree};
 
-/// A phone's nonce, and where to send its reading. Dropping it says that there is none.
+/// The leaf of a phone's nonce or of a mirror's batch, and where to send its reading. Dropping it says that there is none.
 pub struct Wish {
-    pub nonce: Nonce,
+    pub leaf: Hash,
     pub reading: oneshot::Sender<TimeReading>,
 }
 
@@ -22,7 +22,7 @@ pub struct Round {
 
 impl Round {
     pub fn new(wishes: Vec<Wish>, needed: usize) -> Self {
-        let batch = Nonce::batch(wishes.iter().map(|wish| wish.nonce));
+        let batch = TimeReading::batch(wishes.iter().map(|wish| wish.leaf));
         Self { beats: 0, batch, wishes, needed, stamps: Vec::new() }
     }
 

@@ -1,6 +1,8 @@
 //! The [`Service`] over HTTP.
 
+mod cached;
 mod connections;
+mod followers;
 mod problem;
 mod queue;
 
@@ -23,7 +25,8 @@ use crate::{Limits, Refusal, Service, Timing, settings::millis};
 /// What `GET /v1/status` says. It is a server's own word, for operators and scripts: nothing proves it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
-    pub server: u16,
+    /// Its number in the committee. A mirror has none.
+    pub server: Option<u16>,
     /// Whether it has caught up since it started. Until then it has no header to tell of.
     pub ready: bool,
     pub height: Option<Height>,
@@ -36,7 +39,7 @@ pub struct Status {
 #[derive(Clone)]
 struct Api {
     service: Service,
-    server: u16,
+    server: Option<u16>,
     floor_wait: Duration,
     receipt_wait: Duration,
 }
@@ -49,12 +52,13 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(4096)
 }
 
-pub async fn serve(listener: TcpListener, service: Service, server: u16, timing: Timing, limits: Limits) {
+pub async fn serve(listener: TcpListener, service: Service, server: Option<u16>, timing: Timing, limits: Limits) {
     let (floor_wait, receipt_wait) = (millis(timing.floor_wait_ms), millis(timing.receipt_wait_ms));
     let routes = Router::new()
-        .route("/v1/query", post(query))
+        .route("/v1/query", post(query).get(cached::query))
         .route("/v1/submit", post(submit))
         .route("/v1/status", get(status))
+        .merge(followers::routes(service.clone()))
         .fallback(problem::no_such_path)
         .method_not_allowed_fallback(problem::wrong_method)
         .with_state(Api { service, server, floor_wait, receipt_wait });

@@ -8,7 +8,7 @@ use serde_json::json;
 
 use crate::Refusal;
 
-const ENDPOINTS: &str = "use POST /v1/query, POST /v1/submit or GET /v1/status";
+const ENDPOINTS: &str = "use POST /v1/query, POST /v1/submit, GET /v1/status, GET /v1/blocks or POST /v1/time";
 
 impl IntoResponse for Refusal {
     fn into_response(self) -> Response {

@@ -55,7 +55,7 @@ pub fn is_needed(dir: &Path) -> bool {
 /// The old state stays until the new one is whole. `trouble` is what is wrong with the data, unless it is just missing.
 pub async fn fetch(dir: &Path, network: &Network, trouble: Option<&Error>) -> Result<(), Error> {
     let (began, work) = (Instant::now(), dir.join(SNAPSHOT));
-    let peers = Servers::new(network).ok().filter(|peers| peers.urls().len() > 1).ok_or(Error::NoPeers)?;
+    let peers = Servers::new(network).map_err(|_| Error::NoPeers)?;
 
     let plan = match fs::read(work.join("plan")).ok().and_then(|bytes| borsh::from_slice(&bytes).ok()) {
         Some(plan) => plan,

@@ -1,0 +1,232 @@
+//! Mirrors serve as servers do, believe no upstream, and come back from a crash, from damage and from far behind.
+
+use crate::{
+    harness::{Site, is_running, payment, signal, until},
+    rejoining::{EVERYTHING, files_in},
+    relay::{Exchange, Response, relay},
+};
+use futures_util::future::join_all;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use std::{
+    fs,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
+    thread,
+    time::Duration,
+};
+use troth_client::{Limits, Phone, Servers};
+use troth_model::{Height, Network, ServerAddress, wire::Reader};
+
+const BLOCKS: &str = "/v1/blocks";
+
+/// Four servers, and the mirror numbered 4.
+fn site() -> Site {
+    let mut site = Site::new();
+    site.write("funds.csv", "id,charity,name\n7,1,Wells\n");
+    site.up(&["--servers", "4", "--mirrors", "1", "--load", "funds=funds.csv"]);
+    site
+}
+
+fn url(site: &Site, n: u16) -> String {
+    format!("http://127.0.0.1:{}", site.ports.first() + n)
+}
+
+fn said(site: &Site, mirror: u16) -> String {
+    site.read(&format!("said-{mirror}"))
+}
+
+fn kill(site: &Site, mirror: u16) {
+    let pid = site.read(&format!("net/mirror-{mirror}/pid")).trim().parse().unwrap();
+    signal(pid, Signal::KILL);
+    until("the mirror is dead", || !is_running(pid));
+}
+
+fn status(site: &Site, n: u16) -> Value {
+    let response = Exchange::get("/v1/status").pass_to(&url(site, n));
+    response.map_or(Value::Null, |response| serde_json::from_slice(&response.body).unwrap())
+}
+
+fn wait_for_blocks(site: &Site, blocks: u64) {
+    let height = || status(site, 0)["height"].as_u64();
+    until("server 0 answers", || height().is_some());
+    let wanted = height().unwrap() + blocks;
+    until("the chain has grown", || height() >= Some(wanted));
+}
+
+/// It alone takes a write, and then proves what the voters do, under a reading of a new nonce.
+#[track_caller]
+fn assert_serves(site: &Site, mirror: u16, id: u64) {
+    until("the mirror has caught up", || status(site, mirror)["ready"] == true);
+    let (voter, mirror) = (url(site, 0), url(site, mirror));
+    site.sql_with(&["--server", &mirror], &payment(id, 1, 7, 500)).expect("committed");
+    let ask = |url| site.sql_with(&["--server", url], EVERYTHING).expect("verified")["rows"].take();
+    assert_eq!(ask(&mirror), ask(&voter));
+}
+
+#[test]
+fn a_mirror_of_a_mirror_serves_reads_writes_and_the_time() {
+    let mut site = site();
+    assert_eq!(site.network().servers[4].url, url(&site, 4));
+    assert_serves(&site, 4, 1);
+    assert_eq!(status(&site, 4)["server"], Value::Null);
+
+    site.mirror(5, &[url(&site, 4)]);
+    assert_serves(&site, 5, 2);
+    assert!(said(&site, 5).contains("installed the snapshot"));
+    site.sql_with(&["--server", &url(&site, 0)], &payment(3, 1, 7, 500)).expect("committed");
+    let strict =
+        site.sql_with(&["--server", &url(&site, 5), "--home", "new", "--strict"], "SELECT id FROM entries ORDER BY id");
+    assert_eq!(strict.expect("verified")["rows"], json!([[1], [2], [3]]));
+}
+
+#[tokio::test]
+async fn many_nonces_cost_a_voter_few_roots() {
+    let (mut site, roots) = (site(), Arc::new(AtomicUsize::new(0)));
+    let (upstream, count) = (url(&site, 4), roots.clone());
+    let counter = relay(move |request| {
+        count.fetch_add(usize::from(request.target == "/v1/time"), Relaxed);
+        request.pass_to(&upstream)
+    });
+    site.mirror(5, &[counter]);
+    until("the mirror has caught up", || status(&site, 5)["ready"] == true);
+
+    let network = Network { servers: vec![ServerAddress { url: url(&site, 5) }], ..site.network() };
+    let servers = Servers::new(&network).unwrap();
+    let phones = Vec::from_iter((0..300).map(|_| Phone::new(&servers, Limits::default())));
+    for accepted in join_all(phones.iter().map(|phone| phone.header(Height(0)))).await {
+        assert!(accepted.unwrap().warrant.with_reading);
+    }
+    assert!((1..150).contains(&roots.load(Relaxed)), "{roots:?}");
+}
+
+#[test]
+fn a_mirror_survives_a_crash_and_mends_a_damaged_state() {
+    let mut site = site();
+    assert_serves(&site, 4, 1);
+    // Voters that have just started hold no old block in memory, so these come from their logs.
+    kill(&site, 4);
+    site.sql(&payment(2, 1, 7, 500)).expect("committed");
+    wait_for_blocks(&site, 30);
+    site.kill([0]);
+    site.serve(0);
+    site.mirror(4, &[url(&site, 0)]);
+    assert_serves(&site, 4, 3);
+    assert!(!said(&site, 4).contains("snapshot"), "{}", said(&site, 4));
+
+    kill(&site, 4);
+    for file in files_in(&site.path("net/mirror-4/data/state")) {
+        let mut bytes = fs::read(&file).unwrap();
+        if file.parent().unwrap().ends_with("tables") {
+            bytes.iter_mut().step_by(50).for_each(|byte| *byte ^= 1);
+            fs::write(file, bytes).unwrap();
+        }
+    }
+    site.mirror(4, &[]);
+    until("it has a new state", || said(&site, 4).contains("installed the snapshot"));
+    assert_serves(&site, 4, 4);
+}
+
+#[test]
+fn a_mirror_whose_upstream_has_trimmed_its_blocks_takes_a_snapshot() {
+    let mut site = site();
+    kill(&site, 4);
+    site.write("net/mirror-4/settings.toml", "timing.catch_up_timeout_ms = 1000");
+    site.sql(&payment(1, 1, 7, 500)).expect("committed");
+    // It begins from a snapshot, so it has none of the blocks before.
+    site.mirror(5, &[]);
+    assert_serves(&site, 5, 2);
+
+    site.mirror(4, &[url(&site, 5)]);
+    assert_serves(&site, 4, 3);
+    assert!(said(&site, 4).contains("which they may have trimmed"), "{}", said(&site, 4));
+}
+
+/// Changes the last header's state root, which leaves the blocks a chain, and the proof true of another.
+fn forge(mut response: Response) -> Response {
+    let (mut reader, mut last) = (Reader(&response.body), 0);
+    reader.bytes().unwrap();
+    while !reader.0.is_empty() {
+        last = response.body.len() - reader.bytes().unwrap().len() - reader.0.len();
+    }
+    response.body[last + 160] ^= 1;
+    response
+}
+
+#[test]
+fn bad_upstreams_cost_a_mirror_only_time() {
+    let mut site = site();
+    kill(&site, 4);
+    let voter = url(&site, 0);
+    let upstream = |respond: fn(Exchange, &str) -> Option<Response>| {
+        let voter = voter.clone();
+        relay(move |request| respond(request, &voter))
+    };
+    let forger = upstream(|request, voter| {
+        let response = request.pass_to(voter)?;
+        Some(if request.target.starts_with(BLOCKS) { forge(response) } else { response })
+    });
+    let stale = upstream(|request, voter| {
+        static FIRST: OnceLock<Option<Response>> = OnceLock::new();
+        FIRST.get_or_init(|| request.pass_to(voter)).clone()
+    });
+    let silent = upstream(|_, _| {
+        thread::sleep(Duration::from_secs(60));
+        None
+    });
+    // It tells the truth about blocks, but forges stamps and swallows writes.
+    let swindler = upstream(|request, voter| {
+        let mut response = (request.target != "/v1/submit").then(|| request.pass_to(voter))??;
+        *response.body.last_mut()? ^= u8::from(request.target == "/v1/time");
+        Some(response)
+    });
+
+    site.mirror(4, &[forger.clone(), stale.clone(), silent.clone()]);
+    until("the forger is caught", || said(&site, 4).contains("they are not final"));
+    assert_eq!(status(&site, 4)["ready"], false);
+    kill(&site, 4);
+
+    let gives_blocks = Arc::new(AtomicBool::new(false));
+    let (opened, honest) = (gives_blocks.clone(), voter.clone());
+    let honest = relay(move |request| {
+        (opened.load(Relaxed) || !request.target.starts_with(BLOCKS)).then(|| request.pass_to(&honest))?
+    });
+    site.mirror(4, &[swindler, forger, stale, silent, honest]);
+    assert_serves(&site, 4, 1);
+    gives_blocks.store(true, Relaxed);
+    assert_serves(&site, 4, 2);
+}
+
+#[test]
+fn a_mirror_leaves_an_upstream_that_keeps_it_behind() {
+    let mut site = site();
+    kill(&site, 4);
+    let (voter, is_open) = (url(&site, 0), Arc::new(AtomicBool::new(false)));
+    let (slow_voter, opened) = (voter.clone(), is_open.clone());
+    let slow = relay(move |request| {
+        let response = request.pass_to(&slow_voter);
+        thread::sleep(Duration::from_secs(if request.target.starts_with(BLOCKS) { 4 } else { 0 }));
+        response
+    });
+    site.mirror(4, &[slow, relay(move |request| opened.load(Relaxed).then(|| request.pass_to(&voter))?)]);
+    until("the mirror has caught up", || status(&site, 4)["ready"] == true);
+    is_open.store(true, Relaxed);
+    until("the mirror is level with the voter", || {
+        let voters = status(&site, 0)["height"].as_u64();
+        status(&site, 4)["height"].as_u64() >= voters
+    });
+}
+
+#[test]
+fn a_mirror_refuses_a_voters_folder_and_a_bad_upstream() {
+    let site = Site::new();
+    assert_eq!(site.run(&["cluster", "init", "net", "--server", "localhost"]).code, 0);
+    let mirror = |more: &[&str]| {
+        site.run(&[&["mirror", "--network", "net/network.json", "--listen", "127.0.0.1:1"], more].concat())
+    };
+    mirror(&["net/server-0"]).expect_complaint(&["a voter's folder"]);
+    mirror(&["mine", "--follow", "host3"]).expect_complaint(&["host3", "http://HOST:PORT"]);
+    assert!(!site.path("mine").exists());
+}

@@ -1,0 +1,140 @@
+//! Final blocks for whoever follows this server: what is kept for them, and the message that carries it.
+//!
+//! Not every block has a certificate of its own, but every state holds all earlier headers. So a *run* of blocks comes
+//! with the proof of its last header under the newest certified one, and each header vouches for the one before.
+
+use bytes::Bytes;
+use commonware_codec::{Decode, Encode};
+use parking_lot::RwLock;
+use std::{collections::VecDeque, sync::OnceLock};
+use troth_client::Certifier;
+use troth_model::{
+    Header, Height, Malformed, Reply, Request,
+    wire::{self, Reader},
+};
+use troth_verify::{Certified, Rejection};
+
+use crate::{
+    Refusal, Service,
+    consensus::{Block, Chain, Log},
+};
+
+/// A run is closed once it reaches either of these.
+const RUN_BYTES: usize = 2 << 20;
+const RUN_BLOCKS: usize = 256;
+
+/// The latest blocks, encoded once, so that a follower who keeps up costs consensus nothing.
+pub struct Feed {
+    recent: RwLock<Recent>,
+    bytes_max: usize,
+    /// Where a voter has the older ones.
+    pub log: OnceLock<Log>,
+}
+
+#[derive(Default)]
+struct Recent {
+    blocks: VecDeque<(Height, Bytes)>,
+    bytes: usize,
+}
+
+/// Encoded blocks, each the parent of the next.
+#[derive(Default)]
+pub struct Excerpt {
+    blocks: Vec<Bytes>,
+    bytes: usize,
+}
+
+/// Blocks that are proven final, each the parent of the next. There may be none.
+pub struct Run {
+    pub blocks: Vec<Block>,
+    /// The sender's newest header: the last block's, or a later one.
+    pub newest: Certified,
+}
+
+impl Feed {
+    pub fn new(bytes_max: usize) -> Self {
+        Self { recent: RwLock::default(), bytes_max, log: OnceLock::new() }
+    }
+
+    /// Takes the next final block. The newest is kept whatever its size.
+    pub fn push(&self, block: &Block) {
+        let (bytes, recent) = (block.encode(), &mut *self.recent.write());
+        recent.bytes += bytes.len();
+        while recent.bytes > self.bytes_max
+            && let Some((_, oldest)) = recent.blocks.pop_front()
+        {
+            recent.bytes -= oldest.len();
+        }
+        recent.blocks.push_back((block.header().height, bytes));
+    }
+
+    /// Empty unless the block at `from` is still in memory.
+    pub fn recent(&self, from: Height, through: Height) -> Excerpt {
+        let (mut excerpt, blocks) = (Excerpt::default(), &self.recent.read().blocks);
+        let start = blocks.binary_search_by_key(&from, |(height, _)| *height).unwrap_or(blocks.len());
+        for (height, block) in blocks.range(start..) {
+            if *height > through || excerpt.is_full() {
+                break;
+            }
+            excerpt.push(block.clone());
+        }
+        excerpt
+    }
+}
+
+impl Excerpt {
+    pub fn is_empty(&self) -> bool {
+        self.blocks.is_empty()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.bytes >= RUN_BYTES || self.blocks.len() >= RUN_BLOCKS
+    }
+
+    pub fn push(&mut self, block: Bytes) {
+        self.bytes += block.len();
+        self.blocks.push(block);
+    }
+
+    /// The bytes of a [`Run`], given the height of the first block.
+    pub fn prove(&self, from: Height, service: &Service) -> Result<Vec<u8>, Refusal> {
+        let last = Height(from.0.saturating_add(self.blocks.len() as u64).saturating_sub(1));
+        let catalogue = service.newest()?.state.catalogue().hash();
+        let proof = service.answer(&Request::new(Height(0), catalogue, Header::query(last)))?;
+        let mut message = Vec::with_capacity(proof.len() + self.bytes + 4 * (1 + self.blocks.len()));
+        wire::put_bytes(&mut message, &proof);
+        self.blocks.iter().for_each(|block| wire::put_bytes(&mut message, block));
+        Ok(message)
+    }
+}
+
+impl Run {
+    /// Checks a stranger's reply to our request for the blocks `from` this height on.
+    pub fn check(from: Height, message: &[u8], chain: &Chain, certifier: &Certifier) -> Result<Self, Rejection> {
+        let mut reader = Reader(message);
+        let proof = Reply::decode(reader.bytes()?)?;
+        let newest = certifier.certify(proof.header, proof.certificate)?;
+
+        let mut blocks = Vec::<Block>::new();
+        while !reader.0.is_empty() {
+            // Decoding holds the transactions to the header's `body`.
+            let block = Block::decode_cfg(Bytes::copy_from_slice(reader.bytes()?), chain);
+            let block = block.map_err(|_| Malformed("block"))?;
+            let follows = match blocks.last() {
+                Some(parent) => block.header().parent == parent.header().hash(),
+                None => block.header().height == from,
+            };
+            if !follows || blocks.len() == RUN_BLOCKS {
+                return Err(Malformed("run of blocks: they are not those that were asked for").into());
+            }
+            blocks.push(block);
+        }
+        if let Some(last) = blocks.last().map(Block::header) {
+            let proven = troth_verify::past_header(last.height, &newest, certifier.trust().catalogue(), proof.proofs)?;
+            if proven.as_ref() != Some(last) {
+                return Err(Malformed("run of blocks: they are not final").into());
+            }
+        }
+        Ok(Self { blocks, newest })
+    }
+}

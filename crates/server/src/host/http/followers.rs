@@ -1,0 +1,81 @@
+//! What mirrors ask of whomever they follow: blocks, and stamps on their batches of nonces. Anyone may ask.
+
+use axum::{
+    Router,
+    body::Body,
+    extract::{RawQuery, State},
+    http::header::CACHE_CONTROL,
+    response::IntoResponse,
+    routing::{get, post},
+};
+use commonware_codec::Encode;
+use std::{sync::Arc, time::Duration};
+use tokio::{
+    sync::{Mutex, oneshot},
+    time::{Instant, sleep, timeout},
+};
+use troth_model::{Hash, Height, Malformed, wire};
+
+use crate::{Refusal, Service, consensus::Log, feed::Excerpt};
+
+/// How long a request waits for its first block, or for its turn at the log.
+const WAIT_MAX: Duration = Duration::from_secs(2);
+/// The log also serves consensus. So all followers take turns at it, and it rests this many times as long as each took.
+const LOG_REST: u32 = 4;
+const LOG_TURN: Duration = Duration::from_millis(20);
+
+#[derive(Clone)]
+struct Desk {
+    service: Service,
+    log_turn: Arc<Mutex<()>>,
+}
+
+pub fn routes<S>(service: Service) -> Router<S> {
+    let desk = Desk { service, log_turn: Arc::default() };
+    Router::new().route("/v1/blocks", get(blocks)).route("/v1/time", post(time)).with_state(desk)
+}
+
+async fn blocks(State(desk): State<Desk>, RawQuery(query): RawQuery) -> Result<impl IntoResponse, Refusal> {
+    let from = query.and_then(|query| query.strip_prefix("from=")?.parse().ok());
+    let from = Height(from.ok_or(Malformed("request: write /v1/blocks?from=HEIGHT"))?);
+    let (known, feed) = (desk.service.newest()?.header.height, desk.service.feed());
+    let through = timeout(WAIT_MAX, desk.service.reached(from)).await.map_or(known, |newest| newest.header.height);
+
+    let mut excerpt = feed.recent(from, through);
+    if let Some(log) = feed.log.get().filter(|_| excerpt.is_empty() && from <= through) {
+        excerpt = desk.read_log(log.clone(), from, through).await?;
+    }
+    Ok(([(CACHE_CONTROL, "no-store")], excerpt.prove(from, &desk.service)?))
+}
+
+/// A whole batch of a mirror's is one leaf in this server's, so it costs the voters what one phone's nonce does.
+async fn time(State(desk): State<Desk>, body: Body) -> Result<Vec<u8>, Refusal> {
+    let bytes_max = size_of::<Hash>();
+    let body = axum::body::to_bytes(body, bytes_max).await.map_err(|_| Refusal::TooLarge(bytes_max))?;
+    desk.service.newest()?;
+    let leaf = wire::decode(&body, bytes_max, "root of a batch")?;
+    Ok(wire::encode(&desk.service.stamp(leaf).await?))
+}
+
+impl Desk {
+    async fn read_log(&self, log: Log, from: Height, through: Height) -> Result<Excerpt, Refusal> {
+        let turn = timeout(WAIT_MAX, self.log_turn.clone().lock_owned()).await.map_err(|_| Refusal::Busy)?;
+        let (reply, read) = oneshot::channel();
+        // A task of its own, so that a follower cannot cut the log's rest short by hanging up.
+        tokio::spawn(async move {
+            let (began, mut excerpt) = (Instant::now(), Excerpt::default());
+            for height in (from.0..=through.0).map(Height) {
+                let Some(block) = log.block(height).await else { break };
+                excerpt.push(block.inner().encode());
+                if excerpt.is_full() || began.elapsed() > LOG_TURN {
+                    break;
+                }
+            }
+            let took = began.elapsed();
+            drop(reply.send(excerpt));
+            sleep(took * LOG_REST).await;
+            drop(turn);
+        });
+        read.await.map_err(|_| Refusal::Stopping)
+    }
+}

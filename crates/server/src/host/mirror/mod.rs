@@ -1,0 +1,124 @@
+//! A mirror: a server without a vote, which follows any server or mirror without its permission or its trust.
+//!
+//! ```text
+//! upstreams ─▶ puller ─▶ replica ─▶ newest certified state ─▶ Service ◀─ phones, and other mirrors
+//!     ▲                                                          │
+//!     └──────────── batches of nonces, and transactions ─────────┘
+//! ```
+//!
+//! It keeps no log: all that it has not saved can be pulled again. See `journal/mirrors.md`.
+
+mod folder;
+mod puller;
+mod readings;
+mod replica;
+mod upstreams;
+mod writes;
+
+pub use folder::add_mirrors;
+
+use futures::future::{self, Either};
+use std::{
+    net::SocketAddr,
+    path::Path,
+    pin::{Pin, pin},
+    sync::Arc,
+    thread,
+    time::UNIX_EPOCH,
+};
+use tokio::{runtime::Runtime, sync::mpsc};
+use troth_database::Database;
+use troth_model::{Network, ServerAddress, Timestamp};
+use troth_trie::DiskStore;
+
+use super::{
+    address::Address,
+    folder::{SNAPSHOT, STATE},
+    http, run, snapshot,
+};
+use crate::{Error, Service, consensus::Chain, feed::Feed, pending::Pending, service::Inbox, settings::millis};
+use folder::Settings;
+use puller::Puller;
+use replica::Replica;
+use upstreams::Upstreams;
+
+pub struct Mirror {
+    pub network: Network,
+    pub listen: SocketAddr,
+    /// The URLs of the servers or mirrors to follow. With none, it follows the network's voters.
+    pub follow: Vec<String>,
+}
+
+impl Mirror {
+    /// Runs in `dir` until `stop` is ready, or until it fails. It must not be called from an async task.
+    ///
+    /// If its state is missing or damaged, or nobody has the blocks that it lacks, it fetches a snapshot and carries on.
+    pub fn run(mut self, dir: &Path, stop: impl Future<Output = ()>) -> Result<(), Error> {
+        let listed = self.network.servers.iter().filter_map(|server| server.url.strip_prefix("http://")?.parse().ok());
+        let cores = run::share_of_cores(&listed.collect::<Vec<Address>>());
+        if self.follow.is_empty() {
+            self.network.servers.truncate(self.network.founding.committee.0.len());
+        } else {
+            self.network.servers = self.follow.iter().map(|url| ServerAddress { url: url.clone() }).collect();
+        }
+        Upstreams::new(&self.network)?; // Before anything is written.
+        let (settings, mut stop) = (Settings::read(dir)?, pin!(stop));
+        run::keep_running(dir, cores, |phones, trouble| self.serve(dir, &settings, phones, trouble, stop.as_mut()))
+    }
+
+    /// `trouble` is what ended the last attempt.
+    fn serve(
+        &self,
+        dir: &Path,
+        &Settings { timing, limits }: &Settings,
+        phones: &Runtime,
+        trouble: Option<&Error>,
+        mut stop: Pin<&mut impl Future<Output = ()>>,
+    ) -> Result<(), Error> {
+        let listener = phones.block_on(async { http::listen(self.listen) });
+        let listener = listener.map_err(|cause| Error::MirrorListen { address: self.listen, cause })?;
+        let pending = Pending::new(limits.pending_bytes, limits.member_bytes_per_s);
+        let (service, inbox) = Service::new(self.network.id, pending.clone(), Feed::new(limits.feed_bytes));
+        let Inbox { news, wishes, mut failures } = inbox;
+        phones.spawn(http::serve(listener, service.clone(), None, timing, limits));
+
+        if trouble.is_some() || dir.join(SNAPSHOT).exists() || !dir.join(STATE).exists() {
+            let fetch = pin!(snapshot::fetch(dir, &self.network, trouble));
+            match phones.block_on(future::select(fetch, &mut stop)) {
+                Either::Left((fetched, _)) => fetched?,
+                Either::Right(_) => return Ok(()),
+            }
+        }
+        let (database, saved) = Database::open(Arc::new(DiskStore::open(&dir.join(STATE))?), limits.cache_bytes)?;
+        let upstreams = Upstreams::new(&self.network)?;
+        let header = match phones.block_on(future::select(pin!(upstreams.header(saved.height())), &mut stop)) {
+            Either::Left((header, _)) => header?,
+            Either::Right(_) => return Ok(()),
+        };
+        if header.state != saved.root() {
+            return Err(Error::Foreign(header.height));
+        }
+        tracing::info!(height = %header.height, "started");
+        phones.spawn(readings::relay(upstreams.clone(), wishes));
+        phones.spawn(writes::relay(upstreams.clone(), pending, news));
+
+        let (runs, pulled) = mpsc::channel(1);
+        let chain = Chain::new(&self.network.founding)?;
+        let puller = Puller::new(upstreams, chain, header.height, millis(timing.catch_up_timeout_ms));
+        let started = Timestamp(0).after(UNIX_EPOCH.elapsed().unwrap_or_default());
+        let replica = Replica { database, service, started, timing, limits };
+        thread::scope(|scope| {
+            let replica = scope.spawn(|| replica.run(header, saved, pulled));
+            // On this thread, so that no crowd of phones delays a block. Each side ends when the other does.
+            let ended = phones.block_on(async {
+                tokio::select! {
+                    Some(failure) = failures.recv() => Some(Err(failure.into())),
+                    ended = puller.run(runs) => Some(ended),
+                    () = stop => None,
+                }
+            });
+            let followed = replica.join().expect("the replica does not panic");
+            ended.map_or(Ok(()), |ended| followed.and(ended))
+        })
+    }
+}

@@ -1,0 +1,87 @@
+//! Time readings at a mirror, which has no key to stamp with.
+//!
+//! It gathers its phones' nonces under one root, as a voter does, and hands that root to an upstream as a single leaf.
+//! A phone's path then leads through both batches, and it cannot tell that there were two.
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use std::{sync::Arc, time::Duration};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, sleep, timeout},
+};
+use troth_client::Call;
+use troth_model::{Hash, TimeReading, wire};
+
+use super::Upstreams;
+use crate::timekeeper::{BATCH_MAX, Wish};
+
+/// The pause after each batch. However many nonces come, upstreams get at most one root in this time.
+const BEAT: Duration = Duration::from_millis(10);
+/// An upstream needs a round trip to its own peers. After this long another is asked as well.
+const PATIENCE: Duration = Duration::from_millis(250);
+/// So that one root never becomes many calls. Those that fail come last for the next batch.
+const ASKED_MAX: usize = 4;
+/// After this long the phones are told that there is no reading.
+const TIME_MAX: Duration = Duration::from_secs(2);
+/// How long an upstream that failed, or was overtaken, is asked last.
+const DISFAVOUR: Duration = Duration::from_secs(10);
+
+struct Relay {
+    upstreams: Upstreams,
+    /// Until when each upstream is asked last.
+    disfavoured: parking_lot::Mutex<Vec<Instant>>,
+}
+
+pub async fn relay(upstreams: Upstreams, mut wishes: mpsc::Receiver<Wish>) {
+    let disfavoured = vec![Instant::now(); upstreams.count()].into();
+    let (relay, mut batch) = (Arc::new(Relay { upstreams, disfavoured }), Vec::new());
+    while wishes.recv_many(&mut batch, BATCH_MAX).await > 0 {
+        tokio::spawn(timeout(TIME_MAX, relay.clone().grant(std::mem::take(&mut batch))));
+        sleep(BEAT).await;
+    }
+}
+
+impl Relay {
+    async fn grant(self: Arc<Self>, wishes: Vec<Wish>) {
+        let batch = TimeReading::batch(wishes.iter().map(|wish| wish.leaf));
+        let Some(upper) = self.read(batch.hash(), TimeReading::PATH_MAX - batch.path(0).count()).await else { return };
+        for (position, wish) in wishes.into_iter().enumerate() {
+            drop(wish.reading.send(upper.below(&batch, position))); // The phone may have left.
+        }
+    }
+
+    /// The first true reading of `root` that has no more than `path_max` hashes.
+    async fn read(&self, root: Hash, path_max: usize) -> Option<TimeReading> {
+        let (order, mut calls) = (self.order(), FuturesUnordered::new());
+        for upstream in order {
+            calls.push(self.ask(upstream, root, path_max));
+            if let Ok(Some(Some(reading))) = timeout(PATIENCE, calls.next()).await {
+                return Some(reading);
+            }
+            // It has failed or is late. If it is still first with a reading, it is forgiven.
+            self.disfavoured.lock()[upstream] = Instant::now() + DISFAVOUR;
+        }
+        calls.filter_map(std::future::ready).next().await
+    }
+
+    async fn ask(&self, server: usize, root: Hash, path_max: usize) -> Option<TimeReading> {
+        let servers = &self.upstreams.servers;
+        let reply = servers.send(Call { server, target: "/v1/time".into(), body: root.0.into() }).await.ok()?;
+        let reading: TimeReading = wire::decode(&reply.body, 1 << 20, "time reading").ok()?;
+        // A phone would blame this mirror for passing on a false one.
+        servers.certifier().trust().check_leaf(root, &reading).ok()?;
+        (reading.path.len() <= path_max).then(|| {
+            self.disfavoured.lock()[server] = Instant::now();
+            reading
+        })
+    }
+
+    /// From the quickest with blocks on, but those that have failed lately come last.
+    fn order(&self) -> Vec<usize> {
+        let (first, count, now) = (self.upstreams.quickest.get(), self.upstreams.count(), Instant::now());
+        let (mut order, disfavoured) = (Vec::from_iter((first..count).chain(0..first)), self.disfavoured.lock());
+        order.sort_by_key(|&upstream| disfavoured[upstream].max(now));
+        order.truncate(ASKED_MAX);
+        order
+    }
+}

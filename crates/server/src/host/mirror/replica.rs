@@ -1,0 +1,81 @@
+//! Executes final blocks as a voter would, answers from their states, and saves those.
+
+use std::{sync::mpsc as sync, thread, time::Instant};
+use tokio::sync::mpsc;
+use troth_database::{Database, State};
+use troth_model::{Header, Timestamp};
+
+use crate::{
+    Error, Limits, Service, Timing,
+    consensus::{Block, UNSAVED_BLOCKS_MAX},
+    execution::{self, Executed},
+    feed::Run,
+    settings::millis,
+};
+
+pub struct Replica {
+    pub database: Database,
+    pub service: Service,
+    pub started: Timestamp,
+    pub timing: Timing,
+    pub limits: Limits,
+}
+
+impl Replica {
+    /// Blocks its thread until there are no more runs. `header` is that of the `saved` state.
+    pub fn run(&self, header: Header, saved: State, runs: mpsc::Receiver<Run>) -> Result<(), Error> {
+        // It holds nothing, so a save can be asked for only once the last has ended.
+        let (saves, wanted) = sync::sync_channel(0);
+        thread::scope(|scope| {
+            let saver = scope.spawn(|| wanted.into_iter().try_for_each(|()| self.database.save().map(drop)));
+            let followed = self.follow(Executed { header, state: saved, transactions: Vec::new() }, runs, saves);
+            saver.join().expect("the saver does not panic")?;
+            followed
+        })
+    }
+
+    fn follow(
+        &self,
+        mut last: Executed,
+        mut runs: mpsc::Receiver<Run>,
+        saves: sync::SyncSender<()>,
+    ) -> Result<(), Error> {
+        let (mut saved_at, mut unsaved_blocks) = (Instant::now(), 0);
+        while let Some(Run { blocks, newest }) = runs.blocking_recv() {
+            for block in &blocks {
+                last = self.apply(&last, block)?;
+                // A stale upstream has no header that is dated after the start.
+                if last.header == *newest.header() && last.header.time > self.started {
+                    self.service.publish(last.header.clone(), newest.certificate(), last.state.clone());
+                }
+
+                unsaved_blocks += 1;
+                // At 1 a save is due, and at 2 execution waits for the disk.
+                let backlog = (self.database.unsaved_bytes() / self.limits.unsaved_bytes)
+                    .max(2 * unsaved_blocks / UNSAVED_BLOCKS_MAX.get());
+                let is_saving = match backlog {
+                    0 if saved_at.elapsed() < millis(self.timing.save_interval_ms) => continue,
+                    0 | 1 => saves.try_send(()),
+                    _ => saves.send(()).map_err(Into::into),
+                };
+                match is_saving {
+                    Ok(()) => (saved_at, unsaved_blocks) = (Instant::now(), 0),
+                    Err(sync::TrySendError::Full(())) => {}
+                    Err(sync::TrySendError::Disconnected(())) => return Ok(()), // The saver says why.
+                }
+            }
+        }
+        // So that the next start has less to pull. A saver that has failed says why.
+        let _ = (unsaved_blocks > 0).then(|| saves.send(()));
+        Ok(())
+    }
+
+    /// A quorum has checked the signatures. The state root is checked here.
+    fn apply(&self, parent: &Executed, block: &Block) -> Result<Executed, Error> {
+        let diverged = |flaw| Error::Diverged { height: block.header().height, problem: format!("{flaw}") };
+        let state = execution::execute(&self.database, parent, block)?.map_err(diverged)?.state;
+        self.database.finalize(&state);
+        self.service.feed().push(block);
+        Ok(Executed::new(block, state))
+    }
+}
