@@ -3,6 +3,7 @@
 mod bench;
 mod chaos;
 mod cluster;
+mod compare;
 mod connect;
 mod csv;
 mod demo;
@@ -60,6 +61,8 @@ enum Command {
     Chaos(chaos::Args),
     /// Measure one server's database alone: its load, disk, blocks and replies
     Measure(measure::Args),
+    /// Measure the queries that one core answers, beside PostgreSQL on the same rows
+    Compare(compare::Args),
 }
 
 fn main() -> ExitCode {
@@ -78,6 +81,7 @@ fn main() -> ExitCode {
         Command::Bench(args) => bench::run(args),
         Command::Chaos(args) => chaos::run(args),
         Command::Measure(args) => measure::run(args),
+        Command::Compare(args) => compare::run(args),
     };
     result.unwrap_or_else(|error| {
         if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {

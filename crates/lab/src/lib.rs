@@ -6,6 +6,7 @@
 //! - [`cluster`]: a network on one machine, with one process for each server.
 //! - [`Sandbox`]: such a network, founded with the workload and gone when dropped.
 //! - [`bench`](mod@bench): load on a schedule, measured and checked.
+//! - [`compare`]: the queries that one core answers, beside PostgreSQL.
 //! - [`chaos`]: faults under load, and a check of what clients were told.
 //! - [`throttle`]: client processes with a phone's CPU, memory and link.
 //! - [`Solo`]: one database with real proofs, and no consensus.
@@ -14,6 +15,7 @@
 pub mod bench;
 pub mod chaos;
 pub mod cluster;
+pub mod compare;
 pub mod forgery;
 mod interrupt;
 pub mod liar;

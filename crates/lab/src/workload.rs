@@ -17,4 +17,4 @@ pub use entry::{Entry, Fund, Kind, Memo};
 pub use ledger::{Ledger, Scale, Write};
 pub use question::{Class, PAGE_ROWS, Question, result_bytes};
 
-pub(crate) use dice::{Dice, Stream};
+pub(crate) use dice::{Dice, Stream, Zipf};

@@ -1,0 +1,99 @@
+//! Troth's side: a real server that is a whole network by itself, asked over HTTP by real phones.
+
+use super::{
+    CACHE_MIB, Client, CompareError, Cores, Server,
+    work::{Answer, FUNDS, Query, Row, Work},
+};
+use crate::{
+    Interrupt,
+    cluster::{self, Cluster, ClusterError},
+    openhand::{self, MEMBER_NAME, MEMBERS, OpenhandError, Rules},
+    workload::Fund,
+};
+use std::{fs, io, path::Path};
+use tempfile::TempDir;
+use troth_client::{Limits, Phone, Servers};
+use troth_database::Genesis;
+use troth_model::{Datum, Value};
+use troth_server::Plan;
+
+pub struct Troth {
+    // Fields drop in this order, so the server stops before its folder goes.
+    cluster: Cluster,
+    _dir: TempDir,
+}
+
+impl Troth {
+    pub fn start(
+        binary: &Path,
+        work: &Work,
+        port: u16,
+        cores: &Cores,
+        interrupt: &Interrupt,
+    ) -> Result<Self, CompareError> {
+        let dir = TempDir::with_prefix("troth-").map_err(OpenhandError::Scratch)?;
+        let (catalogue, servers) = (openhand::catalogue(Rules::Plain), cluster::loopback(port, 1)?);
+        let plan = Plan { catalogue, members: MEMBERS, member_name: MEMBER_NAME.into(), servers };
+        troth_server::found(dir.path(), plan, |genesis| fill(genesis, work, interrupt))?;
+        set_cache(&dir.path().join("server-0/settings.toml"))?;
+        let mut cluster = cores.on_servers(|| Cluster::start(binary, dir.path()))??;
+        cluster.wait_until_ready(interrupt)?;
+        Ok(Self { cluster, _dir: dir })
+    }
+}
+
+fn fill(genesis: &mut Genesis, work: &Work, interrupt: &Interrupt) -> Result<(), OpenhandError> {
+    let [funds, entries] = ["funds", "entries"].map(|name| genesis.catalogue().find(name).expect("it is declared").0);
+    for id in 0..FUNDS as i64 {
+        genesis.insert(funds, Fund { id, charity: id, name: String::new(), budget: 0 }.values())?;
+    }
+    for Row { numbers, memo } in work.rows() {
+        if interrupt.happened() {
+            return Err(OpenhandError::Interrupted);
+        }
+        let values: Vec<_> = numbers.iter().map(|&n| Value::Int(n)).chain([memo.as_str().into()]).collect();
+        genesis.insert(entries, &values)?;
+    }
+    Ok(())
+}
+
+fn set_cache(path: &Path) -> io::Result<()> {
+    let mut settings: toml::Table = fs::read_to_string(path)?.parse().map_err(io::Error::other)?;
+    settings["limits"]["cache_bytes"] = (i64::from(CACHE_MIB) << 20).into();
+    fs::write(path, settings.to_string())
+}
+
+impl Server for Troth {
+    type Client = Phone;
+
+    async fn connect(&self) -> Result<Phone, CompareError> {
+        Ok(Phone::new(&Servers::new(self.cluster.network()).map_err(ClusterError::from)?, Limits::default()))
+    }
+
+    async fn pids(&self) -> Result<Vec<u32>, CompareError> {
+        Ok(Vec::from_iter(self.cluster.pid(0)))
+    }
+}
+
+impl Client for Phone {
+    const SERVER: &str = "Troth";
+
+    async fn ask(&self, query: &Query) -> Result<Answer, CompareError> {
+        let rows = openhand::ask(self, &query.sql()).await?.rows;
+        let read = |row: &Vec<Datum>| match &row[..] {
+            [numbers @ .., Datum::Text(memo)] => Answer::row(&std::array::from_fn(|n| number(&numbers[n])), memo),
+            total => Answer::total(number(&total[0]), number(&total[1])),
+        };
+        Ok(rows.iter().map(read).sum())
+    }
+}
+
+/// As [`Row`] has it. The sum of no rows is 0.
+fn number(datum: &Datum) -> i64 {
+    match datum {
+        Datum::Integer(n) => *n as i64,
+        Datum::Time(seconds) => *seconds,
+        Datum::Text(kind) => (kind == "payment").into(),
+        _ => 0,
+    }
+}
