@@ -1,14 +1,16 @@
 //! `troth bench`.
 
+mod stages;
 mod summary;
 
 use crate::{
     cluster, files,
     show::{self, Format},
 };
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::value_parser;
 use std::{
+    fs::File,
     io::{self, Write},
     path::{Path, PathBuf},
     process::ExitCode,
@@ -16,7 +18,7 @@ use std::{
 };
 use troth_lab::{
     Interrupt, Sandbox,
-    bench::{self, Load, Report, Setting, Stress, Way},
+    bench::{self, Load, Progress, Run, Schedule, Setting, Stage, Stress, Way},
     liar::Role,
     openhand::{self, Keys, Rules},
     workload::{Class, Ledger, Scale},
@@ -37,16 +39,20 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 0, conflicts_with_all = ["found", "network"])]
     mirrors: usize,
     /// Openhand's peak is 50,000
-    #[arg(long, value_name = "N", default_value_t = 2_000, value_parser = value_parser!(u64).range(..=RATE_MAX))]
+    #[arg(long, value_name = "N", default_value_t = 2_000, value_parser = value_parser!(u64).range(..=Stage::RATE_MAX))]
     queries_per_s: u64,
     /// Each is one signed transaction. Openhand's peak is 5,000
-    #[arg(long, value_name = "N", default_value_t = 200, value_parser = value_parser!(u64).range(..=RATE_MAX))]
+    #[arg(long, value_name = "N", default_value_t = 200, value_parser = value_parser!(u64).range(..=Stage::RATE_MAX))]
     rows_per_s: u64,
     /// How long to measure
-    #[arg(long, value_name = "N", default_value_t = 30, value_parser = value_parser!(u64).range(1..=SECONDS_MAX))]
+    #[arg(long, value_name = "N", default_value_t = 30, value_parser = value_parser!(u64).range(1..=Stage::SECONDS_MAX))]
     seconds: u64,
-    /// How long to offer the same load beforehand
-    #[arg(long, value_name = "SECONDS", default_value_t = 5, value_parser = value_parser!(u64).range(..=SECONDS_MAX))]
+    /// A load that changes. Each stage is SECONDS:QUERIES/ROWS, or SECONDS:to:QUERIES/ROWS for a ramp from the one before.
+    /// From idle to peak and then twice the peak: 10:0/0,10:to:50000/5000,60:50000/5000,60:100000/10000
+    #[arg(long, value_name = "STAGE", value_delimiter = ',', conflicts_with_all = ["queries_per_s", "rows_per_s", "seconds", "hot_fund"])]
+    stages: Vec<Stage>,
+    /// How long to offer the first load beforehand
+    #[arg(long, value_name = "SECONDS", default_value_t = 5, value_parser = value_parser!(u64).range(..=Stage::SECONDS_MAX))]
     warm_up: u64,
     /// Decides every row, write and query, and when each is due [default: a new one]
     #[arg(long, value_name = "N")]
@@ -58,13 +64,19 @@ pub struct Args {
     #[arg(long, value_name = "CLASS", value_delimiter = ',', conflicts_with = "work")]
     classes: Vec<Class>,
     /// One charity sends this many forged, replayed, unlawful, costly and oversized transactions a second as well
-    #[arg(long, value_name = "N", num_args = 0..=1, default_missing_value = "10000", conflicts_with = "machines", value_parser = value_parser!(u64).range(1..=RATE_MAX))]
+    #[arg(long, value_name = "N", num_args = 0..=1, default_missing_value = "10000", conflicts_with = "machines", value_parser = value_parser!(u64).range(1..=Stage::RATE_MAX))]
     flood: Option<u64>,
     /// One fund takes 80% of the rows, and is asked for more than it holds. This says how its payments are made
     #[arg(long, value_enum, value_name = "WAY", conflicts_with_all = ["flood", "work", "machines"])]
     hot_fund: Option<Payments>,
     #[arg(long, value_enum, default_value_t)]
     format: Format,
+    /// Also save all that was measured, for --merge
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["flood", "hot_fund", "found"])]
+    save: Option<PathBuf>,
+    /// Run nothing, but report on what --save wrote: a file from each load machine
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["found", "network"])]
+    merge: Vec<PathBuf>,
     #[command(flatten)]
     adversity: Adversity,
     #[command(flatten)]
@@ -105,16 +117,18 @@ struct Elsewhere {
     /// With --network: the folder of the charities' keys
     #[arg(long, value_name = "DIR", requires = "network")]
     keys: Option<PathBuf>,
-    /// With --network: how many machines share the load. Start them together, with the same options but for --machine
-    #[arg(long, value_name = "N", default_value_t = 1, requires = "network", value_parser = value_parser!(u64).range(1..=1_000))]
+    /// With --network: how many machines share the load. Give them the same options but for --machine, and --merge what they --save
+    #[arg(long, value_name = "N", default_value_t = 1, requires_all = ["network", "start_at", "save"], value_parser = value_parser!(u64).range(1..=1_000))]
     machines: u64,
     /// Which of them this is, from 0. Each reports its own share
     #[arg(long, value_name = "N", default_value_t = 0, requires = "machines")]
     machine: u64,
+    /// With --network: when the warm-up starts, in unix seconds. Leave a few seconds to get ready
+    #[arg(long, value_name = "TIME", requires = "network", value_parser = value_parser!(u64).range(..=u64::from(u32::MAX)))]
+    start_at: Option<u64>,
 }
 
-const RATE_MAX: u64 = 10_000_000;
-const SECONDS_MAX: u64 = 7 * 86_400;
+const PROGRESS_EVERY_SECONDS: usize = 5;
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Work {
@@ -147,17 +161,24 @@ pub fn run(args: Args) -> Result<ExitCode> {
         (Work::Openhand, None | Some(Payments::Insert)) => Rules::Solvent,
         _ => Rules::Plain,
     };
-    let report = match args.elsewhere {
+    // Before the run, which a mistaken path must not waste.
+    let create = |path: &PathBuf| File::create(path).with_context(|| format!("cannot write {}", path.display()));
+    anyhow::ensure!(args.save.iter().all(|path| !args.merge.contains(path)), "--save needs a file of its own");
+    let save = args.save.as_ref().map(create).transpose()?;
+    let run = match args.elsewhere {
+        _ if !args.merge.is_empty() => merge(&args.merge)?,
         Elsewhere { found: Some(dir), addresses, mirror_addresses, .. } => {
             return found(&dir, &ledger, rules, addresses, mirror_addresses, &interrupt);
         }
         Elsewhere { network: Some(network), keys: Some(keys), .. } => {
             let (network, keys) = (files::network(&network)?, Keys::read(&keys)?);
             announce(&load);
-            bench::remote(&network, keys, ledger, &load, &interrupt)?
+            bench::remote(&network, keys, ledger, &load, &interrupt, show_progress)?
         }
         _ => local(ledger, rules, args.servers, args.mirrors, &load, &interrupt)?,
     };
+    save.map(|file| run.save(file)).transpose().context("cannot save the run")?;
+    let report = run.report();
     match args.format {
         Format::Json => writeln!(io::stdout(), "{}", serde_json::to_string(&report)?)?,
         Format::Csv => summary::print_classes(&report, Format::Csv)?,
@@ -174,6 +195,10 @@ impl Args {
             Work::Openhand | Work::Baseline2 => Class::ALL.into(),
         };
         let Self { queries_per_s, rows_per_s, warm_up, seconds, .. } = *self;
+        let schedule = match self.stages.is_empty() {
+            true => Schedule::steady(warm_up, seconds, queries_per_s, rows_per_s),
+            false => Schedule { warm_up_seconds: warm_up, stages: self.stages.clone() },
+        };
         let stress = match self.hot_fund {
             Some(Payments::Insert) => Stress::HotFund(Way::Insert),
             Some(Payments::Guard) => Stress::HotFund(Way::Guard),
@@ -182,7 +207,7 @@ impl Args {
         };
         let Adversity { phones, ref liars, ref dead, bad_after } = self.adversity;
         let (liars, dead, binary) = (liars.clone(), dead.clone(), std::env::current_exe()?);
-        let Elsewhere { machine, machines, .. } = self.elsewhere;
+        let Elsewhere { machine, machines, start_at, .. } = self.elsewhere;
         anyhow::ensure!(machine < machines, "--machine counts from 0, so it must be below --machines");
         let setting = Setting {
             liars,
@@ -191,10 +216,11 @@ impl Args {
             phones,
             machine,
             other_machines: machines - 1,
+            start_at,
             stress,
             binary,
         };
-        Ok(Load { classes, queries_per_s, rows_per_s, warm_up_seconds: warm_up, seconds, setting })
+        Ok(Load { classes, schedule, setting })
     }
 }
 
@@ -205,21 +231,44 @@ fn local(
     mirrors: usize,
     load: &Load,
     interrupt: &Interrupt,
-) -> Result<Report> {
+) -> Result<Run> {
     Role::check(&load.setting.liars, servers + mirrors)?;
     let (rows, started) = (show::count(ledger.scale().rows, "row"), Instant::now());
     show::note(&format!("Founding {} with {rows} from seed {}", show::count(servers as u64, "server"), ledger.seed()));
     let sandbox = Sandbox::with_mirrors(&load.setting.binary, &ledger, rules, servers, mirrors, interrupt)?;
     show::note(&format!("Ready in {} after {}", sandbox.dir().display(), show::duration(started.elapsed())));
     announce(load);
-    Ok(bench::local(&sandbox, ledger, load, interrupt)?)
+    Ok(bench::local(&sandbox, ledger, load, interrupt, show_progress)?)
 }
 
-fn announce(Load { queries_per_s, rows_per_s, warm_up_seconds, seconds, .. }: &Load) {
-    let (queries, rows) = (show::number(*queries_per_s), show::number(*rows_per_s));
-    show::note(&format!(
-        "Offering {queries} queries and {rows} rows a second: {warm_up_seconds} s of warm-up, then {seconds} s measured"
-    ));
+fn merge(paths: &[PathBuf]) -> Result<Run> {
+    let read = |path: &PathBuf| {
+        Run::read(files::open(path)?).with_context(|| format!("{} is not what --save writes", path.display()))
+    };
+    paths[1..].iter().try_fold(read(&paths[0])?, |run, path| {
+        run.merge(read(path)?).with_context(|| format!("cannot merge {}", path.display()))
+    })
+}
+
+fn announce(Load { schedule, .. }: &Load) {
+    let load = match schedule.stages[..] {
+        [Stage { queries_per_s: queries, rows_per_s: rows, is_ramp: false, .. }] => {
+            format!("{} queries and {} rows a second", show::number(queries), show::number(rows))
+        }
+        _ => show::count(schedule.stages.len() as u64, "stage"),
+    };
+    let (warm_up, seconds) = (schedule.warm_up_seconds, schedule.seconds());
+    show::note(&format!("Offering {load}: {warm_up} s of warm-up, then {seconds} s measured"));
+}
+
+fn show_progress(Progress { second, seconds, answered, written, failed, query_p99_ms, write_p99_ms }: Progress) {
+    if second.is_multiple_of(PROGRESS_EVERY_SECONDS) {
+        let [answered, written, failed] = [answered, written, failed].map(show::number);
+        show::note(&format!(
+            "{second:>5} of {seconds} s: {answered:>7} queries a second, p99 {query_p99_ms:>4.0} ms; \
+             {written:>6} rows, p99 {write_p99_ms:>5.0} ms; {failed} failed"
+        ));
+    }
 }
 
 fn found(

@@ -39,7 +39,7 @@ pub use error::{Error, Failure, Failures, Fault, TooLarge, Unsent};
 pub use expected::Expected;
 pub use memory::Memory;
 #[cfg(feature = "native")]
-pub use native::{Phone, Selected, ServerStatus, Servers, SetupError, Transacted, Transaction};
+pub use native::{Phone, Selected, ServerStatus, Servers, SetupError, Sighting, Transacted, Transaction};
 pub use question::{Outcome, Question};
 pub use reading::Reading;
 pub use session::{Action, Invalid, Session};

@@ -1,29 +1,38 @@
 //! The benchmark: Openhand's work, offered on schedule to a cluster of real servers through the real client.
 //!
-//! `load` makes the requests, `record` notes how each ended, `plain` checks a sample of the answers, and `report` sums
-//! up. `journal/benchmark.md` says why it measures as it does. `company` adds a flood or a hot fund.
+//! `schedule` says what is due, `pacer` and `load` send it, `record` notes how each request ended, and `watch` what it
+//! cost. That makes a [`Run`], which may be merged with other machines'. `plain` checks a sample of its answers, and
+//! `report` sums up. `journal/benchmark.md` says why it measures as it does. `company` adds a flood or a hot fund.
 //! [`Alone`] measures one database with no cluster.
 
 mod alone;
 mod company;
+mod figures;
 mod flood;
 mod hot;
 mod load;
+mod pacer;
 mod phones;
 mod plain;
 mod record;
 mod report;
+mod run;
 mod schedule;
 mod spread;
-mod usage;
+mod tally;
+mod watch;
 
 pub use alone::{Alone, BLOCK_ROWS, Costs};
 pub use company::Stress;
+pub use figures::{CallReport, ClassReport, Figures, Requests, Waits};
 pub use flood::{FloodReport, Harm};
 pub use hot::{HotReport, Way};
 pub use phones::PhoneReport;
-pub use report::{ClassReport, Report, Requests, ServerCosts, WarmUp};
+pub use report::{Report, SecondReport, StageReport, WarmUp};
+pub use run::{MergeError, Run};
+pub use schedule::{Schedule, Stage};
 pub use spread::Percentiles;
+pub use watch::{Progress, ServerCosts};
 
 use crate::{
     Interrupt, Sandbox,
@@ -33,38 +42,35 @@ use crate::{
 };
 use company::Company;
 use load::Crowd;
+use pacer::Pacer;
 use phones::Phones;
 use rustix::process::{Pid, Signal, kill_process};
-use schedule::Pacer;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use std::{
     io,
-    ops::Range,
     path::PathBuf,
     sync::Arc,
     thread,
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 use tokio::runtime::Runtime;
 use troth_client::{Limits, Outcome, Phone, Servers, SetupError};
 use troth_model::{Ending, Network, Receipt, SecretKey};
-use usage::Usage;
+use watch::Watch;
 
 /// The load to offer.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Load {
     /// They keep their proportions to each other. There must be at least one.
     pub classes: Vec<Class>,
-    pub queries_per_s: u64,
-    pub rows_per_s: u64,
-    pub warm_up_seconds: u64,
-    pub seconds: u64,
+    #[serde(flatten)]
+    pub schedule: Schedule,
     #[serde(flatten)]
     pub setting: Setting,
 }
 
 /// Who else takes part. By default, nobody.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Setting {
     pub liars: Vec<Role>,
     /// The servers to kill, which must run on this machine.
@@ -73,10 +79,11 @@ pub struct Setting {
     pub bad_after_seconds: u64,
     /// How many throttled phones run at once.
     pub phones: u64,
-    /// Which of several load machines this is, and how many others there are. They share the queries. The first sends all
-    /// the writes, so only it can compare answers with a plain database. The others still verify every one.
+    /// Which of several load machines this is, and how many others there are. They take turns at queries and writes.
     pub machine: u64,
     pub other_machines: u64,
+    /// When the warm-up starts, in unix seconds. By default, as soon as all is ready.
+    pub start_at: Option<u64>,
     pub stress: Stress,
     /// `troth`, for those phones to run.
     #[serde(skip)]
@@ -99,6 +106,8 @@ pub enum BenchError {
     OtherLedger,
     #[error("the network has been written to since its founding, so answers cannot be checked; found a new one")]
     Written,
+    #[error("the time to start passed before this machine was ready; give a later one")]
+    Late,
     #[error("the run could not be set up: {0}")]
     SetUp(String),
     #[error("interrupted")]
@@ -106,50 +115,47 @@ pub enum BenchError {
 }
 
 impl Load {
+    /// A hot fund goes with one steady stage.
     fn hot_rows_per_s(&self) -> u64 {
-        if matches!(self.setting.stress, Stress::HotFund(_)) { self.rows_per_s * 4 / 5 } else { 0 }
-    }
-
-    fn ordinary_rows_per_s(&self) -> u64 {
-        self.rows_per_s - self.hot_rows_per_s()
-    }
-
-    /// The part of the run that is measured, in time since its start.
-    fn window(&self) -> Range<Duration> {
-        Duration::from_secs(self.warm_up_seconds)..Duration::from_secs(self.warm_up_seconds + self.seconds)
+        if matches!(self.setting.stress, Stress::HotFund(_)) { self.schedule.stages[0].rows_per_s * 4 / 5 } else { 0 }
     }
 }
 
-/// Runs against servers on this machine, and also reports what they used. Call it outside any async runtime.
-pub fn local(sandbox: &Sandbox, ledger: Ledger, load: &Load, interrupt: &Interrupt) -> Result<Report, BenchError> {
-    let (pids, keys) = (sandbox.pids(), sandbox.keys().clone());
-    let (report, used) = run(sandbox.network(), keys, ledger, load, &pids, interrupt)?;
-    let disks = (0..pids.len()).map(|server| {
-        usage::disk_bytes(&crate::cluster::folder(sandbox.dir(), sandbox.network(), server).join("data"))
-    });
-    let costs = ServerCosts {
-        server_cpu_s: used.cpu_s,
-        server_memory_bytes: used.memory_bytes,
-        server_disk_bytes: disks.max().unwrap_or(0),
-        servers_lost: pids.len() - used.running,
-    };
-    Ok(Report { server_costs: Some(costs), ..report })
+impl Setting {
+    fn machines(&self) -> u64 {
+        self.other_machines + 1
+    }
+
+    fn start(&self) -> Result<Instant, BenchError> {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let wait = self.start_at.map_or(Some(Duration::ZERO), |at| Duration::from_secs(at).checked_sub(now));
+        wait.and_then(|wait| Instant::now().checked_add(wait)).ok_or(BenchError::Late)
+    }
 }
 
-/// Runs against a network that was founded with `ledger` and has not been written to since.
+/// Runs against servers on this machine. `progress` is called once a second. Call it outside any async runtime.
+pub fn local(
+    sandbox: &Sandbox,
+    ledger: Ledger,
+    load: &Load,
+    interrupt: &Interrupt,
+    progress: impl Fn(Progress),
+) -> Result<Run, BenchError> {
+    run(sandbox.network(), sandbox.keys().clone(), ledger, load, &sandbox.pids(), interrupt, progress)
+}
+
+/// The same, against a network that was founded with `ledger` and has not been written to since.
 pub fn remote(
     network: &Network,
     keys: Keys,
     ledger: Ledger,
     load: &Load,
     interrupt: &Interrupt,
-) -> Result<Report, BenchError> {
-    let phone = Phone::new(&Servers::new(network)?, Limits::default());
-    match Runtime::new()?.block_on(check_untouched(&phone, &ledger)) {
-        Err(BenchError::Written) if load.setting.machine > 0 => {}
-        checked => checked?,
-    }
-    Ok(run(network, keys, ledger, load, &[], interrupt)?.0)
+    progress: impl Fn(Progress),
+) -> Result<Run, BenchError> {
+    load.setting.start()?;
+    Runtime::new()?.block_on(check_untouched(&Phone::new(&Servers::new(network)?, Limits::default()), &ledger))?;
+    run(network, keys, ledger, load, &[], interrupt, progress)
 }
 
 async fn check_untouched(phone: &Phone, ledger: &Ledger) -> Result<(), BenchError> {
@@ -171,7 +177,7 @@ async fn set_up(phone: &Phone, key: &SecretKey, sql: &str) -> Result<(), BenchEr
     }
 }
 
-/// Also returns what the processes `pids` used while it measured.
+/// `pids` are the servers' processes, if they run here.
 fn run(
     network: &Network,
     keys: Keys,
@@ -179,49 +185,50 @@ fn run(
     load: &Load,
     pids: &[u32],
     interrupt: &Interrupt,
-) -> Result<(Report, Usage), BenchError> {
-    // Each request in flight holds a socket, and the usual limit is 1,024.
+    progress: impl Fn(Progress),
+) -> Result<Run, BenchError> {
+    // Each call in flight holds a socket, and the usual limit is 1,024.
     rlimit::increase_nofile_limit(u64::MAX)?;
-    let (runtime, ledger) = (Runtime::new()?, Arc::new(ledger));
-    let Setting { liars, dead, bad_after_seconds, phones, binary, .. } = &load.setting;
+    let (runtime, ledger, length) = (Runtime::new()?, Arc::new(ledger), load.schedule.window().end);
+    let Setting { liars, dead, bad_after_seconds, phones, binary, machine, .. } = &load.setting;
     let pid =
         |&server| pids.get(server).and_then(|&pid: &u32| Pid::from_raw(pid as i32)).ok_or(BenchError::NotHere(server));
     let doomed = dead.iter().map(pid).collect::<Result<Vec<_>, _>>()?;
-    let bad_from = Instant::now() + Duration::from_secs(*bad_after_seconds).min(load.window().end);
+    let bad_from = load.setting.start()? + Duration::from_secs(*bad_after_seconds).min(length);
+    let watched = Servers::new(network)?;
     let liars = runtime.block_on(Liars::start(network, liars, bad_from, None))?;
     let network = liars.network();
 
-    let phones_servers = Servers::new(network)?;
-    let company = runtime.block_on(Company::prepare(load, network, &phones_servers, &keys))?;
-    let crowd = Crowd::new(ledger.clone(), load.clone(), &phones_servers, keys);
-    let (start, window) = (crowd.start(), load.window());
-    let machine = (load.setting.machine, load.setting.other_machines + 1);
-    let pacer = Pacer { start, length: window.end, seed: ledger.seed(), machine, runtime: runtime.handle(), interrupt };
-    let throttled = Phones { binary, ledger: &ledger, load, start, interrupt };
-    let wait_until = |moment: Instant| {
-        while Instant::now() < moment && !interrupt.happened() {
-            thread::sleep(Duration::from_millis(2));
-        }
-    };
-    let meter = |moment| {
-        wait_until(moment);
-        [pids, &[std::process::id()]].map(Usage::of)
-    };
-    let (record, phones, [servers_before, own_before], [servers, own]) = thread::scope(|scope| {
-        let record = scope.spawn(|| crowd.run(&pacer));
-        scope.spawn(|| company.run(&pacer));
+    let servers = Servers::new(network)?;
+    let company = runtime.block_on(Company::prepare(load, network, &servers, &keys))?;
+    let crowd = Crowd::new(ledger.clone(), load.clone(), &servers, keys);
+    let (start, seed, machine) = (load.setting.start()?, ledger.seed(), (*machine, load.setting.machines()));
+    let pacer = &Pacer { start, length, seed, machine, runtime: runtime.handle(), interrupt };
+    let throttled = Phones { binary, ledger: &ledger, load, writes: &crowd.writes, pacer };
+    let (watch, phones) = thread::scope(|scope| {
+        scope.spawn(|| crowd.run(pacer));
+        scope.spawn(|| company.run(pacer));
         let phones = scope.spawn(|| (*phones > 0).then(|| throttled.run(network)).transpose());
         scope.spawn(|| {
-            wait_until(bad_from);
+            pacer.wait_until(bad_from);
             // It fails only for a server that has ended already.
             doomed.iter().for_each(|&pid| kill_process(pid, Signal::KILL).unwrap_or_default());
         });
-        let (before, after) = (meter(start + window.start), meter(start + window.end));
-        (record.join().expect("the load panicked"), phones.join().expect("the phones panicked"), before, after)
+        let watch = Watch::keep(pacer, &watched, |second| progress(crowd.progress(second)));
+        (watch, phones.join().expect("the phones panicked"))
     });
     if interrupt.happened() {
         return Err(BenchError::Interrupted);
     }
-    let report = runtime.block_on(company.check(Report::new(&ledger, load, network.servers.len(), record)))?;
-    Ok((Report { phones: phones?, load_cpu_s: own.since(own_before).cpu_s, ..report }, servers.since(servers_before)))
+    runtime.block_on(company.check(Run {
+        seed,
+        scale: ledger.scale(),
+        servers: servers.urls().len(),
+        load: load.clone(),
+        record: crowd.take_record(),
+        watch: watch?,
+        phones: phones?,
+        flood: None,
+        hot_fund: None,
+    }))
 }

@@ -15,6 +15,6 @@ mod tests;
 
 pub use entry::{Entry, Fund, Kind, Memo};
 pub use ledger::{Ledger, Scale, Write};
-pub use question::{Class, PAGE_ROWS, Question, result_bytes};
+pub use question::{Class, PAGE_ROWS, Question, READING_BYTES_ALLOWED, result_bytes};
 
 pub(crate) use dice::{Dice, Stream, Zipf};

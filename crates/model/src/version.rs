@@ -23,7 +23,7 @@ use std::fmt;
 pub struct Height(pub u64);
 
 /// The height and position of a transaction, as one number: what `_since` and `_until` hold.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Version(pub i64);
 
 impl Height {

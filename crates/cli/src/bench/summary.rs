@@ -2,21 +2,22 @@
 
 use crate::show::{self, Format, Sheet, Style};
 use std::io::{self, Write};
-use troth_lab::bench::{FloodReport, HotReport, Percentiles, PhoneReport, Report, Requests, ServerCosts};
+use troth_lab::bench::{
+    CallReport, Figures, FloodReport, HotReport, Percentiles, PhoneReport, Report, Requests, ServerCosts, Waits,
+};
 use troth_model::Datum;
+
+type Line = (&'static str, String);
 
 pub fn print(report: &Report) -> io::Result<()> {
     print_classes(report, Format::Table)?;
-    let Report { compared, wrong, undecided, warm_up, .. } = report;
-    let rate = |per_s: f64| show::number(per_s.round() as u64);
-    let mut lines = vec![
-        ("verified", format!("{} queries and {} rows a second", rate(report.queries_per_s), rate(report.rows_per_s))),
-        ("failed", format!("{}; {} answers needed a second server", report.failed, report.rerouted)),
-        ("wrong", format!("{wrong} of {compared} compared with a plain database; {undecided} undecided")),
-        ("header age", waits(&report.header_age_ms)),
-    ];
-    lines.extend(report.server_costs.map(|costs| ("servers", self::costs(&costs))));
-    lines.push(("load", format!("{:.1} s of CPU; late by {}", report.load_cpu_s, waits(&report.lateness_ms))));
+    super::stages::print(&report.stages)?;
+    let Report { compared, wrong, undecided, warm_up, missing_machines, .. } = report;
+    let mut lines = figures(&report.figures);
+    lines.push(match missing_machines.is_empty() {
+        true => ("wrong", format!("{wrong} of {compared} compared with a plain database; {undecided} undecided")),
+        false => ("ONLY A SHARE", format!("--merge it with machines {missing_machines:?}; no answer was compared")),
+    });
     let warm_up_failures = warm_up.queries.failed + warm_up.writes.failed;
     lines.push(("warm-up", format!("{warm_up_failures} failed; queries waited {}", waits(&warm_up.queries.wait_ms))));
     lines.extend(report.first_failure.clone().map(|why| ("first failure", why)));
@@ -28,35 +29,75 @@ pub fn print(report: &Report) -> io::Result<()> {
     lines.iter().try_for_each(|(label, text)| writeln!(io::stdout(), "{label:>13}  {}", show::inert(text)))
 }
 
-pub fn print_classes(report: &Report, format: Format) -> io::Result<()> {
-    let columns =
-        ["class", "count", "failed", "p50 ms", "p99 ms", "worst ms", "p50 bytes", "p99 bytes", "% of byte limit"];
-    let mut sheet = Sheet::new(format, columns);
-    for class in &report.classes {
-        let bytes = [class.bytes.p50, class.bytes.p99, class.share_of_byte_limit * 100.0];
-        sheet.push(&row(class.class.name(), &class.requests, bytes.map(|n| Datum::Integer(n.round() as i128))))?;
+pub fn print_classes(Report { figures, phones, .. }: &Report, format: Format) -> io::Result<()> {
+    const WAITS: [&str; 6] = ["class", "count", "failed", "p50 ms", "p99 ms", "worst ms"];
+    const MORE: [&str; 6] = ["p99 awake", "p99 waking", "% of limit", "p50 bytes", "p99 bytes", "% of byte limit"];
+    let mut sheet = Sheet::new(format, WAITS.into_iter().chain(MORE));
+    let mut push = |name: &str, Requests { count, failed, wait_ms }: Requests, more: &[Datum]| {
+        let counts = [Datum::Text(name.into()), Datum::Integer(count.into()), Datum::Integer(failed.into())];
+        let mut row = [&counts, &[wait_ms.p50, wait_ms.p99, wait_ms.worst].map(tenths), more].concat();
+        row.resize(WAITS.len() + MORE.len(), Datum::Text(String::new()));
+        sheet.push(&row)
+    };
+    let judged = |Waits { awake, waking, share_of_wait_limit, .. }: Waits| {
+        [tenths(awake.wait_ms.p99), tenths(waking.wait_ms.p99), whole(share_of_wait_limit * 100.0)]
+    };
+    for class in &figures.classes {
+        let bytes = [class.bytes.p50, class.bytes.p99, class.share_of_byte_limit * 100.0].map(whole);
+        push(class.class.name(), class.waits.all, &[judged(class.waits), bytes].concat())?;
     }
-    let phones = report.phones.iter().flat_map(|PhoneReport { new, returning, open, whole, .. }| {
-        [("phone: new", new), ("phone: returning", returning), ("phone: open", open), ("phone: whole", whole)]
-    });
-    let Report { waking, awake, queries, writes, .. } = report;
-    let crowd = [("on waking", waking), ("awake", awake), ("all queries", queries), ("writes", writes)];
-    for (name, requests) in crowd.into_iter().chain(phones) {
-        sheet.push(&row(name, requests, [const { Datum::Null }; 3]))?;
+    push("all but whole", figures.all_but_whole.all, &judged(figures.all_but_whole))?;
+    push("all queries", figures.queries.all, &judged(figures.queries))?;
+    push("writes", figures.writes, &[])?;
+    if let Some(phones @ &PhoneReport { new, returning, open, whole_share_of_wait_limit: share, .. }) = phones.as_ref()
+    {
+        push("phone: new", new, &[])?;
+        push("phone: returning", returning, &[])?;
+        push("phone: open", open, &[])?;
+        let blank = Datum::Text(String::new());
+        push("phone: whole", phones.whole, &[blank.clone(), blank, whole(share * 100.0)])?;
     }
     sheet.print(Style::default())
 }
 
-fn row(name: &str, Requests { count, failed, wait_ms }: &Requests, bytes: [Datum; 3]) -> Vec<Datum> {
-    let tenths = |ms: f64| match ms.is_finite() {
-        true => Datum::Mean { sum: (ms * 10.0).round() as i128, count: 10 },
-        false => Datum::Text("never".into()),
-    };
-    let counts = [Datum::Text(name.into()), Datum::Integer((*count).into()), Datum::Integer((*failed).into())];
-    [counts, [wait_ms.p50, wait_ms.p99, wait_ms.worst].map(tenths), bytes].concat()
+fn tenths(ms: f64) -> Datum {
+    if ms.is_finite() { Datum::Mean { sum: (ms * 10.0).round() as i128, count: 10 } } else { whole(ms) }
 }
 
-fn flood(flood: &FloodReport) -> Vec<(&'static str, String)> {
+pub fn whole(value: f64) -> Datum {
+    if value.is_finite() { Datum::Integer(value.round() as i128) } else { Datum::Text("never".into()) }
+}
+
+fn figures(figures: &Figures) -> Vec<Line> {
+    let Figures { failed, rerouted, blocks, blocks_seen, load_cpu_s, load_limits, .. } = figures;
+    let [queries, rows] = [figures.queries_per_s, figures.rows_per_s].map(|per_s| show::number(per_s.round() as u64));
+    let after = if *failed > 0 { format!(", after {}", waits(&figures.failed_after_ms)) } else { String::new() };
+    let (busiest, late) = (figures.load_cpu_share * 100.0, waits(&figures.lateness_ms));
+    let mut lines = vec![
+        ("verified", format!("{queries} queries and {rows} rows a second")),
+        ("failed", format!("{failed}{after}; {rerouted} answers needed a second server")),
+        ("query calls", calls(&figures.query_calls)),
+        ("write calls", calls(&figures.write_calls)),
+        ("header age", waits(&figures.header_age_ms)),
+        ("block gaps", format!("{}; {blocks_seen} of {blocks} blocks seen", waits(&figures.block_gap_ms))),
+    ];
+    lines.extend(figures.server_costs.as_ref().map(|costs| ("servers", self::costs(costs))));
+    lines.push(("load", format!("{load_cpu_s:.1} s of CPU, at most {busiest:.0}% of a machine; late by {late}")));
+    lines.push(match load_limits.is_empty() {
+        true => ("load's limit", "not reached".into()),
+        false => ("LOAD'S LIMIT", load_limits.join("; ")),
+    });
+    lines
+}
+
+fn calls(CallReport { per_request, spare, busy, busy_after_ms, by_server }: &CallReport) -> String {
+    let [least, most] = [by_server.iter().min(), by_server.iter().max()].map(|n| show::number(*n.unwrap_or(&0)));
+    let after = if *busy > 0 { format!(", after {}", waits(busy_after_ms)) } else { String::new() };
+    let (spare, busy) = (show::number(*spare), show::number(*busy));
+    format!("{per_request:.3} for each, {least} to {most} a server; {spare} hedges; {busy} refused as busy{after}")
+}
+
+fn flood(flood: &FloodReport) -> Vec<Line> {
     let replies = flood.replies.iter().map(|(harm, statuses)| {
         let statuses = Vec::from_iter(statuses.iter().map(|(status, n)| format!("{} x {status}", show::number(*n))));
         ("flood", format!("{harm:?}: {}", statuses.join(", ")))
@@ -65,7 +106,7 @@ fn flood(flood: &FloodReport) -> Vec<(&'static str, String)> {
     replies.chain([once]).chain(flood.breaches.iter().map(|breach| ("BREACH", breach.clone()))).collect()
 }
 
-fn hot_fund(fund: &HotReport) -> Vec<(&'static str, String)> {
+fn hot_fund(fund: &HotReport) -> Vec<Line> {
     let HotReport { payments_per_s: paid, declined_per_s: declined, donations_per_s: given, .. } = fund;
     let HotReport { payments_offered, payments_made, given_up, aborts, tries, tries_worst, failed, .. } = fund;
     let mut lines = vec![
@@ -89,5 +130,6 @@ fn waits(Percentiles { p50, p99, worst }: &Percentiles) -> String {
 fn costs(costs: &ServerCosts) -> String {
     let (memory, disk) = (show::bytes(costs.server_memory_bytes), show::bytes(costs.server_disk_bytes));
     let lost = if costs.servers_lost > 0 { format!("; {} STOPPED", costs.servers_lost) } else { String::new() };
-    format!("{:.1} s of CPU in all; each at most {memory} of memory and {disk} of disk{lost}", costs.server_cpu_s)
+    let (cpu_s, cores) = (costs.server_cpu_s, costs.server_cores.iter().copied().fold(0.0, f64::max));
+    format!("{cpu_s:.1} s of CPU in all; each at most {cores:.2} cores, {memory} of memory and {disk} of disk{lost}")
 }

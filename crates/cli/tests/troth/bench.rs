@@ -2,21 +2,15 @@
 
 use crate::sandbox::{Run, four_servers, read_until, small_ledger};
 use serde_json::{Value, json};
+use std::{thread, time::SystemTime};
 use troth_lab::{
     Interrupt,
-    bench::{self, BenchError, Load, Setting},
+    bench::{self, BenchError, Load, MergeError, Schedule, Setting},
     workload::Class,
 };
 
 fn load(rows_per_s: u64) -> Load {
-    Load {
-        classes: Class::ALL.into(),
-        queries_per_s: 100,
-        rows_per_s,
-        warm_up_seconds: 0,
-        seconds: 2,
-        setting: Setting::default(),
-    }
+    Load { classes: Class::ALL.into(), schedule: Schedule::steady(0, 2, 100, rows_per_s), setting: Setting::default() }
 }
 
 #[test]
@@ -115,9 +109,10 @@ fn an_interrupted_run_cleans_up_and_reports_nothing() {
 /// Every answer is proven, but the network holds other rows than it should.
 #[test]
 fn answers_that_differ_from_the_plain_database_are_wrong() {
-    let report =
-        bench::local(&four_servers(&small_ledger(1)), small_ledger(2), &load(0), &Interrupt::default()).unwrap();
-    assert_eq!(report.failed, 0);
+    let report = bench::local(&four_servers(&small_ledger(1)), small_ledger(2), &load(0), &Interrupt::default(), drop)
+        .unwrap()
+        .report();
+    assert_eq!(report.figures.failed, 0);
     assert!(report.wrong > report.compared / 2, "{report:?}");
 }
 
@@ -125,10 +120,50 @@ fn answers_that_differ_from_the_plain_database_are_wrong() {
 fn a_remote_network_must_hold_just_its_founding_rows() {
     let sandbox = four_servers(&small_ledger(1));
     let run = |seed| {
-        bench::remote(sandbox.network(), sandbox.keys().clone(), small_ledger(seed), &load(20), &Interrupt::default())
+        bench::remote(
+            sandbox.network(),
+            sandbox.keys().clone(),
+            small_ledger(seed),
+            &load(20),
+            &Interrupt::default(),
+            drop,
+        )
     };
     assert!(matches!(run(2), Err(BenchError::OtherLedger)));
-    let report = run(1).unwrap();
-    assert_eq!((report.failed, report.wrong), (0, 0));
+    let report = run(1).unwrap().report();
+    assert_eq!((report.figures.failed, report.wrong), (0, 0));
     assert!(matches!(run(1), Err(BenchError::Written)));
+}
+
+#[test]
+fn the_saved_shares_of_three_machines_merge_into_one_checked_report() {
+    let sandbox = four_servers(&small_ledger(1));
+    let stages = ["1:0/0", "2:to:200/100", "2:200/100"].map(|stage| stage.parse().unwrap()).into();
+    let schedule = Schedule { warm_up_seconds: 1, stages };
+    let start_at = Some(SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 10);
+    let share = |machine| {
+        let setting = Setting { machine, other_machines: 2, start_at, ..Setting::default() };
+        let (load, keys) = (Load { schedule: schedule.clone(), setting, ..load(0) }, sandbox.keys().clone());
+        let (run, mut file) =
+            (bench::remote(sandbox.network(), keys, small_ledger(1), &load, &Interrupt::default(), drop), vec![]);
+        run.unwrap().save(&mut file).unwrap();
+        file
+    };
+    let files = thread::scope(|scope| [0, 1, 2].map(|n| scope.spawn(move || share(n))).map(|run| run.join().unwrap()));
+    let read = |machine: usize| bench::Run::read(&files[machine][..]).unwrap();
+
+    let alone = read(1).report();
+    assert_eq!((alone.compared, &alone.missing_machines[..]), (0, &[0, 2][..]));
+    assert!(alone.figures.writes.count > 90 && alone.figures.queries.waking.count > 20, "{alone:?}");
+    assert!(matches!(read(1).merge(read(1)), Err(MergeError::Twice(1))));
+
+    let report = read(2).merge(read(0)).unwrap().merge(read(1)).unwrap().report();
+    let counts = Vec::from_iter(report.stages.iter().map(|stage| stage.figures.queries.all.count));
+    assert!(matches!(counts[..], [0, 250..350, 340..460]), "{counts:?}");
+    assert_eq!((report.figures.failed, report.wrong, report.undecided), (0, 0, 0));
+    assert_eq!(report.compared, counts.iter().sum::<u64>());
+    assert!(report.figures.query_calls.by_server.iter().all(|&calls| calls > 100), "{report:?}");
+    assert!(report.figures.block_gap_ms.p50 > 0.0);
+    let costs = report.figures.server_costs.unwrap();
+    assert!(costs.server_cpu_s > 0.0 && costs.server_memory_bytes > 0 && costs.server_disk_bytes > 0, "{costs:?}");
 }

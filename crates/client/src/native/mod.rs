@@ -9,5 +9,5 @@ mod servers;
 mod transaction;
 
 pub use phone::{Phone, Selected};
-pub use servers::{ServerStatus, Servers, SetupError};
+pub use servers::{ServerStatus, Servers, SetupError, Sighting};
 pub use transaction::{Transacted, Transaction};

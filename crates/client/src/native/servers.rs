@@ -15,11 +15,12 @@ use hyper_util::{
 use serde::Deserialize;
 use std::{
     error::Error,
+    fmt,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 use troth_model::{Catalogue, Height, Network, Reply};
 use troth_verify::Rejection;
@@ -32,6 +33,23 @@ const STATUS_TIME_MAX: Duration = Duration::from_secs(2);
 pub struct Servers {
     pub(super) certifier: Arc<Certifier>,
     servers: Arc<[Server]>,
+    watcher: Option<Watcher>,
+}
+
+/// What whoever watches is told of each call.
+#[derive(Clone, Copy, Debug)]
+pub enum Sighting<'a> {
+    Called { server: usize, is_spare: bool },
+    Failed { fault: &'a Fault, after: Duration },
+}
+
+#[derive(Clone)]
+struct Watcher(Arc<dyn Fn(Sighting) + Send + Sync>);
+
+impl fmt::Debug for Watcher {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("Watcher")
+    }
 }
 
 /// Each has its own pool of connections, and so its own lock.
@@ -46,6 +64,12 @@ struct Server {
 pub struct ServerStatus {
     pub ready: bool,
     pub height: Option<Height>,
+    #[serde(default)]
+    pub cpu_ms: u64,
+    #[serde(default)]
+    pub memory_bytes: u64,
+    #[serde(default)]
+    pub disk_bytes: u64,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -71,7 +95,13 @@ impl Servers {
             return Err(SetupError::NoServers);
         }
         let servers = network.servers.iter().map(|address| Server::new(&address.url)).collect::<Result<_, _>>()?;
-        Ok(Self { certifier: Certifier::new(network)?.into(), servers })
+        Ok(Self { certifier: Certifier::new(network)?.into(), servers, watcher: None })
+    }
+
+    /// The same connections, but `watcher` is told of every call that is made through the result.
+    #[must_use]
+    pub fn watched(&self, watcher: impl Fn(Sighting) + Send + Sync + 'static) -> Self {
+        Self { watcher: Some(Watcher(Arc::new(watcher))), ..self.clone() }
     }
 
     /// The network's first catalogue.
@@ -101,10 +131,16 @@ impl Servers {
 
     /// Adds to `heard` as the bytes of the reply arrive.
     pub(super) async fn call(&self, call: Call, heard: &AtomicUsize) -> Result<Delivery, Fault> {
-        let server = &self.servers[call.server];
+        self.tell(Sighting::Called { server: call.server, is_spare: call.target.ends_with("spare") });
+        let (server, called) = (&self.servers[call.server], Instant::now());
         let method = if call.body.is_empty() { Method::GET } else { Method::POST };
         let request = Request::builder().method(method).uri(server.url.clone() + &call.target).body(call.body.into());
-        server.exchange(request, Call::TIME_MAX, heard).await
+        let ending = server.exchange(request, Call::TIME_MAX, heard).await;
+        ending.inspect_err(|fault| self.tell(Sighting::Failed { fault, after: called.elapsed() }))
+    }
+
+    fn tell(&self, sighting: Sighting) {
+        self.watcher.iter().for_each(|watcher| watcher.0(sighting));
     }
 }
 

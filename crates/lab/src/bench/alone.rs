@@ -1,6 +1,6 @@
 //! One server's database, measured without a cluster: the bulk load, the disk, blocks, and each class of question.
 
-use super::{Percentiles, spread::Spread, usage};
+use super::{Percentiles, spread::Spread};
 use crate::{
     Interrupt, Solo,
     openhand::{self, OpenhandError, Rules},
@@ -57,7 +57,7 @@ impl Alone {
         let (began, store) = (Instant::now(), Arc::new(DiskStore::open(folder).map_err(GenesisError::from)?));
         let rows = |genesis: &mut _| openhand::fill(genesis, &ledger, interrupt);
         let solo = Solo::found(openhand::catalogue(Rules::Solvent), store, folder, cache_bytes, rows)?;
-        Ok(Self { solo, ledger, writes: 0, load_time: began.elapsed(), disk_bytes: usage::disk_bytes(folder) })
+        Ok(Self { solo, ledger, writes: 0, load_time: began.elapsed(), disk_bytes: troth_server::disk_bytes(folder) })
     }
 
     /// Milliseconds for a block of [`BLOCK_ROWS`] one-row transactions: to execute and hash it, and its share of a save.

@@ -1,18 +1,21 @@
 //! What goes on beside the ordinary load, if anything does.
 
 use super::{
-    BenchError, Load, Report,
+    BenchError, Load, Run,
     flood::Flood,
     hot::{HotFund, Way},
-    schedule::Pacer,
+    pacer::Pacer,
 };
 use crate::openhand::Keys;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use troth_client::{Limits, Phone, Servers};
 use troth_model::Network;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+/// Each of these requests holds a socket, and enough must be left for the ordinary load.
+pub const IN_FLIGHT_MAX: usize = 8_192;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Stress {
     #[default]
@@ -47,12 +50,12 @@ impl Company {
         }
     }
 
-    /// Adds its own findings to `report`.
-    pub async fn check(&self, report: Report) -> Result<Report, BenchError> {
+    /// Adds its own findings to `run`.
+    pub async fn check(&self, run: Run) -> Result<Run, BenchError> {
         Ok(match self {
-            Self::None => report,
-            Self::Flood(flood, _) => Report { flood: Some(flood.check().await?), ..report },
-            Self::HotFund(fund) => Report { hot_fund: Some(fund.check().await?), ..report },
+            Self::None => run,
+            Self::Flood(flood, _) => Run { flood: Some(flood.check().await?), ..run },
+            Self::HotFund(fund) => Run { hot_fund: Some(fund.check().await?), ..run },
         })
     }
 }

@@ -5,7 +5,8 @@
 
 use super::{
     BenchError,
-    schedule::{Pacer, Turn},
+    company::IN_FLIGHT_MAX,
+    pacer::{Pacer, Turn},
 };
 use crate::{
     openhand::{self, Keys, MEMBERS, OpenhandError},
@@ -113,7 +114,7 @@ impl Flood {
     }
 
     pub fn run(self: &Arc<Self>, pacer: &Pacer, per_s: u64) {
-        pacer.pace(Stream::CompanyArrival, per_s, |turn| self.clone().send(turn));
+        pacer.pace(Stream::CompanyArrival, &pacer.steady(per_s), IN_FLIGHT_MAX, |turn| self.clone().send(turn));
     }
 
     async fn send(self: Arc<Self>, Turn { n, has_room, .. }: Turn) {

@@ -5,7 +5,8 @@
 
 use super::{
     BenchError, Load, Percentiles,
-    schedule::{OVERFLOW, Pacer, Turn},
+    company::IN_FLIGHT_MAX,
+    pacer::{OVERFLOW, Pacer, Turn},
     spread::Spread,
 };
 use crate::{
@@ -13,7 +14,7 @@ use crate::{
     workload::Stream,
 };
 use parking_lot::Mutex;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc, time::Instant};
 use troth_client::{Limits, Outcome, Phone, Servers, Transacted, Transaction, Unsent};
 use troth_model::{Datum, Ending, SecretKey};
@@ -29,7 +30,7 @@ const BALANCE: &str = "SELECT sum(amount) FILTER (WHERE kind = 'donation') - sum
                        FROM entries WHERE fund = ";
 
 /// What keeps a payment from overdrawing the fund.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Way {
     /// A plain INSERT, under the schema's rule that every fund is solvent.
@@ -107,7 +108,7 @@ impl HotFund {
         let key = keys.of(OWNER);
         let phones = Vec::from_iter((0..PHONES).map(|_| Phone::new(servers, Limits::default())));
         // The fund loses one payment for every two writes, and runs dry when nine tenths have been made.
-        let writes = load.hot_rows_per_s() * load.window().end.as_secs();
+        let writes = load.hot_rows_per_s() * load.schedule.window().end.as_secs();
         let grant = insert(FIRST_ID, "donation", AMOUNT * i128::from(writes / 2 * 9 / 10));
         for sql in [format!("INSERT INTO funds (id, charity) VALUES ({FUND}, {OWNER})"), grant] {
             super::set_up(&phones[0], key, &sql).await?;
@@ -118,7 +119,7 @@ impl HotFund {
 
     pub fn run(self: &Arc<Self>, pacer: &Pacer) {
         let (per_s, start) = (self.load.hot_rows_per_s(), pacer.start);
-        pacer.pace(Stream::CompanyArrival, per_s, |turn| self.clone().write(turn, start));
+        pacer.pace(Stream::CompanyArrival, &pacer.steady(per_s), IN_FLIGHT_MAX, |turn| self.clone().write(turn, start));
     }
 
     async fn write(self: Arc<Self>, Turn { n, due, has_room }: Turn, start: Instant) {
@@ -131,7 +132,7 @@ impl HotFund {
             true => end_of(phone.transact(&self.key, TRIES_MAX, attempt).await),
             false => (End::Failed(OVERFLOW.into()), 0),
         };
-        let (finished, window) = (start.elapsed(), self.load.window());
+        let (finished, window) = (start.elapsed(), self.load.schedule.window());
         let is_measured = u64::from(window.contains(&finished));
         let Record { report, waits, committed, failed, paid, given, declined } = &mut *self.record.lock();
         report.aborts += u64::from(tries.saturating_sub(1)) + u64::from(matches!(end, End::GivenUp));
@@ -187,7 +188,7 @@ impl HotFund {
         });
         let found = BTreeSet::from_iter(rows.iter().map(|row| integer(&row[1]) as u64));
         let Record { report, waits, committed, failed, paid, given, declined } = &*self.record.lock();
-        let per_s = |count: &u64| *count as f64 / self.load.seconds as f64;
+        let per_s = |count: &u64| *count as f64 / self.load.schedule.seconds() as f64;
         Ok(HotReport {
             payments_per_s: per_s(paid),
             donations_per_s: per_s(given),

@@ -1,68 +1,103 @@
 //! A crowd of phones that ask and write on schedule, each through the real client and with its own floor.
 
 use super::{
-    Load, Stress,
+    Load, Progress, Stress,
     flood::FLOODER,
+    pacer::{OVERFLOW, Pacer, Turn},
     plain::Sample,
     record::{Record, Timing},
-    schedule::{OVERFLOW, Pacer, Turn},
+    schedule::Rates,
+    tally::{Calls, Tally},
 };
 use crate::{
     openhand::{self, Keys},
-    workload::{Ledger, Stream},
+    workload::{Dice, Ledger, Stream},
 };
 use parking_lot::Mutex;
-use std::{sync::Arc, thread, time::Instant};
+use std::{
+    sync::{Arc, OnceLock},
+    thread,
+    time::{Duration, Instant},
+};
 use troth_client::{Limits, Phone, Servers};
 
-/// Of donors, and as many of charities' staff. Even at peak, each makes no more than a request a second.
-const PHONES: usize = 50_000;
-/// One query in this many is a phone's first since waking, and so carries a nonce.
-const QUERIES_PER_WAKING: u64 = 5;
+/// Over all load machines. At peak a donor then asks every 4 s, and one of the charities' staff writes every 10 s.
+const DONORS: u64 = 200_000;
+const STAFF: u64 = 50_000;
+const PHONES_OF_ONE_MACHINE_MAX: u64 = 50_000;
+/// Of either kind. It bounds the memory. A request that waits to try again holds no socket, so this is not their limit.
+const IN_FLIGHT_MAX: usize = 100_000;
+/// So many queries are a phone's first since waking, and so carry a nonce.
+const WAKING_PERCENT: u64 = 20;
 /// How many answers are kept to be compared with the plain database.
-const SAMPLES: u64 = 1_000;
+const SAMPLES: f64 = 1_000.0;
 
 pub struct Crowd {
     ledger: Arc<Ledger>,
     load: Load,
     keys: Keys,
+    pub questions: Rates,
+    pub writes: Rates,
     donors: Vec<Phone>,
     staff: Vec<Phone>,
     /// Holds a recent time reading for the phones that are to be awake already. It asks nothing itself.
     timekeeper: Phone,
-    start: Instant,
+    log: Arc<Log>,
+}
+
+struct Log {
+    start: OnceLock<Instant>,
     record: Mutex<Record>,
 }
 
 impl Crowd {
-    /// The run's clock starts now.
     pub fn new(ledger: Arc<Ledger>, load: Load, servers: &Servers, keys: Keys) -> Arc<Self> {
-        let phones = || (0..PHONES).map(|_| Phone::new(servers, Limits::default())).collect();
-        let (donors, staff) = (phones(), phones());
-        let timekeeper = Phone::new(servers, Limits::default());
-        let record = Mutex::new(Record { window: load.window(), ..Record::default() });
-        Arc::new(Self { ledger, load, keys, donors, staff, timekeeper, start: Instant::now(), record })
+        let log = Arc::new(Log { start: OnceLock::new(), record: Mutex::new(Record::new(&load.schedule)) });
+        let phones = |in_all: u64, calls: fn(&mut Tally) -> &mut Calls| {
+            let log = log.clone();
+            let servers = servers.watched(move |sighting| {
+                log.record.lock().at(log.now()).into_iter().for_each(|(_, tally)| calls(tally).add(sighting));
+            });
+            let here = in_all.div_ceil(load.setting.machines()).min(PHONES_OF_ONE_MACHINE_MAX);
+            (0..here).map(|_| Phone::new(&servers, Limits::default())).collect()
+        };
+        Arc::new(Self {
+            donors: phones(DONORS, |tally| &mut tally.query_calls),
+            staff: phones(STAFF, |tally| &mut tally.write_calls),
+            timekeeper: Phone::new(servers, Limits::default()),
+            questions: load.schedule.each_second(|stage| stage.queries_per_s).collect(),
+            writes: load.schedule.each_second(|stage| stage.rows_per_s - load.hot_rows_per_s()).collect(),
+            ledger,
+            load,
+            keys,
+            log,
+        })
     }
 
-    pub fn start(&self) -> Instant {
-        self.start
-    }
-
-    pub fn run(self: &Arc<Self>, pacer: &Pacer) -> Record {
+    pub fn run(self: &Arc<Self>, pacer: &Pacer) {
+        self.log.start.get_or_init(|| pacer.start);
         thread::scope(|scope| {
-            scope.spawn(|| pacer.pace(Stream::QuestionArrival, self.load.queries_per_s, |turn| self.clone().ask(turn)));
-            if self.load.setting.machine == 0 {
-                pacer.pace(Stream::WriteArrival, self.load.ordinary_rows_per_s(), |turn| self.clone().write(turn));
-            }
+            let ask = |turn| self.clone().ask(turn);
+            scope.spawn(move || pacer.pace(Stream::QuestionArrival, &self.questions, IN_FLIGHT_MAX, ask));
+            pacer.pace(Stream::WriteArrival, &self.writes, IN_FLIGHT_MAX, |turn| self.clone().write(turn));
         });
-        std::mem::take(&mut self.record.lock())
+    }
+
+    /// Of the second that ends at `second`.
+    pub fn progress(&self, second: usize) -> Progress {
+        Progress::of(&self.log.record.lock().seconds, second)
+    }
+
+    pub fn take_record(&self) -> Record {
+        std::mem::take(&mut self.log.record.lock())
     }
 
     async fn ask(self: Arc<Self>, Turn { n, due, has_room }: Turn) {
-        let sent = self.start.elapsed();
-        let writes = (due.as_secs_f64() * self.load.ordinary_rows_per_s() as f64) as u64;
-        let question = self.ledger.question(n, writes, &self.load.classes);
-        let (phone, wakes) = (&self.donors[n as usize % PHONES], n.is_multiple_of(QUERIES_PER_WAKING));
+        let sent = self.log.now();
+        let question = self.ledger.question(n, self.writes.expected_by(due) as u64, &self.load.classes);
+        // Drawn, because every fifth would always fall to the same phones, and of five machines to the same one.
+        let mut dice = Dice::new(self.ledger.seed(), Stream::Waking, n);
+        let (phone, wakes) = (self.phone(&self.donors, n), dice.percent(WAKING_PERCENT));
         if wakes {
             phone.resume()
         } else {
@@ -72,21 +107,20 @@ impl Crowd {
             true => openhand::ask(phone, &question.sql()).await.map_err(|e| e.to_string()),
             false => Err(OVERFLOW.into()),
         };
-        let timing = Timing { due, sent, finished: self.start.elapsed() };
-        if wakes {
+        let timing = Timing { due, sent, finished: self.log.now() };
+        if answer.as_ref().is_ok_and(|answer| answer.warrant.with_reading) {
             self.timekeeper.share_time(phone);
         }
-        let mut record = self.record.lock();
-        record.question(timing, &question, &answer);
-        let stride = (self.load.queries_per_s * self.load.window().end.as_secs()).div_ceil(SAMPLES);
-        if let (true, Ok(answer)) = (self.load.setting.machine == 0 && n.is_multiple_of(stride), answer) {
-            record.samples.push(Sample { question, as_of: answer.warrant.as_of, rows: answer.rows });
+        self.log.record.lock().question(timing, question.class(), wakes, &answer);
+        if let (true, Ok(answer)) = (dice.fraction() * self.questions.total() < SAMPLES, answer) {
+            let sample = Sample::new(question, answer.warrant.as_of, answer.rows);
+            self.log.record.lock().samples.push(sample);
         }
     }
 
     async fn write(self: Arc<Self>, Turn { n, due, has_room }: Turn) {
-        let sent = self.start.elapsed();
-        let (phone, write) = (&self.staff[n as usize % PHONES], self.ledger.write(n));
+        let sent = self.log.now();
+        let (phone, write) = (self.phone(&self.staff, n), self.ledger.write(n));
         if matches!(self.load.setting.stress, Stress::Flood(_)) && write.entry().charity == FLOODER {
             return;
         }
@@ -97,8 +131,19 @@ impl Crowd {
                 .map_err(|e| e.to_string()),
             false => Err(OVERFLOW.into()),
         };
-        let timing = Timing { due, sent, finished: self.start.elapsed() };
+        let timing = Timing { due, sent, finished: self.log.now() };
         self.timekeeper.share_time(phone);
-        self.record.lock().write(timing, n, outcome);
+        self.log.record.lock().write(timing, n, outcome);
+    }
+
+    /// This machine's phones take turns at its share of the requests.
+    fn phone<'a>(&self, phones: &'a [Phone], n: u64) -> &'a Phone {
+        &phones[(n / self.load.setting.machines()) as usize % phones.len()]
+    }
+}
+
+impl Log {
+    fn now(&self) -> Duration {
+        self.start.get().map_or(Duration::ZERO, Instant::elapsed)
     }
 }

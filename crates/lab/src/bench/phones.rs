@@ -3,11 +3,10 @@
 //! A phone starts, asks a few questions, and is killed. Every other time it also loses its home. A wait runs from
 //! typing the query to reading the verified answer, so it leaves out the start of the process.
 
-use super::{Load, Requests, spread::Spread};
+use super::{Load, Requests, pacer::Pacer, schedule::Rates, spread::Spread};
 use crate::{
-    Interrupt,
     throttle::{Link, Throttle, Throttled},
-    workload::{Class, Dice, Ledger, Question, Stream},
+    workload::{Class, Dice, Ledger, Question, Stream, result_bytes},
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -20,7 +19,7 @@ use std::{
 };
 use tempfile::TempDir;
 use tokio::runtime::Builder;
-use troth_model::Network;
+use troth_model::{Datum, Network};
 
 const ARGS: [&str; 7] = ["sql", "--network", "network.json", "--home", "home", "--format", "json"];
 const QUESTIONS_EACH_START: u64 = 5;
@@ -36,6 +35,8 @@ pub struct PhoneReport {
     /// Every later query.
     pub open: Requests,
     pub whole: Requests,
+    /// At most 1 if 99 in 100 of those took no longer than their sizes allow.
+    pub whole_share_of_wait_limit: f64,
     pub first_failure: Option<String>,
 }
 
@@ -52,13 +53,14 @@ pub struct Phones<'a> {
     pub binary: &'a Path,
     pub ledger: &'a Ledger,
     pub load: &'a Load,
-    pub start: Instant,
-    pub interrupt: &'a Interrupt,
+    pub writes: &'a Rates,
+    pub pacer: &'a Pacer<'a>,
 }
 
-#[derive(Default)]
-struct Tally {
+#[derive(Default, Serialize, Deserialize)]
+pub struct PhoneTally {
     waits: [Spread; 4],
+    whole_share_of_wait_limit: Spread,
     first_failure: Option<String>,
 }
 
@@ -66,50 +68,52 @@ struct Tally {
 #[derive(Deserialize)]
 struct Line {
     reason: Option<String>,
+    #[serde(default)]
+    rows: Vec<Vec<serde_json::Value>>,
 }
 
 impl Phones<'_> {
     /// Blocks until the load ends.
-    pub fn run(&self, network: &Network) -> io::Result<PhoneReport> {
+    pub fn run(&self, network: &Network) -> io::Result<PhoneTally> {
         // The links have threads of their own, or they would seem slower whenever the load is behind.
         let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let (throttle, tally) = (&Throttle::start(), &Mutex::default());
         thread::scope(|scope| {
-            let start = |phone| {
+            let start = |n| {
+                let phone = n * self.load.setting.machines() + self.load.setting.machine;
                 let link = runtime.block_on(Link::start(network));
                 scope.spawn(move || self.live(phone, &link?, throttle, tally))
             };
             let phones: Vec<_> = (0..self.load.setting.phones).map(start).collect();
             phones.into_iter().try_for_each(|phone| phone.join().expect("a phone panicked"))
         })?;
-        let Tally { waits, first_failure } = std::mem::take(&mut *tally.lock());
-        let [new, returning, open, whole] = waits.each_ref().map(Requests::of);
-        Ok(PhoneReport { new, returning, open, whole, first_failure })
+        Ok(std::mem::take(&mut tally.lock()))
     }
 
-    fn live(&self, phone: u64, link: &Link, throttle: &Throttle, tally: &Mutex<Tally>) -> io::Result<()> {
+    fn live(&self, phone: u64, link: &Link, throttle: &Throttle, tally: &Mutex<PhoneTally>) -> io::Result<()> {
         let dir = TempDir::with_prefix("troth-phone-")?;
         fs::write(dir.path().join("network.json"), serde_json::to_vec(link.network())?)?;
-        let (mut dice, window) = (Dice::new(self.ledger.seed(), Stream::Phone, phone), self.load.window());
-        let is_running = |_: &_| self.start.elapsed() < window.end && !self.interrupt.happened();
+        let (mut dice, window) = (Dice::new(self.ledger.seed(), Stream::Phone, phone), self.load.schedule.window());
+        let is_running = |_: &_| self.pacer.start.elapsed() < window.end && !self.pacer.interrupt.happened();
 
+        self.pacer.wait_until(self.pacer.start);
         for first in [Kind::New, Kind::Returning].into_iter().cycle().take_while(is_running) {
             let mut process = throttle.spawn(self.binary, &ARGS, dir.path())?;
             // It asks no server, and shows that the process is ready.
             process.ask("ROLLBACK;")?;
             for n in 0..QUESTIONS_EACH_START {
                 thread::sleep(Duration::from_millis(dice.within(THINKING_MS)));
-                let asked = self.start.elapsed();
-                let writes = (asked.as_secs_f64() * self.load.rows_per_s as f64) as u64;
+                let asked = self.pacer.start.elapsed();
+                let writes = self.writes.expected_by(asked) as u64;
                 let question = self.ledger.question(dice.next(), writes, &self.load.classes);
                 let kind = match (question.class(), n) {
                     (Class::Whole, _) => Kind::Whole,
                     (_, 0) => first,
                     _ => Kind::Open,
                 };
-                let wait = time(&mut process, &question);
+                let answer = time(&mut process, &question);
                 if window.contains(&asked) {
-                    tally.lock().add(kind, wait);
+                    tally.lock().add(kind, n == 0, answer);
                 }
             }
             drop(process);
@@ -121,15 +125,39 @@ impl Phones<'_> {
     }
 }
 
-fn time(process: &mut Throttled, question: &Question) -> io::Result<Duration> {
+/// The wait, and the size of the bare result.
+fn time(process: &mut Throttled, question: &Question) -> io::Result<(Duration, u64)> {
     let (sql, asked) = (question.sql() + ";", Instant::now());
     let (line, wait) = (process.ask(&sql)?, asked.elapsed());
-    serde_json::from_str::<Line>(&line)?.reason.map_or(Ok(wait), |reason| Err(io::Error::other(reason)))
+    let Line { reason, rows } = serde_json::from_str(&line)?;
+    let text = |cell: &serde_json::Value| cell.as_str().map_or(Datum::Null, |text| Datum::Text(text.into()));
+    let rows = Vec::from_iter(rows.iter().map(|row| row.iter().map(text).collect()));
+    reason.map_or(Ok((wait, result_bytes(&rows))), |reason| Err(io::Error::other(reason)))
 }
 
-impl Tally {
-    fn add(&mut self, kind: Kind, wait: io::Result<Duration>) {
-        self.waits[kind as usize].add_wait(wait.as_ref().ok().copied());
-        self.first_failure = self.first_failure.take().or(wait.err().map(|error| error.to_string()));
+impl PhoneTally {
+    fn add(&mut self, kind: Kind, woke: bool, answer: io::Result<(Duration, u64)>) {
+        self.waits[kind as usize].add_wait(answer.as_ref().ok().map(|&(wait, _)| wait));
+        if let Kind::Whole = kind {
+            let share = |&(wait, result): &(Duration, u64)| {
+                wait.div_duration_f64(Class::Whole.wait_allowed_at_p99(result, woke))
+            };
+            self.whole_share_of_wait_limit.add(answer.as_ref().map_or(f64::INFINITY, share));
+        }
+        self.first_failure = self.first_failure.take().or(answer.err().map(|error| error.to_string()));
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.waits.iter_mut().zip(&other.waits).for_each(|(ours, theirs)| *ours += theirs);
+        self.whole_share_of_wait_limit += &other.whole_share_of_wait_limit;
+        self.first_failure = self.first_failure.take().or(other.first_failure);
+    }
+}
+
+impl PhoneReport {
+    pub(super) fn of(tally: &PhoneTally) -> Self {
+        let [new, returning, open, whole] = tally.waits.each_ref().map(Requests::of);
+        let whole_share_of_wait_limit = tally.whole_share_of_wait_limit.percentiles().p99;
+        Self { new, returning, open, whole, whole_share_of_wait_limit, first_failure: tally.first_failure.clone() }
     }
 }

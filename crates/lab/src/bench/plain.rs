@@ -4,6 +4,7 @@
 
 use crate::workload::{Entry, Kind, Ledger, PAGE_ROWS, Question};
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, HashMap},
@@ -12,15 +13,16 @@ use std::{
 use troth_model::{Datum, Height, Version};
 
 /// An answer that a phone accepted.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Sample {
     pub question: Question,
     pub as_of: Height,
-    pub rows: Vec<Vec<Datum>>,
+    /// Of its rows.
+    fingerprint: [u8; 32],
 }
 
 /// What became of the writes, by their numbers. Those proven to have changed nothing are left out.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct History {
     pub committed: Vec<(Version, u64)>,
     /// Sent, but with no receipt in time.
@@ -33,6 +35,20 @@ pub enum Verdict {
     Wrong,
     /// It differs, but a write whose fate is unknown could be why.
     Undecided,
+}
+
+impl Sample {
+    pub fn new(question: Question, as_of: Height, mut rows: Vec<Vec<Datum>>) -> Self {
+        // `whole` asks for no order, so any is right.
+        if let Question::Whole { .. } = question {
+            rows.sort_by_key(|row| if let Some(&Datum::Integer(id)) = row.first() { id } else { -1 });
+        }
+        Self { question, as_of, fingerprint: fingerprint(&rows) }
+    }
+}
+
+fn fingerprint(rows: &[Vec<Datum>]) -> [u8; 32] {
+    blake3::hash(format!("{rows:?}").as_bytes()).into()
 }
 
 /// A verdict for each sample. It takes one pass over the ledger, however many samples there are.
@@ -102,7 +118,7 @@ impl<'a> Case<'a> {
                 let entry = *ledger.write(n).entry();
                 rows.insert(entry.id, entry);
             }
-            match answer(&sample.question, rows.values()) == in_order(sample) {
+            match fingerprint(&answer(&sample.question, rows.values())) == sample.fingerprint {
                 true => (sample, Verdict::Right),
                 false => (sample, if self.in_doubt { Verdict::Undecided } else { Verdict::Wrong }),
             }
@@ -138,15 +154,6 @@ fn answer<'a>(question: &Question, rows: impl Iterator<Item = &'a Entry>) -> Vec
     }
 }
 
-/// `whole` asks for no order, so any is right.
-fn in_order(sample: &Sample) -> Vec<Vec<Datum>> {
-    let mut rows = sample.rows.clone();
-    if let Question::Whole { .. } = sample.question {
-        rows.sort_by_key(|row| if let Some(&Datum::Integer(id)) = row.first() { id } else { -1 });
-    }
-    rows
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -157,7 +164,7 @@ mod tests {
     }
 
     fn verdict(history: &History, question: Question, as_of: u64, rows: Vec<Vec<Datum>>) -> Verdict {
-        judge(&ledger(), history, &[Sample { question, as_of: Height(as_of), rows }])[0].1
+        judge(&ledger(), history, &[Sample::new(question, Height(as_of), rows)])[0].1
     }
 
     #[test]

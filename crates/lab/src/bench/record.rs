@@ -1,16 +1,17 @@
-//! What the phones saw during a run.
+//! What the phones saw during a run, by stage and by second.
 
 use super::{
+    Schedule,
+    pacer::OVERFLOW,
     plain::{History, Sample},
-    spread::Spread,
+    spread::RoughSpread,
+    tally::Tally,
 };
-use crate::workload::{Class, Question, result_bytes};
-use std::{collections::BTreeMap, ops::Range, time::Duration};
-use troth_client::{Outcome, Selected};
+use crate::workload::Class;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+use troth_client::{Outcome, Selected, Warrant};
 use troth_model::Ending;
-
-/// How many more bytes a reply may take if it brings a time reading.
-const READING_BYTES_ALLOWED: u64 = 1_000;
 
 /// When a request was due, sent and finished, as times since the run began.
 #[derive(Clone, Copy)]
@@ -20,111 +21,118 @@ pub struct Timing {
     pub finished: Duration,
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Record {
-    /// From the end of the warm-up to the end of the load.
-    pub window: Range<Duration>,
-    /// Of the requests that were due before the window.
-    pub warm_up: Waits,
-    /// This and what follows are of the requests that were due within it.
-    pub waits: Waits,
-    pub classes: BTreeMap<Class, ClassRecord>,
-    /// The waits of the answers that brought a time reading, and of those that did not.
-    pub waking_ms: Spread,
-    pub awake_ms: Spread,
-    pub rerouted: u64,
-    pub header_age_ms: Spread,
-    pub lateness_ms: Spread,
-    /// How many requests succeeded within the window, whenever they were due. An answer that comes after the load has
-    /// stopped adds nothing, or an overloaded cluster would seem to have kept up.
-    pub answered: u64,
-    pub written: u64,
-    /// Of the whole run.
+    /// The warm-up, and then each stage.
+    pub parts: Vec<Tally>,
+    pub seconds: Vec<Second>,
     pub samples: Vec<Sample>,
     pub history: History,
     pub first_failure: Option<String>,
 }
 
-/// In milliseconds.
-#[derive(Default)]
-pub struct Waits {
-    pub queries: Spread,
-    pub writes: Spread,
-}
-
-#[derive(Default)]
-pub struct ClassRecord {
-    pub wait_ms: Spread,
-    pub bytes: Spread,
-    /// Each reply's bytes, as a share of what the class allows at p50 and at p99 for a result of its size.
-    /// A lineage has an allowance of its own, and is left out.
-    pub share_of_p50_limit: Spread,
-    pub share_of_p99_limit: Spread,
+#[derive(Default, Serialize, Deserialize)]
+pub struct Second {
+    part: usize,
+    /// The waits, in milliseconds, of the requests that were due in it. The class `whole` is left out.
+    pub queries: RoughSpread,
+    pub writes: RoughSpread,
+    pub header_age: RoughSpread,
+    /// How many requests ended in it, whenever they were due. An answer that comes after the load has stopped adds
+    /// nothing, or an overloaded cluster would seem to have kept up.
+    pub answered: u64,
+    pub written: u64,
+    pub failed: u64,
 }
 
 impl Record {
-    pub fn question(&mut self, timing: Timing, question: &Question, answer: &Result<Selected, String>) {
-        let wait = self.note(timing, answer.as_ref().err());
-        self.answered += u64::from(answer.is_ok() && self.window.contains(&timing.finished));
-        if timing.due < self.window.start {
-            return self.warm_up.queries.add_wait(wait);
+    pub fn new(schedule: &Schedule) -> Self {
+        let seconds = schedule.parts().enumerate().flat_map(|(part, seconds)| seconds.map(move |_| part));
+        Self {
+            parts: schedule.parts().map(|_| Tally::default()).collect(),
+            seconds: seconds.map(|part| Second { part, ..Second::default() }).collect(),
+            ..Self::default()
         }
-        let class = question.class();
-        let record = self.classes.entry(class).or_default();
-        self.waits.queries.add_wait(wait);
-        record.wait_ms.add_wait(wait);
-        if let Ok(Selected { rows, warrant, .. }) = answer {
-            let (bytes, result) = ((warrant.wire_bytes - warrant.lineage_bytes) as f64, result_bytes(rows));
-            let (waits, more) = match warrant.with_reading {
-                true => (&mut self.waking_ms, READING_BYTES_ALLOWED),
-                false => (&mut self.awake_ms, 0),
-            };
-            waits.add_wait(wait);
-            record.bytes.add(warrant.wire_bytes as f64);
-            record.share_of_p50_limit.add(bytes / (class.bytes_allowed_at_p50(result) + more) as f64);
-            record.share_of_p99_limit.add(bytes / (class.bytes_allowed_at_p99(result) + more) as f64);
-            self.rerouted += u64::from(!warrant.failures.is_empty());
-            self.header_age_ms.add_wait(Some(warrant.age));
+    }
+
+    pub fn question(&mut self, timing: Timing, class: Class, woke: bool, answer: &Result<Selected, String>) {
+        let wait = self.note(timing, answer.as_ref().map(|answer| &answer.warrant));
+        self.at(timing.finished).into_iter().for_each(|(second, _)| second.answered += u64::from(answer.is_ok()));
+        let Some((second, tally)) = self.at(timing.due) else { return };
+        tally.classes.entry(class).or_default().add(class, woke, answer.as_ref().ok().zip(wait));
+        if class != Class::Whole {
+            second.queries.add_wait(wait);
+        }
+        if let Ok(Selected { warrant, .. }) = answer {
+            tally.rerouted += u64::from(!warrant.failures.is_empty());
+            tally.header_age.add_wait(Some(warrant.age));
+            second.header_age.add_wait(Some(warrant.age));
         }
     }
 
     /// `outcome` is an error if the write was never sent.
     pub fn write(&mut self, timing: Timing, n: u64, outcome: Result<Outcome, String>) {
-        let failure = match outcome {
-            Ok(Outcome::Included { receipt, .. }) => match receipt.ending {
+        let confirmed = outcome.and_then(|outcome| match outcome {
+            Outcome::Included { receipt, warrant } => match receipt.ending {
                 Ending::Committed => {
                     self.history.committed.push((receipt.version, n));
-                    None
+                    Ok(warrant)
                 }
-                Ending::Aborted(reason) | Ending::Rejected(reason) => Some(format!("a write was refused: {reason}")),
+                Ending::Aborted(reason) | Ending::Rejected(reason) => Err(format!("a write was refused: {reason}")),
             },
-            Ok(Outcome::Expired(_)) => Some("a write expired".into()),
-            Ok(Outcome::Unknown(error)) => {
+            Outcome::Expired(_) => Err("a write expired".into()),
+            Outcome::Unknown(error) => {
                 self.history.unknown.push(n);
-                Some(format!("a write got no receipt: {error}"))
+                Err(format!("a write got no receipt: {error}"))
             }
-            Err(why) => Some(why),
-        };
-        let wait = self.note(timing, failure.as_ref());
-        self.written += u64::from(failure.is_none() && self.window.contains(&timing.finished));
-        let waits = if timing.due < self.window.start { &mut self.warm_up } else { &mut self.waits };
-        waits.writes.add_wait(wait);
+        });
+        let wait = self.note(timing, confirmed.as_ref());
+        self.at(timing.finished).into_iter().for_each(|(second, _)| second.written += u64::from(confirmed.is_ok()));
+        let Some((second, tally)) = self.at(timing.due) else { return };
+        tally.writes.add_wait(wait);
+        second.writes.add_wait(wait);
     }
 
-    /// Returns the wait, which runs from when the request was due.
-    fn note(&mut self, timing: Timing, failure: Option<&String>) -> Option<Duration> {
-        if timing.due >= self.window.start {
-            self.lateness_ms.add_wait(Some(timing.sent - timing.due));
+    /// What queries and writes have in common. Returns the wait, which runs from when the request was due.
+    fn note(&mut self, Timing { due, sent, finished }: Timing, ending: Result<&Warrant, &String>) -> Option<Duration> {
+        if let Some((second, tally)) = self.at(finished) {
+            second.failed += u64::from(ending.is_err());
+            tally
+                .headers
+                .extend(ending.map(|warrant| warrant.header.header()).map(|header| (header.height, header.time)));
         }
-        if self.first_failure.is_none() {
-            self.first_failure = failure.cloned();
+        let (_, tally) = self.at(due)?;
+        tally.lateness.add_wait(Some(sent.saturating_sub(due)));
+        let Err(why) = ending else { return Some(finished - due) };
+        match why.as_str() {
+            OVERFLOW => tally.overflowed += 1,
+            _ => tally.failing.add_wait(Some(finished - due)),
         }
-        failure.is_none().then(|| timing.finished - timing.due)
+        self.first_failure.get_or_insert_with(|| why.clone());
+        None
     }
-}
 
-impl Waits {
-    pub fn failures(&self) -> u64 {
-        self.queries.failures() + self.writes.failures()
+    /// `None` once the load has stopped.
+    pub fn at(&mut self, time: Duration) -> Option<(&mut Second, &mut Tally)> {
+        let second = self.seconds.get_mut(time.as_secs() as usize)?;
+        let tally = &mut self.parts[second.part];
+        Some((second, tally))
+    }
+
+    /// Adds another machine's record of the same run.
+    pub fn merge(&mut self, other: Self) {
+        self.parts.iter_mut().zip(&other.parts).for_each(|(ours, theirs)| *ours += theirs);
+        for (ours, theirs) in self.seconds.iter_mut().zip(&other.seconds) {
+            ours.queries += &theirs.queries;
+            ours.writes += &theirs.writes;
+            ours.header_age += &theirs.header_age;
+            ours.answered += theirs.answered;
+            ours.written += theirs.written;
+            ours.failed += theirs.failed;
+        }
+        self.samples.extend(other.samples);
+        self.history.committed.extend(other.history.committed);
+        self.history.unknown.extend(other.history.unknown);
+        self.first_failure = self.first_failure.take().or(other.first_failure);
     }
 }

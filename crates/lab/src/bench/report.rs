@@ -1,49 +1,28 @@
-//! The figures of a run. Serialised, this is the line that `troth bench --format json` prints.
+//! A run, summed up. Serialised, this is the line that `troth bench --format json` prints.
 
 use super::{
-    FloodReport, HotReport, Load, PhoneReport,
+    Figures, FloodReport, HotReport, Load, Percentiles, PhoneReport, Requests, Run, Stage, Waits,
     plain::{self, Verdict},
-    record::{ClassRecord, Record},
-    spread::{Percentiles, Spread},
+    spread::RoughSpread,
+    tally::Tally,
 };
-use crate::workload::{Class, Ledger};
+use crate::workload::Ledger;
 use serde::Serialize;
 
-/// Unless it says otherwise, a figure leaves out the warm-up.
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
-    /// Answers verified.
-    pub queries_per_s: f64,
-    /// Writes whose receipts were verified.
-    pub rows_per_s: f64,
-    pub query_p99_ms: f64,
-    pub write_p99_ms: f64,
-    /// Queries with no verified answer, and writes not proven committed.
-    pub failed: u64,
-    /// Answers that came only after some server had failed, refused or lied.
-    pub rerouted: u64,
+    /// Of all the stages together, without the warm-up.
+    #[serde(flatten)]
+    pub figures: Figures,
     /// Of the whole run: answers compared with the plain database, those that differ, and those that may differ only
     /// because a write's fate is unknown.
     pub compared: u64,
     pub wrong: u64,
     pub undecided: u64,
-    /// Absent for a cluster that runs elsewhere.
-    #[serde(flatten)]
-    pub server_costs: Option<ServerCosts>,
-    pub queries: Requests,
-    /// The answers that were a phone's first since waking, and so waited for a time reading; and the rest.
-    pub waking: Requests,
-    pub awake: Requests,
-    pub writes: Requests,
-    pub classes: Vec<ClassReport>,
+    /// Empty if there was only one.
+    pub stages: Vec<StageReport>,
     /// Throttled phones, which count in no other figure. Absent if there were none.
     pub phones: Option<PhoneReport>,
-    pub header_age_ms: Percentiles,
-    /// How long after it was due a request was begun. It is part of the wait: if it is most of the wait, then the
-    /// machine that makes the load is the bottleneck.
-    pub lateness_ms: Percentiles,
-    /// What making the load and verifying the answers cost.
-    pub load_cpu_s: f64,
     pub warm_up: WarmUp,
     pub first_failure: Option<String>,
     pub first_wrong: Option<String>,
@@ -56,24 +35,18 @@ pub struct Report {
     pub rows: u64,
     pub servers: usize,
     pub offered: Load,
+    /// The load machines whose shares this leaves out. If there are any, no answer was compared.
+    pub missing_machines: Vec<u64>,
+    /// From the start of the warm-up.
+    #[serde(skip)]
+    pub seconds: Vec<SecondReport>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize)]
-pub struct ServerCosts {
-    /// All servers together.
-    pub server_cpu_s: f64,
-    /// The most of any one server, at the end.
-    pub server_memory_bytes: u64,
-    pub server_disk_bytes: u64,
-    /// How many had stopped by then.
-    pub servers_lost: usize,
-}
-
-#[derive(Clone, Copy, Debug, Serialize)]
-pub struct Requests {
-    pub count: u64,
-    pub failed: u64,
-    pub wait_ms: Percentiles,
+#[derive(Clone, Debug, Serialize)]
+pub struct StageReport {
+    pub offered: Stage,
+    #[serde(flatten)]
+    pub figures: Figures,
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -82,15 +55,20 @@ pub struct WarmUp {
     pub writes: Requests,
 }
 
-#[derive(Clone, Copy, Debug, Serialize)]
-pub struct ClassReport {
-    pub class: Class,
-    #[serde(flatten)]
-    pub requests: Requests,
-    /// Of whole HTTP replies.
-    pub bytes: Percentiles,
-    /// At most 1 if the class keeps within its limits on bytes, both at the median and at p99.
-    pub share_of_byte_limit: f64,
+#[derive(Clone, Debug)]
+pub struct SecondReport {
+    /// Of the requests that were due in it, if there were any. The class `whole` is left out.
+    pub query_ms: Option<Percentiles>,
+    pub write_ms: Option<Percentiles>,
+    pub header_age_ms: Option<Percentiles>,
+    /// The requests that ended in it.
+    pub answered: u64,
+    pub written: u64,
+    pub failed: u64,
+    /// Of the server that used the most of each.
+    pub server_cores: f64,
+    pub server_memory_bytes: u64,
+    pub server_disk_bytes: u64,
 }
 
 impl Report {
@@ -100,60 +78,63 @@ impl Report {
             && self.flood.iter().all(|flood| flood.breaches.is_empty())
             && self.hot_fund.iter().all(|fund| fund.lowest_balance >= 0 && fund.mismatched == 0)
     }
+}
 
-    /// Compares the sampled answers with the plain database, and sums up. Costs and phones are left for the caller.
-    pub(super) fn new(ledger: &Ledger, load: &Load, servers: usize, record: Record) -> Self {
-        let verdicts = plain::judge(ledger, &record.history, &record.samples);
+impl Run {
+    /// Compares the sampled answers with the plain database, and sums up.
+    pub fn report(&self) -> Report {
+        let (record, schedule, missing_machines) = (&self.record, &self.load.schedule, self.missing_machines());
+        let verdicts = match missing_machines.is_empty() {
+            true => plain::judge(&Ledger::new(self.seed, self.scale), &record.history, &record.samples),
+            false => Vec::new(),
+        };
         let with = |wanted| verdicts.iter().filter(move |(_, verdict)| *verdict == wanted).map(|(sample, _)| sample);
-        let (queries, writes) = (Requests::of(&record.waits.queries), Requests::of(&record.waits.writes));
-        Self {
-            queries_per_s: record.answered as f64 / load.seconds as f64,
-            rows_per_s: record.written as f64 / load.seconds as f64,
-            query_p99_ms: queries.wait_ms.p99,
-            write_p99_ms: writes.wait_ms.p99,
-            failed: record.waits.failures(),
-            rerouted: record.rerouted,
+        let (warm_up, stages) = (&record.parts[0], &record.parts[1..]);
+        let mut measured = Tally::default();
+        stages.iter().for_each(|stage| measured += stage);
+        let stages = stages.iter().zip(schedule.parts().skip(1)).zip(&schedule.stages);
+        Report {
+            figures: Figures::of(self, &measured, schedule.warm_up_seconds as usize..record.seconds.len()),
             compared: verdicts.len() as u64,
             wrong: with(Verdict::Wrong).count() as u64,
             undecided: with(Verdict::Undecided).count() as u64,
-            server_costs: None,
-            queries,
-            waking: Requests::of(&record.waking_ms),
-            awake: Requests::of(&record.awake_ms),
-            writes,
-            classes: record.classes.iter().map(|(&class, record)| ClassReport::of(class, record)).collect(),
-            phones: None,
-            header_age_ms: record.header_age_ms.percentiles(),
-            lateness_ms: record.lateness_ms.percentiles(),
-            load_cpu_s: 0.0,
+            stages: stages
+                .filter(|_| schedule.stages.len() > 1)
+                .map(|((tally, seconds), &offered)| StageReport { offered, figures: Figures::of(self, tally, seconds) })
+                .collect(),
+            phones: self.phones.as_ref().map(PhoneReport::of),
             warm_up: WarmUp {
-                queries: Requests::of(&record.warm_up.queries),
-                writes: Requests::of(&record.warm_up.writes),
+                queries: Waits::of_classes(warm_up, |_| true).all,
+                writes: Requests::of(&warm_up.writes),
             },
-            first_failure: record.first_failure,
+            first_failure: record.first_failure.clone(),
             first_wrong: with(Verdict::Wrong)
                 .next()
                 .map(|sample| format!("{} (as of height {})", sample.question.sql(), sample.as_of)),
-            flood: None,
-            hot_fund: None,
-            seed: ledger.seed(),
-            rows: ledger.scale().rows,
-            servers,
-            offered: load.clone(),
+            flood: self.flood.clone(),
+            hot_fund: self.hot_fund.clone(),
+            seed: self.seed,
+            rows: self.scale.rows,
+            servers: self.servers,
+            offered: self.load.clone(),
+            missing_machines,
+            seconds: (0..record.seconds.len()).map(|at| self.second(at)).collect(),
         }
     }
-}
 
-impl Requests {
-    pub(super) fn of(waits: &Spread) -> Self {
-        Self { count: waits.count(), failed: waits.failures(), wait_ms: waits.percentiles() }
-    }
-}
-
-impl ClassReport {
-    fn of(class: Class, record: &ClassRecord) -> Self {
-        let (median, tail) = (record.share_of_p50_limit.percentiles().p50, record.share_of_p99_limit.percentiles().p99);
-        let (requests, bytes) = (Requests::of(&record.wait_ms), record.bytes.percentiles().rounded());
-        Self { class, requests, bytes, share_of_byte_limit: median.max(tail) }
+    fn second(&self, at: usize) -> SecondReport {
+        let (second, costs) = (&self.record.seconds[at], self.watch.server_costs(&(at..at + 1)).unwrap_or_default());
+        let waits = |waits: &RoughSpread| (waits.count() > 0).then(|| waits.percentiles());
+        SecondReport {
+            query_ms: waits(&second.queries),
+            write_ms: waits(&second.writes),
+            header_age_ms: waits(&second.header_age),
+            answered: second.answered,
+            written: second.written,
+            failed: second.failed,
+            server_cores: costs.server_cores.into_iter().fold(0.0, f64::max),
+            server_memory_bytes: costs.server_memory_bytes,
+            server_disk_bytes: costs.server_disk_bytes,
+        }
     }
 }

@@ -14,6 +14,7 @@ pub(crate) enum Stream {
     QuestionArrival = 4,
     WriteArrival = 5,
     Phone = 6,
+    Waking = 7,
     Client = 20,
     Fault = 21,
     CompanyArrival = 22,

@@ -9,6 +9,7 @@ use super::{
 };
 use crate::openhand::MEMBERS;
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 
 const ROWS_PER_DONOR: u64 = 250;
 const CATEGORIES: u64 = 12;
@@ -20,7 +21,7 @@ const PAYEES: u64 = 20_000;
 const AMOUNT_MAX: i64 = 100_000_000;
 
 /// How large a ledger is, and where it stands in time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Scale {
     /// The entries at the founding. There are never fewer than two for each fund.
     pub rows: u64,

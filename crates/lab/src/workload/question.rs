@@ -1,18 +1,20 @@
-//! What donors ask, and how many bytes each answer may take.
+//! What donors ask, and how many bytes and how long each answer may take.
 
 use super::{
     Dice, Ledger, Stream,
     calendar::{DAY, span},
     ledger::Role,
 };
-use serde::Serialize;
-use std::{fmt, ops::Range, str::FromStr};
+use serde::{Deserialize, Serialize};
+use std::{fmt, ops::Range, str::FromStr, time::Duration};
 use troth_model::{Datum, Period, time};
 
 /// How many rows a phone shows at once.
 pub const PAGE_ROWS: usize = 100;
+/// How many more bytes a reply may take if it brings a time reading.
+pub const READING_BYTES_ALLOWED: u64 = 1_000;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Class {
     Page,
@@ -24,7 +26,7 @@ pub enum Class {
 }
 
 /// Times are unix seconds, and amounts are cents.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Question {
     /// A fund's largest payments over 1,000.00 in a month, with the count and sum of all.
     Page {
@@ -84,6 +86,14 @@ impl Class {
     /// How long half of them may be. Only `free` has a stricter limit here.
     pub fn bytes_allowed_at_p50(self, result: u64) -> u64 {
         if self == Self::Free { result * 11 / 10 + 6_000 } else { self.bytes_allowed_at_p99(result) }
+    }
+
+    /// How long 99 in 100 may take while all servers are well. `whole` goes by the download of its bare rows over a
+    /// phone's link: 50 ms, and 10 Mbit/s.
+    pub fn wait_allowed_at_p99(self, result: u64, with_reading: bool) -> Duration {
+        let download = Duration::from_millis(50) + Duration::from_nanos(result * 800);
+        let (usual, extra) = (Duration::from_millis(150), Duration::from_millis(100));
+        (if self == Self::Whole { download * 5 / 4 + extra } else { usual }) + extra * with_reading.into()
     }
 
     pub fn name(self) -> &'static str {

@@ -32,6 +32,7 @@ pub const SETTINGS: &str = "settings.toml";
 pub const KEY: &str = "key";
 pub const NETWORK: &str = "network.json";
 const PID: &str = "pid";
+pub const DATA: &str = "data";
 pub const STATE: &str = "data/state";
 pub const LOG: &str = "data/log";
 pub const DAMAGED_LOG: &str = "data/damaged";

@@ -9,8 +9,10 @@ mod mirror;
 mod peers;
 mod run;
 mod snapshot;
+mod usage;
 
 pub use found::{Addresses, Plan, found};
 pub use http::Status;
 pub use mirror::{Mirror, add_mirrors};
 pub use run::run;
+pub use usage::{Usage, cpu_time, disk_bytes};

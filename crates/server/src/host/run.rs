@@ -18,6 +18,7 @@ use super::{
     diagnosis,
     folder::{self, Claim, Folder},
     http, peers, snapshot,
+    usage::Meter,
 };
 use crate::{Error, Server};
 
@@ -106,7 +107,15 @@ fn serve(
 
     let store = Arc::new(DiskStore::open(&dir.join(folder::STATE))?);
     let server = Server::open(&network.founding, key, store, settings.timing, settings.limits)?;
-    phones.spawn(http::serve(listener, server.service(), Some(server.number()), settings.timing, settings.limits));
+    let meter = Meter::start(phones.handle(), dir);
+    phones.spawn(http::serve(
+        listener,
+        server.service(),
+        meter,
+        Some(server.number()),
+        settings.timing,
+        settings.limits,
+    ));
 
     let log = dir.join(folder::LOG);
     let config = engine::Config::new()

@@ -20,6 +20,7 @@ use tokio::{
 };
 use troth_model::{Freshness, Hash, Height, Reply, Request, SignedTransaction, Submission, Timestamp};
 
+use super::usage::{Meter, Usage};
 use crate::{Limits, Refusal, Service, Timing, settings::millis};
 
 /// What `GET /v1/status` says. It is a server's own word, for operators and scripts: nothing proves it.
@@ -34,11 +35,14 @@ pub struct Status {
     pub header: Option<Hash>,
     /// How many transactions wait for a block.
     pub pending: usize,
+    #[serde(flatten)]
+    pub usage: Usage,
 }
 
 #[derive(Clone)]
 struct Api {
     service: Service,
+    meter: Meter,
     server: Option<u16>,
     floor_wait: Duration,
     receipt_wait: Duration,
@@ -52,7 +56,14 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(4096)
 }
 
-pub async fn serve(listener: TcpListener, service: Service, server: Option<u16>, timing: Timing, limits: Limits) {
+pub async fn serve(
+    listener: TcpListener,
+    service: Service,
+    meter: Meter,
+    server: Option<u16>,
+    timing: Timing,
+    limits: Limits,
+) {
     let (floor_wait, receipt_wait) = (millis(timing.floor_wait_ms), millis(timing.receipt_wait_ms));
     let routes = Router::new()
         .route("/v1/query", post(query).get(cached::query))
@@ -61,7 +72,7 @@ pub async fn serve(listener: TcpListener, service: Service, server: Option<u16>,
         .merge(followers::routes(service.clone()))
         .fallback(problem::no_such_path)
         .method_not_allowed_fallback(problem::wrong_method)
-        .with_state(Api { service, server, floor_wait, receipt_wait });
+        .with_state(Api { service, meter, server, floor_wait, receipt_wait });
     connections::serve(listener, routes, limits).await;
 }
 
@@ -93,6 +104,7 @@ async fn status(State(api): State<Api>) -> Json<Status> {
         time_ms: header.map(|header| header.time),
         header: header.map(|header| header.hash()),
         pending: api.service.pending(),
+        usage: api.meter.read(),
     })
 }
 

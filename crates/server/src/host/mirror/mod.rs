@@ -35,6 +35,7 @@ use super::{
     address::Address,
     folder::{SNAPSHOT, STATE},
     http, run, snapshot,
+    usage::Meter,
 };
 use crate::{Error, Service, consensus::Chain, feed::Feed, pending::Pending, service::Inbox, settings::millis};
 use folder::Settings;
@@ -80,7 +81,8 @@ impl Mirror {
         let pending = Pending::new(limits.pending_bytes, limits.member_bytes_per_s);
         let (service, inbox) = Service::new(self.network.id, pending.clone(), Feed::new(limits.feed_bytes));
         let Inbox { news, wishes, mut failures } = inbox;
-        phones.spawn(http::serve(listener, service.clone(), None, timing, limits));
+        let meter = Meter::start(phones.handle(), dir);
+        phones.spawn(http::serve(listener, service.clone(), meter, None, timing, limits));
 
         if trouble.is_some() || dir.join(SNAPSHOT).exists() || !dir.join(STATE).exists() {
             let fetch = pin!(snapshot::fetch(dir, &self.network, trouble));

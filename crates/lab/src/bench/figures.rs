@@ -1,0 +1,189 @@
+//! The figures of a stretch of a run: one stage, or all that was measured.
+
+use super::{
+    Run, ServerCosts,
+    spread::{Percentiles, Spread},
+    tally::{Calls, ClassTally, Tally},
+};
+use crate::workload::Class;
+use serde::Serialize;
+use std::ops::Range;
+
+/// Beyond either of these, the load machine's own delay is a real part of the waits.
+const LATENESS_P99_MAX_MS: f64 = 20.0;
+const CPU_SHARE_MAX: f64 = 0.8;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Figures {
+    /// Answers verified.
+    pub queries_per_s: f64,
+    /// Writes whose receipts were verified.
+    pub rows_per_s: f64,
+    pub query_p99_ms: f64,
+    pub write_p99_ms: f64,
+    /// Queries with no verified answer, and writes not proven committed.
+    pub failed: u64,
+    /// How long those that were sent took to fail.
+    pub failed_after_ms: Percentiles,
+    /// Answers that came only after some server had failed, refused or lied.
+    pub rerouted: u64,
+    /// By the servers' own word. Absent without the first load machine's share.
+    #[serde(flatten)]
+    pub server_costs: Option<ServerCosts>,
+    pub queries: Waits,
+    /// What the target for waits is about.
+    pub all_but_whole: Waits,
+    pub classes: Vec<ClassReport>,
+    pub writes: Requests,
+    pub query_calls: CallReport,
+    pub write_calls: CallReport,
+    pub header_age_ms: Percentiles,
+    /// Between the dates of the headers that phones saw. A block that none saw makes two gaps look like one.
+    pub block_gap_ms: Percentiles,
+    pub blocks: u64,
+    pub blocks_seen: u64,
+    /// How long after it was due a request was begun. It is part of the wait.
+    pub lateness_ms: Percentiles,
+    /// What making the load and verifying the answers cost, and how much of its cores the busiest machine gave to that.
+    pub load_cpu_s: f64,
+    pub load_cpu_share: f64,
+    /// Each sign that these figures show the limit of the load machines, not of the servers.
+    pub load_limits: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Requests {
+    pub count: u64,
+    pub failed: u64,
+    pub wait_ms: Percentiles,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Waits {
+    #[serde(flatten)]
+    pub all: Requests,
+    /// Those that were a phone's first since waking, and so waited for a time reading; and the rest.
+    pub waking: Requests,
+    pub awake: Requests,
+    /// At most 1 if 99 in 100 were within what they are allowed while all servers are well.
+    pub share_of_wait_limit: f64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct ClassReport {
+    pub class: Class,
+    #[serde(flatten)]
+    pub waits: Waits,
+    /// Of whole HTTP replies.
+    pub bytes: Percentiles,
+    /// At most 1 if the class keeps within its limits on bytes, both at the median and at p99.
+    pub share_of_byte_limit: f64,
+}
+
+/// Of HTTP requests.
+#[derive(Clone, Debug, Serialize)]
+pub struct CallReport {
+    pub per_request: f64,
+    /// Those made only because another was late or refused: hedges.
+    pub spare: u64,
+    /// Those refused with 429, and how quickly.
+    pub busy: u64,
+    pub busy_after_ms: Percentiles,
+    pub by_server: Vec<u64>,
+}
+
+impl Figures {
+    pub(super) fn of(run: &Run, tally: &Tally, seconds: Range<usize>) -> Self {
+        let (within, length) = (&run.record.seconds[seconds.clone()], seconds.len() as f64);
+        let (queries, writes) = (Waits::of_classes(tally, |_| true), Requests::of(&tally.writes));
+        let machines = || run.watch.machines.iter().map(|machine| (machine.cpu_s(&seconds), machine.cores as f64));
+        let load_cpu_share = machines().map(|(cpu_s, cores)| cpu_s / length / cores).fold(0.0, f64::max);
+        let mut gaps = Spread::default();
+        let dates = || tally.headers.values();
+        dates().zip(dates().skip(1)).for_each(|(&before, after)| gaps.add_wait(Some(after.since(before))));
+        let heights = tally.headers.first_key_value().zip(tally.headers.last_key_value());
+        Self {
+            queries_per_s: within.iter().map(|second| second.answered).sum::<u64>() as f64 / length,
+            rows_per_s: within.iter().map(|second| second.written).sum::<u64>() as f64 / length,
+            query_p99_ms: queries.all.wait_ms.p99,
+            write_p99_ms: writes.wait_ms.p99,
+            failed: queries.all.failed + writes.failed,
+            failed_after_ms: tally.failing.percentiles(),
+            rerouted: tally.rerouted,
+            server_costs: run.watch.server_costs(&seconds),
+            queries,
+            all_but_whole: Waits::of_classes(tally, |class| class != Class::Whole),
+            classes: tally.classes.iter().map(|(&class, tally)| ClassReport::of(class, tally)).collect(),
+            writes,
+            query_calls: CallReport::of(&tally.query_calls, queries.all.count, run.servers),
+            write_calls: CallReport::of(&tally.write_calls, writes.count, run.servers),
+            header_age_ms: tally.header_age.percentiles(),
+            block_gap_ms: gaps.percentiles(),
+            blocks: heights.map_or(0, |((first, _), (last, _))| last.0 - first.0 + 1),
+            blocks_seen: tally.headers.len() as u64,
+            lateness_ms: tally.lateness.percentiles(),
+            load_cpu_s: thousandths(machines().map(|(cpu_s, _)| cpu_s).sum()),
+            load_cpu_share: thousandths(load_cpu_share),
+            load_limits: load_limits(tally, load_cpu_share),
+        }
+    }
+}
+
+fn load_limits(tally: &Tally, cpu_share: f64) -> Vec<String> {
+    let (late_ms, overflowed) = (tally.lateness.percentiles().p99, tally.overflowed);
+    let without_socket = tally.query_calls.without_socket + tally.write_calls.without_socket;
+    let signs = [
+        (late_ms > LATENESS_P99_MAX_MS, format!("1% of requests were begun over {late_ms:.0} ms late")),
+        (cpu_share > CPU_SHARE_MAX, format!("a machine used {:.0}% of its cores", cpu_share * 100.0)),
+        (overflowed > 0, format!("{overflowed} requests were not sent, because too many were waiting")),
+        (without_socket > 0, format!("{without_socket} calls found no free socket")),
+    ];
+    signs.into_iter().filter_map(|(holds, sign)| holds.then_some(sign)).collect()
+}
+
+fn thousandths(value: f64) -> f64 {
+    (value * 1000.0).round() / 1000.0
+}
+
+impl Requests {
+    pub(super) fn of(waits: &Spread) -> Self {
+        Self { count: waits.count(), failed: waits.failures(), wait_ms: waits.percentiles() }
+    }
+}
+
+impl Waits {
+    pub(super) fn of_classes(tally: &Tally, is_wanted: impl Fn(Class) -> bool) -> Self {
+        let mut sum = ClassTally::default();
+        tally.classes.iter().filter(|(class, _)| is_wanted(**class)).for_each(|(_, tally)| sum += tally);
+        Self::of(&sum)
+    }
+
+    fn of(ClassTally { waking, awake, share_of_wait_limit, .. }: &ClassTally) -> Self {
+        Self {
+            all: Requests::of(&Spread::sum([waking, awake])),
+            waking: Requests::of(waking),
+            awake: Requests::of(awake),
+            share_of_wait_limit: share_of_wait_limit.percentiles().p99,
+        }
+    }
+}
+
+impl ClassReport {
+    fn of(class: Class, tally: &ClassTally) -> Self {
+        let (median, tail) = (tally.share_of_p50_limit.percentiles().p50, tally.share_of_p99_limit.percentiles().p99);
+        let bytes = tally.bytes.percentiles().rounded();
+        Self { class, waits: Waits::of(tally), bytes, share_of_byte_limit: median.max(tail) }
+    }
+}
+
+impl CallReport {
+    fn of(Calls { by_server, spare, busy, .. }: &Calls, requests: u64, servers: usize) -> Self {
+        Self {
+            per_request: thousandths(by_server.values().sum::<u64>() as f64 / requests.max(1) as f64),
+            spare: *spare,
+            busy: busy.count(),
+            busy_after_ms: busy.percentiles(),
+            by_server: (0..servers).map(|server| by_server.get(&server).copied().unwrap_or(0)).collect(),
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! What the servers and this machine use, read once a second.
+
+use super::{pacer::Pacer, record::Second};
+use futures_util::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use std::{io, ops::Range, thread, time::Duration};
+use tokio::runtime::Builder;
+use troth_client::Servers;
+use troth_server::{Usage, cpu_time};
+
+/// A server that is silent for so many readings at the end is lost.
+const SILENT_READINGS: usize = 3;
+
+/// Each series has a reading at the start of every second, and one at the end of the last.
+#[derive(Serialize, Deserialize)]
+pub struct Watch {
+    pub machines: Vec<Machine>,
+    /// What each server said of itself, if it answered. Only the first load machine asks.
+    pub servers: Vec<Vec<Option<Usage>>>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Machine {
+    pub number: u64,
+    pub cores: usize,
+    cpu_s: Vec<f64>,
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct ServerCosts {
+    /// All servers together.
+    pub server_cpu_s: f64,
+    /// How many cores each kept busy.
+    pub server_cores: Vec<f64>,
+    /// The most of any one server: its memory at any time, and its disk at the end.
+    pub server_memory_bytes: u64,
+    pub server_disk_bytes: u64,
+    /// How many had stopped answering by then.
+    pub servers_lost: usize,
+}
+
+/// One machine's share of a second of a run that is under way.
+#[derive(Clone, Copy, Debug)]
+pub struct Progress {
+    pub second: usize,
+    pub seconds: usize,
+    pub answered: u64,
+    pub written: u64,
+    /// Since the start.
+    pub failed: u64,
+    /// Of the requests that were due a little earlier, and have ended.
+    pub query_p99_ms: f64,
+    pub write_p99_ms: f64,
+}
+
+impl Watch {
+    /// Blocks until the load stops, and calls `passed` after each second.
+    pub fn keep(pacer: &Pacer, servers: &Servers, passed: impl Fn(usize)) -> io::Result<Self> {
+        // On a thread of its own, so that the readings are on time even when the load is behind.
+        let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+        let number = pacer.machine.0;
+        let (mut readings, mut cpu_s) = (Vec::from_iter(servers.urls().map(|_| Vec::new())), Vec::new());
+        readings.retain(|_| number == 0);
+        for second in 0..=pacer.length.as_secs() {
+            if !pacer.wait_until(pacer.start + Duration::from_secs(second)) {
+                break;
+            }
+            cpu_s.push(cpu_time().as_secs_f64());
+            for (server, readings) in readings.iter_mut().enumerate() {
+                readings.push(runtime.spawn(read(servers.clone(), server)));
+            }
+            (second > 0).then(|| passed(second as usize));
+        }
+        let ended = |readings| runtime.block_on(try_join_all(readings));
+        let servers = readings.into_iter().map(ended).collect::<Result<_, _>>()?;
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        Ok(Self { machines: vec![Machine { number, cores, cpu_s }], servers })
+    }
+
+    pub fn server_costs(&self, seconds: &Range<usize>) -> Option<ServerCosts> {
+        let within = || self.servers.iter().filter_map(|readings| readings.get(seconds.start..=seconds.end));
+        let cpu_ms = Vec::from_iter(self.servers.iter().map(|readings| cpu_ms(readings, seconds)));
+        let last_disk = |readings: &[Option<Usage>]| readings.iter().flatten().last().map(|usage| usage.disk_bytes);
+        let is_lost = |readings: &&Vec<Option<Usage>>| {
+            readings.iter().take(seconds.end + 1).rev().take(SILENT_READINGS).all(Option::is_none)
+        };
+        (!self.servers.is_empty()).then(|| ServerCosts {
+            server_cpu_s: cpu_ms.iter().sum::<u64>() as f64 / 1000.0,
+            server_cores: cpu_ms.iter().map(|ms| (ms / 10 / seconds.len() as u64) as f64 / 100.0).collect(),
+            server_memory_bytes: within().flatten().flatten().map(|usage| usage.memory_bytes).max().unwrap_or(0),
+            server_disk_bytes: within().filter_map(last_disk).max().unwrap_or(0),
+            servers_lost: self.servers.iter().filter(is_lost).count(),
+        })
+    }
+}
+
+async fn read(servers: Servers, server: usize) -> Option<Usage> {
+    let status = servers.status(server).await.ok()?;
+    Some(Usage { cpu_ms: status.cpu_ms, memory_bytes: status.memory_bytes, disk_bytes: status.disk_bytes })
+}
+
+/// What was used between two readings is spread evenly, so a busy server that misses one does not seem idle.
+/// A restart sets the count back, and loses that one interval.
+fn cpu_ms(readings: &[Option<Usage>], seconds: &Range<usize>) -> u64 {
+    let first = readings.iter().take(seconds.start + 1).rposition(Option::is_some).unwrap_or(0);
+    let known = || readings.iter().enumerate().skip(first).filter_map(|(at, usage)| Some((at, (*usage)?.cpu_ms)));
+    let share = |((from, before), (to, after)): ((usize, u64), (usize, u64))| {
+        let overlap = to.min(seconds.end).saturating_sub(from.max(seconds.start));
+        after.saturating_sub(before) * overlap as u64 / (to - from) as u64
+    };
+    known().take_while(|&(at, _)| at < seconds.end).zip(known().skip(1)).map(share).sum()
+}
+
+impl Machine {
+    pub fn cpu_s(&self, seconds: &Range<usize>) -> f64 {
+        self.cpu_s.get(seconds.end).zip(self.cpu_s.get(seconds.start)).map_or(0.0, |(after, before)| after - before)
+    }
+}
+
+impl Progress {
+    pub(super) fn of(seconds: &[Second], second: usize) -> Self {
+        let (last, earlier) = (&seconds[second - 1], &seconds[second.saturating_sub(3)]);
+        Self {
+            second,
+            seconds: seconds.len(),
+            answered: last.answered,
+            written: last.written,
+            failed: seconds[..second].iter().map(|second| second.failed).sum(),
+            query_p99_ms: earlier.queries.percentiles().p99,
+            write_p99_ms: earlier.writes.percentiles().p99,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cpu_is_counted_across_a_missed_reading_and_a_restart() {
+        let readings = [Some(100), None, Some(300), Some(5), Some(55)];
+        let readings = readings.map(|cpu_ms| cpu_ms.map(|cpu_ms| Usage { cpu_ms, ..Usage::default() }));
+        assert_eq!([0..1, 1..4, 0..4].map(|seconds| cpu_ms(&readings, &seconds)), [100, 150, 250]);
+    }
+}

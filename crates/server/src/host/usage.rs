@@ -1,0 +1,72 @@
+//! What this server costs its machine.
+
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
+use std::{
+    fs,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
+use tokio::{runtime::Handle, sync::watch, task::spawn_blocking};
+
+const PERIOD: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    /// User and system time since the process started.
+    pub cpu_ms: u64,
+    /// The resident set, which leaves out the system's page cache.
+    pub memory_bytes: u64,
+    pub disk_bytes: u64,
+}
+
+/// Anyone may ask for the status, so what is costly to measure is measured on a timer, not on demand.
+#[derive(Clone)]
+pub struct Meter(watch::Receiver<Usage>);
+
+impl Meter {
+    /// Measures the server whose folder is `dir`, until every clone is dropped.
+    pub fn start(runtime: &Handle, dir: &Path) -> Self {
+        let data = dir.join(super::folder::DATA);
+        let (latest, meter) = watch::channel(Usage::default());
+        runtime.spawn(async move {
+            let measure = |data: PathBuf| spawn_blocking(move || Usage::measure(&data));
+            while measure(data.clone()).await.is_ok_and(|usage| latest.send(usage).is_ok()) {
+                tokio::time::sleep(PERIOD).await;
+            }
+        });
+        Self(meter)
+    }
+
+    pub fn read(&self) -> Usage {
+        Usage { cpu_ms: cpu_time().as_millis() as u64, ..*self.0.borrow() }
+    }
+}
+
+impl Usage {
+    fn measure(data: &Path) -> Self {
+        Self { cpu_ms: 0, memory_bytes: memory_bytes().unwrap_or(0), disk_bytes: disk_bytes(data) }
+    }
+}
+
+/// Of this whole process.
+pub fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
+}
+
+fn memory_bytes() -> Option<u64> {
+    let (mut system, pid) = (System::new().ok()?, Pid::from_u32(std::process::id()));
+    let wanted = ProcessRefreshKind::nothing().without_tasks().with_memory();
+    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), true, wanted);
+    Some(system.process(pid)?.memory())
+}
+
+/// The space that the files under `path` take. Files may vanish meanwhile, since the server is running.
+pub fn disk_bytes(path: &Path) -> u64 {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flatten().map(|entry| disk_bytes(&entry.path())).sum(),
+        Err(_) => fs::metadata(path).map_or(0, |file| file.blocks() * 512),
+    }
+}
