@@ -34,14 +34,17 @@ pub enum Comparison {
 impl Comparison {
     #[inline]
     pub fn holds(self, ordering: Ordering) -> bool {
-        match self {
-            Self::Less => ordering.is_lt(),
-            Self::LessOrEqual => ordering.is_le(),
-            Self::Equal => ordering.is_eq(),
-            Self::NotEqual => ordering.is_ne(),
-            Self::GreaterOrEqual => ordering.is_ge(),
-            Self::Greater => ordering.is_gt(),
-        }
+        // A table, because a jump here would be mispredicted at every node of a proof.
+        let [less, equal, greater] = [1, 2, 4];
+        let holds_if: u8 = match self {
+            Self::Less => less,
+            Self::LessOrEqual => less | equal,
+            Self::Equal => equal,
+            Self::NotEqual => less | greater,
+            Self::GreaterOrEqual => greater | equal,
+            Self::Greater => greater,
+        };
+        holds_if >> (ordering as i8 + 1) & 1 == 1
     }
 }
 
@@ -75,7 +78,20 @@ impl Condition {
     /// Whether the condition is true of `row`, as WHERE demands.
     #[inline]
     pub fn selects(&self, row: &[Cell]) -> bool {
-        self.truth(row) == Some(true)
+        let is_true = |conjunct: &Self| match conjunct {
+            // Nearly all that is tested compares integers, and is spared a call.
+            Self::Compare(column, comparison, Value::Int(value)) if let Cell::Int(n) = row::cell(row, *column) => {
+                comparison.holds(n.cmp(value))
+            }
+            _ => conjunct.truth(row) == Some(true),
+        };
+        self.conjuncts().iter().all(is_true)
+    }
+
+    /// The parts of the outermost AND, or else the whole.
+    #[inline]
+    pub(crate) fn conjuncts(&self) -> &[Self] {
+        if let Self::And(parts) = self { parts } else { std::slice::from_ref(self) }
     }
 
     /// `None` is SQL's unknown.

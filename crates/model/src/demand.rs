@@ -70,6 +70,14 @@ impl<'a> Demand<'a> {
         [&self.scan.condition, &self.implied]
     }
 
+    /// Whether [`Self::place`] looks at `column`.
+    pub fn mentions(&self, column: ColumnId) -> bool {
+        let cursors = self.scan.after.iter().chain(&self.end).map(|cursor| &cursor.order);
+        let mut orders = cursors.chain(self.scan.rows.iter().map(|rows| &rows.order));
+        self.conditions().iter().any(|condition| condition.mentions(column))
+            || orders.any(|order| order.0.iter().any(|sort| sort.column == column))
+    }
+
     /// The rule itself. `summary` has been through [`Self::view_summary`].
     #[inline]
     pub fn need(&self, layout: &Layout, summary: &Summary) -> Need {

@@ -25,14 +25,31 @@ struct Could {
 impl Condition {
     #[inline]
     pub fn judge(&self, summary: &Summary) -> Match {
-        match self.could(summary) {
-            Could { be_true: false, .. } => Match::None,
-            Could { be_false: false, be_unknown: false, .. } => Match::All,
-            _ => Match::Some,
+        // An AND matches as much as its worst part, so the first part that matches nothing settles it.
+        let mut matching = Match::All;
+        for conjunct in self.conjuncts() {
+            let could = conjunct.could(summary);
+            if !could.be_true {
+                return Match::None;
+            }
+            matching = if could.be_false | could.be_unknown { Match::Some } else { matching };
         }
+        matching
     }
 
+    #[inline(always)]
     fn could(&self, summary: &Summary) -> Could {
+        // Nearly all that is judged compares integers, and is spared a call.
+        if let Self::Compare(column, comparison, Value::Int(value)) = self
+            && let Some(&Bounds { nulls: 0, least: Cell::Int(least), greatest: Cell::Int(greatest), .. }) =
+                summary.bounds(*column)
+        {
+            return compare(least, greatest, *comparison, *value);
+        }
+        self.could_in_general(summary)
+    }
+
+    fn could_in_general(&self, summary: &Summary) -> Could {
         let column = match self {
             Self::And(parts) => return parts.iter().fold(Could::TRUE, |all, part| all.and(part.could(summary))),
             Self::Or(parts) => {
@@ -47,7 +64,9 @@ impl Condition {
         let Some(bounds) = summary.bounds(column) else { return Could::ANYTHING };
         let (has_nulls, has_values) = (bounds.nulls > 0, bounds.least != Cell::Null);
         let for_values = match self {
-            Self::Compare(_, comparison, value) if has_values => compare(bounds, *comparison, value.cell()),
+            Self::Compare(_, comparison, value) if has_values => {
+                compare(bounds.least, bounds.greatest, *comparison, value.cell())
+            }
             Self::In(_, values) if has_values => among(bounds, values),
             Self::Like(_, pattern) if has_values => resembles(bounds, pattern),
             Self::IsNull(_) => return Could { be_true: has_nulls, be_false: has_values, be_unknown: false },
@@ -57,13 +76,14 @@ impl Condition {
     }
 }
 
-#[inline]
-fn compare(bounds: &Bounds, comparison: Comparison, value: Cell) -> Could {
-    let (lowest, highest) = (bounds.least.cmp(&value), bounds.greatest.cmp(&value));
-    let straddles = lowest.is_lt() && highest.is_gt();
-    let truths =
-        [lowest, highest, if straddles { Ordering::Equal } else { lowest }].map(|found| comparison.holds(found));
-    Could { be_true: truths.contains(&true), be_false: truths.contains(&false), be_unknown: false }
+#[inline(always)]
+fn compare<T: Ord>(least: T, greatest: T, comparison: Comparison, value: T) -> Could {
+    let (below, at, above) = (least < value, (least <= value) & (value <= greatest), greatest > value);
+    let could_be = |truth| {
+        let is = |ordering| comparison.holds(ordering) == truth;
+        (below & is(Ordering::Less)) | (at & is(Ordering::Equal)) | (above & is(Ordering::Greater))
+    };
+    Could { be_true: could_be(true), be_false: could_be(false), be_unknown: false }
 }
 
 fn among(bounds: &Bounds, values: &[Value]) -> Could {

@@ -78,7 +78,7 @@ impl<'a> ProofWriter<'a> {
         self.out.len()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn write(&mut self, node: Node) -> Result<(), Malformed> {
         if self.nodes.is_multiple_of(4) {
             self.kinds_at = self.out.len();

@@ -4,7 +4,7 @@
 //! varints, bytes after their length. A column added later is therefore NULL in every older row.
 
 use crate::{
-    Cell, ColumnId, Malformed, Table, Value,
+    Cell, Column, ColumnId, Malformed, Table, Value,
     wire::{self, Reader},
 };
 use smallvec::SmallVec;
@@ -44,17 +44,27 @@ pub fn encode(row: &[Cell]) -> Vec<u8> {
 /// Reads one row into `row`, replacing what it held.
 #[inline]
 pub fn read<'a>(table: &Table, reader: &mut Reader<'a>, row: &mut Cells<'a>) -> Result<(), Malformed> {
-    row.clear();
-    let mut present = reader.wide()?;
-    for column in &table.columns {
-        row.push(match present & 1 {
+    let beyond = read_columns(&table.columns, reader, row)?;
+    if beyond == 0 { Ok(()) } else { Err(Malformed("row: it has more columns than its table")) }
+}
+
+/// Reads only a row's first `columns`. Returns a bit for each later one that is not NULL.
+#[inline]
+pub fn read_columns<'a>(columns: &[Column], reader: &mut Reader<'a>, row: &mut Cells<'a>) -> Result<u128, Malformed> {
+    row.resize(columns.len(), Cell::Null);
+    // A copy of the reader can stay in registers.
+    let mut rest = *reader;
+    let mut present = rest.wide()?;
+    for (column, cell) in columns.iter().zip(row.iter_mut()) {
+        *cell = match present & 1 {
             0 => Cell::Null,
-            _ if column.kind.holds_bytes() => Cell::Bytes(reader.bytes()?),
-            _ => Cell::Int(reader.signed()?),
-        });
+            _ if column.kind.holds_bytes() => Cell::Bytes(rest.bytes()?),
+            _ => Cell::Int(rest.signed()?),
+        };
         present >>= 1;
     }
-    if present == 0 { Ok(()) } else { Err(Malformed("row: it has more columns than its table")) }
+    *reader = rest;
+    Ok(present)
 }
 
 pub fn decode<'a>(table: &Table, bytes: &'a [u8]) -> Result<Cells<'a>, Malformed> {

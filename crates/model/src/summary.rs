@@ -105,10 +105,13 @@ impl Layout {
     /// Decodes into a `summary` that has held no other layout's.
     #[inline]
     pub fn read<'a>(&self, reader: &mut Reader<'a>, summary: &mut Summary<'a>) -> Result<(), Malformed> {
-        summary.count = read_count(reader)?;
+        // A copy of the reader can stay in registers.
+        let mut rest = *reader;
+        summary.count = read_count(&mut rest)?;
         for slot in &self.slots {
-            summary.set(slot.column, Some(slot.read(summary.count, 0, reader)?));
+            summary.set(slot.column, Some(slot.read(summary.count, 0, &mut rest)?));
         }
+        *reader = rest;
         Ok(())
     }
 
@@ -141,7 +144,7 @@ pub(crate) enum Coding {
 
 const IMPOSSIBLE: Malformed = Malformed("summary");
 
-#[inline]
+#[inline(always)]
 fn read_count(reader: &mut Reader) -> Result<u64, Malformed> {
     Some(reader.varint()?).filter(|&count| count > 0).ok_or(IMPOSSIBLE)
 }

@@ -138,8 +138,20 @@ impl<'a> At<'a> {
     }
 
     /// The leftmost row or link below.
+    #[inline]
     pub fn first(self) -> Self {
         Self { index: self.index + 1 - self.entry().span, ..self }
+    }
+
+    /// Reads a little of each cache line that the subtree takes. The processor then waits for them all at once,
+    /// where a walk would wait for each in turn.
+    #[inline]
+    pub fn prefetch(self) {
+        const LINE: usize = 64;
+        let entries = &self.page.nodes[self.first().index as usize..=self.index as usize];
+        let spans = entries.iter().step_by(LINE / size_of::<Entry>()).fold(0, |all, entry| all | entry.span);
+        let bytes = &self.page.bytes[entries[0].seal_at as usize..self.entry().end as usize];
+        std::hint::black_box((spans, bytes.iter().step_by(LINE).fold(0, |all, byte| all | byte)));
     }
 
     /// Where a link's page is stored. Levels are kept apart because the upper ones are rewritten far more often.

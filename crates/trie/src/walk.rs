@@ -5,6 +5,7 @@ use crate::{
     page::{At, Kind, Page},
     tree::{New, Parts, Tree},
 };
+use smallvec::SmallVec;
 use std::sync::Arc;
 use troth_model::seal;
 use typed_arena::Arena;
@@ -48,12 +49,10 @@ impl<'a> Walk<'a> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn open<'n>(&'n self, node: Node<'n>) -> Result<Opened<'n>, StoreError> {
         let node = match node.0 {
-            Place::Stored(link) if link.kind() == Kind::Link => {
-                self.touched.alloc(self.pages.follow(self.shape, link)?).root()
-            }
+            Place::Stored(link) if link.kind() == Kind::Link => self.follow(link)?,
             Place::Stored(node) => node,
             Place::New(New { parts: Parts::Row { row, .. }, .. }) => return Ok(Opened::Row(row)),
             Place::New(New { parts: Parts::Branch { bit, left, right }, .. }) => {
@@ -65,6 +64,40 @@ impl<'a> Walk<'a> {
         }
         let (left, right) = node.children();
         Ok(Opened::Branch { bit: node.bit(), left: left.into(), right: right.into() })
+    }
+
+    /// Visits a sealed subtree in pre-order: each node with its row, if it is a leaf.
+    #[inline]
+    pub fn visit_all<'n, E: From<StoreError>>(
+        &'n self,
+        top: Node<'n>,
+        mut visit: impl FnMut(Node<'n>, Option<&'n [u8]>) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let (mut node, mut ahead) = (top.stored(), SmallVec::<[At; 32]>::new());
+        node.prefetch();
+        loop {
+            match node.kind() {
+                Kind::Link => {
+                    node = self.follow(node)?;
+                    node.prefetch();
+                }
+                Kind::Branch => {
+                    visit(node.into(), None)?;
+                    let (left, right) = node.children();
+                    ahead.push(right);
+                    node = left;
+                }
+                Kind::Row => {
+                    visit(node.into(), Some(node.body()))?;
+                    let Some(next) = ahead.pop() else { return Ok(()) };
+                    node = next;
+                }
+            }
+        }
+    }
+
+    fn follow(&self, link: At) -> Result<At<'_>, StoreError> {
+        Ok(self.touched.alloc(self.pages.follow(self.shape, link)?).root())
     }
 
     /// The row with this key.
@@ -88,8 +121,13 @@ impl<'a> Node<'a> {
     /// If the node is new in a draft. Proofs are made from sealed tries only.
     #[inline]
     pub fn seal(self) -> &'a [u8] {
+        self.stored().seal()
+    }
+
+    #[inline]
+    fn stored(self) -> At<'a> {
         let Place::Stored(node) = self.0 else { panic!("a draft's new nodes have no hashes yet") };
-        node.seal()
+        node
     }
 }
 

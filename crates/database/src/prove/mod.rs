@@ -1,5 +1,6 @@
 //! Proving a query, scan by scan. This mirrors `troth_verify::verify`.
 
+mod frontier;
 mod piece;
 mod prune;
 mod search;

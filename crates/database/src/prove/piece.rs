@@ -1,10 +1,10 @@
 //! Proving one piece of a scan: choose an index, decide how far the piece goes, and prune by the one rule.
 
-use super::{Budget, ProveError, prune, search};
+use super::{Budget, ProveError, frontier::Survey, prune::Pruning, search};
 use crate::{State, choose};
 use troth_model::{
     Demand, Era, Layout, Malformed, Order, Sort, Summary, Value,
-    proof::PieceHead,
+    proof::{PieceHead, ProofWriter},
     wire::{self, Reader},
 };
 use troth_trie::{Node, StoreError, Walk};
@@ -38,7 +38,9 @@ impl<'a> Piece<'a> {
 
         let is_limited = scan.rows.as_ref().is_some_and(|rows| rows.limit.is_some());
         if scan.after.is_empty() || is_limited {
-            let whole = self.find_last(index, budget).and_then(|()| self.write(index, budget, out));
+            let tries = self.tries(index);
+            let whole =
+                self.find_last(&tries, budget).and_then(|survey| self.write(index, &tries, &survey, budget, out));
             if let Some(rows) = unless_over_budget(whole)? {
                 return Ok(rows);
             }
@@ -51,12 +53,13 @@ impl<'a> Piece<'a> {
         let by_query = scan.rows.iter().map(|rows| (index, &rows.order, roomy));
         for (index, order, limit) in by_query.chain([(index, &by_index, roomy), (0, &by_primary_key, utmost)]) {
             (self.demand.end, self.demand.last) = (None, None);
-            let end = search::end_of_piece(&self.tries(index), &self.demand, order, budget, limit);
+            let tries = self.tries(index);
+            let end = search::end_of_piece(&tries, &self.demand, order, budget, limit);
             let Some(end) = unless_over_budget(end)? else { continue };
             self.demand.end = end;
             // The search may read far more rows than the piece holds. The piece fits even if it shows them all.
-            unless_over_budget(self.find_last(index, limit))?;
-            if let Some(rows) = unless_over_budget(self.write(index, limit, out))? {
+            let survey = unless_over_budget(self.find_last(&tries, limit))?.unwrap_or_default();
+            if let Some(rows) = unless_over_budget(self.write(index, &tries, &survey, limit, out))? {
                 return Ok(rows);
             }
         }
@@ -64,20 +67,29 @@ impl<'a> Piece<'a> {
     }
 
     /// Finds the last row that the limit lets in, so that later ones can stay sealed.
-    fn find_last(&mut self, index: u8, budget: Budget) -> Result<(), Stop> {
-        self.demand.last = search::last_within_limit(&self.tries(index), &self.demand, budget)?;
-        Ok(())
+    fn find_last<'t>(&mut self, tries: &'t [Trie], budget: Budget) -> Result<Survey<'t>, Stop> {
+        let (last, survey) = search::last_within_limit(tries, &self.demand, budget)?;
+        self.demand.last = last;
+        Ok(survey)
     }
 
     /// Writes the piece, or nothing.
-    fn write(&self, index: u8, budget: Budget, out: &mut Vec<u8>) -> Result<Gathered, Stop> {
+    fn write(
+        &self,
+        index: u8,
+        tries: &[Trie],
+        survey: &Survey,
+        budget: Budget,
+        out: &mut Vec<u8>,
+    ) -> Result<Gathered, Stop> {
         let (start, mut gathered) = (out.len(), Gathered::new());
         let last = self.demand.last.as_ref().map(|last| last.position.clone());
         wire::put(out, &PieceHead { index, end: self.demand.end.clone(), last });
         let mut left = Budget { bytes: start + budget.bytes, ..budget };
-        for trie in &self.tries(index) {
-            let gathered = self.gathers.then_some(&mut gathered);
-            prune::write(trie, &self.demand, &mut left, gathered, out).inspect_err(|_| out.truncate(start))?;
+        for (n, trie) in tries.iter().enumerate() {
+            let (writer, gathered) = (ProofWriter::new(trie.layout, out), self.gathers.then_some(&mut gathered));
+            let pruning = Pruning { trie, demand: &self.demand, left: &mut left, gathered, writer };
+            pruning.write(survey, survey.top(n)).inspect_err(|_| out.truncate(start))?;
             self.state.0.tries.path(trie.position).for_each(|sibling| out.extend_from_slice(&sibling.0));
         }
         self.demand.scan.rows.iter().for_each(|rows| rows.arrange(&mut gathered));

@@ -1,69 +1,89 @@
-//! Visiting tries in the order of some columns, by always opening the subtree whose bounds could come first.
+//! Finding where a page ends, and where a piece does.
 
 use super::{
     Budget,
+    frontier::{Frontier, Ranks, Survey},
     piece::{Stop, Trie},
 };
-use smallvec::SmallVec;
-use std::{cmp::Reverse, collections::BinaryHeap};
+use std::collections::BinaryHeap;
 use troth_model::{
-    Cursor, Demand, Match, Need, Order, Place, Rank, Summary, proof,
+    ColumnId, Cursor, Demand, Match, Order, Place,
     row::{self, Cells},
     wire::Reader,
 };
-use troth_trie::{Node, Opened};
+use typed_arena::Arena;
 
 /// It is quicker to read this many rows than to find a way among their summaries.
 const FEW_ROWS: u64 = 16;
 
-/// The last row that the scan's limit lets in, unless it lets in all.
-pub fn last_within_limit(tries: &[Trie], demand: &Demand, budget: Budget) -> Result<Option<Cursor>, Stop> {
+/// The last row that the scan's limit lets in, unless it lets in all; and what was learnt on the way.
+pub fn last_within_limit<'t>(
+    tries: &'t [Trie<'t>],
+    demand: &Demand,
+    budget: Budget,
+) -> Result<(Option<Cursor>, Survey<'t>), Stop> {
     let Some((order, limit)) = demand.scan.rows.as_ref().and_then(|rows| Some((&rows.order, rows.limit?))) else {
-        return Ok(None);
+        return Ok((None, Survey::default()));
     };
-    let limit = usize::try_from(limit).unwrap_or(usize::MAX).max(1);
-    let (mut frontier, mut best) = (Frontier::new(tries, demand, order)?, BinaryHeap::with_capacity(limit.min(128)));
-    let (mut ahead, mut row) = (Vec::with_capacity(FEW_ROWS as usize), Cells::new());
-    while let Some((ranks, first)) = frontier.pop() {
-        if best.len() == limit && best.peek().is_some_and(|last| ranks > *last) {
-            break;
-        }
+    let columns = &tries[0].walk.shape().table.columns;
+    let unused = (ColumnId::HIDDEN..columns.len()).rev().take_while(|&n| !demand.mentions(ColumnId(n as u8)));
+    let columns = &columns[..columns.len() - unused.count()];
+
+    let (arena, mut row) = (Arena::with_capacity(512), Cells::new());
+    let mut frontier = Frontier::new(tries, demand, order, &arena)?;
+    let mut best = Best { room: limit.max(1), rows: BinaryHeap::with_capacity(128) };
+    while frontier.rows >= best.vacancies()
+        && let Some((ranks, place, first)) = frontier.pop()
+        && best.last().is_none_or(|last| ranks <= last)
+    {
         frontier.stay_within(budget)?;
-        if first.rows > FEW_ROWS {
-            frontier.open(first)?;
-            continue;
-        }
-        ahead.push(first.node);
-        while let Some(node) = ahead.pop() {
-            frontier.spent.nodes += 1;
-            let bytes = match first.trie.walk.open(node)? {
-                Opened::Row(bytes) => bytes,
-                Opened::Branch { left, right, .. } => {
-                    ahead.extend([left, right]);
-                    continue;
+        let comes_first = frontier.first().is_none_or(|next| first.last_lead < next.lead);
+        if first.in_piece == Match::All && first.rows < best.vacancies() && comes_first {
+            // Its rows are all on the page, and none is the last. Counting them is enough.
+            best.room -= first.rows;
+        } else if first.rows > FEW_ROWS {
+            frontier.open(place)?;
+        } else {
+            tries[first.trie].walk.visit_all(first.node, |_, bytes| {
+                frontier.spent.nodes += 1;
+                let Some(bytes) = bytes else { return Ok(()) };
+                frontier.spent.bytes += bytes.len();
+                row::read_columns(columns, &mut Reader(bytes), &mut row)?;
+                demand.view_row(&mut row);
+                if first.in_piece == Match::All || demand.place(&row) != Place::Outside {
+                    let ranks = order.0.iter().map(|sort| sort.rank(row::cell(&row, sort.column)));
+                    best.offer(Ranks::new(arena.alloc_extend(ranks)));
                 }
-            };
-            frontier.spent.bytes += bytes.len();
-            frontier.stay_within(budget)?;
-            row::read(&first.trie.walk.shape().table, &mut Reader(bytes), &mut row)?;
-            demand.view_row(&mut row);
-            if first.in_piece == Match::All || demand.place(&row) != Place::Outside {
-                keep_best(
-                    &mut best,
-                    limit,
-                    Ranks::new(order.0.iter().map(|sort| sort.rank(row::cell(&row, sort.column)))),
-                );
-            }
+                frontier.stay_within(budget)
+            })?;
         }
     }
-    Ok(best.peek().filter(|_| best.len() == limit).map(|last| last.cursor(order)))
+    Ok((best.last().map(|last| last.cursor(order)), frontier.survey))
 }
 
-fn keep_best<'a>(best: &mut BinaryHeap<Ranks<'a>>, limit: usize, ranks: Ranks<'a>) {
-    if best.len() < limit {
-        best.push(ranks);
-    } else if let Some(mut last) = best.peek_mut().filter(|last| ranks < **last) {
-        *last = ranks;
+/// The first rows of those that were offered, as many as there is room for.
+struct Best<'a> {
+    room: u64,
+    rows: BinaryHeap<Ranks<'a>>,
+}
+
+impl<'a> Best<'a> {
+    fn vacancies(&self) -> u64 {
+        self.room - self.rows.len() as u64
+    }
+
+    /// `None` while there is room for more.
+    fn last(&self) -> Option<Ranks<'a>> {
+        self.rows.peek().copied().filter(|_| self.vacancies() == 0)
+    }
+
+    #[inline]
+    fn offer(&mut self, ranks: Ranks<'a>) {
+        if self.vacancies() > 0 {
+            self.rows.push(ranks);
+        } else if let Some(mut last) = self.rows.peek_mut().filter(|last| ranks < **last) {
+            *last = ranks;
+        }
     }
 }
 
@@ -83,8 +103,9 @@ pub fn end_of_piece(
         return Err(Stop::OverBudget);
     }
     let seen = demand.scan.after.iter().filter(|seen| seen.order == *order).max_by(|a, b| a.ranks().cmp(b.ranks()));
-    let (mut frontier, mut spent_catching_up) = (Frontier::new(tries, demand, order)?, None);
-    while let Some((ranks, first)) = frontier.pop() {
+    let arena = Arena::new();
+    let (mut frontier, mut spent_catching_up) = (Frontier::new(tries, demand, order, &arena)?, None);
+    while let Some((ranks, place, _)) = frontier.pop() {
         let spent = frontier.spent;
         if seen.is_none_or(|seen| ranks.all.iter().copied().gt(seen.ranks())) {
             let before = *spent_catching_up.get_or_insert(spent);
@@ -94,99 +115,7 @@ pub fn end_of_piece(
         } else if 2 * spent.nodes > limit.nodes || 2 * spent.bytes > limit.bytes {
             return Err(Stop::OverBudget);
         }
-        frontier.open(first)?;
+        frontier.open(place)?;
     }
     Ok(None)
-}
-
-/// The subtrees that a proof would open, which have been reached but not yet opened.
-struct Frontier<'a> {
-    demand: &'a Demand<'a>,
-    order: &'a Order,
-    /// For each, what no row below it comes before; and its place in `reached`.
-    heap: BinaryHeap<Reverse<(Ranks<'a>, usize)>>,
-    reached: Vec<Subtree<'a>>,
-    summary: Summary<'a>,
-    /// How many nodes have been reached, and about how many bytes of proof they make.
-    spent: Budget,
-}
-
-#[derive(Clone, Copy)]
-struct Subtree<'a> {
-    trie: &'a Trie<'a>,
-    node: Node<'a>,
-    rows: u64,
-    in_piece: Match,
-}
-
-impl<'a> Frontier<'a> {
-    fn new(tries: &'a [Trie<'a>], demand: &'a Demand<'a>, order: &'a Order) -> Result<Self, Stop> {
-        let (heap, reached, spent) =
-            (BinaryHeap::with_capacity(32), Vec::with_capacity(64), Budget { nodes: 0, bytes: 0 });
-        let mut frontier = Self { demand, order, heap, reached, summary: Summary::default(), spent };
-        for trie in tries {
-            trie.top.map(|top| frontier.reach(trie, top, Match::Some)).transpose()?;
-        }
-        Ok(frontier)
-    }
-
-    fn stay_within(&self, budget: Budget) -> Result<(), Stop> {
-        if self.spent.nodes > budget.nodes || self.spent.bytes > budget.bytes { Err(Stop::OverBudget) } else { Ok(()) }
-    }
-
-    fn pop(&mut self) -> Option<(Ranks<'a>, Subtree<'a>)> {
-        self.heap.pop().map(|Reverse((ranks, place))| (ranks, self.reached[place]))
-    }
-
-    fn open(&mut self, Subtree { trie, node, in_piece, .. }: Subtree<'a>) -> Result<(), Stop> {
-        match trie.walk.open(node)? {
-            Opened::Row(bytes) => self.spent.bytes += bytes.len(),
-            Opened::Branch { left, right, .. } => {
-                self.reach(trie, left, in_piece)?;
-                self.reach(trie, right, in_piece)?;
-            }
-        }
-        Ok(())
-    }
-
-    /// `above` is how much of the node's parent lies in the piece.
-    fn reach(&mut self, trie: &'a Trie<'a>, node: Node<'a>, above: Match) -> Result<(), Stop> {
-        self.spent.nodes += proof::weight(node.seal());
-        trie.read(node, self.demand, &mut self.summary)?;
-        let in_piece = if above == Match::All { above } else { self.demand.in_piece(&self.summary) };
-        if matches!(self.demand.need_given(in_piece, trie.layout, &self.summary), Need::Nothing | Need::Summary) {
-            self.spent.bytes += node.seal().len();
-        } else {
-            let ranks = Ranks::new(self.order.0.iter().map(|sort| sort.ranks(&self.summary).0));
-            self.heap.push(Reverse((ranks, self.reached.len())));
-            self.reached.push(Subtree { trie, node, rows: self.summary.count, in_piece });
-        }
-        Ok(())
-    }
-}
-
-/// A place in an order. Most comparisons are settled by `lead`, which never contradicts `all`.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct Ranks<'a> {
-    lead: i64,
-    all: SmallVec<[Rank<'a>; 2]>,
-}
-
-impl<'a> Ranks<'a> {
-    #[inline]
-    fn new(ranks: impl Iterator<Item = Rank<'a>>) -> Self {
-        let mut all = SmallVec::new();
-        ranks.for_each(|rank| all.push(rank));
-        let lead = match all.first() {
-            Some(Rank::Int(n)) => *n,
-            Some(Rank::Last) => i64::MAX,
-            _ => i64::MIN,
-        };
-        Self { lead, all }
-    }
-
-    fn cursor(&self, order: &Order) -> Cursor {
-        let position = order.0.iter().zip(&self.all).map(|(sort, &rank)| sort.cell(rank).to_value());
-        Cursor { order: order.clone(), position: position.collect() }
-    }
 }

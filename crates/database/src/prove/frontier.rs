@@ -1,0 +1,146 @@
+//! Visiting tries in the order of some columns, by always opening the subtree whose bounds could come first.
+
+use super::{
+    Budget,
+    piece::{Stop, Trie},
+};
+use std::{cmp::Reverse, collections::BinaryHeap};
+use troth_model::{Cursor, Demand, Match, Need, Order, Rank, Summary, proof};
+use troth_trie::{Node, Opened};
+use typed_arena::Arena;
+
+/// The subtrees that a proof would open, which have been reached but not yet opened.
+pub struct Frontier<'t, 'a> {
+    tries: &'t [Trie<'t>],
+    demand: &'a Demand<'a>,
+    order: &'a Order,
+    arena: &'a Arena<Rank<'t>>,
+    /// For each, what no row below it comes before; and its place in `survey`.
+    heap: BinaryHeap<Reverse<(Ranks<'a>, usize)>>,
+    summary: Summary<'t>,
+    pub survey: Survey<'t>,
+    /// How many rows lie below them all.
+    pub rows: u64,
+    /// How many nodes have been reached, and about how many bytes of proof they make.
+    pub spent: Budget,
+}
+
+/// Every node that a frontier has reached, so that writing the proof need not judge it again.
+#[derive(Default)]
+pub struct Survey<'t>(Vec<Reached<'t>>);
+
+#[derive(Clone, Copy)]
+pub struct Reached<'t> {
+    pub node: Node<'t>,
+    pub in_piece: Match,
+    pub rows: u64,
+    /// Which of the tries it is in.
+    pub trie: usize,
+    /// The [`Ranks::lead`] that none of its rows exceeds.
+    pub last_lead: i64,
+    /// Where its left child is in the survey, once it is opened. The right one follows.
+    left: Option<usize>,
+}
+
+impl<'t: 'a, 'a> Frontier<'t, 'a> {
+    pub fn new(
+        tries: &'t [Trie<'t>],
+        demand: &'a Demand<'a>,
+        order: &'a Order,
+        arena: &'a Arena<Rank<'t>>,
+    ) -> Result<Self, Stop> {
+        let (heap, survey) = (BinaryHeap::with_capacity(32), Survey(Vec::with_capacity(128)));
+        let (summary, spent) = (Summary::default(), Budget { nodes: 0, bytes: 0 });
+        let mut frontier = Self { tries, demand, order, arena, heap, summary, survey, rows: 0, spent };
+        for (n, trie) in tries.iter().enumerate() {
+            trie.top.map(|top| frontier.reach(n, top, Match::Some)).transpose()?;
+        }
+        Ok(frontier)
+    }
+
+    pub fn stay_within(&self, budget: Budget) -> Result<(), Stop> {
+        if self.spent.nodes > budget.nodes || self.spent.bytes > budget.bytes { Err(Stop::OverBudget) } else { Ok(()) }
+    }
+
+    /// No row of the frontier comes before this.
+    pub fn first(&self) -> Option<Ranks<'a>> {
+        self.heap.peek().map(|Reverse((ranks, _))| *ranks)
+    }
+
+    /// Takes out the subtree that could come first, and gives its place in the survey.
+    pub fn pop(&mut self) -> Option<(Ranks<'a>, usize, Reached<'t>)> {
+        let Reverse((ranks, place)) = self.heap.pop()?;
+        self.rows -= self.survey.0[place].rows;
+        Some((ranks, place, self.survey.0[place]))
+    }
+
+    pub fn open(&mut self, place: usize) -> Result<(), Stop> {
+        let Reached { trie, node, in_piece, .. } = self.survey.0[place];
+        match self.tries[trie].walk.open(node)? {
+            Opened::Row(bytes) => self.spent.bytes += bytes.len(),
+            Opened::Branch { left, right, .. } => {
+                self.survey.0[place].left = Some(self.survey.0.len());
+                self.reach(trie, left, in_piece)?;
+                self.reach(trie, right, in_piece)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// `above` is how much of the node's parent lies in the piece.
+    fn reach(&mut self, trie: usize, node: Node<'t>, above: Match) -> Result<(), Stop> {
+        self.spent.nodes += proof::weight(node.seal());
+        self.tries[trie].read(node, self.demand, &mut self.summary)?;
+        let summary = &self.summary;
+        let in_piece = if above == Match::All { above } else { self.demand.in_piece(summary) };
+        let mut reached = Reached { node, in_piece, rows: summary.count, trie, last_lead: i64::MAX, left: None };
+        if matches!(self.demand.need_given(in_piece, self.tries[trie].layout, summary), Need::Nothing | Need::Summary) {
+            self.spent.bytes += node.seal().len();
+        } else {
+            let first = self.arena.alloc_extend(self.order.0.iter().map(|sort| sort.ranks(summary).0));
+            self.heap.push(Reverse((Ranks::new(first), self.survey.0.len())));
+            reached.last_lead = self.order.0.first().map_or(i64::MAX, |sort| Ranks::lead(sort.ranks(summary).1));
+            self.rows += reached.rows;
+        }
+        self.survey.0.push(reached);
+        Ok(())
+    }
+}
+
+impl<'t> Survey<'t> {
+    pub fn top(&self, trie: usize) -> Option<&Reached<'t>> {
+        self.0.iter().take(trie + 1).find(|reached| reached.trie == trie)
+    }
+
+    pub fn children(&self, parent: &Reached) -> Option<[&Reached<'t>; 2]> {
+        parent.left.map(|left| [&self.0[left], &self.0[left + 1]])
+    }
+}
+
+/// A place in an order. Most comparisons are settled by `lead`, which never contradicts `all`.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ranks<'a> {
+    pub lead: i64,
+    pub all: &'a [Rank<'a>],
+}
+
+impl<'a> Ranks<'a> {
+    #[inline]
+    pub fn new(all: &'a [Rank<'a>]) -> Self {
+        Self { lead: all.first().copied().map_or(i64::MIN, Self::lead), all }
+    }
+
+    #[inline]
+    fn lead(first: Rank) -> i64 {
+        match first {
+            Rank::Int(n) => n,
+            Rank::Last => i64::MAX,
+            _ => i64::MIN,
+        }
+    }
+
+    pub fn cursor(self, order: &Order) -> Cursor {
+        let position = order.0.iter().zip(self.all).map(|(sort, &rank)| sort.cell(rank).to_value());
+        Cursor { order: order.clone(), position: position.collect() }
+    }
+}
