@@ -5,7 +5,7 @@
 //! bytes, or a hash and a summary coded against the one before.
 
 use crate::{
-    Cursor, Layout, Malformed, Table, Value,
+    ColumnId, Cursor, Layout, Malformed, Summary, Table, Value,
     row::{self, Cells},
     seal::HASH_BYTES,
     summary::Coding,
@@ -80,27 +80,50 @@ impl<'a> ProofWriter<'a> {
 
     #[inline(always)]
     pub fn write(&mut self, node: Node) -> Result<(), Malformed> {
+        match node {
+            Node::Empty => self.begin(0),
+            Node::Branch => self.begin(1),
+            Node::Row(bytes) => {
+                self.begin(2);
+                self.out.extend_from_slice(bytes);
+            }
+            Node::Sealed(seal) => {
+                let mut summary = self.begin_sealed(seal)?;
+                self.layout.recode(Coding::Proof, &mut self.neighbour, &mut summary, self.out)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes a [`Node::Sealed`] whose `summary` has just been judged, without decoding it again.
+    #[inline]
+    pub fn write_sealed(&mut self, seal: &[u8], summary: &Summary) -> Result<(), Malformed> {
+        // Judging changes what a summary says of this column: see `Demand::view_summary`.
+        if self.layout.slot(ColumnId::UNTIL).is_some() {
+            return self.write(Node::Sealed(seal));
+        }
+        self.begin_sealed(seal)?;
+        self.layout.code_for_proof(summary, &mut self.neighbour, self.out);
+        Ok(())
+    }
+
+    /// Returns the seal's summary, which is still to be written.
+    #[inline]
+    fn begin_sealed<'s>(&mut self, seal: &'s [u8]) -> Result<Reader<'s>, Malformed> {
+        let mut seal = Reader(seal);
+        self.begin(3);
+        self.out.extend_from_slice(seal.take(HASH_BYTES)?);
+        Ok(seal)
+    }
+
+    #[inline(always)]
+    fn begin(&mut self, kind: u8) {
         if self.nodes.is_multiple_of(4) {
             self.kinds_at = self.out.len();
             self.out.push(0);
         }
-        let kind = match node {
-            Node::Empty => 0,
-            Node::Branch => 1,
-            Node::Row(bytes) => {
-                self.out.extend_from_slice(bytes);
-                2
-            }
-            Node::Sealed(seal) => {
-                let mut seal = Reader(seal);
-                self.out.extend_from_slice(seal.take(HASH_BYTES)?);
-                self.layout.recode(Coding::Proof, &mut self.neighbour, &mut seal, self.out)?;
-                3
-            }
-        };
         self.out[self.kinds_at] |= kind << (self.nodes % 4 * 2);
         self.nodes += 1;
-        Ok(())
     }
 }
 

@@ -51,6 +51,12 @@ pub struct Bounds<'a> {
 }
 
 impl<'a> Summary<'a> {
+    /// The count of an encoded summary.
+    #[inline]
+    pub fn count_in(bytes: &[u8]) -> Result<u64, Malformed> {
+        read_count(&mut Reader(bytes))
+    }
+
     /// `None` if nothing is known of the column.
     #[inline]
     pub fn bounds(&self, column: ColumnId) -> Option<&Bounds<'a>> {
@@ -113,6 +119,16 @@ impl Layout {
         }
         *reader = rest;
         Ok(())
+    }
+
+    /// What [`Self::recode`] writes to a proof, for a summary that is decoded already.
+    pub(crate) fn code_for_proof(&self, summary: &Summary, neighbour: &mut [i64], out: &mut Vec<u8>) {
+        wire::put_varint(out, summary.count);
+        for (slot, before) in self.slots.iter().zip(neighbour) {
+            let bounds = summary.bounds(slot.column).expect("it was read by this layout");
+            slot.write(summary.count, bounds, *before, out);
+            *before = bounds.least.int().unwrap_or(*before);
+        }
     }
 
     /// Copies a summary from one coding to the other. In a proof, each least integer is written as its distance from

@@ -27,7 +27,7 @@ pub struct Frontier<'t, 'a> {
 
 /// Every node that a frontier has reached, so that writing the proof need not judge it again.
 #[derive(Default)]
-pub struct Survey<'t>(Vec<Reached<'t>>);
+pub struct Survey<'t>(pub Vec<Reached<'t>>);
 
 #[derive(Clone, Copy)]
 pub struct Reached<'t> {
@@ -38,8 +38,19 @@ pub struct Reached<'t> {
     pub trie: usize,
     /// The [`Ranks::lead`] that none of its rows exceeds.
     pub last_lead: i64,
-    /// Where its left child is in the survey, once it is opened. The right one follows.
-    left: Option<usize>,
+    pub finding: Finding,
+}
+
+/// What a search has found out about a node.
+#[derive(Clone, Copy)]
+pub enum Finding {
+    Nothing,
+    /// Its children are at this place in the survey and the next.
+    Opened(usize),
+    /// Every row below it is on the page.
+    AllShown,
+    /// A bit for each row below it that is on the page, the leftmost lowest.
+    Shown(u64),
 }
 
 impl<'t: 'a, 'a> Frontier<'t, 'a> {
@@ -79,7 +90,7 @@ impl<'t: 'a, 'a> Frontier<'t, 'a> {
         match self.tries[trie].walk.open(node)? {
             Opened::Row(bytes) => self.spent.bytes += bytes.len(),
             Opened::Branch { left, right, .. } => {
-                self.survey.0[place].left = Some(self.survey.0.len());
+                self.survey.0[place].finding = Finding::Opened(self.survey.0.len());
                 self.reach(trie, left, in_piece)?;
                 self.reach(trie, right, in_piece)?;
             }
@@ -93,7 +104,8 @@ impl<'t: 'a, 'a> Frontier<'t, 'a> {
         self.tries[trie].read(node, self.demand, &mut self.summary)?;
         let summary = &self.summary;
         let in_piece = if above == Match::All { above } else { self.demand.in_piece(summary) };
-        let mut reached = Reached { node, in_piece, rows: summary.count, trie, last_lead: i64::MAX, left: None };
+        let mut reached =
+            Reached { node, in_piece, rows: summary.count, trie, last_lead: i64::MAX, finding: Finding::Nothing };
         if matches!(self.demand.need_given(in_piece, self.tries[trie].layout, summary), Need::Nothing | Need::Summary) {
             self.spent.bytes += node.seal().len();
         } else {
@@ -110,10 +122,6 @@ impl<'t: 'a, 'a> Frontier<'t, 'a> {
 impl<'t> Survey<'t> {
     pub fn top(&self, trie: usize) -> Option<&Reached<'t>> {
         self.0.iter().take(trie + 1).find(|reached| reached.trie == trie)
-    }
-
-    pub fn children(&self, parent: &Reached) -> Option<[&Reached<'t>; 2]> {
-        parent.left.map(|left| [&self.0[left], &self.0[left + 1]])
     }
 }
 

@@ -1,8 +1,11 @@
 //! Writing a trie with every subtree sealed that the one rule lets be.
+//!
+//! The rule never seals a row that is shown. So where the search for the last row has found such rows, the nodes above
+//! them are opened without being judged.
 
 use super::{
     Budget,
-    frontier::{Reached, Survey},
+    frontier::{Finding, Reached, Survey},
     piece::{Gathered, Stop, Trie},
 };
 use troth_model::{
@@ -22,57 +25,56 @@ pub struct Pruning<'a> {
 }
 
 /// A node that is still to be written.
-enum Ahead<'a> {
-    /// The search for the last row has judged it already.
-    Surveyed(&'a Reached<'a>),
-    /// With how much of its parent lies in the piece.
-    Unseen(Node<'a>, Match),
+#[derive(Clone, Copy)]
+struct Ahead<'a> {
+    node: Node<'a>,
+    /// How much of it lies in the piece, if that is known.
+    in_piece: Option<Match>,
+    finding: Finding,
 }
 
 impl<'a> Pruning<'a> {
     /// `surveyed` is the trie's top in `survey`.
-    pub fn write(mut self, survey: &'a Survey<'a>, surveyed: Option<&'a Reached<'a>>) -> Result<(), Stop> {
+    pub fn write(mut self, survey: &Survey<'a>, surveyed: Option<&Reached<'a>>) -> Result<(), Stop> {
         let Self { trie, demand, .. } = self;
         let Some(top) = trie.top else {
             self.left.nodes = self.left.nodes.checked_sub(1).ok_or(Stop::OverBudget)?;
             return Ok(self.writer.write(proof::Node::Empty)?);
         };
+        let known = |&Reached { node, in_piece, finding, .. }| Ahead { node, in_piece: Some(in_piece), finding };
         let (mut ahead, mut summary) = (Vec::with_capacity(64), Summary::default());
-        ahead.push(surveyed.map_or(Ahead::Unseen(top, Match::Some), Ahead::Surveyed));
-        while let Some(next) = ahead.pop() {
-            let (node, children) = match next {
-                Ahead::Surveyed(reached) => (reached.node, survey.children(reached)),
-                Ahead::Unseen(node, _) => (node, None),
-            };
-            let (need, in_piece) = match next {
-                Ahead::Surveyed(Reached { in_piece: Match::None, .. }) => (Need::Nothing, Match::None),
+        ahead.push(surveyed.map_or(Ahead { node: top, in_piece: None, finding: Finding::Nothing }, known));
+        while let Some(Ahead { node, mut in_piece, finding }) = ahead.pop() {
+            let (need, shown) = match finding {
                 // The search opens nothing that lies wholly after the last row.
-                Ahead::Surveyed(Reached { in_piece: Match::Some, .. }) if children.is_some() => {
-                    (Need::Open, Match::Some)
+                Finding::Opened(left) => {
+                    self.show(node, None)?;
+                    ahead.extend([known(&survey.0[left + 1]), known(&survey.0[left])]);
+                    continue;
                 }
-                Ahead::Surveyed(&Reached { in_piece: known, .. }) | Ahead::Unseen(_, known) => {
+                Finding::AllShown => (Need::Everything, 0),
+                Finding::Shown(rows @ 1..) => (Need::Open, rows),
+                Finding::Shown(0) | Finding::Nothing => {
                     trie.read(node, demand, &mut summary)?;
-                    let is_settled = known == Match::All || matches!(next, Ahead::Surveyed(_));
-                    let in_piece = if is_settled { known } else { demand.in_piece(&summary) };
-                    (demand.need_given(in_piece, trie.layout, &summary), in_piece)
+                    let in_piece = *in_piece.get_or_insert_with(|| demand.in_piece(&summary));
+                    (demand.need_given(in_piece, trie.layout, &summary), 0)
                 }
             };
-            match (need, children) {
-                (Need::Nothing, _) => self.seal(node)?,
-                (Need::Summary, _) => {
+            match need {
+                Need::Nothing => self.seal(node, &summary)?,
+                Need::Summary => {
                     self.gather_group(&summary);
-                    self.seal(node)?;
+                    self.seal(node, &summary)?;
                 }
-                (Need::Everything, _) => trie.walk.visit_all(node, |node, row| self.show(node, row))?,
-                (Need::Open, Some([left, right])) => {
-                    self.show(node, None)?;
-                    ahead.extend([Ahead::Surveyed(right), Ahead::Surveyed(left)]);
-                }
-                (Need::Open, None) => match trie.walk.open(node)? {
+                Need::Everything => trie.walk.visit_all(node, |node, row| self.show(node, row))?,
+                Need::Open => match trie.walk.open(node)? {
                     Opened::Row(row) => self.show(node, Some(row))?,
                     Opened::Branch { left, right, .. } => {
                         self.show(node, None)?;
-                        ahead.extend([Ahead::Unseen(right, in_piece), Ahead::Unseen(left, in_piece)]);
+                        let on_left = if shown == 0 { 0 } else { Summary::count_in(trie.walk.summary(left))? };
+                        let in_piece = in_piece.filter(|&in_piece| in_piece == Match::All);
+                        let child = |node, shown| Ahead { node, in_piece, finding: Finding::Shown(shown) };
+                        ahead.extend([child(right, shown >> on_left), child(left, shown & !(u64::MAX << on_left))]);
                     }
                 },
             }
@@ -80,9 +82,9 @@ impl<'a> Pruning<'a> {
         Ok(())
     }
 
-    fn seal(&mut self, node: Node) -> Result<(), Stop> {
+    fn seal(&mut self, node: Node, summary: &Summary) -> Result<(), Stop> {
         self.spend_on(node)?;
-        Ok(self.writer.write(proof::Node::Sealed(node.seal()))?)
+        Ok(self.writer.write_sealed(node.seal(), summary)?)
     }
 
     /// Writes a leaf with its `row`, or a branch.

@@ -2,7 +2,7 @@
 
 use super::{
     Budget,
-    frontier::{Frontier, Ranks, Survey},
+    frontier::{Finding, Frontier, Ranks, Survey},
     piece::{Stop, Trie},
 };
 use std::collections::BinaryHeap;
@@ -41,9 +41,11 @@ pub fn last_within_limit<'t>(
         if first.in_piece == Match::All && first.rows < best.vacancies() && comes_first {
             // Its rows are all on the page, and none is the last. Counting them is enough.
             best.room -= first.rows;
+            frontier.survey.0[place].finding = Finding::AllShown;
         } else if first.rows > FEW_ROWS {
             frontier.open(place)?;
         } else {
+            let mut ordinal = 0;
             tries[first.trie].walk.visit_all(first.node, |_, bytes| {
                 frontier.spent.nodes += 1;
                 let Some(bytes) = bytes else { return Ok(()) };
@@ -52,11 +54,21 @@ pub fn last_within_limit<'t>(
                 demand.view_row(&mut row);
                 if first.in_piece == Match::All || demand.place(&row) != Place::Outside {
                     let ranks = order.0.iter().map(|sort| sort.rank(row::cell(&row, sort.column)));
-                    best.offer(Ranks::new(arena.alloc_extend(ranks)));
+                    best.offer(Candidate {
+                        ranks: Ranks::new(arena.alloc_extend(ranks)),
+                        place: place as u32,
+                        ordinal,
+                    });
                 }
+                ordinal += 1;
                 frontier.stay_within(budget)
             })?;
         }
+    }
+    for Candidate { place, ordinal, .. } in &best.rows {
+        let finding = &mut frontier.survey.0[*place as usize].finding;
+        let others = if let Finding::Shown(rows) = *finding { rows } else { 0 };
+        *finding = Finding::Shown(others | 1 << ordinal);
     }
     Ok((best.last().map(|last| last.cursor(order)), frontier.survey))
 }
@@ -64,7 +76,15 @@ pub fn last_within_limit<'t>(
 /// The first rows of those that were offered, as many as there is room for.
 struct Best<'a> {
     room: u64,
-    rows: BinaryHeap<Ranks<'a>>,
+    rows: BinaryHeap<Candidate<'a>>,
+}
+
+/// A row: which subtree of the survey holds it, and how many of that subtree's rows lie to its left.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Candidate<'a> {
+    ranks: Ranks<'a>,
+    place: u32,
+    ordinal: u32,
 }
 
 impl<'a> Best<'a> {
@@ -74,15 +94,15 @@ impl<'a> Best<'a> {
 
     /// `None` while there is room for more.
     fn last(&self) -> Option<Ranks<'a>> {
-        self.rows.peek().copied().filter(|_| self.vacancies() == 0)
+        self.rows.peek().map(|last| last.ranks).filter(|_| self.vacancies() == 0)
     }
 
     #[inline]
-    fn offer(&mut self, ranks: Ranks<'a>) {
+    fn offer(&mut self, row: Candidate<'a>) {
         if self.vacancies() > 0 {
-            self.rows.push(ranks);
-        } else if let Some(mut last) = self.rows.peek_mut().filter(|last| ranks < **last) {
-            *last = ranks;
+            self.rows.push(row);
+        } else if let Some(mut last) = self.rows.peek_mut().filter(|last| row < **last) {
+            *last = row;
         }
     }
 }
