@@ -74,13 +74,9 @@ impl<'a> Walk<'a> {
         mut visit: impl FnMut(Node<'n>, Option<&'n [u8]>) -> Result<(), E>,
     ) -> Result<(), E> {
         let (mut node, mut ahead) = (top.stored(), SmallVec::<[At; 32]>::new());
-        node.prefetch();
         loop {
             match node.kind() {
-                Kind::Link => {
-                    node = self.follow(node)?;
-                    node.prefetch();
-                }
+                Kind::Link => node = self.follow(node)?,
                 Kind::Branch => {
                     visit(node.into(), None)?;
                     let (left, right) = node.children();
@@ -97,7 +93,12 @@ impl<'a> Walk<'a> {
     }
 
     fn follow(&self, link: At) -> Result<At<'_>, StoreError> {
-        Ok(self.touched.alloc(self.pages.follow(self.shape, link)?).root())
+        let root = self.touched.alloc(self.pages.follow(self.shape, link)?).root();
+        // Higher pages are more often in the processor's cache, and less of each is read.
+        if link.weight().level() == 0 {
+            root.prefetch();
+        }
+        Ok(root)
     }
 
     /// The row with this key.
