@@ -26,6 +26,7 @@ mod runtime;
 mod server;
 mod service;
 mod settings;
+mod settling;
 mod signatures;
 mod timekeeper;
 

@@ -15,6 +15,7 @@ use troth_trie::StoreError;
 use crate::{
     feed::Feed,
     pending::{Added, Pending},
+    settling::Settling,
     timekeeper::{WISHES_MAX, Wish},
 };
 
@@ -31,6 +32,7 @@ struct Shared {
     advanced: Notify,
     pending: Pending,
     feed: Feed,
+    settling: Settling,
     news: mpsc::Sender<SignedTransaction>,
     wishes: mpsc::Sender<Wish>,
     failures: mpsc::Sender<StoreError>,
@@ -87,6 +89,7 @@ impl Service {
             advanced: Notify::new(),
             pending,
             feed,
+            settling: Settling::default(),
             news,
             wishes,
             failures,
@@ -193,10 +196,13 @@ impl Service {
 
     /// Waits until the newest state proves how a transaction ended, or that it never will be included.
     pub async fn settled(&self, id: TransactionId) -> Result<(), Refusal> {
-        let mut newest = self.reached(Height(0)).await;
-        while newest.header.time <= id.expiry && !newest.state.has_receipt(id).map_err(|failure| self.fail(failure))? {
-            newest = self.reached(newest.header.height.next()).await;
+        let settling = self.0.settling.wait_for(id);
+        let newest = self.reached(Height(0)).await;
+        if newest.header.time > id.expiry || newest.state.has_receipt(id).map_err(|failure| self.fail(failure))? {
+            self.0.settling.forget(id);
         }
+        drop(newest); // It would keep an old snapshot of the store alive.
+        settling.await;
         Ok(())
     }
 
@@ -208,16 +214,28 @@ impl Service {
         self.0.executed_view.store(header.view, Ordering::Relaxed);
     }
 
+    /// The next state to be published has the receipts of `transactions`.
+    pub(crate) fn note_included(&self, transactions: &[SignedTransaction]) {
+        // Nobody waits on a server that is still catching up.
+        if self.newest().is_ok() {
+            self.0.settling.note_included(transactions.iter().map(SignedTransaction::id));
+        }
+    }
+
     pub(crate) fn publish(&self, header: Header, certificate: &[u8], state: State) {
-        let (height, head) = (header.height, Reply::head(&header, certificate));
+        let (height, time, head) = (header.height, header.time, Reply::head(&header, certificate));
         if self.0.newest.swap(Some(Arc::new(Newest { header, state, head }))).is_none() {
             tracing::info!(%height, "caught up, and answering");
         }
         self.0.advanced.notify_waiters();
+        self.0.settling.wake(time);
     }
 
-    /// Stops the server, whose store can no longer be relied on.
+    /// Stops the server, whose store can no longer be relied on, unless the caller merely ran out of its ration.
     pub(crate) fn fail(&self, failure: StoreError) -> Refusal {
+        if failure == StoreError::OverRation {
+            return Refusal::Busy;
+        }
         drop(self.0.failures.try_send(failure)); // The first failure is enough.
         Refusal::Stopping
     }

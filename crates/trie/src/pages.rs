@@ -7,6 +7,7 @@
 use crate::{
     Shape, Snapshot, StoreError, Write,
     page::{At, Page},
+    ration,
 };
 use foldhash::HashMap;
 use quick_cache::{Weighter, sync::Cache};
@@ -57,6 +58,7 @@ impl Pages {
 
     #[inline]
     pub(crate) fn follow(&self, shape: &Shape, link: At) -> Result<Arc<Page>, StoreError> {
+        ration::enter_page()?;
         self.cache.get(&(shape.id, seal::hash(link.seal()))).map_or_else(|| self.load(shape, link), Ok)
     }
 
@@ -68,7 +70,7 @@ impl Pages {
         let address = link.address(shape.id);
         let page = match self.unsaved.iter().rev().find_map(|layer| layer.writes.get(&address)) {
             Some(bytes) => bytes.as_deref().map(|bytes| Page::decode(shape, bytes)),
-            None => self.saved.get(&address)?.map(|bytes| Page::decode(shape, &bytes)),
+            None => ration::read(|| self.saved.get(&address))?.map(|bytes| Page::decode(shape, &bytes)),
         };
         // The link's seal comes down from the state root, so a page that matches it is the right one, undamaged.
         let Some(page) = page.transpose()?.filter(|page| page.root().seal() == link.seal()) else {

@@ -60,6 +60,9 @@ pub enum StoreError {
     Damaged(String),
     #[error("the store was made by another version of Troth, and this one cannot read {0}; run that version")]
     Unknown(String),
+    /// No fault at all. Only work that was given a [`crate::Ration`] meets it.
+    #[error("the reader has used up its ration")]
+    OverRation,
 }
 
 impl From<Malformed> for StoreError {

@@ -81,6 +81,7 @@ impl Worker {
         let Some(state) = self.executor.apply(block, runtime)? else { return Ok(()) };
         self.service.note_executed(header);
         self.service.feed().push(block);
+        self.service.note_included(block.transactions());
         if (self.service.newest().is_ok() || self.is_caught_up(header))
             && let Some(certificate) = self.log.certificate(header.height).await
         {

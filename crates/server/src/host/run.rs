@@ -37,14 +37,14 @@ pub fn run(dir: &Path, stop: impl Future<Output = ()>) -> Result<(), Error> {
     });
     let folder = Folder::read(dir)?;
     let cores = share_of_cores(&folder.settings.peers);
-    keep_running(dir, cores, |phones, trouble| serve(dir, &folder, phones, trouble, stop.as_mut()))
+    keep_running(dir, cores, |phones, threads, trouble| serve(dir, &folder, phones, threads, trouble, stop.as_mut()))
 }
 
 /// Claims `dir`, and calls `serve` again after each failure that a snapshot can mend.
 pub(super) fn keep_running(
     dir: &Path,
     cores: usize,
-    mut serve: impl FnMut(&tokio::runtime::Runtime, Option<&Error>) -> Result<(), Error>,
+    mut serve: impl FnMut(&tokio::runtime::Runtime, &http::Threads, Option<&Error>) -> Result<(), Error>,
 ) -> Result<(), Error> {
     let _claim = Claim::take(dir)?;
     // Each phone's connection is an open file, and the usual allowance is 1,024.
@@ -56,11 +56,15 @@ pub(super) fn keep_running(
         .build_global();
     let mut trouble = None;
     loop {
-        // Phones have threads of their own, so that they and consensus cannot hold each other up.
-        let phones =
-            tokio::runtime::Builder::new_multi_thread().worker_threads(cores).thread_name("http").enable_all().build();
+        // These accept connections and fetch snapshots. No request runs on them, so none can hold them up.
+        let phones = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(cores)
+            .thread_name("phones")
+            .enable_all()
+            .build();
         let phones = phones.map_err(Error::System)?;
-        match serve(&phones, trouble.as_ref()) {
+        let threads = http::Threads::start(cores).map_err(Error::System)?;
+        match serve(&phones, &threads, trouble.as_ref()) {
             Err(failure) if failure.calls_for_snapshot() => {
                 tracing::warn!("{failure}; replacing the state");
                 trouble = Some(failure);
@@ -68,6 +72,7 @@ pub(super) fn keep_running(
             ended => {
                 // Its port must be free when this returns, but a snapshot that is being installed need not finish.
                 phones.shutdown_timeout(STOP_WAIT);
+                threads.stop(STOP_WAIT);
                 return ended;
             }
         }
@@ -85,6 +90,7 @@ fn serve(
     dir: &Path,
     folder: &Folder,
     phones: &tokio::runtime::Runtime,
+    threads: &http::Threads,
     trouble: Option<&Error>,
     mut stop: Pin<&mut impl Future<Output = ()>>,
 ) -> Result<(), Error> {
@@ -100,7 +106,7 @@ fn serve(
         }
     }
 
-    let listener = phones.block_on(async { http::listen(settings.http_listen) });
+    let listener = phones.block_on(async { http::Listener::bind(settings.http_listen) });
     let listener = listener.map_err(taken("http_listen", settings.http_listen))?;
     // The engine would panic on a port in use, so try it first.
     TcpListener::bind(settings.peer_listen).map_err(taken("peer_listen", settings.peer_listen))?;
@@ -110,6 +116,7 @@ fn serve(
     let meter = Meter::start(phones.handle(), dir);
     phones.spawn(http::serve(
         listener,
+        threads.handles(),
         server.service(),
         meter,
         Some(server.number()),

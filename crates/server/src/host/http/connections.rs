@@ -16,15 +16,22 @@ use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
-use std::{sync::Arc, time::Duration};
+use socket2::{Domain, Socket, Type};
+use std::{
+    io,
+    net::{SocketAddr, TcpStream},
+    sync::Arc,
+    time::Duration,
+};
 use tokio::{
     net::TcpListener,
+    runtime::Handle,
     sync::{OwnedSemaphorePermit, Semaphore},
     time::{error::Elapsed, sleep, timeout},
 };
 use troth_model::Submission;
 
-use super::queue::{QUERY_WAIT_MAX, Queue, SPARE_WAIT_MAX};
+use super::queue::{Place, QUERY_WAIT_MAX, Queue, SPARE_WAIT_MAX};
 use crate::{Limits, Refusal};
 
 /// Longer than a client keeps an idle connection, so that it is the client that closes it.
@@ -34,35 +41,49 @@ const STALL_TIME_MAX: Duration = Duration::from_secs(20);
 /// Any connection may hold this much. So a flood of large messages never shuts out the usual ones.
 const SMALL_BYTES: usize = 32 << 10;
 
-pub async fn serve(listener: TcpListener, routes: Router, limits: Limits) {
+pub struct Listener(TcpListener);
+
+impl Listener {
+    /// The runtime in which this is called does the accepting, and should do little else.
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        socket.set_reuse_address(true)?;
+        socket.set_nonblocking(true)?;
+        // Every connection inherits these.
+        socket.set_tcp_nodelay(true)?;
+        #[cfg(target_os = "linux")]
+        socket.set_tcp_user_timeout(Some(STALL_TIME_MAX))?;
+        socket.bind(&address.into())?;
+        // When a server dies its phones all turn to the others at once, and a connection that overflows waits a second.
+        socket.listen(4096)?;
+        Ok(Self(TcpListener::from_std(socket.into())?))
+    }
+
+    /// It belongs to no runtime yet.
+    async fn accept(&self) -> TcpStream {
+        loop {
+            match self.0.accept().await.and_then(|(stream, _)| stream.into_std()) {
+                Ok(stream) => return stream,
+                // Most likely out of files, until some connection closes.
+                Err(_) => sleep(Duration::from_millis(10)).await,
+            }
+        }
+    }
+}
+
+/// Deals connections to `desks` in turn.
+pub async fn serve(listener: Listener, desks: Vec<Handle>, routes: Router, limits: Limits) {
     let permits = Arc::new(Semaphore::new(limits.connections.min(Semaphore::MAX_PERMITS)));
-    let large_bytes = Semaphore::new(limits.large_message_bytes.min(Semaphore::MAX_PERMITS));
-    let door = Arc::new(Door { routes: TowerToHyperService::new(routes), large_bytes: large_bytes.into() });
-    let queue = Queue::new();
-    let mut http = http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIME_MAX).max_buf_size(SMALL_BYTES).auto_date_header(false);
-    loop {
-        let Ok((stream, _)) = listener.accept().await else {
-            sleep(Duration::from_millis(10)).await; // Most likely out of files, until some connection closes.
-            continue;
-        };
+    let large_bytes = Arc::new(Semaphore::new(limits.large_message_bytes.min(Semaphore::MAX_PERMITS)));
+    let door = || Door { routes: TowerToHyperService::new(routes.clone()), large_bytes: large_bytes.clone() };
+    let desks = Vec::from_iter(desks.into_iter().map(|desk| (desk, Arc::new(door()), Queue::new())));
+    for (desk, door, queue) in desks.iter().cycle() {
+        let stream = listener.accept().await;
         // Closing at once sends the phone to another server. Leaving it in the queue would make it wait.
         let Ok(permit) = permits.clone().try_acquire_owned() else { continue };
-        // These fail only on a connection that is already closed.
-        let _ = stream.set_nodelay(true);
-        #[cfg(target_os = "linux")]
-        let _ = socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(STALL_TIME_MAX));
-
-        let (door, place) = (door.clone(), queue.join());
-        let pass = service_fn({
-            let place = place.clone();
-            move |request: Request<Incoming>| {
-                let is_shed = wait_max(request.uri()).is_some_and(|wait_max| place.is_overdue(wait_max));
-                door.clone().pass(is_shed, request)
-            }
-        });
-        let connection = place.hold(http.serve_connection(TokioIo::new(stream), pass));
-        tokio::spawn(async move { drop((connection.await, permit)) });
+        let place = queue.join();
+        let connection = place.clone().hold(door.clone().attend(stream, place));
+        desk.spawn(async move { drop((connection.await, permit)) });
     }
 }
 
@@ -81,6 +102,17 @@ struct Door {
 }
 
 impl Door {
+    async fn attend(self: Arc<Self>, stream: TcpStream, place: Arc<Place>) -> io::Result<()> {
+        let stream = TokioIo::new(tokio::net::TcpStream::from_std(stream)?);
+        let pass = service_fn(move |request: Request<Incoming>| {
+            let is_shed = wait_max(request.uri()).is_some_and(|wait_max| place.is_overdue(wait_max));
+            self.clone().pass(is_shed, request)
+        });
+        let mut http = http1::Builder::new();
+        http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIME_MAX).max_buf_size(SMALL_BYTES);
+        http.auto_date_header(false).serve_connection(stream, pass).await.map_err(io::Error::other)
+    }
+
     /// An error closes the connection.
     async fn pass(self: Arc<Self>, is_shed: bool, request: Request<Incoming>) -> Result<Response, Elapsed> {
         if is_shed {

@@ -3,8 +3,10 @@
 mod cached;
 mod connections;
 mod followers;
+mod lanes;
 mod problem;
 mod queue;
+mod threads;
 
 use axum::{
     Json, Router,
@@ -13,15 +15,17 @@ use axum::{
     routing::{get, post},
 };
 use serde::{Deserialize, Serialize};
-use std::{io, net::SocketAddr, time::Duration};
-use tokio::{
-    net::{TcpListener, TcpSocket},
-    time::{Instant, timeout, timeout_at},
-};
+use std::{sync::Arc, time::Duration};
+use tokio::time::{Instant, timeout, timeout_at};
 use troth_model::{Freshness, Hash, Height, Reply, Request, SignedTransaction, Submission, Timestamp};
 
 use super::usage::{Meter, Usage};
 use crate::{Limits, Refusal, Service, Timing, settings::millis};
+use lanes::{CHEAP_PAGES, Lanes, cheap_pages};
+use threads::Handles;
+
+pub use connections::Listener;
+pub use threads::Threads;
 
 /// What `GET /v1/status` says. It is a server's own word, for operators and scripts: nothing proves it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,21 +47,15 @@ pub struct Status {
 struct Api {
     service: Service,
     meter: Meter,
+    lanes: Arc<Lanes>,
     server: Option<u16>,
     floor_wait: Duration,
     receipt_wait: Duration,
 }
 
-pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    // When a server dies its phones all turn to the others at once, and a connection that overflows waits a second.
-    socket.listen(4096)
-}
-
 pub async fn serve(
-    listener: TcpListener,
+    listener: Listener,
+    threads: Handles,
     service: Service,
     meter: Meter,
     server: Option<u16>,
@@ -72,26 +70,26 @@ pub async fn serve(
         .merge(followers::routes(service.clone()))
         .fallback(problem::no_such_path)
         .method_not_allowed_fallback(problem::wrong_method)
-        .with_state(Api { service, meter, server, floor_wait, receipt_wait });
-    connections::serve(listener, routes, limits).await;
+        .with_state(Api { service, meter, lanes: Lanes::new(&threads), server, floor_wait, receipt_wait });
+    connections::serve(listener, threads.desks, routes, limits).await;
 }
 
 async fn query(State(api): State<Api>, body: Body) -> Result<Vec<u8>, Refusal> {
     let request = Request::decode(&read(body, Request::BYTES_MAX).await?)?;
-    api.dated(request.freshness, api.answer(&request)).await
+    api.dated(request.freshness, api.answer(request)).await
 }
 
 /// Answers the submission's request once the transaction has settled, or after a while in any case.
 async fn submit(State(api): State<Api>, body: Body) -> Result<Vec<u8>, Refusal> {
     let Submission { transaction, request } = Submission::decode(&read(body, Submission::BYTES_MAX).await?)?;
     let transaction = SignedTransaction::decode(api.service.network(), &transaction)?;
-    let id = transaction.id();
-    api.service.offer(transaction)?;
+    let (id, freshness, service) = (transaction.id(), request.freshness, api.service.clone());
+    api.lanes.run(CHEAP_PAGES, move || service.offer(transaction.clone())).await?;
     let answer = async {
         timeout(api.receipt_wait, api.service.settled(id)).await.unwrap_or(Ok(()))?;
-        api.answer(&request).await
+        api.answer(request).await
     };
-    api.dated(request.freshness, answer).await
+    api.dated(freshness, answer).await
 }
 
 async fn status(State(api): State<Api>) -> Json<Status> {
@@ -134,14 +132,19 @@ impl Api {
     }
 
     /// Servers learn of a block at slightly different times, so a phone is often just ahead of an honest one.
-    async fn answer(&self, request: &Request) -> Result<Vec<u8>, Refusal> {
-        let (mut answer, mut deadline) = (self.service.answer(request), None);
+    async fn answer(&self, request: Request) -> Result<Vec<u8>, Refusal> {
+        let (pages, request) = (cheap_pages(&request.query), Arc::new(request));
+        let prove = || {
+            let (service, request) = (self.service.clone(), request.clone());
+            self.lanes.run(pages, move || service.answer(&request))
+        };
+        let (mut answer, mut deadline) = (prove().await, None);
         while let Err(Refusal::Behind(height)) = answer {
             let deadline = *deadline.get_or_insert_with(|| Instant::now() + self.floor_wait);
             if timeout_at(deadline, self.service.reached(height.next())).await.is_err() {
                 break;
             }
-            answer = self.service.answer(request);
+            answer = prove().await;
         }
         answer
     }

@@ -1,14 +1,20 @@
 //! Errors in the form of RFC 9457. Programs may rely on `code`; `detail` is for people.
 
 use axum::{
+    body::Bytes,
     http::{HeaderValue, StatusCode, header},
     response::{IntoResponse, Response},
 };
 use serde_json::json;
+use std::sync::LazyLock;
 
 use crate::Refusal;
 
 const ENDPOINTS: &str = "use POST /v1/query, POST /v1/submit, GET /v1/status, GET /v1/blocks or POST /v1/time";
+
+/// An overload sends this many thousands of times a second, so it is written once.
+static BUSY: LazyLock<Bytes> =
+    LazyLock::new(|| body(StatusCode::TOO_MANY_REQUESTS, "busy", &Refusal::Busy.to_string()));
 
 impl IntoResponse for Refusal {
     fn into_response(self) -> Response {
@@ -18,7 +24,7 @@ impl IntoResponse for Refusal {
             Self::BadSignature => (StatusCode::BAD_REQUEST, "bad_signature"),
             Self::Inadmissible(_) => (StatusCode::BAD_REQUEST, "inadmissible"),
             Self::Unanswerable(_) => (StatusCode::BAD_REQUEST, "unanswerable"),
-            Self::Busy => (StatusCode::TOO_MANY_REQUESTS, "busy"),
+            Self::Busy => return respond(StatusCode::TOO_MANY_REQUESTS, BUSY.clone()),
             Self::CatchingUp => (StatusCode::SERVICE_UNAVAILABLE, "catching_up"),
             Self::Behind(_) => (StatusCode::SERVICE_UNAVAILABLE, "behind"),
             Self::NoReading => (StatusCode::SERVICE_UNAVAILABLE, "no_reading"),
@@ -37,8 +43,17 @@ pub async fn wrong_method() -> Response {
 }
 
 fn problem(status: StatusCode, code: &str, detail: &str) -> Response {
+    respond(status, body(status, code, detail))
+}
+
+fn body(status: StatusCode, code: &str, detail: &str) -> Bytes {
     let body = json!({ "status": status.as_u16(), "title": status.canonical_reason(), "code": code, "detail": detail });
-    let mut response = (status, [(header::CONTENT_TYPE, "application/problem+json")], body.to_string()).into_response();
+    body.to_string().into()
+}
+
+fn respond(status: StatusCode, body: Bytes) -> Response {
+    let mut response = (status, body).into_response();
+    response.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static("application/problem+json"));
     if matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) {
         response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
     }

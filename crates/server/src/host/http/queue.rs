@@ -2,6 +2,7 @@
 //!
 //! Requests are served on the thread that reads them, so an overload shows as connections that are ready and wait their
 //! turn. Refusing those that have waited long keeps that queue short, at a fraction of what answering would cost.
+//! A burst is left to drain, since a refusal costs its phone a round trip.
 //! A phone marks the calls that it makes only because another is late. They are refused first, so they are served from
 //! idle time alone, and cannot deepen an overload. See `journal/overload.md`.
 
@@ -25,11 +26,14 @@ pub const QUERY_WAIT_MAX: Duration = Duration::from_millis(50);
 pub const SPARE_WAIT_MAX: Duration = Duration::from_millis(10);
 /// With fewer behind it, a request was held up by a hiccup, and refusing it would help nobody.
 const CROWD: usize = 8;
+/// A crowd that has stood for this long is an overload, and no burst.
+const BURST_MAX: Duration = Duration::from_millis(500);
 const NOT_WAITING: u64 = u64::MAX;
 
 pub struct Queue {
     start: Instant,
     waiting: AtomicUsize,
+    crowded_since: AtomicU64,
 }
 
 /// One connection's place. Times are nanoseconds, since the queue's start.
@@ -43,13 +47,31 @@ pub struct Place {
 
 impl Queue {
     pub fn new() -> Arc<Self> {
-        Arc::new(Self { start: Instant::now(), waiting: 0.into() })
+        Arc::new(Self { start: Instant::now(), waiting: 0.into(), crowded_since: 0.into() })
     }
 
     /// A new connection is waiting from the start.
     pub fn join(self: &Arc<Self>) -> Arc<Place> {
-        self.waiting.fetch_add(1, Relaxed);
-        Arc::new(Place { queue: self.clone(), task: AtomicWaker::new(), ready_at: self.now().into(), waited: 0.into() })
+        Arc::new(Place {
+            queue: self.clone(),
+            task: AtomicWaker::new(),
+            ready_at: self.count().into(),
+            waited: 0.into(),
+        })
+    }
+
+    /// Counts one more as waiting, and says since when.
+    fn count(&self) -> u64 {
+        let now = self.now();
+        if self.waiting.fetch_add(1, Relaxed) < CROWD {
+            self.crowded_since.store(now, Relaxed);
+        }
+        now
+    }
+
+    fn is_overloaded(&self) -> bool {
+        self.waiting.load(Relaxed) >= CROWD
+            && Duration::from_nanos(self.now().saturating_sub(self.crowded_since.load(Relaxed))) > BURST_MAX
     }
 
     fn now(&self) -> u64 {
@@ -71,7 +93,7 @@ impl Place {
     }
 
     pub fn is_overdue(&self, wait_max: Duration) -> bool {
-        Duration::from_nanos(self.waited.load(Relaxed)) > wait_max && self.queue.waiting.load(Relaxed) >= CROWD
+        Duration::from_nanos(self.waited.load(Relaxed)) > wait_max && self.queue.is_overloaded()
     }
 
     /// Returns since when it was waiting, if it was.
@@ -91,8 +113,7 @@ impl Wake for Place {
 
     fn wake_by_ref(self: &Arc<Self>) {
         // It is counted before another thread can see it waiting, so that the count never goes below zero.
-        self.queue.waiting.fetch_add(1, Relaxed);
-        if self.ready_at.compare_exchange(NOT_WAITING, self.queue.now(), Release, Relaxed).is_err() {
+        if self.ready_at.compare_exchange(NOT_WAITING, self.queue.count(), Release, Relaxed).is_err() {
             self.queue.waiting.fetch_sub(1, Relaxed);
         }
         self.task.wake();

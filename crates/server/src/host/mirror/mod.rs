@@ -64,7 +64,9 @@ impl Mirror {
         }
         Upstreams::new(&self.network)?; // Before anything is written.
         let (settings, mut stop) = (Settings::read(dir)?, pin!(stop));
-        run::keep_running(dir, cores, |phones, trouble| self.serve(dir, &settings, phones, trouble, stop.as_mut()))
+        run::keep_running(dir, cores, |phones, threads, trouble| {
+            self.serve(dir, &settings, phones, threads, trouble, stop.as_mut())
+        })
     }
 
     /// `trouble` is what ended the last attempt.
@@ -73,16 +75,17 @@ impl Mirror {
         dir: &Path,
         &Settings { timing, limits }: &Settings,
         phones: &Runtime,
+        threads: &http::Threads,
         trouble: Option<&Error>,
         mut stop: Pin<&mut impl Future<Output = ()>>,
     ) -> Result<(), Error> {
-        let listener = phones.block_on(async { http::listen(self.listen) });
+        let listener = phones.block_on(async { http::Listener::bind(self.listen) });
         let listener = listener.map_err(|cause| Error::MirrorListen { address: self.listen, cause })?;
         let pending = Pending::new(limits.pending_bytes, limits.member_bytes_per_s);
         let (service, inbox) = Service::new(self.network.id, pending.clone(), Feed::new(limits.feed_bytes));
         let Inbox { news, wishes, mut failures } = inbox;
         let meter = Meter::start(phones.handle(), dir);
-        phones.spawn(http::serve(listener, service.clone(), meter, None, timing, limits));
+        phones.spawn(http::serve(listener, threads.handles(), service.clone(), meter, None, timing, limits));
 
         if trouble.is_some() || dir.join(SNAPSHOT).exists() || !dir.join(STATE).exists() {
             let fetch = pin!(snapshot::fetch(dir, &self.network, trouble));

@@ -44,6 +44,7 @@ impl Replica {
         while let Some(Run { blocks, newest }) = runs.blocking_recv() {
             for block in &blocks {
                 last = self.apply(&last, block)?;
+                self.service.note_included(block.transactions());
                 // A stale upstream has no header that is dated after the start.
                 if last.header == *newest.header() && last.header.time > self.started {
                     self.service.publish(last.header.clone(), newest.certificate(), last.state.clone());

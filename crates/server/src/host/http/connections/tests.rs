@@ -3,7 +3,6 @@
 use super::*;
 use std::{
     io::{BufRead, BufReader, Read, Write},
-    net::TcpStream,
     thread,
 };
 use tokio::runtime::Builder;
@@ -11,10 +10,11 @@ use tokio::runtime::Builder;
 /// Sends all the targets at once, each on a connection that has been used before. Says which were served.
 fn served(targets: &[&str], takes: Duration) -> Vec<bool> {
     let runtime = Builder::new_current_thread().enable_all().build().unwrap();
-    let listener = runtime.block_on(async { super::super::listen(([127, 0, 0, 1], 0).into()) }).unwrap();
-    let phones = Vec::from_iter(targets.iter().map(|_| TcpStream::connect(listener.local_addr().unwrap()).unwrap()));
+    let listener = runtime.block_on(async { Listener::bind(([127, 0, 0, 1], 0).into()) }).unwrap();
+    let phones = Vec::from_iter(targets.iter().map(|_| TcpStream::connect(listener.0.local_addr().unwrap()).unwrap()));
     runtime.spawn(serve(
         listener,
+        vec![runtime.handle().clone()],
         Router::new().fallback(async move |_: Bytes| thread::sleep(takes)),
         Limits::default(),
     ));
@@ -45,15 +45,20 @@ fn is_served(phone: &TcpStream) -> bool {
 
 #[test]
 fn an_overload_refuses_queries_and_spare_calls_but_no_write() {
-    let served = served(&["/v1/query?spare", "/v1/query", "/v1/submit"].repeat(30), Duration::from_millis(4));
+    let served = served(&["/v1/query?spare", "/v1/query", "/v1/submit"].repeat(40), Duration::from_millis(20));
     let count = |kind| served.iter().skip(kind).step_by(3).filter(|&&is| is).count();
-    // The first few have not waited yet, and the last few have no crowd behind them.
-    assert!(count(0) <= 3 + 8 && count(1) <= 13 + 8 && count(2) == 30, "{served:?}");
+    // The first pass for a burst, and the last few have no crowd behind them.
+    assert!(count(0) + count(1) <= 26 + 8 && count(2) == 40, "{served:?}");
+}
+
+#[test]
+fn a_burst_is_served() {
+    assert_eq!(served(&["/v1/query?spare"; 14], Duration::from_millis(10)), [true; 14]);
 }
 
 #[test]
 fn a_late_request_with_few_behind_it_is_served() {
-    assert_eq!(served(&["/v1/query?spare"; 4], Duration::from_millis(60)), [true; 4]);
+    assert_eq!(served(&["/v1/query?spare"; 4], Duration::from_millis(200)), [true; 4]);
 }
 
 #[test]
@@ -62,4 +67,15 @@ fn spare_calls_are_refused_before_queries() {
         |target: &str, ms| Duration::from_millis(ms) > wait_max(&target.parse().unwrap()).unwrap_or(Duration::MAX);
     let shed = |ms| ["/v1/query?spare", "/v1/query", "/v1/submit"].map(|target| is_shed_after(target, ms));
     assert_eq!([shed(5), shed(30), shed(100)], [[false; 3], [true, false, false], [true, true, false]]);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_connection_inherits_its_options_from_the_listener() {
+    Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+        let listener = Listener::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let _phone = TcpStream::connect(listener.0.local_addr().unwrap()).unwrap();
+        let stream = Socket::from(listener.accept().await);
+        assert_eq!((stream.tcp_nodelay().unwrap(), stream.tcp_user_timeout().unwrap()), (true, Some(STALL_TIME_MAX)));
+    });
 }

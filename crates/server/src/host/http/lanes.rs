@@ -1,0 +1,126 @@
+//! Which thread reads the state for a request, so that neither a cold nor a costly one holds up the rest.
+//!
+//! Nobody knows what a query will need, and handing one over costs as much as proving it. So each is tried on the thread
+//! that received it, within a ration. One that runs short starts again in a lane for those that wait for the disk, or in
+//! one for those that need many pages. A full lane refuses at once. See `journal/serving.md`.
+
+#[cfg(target_os = "linux")]
+use nix::sys::resource;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+use tokio::{
+    runtime::Handle,
+    sync::{Semaphore, oneshot},
+};
+use troth_model::{Query, Scan};
+use troth_trie::{Ration, Shortage, Spent};
+
+use super::threads::{COLD_THREADS, Handles};
+use crate::Refusal;
+
+/// What a cheap request may enter: about 4,000 rows.
+pub const CHEAP_PAGES: usize = 256;
+/// A larger scan costs more at every node, so it gets fewer pages.
+const USUAL_SCAN_SIZE: usize = 32;
+/// While reads sleep for less than this on average, the kernel has them cached, and they are not worth handing over.
+const QUICK_READ: Duration = Duration::from_micros(80);
+/// How long a request may then read before it is handed over after all.
+const READING_MAX: Duration = Duration::from_millis(2);
+/// The average goes by about this many requests.
+const REMEMBERED: u64 = 32;
+/// No read counts for more. One that long sends the next few to the lane.
+const STALLED_READ: Duration = Duration::from_millis(3);
+const PLACES_PER_THREAD: usize = 32;
+
+pub struct Lanes {
+    cold: Lane,
+    costly: Lane,
+    /// How long a read of the store has lately slept.
+    read_nanos: AtomicU64,
+}
+
+struct Lane {
+    threads: Handle,
+    places: Arc<Semaphore>,
+}
+
+type Outcome<T> = Result<Result<T, Refusal>, Shortage>;
+
+/// The pages that `query` may enter and still be cheap.
+pub fn cheap_pages(query: &Query) -> usize {
+    CHEAP_PAGES * USUAL_SCAN_SIZE / query.scans.iter().map(Scan::size).fold(USUAL_SCAN_SIZE, usize::max)
+}
+
+impl Lanes {
+    pub fn new(threads: &Handles) -> Arc<Self> {
+        let (cold, costly) = (Lane::new(&threads.cold, COLD_THREADS), Lane::new(&threads.costly, threads.desks.len()));
+        Arc::new(Self { cold, costly, read_nanos: 0.into() })
+    }
+
+    /// `work` may be begun up to three times. It is costly if it enters more than `pages`.
+    pub async fn run<T: Send + 'static>(
+        self: &Arc<Self>,
+        pages: usize,
+        work: impl Fn() -> Result<T, Refusal> + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let is_quick = Duration::from_nanos(self.read_nanos.load(Relaxed)) < QUICK_READ;
+        let reading = if is_quick { READING_MAX } else { Duration::ZERO };
+        let (outcome, work) = match self.attempt(Ration { pages, reading }, &work) {
+            Err(Shortage::Reading) => {
+                let (lanes, ration) = (self.clone(), Ration { pages, reading: Duration::MAX });
+                self.cold.run(move || (lanes.attempt(ration, &work), work)).await?
+            }
+            outcome => (outcome, work),
+        };
+        match outcome {
+            Ok(done) => done,
+            Err(_) => self.costly.run(work).await?,
+        }
+    }
+
+    fn attempt<T>(&self, ration: Ration, work: impl FnOnce() -> Result<T, Refusal>) -> Outcome<T> {
+        let sleeps_before = sleeps();
+        let (done, Spent { reads, reading, short_of, .. }) = ration.run(work);
+        if let Some(read) = reading.checked_div(reads) {
+            // A read that was slow only for want of a core would gain nothing by another thread.
+            let read = if sleeps_before.is_some() && sleeps() == sleeps_before { Duration::ZERO } else { read };
+            let (read, before) = (read.min(STALLED_READ).as_nanos() as u64, self.read_nanos.load(Relaxed));
+            self.read_nanos.store((before * (REMEMBERED - 1) + read) / REMEMBERED, Relaxed);
+        }
+        short_of.map_or(Ok(done), Err)
+    }
+}
+
+impl Lane {
+    fn new(threads: &Handle, count: usize) -> Self {
+        Self { threads: threads.clone(), places: Semaphore::new(count * PLACES_PER_THREAD).into() }
+    }
+
+    async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> Result<T, Refusal> {
+        let place = self.places.clone().try_acquire_owned().map_err(|_| Refusal::Busy)?;
+        let (finish, finished) = oneshot::channel();
+        self.threads.spawn_blocking(move || {
+            // A phone that has hung up is owed nothing.
+            let done = (!finish.is_closed()).then(work);
+            drop(place);
+            drop(done.map(|done| finish.send(done)));
+        });
+        finished.await.map_err(|_| Refusal::Stopping)
+    }
+}
+
+/// How often this thread has given up its core of its own accord, if the system tells.
+fn sleeps() -> Option<impl Eq> {
+    #[cfg(target_os = "linux")]
+    return resource::getrusage(resource::UsageWho::RUSAGE_THREAD).ok().map(|usage| usage.voluntary_context_switches());
+    #[cfg(not(target_os = "linux"))]
+    None::<()>
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,134 @@
+//! Look-ups in a state whose disk can be slowed or stopped. The test's own thread stands for a desk.
+
+use futures::{FutureExt, executor::block_on, future::join_all};
+use parking_lot::RwLock;
+use std::{pin::pin, thread};
+use troth_database::{Database, Genesis, State};
+use troth_model::{Catalogue, SecretKey, Timestamp, system};
+use troth_trie::{MemoryStore, Snapshot, Store, StoreError, Write};
+
+use super::{super::Threads, *};
+use crate::pending::tests::transaction;
+
+#[derive(Default)]
+struct Disk {
+    store: MemoryStore,
+    /// Each read takes this long, and waits while it is being written to.
+    delay: Arc<RwLock<Duration>>,
+}
+
+struct Reader(Arc<dyn Snapshot>, Arc<RwLock<Duration>>);
+
+impl Store for Disk {
+    fn commit(&self, writes: &[Write]) -> Result<(), StoreError> {
+        self.store.commit(writes)
+    }
+
+    fn snapshot(&self) -> Arc<dyn Snapshot> {
+        Arc::new(Reader(self.store.snapshot(), self.delay.clone()))
+    }
+}
+
+impl Snapshot for Reader {
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
+        thread::sleep(*self.1.read());
+        self.0.get(key)
+    }
+}
+
+struct Fixture {
+    disk: Arc<Disk>,
+    lanes: Arc<Lanes>,
+    _threads: Threads,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let (disk, scratch) = (Arc::new(Disk::default()), tempfile::tempdir().unwrap());
+        let mut genesis =
+            Genesis::new(disk.clone(), Catalogue::new(system::tables().to_vec()), scratch.path()).unwrap();
+        genesis.add_key(0, transaction(0).transaction().signer).unwrap();
+        (1..2000).for_each(|member| genesis.add_key(member, SecretKey::from_seed(rand::random()).public()).unwrap());
+        genesis.finish().unwrap();
+        let threads = Threads::start(1).unwrap();
+        Self { disk, lanes: Lanes::new(&threads.handles()), _threads: threads }
+    }
+
+    /// It has a cache of its own, with nothing in it.
+    fn cold_state(&self) -> State {
+        Database::open(self.disk.clone(), 1 << 24).unwrap().1
+    }
+
+    /// Looks up one key so many times, and says on which thread that was finished.
+    async fn look_up(&self, state: &State, times: usize) -> Result<String, Refusal> {
+        let (state, transaction) = (state.clone(), transaction(1));
+        let work = move || {
+            for _ in 0..times {
+                state.admits(&transaction, Timestamp(0)).map_err(|_| Refusal::Stopping)?.unwrap();
+            }
+            Ok(thread::current().name().unwrap().into())
+        };
+        self.lanes.run(CHEAP_PAGES, work).await
+    }
+
+    fn is_answered_at_once(&self, state: &State) -> bool {
+        self.look_up(state, 1).now_or_never().is_some_and(|thread| thread.unwrap() == thread::current().name().unwrap())
+    }
+}
+
+#[test]
+fn once_the_disk_has_been_slow_a_cold_request_holds_up_no_warm_one() {
+    let fixture = Fixture::new();
+    let (warm, cold) = (fixture.cold_state(), fixture.cold_state());
+    *fixture.disk.delay.write() = STALLED_READ;
+    block_on(fixture.look_up(&warm, 1)).unwrap();
+
+    let stopped = fixture.disk.delay.write();
+    let mut waiting = pin!(fixture.look_up(&cold, 1));
+    assert!(waiting.as_mut().now_or_never().is_none());
+    assert!(fixture.is_answered_at_once(&warm));
+    drop(stopped);
+    assert_eq!(block_on(waiting).unwrap(), "cold");
+}
+
+#[test]
+fn a_costly_request_goes_to_its_own_lane_whether_warm_or_cold() {
+    let fixture = Fixture::new();
+    let state = fixture.cold_state();
+    fixture.lanes.read_nanos.store(STALLED_READ.as_nanos() as u64, Relaxed);
+    for _ in 0..2 {
+        assert_eq!(block_on(fixture.look_up(&state, CHEAP_PAGES + 1)).unwrap(), "costly");
+    }
+}
+
+#[test]
+fn costly_requests_are_refused_once_their_lane_is_full_and_cheap_ones_are_not() {
+    let fixture = Fixture::new();
+    let (warm, cold) = (fixture.cold_state(), fixture.cold_state());
+    block_on(fixture.look_up(&warm, 1)).unwrap();
+
+    let (open, gate) = std::sync::mpsc::channel::<()>();
+    let mut first = pin!(fixture.lanes.costly.run(move || gate.recv()));
+    assert!(first.as_mut().now_or_never().is_none());
+    let mut queued = pin!(join_all((1..PLACES_PER_THREAD).map(|_| fixture.look_up(&warm, CHEAP_PAGES + 1))));
+    assert!(queued.as_mut().now_or_never().is_none());
+
+    assert!(matches!(fixture.look_up(&warm, CHEAP_PAGES + 1).now_or_never(), Some(Err(Refusal::Busy))));
+    assert!(fixture.is_answered_at_once(&warm));
+    assert_ne!(block_on(fixture.look_up(&cold, 1)).unwrap(), "costly");
+    drop(open);
+    assert!(block_on(queued).iter().all(Result::is_ok));
+    assert!(block_on(fixture.look_up(&warm, CHEAP_PAGES + 1)).is_ok());
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn only_costly_requests_give_way_to_other_threads() {
+    let niceness = || rustix::process::getpriority_process(None).unwrap();
+    let (own, threads) = (niceness(), Threads::start(1).unwrap());
+    let Handles { desks, cold, costly } = threads.handles();
+    let tasks =
+        [desks[0].spawn(async move { niceness() }), cold.spawn_blocking(niceness), costly.spawn_blocking(niceness)];
+    let seen = tasks.map(|task| block_on(task).unwrap());
+    assert_eq!((niceness(), seen), (own, [0, 0, 5].map(|more| (own + more).min(19))));
+}

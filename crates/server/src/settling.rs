@@ -1,0 +1,67 @@
+//! Who waits for which transaction, so that a block wakes only those whose fate it settles.
+
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use tokio::sync::watch;
+use troth_model::{Timestamp, TransactionId};
+
+#[derive(Default)]
+pub struct Settling(Mutex<Waits>);
+
+#[derive(Default)]
+struct Waits {
+    /// Ids sort by expiry. Dropping a sender wakes all who wait for it.
+    awaited: BTreeMap<TransactionId, watch::Sender<()>>,
+    /// In final blocks, but not yet in a state that answers come from.
+    included: Vec<TransactionId>,
+}
+
+impl Settling {
+    /// It misses no [`Self::wake`] after this call, so look at the newest state between calling and awaiting.
+    pub fn wait_for(&self, id: TransactionId) -> impl Future<Output = ()> + use<> {
+        let mut end = self.0.lock().awaited.entry(id).or_default().subscribe();
+        async move { _ = end.changed().await }
+    }
+
+    /// For a transaction that turned out to have settled already.
+    pub fn forget(&self, id: TransactionId) {
+        self.0.lock().awaited.remove(&id);
+    }
+
+    pub fn note_included(&self, ids: impl Iterator<Item = TransactionId>) {
+        self.0.lock().included.extend(ids);
+    }
+
+    /// Answers now come from a state that is dated `time`, and has all that was included.
+    pub fn wake(&self, time: Timestamp) {
+        let mut waits = self.0.lock();
+        let Waits { awaited, included } = &mut *waits;
+        let mut settled: Vec<_> = included.drain(..).filter_map(|id| awaited.remove(&id)).collect();
+        while let Some(expired) = awaited.first_entry().filter(|first| first.key().expiry < time) {
+            settled.push(expired.remove());
+        }
+        // Those who wake must not find the lock held.
+        drop(waits);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures::FutureExt;
+    use troth_model::Hash;
+
+    #[test]
+    fn a_waiter_wakes_once_its_transaction_is_in_a_published_state_or_has_expired() {
+        let ids = [30, 20, 21].map(|expiry| TransactionId { expiry: Timestamp(expiry), hash: Hash::default() });
+        let settling = Settling::default();
+        settling.note_included([ids[0]].into_iter());
+        let waits = [ids[0], ids[0], ids[1], ids[2]].map(|id| settling.wait_for(id).shared());
+        let woken = || waits.clone().map(|wait| wait.now_or_never().is_some());
+        assert_eq!(woken(), [false; 4]);
+        settling.wake(Timestamp(20));
+        assert_eq!(woken(), [true, true, false, false]);
+        settling.wake(Timestamp(21));
+        assert_eq!(woken(), [true, true, true, false]);
+    }
+}

@@ -1,0 +1,68 @@
+//! Stopping a reader that turns out to need many pages, or the disk, so that it can be run again somewhere else.
+//!
+//! A ration belongs to a thread, so the code between a caller and the pages need not know of it. Execution has none.
+
+use crate::StoreError;
+use std::{
+    cell::Cell,
+    time::{Duration, Instant},
+};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Ration {
+    /// Cached or not. A page counts each time that it is entered.
+    pub pages: usize,
+    /// No read of the store is begun once the earlier ones have taken this long.
+    pub reading: Duration,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Spent {
+    pub pages: usize,
+    pub reads: u32,
+    pub reading: Duration,
+    /// What ran out, if the work was stopped with [`StoreError::OverRation`]. The pages that it had read stay cached.
+    pub short_of: Option<Shortage>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shortage {
+    Pages,
+    Reading,
+}
+
+thread_local!(static ACCOUNT: Cell<Option<(Ration, Spent)>> = const { Cell::new(None) });
+
+impl Ration {
+    pub fn run<T>(self, work: impl FnOnce() -> T) -> (T, Spent) {
+        ACCOUNT.set(Some((self, Spent::default())));
+        let done = work();
+        (done, ACCOUNT.take().expect("rations are not nested").1)
+    }
+}
+
+#[inline]
+pub(crate) fn enter_page() -> Result<(), StoreError> {
+    let Some((ration, spent)) = ACCOUNT.get() else { return Ok(()) };
+    if spent.pages >= ration.pages {
+        return stop(ration, spent, Shortage::Pages);
+    }
+    ACCOUNT.set(Some((ration, Spent { pages: spent.pages + 1, ..spent })));
+    Ok(())
+}
+
+pub(crate) fn read<T>(read: impl FnOnce() -> Result<T, StoreError>) -> Result<T, StoreError> {
+    let Some((ration, spent)) = ACCOUNT.get() else { return read() };
+    if spent.reading >= ration.reading {
+        return stop(ration, spent, Shortage::Reading);
+    }
+    let (began, found) = (Instant::now(), read());
+    ACCOUNT.set(Some((ration, Spent { reads: spent.reads + 1, reading: spent.reading + began.elapsed(), ..spent })));
+    found
+}
+
+#[cold]
+fn stop<T>(ration: Ration, spent: Spent, shortage: Shortage) -> Result<T, StoreError> {
+    ACCOUNT.set(Some((ration, Spent { short_of: Some(shortage), ..spent })));
+    Err(StoreError::OverRation)
+}
