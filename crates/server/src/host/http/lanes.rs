@@ -23,8 +23,11 @@ use troth_trie::{Ration, Shortage, Spent};
 use super::threads::{COLD_THREADS, Handles};
 use crate::Refusal;
 
-/// What a cheap request may enter: about 4,000 rows.
+/// What a cheap request may enter. A page of 100 rows takes about 20, and over 200 if no index gives its order.
 pub const CHEAP_PAGES: usize = 256;
+/// One that asks for more rows than this is either short or very long, so less is wasted on finding out which.
+const FEW_ROWS: u64 = 1_000;
+const UNLIMITED_PAGES: usize = 32;
 /// A larger scan costs more at every node, so it gets fewer pages.
 const USUAL_SCAN_SIZE: usize = 32;
 /// While reads sleep for less than this on average, the kernel has them cached, and they are not worth handing over.
@@ -53,7 +56,10 @@ type Outcome<T> = Result<Result<T, Refusal>, Shortage>;
 
 /// The pages that `query` may enter and still be cheap.
 pub fn cheap_pages(query: &Query) -> usize {
-    CHEAP_PAGES * USUAL_SCAN_SIZE / query.scans.iter().map(Scan::size).fold(USUAL_SCAN_SIZE, usize::max)
+    let mut rows = query.scans.iter().flat_map(|scan| &scan.rows);
+    let is_limited = rows.all(|rows| rows.limit.is_some_and(|limit| limit <= FEW_ROWS));
+    let pages = if is_limited { CHEAP_PAGES } else { UNLIMITED_PAGES };
+    pages * USUAL_SCAN_SIZE / query.scans.iter().map(Scan::size).fold(USUAL_SCAN_SIZE, usize::max)
 }
 
 impl Lanes {

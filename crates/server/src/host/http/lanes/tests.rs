@@ -4,7 +4,7 @@ use futures::{FutureExt, executor::block_on, future::join_all};
 use parking_lot::RwLock;
 use std::{pin::pin, thread};
 use troth_database::{Database, Genesis, State};
-use troth_model::{Catalogue, SecretKey, Timestamp, system};
+use troth_model::{Catalogue, Condition, Moment, Order, Rows, SecretKey, Sort, Timestamp, system};
 use troth_trie::{MemoryStore, Snapshot, Store, StoreError, Write};
 
 use super::{super::Threads, *};
@@ -119,6 +119,20 @@ fn costly_requests_are_refused_once_their_lane_is_full_and_cheap_ones_are_not() 
     drop(open);
     assert!(block_on(queued).iter().all(Result::is_ok));
     assert!(block_on(fixture.look_up(&warm, CHEAP_PAGES + 1)).is_ok());
+}
+
+#[test]
+fn a_query_with_no_small_limit_or_with_a_large_scan_is_found_costly_sooner() {
+    let pages = |limit, sorts| {
+        let order = Order(vec![Sort::ascending(system::headers::HEIGHT); sorts]);
+        let scan = Scan { rows: Some(Rows { order, limit }), ..Scan::new(system::headers::TABLE, Condition::TRUE) };
+        cheap_pages(&Query { as_of: Moment::Now, scans: vec![scan] })
+    };
+    assert_eq!(
+        [Some(100), Some(u64::MAX), None].map(|limit| pages(limit, 1)),
+        [CHEAP_PAGES, UNLIMITED_PAGES, UNLIMITED_PAGES]
+    );
+    assert!(pages(Some(100), 4 * USUAL_SCAN_SIZE) <= CHEAP_PAGES / 4);
 }
 
 #[test]
