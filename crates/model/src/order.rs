@@ -31,6 +31,18 @@ pub enum Rank<'a> {
     Last,
 }
 
+impl Rank<'_> {
+    /// A number that is quicker to compare. Ranks may tie in it, but it never contradicts their order.
+    #[inline]
+    pub fn lead(self) -> i64 {
+        match self {
+            Self::First | Self::Ascending(_) | Self::Descending(_) => i64::MIN,
+            Self::Int(n) => n,
+            Self::Last => i64::MAX,
+        }
+    }
+}
+
 impl Sort {
     pub fn ascending(column: ColumnId) -> Self {
         Self { column, descending: false, nulls_first: false }
@@ -49,6 +61,11 @@ impl Sort {
             Cell::Bytes(bytes) if self.descending => Rank::Descending(Reverse(bytes)),
             Cell::Bytes(bytes) => Rank::Ascending(bytes),
         }
+    }
+
+    #[inline]
+    fn rank_of(self, row: &[Value]) -> Rank<'_> {
+        self.rank(row.get(self.column.index()).map_or(Cell::Null, Value::cell))
     }
 
     /// The value that has `rank`.
@@ -95,9 +112,14 @@ impl Order {
     }
 
     pub fn compare(&self, a: &[Value], b: &[Value]) -> Ordering {
-        let rank =
-            |sort: &Sort, row| sort.rank(<[Value]>::get(row, sort.column.index()).map_or(Cell::Null, Value::cell));
-        self.0.iter().map(|sort| rank(sort, a)).cmp(self.0.iter().map(|sort| rank(sort, b)))
+        self.0.iter().map(|sort| sort.rank_of(a)).cmp(self.0.iter().map(|sort| sort.rank_of(b)))
+    }
+
+    /// Sorts by one number for each row, and compares whole rows only where that ties.
+    pub fn sort(&self, rows: &mut [Vec<Value>]) {
+        let lead = |row: &Vec<Value>| self.0.first().map(|sort| sort.rank_of(row).lead());
+        rows.sort_by_cached_key(lead);
+        rows.chunk_by_mut(|a, b| lead(a) == lead(b)).for_each(|ties| ties.sort_by(|a, b| self.compare(a, b)));
     }
 
     pub fn position(&self, row: &[Cell]) -> Vec<Value> {

@@ -72,7 +72,7 @@ impl Query {
 impl Rows {
     /// Sorts `rows` and applies the limit.
     pub fn arrange(&self, rows: &mut Vec<Vec<Value>>) {
-        rows.sort_by(|a, b| self.order.compare(a, b));
+        self.order.sort(rows);
         rows.truncate(self.limit.and_then(|limit| limit.try_into().ok()).unwrap_or(usize::MAX));
     }
 }

@@ -36,7 +36,7 @@ pub struct Reached<'t> {
     pub rows: u64,
     /// Which of the tries it is in.
     pub trie: usize,
-    /// The [`Ranks::lead`] that none of its rows exceeds.
+    /// The [`Rank::lead`] that none of its rows exceeds.
     pub last_lead: i64,
     pub finding: Finding,
 }
@@ -111,7 +111,7 @@ impl<'t: 'a, 'a> Frontier<'t, 'a> {
         } else {
             let first = self.arena.alloc_extend(self.order.0.iter().map(|sort| sort.ranks(summary).0));
             self.heap.push(Reverse((Ranks::new(first), self.survey.0.len())));
-            reached.last_lead = self.order.0.first().map_or(i64::MAX, |sort| Ranks::lead(sort.ranks(summary).1));
+            reached.last_lead = self.order.0.first().map_or(i64::MAX, |sort| sort.ranks(summary).1.lead());
             self.rows += reached.rows;
         }
         self.survey.0.push(reached);
@@ -135,16 +135,7 @@ pub struct Ranks<'a> {
 impl<'a> Ranks<'a> {
     #[inline]
     pub fn new(all: &'a [Rank<'a>]) -> Self {
-        Self { lead: all.first().copied().map_or(i64::MIN, Self::lead), all }
-    }
-
-    #[inline]
-    fn lead(first: Rank) -> i64 {
-        match first {
-            Rank::Int(n) => n,
-            Rank::Last => i64::MAX,
-            _ => i64::MIN,
-        }
+        Self { lead: all.first().copied().map_or(i64::MIN, Rank::lead), all }
     }
 
     pub fn cursor(self, order: &Order) -> Cursor {
