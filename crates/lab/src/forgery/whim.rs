@@ -57,7 +57,7 @@ impl<'a, 'b> Whim<'a, 'b> {
     }
 
     /// Any that a phone may send, not only those that SQL gives rise to.
-    fn query(&mut self) -> Query {
+    pub fn query(&mut self) -> Query {
         let header = self.insider.solo.header();
         let past = Height(self.below(header.height.0 as usize + 1) as u64);
         let as_of = self.pick(&[Moment::Now, Moment::Height(past), Moment::Time(Timestamp(header.time.0 - 600))]);

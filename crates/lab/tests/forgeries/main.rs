@@ -3,6 +3,7 @@
 mod costly;
 mod every;
 mod evidence;
+mod exact;
 mod named;
 mod plain;
 mod timely;
