@@ -9,7 +9,7 @@ use troth_model::{Ending, Moment, row};
 fn the_prover_shows_just_what_the_rule_demands() {
     let (mut solo, mut dice) = (specimen::database(), StdRng::seed_from_u64(1));
     // Enough rows for several pages, with many ties.
-    let entry = |id| {
+    let entry = |id: usize| {
         let (fund, amount, day) = (dice.random_range(7..10), dice.random_range(0..40) * 250, dice.random_range(1..29));
         format!("({id}, {fund}, {amount}, '2026-03-{day:02}', 'rice {}')", "and oil ".repeat(id % 5))
     };
