@@ -40,7 +40,7 @@ use troth_verify::Trust;
 use founding::Founded;
 use machine::Machine;
 use watch::Watch;
-use wires::{GOSSIP, STAMPS, USUAL_LINK, Wires};
+use wires::{GOSSIP, SHORT_LINK, STAMPS, USUAL_LINK, Wires};
 
 /// A story that has not ended after this much simulated time has hung.
 const PATIENCE: Duration = Duration::from_secs(300);
@@ -146,6 +146,11 @@ impl Simulation {
         self.set_links(|from, to| from == server || to == server, Some(USUAL_LINK)).await;
     }
 
+    /// Deals the servers out to `sites` in turn. Within one they are 2 ms apart there and back.
+    pub async fn form_sites(&self, sites: usize) {
+        self.set_links(|from, to| from % sites == to % sites, Some(SHORT_LINK)).await;
+    }
+
     async fn set_links(&self, mut is_chosen: impl FnMut(usize, usize) -> bool, link: Option<Link>) {
         let servers = self.machines.len();
         for (from, to) in (0..servers).flat_map(|from| (0..servers).map(move |to| (from, to))) {
@@ -160,6 +165,16 @@ impl Simulation {
         let mut bytes = Vec::new();
         troth_server::write_transactions(transactions, &mut bytes);
         self.wires.open(server, GOSSIP).await.0.send(Recipients::All, bytes, false);
+    }
+
+    /// How many stamps honest servers have asked for so far. Each is one message there, and one back.
+    pub fn stamps_asked(&self) -> usize {
+        *self.wires.shared.stamps_asked.lock()
+    }
+
+    /// From now on, nobody answers for this server when it is asked the time.
+    pub async fn withhold_stamps(&self, server: usize) {
+        self.wires.open(server, STAMPS).await;
     }
 
     /// From now on, answers in the name of a killed server whoever asks it the time: with `key`, and `shift_ms` wrong.

@@ -3,6 +3,7 @@
 //! The work is for each batch and not for each nonce, so a flood of nonces costs the peers no more than a trickle.
 //! Nothing happens while no phone asks. See `journal/current.md`.
 
+mod peers;
 mod round;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -14,21 +15,22 @@ use tokio::sync::mpsc;
 use troth_model::{Committee, Founding, Hash, Malformed, SecretKey, Signature, Stamp, StampDomain, Timestamp, wire};
 
 use crate::{Error, PeerKey, peer_keys, runtime::now};
+use peers::Peers;
 use round::Round;
 pub use round::Wish;
 
 /// The pause after each batch. A lone nonce goes at once, and under load batches form by themselves.
 const BEAT: Duration = Duration::from_millis(10);
+/// The pause of a busy server with near peers, whose phones have no long round trip to wait for as well.
+const LONG_BEAT: Duration = Duration::from_millis(20);
 /// A beat with no nonce saves one batch, up to this many, that need not wait for a pause to end. Without them, a nonce
 /// that came just after another would wait a whole beat on a server with nothing to do.
 const SPARE_BATCHES_MAX: u32 = 8;
 pub const BATCH_MAX: usize = 4096;
 /// How many nonces may wait for a batch.
 pub const WISHES_MAX: usize = 2 * BATCH_MAX;
-/// After this many beats the remaining peers are asked too.
-const BEATS_UNTIL_LATE: u32 = 20;
-/// After this many the phones are told that there is no reading.
-const BEATS_MAX: u32 = 200;
+/// At this age the phones are told that there is no reading.
+const AGE_MAX: Duration = Duration::from_secs(2);
 
 /// What servers say to each other about a batch of nonces.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -43,17 +45,13 @@ impl TimeMessage {
     }
 }
 
-enum Asked {
-    First,
-    Rest,
-}
-
 pub struct Timekeeper {
     number: u16,
     key: SecretKey,
     domain: StampDomain,
     committee: Committee,
     servers: Vec<PeerKey>,
+    peers: Peers,
     /// Oldest first.
     rounds: VecDeque<Round>,
 }
@@ -61,8 +59,9 @@ pub struct Timekeeper {
 impl Timekeeper {
     pub fn new(founding: &Founding, number: u16, key: &SecretKey) -> Result<Self, Error> {
         let (domain, committee) = (StampDomain::new(founding), founding.committee.clone());
-        let servers = peer_keys(&committee)?.into_iter().collect();
-        Ok(Self { number, key: key.clone(), domain, committee, servers, rounds: VecDeque::new() })
+        let servers = Vec::from_iter(peer_keys(&committee)?);
+        let peers = Peers::new(number, servers.len() as u16, committee.faults());
+        Ok(Self { number, key: key.clone(), domain, committee, servers, peers, rounds: VecDeque::new() })
     }
 
     /// Blocks its thread while it signs and checks.
@@ -72,12 +71,15 @@ impl Timekeeper {
         mut wishes: mpsc::Receiver<Wish>,
         (mut to_peers, mut from_peers): (impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>),
     ) {
-        let (mut pause, mut spare_batches) = (pin!(Fuse::terminated()), 0);
+        let (mut pause, mut beat, mut spare_batches) = (pin!(Fuse::terminated()), BEAT, 0);
         loop {
             let is_idle = pause.is_terminated();
             let first = tokio::select! {
                 biased;
-                () = &mut pause => None,
+                () = &mut pause => {
+                    self.age_rounds(beat, &mut to_peers);
+                    None
+                }
                 Some(wish) = wishes.recv(), if is_idle || spare_batches > 0 => Some(wish),
                 heard = from_peers.recv() => {
                     let Ok((peer, bytes)) = heard else { return };
@@ -89,40 +91,37 @@ impl Timekeeper {
             };
             let batch =
                 Vec::from_iter(first.into_iter().chain(iter::from_fn(|| wishes.try_recv().ok())).take(BATCH_MAX));
+            let is_busy = batch.len() > 1 && spare_batches == 0;
             if batch.is_empty() {
                 spare_batches = SPARE_BATCHES_MAX.min(spare_batches + 1);
             } else {
-                let mut round = Round::new(batch, self.committee.faults() + 1);
-                round.add(self.stamp(round.root(), now(&clock)));
-                self.ask(&mut to_peers, &round, Asked::First);
-                self.rounds.push_back(round);
+                self.begin_round(batch, now(&clock), &mut to_peers);
             }
             if !pause.is_terminated() {
                 spare_batches -= 1;
             } else if !self.rounds.is_empty() {
-                self.beat(&mut to_peers);
-                pause.set(clock.sleep(BEAT).fuse());
+                beat = if is_busy && self.peers.are_enough_near() { LONG_BEAT } else { BEAT };
+                pause.set(clock.sleep(beat).fuse());
             }
         }
     }
 
-    fn beat(&mut self, to_peers: &mut impl Sender<PublicKey = PeerKey>) {
-        self.rounds.retain(|round| round.is_open() && round.beats < BEATS_MAX);
-        self.rounds.iter_mut().for_each(|round| round.beats += 1);
-        for round in self.rounds.iter().filter(|round| round.beats == BEATS_UNTIL_LATE) {
-            self.ask(to_peers, round, Asked::Rest);
-        }
+    fn begin_round(&mut self, batch: Vec<Wish>, now: Timestamp, to_peers: &mut impl Sender<PublicKey = PeerKey>) {
+        let mut round = Round::new(batch, self.committee.faults() + 1, self.peers.plan(), now);
+        round.add(self.stamp(round.root(), now));
+        ask(to_peers, &self.servers, round.awaited().map(|(server, _)| server), round.root());
+        self.rounds.push_back(round);
     }
 
-    fn ask(&self, to_peers: &mut impl Sender<PublicKey = PeerKey>, round: &Round, asked: Asked) {
-        // Any 2f peers include f honest ones, whose stamps make f + 1 with this server's own.
-        let (servers, first) = (self.servers.len(), 2 * self.committee.faults());
-        let peers = self.servers.iter().cycle().skip(usize::from(self.number) + 1).take(servers - 1).cloned();
-        let asked = match asked {
-            Asked::First => peers.take(first).collect(),
-            Asked::Rest => peers.skip(first).collect(),
-        };
-        to_peers.send(Recipients::Some(asked), wire::encode(&TimeMessage::Ask { root: round.root() }), true);
+    fn age_rounds(&mut self, beat: Duration, to_peers: &mut impl Sender<PublicKey = PeerKey>) {
+        for round in &mut self.rounds {
+            round.age += beat;
+            round.awaited().for_each(|(server, waited)| self.peers.still_silent(server, waited));
+            if let Some(rest) = round.widen() {
+                ask(to_peers, &self.servers, rest, round.root());
+            }
+        }
+        self.rounds.retain(|round| round.age < AGE_MAX && (round.is_open() || round.awaited().next().is_some()));
     }
 
     /// Returns what to say in reply.
@@ -134,18 +133,42 @@ impl Timekeeper {
                 Some(TimeMessage::Tell { root, time, signature })
             }
             TimeMessage::Tell { root, time, signature } => {
-                let round = self.rounds.iter_mut().find(|round| round.awaits(root, server as u16))?;
-                // A phone would blame this server for passing on a bad signature.
-                let is_signed = self.committee.0[server].signed(&self.domain.message(root, time), &signature);
-                if is_signed {
-                    round.add(Stamp { server: server as u16, time, signature });
-                }
+                self.take(root, Stamp { server: server as u16, time, signature });
                 None
             }
+        }
+    }
+
+    fn take(&mut self, root: Hash, stamp: Stamp) {
+        let Stamp { server, time, signature } = &stamp;
+        let mut rounds = self.rounds.iter_mut().filter(|round| round.root() == root);
+        let Some((waited, round)) = rounds.find_map(|round| Some((round.stop_awaiting(*server)?, round))) else {
+            return;
+        };
+        // A phone would blame this server for passing on a bad signature. One that is not needed is not checked.
+        let voter = &self.committee.0[usize::from(*server)];
+        let is_forged = round.is_open() && !voter.signed(&self.domain.message(root, *time), signature);
+        if is_forged || !round.is_plausible(*time) {
+            self.peers.was_useless(*server);
+        } else {
+            self.peers.answered(*server, waited);
+        }
+        if round.is_open() && !is_forged {
+            round.add(stamp);
         }
     }
 
     fn stamp(&self, root: Hash, time: Timestamp) -> Stamp {
         Stamp { server: self.number, time, signature: self.key.sign(&self.domain.message(root, time)) }
     }
+}
+
+fn ask(
+    to_peers: &mut impl Sender<PublicKey = PeerKey>,
+    servers: &[PeerKey],
+    asked: impl IntoIterator<Item = u16>,
+    root: Hash,
+) {
+    let asked = asked.into_iter().map(|server| servers[usize::from(server)].clone()).collect();
+    to_peers.send(Recipients::Some(asked), wire::encode(&TimeMessage::Ask { root }), true);
 }

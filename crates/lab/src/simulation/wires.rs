@@ -23,6 +23,8 @@ pub const STAMPS: Channel = 7;
 /// 80 ms there and back.
 pub const USUAL_LINK: Link =
     Link { latency: Duration::from_millis(40), jitter: Duration::from_millis(10), success_rate: probability!(1.0) };
+/// Within one site.
+pub const SHORT_LINK: Link = Link { latency: Duration::from_millis(1), jitter: Duration::ZERO, ..USUAL_LINK };
 /// A restarted server's question is a number and a 0. Each answer begins with that number and a 1.
 const NUMBER_BYTES: usize = 8;
 /// The rest of an answer that says that nothing was ever signed, and that the witness is not voting either.
@@ -46,6 +48,7 @@ pub struct Shared {
     pub meddling: Mutex<Option<Meddling>>,
     /// A bit for each server. Traitors tell the two sides different things.
     pub sides: Mutex<u64>,
+    pub stamps_asked: Mutex<usize>,
 }
 
 /// What a story may do to everybody's messages.
@@ -77,8 +80,8 @@ impl Wires {
         let (network, oracle) =
             simulated::Network::new_with_peers(runtime.child("network"), config, addresses.clone()).await;
         network.start();
-        let shared =
-            Shared { addresses, watch: Watch::new(&founding.committee).into(), meddling: None.into(), sides: 0.into() };
+        let watch = Watch::new(&founding.committee).into();
+        let shared = Shared { addresses, watch, meddling: None.into(), sides: 0.into(), stamps_asked: 0.into() };
         Self { oracle, shared: Arc::new(shared) }
     }
 
@@ -187,6 +190,12 @@ impl Tap {
             (None, CERTIFICATES) => watch.lock().saw_certificate(self.server, bytes, addresses.len()),
             (None, INQUIRIES) if !is_testimony(channel, bytes) => {
                 watch.lock().knowledge.asked(self.server, &bytes[..NUMBER_BYTES]);
+            }
+            (None, STAMPS) => {
+                // Answers go to one.
+                if let Recipients::Some(asked) = to {
+                    *self.shared.stamps_asked.lock() += asked.len();
+                }
             }
             (None, _) => {}
         }

@@ -4,6 +4,7 @@ mod catching_up;
 mod clocks;
 mod forks;
 mod readings;
+mod waits;
 
 use std::time::Duration;
 use troth_client::{Error, Fault, Limits};

@@ -23,7 +23,7 @@ async fn read(simulation: &Simulation, count: u16) -> Result<Duration, Refusal> 
     Ok(simulation.now().since(sent))
 }
 
-/// Fails if the server had to ask a second time, which it does after 200 ms.
+/// Fails if the server had to wait for a second round trip.
 async fn read_promptly(simulation: &Simulation, story: &str) {
     let mut waits = Vec::new();
     for _ in 0..100 {

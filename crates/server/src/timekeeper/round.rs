@@ -1,7 +1,10 @@
 //! One batch of nonces, waiting for enough stamps that agree.
 
+use std::{mem, time::Duration};
 use tokio::sync::oneshot;
-use troth_model::{Hash, Stamp, TimeReading, Tree};
+use troth_model::{Hash, Stamp, TimeReading, Timestamp, Tree};
+
+use super::peers::Plan;
 
 /// The leaf of a phone's nonce or of a mirror's batch, and where to send its reading. Dropping it says that there is none.
 pub struct Wish {
@@ -10,8 +13,14 @@ pub struct Wish {
 }
 
 pub struct Round {
-    /// Its age.
-    pub beats: u32,
+    /// The sum of the beats that have ended since it began. So neither a step of the clock nor a stall of this server
+    /// counts against its peers.
+    pub age: Duration,
+    /// Who has not answered, and at what age each was asked. A round outlives its reading, to learn their pace.
+    awaited: Vec<(u16, Duration)>,
+    unasked: Vec<u16>,
+    patience: Duration,
+    began: Timestamp,
     batch: Tree,
     /// Empty once they are granted.
     wishes: Vec<Wish>,
@@ -21,9 +30,11 @@ pub struct Round {
 }
 
 impl Round {
-    pub fn new(wishes: Vec<Wish>, needed: usize) -> Self {
+    pub fn new(wishes: Vec<Wish>, needed: usize, plan: Plan, began: Timestamp) -> Self {
         let batch = TimeReading::batch(wishes.iter().map(|wish| wish.leaf));
-        Self { beats: 0, batch, wishes, needed, stamps: Vec::new() }
+        let Plan { first, patience, rest: unasked } = plan;
+        let awaited = first.into_iter().map(|server| (server, Duration::ZERO)).collect();
+        Self { age: Duration::ZERO, awaited, unasked, patience, began, batch, wishes, needed, stamps: Vec::new() }
     }
 
     pub fn root(&self) -> Hash {
@@ -34,8 +45,29 @@ impl Round {
         !self.wishes.is_empty()
     }
 
-    pub fn awaits(&self, root: Hash, server: u16) -> bool {
-        self.is_open() && self.root() == root && self.stamps.iter().all(|stamp| stamp.server != server)
+    /// Who has not answered, and for how long.
+    pub fn awaited(&self) -> impl Iterator<Item = (u16, Duration)> {
+        self.awaited.iter().map(|&(server, asked)| (server, self.age - asked))
+    }
+
+    /// How long the server took, unless it was not asked or has answered before.
+    pub fn stop_awaiting(&mut self, server: u16) -> Option<Duration> {
+        let position = self.awaited.iter().position(|&(awaited, _)| awaited == server)?;
+        Some(self.age - self.awaited.swap_remove(position).1)
+    }
+
+    /// Whom to ask now, if it has just become late.
+    pub fn widen(&mut self) -> Option<Vec<u16>> {
+        let is_late = self.is_open() && self.age > self.patience && !self.unasked.is_empty();
+        is_late.then(|| {
+            self.awaited.extend(self.unasked.iter().map(|&server| (server, self.age)));
+            mem::take(&mut self.unasked)
+        })
+    }
+
+    /// Times that pass are sure to agree with each other, and not just with this server's.
+    pub fn is_plausible(&self, time: Timestamp) -> bool {
+        time.since(self.began).max(self.began.since(time)) <= TimeReading::SPREAD_MAX / 2
     }
 
     /// Any stamps that agree will do, so one with a wild time is never in the way: it just finds no company.

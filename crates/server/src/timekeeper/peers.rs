@@ -1,0 +1,89 @@
+//! Whom to ask for stamps, learnt from how quickly each peer has given usable ones.
+//!
+//! While f peers are near and have not failed lately, they and one spare are asked. Otherwise 2f are, since any 2f
+//! include f honest ones: where a round trip is long, a second one costs more than the messages do.
+
+use std::time::Duration;
+
+/// A peer that answers sooner is near. One that takes longer, even once, is doubted.
+const NEAR: Duration = Duration::from_millis(20);
+/// Between near and far, so that a stranger is tried before a far peer, and is not relied on.
+const FIRST_PACE: Duration = Duration::from_millis(40);
+const USELESS_PACE: Duration = Duration::from_secs(2);
+const PATIENCE_MAX: Duration = Duration::from_millis(200);
+/// Counted in rounds and not in time, so that the share of rounds that a peer can delay is small at any load.
+const DOUBT_ROUNDS: u64 = 500;
+
+pub struct Peers {
+    /// Starting after this server, so that where all are alike, each is asked by as many.
+    peers: Vec<Peer>,
+    faults: usize,
+    rounds: u64,
+}
+
+struct Peer {
+    server: u16,
+    /// How long its stamps have lately taken.
+    pace: Duration,
+    /// A round's number.
+    doubted_until: u64,
+}
+
+/// Whom one round asks.
+pub struct Plan {
+    pub first: Vec<u16>,
+    /// How long the first may take, before the rest are asked too.
+    pub patience: Duration,
+    pub rest: Vec<u16>,
+}
+
+impl Peers {
+    pub fn new(own: u16, servers: u16, faults: usize) -> Self {
+        let peer = |server| Peer { server, pace: FIRST_PACE, doubted_until: 0 };
+        Self { peers: (own + 1..servers).chain(0..own).map(peer).collect(), faults, rounds: 0 }
+    }
+
+    pub fn plan(&mut self) -> Plan {
+        self.rounds += 1;
+        let mut quickest = Vec::from_iter(&self.peers);
+        quickest.sort_by_key(|peer| peer.pace);
+        let is_reliable = |peer: &&Peer| peer.pace < NEAR && peer.doubted_until < self.rounds;
+        let mut chosen = Vec::from_iter(quickest.iter().copied().filter(is_reliable).take(self.faults));
+        if chosen.len() < self.faults {
+            // Doubted peers may be among these, so a neighbour that merely stalled costs messages and no time.
+            chosen = quickest[..2 * self.faults - 1].to_vec();
+        }
+        let expected = chosen.last().map_or(Duration::ZERO, |slowest| slowest.pace);
+        let mut first = Vec::from_iter(chosen.iter().map(|peer| peer.server));
+        let mut rest = Vec::from_iter(self.peers.iter().map(|peer| peer.server).filter(|peer| !first.contains(peer)));
+        // The others take turns as the spare, which is how a peer is seen to have mended.
+        if let Some(spare) = self.rounds.checked_rem(rest.len() as u64) {
+            first.push(rest.remove(spare as usize));
+        }
+        Plan { first, patience: PATIENCE_MAX.min(expected + NEAR), rest }
+    }
+
+    pub fn are_enough_near(&self) -> bool {
+        self.peers.iter().filter(|peer| peer.pace < NEAR).count() >= self.faults
+    }
+
+    pub fn answered(&mut self, server: u16, after: Duration) {
+        if let Some(peer) = self.peers.iter_mut().find(|peer| peer.server == server) {
+            peer.pace = (peer.pace + after) / 2;
+        }
+    }
+
+    /// A peer is at least as slow as its oldest unanswered question.
+    pub fn still_silent(&mut self, server: u16, after: Duration) {
+        if let Some(peer) = self.peers.iter_mut().find(|peer| peer.server == server) {
+            peer.pace = peer.pace.max(after);
+            if after > NEAR {
+                peer.doubted_until = self.rounds + DOUBT_ROUNDS;
+            }
+        }
+    }
+
+    pub fn was_useless(&mut self, server: u16) {
+        self.still_silent(server, USELESS_PACE);
+    }
+}
