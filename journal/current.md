@@ -26,9 +26,8 @@ Steady clocks stop in sleep. The wall clock is used only to notice that: a readi
 apart, after five minutes, or on `resume`, which an app should call when it wakes.
 
 ## What a reading costs
-A server closes a batch every 10 ms, or at once if it has lately been idle, and does this on a thread of its own. It asks only the 2f
-peers after it, since those include f honest ones: 6 in place of 11. It asks the rest after 200 ms and gives up after 2 s.
-Asking only the f fastest would halve the cost again, but would let one faulty peer delay every reading.
+A server closes a batch every 10 ms, or at once if it has lately been idle, and does this on a thread of its own. It gives up after 2 s.
+These figures are from when it always asked the 2f peers after it; [whom it asks now](#whom-to-ask) is below.
 
 | *Measured* | |
 |---|---|
@@ -41,6 +40,44 @@ Asking only the f fastest would halve the cost again, but would let one faulty p
 
 The allowance was 100 ms. The median keeps to it while all is well, and the tail does not: it is a round trip between servers,
 plus up to one batch's wait. With three peers faulty, the slowest of the other three decides.
+
+## Whom to ask
+On 12 machines in three sites, 80 ms apart, every reading took about 88 ms, although each server had f peers next door. And
+the stamps were much of a server's packets and signatures. So a server now keeps each peer's *pace*: a running mean of its
+answers' delays, never less than its oldest unanswered question's age, and 2 s after a bad signature or a time over 500 ms off.
+
+- While f peers are near (under 20 ms) and trusted, it asks them and one spare, and when busy it beats every 20 ms.
+- Otherwise it asks the quickest 2f - 1 and one spare. Any 2f include f honest ones, so faulty peers cannot force a second trip.
+- The spare rotates. All the rest are asked once a reading is 20 ms later than expected, and after 200 ms at the latest.
+- A peer that is once late or useless is not trusted for 500 rounds. Until then its lapses find 2f asked anyway. It may still be
+  among them, so a neighbour that only stalled costs messages and no time.
+
+Asking f + 1 *far* peers was rejected by argument: the third of four answers is slower than the third of six, and two faults
+would cost a second long trip. So where all are far, no messages are saved.
+
+*Measured* in simulation (`current/waits.rs`, one seed): 12 servers, 2 ms apart within a site and 80 ms with jitter between sites; 250 nonces a
+second to one of them for 6 to 24 s. Faults begin after the first second. Each ask is one message there, and one back.
+
+| Sites | Three peers (in a site, the neighbours) | Before: p50 / p99 / worst, ms | After | Asks a second: before 600, after |
+|--:|---|--:|--:|--:|
+| 3 | healthy | 88 / 106 / 117 | 21 / 30 / 30 | 200 |
+| 3 | fall silent | 99 / 117 / 125 | 95 / 114 / 131 | 533 |
+| 3 | sign badly | 99 / 118 / 126 | 94 / 113 / 133 | 533 |
+| 3 | stamp wrong times | 94 / 111 / 115 | 91 / 109 / 119 | 533 |
+| 3 | take turns to be silent | 92 / 110 / 119 | 93 / 110 / 120 | 532 |
+| 3 | are all silent for 200 ms of each second | 90 / 114 / 126 | 94 / 112 / 131 | 566 |
+| 3 | the same, once in 7 s | 88 / 108 / 125 | 82 / 110 / 140 | 490 |
+| 3 | one falls silent, and then another site whole | 101 / 129 / 144 | 86 / 107 / 118 | 566 |
+| 12 | healthy | 96 / 110 / 115 | 95 / 110 / 116 | 600 |
+| 12 | fall silent | 101 / 119 / 128 | 97 / 115 / 121 | 600 |
+| 12 | take turns to be silent | 98 / 115 / 124 | 96 / 110 / 115 | 600 |
+
+The servers were dealt to the sites in turn. With each site's numbered in a row, the first of a site already had its neighbours among the
+six: healthy, it went from 15 / 20 / 20 to 21 / 30 / 30 ms, the price of the longer beat. Losing one neighbour and the next site,
+which is more than f faults, went from 274 / 293 / 302 to 87 / 108 / 212 ms.
+
+A site of four has exactly f neighbours, so one that fails brings back the long trip for as long as it fails. A wrong guess: that
+it would come back for no longer than that. A neighbour that was silent for 200 ms drops out of the quickest, and must wait for its turns as the spare.
 
 ## Strict reads
 A block that was final when the nonce was drawn is dated at most 500 ms ahead of its voters' clocks, and those are at most

@@ -140,21 +140,26 @@ impl Timekeeper {
     }
 
     fn take(&mut self, root: Hash, stamp: Stamp) {
-        let Stamp { server, time, signature } = &stamp;
+        let (server, time) = (stamp.server, stamp.time);
         let mut rounds = self.rounds.iter_mut().filter(|round| round.root() == root);
-        let Some((waited, round)) = rounds.find_map(|round| Some((round.stop_awaiting(*server)?, round))) else {
+        let Some((waited, round)) = rounds.find_map(|round| Some((round.stop_awaiting(server)?, round))) else {
             return;
         };
         // A phone would blame this server for passing on a bad signature. One that is not needed is not checked.
-        let voter = &self.committee.0[usize::from(*server)];
-        let is_forged = round.is_open() && !voter.signed(&self.domain.message(root, *time), signature);
-        if is_forged || !round.is_plausible(*time) {
-            self.peers.was_useless(*server);
+        let voter = &self.committee.0[usize::from(server)];
+        let is_forged = round.is_open() && !voter.signed(&self.domain.message(root, time), &stamp.signature);
+        if is_forged || !round.is_plausible(time) {
+            self.peers.was_useless(server);
         } else {
-            self.peers.answered(*server, waited);
+            self.peers.answered(server, waited);
         }
         if round.is_open() && !is_forged {
             round.add(stamp);
+        }
+        // Earlier questions were lost. They must not go on counting against a peer that is back.
+        let earlier = self.rounds.iter_mut().take_while(|round| round.root() != root);
+        for round in earlier.filter(|round| !round.is_open()) {
+            round.stop_awaiting(server);
         }
     }
 

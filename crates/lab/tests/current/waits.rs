@@ -63,7 +63,9 @@ fn faulty_neighbours_delay_few_readings_and_none_by_much() {
 fn neighbours_gain_little_by_taking_turns_or_by_waiting_to_be_trusted_again() {
     assert_few_are_late(&measure(3, Story::Turns, 6));
     assert_few_are_late(&measure(3, Story::Lapses(1_000), 12));
-    assert_few_are_late(&measure(3, Story::Lapses(7_000), 24));
+    let cost = measure(3, Story::Lapses(7_000), 24);
+    assert_few_are_late(&cost);
+    assert!(cost.percentile(90) < ROUND_TRIP / 2, "neighbours that are back are soon asked again");
 }
 
 #[test]
