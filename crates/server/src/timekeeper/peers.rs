@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-/// A peer that answers sooner is near. One that takes longer, even once, is doubted.
+/// A peer that answers sooner is near. If it then takes longer, even once, it is doubted.
 const NEAR: Duration = Duration::from_millis(20);
 /// Between near and far, so that a stranger is tried before a far peer, and is not relied on.
 const FIRST_PACE: Duration = Duration::from_millis(40);
@@ -51,7 +51,10 @@ impl Peers {
         let mut chosen = Vec::from_iter(quickest.iter().copied().filter(is_reliable).take(self.faults));
         if chosen.len() < self.faults {
             // Doubted peers may be among these, so a neighbour that merely stalled costs messages and no time.
-            chosen = quickest[..2 * self.faults - 1].to_vec();
+            // Others stand in for them, lest a lapse leave the reading to the slowest of just enough.
+            let count = 2 * self.faults - 1;
+            let doubted = quickest[..count].iter().filter(|peer| peer.doubted_until >= self.rounds).count();
+            chosen = quickest[..count + doubted.min(self.faults - 1)].to_vec();
         }
         let expected = chosen.last().map_or(Duration::ZERO, |slowest| slowest.pace);
         let mut first = Vec::from_iter(chosen.iter().map(|peer| peer.server));
@@ -76,10 +79,10 @@ impl Peers {
     /// A peer is at least as slow as its oldest unanswered question.
     pub fn still_silent(&mut self, server: u16, after: Duration) {
         if let Some(peer) = self.peers.iter_mut().find(|peer| peer.server == server) {
-            peer.pace = peer.pace.max(after);
-            if after > NEAR {
+            if peer.pace <= NEAR && after > NEAR {
                 peer.doubted_until = self.rounds + DOUBT_ROUNDS;
             }
+            peer.pace = peer.pace.max(after);
         }
     }
 
