@@ -49,8 +49,8 @@ answers' delays, never less than its oldest unanswered question's age, and 2 s a
 - While f peers are near (under 20 ms) and trusted, it asks them and one spare, and when busy it beats every 20 ms.
 - Otherwise it asks the quickest 2f - 1 and one spare. Any 2f include f honest ones, so faulty peers cannot force a second trip.
 - The spare rotates. All the rest are asked once a reading is 20 ms later than expected, and after 200 ms at the latest.
-- A peer that is once late or useless is not trusted for 500 rounds. Until then its lapses find 2f asked anyway. It may still be
-  among them, so a neighbour that only stalled costs messages and no time.
+- A near peer that is once late or useless is doubted for 500 rounds, so its next lapses find 2f asked anyway. It is still asked if
+  it is quick, with up to f - 1 others standing in. So a neighbour that only stalled costs messages and no time.
 
 Asking f + 1 *far* peers was rejected by argument: the third of four answers is slower than the third of six, and two faults
 would cost a second long trip. So where all are far, no messages are saved.
@@ -61,23 +61,26 @@ second to one of them for 6 to 24 s. Faults begin after the first second. Each a
 | Sites | Three peers (in a site, the neighbours) | Before: p50 / p99 / worst, ms | After | Asks a second: before 600, after |
 |--:|---|--:|--:|--:|
 | 3 | healthy | 88 / 106 / 117 | 21 / 30 / 30 | 200 |
-| 3 | fall silent | 99 / 117 / 125 | 95 / 114 / 131 | 533 |
+| 3 | fall silent | 99 / 117 / 125 | 94 / 114 / 137 | 535 |
 | 3 | sign badly | 99 / 118 / 126 | 94 / 113 / 133 | 533 |
-| 3 | stamp wrong times | 94 / 111 / 115 | 91 / 109 / 119 | 533 |
-| 3 | take turns to be silent | 92 / 110 / 119 | 93 / 110 / 120 | 532 |
-| 3 | are all silent for 200 ms of each second | 90 / 114 / 126 | 94 / 112 / 131 | 566 |
-| 3 | the same, once in 7 s | 88 / 108 / 125 | 82 / 110 / 140 | 490 |
-| 3 | one falls silent, and then another site whole | 101 / 129 / 144 | 86 / 107 / 118 | 566 |
-| 12 | healthy | 96 / 110 / 115 | 95 / 110 / 116 | 600 |
-| 12 | fall silent | 101 / 119 / 128 | 97 / 115 / 121 | 600 |
-| 12 | take turns to be silent | 98 / 115 / 124 | 96 / 110 / 115 | 600 |
+| 3 | stamp wrong times | 94 / 111 / 115 | 91 / 109 / 117 | 532 |
+| 3 | take turns to be silent | 92 / 110 / 119 | 84 / 106 / 114 | 686 |
+| 3 | are all silent for 200 ms of each second | 90 / 114 / 126 | 26 / 113 / 137 | 495 |
+| 3 | the same, once in 7 s | 88 / 108 / 125 | 22 / 104 / 137 | 410 |
+| 3 | one falls silent, and then another site whole | 101 / 129 / 144 | 87 / 107 / 214 | 567 |
+| 12 | healthy | 96 / 110 / 115 | 95 / 111 / 116 | 600 |
+| 12 | fall silent | 101 / 119 / 128 | 96 / 113 / 121 | 600 |
+| 12 | take turns to be silent | 98 / 115 / 124 | 96 / 111 / 129 | 600 |
+
+A site of four has exactly f neighbours, so one that fails brings back the long trip for as long as it fails. The worst case, 214 ms, is
+two long trips and the wait to see that the first has failed; it took more than f faults.
 
 The servers were dealt to the sites in turn. With each site's numbered in a row, the first of a site already had its neighbours among the
-six: healthy, it went from 15 / 20 / 20 to 21 / 30 / 30 ms, the price of the longer beat. Losing one neighbour and the next site,
-which is more than f faults, went from 274 / 293 / 302 to 87 / 108 / 212 ms.
+six. There a first version went from 15 / 20 / 20 to 21 / 30 / 30 ms when healthy, which is the price of the longer beat, and from
+274 / 293 / 302 to 87 / 108 / 212 ms after losing one neighbour and the next site.
 
-A site of four has exactly f neighbours, so one that fails brings back the long trip for as long as it fails. A wrong guess: that
-it would come back for no longer than that. A neighbour that was silent for 200 ms drops out of the quickest, and must wait for its turns as the spare.
+Two things failed first. Lost questions counted against a peer for 2 s after it was back, so a lapse every 7 s gave a median of 82 ms;
+now an answer cancels earlier questions. And with no stand-ins, a lapse every second gave a p99 of 124 ms, worse than before.
 
 ## Strict reads
 A block that was final when the nonce was drawn is dated at most 500 ms ahead of its voters' clocks, and those are at most
