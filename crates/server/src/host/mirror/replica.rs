@@ -4,6 +4,7 @@ use std::{sync::mpsc as sync, thread, time::Instant};
 use tokio::sync::mpsc;
 use troth_database::{Database, State};
 use troth_model::{Header, Timestamp};
+use troth_verify::Certified;
 
 use crate::{
     Error, Limits, Service, Timing,
@@ -40,15 +41,12 @@ impl Replica {
         mut runs: mpsc::Receiver<Run>,
         saves: sync::SyncSender<()>,
     ) -> Result<(), Error> {
-        let (mut saved_at, mut unsaved_blocks) = (Instant::now(), 0);
+        let (mut saved_at, mut unsaved_blocks, mut ahead) = (Instant::now(), 0, None);
         while let Some(Run { blocks, newest }) = runs.blocking_recv() {
             for block in &blocks {
                 last = self.apply(&last, block)?;
                 self.service.note_included(block.transactions());
-                // A stale upstream has no header that is dated after the start.
-                if last.header == *newest.header() && last.header.time > self.started {
-                    self.service.publish(last.header.clone(), newest.certificate(), last.state.clone());
-                }
+                self.publish(&last, &newest, &mut ahead);
 
                 unsaved_blocks += 1;
                 // At 1 a save is due, and at 2 execution waits for the disk.
@@ -69,6 +67,20 @@ impl Replica {
         // So that the next start has less to pull. A saver that has failed says why.
         let _ = (unsaved_blocks > 0).then(|| saves.send(()));
         Ok(())
+    }
+
+    /// Answers from `last` on, if its certificate is at hand. A mirror that lags gets runs that end short of their
+    /// `newest` headers, so it keeps one that is `ahead`, to answer under when it gets there.
+    fn publish(&self, last: &Executed, newest: &Certified, ahead: &mut Option<Certified>) {
+        let certified = [ahead.as_ref(), Some(newest)].into_iter().flatten().find(|one| *one.header() == last.header);
+        // A stale upstream has no header that is dated after the start.
+        if let Some(certified) = certified.filter(|_| last.header.time > self.started) {
+            self.service.publish(last.header.clone(), certified.certificate(), last.state.clone());
+        }
+        ahead.take_if(|ahead| ahead.header().height <= last.header.height);
+        if newest.header().height > last.header.height && self.service.newest().is_ok() {
+            ahead.get_or_insert_with(|| newest.clone());
+        }
     }
 
     /// A quorum has checked the signatures. The state root is checked here.
