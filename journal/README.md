@@ -19,6 +19,7 @@ numbers, what failed, and the limits of what was measured.
 | [sql.md](sql.md) | A small grammar, totals as weighted rows, and order in bounded memory |
 | [client.md](client.md) | One server at a time and another when it is late; a floor on disk; answers shown whole or not at all |
 | [current.md](current.md) | The time from signed readings, never from the phone; catching up by one lookup; forks |
+| [mirrors.md](mirrors.md) | Mirrors pull runs of blocks from whoever is first, and relay batches of nonces; caches keep GETs |
 | [transactions.md](transactions.md) | Conflicts by ranges, running balances, reading one's own writes, and an ending for every write |
 | [choice.md](choice.md) | Stay with a server that is fast enough; when it is late ask others, within a budget |
 | [overload.md](overload.md) | Servers refuse by how long a request has waited, spare calls first; phones then stop hedging |
