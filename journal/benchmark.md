@@ -32,13 +32,19 @@ run exactly, also give its seed, sizes and rates, which every report states.
 - **A failure is infinitely slow.** It stays in the percentiles, so a run with over 1% failures has no p99 (`null`).
 - **Rates count what finished inside the measured seconds.** Counting what was due in them would credit an overloaded
   cluster with the backlog that it cleared afterwards.
-- **The real client.** 50,000 phones ask and 50,000 write, each with its own floor and its own server. The wait includes
-  parsing the SQL and verifying the proof; for a write, signing and verifying the receipt.
-- **Every fifth query is a phone's first since waking.** It carries a nonce, may take 1 KB more, and has its waits reported
+- **The real client.** Up to 200,000 phones ask and 50,000 write, at most 50,000 of each on one machine, each with its own floor
+  and its own server. At peak a donor asks every 4 s. The wait includes parsing the SQL and verifying the proof; for a write,
+  signing and verifying the receipt. Every phone starts with nothing, so a warm-up should last 10 s.
+- **One query in five is a phone's first since waking.** It carries a nonce, may take 1 KB and 100 ms more, and has its waits reported
   apart as well. Its [lineage](current.md), if it has one, counts in its bytes but not against its class's limit. The other
   phones are lent a reading, as if they had been awake. The two baselines had no nonces, and asked the same queries.
-- **The load's own lateness is reported**, with its CPU. If lateness is most of the wait, the run measured the load machine.
-- **Waiting requests are bounded**, by 32,768 of a kind or by the sockets allowed. One more fails at once, and is counted.
+  It used to be every fifth query, which always fell to the same phones, and of five machines to the first. Now it is drawn.
+- **Each wait is held to its own limit:** 150 ms, or for `whole` 1.25 times the download of its bare rows (50 ms, 10 Mbit/s) and
+  100 ms. "% of limit" is the p99 of those shares. Only the throttled phones really have that link.
+- **The report says if the load was the limit:** requests begun over 20 ms late at p99, a machine over 80% busy, a call that found
+  no socket, or a request not sent because 100,000 of its kind were waiting. That bound was 8,192, for the sake of sockets, but a
+  request that was refused holds none while it waits to try again.
+- **`--stages` changes the load during a run,** in steps or ramps, and each stage has all the figures of a run.
 - **The warm-up is reported apart**, with its failures. The servers' CPU covers the measured seconds only.
 
 ## Right answers
@@ -50,11 +56,43 @@ keep only the rows asked about. An answer that differs while a write to its rows
 ## Other machines
 `troth bench --found DIR --server HOST,... --seed N --rows N` founds a network with the generated rows, and
 `troth bench --network FILE --keys DIR` with the same seed and rows loads it. The plain database knows only the writes of
-its own run, so a network that has been written to is refused. For the same reason there is one load machine.
+its own run, so a network that has been written to is refused.
+
+```
+troth bench --network FILE --keys DIR --seed 1 --rows 16000000 --stages 10:0/0,10:to:50000/5000,60:50000/5000 \
+    --machines 8 --machine $I --start-at $UNIX_SECONDS --save run-$I.gz      # on each load machine
+troth bench --merge run-*.gz --plots DIR
+```
+
+The machines draw one schedule and take turns at it, queries and writes alike. Percentiles cannot be added, so each saves its
+histograms, by stage and by second, with the heights of its receipts and a hash of each sampled answer. The comparison with the plain
+database needs all the writes, so it is made at the merge. No wait spans two clocks: their difference only shifts a machine's seconds.
+
+The first machine reads every server's CPU, memory and disk from `/v1/status` once a second. Block gaps come from the dates of
+the headers that phones saw, so a block that none saw makes two gaps look like one. The report says how many were seen.
+
+## What the load costs
+By `perf`, at 2,000 queries and 200 rows a second on 1M rows; one run, on a busy machine:
+
+| Checking proofs | The kernel | Making rows of them | Parsing SQL | Checking time stamps |
+|--:|--:|--:|--:|--:|
+| 28% | 17% | 14% | 7% | 6% |
+
+There is no hot spot: most of it is the work of a real phone. The stamps explain only part of the 19 to 29% that time readings added.
+
+Sending requests in batches of a millisecond was tried, to wake fewer threads. At 2,000 queries a second, three runs each and
+alternately, a query cost 273, 409 and 305 µs with it, against 491, 340 and 294 for the earlier benchmark. That shows no gain, and it
+lengthens waits, so it was taken out. The machine had five runnable threads for each core, and in half of those runs the load fell behind.
+**So the cost is still about 0.3 ms a request:** allow a core for every 2,000 a second.
+
+Linux doubles a process's table of open files as it fills. In a test program on a busy machine, each doubling from 256 to 16,384 took
+24 to 44 ms, in which no thread can open a socket. Servers and the load now grow the table when they start. Whether that shortens
+the waits of a ramp could not be told on that machine.
 
 ## What it does not measure
 - The phones share open connections and one cache of checked certificates and time stamps, and are not throttled. A real phone also pays
   for its link, and for each certificate and reading that it sees.
+- So a server holds as many connections as there are calls in flight, not one for each phone.
 - In a local run, servers and load compete for one machine's cores and disk, and are not 80 ms apart.
 - A server's memory is its resident set, without the page cache. Its disk is all of its data, logs and history included.
 - Under a month of rows, answers about a month are smaller than Openhand's.

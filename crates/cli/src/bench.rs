@@ -1,5 +1,6 @@
 //! `troth bench`.
 
+mod plots;
 mod stages;
 mod summary;
 
@@ -10,7 +11,7 @@ use crate::{
 use anyhow::{Context, Result};
 use clap::value_parser;
 use std::{
-    fs::File,
+    fs::{self, File},
     io::{self, Write},
     path::{Path, PathBuf},
     process::ExitCode,
@@ -71,6 +72,9 @@ pub struct Args {
     hot_fund: Option<Payments>,
     #[arg(long, value_enum, default_value_t)]
     format: Format,
+    /// Also write plots (SVG) and the figures of each second (CSV) here. Wait against load needs --stages
+    #[arg(long, value_name = "DIR", conflicts_with = "found")]
+    plots: Option<PathBuf>,
     /// Also save all that was measured, for --merge
     #[arg(long, value_name = "FILE", conflicts_with_all = ["flood", "hot_fund", "found"])]
     save: Option<PathBuf>,
@@ -162,9 +166,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
         _ => Rules::Plain,
     };
     // Before the run, which a mistaken path must not waste.
-    let create = |path: &PathBuf| File::create(path).with_context(|| format!("cannot write {}", path.display()));
+    let cannot_write = |path: &Path| format!("cannot write {}", path.display());
+    let create = |path: &PathBuf| File::create(path).with_context(|| cannot_write(path));
     anyhow::ensure!(args.save.iter().all(|path| !args.merge.contains(path)), "--save needs a file of its own");
     let save = args.save.as_ref().map(create).transpose()?;
+    args.plots.iter().try_for_each(|dir| fs::create_dir_all(dir).with_context(|| cannot_write(dir)))?;
     let run = match args.elsewhere {
         _ if !args.merge.is_empty() => merge(&args.merge)?,
         Elsewhere { found: Some(dir), addresses, mirror_addresses, .. } => {
@@ -184,6 +190,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         Format::Csv => summary::print_classes(&report, Format::Csv)?,
         Format::Table => summary::print(&report)?,
     }
+    args.plots.iter().try_for_each(|dir| plots::write(dir, &report).with_context(|| cannot_write(dir)))?;
     Ok(if report.is_sound() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 

@@ -187,8 +187,7 @@ fn run(
     interrupt: &Interrupt,
     progress: impl Fn(Progress),
 ) -> Result<Run, BenchError> {
-    // Each call in flight holds a socket, and the usual limit is 1,024.
-    rlimit::increase_nofile_limit(u64::MAX)?;
+    troth_server::make_room_for_sockets()?;
     let (runtime, ledger, length) = (Runtime::new()?, Arc::new(ledger), load.schedule.window().end);
     let Setting { liars, dead, bad_after_seconds, phones, binary, machine, .. } = &load.setting;
     let pid =

@@ -32,6 +32,24 @@ fn a_short_run_reports_right_answers_of_every_class_and_cleans_up() {
 }
 
 #[test]
+fn a_saved_run_gives_the_same_report_again_and_plots_of_its_stages() {
+    let dir = tempfile::tempdir().unwrap();
+    let (dir, line) = (dir.path().display(), |command: String| {
+        let mut run = Run::start(&command);
+        let line = read_until("{", &mut run.process.stdout).unwrap_or_else(|_| panic!("{}", run.complaint()));
+        assert!(run.wait().success(), "{line}");
+        line
+    });
+    let stages = "--warm-up 0 --stages 1:0/0,2:50/10,2:100/10";
+    let first = line(format!("bench --rows 4000 --servers 1 {stages} --format json --save {dir}/run"));
+    assert_eq!(line(format!("bench --merge {dir}/run --format json --plots {dir}")), first);
+    let read = |name| std::fs::read_to_string(format!("{dir}/{name}")).unwrap();
+    assert_eq!(read("seconds.csv").lines().count(), 1 + 5);
+    assert!(read("wait-over-time.svg").contains("header age p99"));
+    assert!(read("wait-against-load.svg").contains("queries offered a second"));
+}
+
+#[test]
 fn too_few_rows_are_raised_to_two_for_each_fund() {
     let mut run =
         Run::start("bench --rows 1000 --servers 1 --queries-per-s 50 --warm-up 0 --seconds 1 --seed 1 --format json");

@@ -149,6 +149,11 @@ impl Requests {
     pub(super) fn of(waits: &Spread) -> Self {
         Self { count: waits.count(), failed: waits.failures(), wait_ms: waits.percentiles() }
     }
+
+    /// `None` if there were no requests.
+    pub fn waits(&self) -> Option<Percentiles> {
+        (self.count > 0).then_some(self.wait_ms)
+    }
 }
 
 impl Waits {

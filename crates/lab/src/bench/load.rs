@@ -56,7 +56,7 @@ impl Crowd {
         let phones = |in_all: u64, calls: fn(&mut Tally) -> &mut Calls| {
             let log = log.clone();
             let servers = servers.watched(move |sighting| {
-                log.record.lock().at(log.now()).into_iter().for_each(|(_, tally)| calls(tally).add(sighting));
+                calls(log.record.lock().part_at(log.now())).add(sighting);
             });
             let here = in_all.div_ceil(load.setting.machines()).min(PHONES_OF_ONE_MACHINE_MAX);
             (0..here).map(|_| Phone::new(&servers, Limits::default())).collect()
@@ -89,7 +89,7 @@ impl Crowd {
     }
 
     pub fn take_record(&self) -> Record {
-        std::mem::take(&mut self.log.record.lock())
+        std::mem::replace(&mut self.log.record.lock(), Record::new(&self.load.schedule))
     }
 
     async fn ask(self: Arc<Self>, Turn { n, due, has_room }: Turn) {

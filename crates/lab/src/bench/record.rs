@@ -113,10 +113,16 @@ impl Record {
     }
 
     /// `None` once the load has stopped.
-    pub fn at(&mut self, time: Duration) -> Option<(&mut Second, &mut Tally)> {
+    fn at(&mut self, time: Duration) -> Option<(&mut Second, &mut Tally)> {
         let second = self.seconds.get_mut(time.as_secs() as usize)?;
         let tally = &mut self.parts[second.part];
         Some((second, tally))
+    }
+
+    /// The last part goes on until every request has ended.
+    pub fn part_at(&mut self, time: Duration) -> &mut Tally {
+        let part = self.seconds.get(time.as_secs() as usize).map_or(self.parts.len() - 1, |second| second.part);
+        &mut self.parts[part]
     }
 
     /// Adds another machine's record of the same run.

@@ -9,10 +9,12 @@ mod mirror;
 mod peers;
 mod run;
 mod snapshot;
+mod sockets;
 mod usage;
 
 pub use found::{Addresses, Plan, found};
 pub use http::Status;
 pub use mirror::{Mirror, add_mirrors};
 pub use run::run;
+pub use sockets::make_room_for_sockets;
 pub use usage::{Usage, cpu_time, disk_bytes};

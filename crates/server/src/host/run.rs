@@ -47,8 +47,7 @@ pub(super) fn keep_running(
     mut serve: impl FnMut(&tokio::runtime::Runtime, &http::Threads, Option<&Error>) -> Result<(), Error>,
 ) -> Result<(), Error> {
     let _claim = Claim::take(dir)?;
-    // Each phone's connection is an open file, and the usual allowance is 1,024.
-    rlimit::increase_nofile_limit(u64::MAX).map_err(Error::System)?;
+    super::make_room_for_sockets().map_err(Error::System)?;
     // It fails only if this process has a pool already, which will do.
     let _ = rayon::ThreadPoolBuilder::new()
         .num_threads(cores.min(HASHERS_MAX))

@@ -1,0 +1,121 @@
+//! What `--plots` writes: wait over time, wait against load, and the figures of each second.
+
+mod panel;
+
+use crate::show;
+use anyhow::Result;
+use panel::{BLUE, GREY, Line, ORANGE, PALE_BLUE, Panel};
+use std::{fmt::Write, fs, path::Path};
+use troth_lab::bench::{Figures, Percentiles, Report, SecondReport, Stage, StageReport};
+
+type Rate = fn(&Stage) -> u64;
+
+const QUERY_WAIT: &str = "Wait for a query, ms (all classes but whole)";
+const WRITE_WAIT: &str = "Wait for a write, ms";
+const QUERY_TARGET: (f64, &str) = (150.0, "target: 150, or 250 waking");
+const WRITE_TARGET: (f64, &str) = (1000.0, "target: 1,000");
+
+pub fn write(dir: &Path, report: &Report) -> Result<()> {
+    let size = format!("{}, {}", show::count(report.servers as u64, "server"), show::count(report.rows, "row"));
+    fs::write(dir.join("seconds.csv"), seconds(report)?)?;
+    panel::draw(&dir.join("wait-over-time.svg"), &format!("Wait over time: {size}"), &over_time(report))?;
+    let panels = against_load(&report.stages);
+    if !panels.is_empty() {
+        panel::draw(&dir.join("wait-against-load.svg"), &format!("Wait against load: {size}"), &panels)?;
+    }
+    Ok(())
+}
+
+/// Time counts from the end of the warm-up, which is left out.
+fn over_time(report: &Report) -> Vec<Panel> {
+    let schedule = &report.offered.schedule;
+    let warm_up = schedule.warm_up_seconds as usize;
+    let timed = |values: Vec<Option<f64>>| (0..).map(|at| f64::from(at) + 0.5).zip(values.into_iter().skip(warm_up));
+    let line = |name, colour, value: fn(&SecondReport) -> Option<f64>| Line {
+        name,
+        colour,
+        points: timed(report.seconds.iter().map(value).collect()).collect(),
+    };
+    let offered = |rate: Rate| Line {
+        name: "offered",
+        colour: GREY,
+        points: timed(schedule.each_second(rate).map(Some).collect()).collect(),
+    };
+    let queries = vec![
+        line("p50", PALE_BLUE, |second| Some(second.query_ms?.p50)),
+        line("p99", BLUE, |second| Some(second.query_ms?.p99)),
+    ];
+    let writes = vec![
+        line("p50", PALE_BLUE, |second| Some(second.write_ms?.p50)),
+        line("p99", BLUE, |second| Some(second.write_ms?.p99)),
+        line("header age p99", ORANGE, |second| Some(second.header_age_ms?.p99)),
+    ];
+    let answered = line("verified", BLUE, |second| Some(second.answered as f64));
+    let written = line("confirmed", BLUE, |second| Some(second.written as f64));
+    vec![
+        Panel::of_waits(QUERY_WAIT, "seconds", QUERY_TARGET, queries),
+        Panel::of_waits(WRITE_WAIT, "seconds", WRITE_TARGET, writes),
+        Panel::of_rates("Queries a second", "seconds", vec![offered(|stage| stage.queries_per_s), answered]),
+        Panel::of_rates("Rows a second", "seconds", vec![offered(|stage| stage.rows_per_s), written]),
+    ]
+}
+
+/// A point for each steady stage, against whichever rate differs among them: that of queries, or else that of rows.
+fn against_load(stages: &[StageReport]) -> Vec<Panel> {
+    let is_steady = |Stage { is_ramp, queries_per_s, rows_per_s, .. }| !is_ramp && queries_per_s + rows_per_s > 0;
+    let mut stages = Vec::from_iter(stages.iter().filter(|stage| is_steady(stage.offered)));
+    let axes: [(_, Rate); 2] = [
+        ("queries offered a second", |stage| stage.queries_per_s),
+        ("rows offered a second", |stage| stage.rows_per_s),
+    ];
+    let varies = |load: Rate| stages.iter().any(|stage| load(&stage.offered) != load(&stages[0].offered));
+    let Some((axis, load)) = axes.into_iter().find(|&(_, load)| varies(load)) else { return Vec::new() };
+    stages.sort_by_key(|stage| load(&stage.offered));
+
+    let line = |name, colour, value: fn(&Stage, &Figures) -> Option<f64>| {
+        let point = |stage: &&StageReport| (load(&stage.offered) as f64, value(&stage.offered, &stage.figures));
+        Line { name, colour, points: stages.iter().map(point).collect() }
+    };
+    let queries = vec![
+        line("p50", PALE_BLUE, |_, seen| Some(seen.all_but_whole.all.waits()?.p50)),
+        line("p99 awake", BLUE, |_, seen| Some(seen.all_but_whole.awake.waits()?.p99)),
+        line("p99 waking", ORANGE, |_, seen| Some(seen.all_but_whole.waking.waits()?.p99)),
+    ];
+    let writes = vec![
+        line("p50", PALE_BLUE, |_, seen| Some(seen.writes.waits()?.p50)),
+        line("p99", BLUE, |_, seen| Some(seen.writes.waits()?.p99)),
+    ];
+    let answered = vec![
+        line("offered", GREY, |offered, _| Some(offered.queries_per_s as f64)),
+        line("verified", BLUE, |_, seen| Some(seen.queries_per_s)),
+    ];
+    let written = vec![
+        line("offered", GREY, |offered, _| Some(offered.rows_per_s as f64)),
+        line("confirmed", BLUE, |_, seen| Some(seen.rows_per_s)),
+    ];
+    vec![
+        Panel::of_waits(QUERY_WAIT, axis, QUERY_TARGET, queries),
+        Panel::of_waits(WRITE_WAIT, axis, WRITE_TARGET, writes),
+        Panel::of_rates("Queries a second", axis, answered),
+        Panel::of_rates("Rows a second", axis, written),
+    ]
+}
+
+/// The warm-up's seconds are negative.
+fn seconds(report: &Report) -> Result<String> {
+    let mut csv = String::from(
+        "second,queries,rows,failed,query_p50_ms,query_p99_ms,write_p50_ms,write_p99_ms,header_age_p50_ms,\
+         header_age_p99_ms,server_cores,server_memory_bytes,server_disk_bytes\n",
+    );
+    let cells = |waits: Option<Percentiles>| waits.map_or(",".into(), |waits| format!("{},{}", waits.p50, waits.p99));
+    for (at, second) in (-(report.offered.schedule.warm_up_seconds as i64)..).zip(&report.seconds) {
+        let SecondReport { answered, written, failed, server_cores, server_memory_bytes, server_disk_bytes, .. } =
+            second;
+        let waits = [second.query_ms, second.write_ms, second.header_age_ms].map(cells).join(",");
+        writeln!(
+            csv,
+            "{at},{answered},{written},{failed},{waits},{server_cores},{server_memory_bytes},{server_disk_bytes}"
+        )?;
+    }
+    Ok(csv)
+}
