@@ -23,7 +23,7 @@ numbers, what failed, and the limits of what was measured.
 | [transactions.md](transactions.md) | Conflicts by ranges, running balances, reading one's own writes, and an ending for every write |
 | [choice.md](choice.md) | Stay with a server that is fast enough; when it is late ask others, within a budget |
 | [overload.md](overload.md) | Servers refuse by how long a request has waited, spare calls first; phones then stop hedging |
-| [serving.md](serving.md) | Lanes for cold and costly queries, a thread for each connection, priorities, and what a refusal costs |
+| [serving.md](serving.md) | Lanes for cold and costly queries, priorities, and what a refusal costs |
 | [speculative-states.md](speculative-states.md) | One task executes every block; the block log is the write-ahead log; slow blocks shrink |
 | [pending-transactions.md](pending-transactions.md) | A transaction is sent once to every server, and its signature is checked once on each |
 | [agreement.md](agreement.md) | 100,000 random queries and a real ledger, compared with SQLite |
