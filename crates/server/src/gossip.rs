@@ -7,14 +7,14 @@
 use commonware_p2p::{Receiver, Recipients, Sender};
 use commonware_runtime::Clock;
 use futures::FutureExt;
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 use troth_model::{SignedTransaction, Timestamp};
 
 use crate::{
     PeerKey, Runtime, Service,
     consensus::{encoded_len, read_transactions, write_transactions},
-    pending::Pending,
+    pending::{Added, Pending},
     runtime::now,
     signatures,
 };
@@ -23,6 +23,10 @@ use crate::{
 const BATCH_BYTES: usize = 1 << 20;
 /// How long a peer that passed on a forgery goes unheard. No honest server ever does.
 const DISGRACE: Duration = Duration::from_secs(60);
+
+/// Pages are read ahead for this many transactions at a time, in up to this many jobs.
+const READ_TOGETHER: usize = 16;
+const READINGS_MAX: usize = 128;
 
 #[derive(Clone)]
 pub struct Gossip {
@@ -50,9 +54,9 @@ impl Gossip {
     /// Blocks its thread while it checks signatures. They are checked together, which a forgery makes slow. But peers
     /// are known by their keys, so each can do that only once in a while.
     pub async fn listen(self, mut runtime: impl Runtime, mut peers: impl Receiver<PublicKey = PeerKey>) {
-        let mut unheard_until = BTreeMap::<PeerKey, Timestamp>::new();
+        let (mut unheard_until, readings) = (BTreeMap::<PeerKey, Timestamp>::new(), Arc::new(()));
         while let Ok(first) = peers.recv().await {
-            let (now, mut new) = (now(&runtime), Vec::new());
+            let (now, next, mut new) = (now(&runtime), runtime.current() + self.interval, Vec::new());
             unheard_until.retain(|_, until| *until > now);
             let messages = batch(first, || peers.recv().now_or_never()?.ok(), |(_, bytes)| bytes.len());
             for (peer, bytes) in messages.filter(|(peer, _)| !unheard_until.contains_key(peer)) {
@@ -61,14 +65,25 @@ impl Gossip {
                 new.extend(transactions.into_iter().filter_map(screen));
             }
             let signed = signatures::check_each(&Vec::from_iter(new.iter().map(|(.., one)| one)), &mut runtime);
+            let mut added = Vec::new();
             for ((peer, signer, transaction), is_signed) in new.into_iter().zip(signed) {
                 if is_signed {
-                    self.pending.add(signer, &transaction);
+                    added.extend((self.pending.add(signer, &transaction) == Added::New).then_some(transaction));
                 } else if unheard_until.insert(peer.clone(), now.after(DISGRACE)).is_none() {
                     tracing::warn!(%peer, "a server passed on a forged transaction; its gossip is ignored for a while");
                 }
             }
-            runtime.sleep(self.interval).await;
+            self.read_ahead(&added, &readings);
+            runtime.sleep_until(next).await;
+        }
+    }
+
+    /// Gossip never waits for this, and skips it if the disk is far behind. Damage is left for the block to meet.
+    fn read_ahead(&self, transactions: &[SignedTransaction], under_way: &Arc<()>) {
+        let Ok(newest) = self.service.newest() else { return };
+        for some in transactions.chunks(READ_TOGETHER).take_while(|_| Arc::strong_count(under_way) < READINGS_MAX) {
+            let (some, newest, ticket) = (some.to_vec(), newest.clone(), under_way.clone());
+            rayon::spawn(move || drop((some.iter().try_for_each(|one| newest.state.read_ahead(one)), ticket)));
         }
     }
 

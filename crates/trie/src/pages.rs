@@ -10,11 +10,15 @@ use crate::{
     ration,
 };
 use foldhash::HashMap;
-use quick_cache::{Weighter, sync::Cache};
+use quick_cache::{OptionsBuilder, Weighter, sync::Cache};
 use std::sync::Arc;
 use troth_model::{Hash, TrieId, seal};
 
 pub(crate) type PageName = (TrieId, Hash);
+
+/// The part of the cache for pages that were asked for twice. A page that a block rewrites has a new name, and one that
+/// is read ahead waits a block for its use, so newcomers need far more than the usual 3%.
+const PROVEN_SHARE: f64 = 0.6;
 
 #[derive(Clone)]
 pub struct Pages {
@@ -33,7 +37,10 @@ pub struct Layer {
 
 impl Pages {
     pub fn new(saved: Arc<dyn Snapshot>, cache_bytes: u64) -> Self {
-        let cache = Cache::with_weighter((cache_bytes / 4096).max(1) as usize, cache_bytes, ByMemory);
+        let mut options = OptionsBuilder::new();
+        options.estimated_items_capacity((cache_bytes / 4096).max(1) as usize).weight_capacity(cache_bytes);
+        let options = options.hot_allocation(PROVEN_SHARE).build().expect("the options are complete");
+        let cache = Cache::with_options(options, ByMemory, Default::default(), Default::default());
         Self { cache: cache.into(), saved, unsaved: Vec::new() }
     }
 

@@ -63,7 +63,7 @@ impl State {
     }
 
     /// Reads the live row that has the primary key of `like`.
-    fn look_up<T>(
+    pub(super) fn look_up<T>(
         &self,
         table: TableId,
         like: &[Cell],

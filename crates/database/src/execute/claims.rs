@@ -1,14 +1,15 @@
 //! Guards, and rules over sums.
 
-use super::{Failure, rules, search::Search, tables::Tables, work::Work};
+use super::{Failure, ahead, rules, search::Search, tables::Tables, work::Work};
 use crate::{
     State,
     choose::{self, Sought},
 };
-use std::collections::{BTreeMap, btree_map::Entry};
+use rayon::prelude::*;
+use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 use troth_model::{
-    Balance, Cell, Claim, ColumnId, Condition, Era, Figure, Guard, Measure, RuleKind, Scalar, Table, TableId, Tally,
-    Value, row,
+    Balance, Cell, Claim, ColumnId, Condition, Era, Figure, Guard, Measure, RuleKind, Scalar, SignedTransaction, Table,
+    TableId, Tally, Value, row,
 };
 
 pub fn check_guard(tables: &mut Tables, Guard { figures, claim }: &Guard) -> Result<(), Failure> {
@@ -29,7 +30,14 @@ pub struct Balances {
     committed: BTreeMap<GroupName, Figures>,
     /// What the current transaction has added.
     changes: BTreeMap<GroupName, Figures>,
+    /// Groups that were added up beforehand, side by side, and the work that it took. Whoever touches one first pays
+    /// that, so the block comes out just as it would have without them.
+    foreseen: BTreeMap<GroupName, (Vec<i128>, u64)>,
 }
+
+/// Foresight may be wasted on a transaction that pays nothing for it, so there is only so much for each.
+const ROWS_FORESEEN: usize = 4;
+const WORK_FORESEEN: u64 = 500;
 
 struct Figures {
     values: Vec<i128>,
@@ -41,13 +49,25 @@ struct Figures {
 type GroupName = (TableId, usize, Vec<Value>);
 
 impl Balances {
+    /// Adds up the groups that `candidates` insert into. What fails here is left for the transaction to meet.
+    pub fn foresee(parent: &State, candidates: &[SignedTransaction]) -> Self {
+        let (tables, mut touched) = (parent.catalogue().tables(), BTreeSet::new());
+        for (id, row) in candidates.iter().flat_map(|one| ahead::inserted(parent, one).take(ROWS_FORESEEN)) {
+            touched.extend(groups_of(id, &tables[usize::from(id.0)], &row).map(|(name, _)| name));
+        }
+        let foresee = |name| {
+            let mut work = Work::up_to(WORK_FORESEEN);
+            let values = figures_before(parent, &name, &mut work).ok()?;
+            Some((name, (values, work.done())))
+        };
+        Self { foreseen: touched.into_par_iter().filter_map(foresee).collect(), ..Self::default() }
+    }
+
     /// `sign` is 1 for a row that comes, -1 for one that goes, and 0 to have its groups checked as they are.
     pub fn note(&mut self, id: TableId, table: &Table, row: &[Cell], sign: i128) {
-        for (number, rule) in table.rules.iter().enumerate() {
-            let RuleKind::Balance(Balance { group_by, figures, .. }) = &rule.kind else { continue };
-            let group = group_by.iter().map(|&column| row::cell(row, column).to_value()).collect();
+        for (name, Balance { figures, .. }) in groups_of(id, table, row) {
             let none = || Figures { values: vec![0; figures.len()], rows_added: 0 };
-            let Figures { values, rows_added } = self.changes.entry((id, number, group)).or_insert_with(none);
+            let Figures { values, rows_added } = self.changes.entry(name).or_insert_with(none);
             values.iter_mut().zip(figures).for_each(|(value, figure)| *value += sign * share(figure, row));
             *rows_added += sign;
         }
@@ -64,16 +84,19 @@ impl Balances {
             let table = &parent.catalogue().tables()[usize::from(id.0)];
             let rule = &table.rules[*number];
             let RuleKind::Balance(balance) = &rule.kind else { unreachable!("only balances are noted") };
-            let mut add_up = |figure: &Figure| add_up(parent, *id, &balance.group_by, group, figure, work);
             let before = match self.committed.entry(name.clone()) {
                 Entry::Occupied(known) => known.into_mut(),
                 Entry::Vacant(place) => {
-                    let values = balance.figures.iter().map(&mut add_up).collect::<Result<_, _>>()?;
+                    let values = match self.foreseen.remove(name) {
+                        Some((values, took)) => work.charge(took).map(|()| values)?,
+                        None => figures_before(parent, name, work)?,
+                    };
                     place.insert(Figures { values, rows_added: 0 })
                 }
             };
             values.iter_mut().zip(&before.values).for_each(|(value, before)| *value += before);
             *rows_added += before.rows_added;
+            let mut add_up = |figure: &Figure| add_up(parent, *id, &balance.group_by, group, figure, work);
             // A group that has lost its last row is no group. Otherwise one whose shares must make 100 could never go.
             if let Err(why) = check(&balance.claim, &Vec::from_iter(values.iter().copied().map(Scalar::Int)))
                 && (*rows_added > 0 || add_up(&Figure { condition: Condition::TRUE, measure: None })? + *rows_added > 0)
@@ -87,6 +110,21 @@ impl Balances {
         self.committed.extend(changed);
         Ok(())
     }
+}
+
+/// The group that `row` belongs to under each of its table's rules over sums.
+fn groups_of<'t>(id: TableId, table: &'t Table, row: &[Cell]) -> impl Iterator<Item = (GroupName, &'t Balance)> {
+    table.rules.iter().enumerate().filter_map(move |(number, rule)| {
+        let RuleKind::Balance(balance) = &rule.kind else { return None };
+        let group = balance.group_by.iter().map(|&column| row::cell(row, column).to_value()).collect();
+        Some(((id, number, group), balance))
+    })
+}
+
+fn figures_before(parent: &State, (id, number, group): &GroupName, work: &mut Work) -> Result<Vec<i128>, Failure> {
+    let rule = &parent.catalogue().tables()[usize::from(id.0)].rules[*number];
+    let RuleKind::Balance(balance) = &rule.kind else { unreachable!("only balances have groups") };
+    balance.figures.iter().map(|figure| add_up(parent, *id, &balance.group_by, group, figure, work)).collect()
 }
 
 /// What `row` adds to `figure`.

@@ -1,6 +1,7 @@
 //! Executing a block. Every server must reach the same state, so nothing here may depend on anything but its arguments.
 
 mod admit;
+mod ahead;
 mod claims;
 mod conflict;
 mod keys;
@@ -14,19 +15,17 @@ pub use admit::{Inadmissible, Signer};
 pub use work::Allowance;
 
 use crate::State;
+use claims::Balances;
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
 use tables::Tables;
 use troth_model::{
-    Cell, Ending, Era, Header, Malformed, PublicKey, Receipt, SignedTransaction, Statement, Timestamp, Version, row,
+    Cell, Ending, Header, Malformed, PublicKey, Receipt, SignedTransaction, Statement, Timestamp, Version,
     system::{headers, receipts},
     wire,
 };
 use troth_trie::StoreError;
 use work::Spending;
-
-/// Of one transaction. Reading ahead is not charged.
-const ROWS_READ_AHEAD: usize = 64;
 
 pub struct Executed {
     pub state: State,
@@ -51,12 +50,16 @@ pub fn block(
     allowance: &Allowance,
 ) -> Result<Executed, StoreError> {
     let height = parent.height().next();
-    let admit = |candidate| read_ahead(parent, candidate).and_then(|()| parent.admits(candidate, time));
-    let signers = candidates.par_iter().with_min_len(16).map(admit).collect::<Result<Vec<_>, _>>()?;
+    let admit = |candidate| parent.read_primary_keys(candidate).and_then(|()| parent.admits(candidate, time));
+    let (signers, balances) = rayon::join(
+        || candidates.par_iter().with_min_len(16).map(admit).collect::<Result<Vec<_>, _>>(),
+        || Balances::foresee(parent, candidates),
+    );
 
     let (mut tables, mut spending) = (Tables::new(parent), Spending::within(allowance));
+    tables.balances = balances;
     let (mut included, mut revoked, mut left_out) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
-    for (n, (candidate, signer)) in candidates.iter().zip(signers).enumerate() {
+    for (n, (candidate, signer)) in candidates.iter().zip(signers?).enumerate() {
         let transaction = candidate.transaction();
         let admitted = match (signer, u16::try_from(included.len())) {
             (Err(why), _) => Err(why),
@@ -95,23 +98,6 @@ pub fn block(
 
 fn revoked_key(statement: &Statement) -> Option<PublicKey> {
     if let Statement::Revoke { key } = statement { Some(*key) } else { None }
-}
-
-/// Brings into the cache the pages that a transaction's inserts will look at, side by side with the other transactions,
-/// so that execution itself need not wait for the disk once for each.
-fn read_ahead(state: &State, candidate: &SignedTransaction) -> Result<(), StoreError> {
-    let inserts = candidate.transaction().statements.iter().filter_map(|statement| match statement {
-        Statement::Insert { table, rows } if state.catalogue().table(*table).is_some() => Some((*table, rows)),
-        _ => None,
-    });
-    let rows = inserts.flat_map(|(table, rows)| rows.iter().map(move |values| (table, values)));
-    for (table, values) in rows.take(ROWS_READ_AHEAD) {
-        let row: row::Cells = [Cell::Null; 2].into_iter().chain(row::cells(values)).collect();
-        let position = state.0.schema.primary(table);
-        let walk = state.walk(position);
-        walk.find(state.0.roots[position].node(), &walk.shape().key.of(&row, Era::Live))?;
-    }
-    Ok(())
 }
 
 impl From<StoreError> for Failure {

@@ -171,7 +171,7 @@ pub fn key_within_bounds(shape: &Shape, row: &[Cell]) -> Result<Vec<u8>, String>
 }
 
 /// A row with the primary key that `condition` demands, if it demands one.
-fn pinned_primary_key<'c>(table: &Table, condition: &'c Condition) -> Option<Cells<'c>> {
+pub fn pinned_primary_key<'c>(table: &Table, condition: &'c Condition) -> Option<Cells<'c>> {
     let mut like = Cells::from_elem(Cell::Null, table.columns.len());
     condition.for_each_conjunct(&mut |part| {
         if let Condition::Compare(column, Comparison::Equal, value) = part

@@ -71,7 +71,9 @@ pub fn found<E: From<Error>>(
         Folder { settings, key, network: network.clone() }.write(&draft.server(number))?;
     }
     let state = |number| draft.server(number).join(folder::STATE);
-    let copied = (1..peers.len()).into_par_iter().try_for_each(|number| copy_tree(&state(0), &state(number)));
+    let is_local = peers.iter().any(|peer| peer.listen().ip().is_loopback());
+    let copy = |number| copy_tree(&state(0), &state(number), is_local);
+    let copied = (1..peers.len()).into_par_iter().try_for_each(copy);
     copied.map_err(cannot("copy the first state within", dir))?;
     folder::write_network(&draft.network(), &network)?;
     draft.publish()?;
@@ -159,14 +161,17 @@ impl<'a> Draft<'a> {
     }
 }
 
-pub fn copy_tree(from: &Path, to: &Path) -> io::Result<()> {
+/// Folders that are bound for other machines share the store's sorted files, which never change, so that founding needs
+/// room for one state and not for twelve. Servers that will run here get their own, or one bad sector would harm them all.
+pub fn copy_tree(from: &Path, to: &Path, is_local: bool) -> io::Result<()> {
     if !from.is_dir() {
-        return fs::copy(from, to).map(drop);
+        let may_share = !is_local && from.parent().is_some_and(|folder| folder.ends_with("tables"));
+        return if may_share && fs::hard_link(from, to).is_ok() { Ok(()) } else { fs::copy(from, to).map(drop) };
     }
     fs::create_dir_all(to)?;
     for entry in fs::read_dir(from)? {
         let name = entry?.file_name();
-        copy_tree(&from.join(&name), &to.join(&name))?;
+        copy_tree(&from.join(&name), &to.join(&name), is_local)?;
     }
     Ok(())
 }

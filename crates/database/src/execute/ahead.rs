@@ -1,0 +1,62 @@
+//! Bringing into the cache the pages that a transaction will need, so that a block need not wait for the disk.
+//!
+//! None of this is charged, and none of it can change a result.
+
+use super::tables::pinned_primary_key;
+use crate::State;
+use troth_model::{
+    Cell, Era, SignedTransaction, Statement, TableId,
+    row::{self, Cells},
+};
+use troth_trie::StoreError;
+
+/// Of one transaction.
+const ROWS_MAX: usize = 64;
+
+impl State {
+    /// Reads the places in every index that `transaction` plainly will change. Call it while the transaction waits.
+    pub fn read_ahead(&self, transaction: &SignedTransaction) -> Result<(), StoreError> {
+        for (table, row) in inserted(self, transaction) {
+            self.read_places(table, &row)?;
+        }
+        for (table, like) in replaced(self, transaction) {
+            self.look_up(table, &like, |old| Some(self.read_places(table, old)))?.transpose()?;
+        }
+        Ok(())
+    }
+
+    /// Reads only what the statements themselves look at. They run one at a time, whereas indexes change side by side.
+    pub(super) fn read_primary_keys(&self, transaction: &SignedTransaction) -> Result<(), StoreError> {
+        let mut rows = inserted(self, transaction).chain(replaced(self, transaction));
+        rows.try_for_each(|(table, row)| self.read_place(self.0.schema.primary(table), &row))
+    }
+
+    fn read_places(&self, table: TableId, row: &[Cell]) -> Result<(), StoreError> {
+        self.0.schema.indexes(table, Era::Live).try_for_each(|position| self.read_place(position, row))
+    }
+
+    fn read_place(&self, position: usize, row: &[Cell]) -> Result<(), StoreError> {
+        let walk = self.walk(position);
+        walk.find(self.0.roots[position].node(), &walk.shape().key.of(row, Era::Live)).map(drop)
+    }
+}
+
+/// The first rows that it inserts into tables that exist. Nothing else about them has been checked.
+pub fn inserted<'a>(state: &State, transaction: &'a SignedTransaction) -> impl Iterator<Item = (TableId, Cells<'a>)> {
+    let inserts = transaction.transaction().statements.iter().filter_map(|statement| match statement {
+        Statement::Insert { table, rows } if state.catalogue().table(*table).is_some() => Some((*table, rows)),
+        _ => None,
+    });
+    let whole = |values| [Cell::Null; 2].into_iter().chain(row::cells(values)).collect();
+    inserts.flat_map(move |(table, rows)| rows.iter().map(move |values| (table, whole(values)))).take(ROWS_MAX)
+}
+
+/// The primary keys that its first updates and deletes name.
+fn replaced<'a>(state: &State, transaction: &'a SignedTransaction) -> impl Iterator<Item = (TableId, Cells<'a>)> {
+    transaction.transaction().statements.iter().take(ROWS_MAX).filter_map(|statement| match statement {
+        Statement::Update { table, condition, .. } | Statement::Delete { table, condition } => {
+            Some((*table, pinned_primary_key(state.catalogue().table(*table)?, condition)?))
+        }
+        _ => None,
+    })
+}
