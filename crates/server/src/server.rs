@@ -3,6 +3,7 @@
 use commonware_p2p::{Blocker, Provider, Receiver, Sender};
 use futures::future;
 use std::{convert::Infallible, sync::Arc, time::Duration};
+use tokio::sync::mpsc;
 use troth_database::{Database, State};
 use troth_model::{Founding, Header, SecretKey};
 use troth_trie::Store;
@@ -10,7 +11,7 @@ use troth_trie::Store;
 use crate::{
     Error, Limits, Links, PeerKey, Runtime, Service, Timing,
     consensus::{Log, Seat},
-    execution::{self, BlockSize, Executor, Shares, Worker},
+    execution::{self, BlockSize, Executor, Previews, Shares, Worker},
     feed::Feed,
     gossip::Gossip,
     pending::Pending,
@@ -20,7 +21,7 @@ use crate::{
     timekeeper::Timekeeper,
 };
 
-const PARTS: [&str; 9] = [
+const PARTS: [&str; 10] = [
     "voting",
     "rejoining",
     "the saving of peers' votes",
@@ -30,6 +31,7 @@ const PARTS: [&str; 9] = [
     "gossip in",
     "the intake's clock",
     "the timekeeper",
+    "previews",
 ];
 
 /// How long a part that has ended without a reason waits for another to give one.
@@ -102,6 +104,7 @@ impl Server {
             (gossip_out, gossip_in),
             inquiries,
             stamps,
+            previews_channel,
         ] = channels;
         let started = now(&runtime);
 
@@ -114,16 +117,23 @@ impl Server {
         service.note_executed(&header);
         service.feed().log.get_or_init(|| log.clone());
         let channels = [votes, certificates, missing_certificates, inquiries];
-        let [simplex, rejoin, noting] = seat.vote(&runtime, &log, mailbox, service.clone(), blocker, channels).await?;
+        let [simplex, rejoin, noting] =
+            seat.vote(&runtime, &log, mailbox.clone(), service.clone(), blocker, channels).await?;
 
         let (saving, saver) = execution::saver(database.clone(), millis(timing.save_interval_ms), limits.unsaved_bytes);
         let gossip =
             Gossip { service: service.clone(), pending: pending.clone(), interval: millis(timing.gossip_interval_ms) };
         let block_size = BlockSize::new(limits.block_bytes, millis(timing.leader_timeout_ms), seat.faults);
         let shares = Shares::new(limits.member_work);
+        let (servers, witness) = ((*seat.chain.servers).clone(), seat.witness.clone());
+        let peers_previews = Previews { servers, witness, pending: pending.clone(), executor: mailbox };
+        let (previews, own_previews) = mpsc::channel(1);
+        let previewing =
+            runtime.child("previews").spawn(|runtime| peers_previews.run(runtime, own_previews, previews_channel));
         let executor = Executor::new(seat.number, database, header, saved, pending, block_size, shares);
         let (blocks_kept, patience) = (limits.blocks_kept, millis(timing.catch_up_timeout_ms));
-        let worker = Worker { executor, log, service, saving, started, blocks_kept, patience, stuck_since: None };
+        let worker =
+            Worker { executor, log, service, saving, previews, started, blocks_kept, patience, stuck_since: None };
 
         let (teller, timer) = (gossip.clone(), gossip.clone());
         let telling = runtime.child("telling").spawn(|runtime| teller.tell(runtime, news, gossip_out));
@@ -137,9 +147,10 @@ impl Server {
 
         // A failing executor or saver drops its blocks' acknowledgements, which ends the log before it can say why.
         let ended = async {
-            let (_, part, _) =
-                future::select_all([simplex, rejoin, noting, marshal, broadcast, telling, listening, intake, stamping])
-                    .await;
+            let (_, part, _) = future::select_all([
+                simplex, rejoin, noting, marshal, broadcast, telling, listening, intake, stamping, previewing,
+            ])
+            .await;
             runtime.sleep(REASON_WAIT).await;
             Error::Failed(format!("{} ended", PARTS[part]))
         };

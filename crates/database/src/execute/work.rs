@@ -3,6 +3,7 @@
 //! Visiting a node costs 1. `journal/fair-shares.md` has the time that a unit takes, for each kind of work.
 
 use super::Failure;
+use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 use troth_model::SignedTransaction;
 use troth_trie::Shape;
@@ -18,7 +19,7 @@ pub fn least(transaction: &SignedTransaction) -> u64 {
 }
 
 /// How much work a leader lets into its block. A transaction that starts within it runs to its end.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Allowance {
     pub block: u64,
     pub member: u64,
@@ -45,7 +46,10 @@ impl<'a> Spending<'a> {
 
     pub fn has_room_for(&self, member: i64) -> bool {
         let Allowance { block, member: share, used } = self.allowance;
-        let spent: u64 = [used, &self.by_member].into_iter().filter_map(|work| work.get(&member)).sum();
+        let spent = [used, &self.by_member]
+            .into_iter()
+            .filter_map(|work| work.get(&member))
+            .fold(0u64, |all, work| all.saturating_add(*work));
         self.total < BLOCK_MAX.min(*block) && spent < *share
     }
 

@@ -12,6 +12,7 @@ mod witness;
 
 pub use block::{BODY_BYTES_MAX, Block, Chain, Slot, encoded_len, read_transactions, write_transactions};
 pub use log::{Log, UNSAVED_BLOCKS_MAX};
+pub use witness::Witness;
 
 use commonware_codec::{Decode, DecodeExt};
 use commonware_consensus::{
@@ -41,7 +42,7 @@ use application::Application;
 use inquiry::{Decision, Inquiry};
 use notebook::Notebook;
 use rejoin::Rejoin;
-use witness::{Finalization, Witness};
+use witness::Finalization;
 
 pub type Scheme = gate::Gated;
 
@@ -58,7 +59,8 @@ const VIEWS_KEPT: ViewDelta = ViewDelta::new(16);
 pub struct Seat {
     pub number: u16,
     key: PeerKey,
-    chain: Chain,
+    pub chain: Chain,
+    pub witness: Witness,
     scheme: Scheme,
     pub faults: usize,
     first_block: Digested<Block>,
@@ -88,6 +90,7 @@ impl Seat {
             scheme: Scheme::new(keys.ok_or_else(outsider)?),
             faults: founding.committee.faults(),
             anchor: None,
+            witness: Witness::default(),
             first_block: Block::new(founding.header(), Vec::new(), chain.servers[0].clone()),
             // The committee cannot change yet, so the first epoch never ends.
             epochs: FixedEpocher::new(NZU64!(1 << 62)),
@@ -116,7 +119,7 @@ impl Seat {
         [votes, certificates, missing, inquiries]: [(impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>);
             4],
     ) -> Result<[Handle<()>; 3], Error> {
-        let witness = Witness::default();
+        let witness = self.witness.clone();
         witness.read_journal(runtime, &self.partition(JOURNAL), &self.scheme, self.pages.clone()).await?;
         let inquiry = Inquiry::new(self, &witness, runtime.current());
         let notebook = Notebook::open(runtime.child("notebook"), self.partition("seen"), witness.clone()).await?;

@@ -90,6 +90,11 @@ impl Witness {
         self.0.lock().voted_by.values().cloned().collect()
     }
 
+    /// The newest round that has ended.
+    pub fn certified_view(&self) -> u64 {
+        self.0.lock().highest.as_ref().map_or(0, |highest| highest.view().get())
+    }
+
     pub fn final_view(&self) -> u64 {
         self.0.lock().finalized.as_ref().map_or(0, |finalized| finalized.view().get())
     }

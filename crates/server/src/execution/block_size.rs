@@ -1,17 +1,21 @@
 //! How large a block to propose.
 //!
 //! The engine's timeouts are fixed, so blocks too large to execute within them would halt the chain for good: every
-//! leader would face the same backlog and fail the same way. Two signals make blocks smaller. This server's own slow
-//! executions warn it early, and failed rounds tell it that others are slower than it is.
+//! leader would face the same backlog and fail the same way. Two signals make blocks smaller. This server times every
+//! block that it executes, and failed rounds tell it that others are slower than it is.
 
 use std::time::Duration;
+use troth_database::work;
 
 const BYTES_MIN: usize = 8 << 10;
+/// Each block is reckoned with this much more work at a modest pace, so that a nearly empty one says little.
+const USUAL: (u64, Duration) = (20_000, Duration::from_millis(10));
 
 pub struct BlockSize {
-    bytes: usize,
     bytes_max: usize,
-    slow: Duration,
+    /// The part of a full block that this server could execute in `time_max`.
+    part: f64,
+    time_max: Duration,
     rounds_excused: u64,
 }
 
@@ -19,27 +23,23 @@ impl BlockSize {
     pub fn new(bytes_max: usize, leader_timeout: Duration, faults_tolerated: usize) -> Self {
         // Dead leaders fail their rounds whatever the size, and a block's parent is often not final yet.
         let rounds_excused = faults_tolerated as u64 + 2;
-        Self { bytes: bytes_max, bytes_max, slow: leader_timeout / 2, rounds_excused }
+        Self { bytes_max, part: 1.0, time_max: leader_timeout * 2 / 5, rounds_excused }
     }
 
     /// Learns from the execution of any block, whoever proposed it.
-    pub fn observe(&mut self, execution: Duration) {
-        let bytes = if execution > self.slow { self.bytes / 2 } else { self.bytes + self.bytes / 8 };
-        self.bytes = self.bounded(bytes);
+    pub fn observe(&mut self, work: u64, took: Duration) {
+        let work_that_fits = (work + USUAL.0) as f64 * self.time_max.div_duration_f64(took + USUAL.1);
+        self.part = self.part.midpoint((work_that_fits / work::BLOCK_MAX as f64).min(1.0));
     }
 
     pub fn bytes(&self, rounds_since_final: u64) -> usize {
         let halvings = rounds_since_final.saturating_sub(self.rounds_excused).min(31);
-        self.bounded(self.bytes >> halvings)
+        ((self.bytes_max as f64 * self.part) as usize >> halvings).max(BYTES_MIN).min(self.bytes_max)
     }
 
     /// The same, as a part of the usual size. A few bytes can ask for much work, so that must shrink too.
     pub fn part(&self, rounds_since_final: u64) -> f64 {
         self.bytes(rounds_since_final) as f64 / self.bytes_max as f64
-    }
-
-    fn bounded(&self, bytes: usize) -> usize {
-        bytes.max(BYTES_MIN).min(self.bytes_max)
     }
 }
 
@@ -60,11 +60,26 @@ mod tests {
     }
 
     #[test]
-    fn slow_executions_shrink_blocks_until_they_are_quick_again() {
+    fn blocks_settle_at_what_can_be_executed_in_time() {
         let mut size = size();
-        (0..2).for_each(|_| size.observe(Duration::from_millis(400)));
-        assert_eq!(size.bytes(1), FULL / 4);
-        (0..12).for_each(|_| size.observe(Duration::from_millis(100)));
-        assert_eq!(size.bytes(1), FULL);
+        let mut settle = |full_block_ms: f64| {
+            for _ in 0..12 {
+                let part = size.part(1);
+                size.observe(
+                    (work::BLOCK_MAX as f64 * part) as u64,
+                    Duration::from_secs_f64(full_block_ms * part / 1e3),
+                );
+            }
+            (size.part(1) * full_block_ms).round()
+        };
+        assert!((280.0..330.0).contains(&settle(1500.0)));
+        assert_eq!(settle(100.0), 100.0);
+    }
+
+    #[test]
+    fn empty_blocks_do_not_pass_for_quick_full_ones() {
+        let mut size = size();
+        (0..12).for_each(|_| size.observe(0, Duration::ZERO));
+        assert!(size.part(1) < 0.35);
     }
 }

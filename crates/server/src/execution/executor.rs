@@ -2,12 +2,13 @@
 
 use commonware_cryptography::Digested;
 use commonware_runtime::Clock;
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 use troth_database::{Database, Inadmissible, State};
 use troth_model::{Hash, Header, Height, SignedTransaction, Timestamp};
 
 use super::{
     BlockSize, Shares,
+    preview::Preview,
     states::{Executed, States},
     validity::{self, Flaw},
 };
@@ -29,6 +30,17 @@ pub struct Executor {
     /// Of the newest block known to be final, which may be far ahead of the last one applied.
     final_height: Height,
     final_view: u64,
+    /// What the last preview came to.
+    foreseen: Option<Tried>,
+}
+
+/// A plan that was executed. Any block with this parent, time and body has this outcome.
+struct Tried {
+    parent: Hash,
+    time: Timestamp,
+    body: Hash,
+    outcome: troth_database::Executed,
+    took: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,6 +75,7 @@ impl Executor {
             shares,
             final_height,
             final_view,
+            foreseen: None,
         }
     }
 
@@ -102,39 +115,61 @@ impl Executor {
         Ok(Verdict::Valid)
     }
 
-    /// Builds on a parent that was judged valid, unless the chain has moved past it since.
-    pub fn build(&mut self, slot: Slot, clock: &impl Clock) -> Result<Option<Digested<Block>>, Error> {
-        let (view, parent_view, parent_hash) = (slot.round.view().get(), slot.parent.0.get(), Hash(slot.parent.1.0));
-        let Some(parent) = self.states.get(parent_hash) else { return Ok(None) };
-        let began = now(clock);
-        let time = began.max(parent.header.time.after(Duration::from_millis(1)));
+    /// Chooses a block to follow a parent that was judged valid, unless the chain has moved past it since.
+    pub fn plan(&self, slot: &Slot, clock: &impl Clock) -> Option<Preview> {
+        let (view, parent) = (slot.round.view().get(), Hash(slot.parent.1.0));
+        let time = now(clock).max(self.states.get(parent)?.header.time.after(Duration::from_millis(1)));
         let rounds = view.saturating_sub(self.final_view);
         let (bytes, allowance) = (self.block_size.bytes(rounds), self.shares.allowance(self.block_size.part(rounds)));
         // Those in an ancestor stay pending, because the ancestor may yet be abandoned.
-        let mut transactions =
-            self.pending.candidates(bytes, &allowance, &self.states.unfinished_transactions(parent_hash));
+        let candidates = self.pending.candidates(bytes, &allowance, &self.states.unfinished_transactions(parent));
+        Some(Preview { view, parent, time, allowance, candidates })
+    }
 
-        let outcome = self.database.propose(&parent.state, &parent.header, time, &transactions, &allowance)?;
-        let hopeless = outcome.left_out.iter().filter(|(_, why)| *why != Inadmissible::BlockFull);
-        self.pending.remove(hopeless.map(|&(place, _)| &transactions[place]));
-        let left_out: BTreeSet<_> = outcome.left_out.iter().map(|&(place, _)| transactions[place].id()).collect();
-        transactions.retain(|transaction| !left_out.contains(&transaction.id()));
-
+    /// Makes the block that has just been planned.
+    pub fn build(&mut self, slot: Slot, plan: Preview, clock: &impl Clock) -> Result<Digested<Block>, Error> {
+        let parent = self.states.get(plan.parent).expect("it was there for the plan");
+        let (transactions, tried) = self.try_out(parent, &plan, clock)?;
+        let hopeless = tried.outcome.left_out.iter().filter(|(_, why)| *why != Inadmissible::BlockFull);
+        self.pending.remove(hopeless.map(|&(place, _)| &plan.candidates[place]));
         let header = Header {
             epoch: slot.round.epoch().get(),
             height: parent.header.height.next(),
-            time,
-            view,
-            parent_view,
+            time: plan.time,
+            view: plan.view,
+            parent_view: slot.parent.0.get(),
             leader: self.server,
-            parent: parent_hash,
-            body: SignedTransaction::body_hash(&transactions),
-            state: outcome.state.root(),
+            parent: plan.parent,
+            body: tried.body,
+            state: tried.outcome.state.root(),
             ..parent.header
         };
         let block = Block::new(header, transactions, slot.leader);
-        self.keep(block.inner(), outcome, began, clock);
-        Ok(Some(block))
+        self.keep(block.inner(), tried.outcome, tried.took);
+        Ok(block)
+    }
+
+    /// Executes what a leader says that it is executing, unless its block is here already.
+    pub fn foresee(&mut self, preview: Preview, clock: &impl Clock) -> Result<(), Error> {
+        if let Some(parent) = self.states.get(preview.parent).filter(|_| self.states.newest_view() < preview.view) {
+            self.foreseen = Some(self.try_out(parent, &preview, clock)?.1);
+        }
+        Ok(())
+    }
+
+    /// Also returns the candidates that were not left out.
+    fn try_out(
+        &self,
+        parent: &Executed,
+        Preview { time, allowance, candidates, .. }: &Preview,
+        clock: &impl Clock,
+    ) -> Result<(Vec<SignedTransaction>, Tried), Error> {
+        let began = now(clock);
+        let outcome = self.database.propose(&parent.state, &parent.header, *time, candidates, allowance)?;
+        let is_in = |&(n, _): &(usize, _)| outcome.left_out.binary_search_by_key(&n, |&(place, _)| place).is_err();
+        let included = Vec::from_iter(candidates.iter().enumerate().filter(is_in).map(|(_, one)| one.clone()));
+        let (body, took) = (SignedTransaction::body_hash(&included), now(clock).since(began));
+        Ok((included, Tried { parent: parent.header.hash(), time: *time, body, outcome, took }))
     }
 
     /// Applies the next final block, whose signatures a quorum has checked, and returns the state after it.
@@ -163,16 +198,25 @@ impl Executor {
     /// Keeps the state after `block`, unless it has a flaw.
     fn execute(&mut self, block: &Block, clock: &impl Clock) -> Result<Option<Flaw>, Error> {
         let Some(parent) = self.states.get(block.header().parent) else { return Ok(Some(Flaw::Parent)) };
-        let began = now(clock);
-        let outcome = validity::execute(&self.database, parent, block)?;
-        Ok(outcome.map(|outcome| self.keep(block, outcome, began, clock)).err())
+        let (header, began) = (block.header(), now(clock));
+        let is_this =
+            |tried: &mut Tried| (tried.parent, tried.time, tried.body) == (header.parent, header.time, header.body);
+        let (outcome, took) = match self.foreseen.take_if(is_this) {
+            Some(Tried { outcome, took, .. }) => {
+                let checked =
+                    validity::follows(&parent.header, header).and_then(|()| validity::leads_to(header, outcome));
+                (checked, took)
+            }
+            None => (validity::execute(&self.database, parent, block)?, now(clock).since(began)),
+        };
+        Ok(outcome.map(|outcome| self.keep(block, outcome, took)).err())
     }
 
-    fn keep(&mut self, block: &Block, outcome: troth_database::Executed, began: Timestamp, clock: &impl Clock) {
-        let (took, work) = (now(clock).since(began), outcome.work.values().sum::<u64>());
+    fn keep(&mut self, block: &Block, outcome: troth_database::Executed, took: Duration) {
+        let work = outcome.work.values().sum::<u64>();
         let block = Executed::new(block, outcome.state);
         tracing::debug!(height = %block.header.height, transactions = block.transactions.len(), work, ?took, "executed");
-        self.block_size.observe(took);
+        self.block_size.observe(work, took);
         self.shares.observe(&outcome.work);
         self.states.insert(block);
     }

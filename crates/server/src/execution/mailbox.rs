@@ -5,7 +5,7 @@ use commonware_consensus::{Reporter, marshal::Update};
 use commonware_cryptography::Digested;
 use tokio::sync::{mpsc, oneshot};
 
-use super::Verdict;
+use super::{Verdict, preview::Preview};
 use crate::consensus::{Block, Slot};
 
 #[derive(Clone)]
@@ -16,6 +16,7 @@ pub struct Jobs(pub(super) mpsc::UnboundedReceiver<Job>);
 pub(super) enum Job {
     Judge(Vec<Digested<Block>>, oneshot::Sender<Verdict>),
     Build(Box<Slot>, oneshot::Sender<Option<Digested<Block>>>),
+    Foresee(Box<Preview>),
     Follow(Update<Block>),
 }
 
@@ -38,6 +39,11 @@ impl Mailbox {
         let (reply, block) = oneshot::channel();
         self.0.send(Job::Build(Box::new(slot), reply)).ok()?;
         block.await.ok()?
+    }
+
+    /// See [`super::Executor::foresee`].
+    pub fn foresee(&self, preview: Preview) {
+        let _ = self.0.send(Job::Foresee(Box::new(preview))); // The server may be stopping.
     }
 }
 

@@ -6,6 +6,7 @@
 mod block_size;
 mod executor;
 mod mailbox;
+mod preview;
 mod saver;
 mod shares;
 mod states;
@@ -14,21 +15,25 @@ mod validity;
 pub use block_size::BlockSize;
 pub use executor::{Executor, Verdict};
 pub use mailbox::{Jobs, Mailbox, mailbox};
+pub use preview::Previews;
 pub use saver::{Saving, saver};
 pub use shares::Shares;
 pub use states::Executed;
 pub use validity::execute;
 
 use commonware_consensus::marshal::Update;
+use commonware_cryptography::Digested;
 use std::time::Duration;
-use troth_model::{Header, Height, Timestamp};
+use tokio::sync::mpsc;
+use troth_model::{Header, Height, SignedTransaction, Timestamp, TransactionId};
 
 use crate::{
     Error, Runtime, Service,
-    consensus::{Block, Log},
+    consensus::{Block, Log, Slot},
     runtime::now,
 };
 use mailbox::Job;
+use preview::Preview;
 
 /// Takes the engine's jobs to the executor, and its final states to the service and the saver.
 pub struct Worker {
@@ -36,6 +41,7 @@ pub struct Worker {
     pub log: Log,
     pub service: Service,
     pub saving: Saving,
+    pub previews: mpsc::Sender<Preview<TransactionId>>,
     pub started: Timestamp,
     pub blocks_kept: Option<u64>,
     /// How long to wait for the next block while far behind.
@@ -56,8 +62,9 @@ impl Worker {
                     let _ = reply.send(self.executor.judge(&branch, &mut runtime)?);
                 }
                 Job::Build(slot, reply) if !reply.is_closed() => {
-                    let _ = reply.send(self.executor.build(*slot, &runtime)?);
+                    let _ = reply.send(self.build(*slot, &runtime)?);
                 }
+                Job::Foresee(preview) => self.executor.foresee(*preview, &runtime)?,
                 Job::Judge(..) | Job::Build(..) => {} // Its round is over.
                 Job::Follow(Update::Tip(round, height, _)) => {
                     self.executor.note_final(Height(height.get()), round.view().get());
@@ -70,6 +77,15 @@ impl Worker {
             }
         }
         Ok(())
+    }
+
+    fn build(&mut self, slot: Slot, runtime: &impl Runtime) -> Result<Option<Digested<Block>>, Error> {
+        let Some(preview) = self.executor.plan(&slot, runtime) else { return Ok(None) };
+        if !preview.candidates.is_empty() {
+            let ids = preview.candidates.iter().map(SignedTransaction::id).collect();
+            let _ = self.previews.try_send(preview.with(ids)); // Without it the round only takes longer.
+        }
+        self.executor.build(slot, preview, runtime).map(Some)
     }
 
     async fn apply(&mut self, block: &Block, runtime: &impl Runtime) -> Result<(), Error> {

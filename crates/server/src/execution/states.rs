@@ -40,6 +40,10 @@ impl States {
         self.blocks.get(&block)
     }
 
+    pub fn newest_view(&self) -> u64 {
+        self.blocks.values().map(|block| block.header.view).max().unwrap_or(0)
+    }
+
     pub fn insert(&mut self, block: Executed) {
         self.blocks.insert(block.header.hash(), block);
     }

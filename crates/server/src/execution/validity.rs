@@ -1,7 +1,7 @@
 //! What makes a block valid. Every honest server reaches the same verdict, whenever it looks.
 
 use troth_database::{Database, Inadmissible};
-use troth_model::Hash;
+use troth_model::{Hash, Header};
 use troth_trie::StoreError;
 
 use super::states::Executed;
@@ -30,21 +30,28 @@ pub fn execute(
     block: &Block,
 ) -> Result<Result<troth_database::Executed, Flaw>, StoreError> {
     let header = block.header();
-    if header.parent != parent.header.hash() || header.height != parent.header.height.next() {
-        return Ok(Err(Flaw::Parent));
-    }
-    if header.network != parent.header.network || header.next_committee != parent.header.next_committee {
-        return Ok(Err(Flaw::Network));
-    }
-    if header.time <= parent.header.time {
-        return Ok(Err(Flaw::Time));
+    if let Err(flaw) = follows(&parent.header, header) {
+        return Ok(Err(flaw));
     }
     let outcome = database.execute(&parent.state, &parent.header, header.time, block.transactions())?;
-    if let Some(&(position, why)) = outcome.left_out.first() {
-        return Ok(Err(Flaw::Transaction(position, why)));
+    Ok(match outcome.left_out.first() {
+        Some(&(position, why)) => Err(Flaw::Transaction(position, why)),
+        None => leads_to(header, outcome),
+    })
+}
+
+pub fn follows(parent: &Header, header: &Header) -> Result<(), Flaw> {
+    if header.parent != parent.hash() || header.height != parent.height.next() {
+        return Err(Flaw::Parent);
     }
-    if outcome.state.root() != header.state {
-        return Ok(Err(Flaw::State { claimed: header.state, found: outcome.state.root() }));
+    if header.network != parent.network || header.next_committee != parent.next_committee {
+        return Err(Flaw::Network);
     }
-    Ok(Ok(outcome))
+    if header.time > parent.time { Ok(()) } else { Err(Flaw::Time) }
+}
+
+/// `outcome` is that of the header's body.
+pub fn leads_to(header: &Header, outcome: troth_database::Executed) -> Result<troth_database::Executed, Flaw> {
+    let (claimed, found) = (header.state, outcome.state.root());
+    if found == claimed { Ok(outcome) } else { Err(Flaw::State { claimed, found }) }
 }

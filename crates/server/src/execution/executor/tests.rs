@@ -30,6 +30,7 @@ struct Fixture {
     executor: Executor,
     first: Digested<Block>,
     leader: PeerKey,
+    last_plan: Option<Preview>,
 }
 
 fn test(story: impl FnOnce(&mut Context)) {
@@ -52,7 +53,7 @@ impl Fixture {
         let block_size = BlockSize::new(1 << 20, Duration::from_secs(1), 0);
         let (pending, shares) = (Pending::new(1 << 24, usize::MAX), Shares::new(work::least(&costly(0)) / 8));
         let executor = Executor::new(0, database, header.clone(), state, pending, block_size, shares);
-        Self { executor, first: Block::new(header, Vec::new(), leader.clone()), leader }
+        Self { executor, first: Block::new(header, Vec::new(), leader.clone()), leader, last_plan: None }
     }
 
     /// Adds `arrivals` to those pending, unchecked, and leads round `view`.
@@ -66,7 +67,9 @@ impl Fixture {
         arrivals.iter().for_each(|transaction| _ = self.executor.pending.add(member(0), transaction));
         let parent: (View, Digest) = (View::new(parent.inner().header().view), parent.digest());
         let slot = Slot { round: Round::new(Epoch::zero(), View::new(view)), leader: self.leader.clone(), parent };
-        self.executor.build(slot, clock).unwrap().unwrap()
+        let plan = self.executor.plan(&slot, clock).unwrap();
+        self.last_plan = Some(plan.clone());
+        self.executor.build(slot, plan, clock).unwrap()
     }
 
     fn judge(&mut self, branch: &[&Digested<Block>], runtime: &mut Context) -> Verdict {
@@ -105,8 +108,40 @@ fn a_block_with_any_flaw_gets_no_vote() {
             ("a wrong height", where_header(|header| header.height = Height(2))),
         ] {
             assert_eq!(voter.judge(&[&flawed], runtime), Verdict::Invalid, "{flaw}");
+            for candidates in [flawed.inner().transactions(), block.inner().transactions()] {
+                voter.executor.foresee(leader.last_plan.as_ref().unwrap().with(candidates.into()), runtime).unwrap();
+                assert_eq!(voter.judge(&[&flawed], runtime), Verdict::Invalid, "{flaw}, after a preview");
+            }
+            voter.executor.foreseen = None;
         }
         assert_eq!(voter.judge(&[&block], runtime), Verdict::Valid);
+    });
+}
+
+#[test]
+fn a_preview_stands_in_for_execution_only_if_it_is_of_that_very_block() {
+    test(|runtime| {
+        let mut leader = Fixture::new();
+        let block =
+            leader.lead(1, &leader.first.clone(), &[transaction(0), transaction(SOON), transaction(SOON + 1)], runtime);
+        let plan = leader.last_plan.unwrap();
+        let stingy = troth_database::Allowance {
+            block: 1,
+            used: [(0, u64::MAX - 1)].into(),
+            ..troth_database::Allowance::WHOLE
+        };
+        for (preview, is_used) in [
+            (plan.clone(), true),
+            (plan.with(plan.candidates.iter().rev().cloned().collect()), false),
+            (Preview { time: Timestamp(5000), ..plan.clone() }, false),
+            (Preview { allowance: stingy, ..plan.clone() }, false),
+        ] {
+            let mut voter = Fixture::new();
+            voter.executor.foresee(preview, runtime).unwrap();
+            assert!(voter.executor.foreseen.is_some());
+            assert_eq!(voter.judge(&[&block], runtime), Verdict::Valid);
+            assert_eq!(voter.executor.foreseen.is_none(), is_used);
+        }
     });
 }
 

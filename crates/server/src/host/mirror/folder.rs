@@ -48,9 +48,11 @@ impl Settings {
 pub fn add_mirrors(dir: &Path, addresses: &[String]) -> Result<Network, Error> {
     let path = dir.join(NETWORK);
     let mut network: Network = parse(&path, |text| serde_json::from_str(text))?;
-    let voters = network.servers.len();
+    let (voters, mut is_local) = (network.servers.len(), false);
     for address in addresses {
-        let mirror = ServerAddress { url: format!("http://{}", address.parse::<Address>()?) };
+        let parsed: Address = address.parse()?;
+        is_local |= parsed.listen().ip().is_loopback();
+        let mirror = ServerAddress { url: format!("http://{parsed}") };
         if network.servers.contains(&mirror) {
             return Err(Error::RepeatedAddress(address.clone()));
         }
@@ -58,7 +60,7 @@ pub fn add_mirrors(dir: &Path, addresses: &[String]) -> Result<Network, Error> {
     }
     (voters..network.servers.len()).into_par_iter().try_for_each(|number| {
         let folder = dir.join(format!("mirror-{number}"));
-        let copied = copy_tree(&dir.join("server-0").join(STATE), &folder.join(STATE));
+        let copied = copy_tree(&dir.join("server-0").join(STATE), &folder.join(STATE), is_local);
         copied.map_err(cannot("copy the first state to", &folder))?;
         write_network(&folder, &network)
     })?;
