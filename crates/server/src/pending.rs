@@ -90,13 +90,6 @@ impl Pending {
         place.is_some_and(|(signer, arrival)| queue.lanes[signer].by_arrival[arrival].bytes() == transaction.bytes())
     }
 
-    /// Adds to `found` the transactions with these ids, up to the first that is not held.
-    pub fn find(&self, ids: &[TransactionId], found: &mut Vec<SignedTransaction>) {
-        let queue = self.0.lock();
-        let places = ids.iter().map_while(|id| queue.places.get(id));
-        found.extend(places.map(|(signer, arrival)| queue.lanes[signer].by_arrival[arrival].clone()));
-    }
-
     /// What to propose, in order, until `bytes` are passed. The member that has had the least work done goes next, so
     /// whoever is left out of a full block comes earlier in the one after.
     pub fn candidates(

@@ -125,8 +125,7 @@ impl Server {
             Gossip { service: service.clone(), pending: pending.clone(), interval: millis(timing.gossip_interval_ms) };
         let block_size = BlockSize::new(limits.block_bytes, millis(timing.leader_timeout_ms), seat.faults);
         let shares = Shares::new(limits.member_work);
-        let (servers, witness) = ((*seat.chain.servers).clone(), seat.witness.clone());
-        let peers_previews = Previews { servers, witness, pending: pending.clone(), executor: mailbox };
+        let peers_previews = Previews { chain: seat.chain.clone(), witness: seat.witness.clone(), executor: mailbox };
         let (previews, own_previews) = mpsc::channel(1);
         let previewing =
             runtime.child("previews").spawn(|runtime| peers_previews.run(runtime, own_previews, previews_channel));

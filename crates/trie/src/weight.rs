@@ -9,8 +9,8 @@ use troth_model::{
 };
 
 const LEAF_PAGE_BYTES: u32 = 2048;
-/// Each level is 32 times as heavy as the one below.
-const FAN_OUT_BITS: u32 = 5;
+/// Each level is 16 times as heavy as the one below.
+const FAN_OUT_BITS: u32 = 4;
 /// A writer can choose keys that make a path long while it stays light. Without this, one page would hold all of it.
 const PAGE_HEIGHT: u16 = 40;
 

@@ -25,7 +25,7 @@ use commonware_consensus::marshal::Update;
 use commonware_cryptography::Digested;
 use std::time::Duration;
 use tokio::sync::mpsc;
-use troth_model::{Header, Height, SignedTransaction, Timestamp, TransactionId};
+use troth_model::{Header, Height, Timestamp};
 
 use crate::{
     Error, Runtime, Service,
@@ -41,7 +41,7 @@ pub struct Worker {
     pub log: Log,
     pub service: Service,
     pub saving: Saving,
-    pub previews: mpsc::Sender<Preview<TransactionId>>,
+    pub previews: mpsc::Sender<Preview>,
     pub started: Timestamp,
     pub blocks_kept: Option<u64>,
     /// How long to wait for the next block while far behind.
@@ -82,8 +82,7 @@ impl Worker {
     fn build(&mut self, slot: Slot, runtime: &impl Runtime) -> Result<Option<Digested<Block>>, Error> {
         let Some(preview) = self.executor.plan(&slot, runtime) else { return Ok(None) };
         if !preview.candidates.is_empty() {
-            let ids = preview.candidates.iter().map(SignedTransaction::id).collect();
-            let _ = self.previews.try_send(preview.with(ids)); // Without it the round only takes longer.
+            let _ = self.previews.try_send(preview.clone()); // Without it the round only takes longer.
         }
         self.executor.build(slot, preview, runtime).map(Some)
     }

@@ -109,7 +109,10 @@ fn a_block_with_any_flaw_gets_no_vote() {
         ] {
             assert_eq!(voter.judge(&[&flawed], runtime), Verdict::Invalid, "{flaw}");
             for candidates in [flawed.inner().transactions(), block.inner().transactions()] {
-                voter.executor.foresee(leader.last_plan.as_ref().unwrap().with(candidates.into()), runtime).unwrap();
+                voter
+                    .executor
+                    .foresee(Preview { candidates: candidates.into(), ..leader.last_plan.clone().unwrap() }, runtime)
+                    .unwrap();
                 assert_eq!(voter.judge(&[&flawed], runtime), Verdict::Invalid, "{flaw}, after a preview");
             }
             voter.executor.foreseen = None;
@@ -132,7 +135,7 @@ fn a_preview_stands_in_for_execution_only_if_it_is_of_that_very_block() {
         };
         for (preview, is_used) in [
             (plan.clone(), true),
-            (plan.with(plan.candidates.iter().rev().cloned().collect()), false),
+            (Preview { candidates: plan.candidates.iter().rev().cloned().collect(), ..plan.clone() }, false),
             (Preview { time: Timestamp(5000), ..plan.clone() }, false),
             (Preview { allowance: stingy, ..plan.clone() }, false),
         ] {
