@@ -29,7 +29,8 @@ impl BlockSize {
     /// Learns from the execution of any block, whoever proposed it.
     pub fn observe(&mut self, work: u64, took: Duration) {
         let work_that_fits = (work + USUAL.0) as f64 * self.time_max.div_duration_f64(took + USUAL.1);
-        self.part = self.part.midpoint((work_that_fits / work::BLOCK_MAX as f64).min(1.0));
+        let part = self.part.midpoint((work_that_fits / work::BLOCK_MAX as f64).min(1.0));
+        self.part = if took < USUAL.1 { part.max(self.part) } else { part };
     }
 
     pub fn bytes(&self, rounds_since_final: u64) -> usize {
@@ -77,9 +78,12 @@ mod tests {
     }
 
     #[test]
-    fn empty_blocks_do_not_pass_for_quick_full_ones() {
+    fn empty_blocks_lower_nothing_and_do_not_pass_for_quick_full_ones() {
         let mut size = size();
+        size.observe(0, Duration::ZERO);
+        assert_eq!(size.part(1), 1.0);
+        (0..12).for_each(|_| size.observe(1000, Duration::from_secs(9)));
         (0..12).for_each(|_| size.observe(0, Duration::ZERO));
-        assert!(size.part(1) < 0.35);
+        assert!((0.25..0.35).contains(&size.part(1)));
     }
 }
