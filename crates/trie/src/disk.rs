@@ -1,9 +1,13 @@
 //! The store on disk, in fjall. `journal/store.md` says why.
 
+mod snapshot;
+
 use crate::{Load, Snapshot, Store, StoreError, Write};
 use fjall::{
-    CompressionType, Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable,
-    config::{CompressionPolicy, PartitioningPolicy, PinningPolicy},
+    CompressionType, Database, Keyspace, KeyspaceCreateOptions, PersistMode,
+    config::{
+        BloomConstructionPolicy, CompressionPolicy, FilterPolicy, FilterPolicyEntry, PartitioningPolicy, PinningPolicy,
+    },
 };
 use std::{
     io::ErrorKind,
@@ -15,6 +19,10 @@ use std::{
 
 /// Pages have their own cache, so fjall's is mostly for its index blocks.
 const CACHE_BYTES: u64 = 32 << 20;
+/// A commit of this size fills half a memtable. It goes straight into files, and is not held or written twice.
+const LARGE_BYTES: usize = 32 << 20;
+/// Nothing is stored under it.
+const UNUSED_KEY: &[u8] = b"\xff\xff\xff";
 
 pub struct DiskStore {
     database: Database,
@@ -35,13 +43,44 @@ impl DiskStore {
         // Most of a page is hashes or packed numbers, which do not compress.
         let options = || {
             KeyspaceCreateOptions::default()
-                .expect_point_read_hits(true)
+                .filter_policy(FilterPolicy::all(FilterPolicyEntry::Bloom(BloomConstructionPolicy::BitsPerKey(16.0))))
                 .data_block_compression_policy(CompressionPolicy::disabled())
                 .filter_block_pinning_policy(PinningPolicy::all(true))
                 // A file's whole index is 600 KB, too much to read for one page.
                 .index_block_partitioning_policy(PartitioningPolicy::all(true))
         };
         Ok(Self { pages: database.keyspace("pages", options)?, database, turn: Mutex::new(()) })
+    }
+
+    fn commit_to_journal(&self, writes: &[Write]) -> fjall::Result<()> {
+        let mut batch = self.database.batch().durability(Some(PersistMode::SyncAll));
+        for &(key, value) in writes {
+            match value {
+                Some(value) => batch.insert(&self.pages, key, value),
+                None => batch.remove(&self.pages, key),
+            }
+        }
+        let _turn = self.turn.lock().expect("no holder panics");
+        batch.commit()
+    }
+
+    /// The files count only once all are synced and listed, so this too is all or nothing.
+    fn commit_to_files(&self, writes: &[Write]) -> fjall::Result<()> {
+        // fjall reports failed compactions, and holds back a writer who outruns them, only in a commit to its journal.
+        // It starts enough compactions, and trims the journal, only after a flush. So it is given one of each.
+        self.commit_to_journal(&[(UNUSED_KEY, None)])?;
+        self.pages.rotate_memtable()?;
+
+        let (mut sorted, mut files) = (writes.to_vec(), self.pages.start_ingestion()?);
+        sorted.sort_unstable_by_key(|&(key, _)| key);
+        for (key, value) in sorted {
+            match value {
+                Some(value) => files.write(key, value)?,
+                None => files.write_tombstone(key)?,
+            }
+        }
+        let _turn = self.turn.lock().expect("no holder panics");
+        files.finish()
     }
 
     /// fjall says only "poisoned" once a compaction has failed, whether it met damage or a full disk. It would meet
@@ -54,16 +93,8 @@ impl DiskStore {
 
 impl Store for DiskStore {
     fn commit(&self, writes: &[Write]) -> Result<(), StoreError> {
-        let mut batch = self.database.batch().durability(Some(PersistMode::SyncAll));
-        for &(key, value) in writes {
-            match value {
-                Some(value) => batch.insert(&self.pages, key, value),
-                None => batch.remove(&self.pages, key),
-            }
-        }
-        let turn = self.turn.lock().expect("no holder panics");
-        let committed = batch.commit();
-        drop(turn);
+        let bytes: usize = writes.iter().map(|(key, value)| key.len() + value.map_or(0, <[u8]>::len)).sum();
+        let committed = if bytes < LARGE_BYTES { self.commit_to_journal(writes) } else { self.commit_to_files(writes) };
         match committed {
             Err(fjall::Error::Poisoned) => Err(self.why_poisoned()),
             committed => Ok(committed?),
@@ -72,7 +103,7 @@ impl Store for DiskStore {
 
     fn snapshot(&self) -> Arc<dyn Snapshot> {
         let _turn = self.turn.lock().expect("no holder panics");
-        Arc::new(DiskSnapshot { snapshot: self.database.snapshot(), pages: self.pages.clone() })
+        snapshot::open(&self.database, &self.pages)
     }
 
     fn load(&self) -> Result<Box<dyn Load + '_>, StoreError> {
@@ -105,17 +136,6 @@ impl<W: FnMut(Option<(&[u8], &[u8])>) -> fjall::Result<()>> Load for DiskLoad<'_
             .take_while(|_| self.store.pages.l0_table_count() > 0)
             .for_each(|_| thread::sleep(Duration::from_millis(1)));
         Ok(())
-    }
-}
-
-struct DiskSnapshot {
-    snapshot: fjall::Snapshot,
-    pages: Keyspace,
-}
-
-impl Snapshot for DiskSnapshot {
-    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
-        Ok(self.snapshot.get(&self.pages, key)?.map(|value| value.to_vec()))
     }
 }
 
