@@ -51,6 +51,18 @@ Step by step, the mix went from 51 to 34 with 1, 4, 5, most of 6 and the first h
 Without any prefetching, `mine` took 14% longer, `whole` 11% and `free` 9%. Fetching every leaf page that is
 followed, and not only wanted subtrees, saved another 14% of `row` and 6% of `free`.
 
+On a machine that ran nothing else, 9346a7b against 2a13183 (which has other changes too), alternately, with
+`troth measure --rows 4000000 --saves 1 --questions 1000 --seed 1`. Median µs in each of three runs:
+
+| Class | Proving again, before | after | Proving first, before | after | Verifying, before | after |
+|---|--:|--:|--:|--:|--:|--:|
+| page | 44, 47, 43 | 40, 36, 23 | 68, 126, 66 | 63, 66, 47 | 157, 178, 157 | 226, 214, 153 |
+| mine | 32, 35, 32 | 15, 23, 14 | 127, 208, 126 | 110, 151, 106 | 118, 140, 118 | 119, 163, 118 |
+| free | 60, 63, 58 | 35, 49, 34 | 105, 197, 103 | 76, 103, 74 | 151, 175, 151 | 145, 185, 144 |
+
+Even there the runs differ by up to 90%, and verifying a `page` was slower in two of the three; why was not found.
+These runs show no gain for the phone. The first time, most of the cost is in pages that are not cached.
+
 ## Tried and dropped
 
 | Idea | Result |
