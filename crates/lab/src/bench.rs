@@ -22,7 +22,7 @@ mod spread;
 mod tally;
 mod watch;
 
-pub use alone::{Alone, BLOCK_ROWS, Costs};
+pub use alone::{Alone, BLOCK_ROWS, Costs, Lap, Loaded, Soak};
 pub use company::Stress;
 pub use figures::{CallReport, ClassReport, Figures, Requests, Waits};
 pub use flood::{FloodReport, Harm};

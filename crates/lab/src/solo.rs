@@ -16,9 +16,11 @@ use troth_model::{
     SignedTransaction, Stamp, StampDomain, Statement, TimeReading, Timestamp, Transaction, TransactionId, wire,
 };
 use troth_sql::{Command, Schema};
-use troth_trie::{MemoryStore, Store};
+use troth_trie::{MemoryStore, Store, StoreError};
 use troth_verify::{Answer, AnswerBudget, Certified, Findings, Rejection, Trust, Verified};
 
+/// A clone stays at its height, and shares the database.
+#[derive(Clone)]
 pub struct Solo {
     /// Make it small to force many pages.
     pub budget: Budget,
@@ -64,11 +66,17 @@ impl Solo {
         cache_bytes: u64,
         rows: impl FnOnce(&mut Genesis) -> Result<(), E>,
     ) -> Result<Self, E> {
-        let mut genesis = Genesis::new(store.clone(), catalogue.clone(), scratch)?;
+        let mut genesis = Genesis::new(store.clone(), catalogue, scratch)?;
         (0..Self::MEMBERS).try_for_each(|member| genesis.add_key(member.into(), Self::key(member).public()))?;
         rows(&mut genesis)?;
         genesis.finish()?;
-        let (database, state) = Database::open(store, cache_bytes).map_err(GenesisError::from)?;
+        Ok(Self::open(store, cache_bytes).map_err(GenesisError::from)?)
+    }
+
+    /// Starts from a store that [`Self::found`] filled, and to which nothing was saved since.
+    pub fn open(store: Arc<dyn Store>, cache_bytes: u64) -> Result<Self, StoreError> {
+        let (database, state) = Database::open(store, cache_bytes)?;
+        let catalogue = state.catalogue();
 
         let mut servers: Vec<_> = (0..Self::SERVERS).map(|n| SecretKey::from_seed([200 + n; 32])).collect();
         servers.sort_by_key(SecretKey::public);
@@ -115,9 +123,14 @@ impl Solo {
 
     /// A transaction that expires in a minute.
     pub fn sign(&mut self, key: &SecretKey, intent: impl Into<Intent>) -> SignedTransaction {
-        let Intent { reads, statements } = intent.into();
         self.salt += 1;
-        let (salt, expiry) = (self.salt.to_be_bytes(), self.header.time.after(Duration::from_secs(60)));
+        self.sign_with_salt(key, self.salt, intent)
+    }
+
+    /// The same, for callers who sign side by side.
+    pub fn sign_with_salt(&self, key: &SecretKey, salt: u128, intent: impl Into<Intent>) -> SignedTransaction {
+        let Intent { reads, statements } = intent.into();
+        let (salt, expiry) = (salt.to_be_bytes(), self.header.time.after(Duration::from_secs(60)));
         Transaction { signer: key.public(), salt, expiry, reads, statements }.sign(self.network.id, key)
     }
 

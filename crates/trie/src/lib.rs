@@ -25,6 +25,7 @@ pub use bulk::Bulk;
 pub use disk::DiskStore;
 pub use draft::{Draft, Root};
 pub use merge::Change;
+pub use page::trie_in;
 pub use pages::{Layer, Pages};
 pub use ration::{Ration, Shortage, Spent};
 pub use shape::Shape;

@@ -5,7 +5,7 @@
 
 use crate::{Shape, StoreError, weight::Weight};
 use troth_model::{
-    Malformed, TrieId,
+    Era, Malformed, TableId, TrieId,
     row::{self, Cells},
     seal,
     wire::{self, Reader},
@@ -14,6 +14,13 @@ use troth_model::{
 /// The level of the page at an [`At::address`].
 pub fn level_in(address: &[u8]) -> u8 {
     address[4]
+}
+
+/// The trie of the page at an address. `None` for a key that is no page's.
+pub fn trie_in(address: &[u8]) -> Option<TrieId> {
+    let &[high, low, index, era] = address.first_chunk()?;
+    let era = [Era::Live, Era::History].into_iter().find(|&known| known as u8 == era)?;
+    Some(TrieId { table: TableId(u16::from_be_bytes([high, low])), index, era })
 }
 
 /// Nodes in post-order, so that every subtree is one run of `nodes` and one run of `bytes`.

@@ -13,6 +13,7 @@ mod harness;
 mod import;
 mod isolation;
 mod liars;
+mod measure;
 mod mending;
 mod mirrors;
 mod rejoining;

@@ -1,5 +1,10 @@
 //! One server's database, measured without a cluster: the bulk load, the disk, blocks, and each class of question.
 
+mod scales;
+mod soak;
+
+pub use soak::{Lap, Soak};
+
 use super::{Percentiles, spread::Spread};
 use crate::{
     Interrupt, Solo,
@@ -7,14 +12,15 @@ use crate::{
     workload::{Class, Entry, Fund, Kind, Ledger, Question, result_bytes},
 };
 use rayon::prelude::*;
+use scales::Scales;
 use std::{
-    path::Path,
-    sync::Arc,
+    path::{Path, PathBuf},
+    sync::{Arc, LazyLock},
     time::{Duration, Instant},
 };
 use troth_database::GenesisError;
-use troth_model::{Ending, Period, SignedTransaction, Statement, Value, time};
-use troth_trie::DiskStore;
+use troth_model::{Ending, Period, SecretKey, SignedTransaction, Statement, Value, time};
+use troth_trie::{DiskStore, StoreError};
 use troth_verify::AnswerBudget;
 
 /// The status line and headers that a server puts before a reply, rounded up.
@@ -26,10 +32,15 @@ const BLOCKS_A_SAVE: u32 = 4;
 
 pub struct Alone {
     solo: Solo,
-    ledger: Ledger,
+    ledger: Arc<Ledger>,
     writes: u64,
-    pub load_time: Duration,
-    /// Just after the load.
+    scales: Arc<Scales>,
+    folder: PathBuf,
+}
+
+/// What a bulk load took.
+pub struct Loaded {
+    pub time: Duration,
     pub disk_bytes: u64,
 }
 
@@ -53,11 +64,18 @@ struct Asked {
 }
 
 impl Alone {
-    pub fn load(ledger: Ledger, folder: &Path, cache_bytes: u64, interrupt: &Interrupt) -> Result<Self, OpenhandError> {
+    pub fn load(ledger: &Ledger, folder: &Path, interrupt: &Interrupt) -> Result<Loaded, OpenhandError> {
         let (began, store) = (Instant::now(), Arc::new(DiskStore::open(folder).map_err(GenesisError::from)?));
-        let rows = |genesis: &mut _| openhand::fill(genesis, &ledger, interrupt);
-        let solo = Solo::found(openhand::catalogue(Rules::Solvent), store, folder, cache_bytes, rows)?;
-        Ok(Self { solo, ledger, writes: 0, load_time: began.elapsed(), disk_bytes: troth_server::disk_bytes(folder) })
+        let rows = |genesis: &mut _| openhand::fill(genesis, ledger, interrupt);
+        Solo::found(openhand::catalogue(Rules::Solvent), store, folder, 0, rows)?;
+        Ok(Loaded { time: began.elapsed(), disk_bytes: troth_server::disk_bytes(folder) })
+    }
+
+    /// `folder` is as [`Self::load`] left it.
+    pub fn open(ledger: Ledger, folder: &Path, cache_bytes: u64) -> Result<Self, StoreError> {
+        let scales = Arc::new(Scales::new(Arc::new(DiskStore::open(folder)?)));
+        let solo = Solo::open(scales.clone(), cache_bytes)?;
+        Ok(Self { solo, ledger: ledger.into(), writes: 0, scales, folder: folder.into() })
     }
 
     /// Milliseconds for a block of [`BLOCK_ROWS`] one-row transactions: to execute and hash it, and its share of a save.
@@ -65,9 +83,9 @@ impl Alone {
         let [mut executing, mut saving] = [(); 2].map(|()| Spread::default());
         for _ in 0..saves {
             for _ in 0..BLOCKS_A_SAVE {
-                let block = self.next_block();
-                executing.add_wait(Some(timed(|| assert_eq!(self.solo.commit(&block), [])).1));
-                assert_eq!(self.solo.receipt(block[0].id()).map(|receipt| receipt.ending), Some(Ending::Committed));
+                let sign = |n| signed(&self.solo, &self.ledger, self.writes + n);
+                let block: Vec<_> = (0..BLOCK_ROWS).into_par_iter().map(sign).collect();
+                executing.add_wait(Some(self.commit(&block)));
             }
             let (saved, took) = timed(|| self.solo.database.save());
             saving.add_wait(saved.map(|_| Some(took / BLOCKS_A_SAVE))?);
@@ -75,18 +93,15 @@ impl Alone {
         Ok([executing.percentiles(), saving.percentiles()])
     }
 
-    fn next_block(&mut self) -> Vec<SignedTransaction> {
-        let read = |n| {
-            let write = self.ledger.write(n);
-            (write.entry().charity as u8, self.solo.statements(&write.sql()))
-        };
-        let writes: Vec<_> = (self.writes..self.writes + BLOCK_ROWS).into_par_iter().map(read).collect();
-        let keys: Vec<_> = (0..Solo::MEMBERS).map(Solo::key).collect();
-        self.writes += BLOCK_ROWS;
-        writes
-            .into_iter()
-            .map(|(charity, statements)| self.solo.sign(&keys[usize::from(charity)], statements))
-            .collect()
+    /// Returns how long the block took to execute and hash.
+    fn commit(&mut self, block: &[SignedTransaction]) -> Duration {
+        let (left_out, took) = timed(|| self.solo.commit(block));
+        assert_eq!(left_out, []);
+        if let Some(first) = block.first() {
+            assert_eq!(self.solo.receipt(first.id()).map(|receipt| receipt.ending), Some(Ending::Committed));
+        }
+        self.writes += block.len() as u64;
+        took
     }
 
     pub fn costs(&self, class: Class, questions: u64) -> Costs {
@@ -181,6 +196,13 @@ impl Alone {
             insert("entries", entries.map(|entry| entry.values()).collect()),
         ]
     }
+}
+
+/// The ledger's `n`th write.
+fn signed(solo: &Solo, ledger: &Ledger, n: u64) -> SignedTransaction {
+    static KEYS: LazyLock<Vec<SecretKey>> = LazyLock::new(|| (0..Solo::MEMBERS).map(Solo::key).collect());
+    let write = ledger.write(n);
+    solo.sign_with_salt(&KEYS[write.entry().charity as usize], n.into(), solo.statements(&write.sql()))
 }
 
 fn timed<T>(work: impl FnOnce() -> T) -> (T, Duration) {
