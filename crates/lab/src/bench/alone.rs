@@ -20,7 +20,7 @@ use std::{
 };
 use troth_database::GenesisError;
 use troth_model::{Ending, Period, SecretKey, SignedTransaction, Statement, Value, time};
-use troth_trie::{DiskStore, RocksStore, Store, StoreError};
+use troth_trie::{DiskStore, StoreError};
 use troth_verify::AnswerBudget;
 
 /// The status line and headers that a server puts before a reply, rounded up.
@@ -65,7 +65,7 @@ struct Asked {
 
 impl Alone {
     pub fn load(ledger: &Ledger, folder: &Path, interrupt: &Interrupt) -> Result<Loaded, OpenhandError> {
-        let (began, store) = (Instant::now(), open_store(folder).map_err(GenesisError::from)?);
+        let (began, store) = (Instant::now(), Arc::new(DiskStore::open(folder).map_err(GenesisError::from)?));
         let rows = |genesis: &mut _| openhand::fill(genesis, ledger, interrupt);
         Solo::found(openhand::catalogue(Rules::Solvent), store, folder, 0, rows)?;
         Ok(Loaded { time: began.elapsed(), disk_bytes: troth_server::disk_bytes(folder) })
@@ -73,7 +73,7 @@ impl Alone {
 
     /// `folder` is as [`Self::load`] left it.
     pub fn open(ledger: Ledger, folder: &Path, cache_bytes: u64) -> Result<Self, StoreError> {
-        let scales = Arc::new(Scales::new(open_store(folder)?));
+        let scales = Arc::new(Scales::new(Arc::new(DiskStore::open(folder)?)));
         let solo = Solo::open(scales.clone(), cache_bytes)?;
         Ok(Self { solo, ledger: ledger.into(), writes: 0, scales, folder: folder.into() })
     }
@@ -203,13 +203,6 @@ fn signed(solo: &Solo, ledger: &Ledger, n: u64) -> SignedTransaction {
     static KEYS: LazyLock<Vec<SecretKey>> = LazyLock::new(|| (0..Solo::MEMBERS).map(Solo::key).collect());
     let write = ledger.write(n);
     solo.sign_with_salt(&KEYS[write.entry().charity as usize], n.into(), solo.statements(&write.sql()))
-}
-
-fn open_store(folder: &Path) -> Result<Arc<dyn Store>, StoreError> {
-    Ok(match std::env::var_os("TROTH_ROCKSDB") {
-        Some(_) => Arc::new(RocksStore::open(folder)?),
-        None => Arc::new(DiskStore::open(folder)?),
-    })
 }
 
 fn timed<T>(work: impl FnOnce() -> T) -> (T, Duration) {
