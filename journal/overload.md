@@ -21,8 +21,8 @@ Figures are verified answers a second, in three runs each on a noisy machine (*m
 
 ## The rules
 
-- A server times each connection from being ready to being served. Once 8 or more have been waiting for 500 ms ([why](serving.md)), it refuses a query that waited over
-  50 ms, and a spare call that waited over 10. A timer that measures its own lateness was not used, because the runtime has
+- A server times each connection from being ready to being served. With 8 or more waiting it refuses a spare call that waited over
+  10 ms, and once that has lasted 500 ms ([why](serving.md)), a query that waited over 50. A timer that measures its own lateness was not used, because the runtime has
   several queues and the timer would see only one.
 - A phone marks each call that it makes only because another is late or busy. If such a call is refused, the server is still
   owed its turn, so one honest server remains enough.

@@ -15,9 +15,10 @@ refused, and the phone then waited a whole turn of 1.5 s.
 - A lane has 32 places for each thread, and refuses at once when they are taken.
 - A connection stays with one thread, and accepting has threads of its own, so no request delays it.
 - A server [refuses for lateness](overload.md) only once a crowd has stood for 500 ms.
-- A phone that is refused calls the next server after 25 ms, then 75, 225, 675 and 1,500.
-- While every server's last word was a failure, and over two thirds were busy, a read ends at its second refusal. Ending sooner
-  would let liars end it. Asking all 12 each time would take 18 calls for each answer at twice the capacity (*computed*).
+- Two changes to the phone were tried in `7042c7b`, and taken out after an independent review: growing pauses after a refusal
+  (25, 75, 225 ms), and ending a read at its second refusal while every server's last word was a failure. The first made four
+  calls where there had been one. With the second, two liars could end reads for a minute after an overload had passed. The
+  figures below were taken with both. So a refused phone still goes on until its timeout, and is not "refused quickly".
 - A block wakes only the submissions that it settles. Before, each looked for its receipt at every block.
 
 ## Figures

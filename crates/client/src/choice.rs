@@ -25,8 +25,6 @@ const SPARE_CALL: Duration = Duration::from_secs(10);
 const ANSWERS_PER_SPARE_CALL: u32 = 10;
 /// The debt of a phone that has met an overload.
 const OVERLOAD: Duration = Duration::from_secs(300);
-/// A refusal or failure counts as a server's last word for this long.
-const LAST_WORD: Duration = Duration::from_secs(60);
 
 /// All times are by the steady clock.
 #[derive(Debug)]
@@ -44,10 +42,6 @@ struct Standing {
     open_until: Duration,
     /// An avoided server is still asked, but last.
     avoided_until: Duration,
-    /// Its latest call failed, and that counts until then.
-    failing_until: Duration,
-    /// It refused that call as busy, though the call was owed.
-    is_full: bool,
 }
 
 impl Choice {
@@ -110,18 +104,6 @@ impl Choice {
         self.in_debt_until = now + OVERLOAD;
     }
 
-    /// `server` refused a call that was not spare as busy. Report this after [`Self::failed`].
-    pub fn full(&mut self, server: usize) {
-        self.standings[server].is_full = true;
-    }
-
-    /// Whether every server failed its latest call, and over two thirds by being full. Liars cannot make it so, nor can a
-    /// broken link, and one answer ends it.
-    pub fn is_swamped(&self, now: Duration) -> bool {
-        self.standings.iter().all(|standing| now < standing.failing_until)
-            && 3 * self.standings.iter().filter(|standing| standing.is_full).count() > 2 * self.servers()
-    }
-
     /// Forgets what was held against `server`.
     pub fn prefer(&mut self, server: usize) {
         (self.favourite, self.standings[server]) = (Some(server), Standing::default());
@@ -137,13 +119,11 @@ impl Choice {
 
     pub fn answered(&mut self, server: usize, now: Duration) {
         (self.favourite, self.standings[server].open_until) = (Some(server), now + OPEN_FOR);
-        self.standings[server].failing_until = Duration::ZERO;
         self.in_debt_until = self.in_debt_until.saturating_sub(SPARE_CALL / ANSWERS_PER_SPARE_CALL);
     }
 
     pub fn failed(&mut self, server: usize, fault: &Fault, now: Duration) {
-        let standing = &mut self.standings[server];
-        (standing.open_until, standing.failing_until, standing.is_full) = (Duration::ZERO, now + LAST_WORD, false);
+        self.standings[server].open_until = Duration::ZERO;
         self.avoid(server, now + if fault.is_lie() { AVOID_AFTER_LIE } else { AVOID_AFTER_FAILURE });
     }
 

@@ -127,8 +127,6 @@ impl<Q: Question> Errand<Q> {
             Step::Done(Err(Error::Fork(fork.clone())))
         } else if given_up >= self.refusals_max {
             Step::Done(Err(Error::Refused(Failures(self.failures(client, now)))))
-        } else if self.is_turned_away(client, now) {
-            Step::Done(Err(Error::Busy(Failures(self.failures(client, now)))))
         } else if now.steady >= self.tempo.deadline {
             Step::Done(Err(Error::Timeout(Failures(self.failures(client, now)))))
         } else if let Some(until) = client.turns.held_until(self.began, client.limits.timeout, now.steady) {
@@ -137,15 +135,6 @@ impl<Q: Question> Errand<Q> {
             let call = self.tempo.is_due(&client.choice, now.steady).then(|| self.call(client, now)).flatten();
             Step::Wait { call, until: self.tempo.next() }
         }
-    }
-
-    /// When no server has room, asking them all only deepens the overload. So a read ends at its second refusal.
-    /// A write goes on, since it may have been taken.
-    fn is_turned_away(&self, client: &Client, now: Now) -> bool {
-        self.tempo.expected != Expected::Held
-            && self.attempts.iter().filter(|attempt| attempt.found_it_full()).count() >= 2
-            && !self.attempts.iter().any(|attempt| matches!(attempt.state, State::Called(_)))
-            && client.choice.is_swamped(now.steady)
     }
 
     fn call(&mut self, client: &mut Client, now: Now) -> Option<Call> {
@@ -246,12 +235,6 @@ impl<Q: Question> Errand<Q> {
         }
         attempt.tries -= u32::from(attempt.is_spare && fault.is_busy());
         attempt.fault = Some(fault);
-        if attempt.found_it_full() {
-            client.choice.full(server);
-            if self.tempo.expected != Expected::Held && client.choice.is_swamped(now.steady) {
-                self.tempo.owe(now.steady);
-            }
-        }
         if self.attempts.iter().filter(|attempt| attempt.fault.as_ref().is_some_and(Fault::is_busy)).count() >= 3 {
             client.choice.overloaded(now.steady);
         }
@@ -280,10 +263,6 @@ impl<Q: Question> Errand<Q> {
 }
 
 impl Attempt {
-    fn found_it_full(&self) -> bool {
-        !self.is_spare && self.fault.as_ref().is_some_and(Fault::is_busy)
-    }
-
     fn paused_until(&self) -> Option<Duration> {
         if let State::Paused { until } = self.state { Some(until) } else { None }
     }

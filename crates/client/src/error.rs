@@ -10,9 +10,6 @@ pub enum Error {
     /// Asking again later may help.
     #[error("no acceptable reply came in time: {0}")]
     Timeout(Failures),
-    /// A read that was turned away in an overload. Asking again later may help.
-    #[error("the servers are overloaded; try again later: {0}")]
-    Busy(Failures),
     /// Every server lied, or refused for good.
     #[error("no server gave an acceptable reply: {0}")]
     Refused(Failures),
@@ -104,7 +101,7 @@ pub enum Fault {
 impl Error {
     pub fn failures(&self) -> &[Failure] {
         match self {
-            Self::Timeout(failures) | Self::Busy(failures) | Self::Refused(failures) => &failures.0,
+            Self::Timeout(failures) | Self::Refused(failures) => &failures.0,
             Self::Fork(_) | Self::Answer(_) | Self::UnknownKey { .. } | Self::Home(_) => &[],
         }
     }

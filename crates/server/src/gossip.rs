@@ -7,7 +7,11 @@
 use commonware_p2p::{Receiver, Recipients, Sender};
 use commonware_runtime::Clock;
 use futures::FutureExt;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
 use tokio::sync::mpsc;
 use troth_model::{SignedTransaction, Timestamp};
 
@@ -27,6 +31,11 @@ const DISGRACE: Duration = Duration::from_secs(60);
 /// Pages are read ahead for this many transactions at a time, in up to this many jobs.
 const READ_TOGETHER: usize = 16;
 const READINGS_MAX: usize = 128;
+/// They are apart from the threads that execute, so that no block waits behind what a member has merely sent.
+static READERS: LazyLock<rayon::ThreadPool> = LazyLock::new(|| {
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(2).thread_name(|_| "reader".into());
+    pool.build().expect("the system has two threads to spare")
+});
 
 #[derive(Clone)]
 pub struct Gossip {
@@ -83,7 +92,7 @@ impl Gossip {
         let Ok(newest) = self.service.newest() else { return };
         for some in transactions.chunks(READ_TOGETHER).take_while(|_| Arc::strong_count(under_way) < READINGS_MAX) {
             let (some, newest, ticket) = (some.to_vec(), newest.clone(), under_way.clone());
-            rayon::spawn(move || drop((some.iter().try_for_each(|one| newest.state.read_ahead(one)), ticket)));
+            READERS.spawn(move || drop((some.iter().try_for_each(|one| newest.state.read_ahead(one)), ticket)));
         }
     }
 

@@ -131,8 +131,18 @@ impl Server {
             runtime.child("previews").spawn(|runtime| peers_previews.run(runtime, own_previews, previews_channel));
         let executor = Executor::new(seat.number, database, header, saved, pending, block_size, shares);
         let (blocks_kept, patience) = (limits.blocks_kept, millis(timing.catch_up_timeout_ms));
-        let worker =
-            Worker { executor, log, service, saving, previews, started, blocks_kept, patience, stuck_since: None };
+        let worker = Worker {
+            executor,
+            witness: seat.witness.clone(),
+            log,
+            service,
+            saving,
+            previews,
+            started,
+            blocks_kept,
+            patience,
+            stuck_since: None,
+        };
 
         let (teller, timer) = (gossip.clone(), gossip.clone());
         let telling = runtime.child("telling").spawn(|runtime| teller.tell(runtime, news, gossip_out));

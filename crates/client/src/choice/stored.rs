@@ -48,8 +48,8 @@ impl Choice {
         };
         let standing = |server: &Server| Standing {
             pace: server.pace_ms.map(|millis| Duration::from_millis(millis.into())),
+            open_until: Duration::ZERO,
             avoided_until: steady(server.avoided_until, AVOID_AFTER_LIE),
-            ..Standing::default()
         };
         self.favourite = stored.favourite.map(usize::from);
         self.in_debt_until = steady(stored.in_debt_until, OVERLOAD);

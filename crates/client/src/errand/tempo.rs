@@ -12,8 +12,6 @@ use std::time::Duration;
 
 /// How long a server has to itself when no call can be spared.
 const TURN: Duration = Duration::from_millis(1500);
-/// After a server says that it is busy, the next call is owed this soon. Each further refusal triples it, up to a turn.
-const BUSY_PAUSE: Duration = Duration::from_millis(25);
 /// A long reply is arriving if this much of it comes in each spell of patience. Less is a trickle.
 const ARRIVING_BYTES_MIN: usize = 4 << 10;
 
@@ -28,7 +26,6 @@ pub(super) struct Tempo {
     owed_at: Duration,
     late_at: Duration,
     patience: Duration,
-    busy_pause: Duration,
     /// Since the last call, or the last time that it would have been late.
     bytes_heard: usize,
     calls: u32,
@@ -50,7 +47,6 @@ impl Tempo {
             owed_at: now,
             late_at: now,
             patience: Duration::ZERO,
-            busy_pause: BUSY_PAUSE,
             bytes_heard: 0,
             calls: 0,
             may_double: match expected {
@@ -107,16 +103,7 @@ impl Tempo {
     pub fn failed(&mut self, fault: &Fault, now: Duration) {
         self.may_double &= !fault.is_blameless();
         (self.late_at, self.bytes_heard) = (now, 0);
-        if fault.is_busy() {
-            self.owed_at = self.owed_at.min(now + self.busy_pause);
-            self.busy_pause = TURN.min(3 * self.busy_pause);
-        } else {
-            self.owe(now);
-        }
-    }
-
-    pub fn owe(&mut self, now: Duration) {
-        self.owed_at = now;
+        self.owed_at = if fault.is_busy() { self.owed_at.min(now + TURN) } else { now };
     }
 
     /// There is nobody to call before `until`, or at all.

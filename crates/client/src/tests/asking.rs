@@ -1,7 +1,7 @@
 //! Whom a client asks, and when it stops.
 
 use super::stage::*;
-use crate::{Call, Client, Errand, Error, Event, Fault, Limits, Now, Outcome, Step};
+use crate::{Client, Errand, Error, Event, Fault, Limits, Now, Outcome, Step};
 use std::{collections::BTreeSet, time::Duration};
 use troth_model::{Query, SecretKey, SignedTransaction, Submission, Timestamp, system};
 
@@ -183,9 +183,9 @@ fn servers_that_are_all_late_or_all_busy_get_few_spare_calls() {
     };
     let mut connected = stage.client(SERVERS, 0);
     run(&mut connected, query(), |_, _| stage.honest(1)).result.unwrap();
-    assert_eq!(first_calls_ms(&mut connected, short_query()), [0, 50, 100, 375]);
-    assert_eq!(first_calls_ms(&mut stage.client(SERVERS, 0), query()), [0, 50, 100, 375]);
-    assert_eq!(first_calls_ms(&mut stage.client(SERVERS, 0), short_query()), [0, 50, 50, 175]);
+    assert_eq!(first_calls_ms(&mut connected, short_query()), [0, 50, 100, 1600]);
+    assert_eq!(first_calls_ms(&mut stage.client(SERVERS, 0), query()), [0, 50, 100, 1600]);
+    assert_eq!(first_calls_ms(&mut stage.client(SERVERS, 0), short_query()), [0, 50, 50, 1550]);
 }
 
 #[test]
@@ -202,55 +202,6 @@ fn a_phone_that_has_met_an_overload_makes_no_spare_calls_for_minutes_even_if_it_
         run(&mut restarted, short_query(), |_, _| (1400 * MS, stage.honest(1).1)).asked.len()
     };
     assert_eq!((calls_after(4), calls_after(6)), (1, 3));
-}
-
-#[test]
-fn a_read_ends_at_its_second_refusal_only_while_no_server_is_known_to_have_room() {
-    let (stage, busy) = (Stage::new(), || failing(Fault::refusal(429, "busy")));
-    let mut client = stage.client(SERVERS, 0);
-    client.limits.max_age = Duration::from_secs(60);
-    let first = run(&mut client, short_query(), |_, _| busy());
-    assert!(matches!(first.result, Err(Error::Busy(_))));
-    assert_eq!(BTreeSet::from_iter(first.asked).len(), SERVERS);
-
-    let next = run_from(first.took, &mut client, short_query(), |_, _| busy());
-    assert!(matches!(next.result, Err(Error::Busy(_))));
-    assert_eq!((BTreeSet::from_iter(next.asked).len(), next.took), (2, 100 * MS));
-
-    // Requests go round the servers, so the one that has room again is found, and then kept.
-    let one_has_room = |call: &Call, _| if call.server == 1 { stage.honest(1) } else { busy() };
-    let answered: Vec<_> = (11..23)
-        .map(|second| run_from(second * 1000 * MS, &mut client, short_query(), one_has_room).result.is_ok())
-        .collect();
-    assert!(answered.is_sorted() && answered[SERVERS / 2], "{answered:?}");
-}
-
-#[test]
-fn a_phone_with_no_call_to_spare_soon_leaves_a_busy_server_and_then_pauses_ever_longer() {
-    let (mut client, mut calls_ms) = (Stage::new().client(SERVERS, 0), Vec::new());
-    client.choice.overloaded(Duration::ZERO);
-    run(&mut client, short_query(), |_, now| {
-        calls_ms.push(now.steady.as_millis());
-        failing(Fault::refusal(429, "busy"))
-    });
-    assert_eq!(calls_ms[..5], [0, 75, 200, 475, 1200]);
-}
-
-#[test]
-fn liars_that_say_busy_end_no_request_even_after_the_link_was_down() {
-    let stage = Stage::new();
-    for seed in 0..50 {
-        let mut client = stage.client(SERVERS, seed);
-        client.limits.max_age = Duration::from_secs(60);
-        let unreachable = || failing(Fault::Unreachable("no route".into()));
-        run(&mut client, short_query(), |_, _| unreachable()).result.unwrap_err();
-        let ran = run_from(11_000 * MS, &mut client, short_query(), |call, _| match call.server {
-            0..=2 => failing(Fault::refusal(429, "busy")),
-            3 => stage.honest(1),
-            _ => unreachable(),
-        });
-        ran.result.unwrap();
-    }
 }
 
 #[test]

@@ -2,7 +2,10 @@
 //!
 //! None of this is charged, and none of it can change a result.
 
-use super::tables::pinned_primary_key;
+use super::{
+    tables::pinned_primary_key,
+    work::{self, Work},
+};
 use crate::State;
 use troth_model::{
     Cell, Era, SignedTransaction, Statement, TableId,
@@ -12,14 +15,16 @@ use troth_trie::StoreError;
 
 /// Of one transaction.
 const ROWS_MAX: usize = 64;
+/// Of one that waits, and may expire without paying.
+const WAITING_ROWS_MAX: usize = 4;
 
 impl State {
     /// Reads the places in every index that `transaction` plainly will change. Call it while the transaction waits.
     pub fn read_ahead(&self, transaction: &SignedTransaction) -> Result<(), StoreError> {
-        for (table, row) in inserted(self, transaction) {
+        for (table, row) in inserted(self, transaction).take(WAITING_ROWS_MAX) {
             self.read_places(table, &row)?;
         }
-        for (table, like) in replaced(self, transaction) {
+        for (table, like) in replaced(self, transaction).take(WAITING_ROWS_MAX) {
             self.look_up(table, &like, |old| Some(self.read_places(table, old)))?.transpose()?;
         }
         Ok(())
@@ -39,6 +44,17 @@ impl State {
         let walk = self.walk(position);
         walk.find(self.0.roots[position].node(), &walk.shape().key.of(row, Era::Live)).map(drop)
     }
+}
+
+/// The first of `candidates`, as far as a block could pay for reading ahead. A lying leader may offer many more.
+pub fn affordable<'a>(state: &State, candidates: &'a [SignedTransaction]) -> &'a [SignedTransaction] {
+    let mut all = 0;
+    let fits = |candidate: &&SignedTransaction| {
+        let rows = inserted(state, candidate).chain(replaced(state, candidate)).count() as u64;
+        all += work::least(candidate) + rows * Work::LOOK_UP;
+        all <= work::BLOCK_MAX
+    };
+    &candidates[..candidates.iter().take_while(fits).count()]
 }
 
 /// The first rows that it inserts into tables that exist. Nothing else about them has been checked.

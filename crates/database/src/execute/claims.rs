@@ -1,6 +1,11 @@
 //! Guards, and rules over sums.
 
-use super::{Failure, ahead, rules, search::Search, tables::Tables, work::Work};
+use super::{
+    Failure, ahead, rules,
+    search::Search,
+    tables::Tables,
+    work::{self, Work},
+};
 use crate::{
     State,
     choose::{self, Sought},
@@ -38,6 +43,7 @@ pub struct Balances {
 /// Foresight may be wasted on a transaction that pays nothing for it, so there is only so much for each.
 const ROWS_FORESEEN: usize = 4;
 const WORK_FORESEEN: u64 = 500;
+const GROUPS_FORESEEN: usize = (work::BLOCK_MAX / WORK_FORESEEN) as usize;
 
 struct Figures {
     values: Vec<i128>,
@@ -55,6 +61,7 @@ impl Balances {
         for (id, row) in candidates.iter().flat_map(|one| ahead::inserted(parent, one).take(ROWS_FORESEEN)) {
             touched.extend(groups_of(id, &tables[usize::from(id.0)], &row).map(|(name, _)| name));
         }
+        let touched = Vec::from_iter(touched.into_iter().take(GROUPS_FORESEEN));
         let foresee = |name| {
             let mut work = Work::up_to(WORK_FORESEEN);
             let values = figures_before(parent, &name, &mut work).ok()?;

@@ -50,10 +50,16 @@ pub fn block(
     allowance: &Allowance,
 ) -> Result<Executed, StoreError> {
     let height = parent.height().next();
-    let admit = |candidate| parent.read_primary_keys(candidate).and_then(|()| parent.admits(candidate, time));
+    let likely = ahead::affordable(parent, candidates);
+    let admit = |(n, candidate)| {
+        if n < likely.len() {
+            parent.read_primary_keys(candidate)?;
+        }
+        parent.admits(candidate, time)
+    };
     let (signers, balances) = rayon::join(
-        || candidates.par_iter().with_min_len(16).map(admit).collect::<Result<Vec<_>, _>>(),
-        || Balances::foresee(parent, candidates),
+        || candidates.par_iter().enumerate().with_min_len(16).map(admit).collect::<Result<Vec<_>, _>>(),
+        || Balances::foresee(parent, likely),
     );
 
     let (mut tables, mut spending) = (Tables::new(parent), Spending::within(allowance));

@@ -4,7 +4,7 @@ use commonware_cryptography::Digested;
 use commonware_runtime::Clock;
 use std::time::Duration;
 use troth_database::{Database, Inadmissible, State};
-use troth_model::{Hash, Header, Height, SignedTransaction, Timestamp};
+use troth_model::{CLOCK_SKEW_MAX, Hash, Header, Height, SignedTransaction, Timestamp};
 
 use super::{
     BlockSize, Shares,
@@ -151,7 +151,8 @@ impl Executor {
 
     /// Executes what a leader says that it is executing, unless its block is here already.
     pub fn foresee(&mut self, preview: Preview, clock: &impl Clock) -> Result<(), Error> {
-        if let Some(parent) = self.states.get(preview.parent).filter(|_| self.states.newest_view() < preview.view) {
+        let is_wanted = self.states.newest_view() < preview.view && preview.time.since(now(clock)) <= CLOCK_SKEW_MAX;
+        if let Some(parent) = self.states.get(preview.parent).filter(|_| is_wanted) {
             self.foreseen = Some(self.try_out(parent, &preview, clock)?.1);
         }
         Ok(())

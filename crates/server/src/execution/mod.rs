@@ -29,7 +29,7 @@ use troth_model::{Header, Height, Timestamp};
 
 use crate::{
     Error, Runtime, Service,
-    consensus::{Block, Log, Slot},
+    consensus::{Block, Log, Slot, Witness},
     runtime::now,
 };
 use mailbox::Job;
@@ -39,6 +39,7 @@ use preview::Preview;
 pub struct Worker {
     pub executor: Executor,
     pub log: Log,
+    pub witness: Witness,
     pub service: Service,
     pub saving: Saving,
     pub previews: mpsc::Sender<Preview>,
@@ -64,8 +65,10 @@ impl Worker {
                 Job::Build(slot, reply) if !reply.is_closed() => {
                     let _ = reply.send(self.build(*slot, &runtime)?);
                 }
-                Job::Foresee(preview) => self.executor.foresee(*preview, &runtime)?,
-                Job::Judge(..) | Job::Build(..) => {} // Its round is over.
+                Job::Foresee(preview) if preview.view > self.witness.certified_view() => {
+                    self.executor.foresee(*preview, &runtime)?;
+                }
+                Job::Judge(..) | Job::Build(..) | Job::Foresee(_) => {} // Its round is over.
                 Job::Follow(Update::Tip(round, height, _)) => {
                     self.executor.note_final(Height(height.get()), round.view().get());
                     self.check_not_stuck(now(&runtime))?;

@@ -136,7 +136,7 @@ fn a_preview_stands_in_for_execution_only_if_it_is_of_that_very_block() {
         for (preview, is_used) in [
             (plan.clone(), true),
             (Preview { candidates: plan.candidates.iter().rev().cloned().collect(), ..plan.clone() }, false),
-            (Preview { time: Timestamp(5000), ..plan.clone() }, false),
+            (Preview { time: Timestamp(400), ..plan.clone() }, false),
             (Preview { allowance: stingy, ..plan.clone() }, false),
         ] {
             let mut voter = Fixture::new();
@@ -145,6 +145,9 @@ fn a_preview_stands_in_for_execution_only_if_it_is_of_that_very_block() {
             assert_eq!(voter.judge(&[&block], runtime), Verdict::Valid);
             assert_eq!(voter.executor.foreseen.is_none(), is_used);
         }
+        let mut voter = Fixture::new();
+        voter.executor.foresee(Preview { time: Timestamp(u64::MAX), ..plan }, runtime).unwrap();
+        assert!(voter.executor.foreseen.is_none(), "a preview from the future is not executed");
     });
 }
 

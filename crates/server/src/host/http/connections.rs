@@ -31,7 +31,7 @@ use tokio::{
 };
 use troth_model::Submission;
 
-use super::queue::{Place, QUERY_WAIT_MAX, Queue, SPARE_WAIT_MAX};
+use super::queue::{Patience, Place, QUERY, Queue, SPARE};
 use crate::{Limits, Refusal};
 
 /// Longer than a client keeps an idle connection, so that it is the client that closes it.
@@ -88,10 +88,10 @@ pub async fn serve(listener: Listener, desks: Vec<Handle>, routes: Router, limit
 }
 
 /// A write is never refused for having waited, unless it is spare: there are few, and each member's are limited.
-fn wait_max(target: &Uri) -> Option<Duration> {
+fn patience(target: &Uri) -> Option<Patience> {
     match (target.path(), target.query()) {
-        (_, Some("spare")) => Some(SPARE_WAIT_MAX),
-        ("/v1/query", _) => Some(QUERY_WAIT_MAX),
+        (_, Some("spare")) => Some(SPARE),
+        ("/v1/query" | "/v1/blocks", _) => Some(QUERY),
         _ => None,
     }
 }
@@ -105,7 +105,7 @@ impl Door {
     async fn attend(self: Arc<Self>, stream: TcpStream, place: Arc<Place>) -> io::Result<()> {
         let stream = TokioIo::new(tokio::net::TcpStream::from_std(stream)?);
         let pass = service_fn(move |request: Request<Incoming>| {
-            let is_shed = wait_max(request.uri()).is_some_and(|wait_max| place.is_overdue(wait_max));
+            let is_shed = patience(request.uri()).is_some_and(|patience| place.is_overdue(patience));
             self.clone().pass(is_shed, request)
         });
         let mut http = http1::Builder::new();

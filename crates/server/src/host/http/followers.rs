@@ -16,22 +16,25 @@ use tokio::{
 };
 use troth_model::{Hash, Height, Malformed, wire};
 
+use super::lanes::{CHEAP_PAGES, Lanes};
 use crate::{Refusal, Service, consensus::Log, feed::Excerpt};
 
 /// How long a request waits for its first block, or for its turn at the log.
 const WAIT_MAX: Duration = Duration::from_secs(2);
 /// The log also serves consensus. So all followers take turns at it, and it rests this many times as long as each took.
 const LOG_REST: u32 = 4;
+const CLOSE_BEHIND: u64 = 2;
 const LOG_TURN: Duration = Duration::from_millis(20);
 
 #[derive(Clone)]
 struct Desk {
     service: Service,
+    lanes: Arc<Lanes>,
     log_turn: Arc<Mutex<()>>,
 }
 
-pub fn routes<S>(service: Service) -> Router<S> {
-    let desk = Desk { service, log_turn: Arc::default() };
+pub fn routes<S>(service: Service, lanes: Arc<Lanes>) -> Router<S> {
+    let desk = Desk { service, lanes, log_turn: Arc::default() };
     Router::new().route("/v1/blocks", get(blocks)).route("/v1/time", post(time)).with_state(desk)
 }
 
@@ -45,7 +48,10 @@ async fn blocks(State(desk): State<Desk>, RawQuery(query): RawQuery) -> Result<i
     if let Some(log) = feed.log.get().filter(|_| excerpt.is_empty() && from <= through) {
         excerpt = desk.read_log(log.clone(), from, through).await?;
     }
-    Ok(([(CACHE_CONTROL, "no-store")], excerpt.prove(from, &desk.service)?))
+    // Anyone can ask for megabytes of old blocks. One who follows closely asks for a block or two.
+    let pages = if from.0.saturating_add(CLOSE_BEHIND) > through.0 { CHEAP_PAGES } else { 0 };
+    let reply = desk.lanes.run(pages, move || excerpt.prove(from, &desk.service)).await?;
+    Ok(([(CACHE_CONTROL, "no-store")], reply))
 }
 
 /// A whole batch of a mirror's is one leaf in this server's, so it costs the voters what one phone's nonce does.

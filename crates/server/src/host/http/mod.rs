@@ -63,14 +63,15 @@ pub async fn serve(
     limits: Limits,
 ) {
     let (floor_wait, receipt_wait) = (millis(timing.floor_wait_ms), millis(timing.receipt_wait_ms));
+    let lanes = Lanes::new(&threads);
     let routes = Router::new()
         .route("/v1/query", post(query).get(cached::query))
         .route("/v1/submit", post(submit))
         .route("/v1/status", get(status))
-        .merge(followers::routes(service.clone()))
+        .merge(followers::routes(service.clone(), lanes.clone()))
         .fallback(problem::no_such_path)
         .method_not_allowed_fallback(problem::wrong_method)
-        .with_state(Api { service, meter, lanes: Lanes::new(&threads), server, floor_wait, receipt_wait });
+        .with_state(Api { service, meter, lanes, server, floor_wait, receipt_wait });
     connections::serve(listener, threads.desks, routes, limits).await;
 }
 

@@ -2,7 +2,7 @@
 //!
 //! Requests are served on the thread that reads them, so an overload shows as connections that are ready and wait their
 //! turn. Refusing those that have waited long keeps that queue short, at a fraction of what answering would cost.
-//! A burst is left to drain, since a refusal costs its phone a round trip.
+//! A burst of queries is left to drain, since a refusal costs its phone a round trip.
 //! A phone marks the calls that it makes only because another is late. They are refused first, so they are served from
 //! idle time alone, and cannot deepen an overload. See `journal/overload.md`.
 
@@ -21,14 +21,19 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// Half of what a phone waits before it asks another server.
-pub const QUERY_WAIT_MAX: Duration = Duration::from_millis(50);
-pub const SPARE_WAIT_MAX: Duration = Duration::from_millis(10);
+/// A query waits half as long as its phone does before asking another server.
+pub const QUERY: Patience = Patience { wait: Duration::from_millis(50), crowd: Duration::from_millis(500) };
+pub const SPARE: Patience = Patience { wait: Duration::from_millis(10), crowd: Duration::ZERO };
 /// With fewer behind it, a request was held up by a hiccup, and refusing it would help nobody.
 const CROWD: usize = 8;
-/// A crowd that has stood for this long is an overload, and no burst.
-const BURST_MAX: Duration = Duration::from_millis(500);
 const NOT_WAITING: u64 = u64::MAX;
+
+/// A request is refused if it has waited longer than `wait`, in a crowd that has stood for longer than `crowd`.
+#[derive(Clone, Copy)]
+pub struct Patience {
+    pub wait: Duration,
+    pub crowd: Duration,
+}
 
 pub struct Queue {
     start: Instant,
@@ -69,9 +74,9 @@ impl Queue {
         now
     }
 
-    fn is_overloaded(&self) -> bool {
+    fn has_been_crowded_for(&self, time: Duration) -> bool {
         self.waiting.load(Relaxed) >= CROWD
-            && Duration::from_nanos(self.now().saturating_sub(self.crowded_since.load(Relaxed))) > BURST_MAX
+            && Duration::from_nanos(self.now().saturating_sub(self.crowded_since.load(Relaxed))) >= time
     }
 
     fn now(&self) -> u64 {
@@ -92,8 +97,8 @@ impl Place {
         .await
     }
 
-    pub fn is_overdue(&self, wait_max: Duration) -> bool {
-        Duration::from_nanos(self.waited.load(Relaxed)) > wait_max && self.queue.is_overloaded()
+    pub fn is_overdue(&self, Patience { wait, crowd }: Patience) -> bool {
+        Duration::from_nanos(self.waited.load(Relaxed)) > wait && self.queue.has_been_crowded_for(crowd)
     }
 
     /// Returns since when it was waiting, if it was.

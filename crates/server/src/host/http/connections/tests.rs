@@ -48,12 +48,13 @@ fn an_overload_refuses_queries_and_spare_calls_but_no_write() {
     let served = served(&["/v1/query?spare", "/v1/query", "/v1/submit"].repeat(40), Duration::from_millis(20));
     let count = |kind| served.iter().skip(kind).step_by(3).filter(|&&is| is).count();
     // The first pass for a burst, and the last few have no crowd behind them.
-    assert!(count(0) + count(1) <= 26 + 8 && count(2) == 40, "{served:?}");
+    assert!(count(0) <= 1 + 8 && count(0) + count(1) <= 26 + 8 && count(2) == 40, "{served:?}");
 }
 
 #[test]
-fn a_burst_is_served() {
-    assert_eq!(served(&["/v1/query?spare"; 14], Duration::from_millis(10)), [true; 14]);
+fn a_burst_of_queries_is_served_but_not_one_of_spare_calls() {
+    assert!(served(&["/v1/query?spare"; 30], Duration::from_millis(10)).iter().filter(|&&is| is).count() <= 2 + 8);
+    assert_eq!(served(&["/v1/query"; 14], Duration::from_millis(10)), [true; 14]);
 }
 
 #[test]
@@ -63,8 +64,9 @@ fn a_late_request_with_few_behind_it_is_served() {
 
 #[test]
 fn spare_calls_are_refused_before_queries() {
-    let is_shed_after =
-        |target: &str, ms| Duration::from_millis(ms) > wait_max(&target.parse().unwrap()).unwrap_or(Duration::MAX);
+    let is_shed_after = |target: &str, ms| {
+        patience(&target.parse().unwrap()).is_some_and(|patience| Duration::from_millis(ms) > patience.wait)
+    };
     let shed = |ms| ["/v1/query?spare", "/v1/query", "/v1/submit"].map(|target| is_shed_after(target, ms));
     assert_eq!([shed(5), shed(30), shed(100)], [[false; 3], [true, false, false], [true, true, false]]);
 }
