@@ -35,6 +35,7 @@ numbers, what failed, and the limits of what was measured.
 | [attacks.md](attacks.md) | What an independent review, forgeries, fuzzing and mutation found; an answer that liars spoil is started over |
 | [benchmark.md](benchmark.md) | Open-loop load from a seed, with a sample of answers checked by plain loops |
 | [peak.md](peak.md) | A first try at the peak on separate machines, and what stands in the way |
+| [peers.md](peers.md) | Queries a core beside PostgreSQL and GroveDB, on the same rows and queries |
 | [baseline.md](baseline.md) | The two commits, and their figures, that later versions are measured against |
 | [reply-sizes.md](reply-sizes.md) | Bytes of each class of reply at 8M and 100M rows, also under attack; disk and memory |
 

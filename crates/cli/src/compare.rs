@@ -20,7 +20,7 @@ use troth_model::Datum;
     Q4  one row by id"
 )]
 pub struct Args {
-    /// 10,000,000 need about 8 GB of disk, and as much memory
+    /// 10,000,000 need several GB of disk and of memory
     #[arg(long, value_name = "N", default_value_t = 1_000_000, value_parser = value_parser!(u64).range(1..=1_000_000_000))]
     rows: u64,
     /// Different queries of each shape, which are asked over and over

@@ -33,7 +33,7 @@ use work::{Answer, Case, Query};
 
 /// Each server is tried with few and with many, and keeps its better rate.
 const CONNECTIONS: [usize; 2] = [6, 24];
-/// Either server may keep this much in its own cache. 10 million rows need less.
+/// Either server may keep this much in its own cache.
 const CACHE_MIB: u32 = 4096;
 
 /// Two servers that hold the same rows. Dropping it leaves no process and no file.
