@@ -15,7 +15,7 @@ numbers, what failed, and the limits of what was measured.
 | [signatures.md](signatures.md) | Ed25519 by the ZIP-215 rules, and BLAKE3 |
 | [rejoining.md](rejoining.md) | A snapshot is a query, and a gate keeps a server with an old disk from voting twice |
 | [simulation.md](simulation.md) | The real server in storms of faults and traitors, from a seed, and the bugs that they found |
-| [store.md](store.md) | fjall, with snapshots opened only between commits |
+| [store.md](store.md) | fjall, for its build, though RocksDB ran better in a soak; reads that wait for no compaction |
 | [sql.md](sql.md) | A small grammar, totals as weighted rows, and order in bounded memory |
 | [client.md](client.md) | One server at a time and another when it is late; a floor on disk; answers shown whole or not at all |
 | [current.md](current.md) | The time from signed readings, never from the phone; catching up by one lookup; forks |
@@ -38,6 +38,7 @@ numbers, what failed, and the limits of what was measured.
 | [peers.md](peers.md) | Queries a core beside PostgreSQL and GroveDB, on the same rows and queries |
 | [baseline.md](baseline.md) | The two commits, and their figures, that later versions are measured against |
 | [reply-sizes.md](reply-sizes.md) | Bytes of each class of reply at 8M and 100M rows, also under attack; disk and memory |
+| [sizes.md](sizes.md) | One database at 8M, 25M and 100M rows with its memory capped, and a guess at 500M |
 
 A claim is *measured* (we ran it), *computed* (arithmetic or a model), *read* (in the source named), *second-hand*, or
 *recalled* (from memory, and not checked).

@@ -1,9 +1,9 @@
-# The store: fjall, with snapshots opened only between commits
+# The store: fjall, though RocksDB ran better
 
-**Decision.** The tries' pages live in fjall, behind a small trait. **This is provisional**: RocksDB measured as the
-safer store, and a long soak on a large store is to settle it.
-
-Figures were measured on 2027-01-04 with made-up pages, before Troth existed. The program is not kept here.
+**Decision.** The tries' pages live in fjall, behind a small trait. In a soak of 30 minutes RocksDB wrote 40% less for each
+byte saved, and its disk did not drift, where fjall's did. Waits, memory and CPU were close. fjall stays because it builds in
+one CPU-minute, where RocksDB needs 25 and clang. **It is a close call, and neither passed the soak cleanly.** Commit `c364376`
+holds the store in RocksDB, in 120 lines.
 
 ## The problem
 
@@ -15,7 +15,9 @@ Each block overwrites thousands of scattered pages of a few KB, while queries re
 - reopen after a crash with whole batches only;
 - report damaged data, and not return it.
 
-## The options
+## The first choice, among four
+
+Measured with made-up pages, before Troth existed. The program is not kept here.
 
 1.5M pages of 4 KiB on average (6.1 GB), on 4 cores with a 256 MB cache in the store. One writer commits about 8,000
 pages each second, while three readers draw Zipf pages as fast as they can. Memory is capped at 1.5 GB unless a row says
@@ -46,9 +48,9 @@ otherwise. `a / b` is two runs, and a single figure is the worse of them.
   5 times the rate it doubled RocksDB's reads, but grew to 11.2 GB on disk against 6.1, as garbage collection lagged.
 - Committing once in 10 s wrote 36% fewer bytes, but took 0.6-0.8 s each time in RocksDB and fjall.
 
-## What failed: fjall can show half of a batch
+## What failed first: fjall can show half of a batch
 
-Both of fjall's soaks died on a snapshot whose pages were newer than its own record of the height. It takes under half a
+Both of fjall's runs at 5 times the rate died on a snapshot whose pages were newer than its own record of the height. It takes under half a
 second to reproduce with default options (5 of 5): one thread commits batches that set 8,000 keys to one number, while
 another opens snapshots and compares the first key with the last.
 
@@ -59,11 +61,69 @@ That ruled fjall out, and our first choice was RocksDB. But the cause suggests a
 snapshots, between commits, and share them with readers. That way **170M reads across 2,728 batches saw nothing torn**,
 and 40 of 40 kills reopened whole and wrote again.
 
-## Why fjall
+## The soak
 
-With that rule it passed the tests that mattered, at close to RocksDB's speed. It builds in under a minute with no
-system packages. RocksDB took 7 minutes on 4 cores, so about 13 on two, again for each cargo profile: everyone who tries
-the demo would wait for that. Debian 12's prebuilt library is four major versions behind the crate's.
+One database of 50M rows (9.75 GB) on 4 cores, with its memory capped at 3,250 MB, the system's cache of files included. It is
+offered 5,000 rows a second in blocks every 250 ms, and saves every 3 s. It was 50M and not 100M because under 60 GB was free.
+It is asked **1,000 verified questions a second, not a server's 4,167**: signing and verifying share its cores, and at 4,167
+the rows fell behind.
+
+```sh
+troth measure --rows 50000000 --seed 7 --load-into DIR
+scripts/capped 3250 DIR taskset -c 0-3 troth measure --from DIR --soak 30 --queries 1000
+```
+
+**The machine and its disk were shared, for every figure below:** between the two soaks, which overlapped for 27 minutes, and
+with builds and tests that kept the other 24 cores full. One run each, on the execution of `c83e54e`, before proving was made
+faster. Times are the median of the minutes' figures. [experiments/soak](../experiments/soak) has every minute.
+
+| Shared machine and disk | fjall: minutes 1-10 | 11-20 | 21-30 | RocksDB: 1-10 | 11-20 | 21-30 |
+|---|--:|--:|--:|--:|--:|--:|
+| Rows a second, of 5,000 | 4,918 | **4,612** | **4,109** | 4,913 | **4,590** | 5,295 |
+| A block, p50 ms | 159 | 188 | 133 | 167 | 201 | 175 |
+| A save, p50 ms | 565 | 558 | 512 | 389 | 364 | 344 |
+| Wait, p50 ms | 1.7 | 2.1 | 2.1 | 2.3 | 2.8 | 2.5 |
+| Wait, p99 ms | 61 | 70 | 66 | 76 | 80 | 81 |
+| The same, in the worst minute | 108 | 349 | 127 | 113 | 443 | 492 |
+| Resident memory at the end, MB | 1,605 | 1,653 | 1,687 | 1,733 | 1,777 | 1,834 |
+| Tables and indexes with dead pages, mean bytes a row (195 at first) | 236 | **253** | **259** | 231 | 231 | 236 |
+| History; receipts and headers, MB at the end | 12; 562 | 24; 1,095 | 34; 1,571 | 12; 561 | 24; 1,094 | 37; 1,707 |
+| Written, MB/s | 205 | 244 | **299** | 142 | 156 | 206 |
+| Written for each byte saved | 5.9 | 7.1 | **8.6** | 4.0 | 4.5 | 4.7 |
+| Read, MB/s | 217 | 292 | 359 | 108 | 130 | 174 |
+
+Flushing and compacting took 0.52 of a core in fjall, and 0.41 in RocksDB. Both loaded at about 290,000 rows a second on 4 cores.
+
+- **Waits did not drift** in either, and every answer verified.
+- **Neither held the rate throughout.** fjall averaged 4,546 rows a second, and RocksDB 4,933. Late in the run the cores were a
+  quarter idle, waiting for the disk. RocksDB made up its arrears once fjall's run had ended and left the disk to it.
+- **fjall's disk drifted** past the target of 250 bytes a row, and its writes were still growing at the end. Its levels have fixed
+  sizes, 0.25 and 2.5 GB here, and they fill with newer copies of pages. RocksDB sizes its levels from the last one.
+- **Memory crept** by 4 to 5 MB a minute in both after the tenth. The soak's own tally of pages is about 1 MB of that
+  (*computed*). The rest was not traced.
+
+## What the soak changed
+
+A first pair of runs was stopped after 11 minutes. With 1,500 questions a second and no reading ahead, both took only 3,440 rows a
+second. But fjall's wait at p99 was **164 ms against RocksDB's 52**, and its memory 1,839 MB against 1,637.
+
+- **Reads no longer take fjall's lock.** A compaction holds it while it syncs the list of files and deletes the old ones (*read*), and
+  a trace showed 20 to 50 ms for each file deleted. A snapshot now holds the memtable and the files itself. That uses parts that
+  fjall exports but does not document, so its version is pinned.
+- **A save of 32 MiB or more goes straight into files,** past the journal and the memtable. A save at peak is about 100 MB. Small
+  saves keep to the journal, or an idle server would rewrite a level every few seconds. A program that mixed both kinds was killed
+  60 times, and each time reopened whole, with every confirmed commit.
+
+The table above has both changes; they were not measured apart. RocksDB ran with its log off and a flush for each save.
+
+**Not tried:** other sizes of levels; lower priority for compactions, since one that falls behind stops the saves; and values kept
+outside the tree, because fjall frees such a file only when one compaction covers every reference to it (*read*).
+
+## Why fjall all the same
+
+RocksDB's build is paid again for each cargo profile, by everyone who tries the demo: 7 minutes on 4 cores, so about 13 on two.
+Debian 12's prebuilt library is four major versions behind the crate's. What it would buy is disk, not waits. So with fjall, **ask
+for a disk that can write 300 MB/s and read 400 all day,** and change to RocksDB if the disk's speed or wear becomes the limit.
 
 The risk is fjall's short record (read in changelogs and trackers; issues may have closed since):
 
@@ -77,10 +137,7 @@ The risk is fjall's short record (read in changelogs and trackers; issues may ha
 Two things soften it. The store is not the only copy: the height goes in the same batch as the pages, so the block log
 can be replayed from there, and eleven other servers hold the same state. And the trait keeps a change of store small.
 
-## Limits of the measurement
+## Not measured
 
-Not tried: power loss, more than 6 GB, or hours of running. fjall's soak was not repeated with the cure. Runs had 3 to 32
-commits, and short runs understate what an LSM tree writes. Settings were chosen beforehand, not tuned. The disk was
-virtual and shared, and a cache miss cost about 0.2 ms; a slower disk will cut the reads.
-
-What would settle it: an hour's soak at 50 GB or more, with kills.
+Power loss during a large save, a disk that is not shared, hours of running, and more than 100M rows. [sizes.md](sizes.md) has
+shorter runs at other sizes.
