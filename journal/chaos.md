@@ -34,80 +34,77 @@ three times in 100 s, under 24 clients. `save_interval_ms` was 20,000, so that a
 came back at heights 63, 127 and 191, and built other blocks there. **The same run without the bug kept all five promises,** over
 21,923 answers and 5,508 commits, with no failed request. The checker needed no change.
 
-The hard part was to lose the data. These tries came first:
-
-| Try | What happened |
-|---|---|
-| only the block log's sync calls taken out | nothing was lost, and nothing found |
-| its early write-back taken out too | every state was ahead of its log, and all waited for a snapshot. Ended before its verdict |
-| syncs put off, but new files still synced, and a sound network on the same disks; default settings | the logs reached almost to the last block, but 7 servers had forgotten votes and kept silent, and one could not open its log. The chain stopped for good. The checker reported promise 5, and promise 1 for every write, since none could be read back |
-| the same, with saves every 32 blocks | the chain stopped likewise. Ended before its verdict |
-
-On that ext4, syncing *other* files saves most unsynced data: of 720 KB appended to a file between such syncs, 612 KB outlived a power
-loss. The engine syncs each new file, and starts one for each round's votes. So a power cut can easily hide a missing sync.
+The hard part was to lose the data, and four earlier tries did not show the bug. On that ext4, syncing *other* files saves most
+unsynced data: of 720 KB appended to a file between such syncs, 612 KB outlived a power loss. The engine syncs each new file, and
+starts one for each round's votes. So a power cut can easily hide a missing sync.
 
 ## On 12 machines (measured)
 
-Commit `e9f769b`. Servers of 2 cores in three sites 80 ms apart; 500,000 rows at the founding; 21 minutes. The 48 checked clients ran
-beside `troth bench` at 500 queries and 300 writes a second. Power loss dropped unsynced writes. The machines were virtual, and
-their speeds vary. Nobody lied.
+Commit `741e9bc`, run by a reviewer who wrote none of it. Servers of 4 cores in three sites 80 ms apart; 1,000,000 rows at the founding;
+21 minutes. On one more machine, of 8 cores, 48 checked clients ran beside `troth bench` at 2,000 queries and 2,000 rows a second.
+Power loss dropped unsynced writes. The machines were virtual, and their speeds vary. Nobody lied.
 
-**All five promises held:** 404,743 answers; 75,933 commits, 15,990 aborts, 751 rejections and 96 expiries; 87 outcomes first learnt
-at the end. Each server by itself then gave every checked row.
+**All five promises held:** 416,692 answers; 70,907 commits, 15,346 aborts, 641 rejections and 48 expiries; 44 outcomes first learnt
+at the end. Each server by itself then gave every checked row. The benchmark found 0 of 684 sampled answers wrong, and 6 undecided.
+**But the benchmark did not recover from the first outage,** so the last four faults met few writes (see below).
 
-A *wait* runs from a request until that client next succeeds. These are the longest of any client, in seconds, from one fault to the next.
+A *wait* runs from a request until that client next succeeds. These are the longest of any checked client, in seconds, from one fault
+to the next.
 
-| Fault | Lasted | Reads | Writes | Failed requests |
-|---|--:|--:|--:|--:|
-| power loss on 1 | 30 | 2.9 | 2.0 | 0 |
-| power loss on 3 | 32 | 2.2 | 2.0 | 0 |
-| 3 cut off | 40 | 2.2 | 2.7 | 0 |
-| 3 cannot send | 30 | 1.8 | 2.9 | 0 |
-| 3 cannot hear | 30 | 2.1 | 2.1 | 0 |
-| 3 paused | 31 | 2.5 | 2.3 | 0 |
-| 1 destroyed, and replaced with an empty disk | 71 | 2.0 | 2.3 | 0 |
-| 3 rolled back by 10 minutes | 7 | 2.1 | 2.0 | 0 |
-| 3 disks slowed to 20 operations and 1 MiB a second | 56 | 2.4 | 2.1 | 0 |
-| 1 disk full | 40 | 1.5 | 1.3 | 0 |
-| **More than f** | | | | |
-| power loss on all | 15 | 19.9 | 22.2 | 0 |
-| the same, after 3 had been cut off for 20 s | 10 | 14.0 | 16.7 | 0 |
-| all paused | 20 | 24.2 | 23.6 | 0 |
-| 7 parted from 5 | 40 | 34.9 | 45.1 | 104 |
-| a site of 4 cannot send | 30 | 24.4 | 33.5 | 52 |
-| the three sites parted | 20 | 14.8 | 24.1 | 0 |
+| Fault | Lasted | Reads | Writes | Failed requests | From its start until a server answered |
+|---|--:|--:|--:|--:|--:|
+| power loss on 1, in a save | 28 | 2.3 | 2.0 | 0 | 11 |
+| power loss on 3, in a save | 34 | 2.2 | 3.3 | 0 | 8 to 12 |
+| 3 cut off | 31 | 2.6 | 3.7 | 0 | |
+| 3 cannot send | 26 | 2.2 | 3.8 | 0 | |
+| 3 cannot hear | 26 | 2.1 | 2.3 | 0 | |
+| 3 paused | 26 | 3.6 | 3.1 | 0 | |
+| 3 rolled back by 4.5 minutes | 5 | 2.5 | 2.4 | 0 | 81 to 98, by replay |
+| 1 disk full: it stopped, and said why | 31 | 2.6 | 0.9 | 0 | 13 |
+| 1 block log damaged | 1 | 1.9 | 1.9 | 0 | 44, by snapshot |
+| 1 destroyed, and replaced with an empty disk | 49 | 2.4 | 2.2 | 0 | 55, by snapshot |
+| 3 disks slowed to 20 operations and 1 MiB a second | 38 | 3.6 | 4.0 | 0 | |
+| **More than f** | | | | | |
+| power loss on all, in a save | 23 | 25.1 | 28.9 | 0 | 5 or 6; one took 21 |
+| 7 parted from 5 | 31 | 23.4 | 34.1 | 52 | |
+| a site of 4 cannot send | 21 | 15.0 | 23.6 | 0 | |
+| all paused | 16 | 17.7 | 16.9 | 0 | |
+| power loss on all | 15 | 21.7 | 21.4 | 0 | 4 or 5 |
 
-- Writes resumed 3 to 7 s after a quorum was back. Reads outlast a partition by 10 s, the default `--max-age`.
-- The empty server installed a snapshot in 12 s, and answered 16 s after it started.
-- A rolled-back server took 42 s to replay 2,260 blocks. Meanwhile it answered nothing.
-- The full disk stopped its server with the right reason, but by way of a panic in the engine. It was back 7 s after a restart.
-- The benchmark found 0 of 975 sampled answers wrong. Of its 967,000 requests 36,577 failed, the first at its own cap on waiting
-  requests. It does not record when, so they are not shown to lie within the outages.
+Writes resumed 1 to 6 s after a quorum was back. With at most f faulty, the benchmark too had no failed request.
 
-**Again at `795ddfa`,** after the rejoining was mended: 3 minutes, from empty tables, with a second network on the same machines.
-All five held, over 51,667 answers and 10,435 commits.
+**Large saves met power loss.** A save of 32 MiB or more goes [straight to files](store.md). At this rate most were about 26 MB at first, so nine
+servers had `save_interval_ms = 6000`. Their journals then stayed almost empty, while files of 50 MB appeared. "In a save" means that a
+server was frozen up to 120 ms after a save began, and then lost power. In 9 of 15 such cases a file was written but not yet listed.
+Every server opened its state again.
 
-| Fault | Lasted | Reads | Writes | Failed requests |
-|---|--:|--:|--:|--:|
-| power loss on all | 5 | 12.4 | 10.8 | 0 |
-| 7 parted from 5, and meanwhile power loss on all, three times | 22 | 23.4 | 27.0 | 51 |
-| 3 disks wiped | 6 | 1.6 | 2.0 | 0 |
+**The benchmark collapses after an outage.** Its phones share a pool of connections that has no bound, and an outage of 20 s leaves 80,000
+requests waiting. The load machine then ran out of sockets: 56% of its CPU went into seeking a free port. Few of its requests succeeded
+in the last 400 s, and 1,536,239 failed. Meanwhile the servers were 80% idle, and the checked clients were served.
 
-## On one machine (measured)
+A first try was given up after 4 minutes for the same collapse, there at one process's limit of 20,000 files. The run above used 8
+processes, and put the outages last. The first try had no final audit, so it shows nothing of promise 1. Its record kept the other four.
 
-Twelve servers and 24 clients, with three liars in each fault of 12 s. Every promise held, and no request failed.
+## Earlier runs (measured)
 
-| Commit | Seed | Faults | Answers | Commits | Lies caught | Longest wait with at most f faulty |
-|---|--:|--:|--:|--:|--:|--:|
-| `e9f769b` | 2 | 30 | 128,148 | 26,078 | 545 | 3.1 s |
-| `795ddfa` | 3 | 20 | 85,519 | 17,681 | 538 | 2.3 s |
+All five promises held in each. On one machine, three servers lied in each fault of 12 s, and no request failed.
+
+| Commit | Where | Answers | Commits | Lies caught | Longest wait with at most f faulty |
+|---|---|--:|--:|--:|--:|
+| `e9f769b` | 12 machines of 2 cores; 16 faults in 21 minutes; 300 rows a second | 404,743 | 75,933 | | 2.9 s |
+| `795ddfa` | 12 machines; 3 minutes; repeated power loss on all while parted; 3 disks wiped | 51,667 | 10,435 | | 2.0 s |
+| `e9f769b` | one machine; seed 2; 30 faults | 128,148 | 26,078 | 545 | 3.1 s |
+| `795ddfa` | one machine; seed 3; 20 faults | 85,519 | 17,681 | 538 | 2.3 s |
 
 ## What it does not show
 
-- No server votes or proposes falsely here; the simulation does that. Nor is any clock wrong.
-- It checks that answers never go back, but not their age in seconds, nor `--strict`.
+- How servers bear a crowd that returns after an outage: the load machine gave way first. And the load was far below the peak.
+- No server votes, proposes or previews falsely here. Nor is any clock wrong.
+- It checks that answers never go back, but not their age in seconds, nor `--strict`. It uses no mirror and no `--cached`.
+- It does not see votes, so not whether a server voted while behind, or twice.
+- Only the checked clients' writes are audited one by one. The benchmark's are only sampled, through its queries.
 - Its transactions never read their own writes, and it uses no staff keys, history queries or rule over sums.
+- Clients could reach more than one honest server throughout the faults within f.
 - A local partition cuts the servers' own links, but not the HTTP by which a snapshot is fetched.
-- The load was far below the peak.
 - Commit `e9f769b` had a bug that the first run missed and the simulation found: two restarts of all while no block could be made
   stopped the chain for good.
