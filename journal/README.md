@@ -25,6 +25,7 @@ numbers, what failed, and the limits of what was measured.
 | [overload.md](overload.md) | Servers refuse by how long a request has waited, spare calls first; phones then stop hedging |
 | [serving.md](serving.md) | Lanes for cold and costly queries, priorities, and what a refusal costs |
 | [speculative-states.md](speculative-states.md) | One task executes every block; the block log is the write-ahead log; slow blocks shrink |
+| [previews.md](previews.md) | A leader says what it is executing, so that voters execute it at the same time; blocks are sized by measured pace |
 | [pending-transactions.md](pending-transactions.md) | A transaction is sent once to every server, and its signature is checked once on each |
 | [agreement.md](agreement.md) | 100,000 random queries and a real ledger, compared with SQLite |
 | [isolation.md](isolation.md) | Hermitage, random transactions against SQLite, and a conflict check after 600,000 blocks |
@@ -34,8 +35,8 @@ numbers, what failed, and the limits of what was measured.
 | [checks.md](checks.md) | What `./check` enforces, and how |
 | [attacks.md](attacks.md) | What an independent review, forgeries, fuzzing and mutation found; an answer that liars spoil is started over |
 | [benchmark.md](benchmark.md) | Open-loop load from a seed, with a sample of answers checked by plain loops |
-| [peak.md](peak.md) | A first try at the peak on separate machines, and what stands in the way |
 | [peers.md](peers.md) | Queries a core beside PostgreSQL and GroveDB, on the same rows and queries |
+| [peak.md](peak.md) | The peak on separate machines: where the cores go, what was tried, and what stands in the way |
 | [baseline.md](baseline.md) | The two commits, and their figures, that later versions are measured against |
 | [reply-sizes.md](reply-sizes.md) | Bytes of each class of reply at 8M and 100M rows, also under attack; disk and memory |
 | [sizes.md](sizes.md) | One database at 8M, 25M and 100M rows with its memory capped, and a guess at 500M |

@@ -9,7 +9,7 @@ version while blocks write the next, with memory that does not grow with the tab
 ## What was chosen
 
 **Pages by weight.** A node's weight is the bytes of the rows below it. A page holds a node and its descendants within the
-same band of weight: up to 2 KB, then 32 times more for each level. The layout follows from the contents alone, so a test
+same band of weight: up to 2 KB, then 16 times more for each level (at first 32: see [peak.md](peak.md)). The layout follows from the contents alone, so a test
 can demand that a bulk load and any sequence of blocks leave *identical stores*. That also shows that no page leaks.
 
 **No seals on disk, except on links.** Reading a page hashes it again, and compares the result with the link that led to

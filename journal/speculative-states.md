@@ -39,6 +39,8 @@ and all 12 killed at once answered after 2.0 s. None of 79,795 writes failed. On
 
 ## Blocks that are too slow
 
+The first of these two signals has since been [replaced](previews.md#the-size-of-a-block).
+
 The engine's timeouts are fixed, and every leader faces the same backlog. A server halves its own limit on a block's
 bytes after any execution that took over half the leader's timeout, and raises it by an eighth after any other. It
 halves it again for each round beyond f + 2 since the last final block, since dead leaders fail rounds at any size.
