@@ -19,7 +19,7 @@ The profile is flat, and mostly waits for memory. Hashing and merging summaries 
 | Change | What it did (*measured*) | |
 |---|---|---|
 | [Previews](previews.md) | a round holds one execution, not two | kept |
-| Reading a transaction's pages while it waits | pages read during a block fell from 2.4 to 0.7-0.9 a transaction, for about a fifth more CPU. The block's time was within the noise between machines | kept, for slow disks |
+| Reading a transaction's pages while it waits | pages read during a block fell from 2.4 to 0.7-1.6 a transaction, for about a fifth more CPU. The block's time was within the noise between machines | kept, for slow disks |
 | 40% of the page cache for newcomers, not 3% | upper pages read again fell from 5,200 to 2,900-3,050 a second; 70% gave 2,500-2,650, and more misses for queries | kept |
 | Adding up funds side by side, before the transactions run | not measured by itself | kept |
 | Upper pages of 16 links, not 32 | 8.6 KB written for each transaction, not 10.8; no change in CPU. With 8 links it was 7.1 KB; with 1 KB leaves 7.7 KB and 208 bytes a row on disk | kept |
@@ -39,8 +39,8 @@ The profile is flat, and mostly waits for memory. Hashing and merging summaries 
 ## What stands in the way
 
 1. **Overload feeds on itself.** Once receipts take over 2 s, a write goes on to one server after another, and holds a connection at
-   each. Load machines then ran out of sockets, and the rows a second fell to a third of what the servers could do. Servers hold 28 s
-   of writes before they refuse any. They should refuse far sooner, and a phone should not call on while the chain itself is slow.
+   each. Load machines then ran out of sockets, and the rows a second fell to 1,400-2,400. Servers hold 28 s
+   of writes (*computed*) before they refuse any. They should refuse far sooner, and a phone should not call on while the chain itself is slow.
 2. **The slowest leaders set the pace.** A quorum needs only the quickest 9, but every server leads, and must first execute the parent.
 3. **CPU.** A quarter must go, or the tunnel. When cores are short, reads that are merely delayed also pass for cold, and 0.3 of a core
    moves to the cold lane.

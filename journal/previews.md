@@ -13,7 +13,7 @@ few queries and 110 to 250 beside the full load.
 |---|---|
 | A header carries its parent's root | Not built. Blocks could no longer be held to a budget of work before they are agreed, and every receipt would come a block later |
 | One leader for several rounds | Not built. The argument for [the gate](rejoining.md) assumes that leaders rotate, and three liars in a row could censor for longer |
-| A preview that names transactions by id (`c83e54e`) | **Failed** under load. In the six blocks traced on one voter none was used, and rounds took 810 to 835 ms for 300 ms of execution. One missing transaction spoils it, and gossip lags most when it matters. That cause was inferred, not confirmed |
+| A preview that names transactions by id (`c83e54e`) | **Failed** under load. In the five blocks traced on one voter none was used, and rounds took 810 to 835 ms for 300 ms of execution. One missing transaction spoils it, and gossip lags most when it matters. That cause was inferred, not confirmed |
 | **A preview with the transactions whole** | Chosen. Voters used it for 48 to 57 of about 57 blocks that they did not lead |
 
 With 5,000 rows and 2,000 queries a second, blocks then came every 251 ms (p99 314), and a write's p99 was 733 ms (one run).
@@ -27,7 +27,7 @@ without its body to those who have the preview. That is not built.
 A preview is a hint. Its outcome is used only for a block with the same parent, time and body, whose signatures and root are
 checked as ever. Only the leader of the open round is heeded, once. An independent review found that a lying leader could have
 padded one to cost far more than a block, and that previews of ended rounds could pile up. Reading ahead is now bounded by a block's
-budget, and late previews are dropped. Neither mend has a test yet.
+budget, and late previews are dropped. Only the first mend has a test.
 
 ## The size of a block
 

@@ -76,3 +76,30 @@ fn replaced<'a>(state: &State, transaction: &'a SignedTransaction) -> impl Itera
         _ => None,
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Genesis;
+    use std::sync::Arc;
+    use troth_model::{Catalogue, Hash, SecretKey, Timestamp, Transaction, Value, system};
+    use troth_trie::MemoryStore;
+
+    #[test]
+    fn a_padded_list_of_candidates_is_read_no_further_than_a_block_could_pay_for() {
+        let (catalogue, scratch) = (Catalogue::new(system::tables()), tempfile::tempdir().unwrap());
+        let state =
+            Genesis::new(Arc::new(MemoryStore::default()), catalogue, scratch.path()).unwrap().finish().unwrap();
+        let candidates = |rows: usize| {
+            let key = SecretKey::from_seed([1; 32]);
+            let statements =
+                vec![Statement::Insert { table: system::keys::TABLE, rows: vec![vec![Value::Int(1)]; rows] }];
+            let one =
+                Transaction { signer: key.public(), salt: [0; 16], expiry: Timestamp(0), reads: None, statements };
+            vec![one.sign(Hash::default(), &key); 5000]
+        };
+        assert_eq!(affordable(&state, &candidates(1)).len(), 5000);
+        let look_ups = affordable(&state, &candidates(ROWS_MAX)).len() * ROWS_MAX;
+        assert!((1..=work::BLOCK_MAX / Work::LOOK_UP).contains(&(look_ups as u64)), "{look_ups}");
+    }
+}
