@@ -1,6 +1,6 @@
 # The peak
 
-**The peak is not carried yet.** Each half of it is, nearly. [performance.md](../docs/performance.md) has the figures, and this
+**The peak is not carried yet.** The writes are by themselves, and the queries are with too long a wait. [performance.md](../docs/performance.md) has the figures, and this
 has the way there. All are from single runs of about a minute, at 16M rows.
 
 The servers were 12 virtual machines of 4 cores in three sites 80 ms apart, and the load came from six of 8 cores, 50 ms away.
@@ -41,6 +41,7 @@ The profile is flat, and mostly waits for memory. Hashing and merging summaries 
 1. **Overload feeds on itself.** Once receipts take over 2 s, a write goes on to one server after another, and holds a connection at
    each. Load machines then ran out of sockets, and the rows a second fell to 1,400-2,400. Servers hold 28 s
    of writes (*computed*) before they refuse any. They should refuse far sooner, and a phone should not call on while the chain itself is slow.
+   The benchmark's phones also share a pool of connections that has no bound, so it [collapses after an outage](chaos.md) even if servers are idle.
 2. **The slowest leaders set the pace.** A quorum needs only the quickest 9, but every server leads, and must first execute the parent.
 3. **CPU.** A quarter must go, or the tunnel. When cores are short, reads that are merely delayed also pass for cold, and 0.3 of a core
    moves to the cold lane.

@@ -108,6 +108,8 @@ fn measure(sites: usize, story: Story, seconds: u64) -> Cost {
                 false
             });
         }
+        let oldest = waiting.first().map(|(sent, _)| simulation.now().since(*sent));
+        assert!(oldest.is_none_or(|wait| wait < 2 * ROUND_TRIP), "a reading has not come in {oldest:?}");
         waits.sort();
         let cost = Cost { waits, asks_a_second: (simulation.stamps_asked() - asked_before) / seconds as usize };
         let waits = [50, 99, 100].map(|percent| cost.percentile(percent));
