@@ -32,3 +32,9 @@ Figures are verified answers a second, in three runs each on a noisy machine (*m
 
 Each phone spends two refusals to learn of an overload. While nearly all are learning, as in the first column, that costs up to a
 quarter of the answers. Servers could sign that they are busy, so that one refusal proved it of many. That is not built.
+
+**Late writes still deepen an overload.** The rules above were measured on queries, and before the grace of 500 ms. A write whose
+receipt is late goes on to one server after another, though no server can help while the chain itself is slow. On 12 machines, writes
+made 1.06 to 1.3 calls each while blocks kept pace, and 9 to 32 once they fell behind (*measured*; those counts include calls that found
+no socket, and phones then also retried sooner). The five minutes without spare calls do not stop this, since those calls are owed.
+A mend must still get a write past servers that swallow it. See [peak.md](peak.md).
