@@ -18,7 +18,7 @@ use troth_model::{SignedTransaction, Timestamp};
 use crate::{
     PeerKey, Runtime, Service,
     consensus::{encoded_len, read_transactions, write_transactions},
-    pending::{Added, Pending},
+    pending::{Added, Pending, TICK},
     runtime::now,
     signatures,
 };
@@ -96,12 +96,10 @@ impl Gossip {
         }
     }
 
-    /// Renews what each member may send in.
     pub async fn keep_time(self, clock: impl Clock) {
-        const TICK: Duration = Duration::from_millis(100);
         loop {
             clock.sleep(TICK).await;
-            self.pending.note_passing(TICK);
+            self.pending.tick();
         }
     }
 }

@@ -2,16 +2,25 @@
 //!
 //! Each member has two lanes, one for its own key and one for its staff's, and what one lane may take is bounded so
 //! that the others always find room. A thief with a staff key therefore cannot shut out its revocation.
-//! See `journal/fair-shares.md`.
+//! See `journal/fair-shares.md`, and `journal/overload.md` for when a lane is backed up.
 
 use parking_lot::Mutex;
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
 use troth_database::{Allowance, Signer, work};
 use troth_model::{SignedTransaction, Timestamp, TransactionId};
+
+/// How often [`Pending::tick`] is to be called.
+pub const TICK: Duration = Duration::from_millis(100);
+/// While blocks keep pace, no transaction waits for this many ticks.
+const LATE_TICKS: usize = 10;
+/// A late lane may hold what blocks take from it in this many, which is less than a phone waits for its receipt.
+const BACKLOG_TICKS: f64 = 15.0;
+/// And this many more, so that a few which missed their gossip hold up nobody.
+const STRAGGLERS: usize = 32;
 
 #[derive(Clone)]
 pub struct Pending(Arc<Mutex<Queue>>);
@@ -22,6 +31,8 @@ struct Queue {
     /// Ids sort by expiry, so the first here expires first.
     places: BTreeMap<TransactionId, (Signer, u64)>,
     arrived: u64,
+    /// What that was at each of the last few ticks.
+    arrived_before: VecDeque<u64>,
     bytes_free: usize,
     lane_bytes_per_s: usize,
 }
@@ -32,6 +43,8 @@ struct Lane {
     bytes: usize,
     /// What came in lately. Room alone would not bound gossip, since transactions that expire at once free theirs.
     intake: usize,
+    /// How many blocks took lately. It fades, and so settles at what they take in [`BACKLOG_TICKS`].
+    taken: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,6 +68,16 @@ impl Pending {
         self.0.lock().has_room(signer, transaction)
     }
 
+    /// Whether one more would wait so long that its phone had better be refused at once. Gossip does not ask: what one
+    /// server has taken, all should hold.
+    pub fn is_backed_up(&self, signer: Signer) -> bool {
+        let queue = self.0.lock();
+        let late = queue.arrived_before.get(LATE_TICKS).copied().unwrap_or(0);
+        queue.lanes.get(&signer).is_some_and(|Lane { by_arrival, taken, .. }| {
+            by_arrival.len() > STRAGGLERS + *taken as usize && by_arrival.range(..=late).next().is_some()
+        })
+    }
+
     /// The caller has checked its signature.
     pub fn add(&self, signer: Signer, transaction: &SignedTransaction) -> Added {
         let queue = &mut *self.0.lock();
@@ -73,11 +96,16 @@ impl Pending {
         Added::New
     }
 
-    /// Lets each lane take in more.
-    pub fn note_passing(&self, time: Duration) {
+    /// Lets each lane take in more, and what it holds grow older.
+    pub fn tick(&self) {
         let queue = &mut *self.0.lock();
-        let bytes = (queue.lane_bytes_per_s as f64 * time.as_secs_f64()) as usize;
-        queue.lanes.values_mut().for_each(|lane| lane.intake = lane.intake.saturating_sub(bytes));
+        queue.arrived_before.truncate(LATE_TICKS);
+        queue.arrived_before.push_front(queue.arrived);
+        let bytes = (queue.lane_bytes_per_s as f64 * TICK.as_secs_f64()) as usize;
+        for lane in queue.lanes.values_mut() {
+            lane.intake = lane.intake.saturating_sub(bytes);
+            lane.taken -= lane.taken / BACKLOG_TICKS;
+        }
     }
 
     /// Whether these very bytes are held, so that their signature is known to be good.
@@ -121,7 +149,9 @@ impl Pending {
 
     pub fn remove<'a>(&self, transactions: impl IntoIterator<Item = &'a SignedTransaction>) {
         let mut queue = self.0.lock();
-        transactions.into_iter().for_each(|transaction| queue.remove(transaction.id()));
+        for transaction in transactions {
+            queue.remove(transaction.id()).into_iter().for_each(|lane| lane.taken += 1.0);
+        }
     }
 
     /// Forgets all that no block after the one dated `time` may include.
@@ -141,14 +171,14 @@ impl Queue {
         held + 2 * transaction.bytes().len() <= self.bytes_free && intake < self.lane_bytes_per_s
     }
 
-    fn remove(&mut self, id: TransactionId) {
-        if let Some((signer, arrival)) = self.places.remove(&id)
-            && let Some(lane) = self.lanes.get_mut(&signer)
-            && let Some(transaction) = lane.by_arrival.remove(&arrival)
-        {
-            lane.bytes -= transaction.bytes().len();
-            self.bytes_free += transaction.bytes().len();
-        }
+    /// Returns the lane that held it.
+    fn remove(&mut self, id: TransactionId) -> Option<&mut Lane> {
+        let (signer, arrival) = self.places.remove(&id)?;
+        let lane = self.lanes.get_mut(&signer)?;
+        let bytes = lane.by_arrival.remove(&arrival)?.bytes().len();
+        lane.bytes -= bytes;
+        self.bytes_free += bytes;
+        Some(lane)
     }
 }
 

@@ -149,6 +149,9 @@ impl Service {
     /// before the transaction joins a queue or counts against a share. A forgery then costs about what a query does.
     pub fn offer(&self, transaction: SignedTransaction) -> Result<(), Refusal> {
         let Some(signer) = self.screen(&transaction)? else { return Ok(()) };
+        if self.0.pending.is_backed_up(signer) {
+            return Err(Refusal::Busy);
+        }
         if !transaction.is_signed() {
             return Err(Refusal::BadSignature);
         }

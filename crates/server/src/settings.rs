@@ -47,7 +47,7 @@ impl Default for Timing {
             gossip_interval_ms: 20,
             save_interval_ms: 3000,
             floor_wait_ms: 500,
-            receipt_wait_ms: 3000,
+            receipt_wait_ms: 8000,
             catch_up_timeout_ms: 30_000,
         }
     }

@@ -6,6 +6,9 @@
 //! - One is made when a reply is late, or when a server says that it is busy.
 //! - One goes out together with the second call of a write, or of a phone that has no open connection. With 3 bad
 //!   servers of 12, one such phone in 22 draws two of them in a row, and cannot afford to wait for both.
+//!
+//! A late receipt more often means a slow chain, where no other server can help, than a swallowed write. So a write's
+//! turns double for the first half of its life, and only then do the remaining servers get short ones.
 
 use crate::{Expected, Fault, Limits, choice::Choice};
 use std::time::Duration;
@@ -19,6 +22,7 @@ const ARRIVING_BYTES_MIN: usize = 4 << 10;
 pub(super) struct Tempo {
     pub expected: Expected,
     pub deadline: Duration,
+    began: Duration,
     /// Every server must have had its turn by then. A write is of no use to one that hears of it after its expiry.
     turns_end: Duration,
     /// After this, even a reply that is arriving must let the other servers have their turns.
@@ -38,6 +42,7 @@ impl Tempo {
         Self {
             expected,
             deadline: now.saturating_add(timeout),
+            began: now,
             turns_end: now.saturating_add(if expected == Expected::Held {
                 timeout.min(limits.life())
             } else {
@@ -92,12 +97,26 @@ impl Tempo {
         if self.is_spare(now) {
             choice.spare_a_call(now);
         }
+        (self.calls, self.patience, self.bytes_heard) = (self.calls + 1, patience, 0);
+        self.owed_at = now + self.turn(unasked, now);
+        self.late_at = match self.expected {
+            _ if self.calls == 2 && self.may_double => now,
+            Expected::Held => self.owed_at,
+            Expected::Short | Expected::Long => now.saturating_add(patience),
+        };
+    }
+
+    fn turn(&self, unasked: usize, now: Duration) -> Duration {
+        if unasked == 0 {
+            return TURN;
+        }
         // However short the timeout, the last server must get its turn after all the others stayed silent.
         let share = self.turns_end.saturating_sub(now) / (unasked as u32 + 2);
-        let turn = TURN.max(patience).min(if unasked > 0 { share } else { TURN });
-        (self.calls, self.patience, self.bytes_heard) = (self.calls + 1, patience, 0);
-        self.owed_at = now + turn;
-        self.late_at = if self.calls == 2 && self.may_double { now } else { now.saturating_add(patience) };
+        if self.expected != Expected::Held {
+            return TURN.max(self.patience).min(share);
+        }
+        let (waited, half_life) = (now.saturating_sub(self.began), (self.turns_end - self.began) / 2);
+        self.patience.max(waited).min(share.max(half_life.saturating_sub(waited)))
     }
 
     pub fn failed(&mut self, fault: &Fault, now: Duration) {

@@ -278,3 +278,16 @@ fn however_many_are_silent_every_server_hears_of_a_write_before_it_expires() {
     });
     assert_eq!(in_time.len(), SERVERS);
 }
+
+#[test]
+fn a_write_that_is_late_everywhere_goes_to_few_servers() {
+    let (stage, key) = (Stage::new(), SecretKey::from_seed([7; 32]));
+    let mut client = stage.client(SERVERS, 0);
+    let signed = client.sign(&key, Vec::new(), START, [0; 16]).unwrap();
+    let mut calls = Vec::new();
+    run(&mut client, signed, |call, now| {
+        calls.push((now.steady.as_millis(), call.target.ends_with("?spare")));
+        silent()
+    });
+    assert_eq!(calls[..5], [(0, false), (2000, false), (2000, true), (4000, false), (7500, false)]);
+}

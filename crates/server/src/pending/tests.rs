@@ -74,12 +74,46 @@ fn a_thief_with_a_staff_key_cannot_shut_out_or_delay_the_members_own() {
 
 #[test]
 fn transactions_that_expire_at_once_still_count_against_the_intake() {
-    let pending = Pending::new(bytes(100), bytes(8));
-    assert_eq!(offer(&pending, member(1), 0..100), 8);
+    let pending = Pending::new(bytes(100), bytes(20));
+    assert_eq!(offer(&pending, member(1), 0..100), 20);
     pending.expire(Timestamp(100));
     assert_eq!(offer(&pending, member(1), 100..200), 0);
-    pending.note_passing(Duration::from_millis(250));
+    pending.tick();
     assert_eq!(offer(&pending, member(1), 100..200), 2);
+}
+
+/// For 20 s a member offers so many at each tick, and blocks take so many. Returns how many were refused, and the ticks
+/// that the last one taken had waited.
+fn flow(offered: u64, taken: usize) -> (u64, u64) {
+    let (pending, mut waiting) = (Pending::new(usize::MAX, usize::MAX), VecDeque::new());
+    let (mut refused, mut waited) = (0, 0);
+    offer(&pending, member(2), [u64::MAX]);
+    for tick in 0..200 {
+        for expiry in (0..offered).map(|n| tick * offered + n) {
+            match pending.is_backed_up(member(1)) {
+                true => refused += 1,
+                false => waiting.extend((offer(&pending, member(1), [expiry]) == 1).then_some((tick, expiry))),
+            }
+        }
+        // No block is final in less than half a second.
+        let ripe = waiting.partition_point(|(came, _)| came + 5 <= tick);
+        for (came, expiry) in waiting.drain(..ripe.min(taken)) {
+            pending.remove([&transaction(expiry)]);
+            waited = tick - came;
+        }
+        pending.tick();
+        assert!(!pending.is_backed_up(member(2)), "one straggler is no backlog, and nor is another member's");
+    }
+    (refused, waited)
+}
+
+#[test]
+fn a_lane_holds_no_more_than_blocks_will_soon_take() {
+    assert_eq!(flow(20, 25), (0, 5));
+    for offered in [25, 60] {
+        let (refused, waited) = flow(offered, 20);
+        assert!(refused <= 200 * (offered - 20) && (12..20).contains(&waited), "{refused} {waited}");
+    }
 }
 
 #[test]

@@ -8,9 +8,8 @@ use troth_client::{Limits, Outcome, Phone};
 use troth_model::SignedTransaction;
 
 use super::{Upstreams, upstreams::Choice};
-use crate::pending::Pending;
+use crate::pending::{Pending, TICK};
 
-const TICK: Duration = Duration::from_millis(100);
 /// If the phone still cares after this long, it sends the transaction again.
 const TRYING_TIME: Duration = Duration::from_secs(10);
 
@@ -22,7 +21,7 @@ pub async fn relay(upstreams: Upstreams, pending: Pending, mut news: mpsc::Recei
     loop {
         let transaction = tokio::select! {
             _ = ticks.tick() => {
-                pending.note_passing(TICK);
+                pending.tick();
                 continue;
             }
             Some(transaction) = news.recv() => transaction,
