@@ -17,7 +17,10 @@ use troth_model::{SignedTransaction, Timestamp, TransactionId};
 pub const TICK: Duration = Duration::from_millis(100);
 /// While blocks keep pace, no transaction waits for this many ticks.
 const LATE_TICKS: usize = 10;
-/// A late lane may hold what blocks take from it in this many, which is less than a phone waits for its receipt.
+/// A lane is behind once this many blocks have taken from it and left late ones. A chain that stands still is no
+/// overload: it may take all at once.
+const BEHIND_BLOCKS: u32 = 2;
+/// It may then hold what blocks take from it in this many ticks, which is less than a phone waits for its receipt.
 const BACKLOG_TICKS: f64 = 15.0;
 /// And this many more, so that a few which missed their gossip hold up nobody.
 const STRAGGLERS: usize = 32;
@@ -45,6 +48,8 @@ struct Lane {
     intake: usize,
     /// How many blocks took lately. It fades, and so settles at what they take in [`BACKLOG_TICKS`].
     taken: f64,
+    /// The blocks that have taken from it since it last held nothing late.
+    blocks_while_late: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,10 +76,8 @@ impl Pending {
     /// Whether one more would wait so long that its phone had better be refused at once. Gossip does not ask: what one
     /// server has taken, all should hold.
     pub fn is_backed_up(&self, signer: Signer) -> bool {
-        let queue = self.0.lock();
-        let late = queue.arrived_before.get(LATE_TICKS).copied().unwrap_or(0);
-        queue.lanes.get(&signer).is_some_and(|Lane { by_arrival, taken, .. }| {
-            by_arrival.len() > STRAGGLERS + *taken as usize && by_arrival.range(..=late).next().is_some()
+        self.0.lock().lanes.get(&signer).is_some_and(|lane| {
+            lane.blocks_while_late >= BEHIND_BLOCKS && lane.by_arrival.len() > STRAGGLERS + lane.taken as usize
         })
     }
 
@@ -102,7 +105,11 @@ impl Pending {
         queue.arrived_before.truncate(LATE_TICKS);
         queue.arrived_before.push_front(queue.arrived);
         let bytes = (queue.lane_bytes_per_s as f64 * TICK.as_secs_f64()) as usize;
+        let late = queue.last_late();
         for lane in queue.lanes.values_mut() {
+            if !lane.holds_any_up_to(late) {
+                lane.blocks_while_late = 0;
+            }
             lane.intake = lane.intake.saturating_sub(bytes);
             lane.taken -= lane.taken / BACKLOG_TICKS;
         }
@@ -147,10 +154,18 @@ impl Pending {
         turns.into_iter().map(|(_, transaction)| transaction).take_while(is_in_time).collect()
     }
 
+    /// For the transactions of one block.
     pub fn remove<'a>(&self, transactions: impl IntoIterator<Item = &'a SignedTransaction>) {
         let mut queue = self.0.lock();
-        for transaction in transactions {
-            queue.remove(transaction.id()).into_iter().for_each(|lane| lane.taken += 1.0);
+        let mut taken = BTreeMap::<Signer, f64>::new();
+        for signer in transactions.into_iter().filter_map(|transaction| queue.remove(transaction.id())) {
+            *taken.entry(signer).or_default() += 1.0;
+        }
+        let late = queue.last_late();
+        for (signer, count) in taken {
+            let lane = queue.lanes.entry(signer).or_default();
+            lane.taken += count;
+            lane.blocks_while_late += u32::from(lane.holds_any_up_to(late));
         }
     }
 
@@ -171,14 +186,25 @@ impl Queue {
         held + 2 * transaction.bytes().len() <= self.bytes_free && intake < self.lane_bytes_per_s
     }
 
-    /// Returns the lane that held it.
-    fn remove(&mut self, id: TransactionId) -> Option<&mut Lane> {
+    /// All that arrived up to this one are late.
+    fn last_late(&self) -> u64 {
+        self.arrived_before.get(LATE_TICKS).copied().unwrap_or(0)
+    }
+
+    /// Says whose it was.
+    fn remove(&mut self, id: TransactionId) -> Option<Signer> {
         let (signer, arrival) = self.places.remove(&id)?;
         let lane = self.lanes.get_mut(&signer)?;
         let bytes = lane.by_arrival.remove(&arrival)?.bytes().len();
         lane.bytes -= bytes;
         self.bytes_free += bytes;
-        Some(lane)
+        Some(signer)
+    }
+}
+
+impl Lane {
+    fn holds_any_up_to(&self, arrival: u64) -> bool {
+        self.by_arrival.range(..=arrival).next().is_some()
     }
 }
 

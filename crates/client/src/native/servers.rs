@@ -2,6 +2,7 @@
 
 use crate::{Call, Certifier, Delivery, Fault};
 use bytes::Bytes;
+use futures_util::future::OptionFuture;
 use http_body_util::{BodyExt, Full};
 use hyper::{
     Method, Request, StatusCode, Uri,
@@ -22,6 +23,7 @@ use std::{
     },
     time::{Duration, Instant},
 };
+use tokio::sync::Semaphore;
 use troth_model::{Catalogue, Height, Network, Reply};
 use troth_verify::Rejection;
 
@@ -34,6 +36,8 @@ pub struct Servers {
     pub(super) certifier: Arc<Certifier>,
     servers: Arc<[Server]>,
     watcher: Option<Watcher>,
+    /// For each server, if there is a limit.
+    sockets: Option<Arc<[Semaphore]>>,
 }
 
 /// What whoever watches is told of each call.
@@ -95,13 +99,21 @@ impl Servers {
             return Err(SetupError::NoServers);
         }
         let servers = network.servers.iter().map(|address| Server::new(&address.url)).collect::<Result<_, _>>()?;
-        Ok(Self { certifier: Certifier::new(network)?.into(), servers, watcher: None })
+        Ok(Self { certifier: Certifier::new(network)?.into(), servers, watcher: None, sockets: None })
     }
 
     /// The same connections, but `watcher` is told of every call that is made through the result.
     #[must_use]
     pub fn watched(&self, watcher: impl Fn(Sighting) + Send + Sync + 'static) -> Self {
         Self { watcher: Some(Watcher(Arc::new(watcher))), ..self.clone() }
+    }
+
+    /// The same connections, but calls through the result use at most `sockets` at once, and otherwise wait. Each server
+    /// has its part, so that a silent one cannot hold them all.
+    #[must_use]
+    pub fn limited(&self, sockets: usize) -> Self {
+        let each = (sockets / self.servers.len()).clamp(1, Semaphore::MAX_PERMITS);
+        Self { sockets: Some(self.servers.iter().map(|_| Semaphore::new(each)).collect()), ..self.clone() }
     }
 
     /// The network's first catalogue.
@@ -135,6 +147,7 @@ impl Servers {
         let (server, called) = (&self.servers[call.server], Instant::now());
         let method = if call.body.is_empty() { Method::GET } else { Method::POST };
         let request = Request::builder().method(method).uri(server.url.clone() + &call.target).body(call.body.into());
+        let _socket = OptionFuture::from(self.sockets.as_ref().map(|sockets| sockets[call.server].acquire())).await;
         let ending = server.exchange(request, Call::TIME_MAX, heard).await;
         ending.inspect_err(|fault| self.tell(Sighting::Failed { fault, after: called.elapsed() }))
     }

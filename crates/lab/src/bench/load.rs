@@ -14,6 +14,7 @@ use crate::{
     workload::{Dice, Ledger, Stream},
 };
 use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
 use std::{
     sync::{Arc, OnceLock},
     thread,
@@ -27,6 +28,8 @@ const STAFF: u64 = 50_000;
 const PHONES_OF_ONE_MACHINE_MAX: u64 = 50_000;
 /// Of either kind. It bounds the memory. A request that waits to try again holds no socket, so this is not their limit.
 const IN_FLIGHT_MAX: usize = 100_000;
+/// About as many as one machine can have open.
+const PORTS: u64 = 50_000;
 /// So many queries are a phone's first since waking, and so carry a nonce.
 const WAKING_PERCENT: u64 = 20;
 /// How many answers are kept to be compared with the plain database.
@@ -53,9 +56,11 @@ struct Log {
 impl Crowd {
     pub fn new(ledger: Arc<Ledger>, load: Load, servers: &Servers, keys: Keys) -> Arc<Self> {
         let log = Arc::new(Log { start: OnceLock::new(), record: Mutex::new(Record::new(&load.schedule)) });
+        // Real phones have sockets of their own. Without a limit these would fail every call at once after an outage.
+        let sockets = (getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(PORTS) * 2 / 5) as usize;
         let phones = |in_all: u64, calls: fn(&mut Tally) -> &mut Calls| {
             let log = log.clone();
-            let servers = servers.watched(move |sighting| {
+            let servers = servers.limited(sockets).watched(move |sighting| {
                 calls(log.record.lock().part_at(log.now())).add(sighting);
             });
             let here = in_all.div_ceil(load.setting.machines()).min(PHONES_OF_ONE_MACHINE_MAX);

@@ -97,10 +97,9 @@ fn flow(offered: u64, taken: usize) -> (u64, u64) {
         }
         // No block is final in less than half a second.
         let ripe = waiting.partition_point(|(came, _)| came + 5 <= tick);
-        for (came, expiry) in waiting.drain(..ripe.min(taken)) {
-            pending.remove([&transaction(expiry)]);
-            waited = tick - came;
-        }
+        let block = Vec::from_iter(waiting.drain(..ripe.min(taken)));
+        pending.remove(&Vec::from_iter(block.iter().map(|&(_, expiry)| transaction(expiry))));
+        waited = block.last().map_or(waited, |(came, _)| tick - came);
         pending.tick();
         assert!(!pending.is_backed_up(member(2)), "one straggler is no backlog, and nor is another member's");
     }
@@ -110,6 +109,7 @@ fn flow(offered: u64, taken: usize) -> (u64, u64) {
 #[test]
 fn a_lane_holds_no_more_than_blocks_will_soon_take() {
     assert_eq!(flow(20, 25), (0, 5));
+    assert_eq!(flow(20, 0), (0, 0), "the chain stands still");
     for offered in [25, 60] {
         let (refused, waited) = flow(offered, 20);
         assert!(refused <= 200 * (offered - 20) && (12..20).contains(&waited), "{refused} {waited}");
