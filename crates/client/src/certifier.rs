@@ -1,16 +1,17 @@
 //! Checks each header's signatures once.
 //!
 //! They cost ten times what a page's proof does, and every reply for a quarter of a second has the same header.
-//! Phones in one process likewise share the stamps on a batch of nonces.
+//! Phones in one process likewise share the stamps on a batch of nonces, and the notes of busy servers.
 
 use std::sync::RwLock;
-use troth_model::{Header, Height, Network, Nonce, TimeReading, Timestamp};
+use troth_model::{BusyNote, Header, Height, Network, Nonce, TimeReading, Timestamp};
 use troth_verify::{Certified, Rejection, Stamped, Trust};
 
 /// How many of the latest heights are kept.
 const RECENT: usize = 64;
 /// How many batches of nonces are kept. The replies of one batch come close together.
 const BATCHES: usize = 256;
+const NOTES: usize = 256;
 
 /// A network's [`Trust`], and the headers that it certified lately. Any number of clients may share one.
 #[derive(Debug)]
@@ -18,12 +19,13 @@ pub struct Certifier {
     trust: Trust,
     recent: [RwLock<Option<Certified>>; RECENT],
     batches: [RwLock<Option<Stamped>>; BATCHES],
+    notes: [RwLock<Option<BusyNote>>; NOTES],
 }
 
 impl Certifier {
     pub fn new(network: &Network) -> Result<Self, Rejection> {
         let (recent, batches) = ([const { RwLock::new(None) }; RECENT], [const { RwLock::new(None) }; BATCHES]);
-        Ok(Self { trust: Trust::new(network)?, recent, batches })
+        Ok(Self { trust: Trust::new(network)?, recent, batches, notes: [const { RwLock::new(None) }; NOTES] })
     }
 
     pub fn trust(&self) -> &Trust {
@@ -54,6 +56,18 @@ impl Certifier {
             *slot.write().expect("nothing panics under this lock") = Some(stamped);
         }
         Ok(reading.latest())
+    }
+
+    pub(crate) fn is_signed(&self, note: &BusyNote) -> bool {
+        let slot = &self.notes[usize::from(note.signature.0[0]) % NOTES];
+        if *slot.read().expect("nothing panics under this lock") != Some(*note) {
+            let key = self.trust.committee().0.get(usize::from(note.server));
+            if !key.is_some_and(|key| key.signed(&note.message(self.trust.id()).0, &note.signature)) {
+                return false;
+            }
+            *slot.write().expect("nothing panics under this lock") = Some(*note);
+        }
+        true
     }
 
     pub(crate) fn known_at(&self, height: Height) -> Option<Certified> {

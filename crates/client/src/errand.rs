@@ -3,10 +3,12 @@
 //! A server that is late is not given up on, since the fault may lie in the phone's own link, but another is asked as
 //! well. The first acceptable reply wins. [`Tempo`] says when to call, and [`crate::choice`] whom.
 
+mod overload;
 mod tempo;
 
 use crate::{Accepted, Client, Error, Expected, Failure, Failures, Fault, Now, Question, Warrant, current::Terms};
 use bytes::Bytes;
+use overload::Overload;
 use std::time::Duration;
 use tempo::Tempo;
 use troth_model::Reply;
@@ -23,6 +25,7 @@ pub struct Errand<Q> {
     question: Q,
     began: Duration,
     tempo: Tempo,
+    overload: Overload,
     /// One for each server asked so far, in the order of their latest calls.
     attempts: Vec<Attempt>,
     /// It ends once this many servers have lied, or refused for good.
@@ -92,7 +95,8 @@ impl<Q: Question> Errand<Q> {
         let is_strict = client.is_strict_about(&question);
         let expected = if is_strict { Expected::Held } else { question.expected(client.memory().catalogue()) };
         let tempo = Tempo::new(expected, &client.choice, &client.limits, now.steady);
-        Self { question, began: now.steady, tempo, attempts: Vec::new(), refusals_max: client.choice.servers() }
+        let (overload, refusals_max) = (Overload::new(Q::EXCESS, client), client.choice.servers());
+        Self { question, began: now.steady, tempo, overload, attempts: Vec::new(), refusals_max }
     }
 
     /// Before each step, say how many bytes of replies have arrived since the last, whole or not.
@@ -129,6 +133,12 @@ impl<Q: Question> Errand<Q> {
             Step::Done(Err(Error::Refused(Failures(self.failures(client, now)))))
         } else if now.steady >= self.tempo.deadline {
             Step::Done(Err(Error::Timeout(Failures(self.failures(client, now)))))
+        } else if self.is_in_vain(client) {
+            let is_awaited = self.attempts.iter().any(|attempt| matches!(attempt.state, State::Called(_)));
+            match self.tempo.turn_ends() {
+                until if is_awaited && now.steady < until => Step::Wait { call: None, until },
+                _ => Step::Done(Err(Error::Busy(Failures(self.failures(client, now))))),
+            }
         } else if let Some(until) = client.turns.held_until(self.began, client.limits.timeout, now.steady) {
             Step::Wait { call: None, until }
         } else {
@@ -137,8 +147,17 @@ impl<Q: Question> Errand<Q> {
         }
     }
 
+    /// In a proven overload, at most one more server is asked.
+    fn is_in_vain(&self, client: &Client) -> bool {
+        let is_left = |server| !self.overload.rules_out(server);
+        self.overload.is_proven
+            && (self.attempts.iter().any(|attempt| is_left(attempt.server))
+                || !(0..client.choice.servers()).any(is_left))
+    }
+
     fn call(&mut self, client: &mut Client, now: Now) -> Option<Call> {
         let tries = |server| match self.attempts.iter().find(|attempt| attempt.server == server) {
+            _ if self.overload.rules_out(server) => None,
             None => Some(0),
             Some(&Attempt { tries, state: State::Paused { until }, .. }) if until <= now.steady => Some(tries),
             Some(_) => None,
@@ -226,6 +245,13 @@ impl<Q: Question> Errand<Q> {
         }
         let attempt = &mut self.attempts[place];
         self.tempo.failed(&fault, now.steady);
+        // Each of these brings the end nearer, so there is no call to spare by waiting.
+        if let Fault::Refused { status: 429, notes, .. } = &fault
+            && self.overload.hear(client, server, notes, now)
+            && !attempt.is_spare
+        {
+            self.tempo.pass(now.steady);
+        }
         if fault.is_blameless() {
             attempt.state = State::Paused { until: now.steady };
         } else {
@@ -235,7 +261,8 @@ impl<Q: Question> Errand<Q> {
         }
         attempt.tries -= u32::from(attempt.is_spare && fault.is_busy());
         attempt.fault = Some(fault);
-        if self.attempts.iter().filter(|attempt| attempt.fault.as_ref().is_some_and(Fault::is_busy)).count() >= 3 {
+        let busy = self.attempts.iter().filter(|attempt| attempt.fault.as_ref().is_some_and(Fault::is_busy));
+        if self.overload.is_proven || busy.count() >= 3 {
             client.choice.overloaded(now.steady);
         }
     }

@@ -1,8 +1,10 @@
 //! What went wrong, and whose fault it is. A server that lags is not a liar.
 
 use std::{fmt, time::Duration};
-use troth_model::{Height, PublicKey, Reply};
+use troth_model::{BusyNote, Height, PublicKey, Reply, wire};
 use troth_verify::{AnswerError, Fork, Rejection};
+
+const NOTES_BYTES_MAX: usize = 16 << 10;
 
 /// Why there is no answer.
 #[derive(Debug, thiserror::Error)]
@@ -10,6 +12,9 @@ pub enum Error {
     /// Asking again later may help.
     #[error("no acceptable reply came in time: {0}")]
     Timeout(Failures),
+    /// More servers have signed that than could be lying.
+    #[error("the network is overloaded; try again in a while: {0}")]
+    Busy(Failures),
     /// Every server lied, or refused for good.
     #[error("no server gave an acceptable reply: {0}")]
     Refused(Failures),
@@ -72,9 +77,9 @@ pub enum Fault {
     Silent,
     #[error("sent more than the {} MiB that a reply may take", Reply::BYTES_MAX >> 20)]
     Endless,
-    /// Make this with [`Fault::refusal`].
+    /// Make this with [`Fault::refusal`]. Nothing in it has been checked.
     #[error("refused ({status}: {detail})")]
-    Refused { status: u16, detail: String },
+    Refused { status: u16, detail: String, notes: Vec<BusyNote> },
     #[error("{}: {}", if self.is_lie() { "lied" } else { "had no answer" }, .0)]
     Rejected(#[from] Rejection),
     #[error("answered at height {got}, but this client has already seen {seen}")]
@@ -101,7 +106,7 @@ pub enum Fault {
 impl Error {
     pub fn failures(&self) -> &[Failure] {
         match self {
-            Self::Timeout(failures) | Self::Refused(failures) => &failures.0,
+            Self::Timeout(failures) | Self::Busy(failures) | Self::Refused(failures) => &failures.0,
             Self::Fork(_) | Self::Answer(_) | Self::UnknownKey { .. } | Self::Home(_) => &[],
         }
     }
@@ -110,7 +115,18 @@ impl Error {
 impl Fault {
     /// A reply with an HTTP status other than 200. `detail` is a stranger's text, so it is cut short and made inert.
     pub fn refusal(status: u16, detail: &str) -> Self {
-        Self::Refused { status, detail: detail.chars().filter(|letter| !letter.is_control()).take(300).collect() }
+        Self::refusal_with_notes(status, detail, "")
+    }
+
+    /// The same, if its body had `notes`. Any that cannot be read are dropped.
+    pub fn refusal_with_notes(status: u16, detail: &str, notes_in_hex: &str) -> Self {
+        let bytes = Some(notes_in_hex).filter(|hex| hex.len() <= 2 * NOTES_BYTES_MAX).and_then(|h| hex::decode(h).ok());
+        let notes = bytes.and_then(|bytes| wire::decode(&bytes, NOTES_BYTES_MAX, "notes").ok()).unwrap_or_default();
+        Self::Refused {
+            status,
+            detail: detail.chars().filter(|letter| !letter.is_control()).take(300).collect(),
+            notes,
+        }
     }
 
     /// Whether no honest server could have done this.

@@ -2,7 +2,8 @@
 
 use crate::{Accepted, Error, Expected, Fault, Warrant};
 use troth_model::{
-    Catalogue, Ending, Header, Height, Moment, Query, Receipt, Request, SignedTransaction, Submission, TransactionId,
+    Catalogue, Ending, Excess, Header, Height, Moment, Query, Receipt, Request, SignedTransaction, Submission,
+    TransactionId,
 };
 use troth_verify::{Certified, Findings, Rejection, Verified};
 
@@ -12,6 +13,8 @@ pub trait Question {
 
     /// Where to POST it, under a server's URL.
     const PATH: &str;
+    /// What a server has too many of, if it refuses this as busy.
+    const EXCESS: Excess = Excess::Queries;
 
     fn query(&self) -> Query;
 
@@ -131,6 +134,7 @@ impl Question for SignedTransaction {
     type Answer = Option<Receipt>;
 
     const PATH: &str = "/v1/submit";
+    const EXCESS: Excess = Excess::Writes;
 
     fn query(&self) -> Query {
         Receipt::query(self.id())

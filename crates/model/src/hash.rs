@@ -28,6 +28,7 @@ pub enum Domain {
     Nonces = 13,
     /// How a phone draws its nonces from a secret. It is no part of the protocol.
     Draw = 14,
+    Busy = 15,
 }
 
 /// The domain goes in BLAKE3's key, where it costs nothing. A prefix would push a branch into another block.

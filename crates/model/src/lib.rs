@@ -9,6 +9,7 @@
 //!
 //! Nothing here does I/O or reads a clock.
 
+mod busy;
 mod catalogue;
 mod claim;
 mod condition;
@@ -43,6 +44,7 @@ mod value;
 mod version;
 pub mod wire;
 
+pub use busy::{BusyNote, Excess};
 pub use catalogue::{Catalogue, Era, TableId, TrieId};
 pub use claim::{Balance, Claim, Figure, Guard};
 pub use condition::{Comparison, Condition};

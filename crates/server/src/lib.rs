@@ -21,6 +21,7 @@ mod feed;
 mod gossip;
 mod host;
 mod links;
+mod overload;
 mod pending;
 mod runtime;
 mod server;

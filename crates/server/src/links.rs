@@ -16,7 +16,7 @@ use crate::{
 pub type PeerKey = commonware_cryptography::ed25519::PublicKey;
 
 /// The number of each channel, and how many messages a peer may send on it.
-pub const CHANNELS: [(Channel, Quota); 9] = [
+pub const CHANNELS: [(Channel, Quota); 10] = [
     (0, Quota::per_second(NZU32!(256))), // votes
     (1, Quota::per_second(NZU32!(256))), // certificates
     (2, Quota::per_second(NZU32!(256))), // missing certificates
@@ -26,6 +26,7 @@ pub const CHANNELS: [(Channel, Quota); 9] = [
     (6, Quota::per_second(NZU32!(32))),  // what a restarted server has signed
     (7, Quota::per_second(NZU32!(512))), // time readings
     (8, Quota::per_second(NZU32!(8))),   // previews of blocks
+    (9, Quota::per_second(NZU32!(8))),   // busy notes
 ];
 
 pub struct Links<Sender, Receiver, Peers, Blocker> {

@@ -14,6 +14,7 @@ use crate::{
     execution::{self, BlockSize, Executor, Previews, Shares, Worker},
     feed::Feed,
     gossip::Gossip,
+    overload::Notary,
     pending::Pending,
     runtime::now,
     service::Inbox,
@@ -21,7 +22,7 @@ use crate::{
     timekeeper::Timekeeper,
 };
 
-const PARTS: [&str; 10] = [
+const PARTS: [&str; 11] = [
     "voting",
     "rejoining",
     "the saving of peers' votes",
@@ -32,6 +33,7 @@ const PARTS: [&str; 10] = [
     "the intake's clock",
     "the timekeeper",
     "previews",
+    "busy notes",
 ];
 
 /// How long a part that has ended without a reason waits for another to give one.
@@ -49,6 +51,7 @@ pub struct Server {
     service: Service,
     inbox: Inbox,
     timekeeper: Timekeeper,
+    notary: Notary,
 }
 
 impl Server {
@@ -69,7 +72,8 @@ impl Server {
         let anchor = database.anchor()?.map(|(header, certificate)| seat.anchor_at(certificate).map(|()| header));
         let anchor = anchor.transpose()?.filter(|header| header.height == saved.height());
         let timekeeper = Timekeeper::new(founding, seat.number, key)?;
-        Ok(Self { seat, anchor, timing, limits, database, saved, pending, service, inbox, timekeeper })
+        let notary = Notary::new(founding, seat.number, key, service.overload().clone());
+        Ok(Self { seat, anchor, timing, limits, database, saved, pending, service, inbox, timekeeper, notary })
     }
 
     pub fn number(&self) -> u16 {
@@ -92,7 +96,7 @@ impl Server {
             impl Blocker<PublicKey = PeerKey>,
         >,
     ) -> Result<Infallible, Error> {
-        let Self { seat, anchor, timing, limits, database, saved, pending, service, inbox, timekeeper } = self;
+        let Self { seat, anchor, timing, limits, database, saved, pending, service, inbox, timekeeper, notary } = self;
         let Inbox { news, wishes, mut failures } = inbox;
         let Links { channels, peers, blocker } = links;
         let [
@@ -105,6 +109,7 @@ impl Server {
             inquiries,
             stamps,
             previews_channel,
+            busy_notes,
         ] = channels;
         let started = now(&runtime);
 
@@ -147,6 +152,7 @@ impl Server {
         let (teller, timer) = (gossip.clone(), gossip.clone());
         let telling = runtime.child("telling").spawn(|runtime| teller.tell(runtime, news, gossip_out));
         let intake = runtime.child("intake").spawn(|runtime| timer.keep_time(runtime));
+        let signing = runtime.child("notary").spawn(|runtime| notary.run(runtime, busy_notes));
         // These four block, so each has a thread to itself and none holds up the engine.
         let thread = |name| runtime.child(name).dedicated();
         let executor = thread("executor").spawn(|runtime| worker.run(runtime, jobs));
@@ -157,7 +163,7 @@ impl Server {
         // A failing executor or saver drops its blocks' acknowledgements, which ends the log before it can say why.
         let ended = async {
             let (_, part, _) = future::select_all([
-                simplex, rejoin, noting, marshal, broadcast, telling, listening, intake, stamping, previewing,
+                simplex, rejoin, noting, marshal, broadcast, telling, listening, intake, stamping, previewing, signing,
             ])
             .await;
             runtime.sleep(REASON_WAIT).await;

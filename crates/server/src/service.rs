@@ -8,12 +8,14 @@ use std::sync::{
 use tokio::sync::{Notify, mpsc, oneshot};
 use troth_database::{Inadmissible, ProveError, Signer, State};
 use troth_model::{
-    Hash, Header, Height, Malformed, Nonce, Reply, Request, SignedTransaction, TimeReading, Timestamp, TransactionId,
+    Excess, Hash, Header, Height, Malformed, Nonce, Reply, Request, SignedTransaction, TimeReading, Timestamp,
+    TransactionId,
 };
 use troth_trie::StoreError;
 
 use crate::{
     feed::Feed,
+    overload::Overload,
     pending::{Added, Pending},
     settling::Settling,
     timekeeper::{WISHES_MAX, Wish},
@@ -31,6 +33,7 @@ struct Shared {
     executed_view: AtomicU64,
     advanced: Notify,
     pending: Pending,
+    overload: Overload,
     feed: Feed,
     settling: Settling,
     news: mpsc::Sender<SignedTransaction>,
@@ -68,6 +71,8 @@ pub enum Refusal {
     Unanswerable(&'static str),
     #[error("this server has no room for this now; try again soon, or ask another")]
     Busy,
+    #[error("this server is overloaded; try again soon, or ask another")]
+    Overloaded { notes_in_hex: Arc<String> },
     #[error("this server has not caught up since it started; ask another")]
     CatchingUp,
     #[error("this server is at height {0}, and the request is about a later one; ask another")]
@@ -88,6 +93,7 @@ impl Service {
             executed_view: 0.into(),
             advanced: Notify::new(),
             pending,
+            overload: Overload::default(),
             feed,
             settling: Settling::default(),
             news,
@@ -150,7 +156,8 @@ impl Service {
     pub fn offer(&self, transaction: SignedTransaction) -> Result<(), Refusal> {
         let Some(signer) = self.screen(&transaction)? else { return Ok(()) };
         if self.0.pending.is_backed_up(signer) {
-            return Err(Refusal::Busy);
+            self.0.overload.feel(Excess::Writes);
+            return Err(self.0.overload.refusal(Excess::Writes));
         }
         if !transaction.is_signed() {
             return Err(Refusal::BadSignature);
@@ -207,6 +214,10 @@ impl Service {
         drop(newest); // It would keep an old snapshot of the store alive.
         settling.await;
         Ok(())
+    }
+
+    pub(crate) fn overload(&self) -> &Overload {
+        &self.0.overload
     }
 
     pub(crate) fn feed(&self) -> &Feed {

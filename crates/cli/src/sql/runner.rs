@@ -116,7 +116,7 @@ impl Runner {
             None => return Report::invalid("a write must be signed; give a member's key with --key FILE"),
         };
         let (signed, offline) = match self.wait(self.phone.sign(key, intent.clone())) {
-            Some(Err(Unsent::Unanswered(error @ (Error::Timeout(_) | Error::Refused(_))))) => {
+            Some(Err(Unsent::Unanswered(error @ (Error::Timeout(_) | Error::Busy(_) | Error::Refused(_))))) => {
                 (self.phone.sign_offline(key, intent).map_err(Unsent::from), Some(error))
             }
             Some(Err(Unsent::Unanswered(error))) => return error.into(),

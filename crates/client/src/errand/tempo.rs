@@ -71,6 +71,10 @@ impl Tempo {
         self.owed_at.min(self.late_at).min(self.deadline)
     }
 
+    pub fn turn_ends(&self) -> Duration {
+        self.owed_at.min(self.deadline)
+    }
+
     pub fn is_due(&mut self, choice: &Choice, now: Duration) -> bool {
         if now < self.next() {
             return false;
@@ -123,6 +127,11 @@ impl Tempo {
         self.may_double &= !fault.is_blameless();
         (self.late_at, self.bytes_heard) = (now, 0);
         self.owed_at = if fault.is_busy() { self.owed_at.min(now + TURN) } else { now };
+    }
+
+    /// The last call's turn is over.
+    pub fn pass(&mut self, now: Duration) {
+        (self.owed_at, self.may_double) = (now, false);
     }
 
     /// There is nobody to call before `until`, or at all.

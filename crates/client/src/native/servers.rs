@@ -86,10 +86,12 @@ pub enum SetupError {
     Url(String),
 }
 
-/// The part of an RFC 9457 error that is meant for people.
+/// An RFC 9457 error, as far as it is read.
 #[derive(Deserialize)]
 struct Problem {
     detail: String,
+    #[serde(default)]
+    notes: String,
 }
 
 impl Servers {
@@ -213,7 +215,7 @@ fn unreachable(mut error: &dyn Error) -> Fault {
 
 fn refusal(status: StatusCode, body: &[u8]) -> Fault {
     match serde_json::from_slice(body) {
-        Ok(Problem { detail }) => Fault::refusal(status.as_u16(), &detail),
+        Ok(Problem { detail, notes }) => Fault::refusal_with_notes(status.as_u16(), &detail, &notes),
         Err(_) => Fault::refusal(status.as_u16(), status.canonical_reason().unwrap_or("no reason given")),
     }
 }

@@ -5,5 +5,6 @@ mod asking;
 #[cfg(feature = "native")]
 mod native;
 mod overlapping;
+mod overloaded;
 mod stage;
 mod waits;

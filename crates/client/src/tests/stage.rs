@@ -17,7 +17,7 @@ static STAGE: LazyLock<Stage> = LazyLock::new(Stage::new);
 
 pub struct Stage {
     pub network: Network,
-    keys: Vec<SecretKey>,
+    pub keys: Vec<SecretKey>,
 }
 
 /// What goes into a reply. The default is an honest answer to [`query`].

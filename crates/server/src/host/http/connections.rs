@@ -29,10 +29,10 @@ use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     time::{error::Elapsed, sleep, timeout},
 };
-use troth_model::Submission;
+use troth_model::{Excess, Submission};
 
 use super::queue::{Patience, Place, QUERY, Queue, SPARE};
-use crate::{Limits, Refusal};
+use crate::{Limits, Refusal, overload::Overload};
 
 /// Longer than a client keeps an idle connection, so that it is the client that closes it.
 const IDLE_TIME_MAX: Duration = Duration::from_secs(120);
@@ -72,10 +72,14 @@ impl Listener {
 }
 
 /// Deals connections to `desks` in turn.
-pub async fn serve(listener: Listener, desks: Vec<Handle>, routes: Router, limits: Limits) {
+pub async fn serve(listener: Listener, desks: Vec<Handle>, routes: Router, overload: Overload, limits: Limits) {
     let permits = Arc::new(Semaphore::new(limits.connections.min(Semaphore::MAX_PERMITS)));
     let large_bytes = Arc::new(Semaphore::new(limits.large_message_bytes.min(Semaphore::MAX_PERMITS)));
-    let door = || Door { routes: TowerToHyperService::new(routes.clone()), large_bytes: large_bytes.clone() };
+    let door = || Door {
+        routes: TowerToHyperService::new(routes.clone()),
+        overload: overload.clone(),
+        large_bytes: large_bytes.clone(),
+    };
     let desks = Vec::from_iter(desks.into_iter().map(|desk| (desk, Arc::new(door()), Queue::new())));
     for (desk, door, queue) in desks.iter().cycle() {
         let stream = listener.accept().await;
@@ -98,6 +102,7 @@ fn patience(target: &Uri) -> Option<Patience> {
 
 struct Door {
     routes: TowerToHyperService<Router>,
+    overload: Overload,
     large_bytes: Arc<Semaphore>,
 }
 
@@ -106,6 +111,9 @@ impl Door {
         let stream = TokioIo::new(tokio::net::TcpStream::from_std(stream)?);
         let pass = service_fn(move |request: Request<Incoming>| {
             let is_shed = patience(request.uri()).is_some_and(|patience| place.is_overdue(patience));
+            if is_shed && place.is_overdue(QUERY) {
+                self.overload.feel(Excess::Queries);
+            }
             self.clone().pass(is_shed, request)
         });
         let mut http = http1::Builder::new();
@@ -118,7 +126,7 @@ impl Door {
         if is_shed {
             // Left unread, the body would close the connection, and the phone would have to open another.
             timeout(STALL_TIME_MAX, axum::body::to_bytes(Body::new(request.into_body()), SMALL_BYTES)).await?.ok();
-            return Ok(Refusal::Busy.into_response());
+            return Ok(self.overload.refusal(Excess::Queries).into_response());
         }
         // A handler reads no more than the largest message, whatever the request says of its length.
         let declared = request.body().size_hint().upper().and_then(|bytes| bytes.try_into().ok());

@@ -63,7 +63,7 @@ pub async fn serve(
     limits: Limits,
 ) {
     let (floor_wait, receipt_wait) = (millis(timing.floor_wait_ms), millis(timing.receipt_wait_ms));
-    let lanes = Lanes::new(&threads);
+    let (lanes, overload) = (Lanes::new(&threads), service.overload().clone());
     let routes = Router::new()
         .route("/v1/query", post(query).get(cached::query))
         .route("/v1/submit", post(submit))
@@ -72,7 +72,7 @@ pub async fn serve(
         .fallback(problem::no_such_path)
         .method_not_allowed_fallback(problem::wrong_method)
         .with_state(Api { service, meter, lanes, server, floor_wait, receipt_wait });
-    connections::serve(listener, threads.desks, routes, limits).await;
+    connections::serve(listener, threads.desks, routes, overload, limits).await;
 }
 
 async fn query(State(api): State<Api>, body: Body) -> Result<Vec<u8>, Refusal> {

@@ -13,8 +13,9 @@ use crate::Refusal;
 const ENDPOINTS: &str = "use POST /v1/query, POST /v1/submit, GET /v1/status, GET /v1/blocks or POST /v1/time";
 
 /// An overload sends this many thousands of times a second, so it is written once.
-static BUSY: LazyLock<Bytes> =
-    LazyLock::new(|| body(StatusCode::TOO_MANY_REQUESTS, "busy", &Refusal::Busy.to_string()));
+static OVERLOADED: LazyLock<Bytes> = LazyLock::new(|| {
+    body(StatusCode::TOO_MANY_REQUESTS, "busy", &Refusal::Overloaded { notes_in_hex: Default::default() }.to_string())
+});
 
 impl IntoResponse for Refusal {
     fn into_response(self) -> Response {
@@ -24,7 +25,12 @@ impl IntoResponse for Refusal {
             Self::BadSignature => (StatusCode::BAD_REQUEST, "bad_signature"),
             Self::Inadmissible(_) => (StatusCode::BAD_REQUEST, "inadmissible"),
             Self::Unanswerable(_) => (StatusCode::BAD_REQUEST, "unanswerable"),
-            Self::Busy => return respond(StatusCode::TOO_MANY_REQUESTS, BUSY.clone()),
+            Self::Busy => (StatusCode::TOO_MANY_REQUESTS, "busy"),
+            Self::Overloaded { notes_in_hex } => {
+                let fields = &OVERLOADED[..OVERLOADED.len() - "}".len()];
+                let body = [fields, br#","notes":""#, notes_in_hex.as_bytes(), br#""}"#].concat();
+                return respond(StatusCode::TOO_MANY_REQUESTS, body.into());
+            }
             Self::CatchingUp => (StatusCode::SERVICE_UNAVAILABLE, "catching_up"),
             Self::Behind(_) => (StatusCode::SERVICE_UNAVAILABLE, "behind"),
             Self::NoReading => (StatusCode::SERVICE_UNAVAILABLE, "no_reading"),

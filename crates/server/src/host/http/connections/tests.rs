@@ -16,6 +16,7 @@ fn served(targets: &[&str], takes: Duration) -> Vec<bool> {
         listener,
         vec![runtime.handle().clone()],
         Router::new().fallback(async move |_: Bytes| thread::sleep(takes)),
+        Overload::default(),
         Limits::default(),
     ));
 
