@@ -10,7 +10,7 @@ use crate::{Accepted, Client, Error, Expected, Failure, Failures, Fault, Now, Qu
 use bytes::Bytes;
 use overload::Overload;
 use std::time::Duration;
-use tempo::Tempo;
+use tempo::{TURN, Tempo};
 use troth_model::Reply;
 use troth_verify::{Rejection, Verified};
 
@@ -134,9 +134,10 @@ impl<Q: Question> Errand<Q> {
         } else if now.steady >= self.tempo.deadline {
             Step::Done(Err(Error::Timeout(Failures(self.failures(client, now)))))
         } else if self.is_in_vain(client) {
-            let is_awaited = self.attempts.iter().any(|attempt| matches!(attempt.state, State::Called(_)));
-            match self.tempo.turn_ends() {
-                until if is_awaited && now.steady < until => Step::Wait { call: None, until },
+            match self.attempts.iter().rfind(|attempt| matches!(attempt.state, State::Called(_))) {
+                Some(last) if now.steady < last.called_at + TURN => {
+                    Step::Wait { call: None, until: self.tempo.deadline.min(last.called_at + TURN) }
+                }
                 _ => Step::Done(Err(Error::Busy(Failures(self.failures(client, now))))),
             }
         } else if let Some(until) = client.turns.held_until(self.began, client.limits.timeout, now.steady) {

@@ -30,18 +30,21 @@ impl Overload {
     pub fn hear(&mut self, client: &Client, server: usize, notes: &[BusyNote], now: Now) -> bool {
         let (committee, time) = (client.certifier.trust().committee(), client.time(now));
         let counts = |note: &&BusyNote| {
+            let time = time.unwrap_or(now.wall);
             note.excess == self.excess
-                && time.is_none_or(|time| time.since(note.time) <= NOTE_LIFE)
+                && time.since(note.time).max(note.time.since(time)) <= NOTE_LIFE
                 && client.certifier.is_signed(note)
         };
-        // Passed-on notes may be last week's, for all that a phone without the time can tell. And those about writes
-        // may be about another member's.
-        let heeds_others = time.is_some() && self.excess == Excess::Queries;
-        let heeded = notes.iter().filter(|note| heeds_others || usize::from(note.server) == server);
-        let signers = BTreeSet::from_iter(heeded.take(self.voters).filter(counts).map(|note| usize::from(note.server)));
+        let signers = BTreeSet::from_iter(notes.iter().take(self.voters).filter(counts).map(|note| note.server));
+        let is_new = signers.iter().any(|&signer| usize::from(signer) == server) && self.refusers.insert(server);
 
-        let is_new = signers.contains(&server) && self.refusers.insert(server);
-        self.is_proven |= self.refusers.len() > committee.faults() || signers.len() >= committee.quorum();
+        self.is_proven |= match self.excess {
+            // By a wrong wall clock, last week's notes pass for new. But then no honest server's do.
+            Excess::Queries if time.is_none() && self.refusers.len() <= committee.faults() => false,
+            Excess::Queries => signers.len() >= committee.quorum(),
+            // One that was passed on may be about another member's writes.
+            Excess::Writes => self.refusers.len() > 2 * committee.faults(),
+        };
         is_new || self.is_proven
     }
 

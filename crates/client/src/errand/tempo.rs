@@ -14,7 +14,9 @@ use crate::{Expected, Fault, Limits, choice::Choice};
 use std::time::Duration;
 
 /// How long a server has to itself when no call can be spared.
-const TURN: Duration = Duration::from_millis(1500);
+pub const TURN: Duration = Duration::from_millis(1500);
+/// When two servers are late, all may be. So the second has this many times the patience, in which to say so.
+const SECOND_THOUGHTS: u32 = 4;
 /// A long reply is arriving if this much of it comes in each spell of patience. Less is a trickle.
 const ARRIVING_BYTES_MIN: usize = 4 << 10;
 
@@ -71,10 +73,6 @@ impl Tempo {
         self.owed_at.min(self.late_at).min(self.deadline)
     }
 
-    pub fn turn_ends(&self) -> Duration {
-        self.owed_at.min(self.deadline)
-    }
-
     pub fn is_due(&mut self, choice: &Choice, now: Duration) -> bool {
         if now < self.next() {
             return false;
@@ -106,6 +104,7 @@ impl Tempo {
         self.late_at = match self.expected {
             _ if self.calls == 2 && self.may_double => now,
             Expected::Held => self.owed_at,
+            _ if self.calls > 1 && !self.may_double => now.saturating_add(patience * SECOND_THOUGHTS),
             Expected::Short | Expected::Long => now.saturating_add(patience),
         };
     }

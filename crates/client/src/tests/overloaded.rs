@@ -47,7 +47,7 @@ fn a_call_that_is_under_way_keeps_its_turn() {
 }
 
 #[test]
-fn a_new_phone_or_a_write_gives_up_once_four_voters_have_refused_it() {
+fn a_new_phone_or_a_write_gives_up_only_once_several_voters_have_refused_it() {
     let stage = Stage::new();
     let ran = run(&mut stage.client(SERVERS, 0), query(), |_, _| busy(notes(&stage, 0..12, Excess::Queries, START)));
     assert!(matches!(ran.result, Err(Error::Busy(_))) && ran.asked.len() == 4, "{:?}", ran.asked);
@@ -55,8 +55,8 @@ fn a_new_phone_or_a_write_gives_up_once_four_voters_have_refused_it() {
     let mut client = awake(&stage, SERVERS);
     let signed = client.sign(&SecretKey::from_seed([7; 32]), Vec::new(), START, [0; 16]).unwrap();
     let ran = run(&mut client, signed, |_, _| busy(notes(&stage, 0..12, Excess::Writes, START)));
-    assert!(matches!(ran.result, Err(Error::Busy(_))) && ran.asked.len() == 4, "{:?}", ran.asked);
-    assert!(ran.took < Duration::from_millis(300));
+    assert!(matches!(ran.result, Err(Error::Busy(_))) && ran.asked.len() == 7, "{:?}", ran.asked);
+    assert!(ran.took < Duration::from_millis(400));
 }
 
 #[test]
@@ -67,24 +67,25 @@ fn liars_cannot_send_a_phone_away_from_the_one_honest_server() {
     let lies = [
         ("too few", fresh[..8].to_vec()),
         ("repeated", fresh[..3].repeat(3)),
-        ("old", quorum(Excess::Queries, Timestamp(START.0 - 4000))),
+        ("old", quorum(Excess::Queries, Timestamp(START.0 - 3001))),
         ("about writes", quorum(Excess::Writes, START)),
         ("misnamed", fresh.iter().map(|note| BusyNote { signature: fresh[0].signature, ..*note }).collect()),
         ("redated", fresh.iter().map(|note| BusyNote { time: Timestamp(START.0 + 1), ..*note }).collect()),
     ];
-    let answers = |client: &mut Client, notes: &[BusyNote]| {
+    let answers = |client: &mut Client, liars: usize, notes: &[BusyNote]| {
         let ran = run(client, query(), |call, _| match call.server {
-            0..3 => busy(notes.to_vec()),
             11 => stage.honest(2),
+            server if server < liars => busy(notes.to_vec()),
             _ => failing(Fault::refusal(429, "busy")),
         });
         ran.result.is_ok()
     };
     for (name, notes) in lies {
-        assert!(answers(&mut awake(&stage, SERVERS), &notes), "{name}");
+        assert!(answers(&mut awake(&stage, SERVERS), 11, &notes), "{name}");
+        assert!(answers(&mut stage.client(SERVERS, 0), 11, &notes), "{name}, to a new phone");
     }
     let mut new = stage.client(SERVERS, 0);
     new.prefer(0);
-    assert!(answers(&mut new, &fresh), "it cannot tell how old they are");
-    assert!(!answers(&mut awake(&stage, SERVERS), &fresh));
+    assert!(answers(&mut new, 3, &fresh), "it cannot tell how old they are");
+    assert!(!answers(&mut awake(&stage, SERVERS), 3, &fresh));
 }
