@@ -96,8 +96,10 @@ fn misdeeds_after_a_lone_vote(delay: Duration) -> Vec<Misdeed> {
 
 #[test]
 fn peers_remember_a_lone_vote_across_their_restarts_unless_it_came_at_the_last_moment() {
-    assert_eq!(misdeeds_after_a_lone_vote(SECOND / 2), []);
-    assert!(voted_twice(&misdeeds_after_a_lone_vote(SECOND / 10)));
+    let after = |ms| misdeeds_after_a_lone_vote(Duration::from_millis(ms));
+    (500..=750).step_by(50).for_each(|ms| assert_eq!(after(ms), [], "{ms} ms"));
+    // A vote that nobody remembers is contradicted only if messages then come in an unlucky order.
+    assert!((10..=200).step_by(10).any(|ms| voted_twice(&after(ms))));
 }
 
 #[test]
