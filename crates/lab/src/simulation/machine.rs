@@ -140,4 +140,9 @@ impl Simulation {
         let state = self.machines[server].disk.state.clone();
         self.replace_disk(server, Disk { state, ..disk });
     }
+
+    /// Removes a killed server's notes of its peers' votes, as if it had never saved them.
+    pub fn lose_notebook(&self, server: usize) {
+        self.machines[server].disk.log.remove(&format!("server-{server}-seen"), None).expect("it has a notebook");
+    }
 }

@@ -63,7 +63,7 @@ fn a_lost_vote_needs_no_witness_unless_the_chain_stands_still() {
 
 /// Server 3 gives up a round that the others could finalise with its help. No certificate holds that vote. All lose power
 /// `delay` after it, and server 3 comes back without it.
-fn misdeeds_after_a_lone_vote(delay: Duration) -> Vec<Misdeed> {
+fn misdeeds_after_a_lone_vote(delay: Duration, notebooks_are_lost: bool) -> Vec<Misdeed> {
     Simulation::run(32, 4, async |simulation| {
         commit(simulation, 3, 1).await;
         until_vote(simulation, 3, |vote| vote.view % 4 == 3).await;
@@ -78,6 +78,9 @@ fn misdeeds_after_a_lone_vote(delay: Duration) -> Vec<Misdeed> {
 
         simulation.crash(&[1, 2, 3], 0.0).await;
         simulation.replace_disk(3, old);
+        if notebooks_are_lost {
+            (1..3).for_each(|peer| simulation.lose_notebook(peer));
+        }
         simulation.reconnect(3).await;
         for server in 1..4 {
             simulation.start(server).await;
@@ -96,10 +99,12 @@ fn misdeeds_after_a_lone_vote(delay: Duration) -> Vec<Misdeed> {
 
 #[test]
 fn peers_remember_a_lone_vote_across_their_restarts_unless_it_came_at_the_last_moment() {
-    let after = |ms| misdeeds_after_a_lone_vote(Duration::from_millis(ms));
-    (500..=750).step_by(50).for_each(|ms| assert_eq!(after(ms), [], "{ms} ms"));
+    let after = |ms, notebooks_are_lost| misdeeds_after_a_lone_vote(Duration::from_millis(ms), notebooks_are_lost);
+    let in_time = || (500..=750).step_by(25);
+    in_time().for_each(|ms| assert_eq!(after(ms, false), [], "{ms} ms"));
     // A vote that nobody remembers is contradicted only if messages then come in an unlucky order.
-    assert!((10..=200).step_by(10).any(|ms| voted_twice(&after(ms))));
+    assert!(in_time().any(|ms| voted_twice(&after(ms, true))), "those moments no longer need the notebooks");
+    assert!((10..=200).step_by(10).any(|ms| voted_twice(&after(ms, false))));
 }
 
 #[test]
