@@ -112,3 +112,6 @@ fn batch<T>(first: T, mut waiting: impl FnMut() -> Option<T>, len: impl Fn(&T) -
         (bytes < BATCH_BYTES).then(&mut waiting)?
     })
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,82 @@
+use parking_lot::RwLock;
+use std::{sync::mpsc as sync, thread};
+use troth_database::{Database, Genesis};
+use troth_model::{
+    Catalogue, Column, Committee, Founding, Hash, SecretKey, Statement, Table, TableId, Transaction, Type, system,
+};
+use troth_trie::{MemoryStore, Snapshot, Store, StoreError, Write};
+
+use super::*;
+use crate::feed::Feed;
+
+const ROWS: i64 = 2000;
+/// Only a test that fails waits it out.
+const PATIENCE: Duration = Duration::from_secs(50);
+
+/// While `hold` is locked, it never answers those who read ahead. It tells of each read of theirs.
+#[derive(Clone)]
+struct Disk {
+    store: Arc<MemoryStore>,
+    hold: Arc<RwLock<()>>,
+    reads: sync::Sender<()>,
+}
+
+impl Store for Disk {
+    fn commit(&self, writes: &[Write]) -> Result<(), StoreError> {
+        self.store.commit(writes)
+    }
+
+    fn snapshot(&self) -> Arc<dyn Snapshot> {
+        Arc::new(self.clone())
+    }
+}
+
+impl Snapshot for Disk {
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
+        if thread::current().name() == Some("reader") {
+            let _ = self.reads.send(());
+            drop(self.hold.read());
+        }
+        self.store.snapshot().get(key)
+    }
+}
+
+fn insert(key: &SecretKey, table: TableId, id: i64) -> SignedTransaction {
+    let statements = vec![Statement::Insert { table, rows: vec![vec![id.into()]] }];
+    Transaction { signer: key.public(), salt: [0; 16], expiry: Timestamp(60_000), reads: None, statements }
+        .sign(Hash::default(), key)
+}
+
+#[test]
+fn reading_ahead_that_is_stuck_holds_up_neither_gossip_nor_a_block() {
+    let (store, scratch) = (Arc::new(MemoryStore::default()), tempfile::tempdir().unwrap());
+    let (key, mut notes) = (SecretKey::from_seed([7; 32]), Table::new("notes"));
+    let id = notes.add_column(Column::required("id", Type::Integer));
+    notes.set_primary_key(&[id], &[]);
+    let catalogue = Catalogue::new(system::tables().into_iter().chain([notes]).collect());
+    let notes = catalogue.find("notes").unwrap().0;
+    let mut genesis = Genesis::new(store.clone(), catalogue.clone(), scratch.path()).unwrap();
+    genesis.add_key(0, key.public()).unwrap();
+    (0..ROWS).for_each(|n| genesis.insert(notes, [(2 * n).into()]).unwrap());
+    let (tries, committee) = (genesis.finish().unwrap().tries(), Committee(vec![key.public()]));
+    let header = Founding { time: Timestamp(0), committee, catalogue: catalogue.hash(), tries }.header();
+
+    let (hold, (reads, read)) = (Arc::new(RwLock::new(())), sync::channel());
+    let (database, state) = Database::open(Arc::new(Disk { store, hold: hold.clone(), reads }), 1 << 20).unwrap();
+    let pending = Pending::new(1 << 20, usize::MAX);
+    let service = Service::new(Hash::default(), pending.clone(), Feed::new(0)).0;
+    service.publish(header.clone(), &[], state.clone());
+    let gossip = Gossip { service, pending, interval: Duration::ZERO };
+    let block = Vec::from_iter((0..ROWS).step_by(10).map(|n| insert(&key, notes, 2 * n + 1)));
+
+    let (_stuck, (done, ended)) = (hold.write(), sync::channel());
+    thread::spawn(move || {
+        let under_way = Arc::new(());
+        (0..READINGS_MAX).for_each(|_| gossip.read_ahead(&block, &under_way));
+        read.recv().unwrap();
+        // It needs the very page that a reader is waiting for.
+        let executed = database.execute(&state, &header, Timestamp(1), &block).unwrap();
+        done.send((Arc::strong_count(&under_way), executed.left_out.len())).unwrap();
+    });
+    assert_eq!(ended.recv_timeout(PATIENCE), Ok((READINGS_MAX, 0)));
+}
