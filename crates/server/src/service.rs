@@ -73,6 +73,8 @@ pub enum Refusal {
     Busy,
     #[error("this server is overloaded; try again soon, or ask another")]
     Overloaded { notes_in_hex: Arc<String> },
+    #[error("the servers that this mirror follows have not taken the transaction; try again soon, or ask another")]
+    NotTaken,
     #[error("this server has not caught up since it started; ask another")]
     CatchingUp,
     #[error("this server is at height {0}, and the request is about a later one; ask another")]
@@ -212,8 +214,12 @@ impl Service {
             self.0.settling.forget(id);
         }
         drop(newest); // It would keep an old snapshot of the store alive.
-        settling.await;
-        Ok(())
+        settling.await
+    }
+
+    /// Tells those who wait for a transaction's receipt that they had better ask elsewhere.
+    pub(crate) fn turn_away(&self, id: TransactionId) {
+        self.0.settling.turn_away(id);
     }
 
     pub(crate) fn overload(&self) -> &Overload {

@@ -5,12 +5,14 @@ use std::collections::BTreeMap;
 use tokio::sync::watch;
 use troth_model::{Timestamp, TransactionId};
 
+use crate::Refusal;
+
 #[derive(Default)]
 pub struct Settling(Mutex<Waits>);
 
 #[derive(Default)]
 struct Waits {
-    /// Ids sort by expiry. Dropping a sender wakes all who wait for it.
+    /// Ids sort by expiry. Dropping a sender wakes all who wait for it. Sending on it first turns them away.
     awaited: BTreeMap<TransactionId, watch::Sender<()>>,
     /// In final blocks, but not yet in a state that answers come from.
     included: Vec<TransactionId>,
@@ -18,14 +20,20 @@ struct Waits {
 
 impl Settling {
     /// It misses no [`Self::wake`] after this call, so look at the newest state between calling and awaiting.
-    pub fn wait_for(&self, id: TransactionId) -> impl Future<Output = ()> + use<> {
+    pub fn wait_for(&self, id: TransactionId) -> impl Future<Output = Result<(), Refusal>> + use<> {
         let mut end = self.0.lock().awaited.entry(id).or_default().subscribe();
-        async move { _ = end.changed().await }
+        async move { end.changed().await.map_or(Ok(()), |()| Err(Refusal::NotTaken)) }
     }
 
     /// For a transaction that turned out to have settled already.
     pub fn forget(&self, id: TransactionId) {
         self.0.lock().awaited.remove(&id);
+    }
+
+    /// Only those who wait now are told.
+    pub fn turn_away(&self, id: TransactionId) {
+        let end = self.0.lock().awaited.remove(&id);
+        end.inspect(|end| end.send_replace(()));
     }
 
     pub fn note_included(&self, ids: impl Iterator<Item = TransactionId>) {
@@ -56,7 +64,7 @@ mod tests {
         let ids = [30, 20, 21].map(|expiry| TransactionId { expiry: Timestamp(expiry), hash: Hash::default() });
         let settling = Settling::default();
         settling.note_included([ids[0]].into_iter());
-        let waits = [ids[0], ids[0], ids[1], ids[2]].map(|id| settling.wait_for(id).shared());
+        let waits = [ids[0], ids[0], ids[1], ids[2]].map(|id| settling.wait_for(id).map(Result::unwrap).shared());
         let woken = || waits.clone().map(|wait| wait.now_or_never().is_some());
         assert_eq!(woken(), [false; 4]);
         settling.wake(Timestamp(20));

@@ -25,7 +25,7 @@ impl IntoResponse for Refusal {
             Self::BadSignature => (StatusCode::BAD_REQUEST, "bad_signature"),
             Self::Inadmissible(_) => (StatusCode::BAD_REQUEST, "inadmissible"),
             Self::Unanswerable(_) => (StatusCode::BAD_REQUEST, "unanswerable"),
-            Self::Busy => (StatusCode::TOO_MANY_REQUESTS, "busy"),
+            Self::Busy | Self::NotTaken => (StatusCode::TOO_MANY_REQUESTS, "busy"),
             Self::Overloaded { notes_in_hex } => {
                 let fields = &OVERLOADED[..OVERLOADED.len() - "}".len()];
                 let body = [fields, br#","notes":""#, notes_in_hex.as_bytes(), br#""}"#].concat();

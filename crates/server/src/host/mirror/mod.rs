@@ -105,7 +105,7 @@ impl Mirror {
         }
         tracing::info!(height = %header.height, "started");
         phones.spawn(readings::relay(upstreams.clone(), wishes));
-        phones.spawn(writes::relay(upstreams.clone(), pending, news));
+        phones.spawn(writes::relay(upstreams.clone(), service.clone(), pending, news));
 
         let (runs, pulled) = mpsc::channel(1);
         let chain = Chain::new(&self.network.founding)?;

@@ -1,19 +1,34 @@
 //! Writes at a mirror. It passes each on as any phone would, and proves the receipt from its own state.
 //!
 //! The service has checked the signature and the member's share, so no forgery or flood reaches a voter through here.
+//! If the upstreams will not take a write, its phone is refused too, and not left waiting for a receipt.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
 use tokio::sync::mpsc;
-use troth_client::{Limits, Outcome, Phone};
-use troth_model::SignedTransaction;
+use troth_client::{Fault, Limits, Outcome, Phone, Servers, Sighting};
+use troth_model::{SignedTransaction, TransactionId};
 
 use super::{Upstreams, upstreams::Choice};
-use crate::pending::{Pending, TICK};
+use crate::{
+    Service,
+    pending::{Pending, TICK},
+};
 
 /// If the phone still cares after this long, it sends the transaction again.
 const TRYING_TIME: Duration = Duration::from_secs(10);
 
-pub async fn relay(upstreams: Upstreams, pending: Pending, mut news: mpsc::Receiver<SignedTransaction>) {
+pub async fn relay(
+    upstreams: Upstreams,
+    service: Service,
+    pending: Pending,
+    mut news: mpsc::Receiver<SignedTransaction>,
+) {
     let limits = Limits { timeout: TRYING_TIME, ..Limits::default() };
     // A phone for each write, since replies to one phone overtake each other. They share a reading, and whom to ask first.
     let (clock, reliable) = (Arc::new(Phone::new(&upstreams.servers, limits)), Choice::new(upstreams.quickest.get()));
@@ -26,16 +41,35 @@ pub async fn relay(upstreams: Upstreams, pending: Pending, mut news: mpsc::Recei
             }
             Some(transaction) = news.recv() => transaction,
         };
-        let (phone, clock) = (Phone::new(&upstreams.servers, limits), clock.clone());
-        let (reliable, pending) = (reliable.clone(), pending.clone());
+        let phone = Phone::new(&passing_on_refusals(&upstreams, service.clone(), transaction.id()), limits);
+        let (clock, reliable, service, pending) = (clock.clone(), reliable.clone(), service.clone(), pending.clone());
         tokio::spawn(async move {
             phone.share_time(&clock);
             phone.prefer(reliable.get());
-            if let Outcome::Included { warrant, .. } = phone.submit(&transaction).await {
-                reliable.set(warrant.server);
-                clock.share_time(&phone);
-            }
+            let outcome = phone.submit(&transaction).await;
+            // First, so that a phone which sends it again is not taken to be waiting for this attempt.
             pending.remove([&transaction]);
+            match outcome {
+                Outcome::Included { warrant, .. } => {
+                    reliable.set(warrant.server);
+                    clock.share_time(&phone);
+                }
+                Outcome::Expired(_) => {}
+                Outcome::Unknown(_) => service.turn_away(transaction.id()),
+            }
         });
     }
+}
+
+/// Only voters' notes make a client give up, and a mirror may follow none. So once there have been as many refusals as
+/// there are upstreams, each is passed on, though the mirror keeps trying.
+fn passing_on_refusals(upstreams: &Upstreams, service: Service, id: TransactionId) -> Servers {
+    let (refusals, enough) = (AtomicUsize::new(0), upstreams.count());
+    upstreams.servers.watched(move |sighting| {
+        if let Sighting::Failed { fault: Fault::Refused { status: 429, .. }, .. } = sighting
+            && refusals.fetch_add(1, Ordering::Relaxed) + 1 >= enough
+        {
+            service.turn_away(id);
+        }
+    })
 }
