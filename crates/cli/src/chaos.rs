@@ -26,6 +26,9 @@ pub struct Args {
     clients: u64,
     #[arg(long, value_name = "N", default_value_t = 12, value_parser = clap::value_parser!(u8).range(4..=16))]
     servers: u8,
+    /// Every other one follows only the mirror before it. One is harmed during each fault
+    #[arg(long, value_name = "N", default_value_t = 2)]
+    mirrors: usize,
     /// A round has each of ten kinds of fault once
     #[arg(long, value_name = "N", default_value_t = 1)]
     rounds: u64,
@@ -36,7 +39,7 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     record: Option<PathBuf>,
     /// Run only the clients, against a network with Openhand's tables that you harm yourself
-    #[arg(long, value_name = "FILE", requires_all = ["keys", "record"], conflicts_with_all = ["servers", "rounds", "hold"])]
+    #[arg(long, value_name = "FILE", requires_all = ["keys", "record"], conflicts_with_all = ["servers", "mirrors", "rounds", "hold"])]
     network: Option<PathBuf>,
     /// The folder of that network's members' keys
     #[arg(long, value_name = "DIR", requires = "network")]
@@ -70,7 +73,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
 fn storm(args: &Args, load: Load) -> Result<bool> {
     let (interrupt, dir) = (Interrupt::watch()?, TempDir::with_prefix("troth-")?);
     let path = args.record.clone().unwrap_or(dir.path().join("record.jsonl"));
-    let storm = Storm { servers: args.servers.into(), rounds: args.rounds, hold: Duration::from_secs(args.hold) };
+    let hold = Duration::from_secs(args.hold);
+    let storm = Storm { servers: args.servers.into(), mirrors: args.mirrors, rounds: args.rounds, hold };
     let (binary, net) = (std::env::current_exe()?, dir.path().join("net"));
     chaos::storm(&binary, &net, storm, load, &recorder(&path)?, &interrupt, show::note)?;
 

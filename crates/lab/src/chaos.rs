@@ -49,6 +49,8 @@ pub struct Load {
 #[derive(Clone, Copy, Debug)]
 pub struct Storm {
     pub servers: usize,
+    /// Every other one follows the mirror before it, and the rest follow the servers.
+    pub mirrors: usize,
     /// A round has each kind of fault once.
     pub rounds: u64,
     /// How long each lasts.
@@ -84,7 +86,7 @@ pub fn storm(
     mut announce: impl FnMut(&str),
 ) -> Result<(), ChaosError> {
     let runtime = Runtime::new()?;
-    let mut site = Site::start(binary, dir, storm.servers, runtime.handle(), interrupt)?;
+    let mut site = Site::start(binary, dir, storm, runtime.handle(), interrupt)?;
     let keys = Keys::read(&dir.join("keys"))?;
     let crowd = runtime.block_on(Crowd::start(&site.network_for_clients(), keys, load, recorder))?;
     for episode in faults::draw(load.seed, storm) {

@@ -143,11 +143,11 @@ impl Cluster {
             return vec!["serve".into(), folder];
         }
         let (network, listen) =
-            (self.dir.join("network.json"), self.network.servers[server].url.replace("http://", ""));
+            (self.folder(server).join("network.json"), self.network.servers[server].url.replace("http://", ""));
         vec!["mirror".into(), folder, "--network".into(), network.into(), "--listen".into(), listen.into()]
     }
 
-    fn folder(&self, server: usize) -> PathBuf {
+    pub fn folder(&self, server: usize) -> PathBuf {
         folder(&self.dir, &self.network, server)
     }
 }

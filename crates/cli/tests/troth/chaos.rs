@@ -11,7 +11,12 @@ fn every_promise_is_kept_through_every_fault_and_a_doctored_record_is_caught() {
     let verdict: Value = serde_json::from_str(&run.stdout).expect(&run.stderr);
     assert_eq!((run.code, &verdict["examples"]), (0, &json!([])), "{}", run.stderr);
     assert_eq!(verdict["stalls"].as_array().unwrap().len(), 10);
-    for tried in ["answers in several pages", "answers at a chosen height", "transactions committed after reads"] {
+    for tried in [
+        "answers in several pages",
+        "answers at a chosen height",
+        "transactions committed after reads",
+        "replies accepted from mirrors",
+    ] {
         assert!(verdict["counts"][tried].as_u64() > Some(0), "no {tried}");
     }
 

@@ -190,9 +190,9 @@ impl Shared {
                     troth_model::Ending::Aborted(_) => Ending::Aborted,
                     troth_model::Ending::Rejected(_) => Ending::Rejected,
                 };
-                Ok((self.recorder.see(&warrant.header), Some(Receipt { version: receipt.version.0, ending })))
+                Ok((self.recorder.see(&warrant), Some(Receipt { version: receipt.version.0, ending })))
             }
-            Outcome::Expired(warrant) => Ok((self.recorder.see(&warrant.header), None)),
+            Outcome::Expired(warrant) => Ok((self.recorder.see(&warrant), None)),
             Outcome::Unknown(error) => Err(error.to_string()),
         };
         if result.is_ok() {
@@ -236,7 +236,7 @@ impl Witness {
         let (mut rows, mut pages) = (Table::new(), Vec::new());
         while let Some(query) = self.phone.next_page(&reading) {
             let page = self.phone.ask(&query).await?;
-            pages.push(self.recorder.see(&page.warrant.header));
+            pages.push(self.recorder.see(&page.warrant));
             rows.extend(reading.accept(page)?.iter().map(|row| row.iter().map(text).collect()));
         }
         let warrant = session.finish(*reading);

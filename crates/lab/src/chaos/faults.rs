@@ -2,6 +2,8 @@
 //!
 //! In each episode f servers lie to clients. A fault that spares any server strikes among those f, so there are never
 //! more than f that lie or forget. The next episode waits until all have recovered.
+//!
+//! Mirrors do not count among the f. So in each episode one of them is harmed too, while its upstreams fail and lie.
 
 use super::{
     ChaosError, Storm,
@@ -30,9 +32,10 @@ pub struct Episode {
     harm: Harm,
     victims: Vec<usize>,
     liars: Vec<Role>,
+    mirror: Option<(Harm, usize)>,
 }
 
-pub fn draw(seed: u64, Storm { servers, rounds, .. }: Storm) -> Vec<Episode> {
+pub fn draw(seed: u64, Storm { servers, mirrors, rounds, .. }: Storm) -> Vec<Episode> {
     let (mut dice, f) = (Dice::new(seed, Stream::Fault, 0), (servers - 1) / 3);
     let round = [
         (Harm::Lying, 0),
@@ -48,12 +51,17 @@ pub fn draw(seed: u64, Storm { servers, rounds, .. }: Storm) -> Vec<Episode> {
         (Harm::RollBack, f),
     ];
     let mut lies = shuffled(&mut dice, Lie::ALL).into_iter().cycle();
+    // With dice of their own, so that a seed does the same to the servers however many mirrors there are.
+    let mut mirrors_dice = Dice::new(seed, Stream::Fault, 1);
+    let for_mirror =
+        |mirror| [Harm::Kill, Harm::Pause, Harm::CutOff, Harm::Wipe, Harm::RollBack].map(|harm| (harm, mirror));
     let mut episodes = Vec::new();
     for _ in 0..rounds {
+        let mut blows = shuffled(&mut mirrors_dice, (servers..servers + mirrors).flat_map(for_mirror));
         for (harm, victims) in shuffled(&mut dice, round) {
             let order = shuffled(&mut dice, 0..servers);
             let liars = order[..f].iter().zip(&mut lies).map(|(&server, lie)| Role { server, lie }).collect();
-            episodes.push(Episode { harm, victims: order[..victims].into(), liars });
+            episodes.push(Episode { harm, victims: order[..victims].into(), liars, mirror: blows.pop() });
         }
     }
     episodes
@@ -90,13 +98,12 @@ impl Episode {
     }
 
     fn strike(&self, site: &mut Site) -> Result<(), ChaosError> {
-        if self.harm == Harm::CutOff {
-            site.cut_off(&self.victims);
-            return Ok(());
+        let struck_by = |wanted| self.blows().filter(move |(harm, _)| *harm == wanted).map(|(_, server)| server);
+        site.cut_off(&Vec::from_iter(struck_by(Harm::CutOff)));
+        for (harm, server) in self.blows().filter(|(harm, _)| *harm != Harm::CutOff) {
+            site.signal(server, if harm == Harm::Pause { Signal::STOP } else { Signal::KILL })?;
         }
-        let signal = if self.harm == Harm::Pause { Signal::STOP } else { Signal::KILL };
-        self.victims.iter().try_for_each(|&server| site.signal(server, signal))?;
-        for &server in self.victims.iter().filter(|_| self.harm == Harm::RollBack) {
+        for server in struck_by(Harm::RollBack) {
             site.cluster.kill(server);
             site.back_up(server)?;
             site.cluster.restart(server)?;
@@ -106,33 +113,43 @@ impl Episode {
 
     fn relent(&self, site: &mut Site) -> Result<(), ChaosError> {
         site.cut_off(&[]);
-        for &server in &self.victims {
-            match self.harm {
+        for (harm, server) in self.blows() {
+            match harm {
                 Harm::Lying | Harm::CutOff => {}
                 Harm::Pause => site.signal(server, Signal::CONT)?,
                 Harm::Kill => site.cluster.restart(server)?,
                 Harm::Wipe | Harm::RollBack => {
                     site.cluster.kill(server);
-                    if self.harm == Harm::Wipe { site.wipe(server) } else { site.restore(server) }?;
+                    if harm == Harm::Wipe { site.wipe(server) } else { site.restore(server) }?;
                     site.cluster.restart(server)?;
                 }
             }
         }
         Ok(())
     }
+
+    fn blows(&self) -> impl Iterator<Item = (Harm, usize)> {
+        self.victims.iter().map(|&server| (self.harm, server)).chain(self.mirror)
+    }
 }
 
 impl fmt::Display for Episode {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let harm = match self.harm {
-            Harm::Lying => "harm",
-            Harm::Kill => "kill",
-            Harm::Pause => "pause",
-            Harm::CutOff => "cut off",
-            Harm::Wipe => "wipe",
-            Harm::RollBack => "roll back",
-        };
         let liars: Vec<_> = self.liars.iter().map(Role::to_string).collect();
-        write!(f, "{harm} {} of the servers; {}", self.victims.len(), liars.join(" "))
+        write!(f, "{} {} of the servers; {}", self.harm, self.victims.len(), liars.join(" "))?;
+        self.mirror.map_or(Ok(()), |(harm, mirror)| write!(f, "; {harm} mirror {mirror}"))
+    }
+}
+
+impl fmt::Display for Harm {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(match self {
+            Self::Lying => "harm",
+            Self::Kill => "kill",
+            Self::Pause => "pause",
+            Self::CutOff => "cut off",
+            Self::Wipe => "wipe",
+            Self::RollBack => "roll back",
+        })
     }
 }

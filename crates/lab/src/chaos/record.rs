@@ -10,8 +10,8 @@ use std::{
     path::Path,
     time::{Duration, Instant, SystemTime},
 };
+use troth_client::Warrant;
 use troth_model::{Hash, PublicKey};
-use troth_verify::Certified;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -60,6 +60,8 @@ pub struct Seen {
     pub height: u64,
     pub header: Hash,
     pub signers: Vec<usize>,
+    /// The server or mirror that sent it.
+    pub sender: usize,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -187,12 +189,12 @@ impl Recorder {
         }
     }
 
-    pub(super) fn see(&self, certified: &Certified) -> Seen {
+    pub(super) fn see(&self, Warrant { header: certified, server, .. }: &Warrant) -> Seen {
         let header = certified.hash();
         if self.certified.lock().insert(header) {
             self.note(&Event::Certificate { header, bytes: certified.certificate().into() });
         }
-        Seen { height: certified.header().height.0, header, signers: certified.signers().into() }
+        Seen { height: certified.header().height.0, header, signers: certified.signers().into(), sender: *server }
     }
 
     pub(super) fn flush(&self) -> io::Result<()> {

@@ -1,6 +1,6 @@
 //! A local cluster with a relay on every link, and the ways to harm it.
 
-use super::{ChaosError, RETURN_TIME_MAX, relay::Relay};
+use super::{ChaosError, RETURN_TIME_MAX, Storm, relay::Relay};
 use crate::{
     Interrupt,
     cluster::{self, Cluster, Ports},
@@ -16,69 +16,72 @@ use std::{
 };
 use tokio::{runtime::Handle, time::timeout};
 use troth_client::Servers;
-use troth_model::Network;
-use troth_server::{Addresses, Plan};
+use troth_model::{Network, ServerAddress};
+use troth_server::Plan;
 
 const POLL: Duration = Duration::from_millis(100);
 
 pub struct Site {
     pub cluster: Cluster,
-    dir: PathBuf,
-    addresses: Vec<Addresses>,
-    /// Clients come in by these, so that a liar can take a server's place.
+    /// Clients and mirrors come in by these, so that a liar can take a server's place.
     doors: Vec<Relay>,
-    /// The server that dials, the server that is dialled, and what is between them.
-    links: Vec<(usize, usize, Relay)>,
+    links: Vec<Link>,
     liars: Vec<Liar>,
     servers: Servers,
     runtime: Handle,
     _ports: Ports,
 }
 
+/// Between a server or mirror that dials, and one that is dialled.
+struct Link {
+    ends: [usize; 2],
+    target: String,
+    relay: Relay,
+}
+
 impl Site {
     pub fn start(
         binary: &Path,
         dir: &Path,
-        servers: usize,
+        Storm { servers, mirrors, .. }: Storm,
         runtime: &Handle,
         interrupt: &Interrupt,
     ) -> Result<Self, ChaosError> {
         let ports = Ports::reserve()?;
-        let addresses = cluster::loopback(ports.first(), servers)?;
+        let (addresses, mirrors) = cluster::loopback_with_mirrors(ports.first(), servers, mirrors)?;
         let plan = Plan {
             catalogue: openhand::catalogue(Rules::Plain),
             members: openhand::MEMBERS,
             member_name: openhand::MEMBER_NAME.into(),
             servers: addresses.clone(),
         };
-        let network = troth_server::found(dir, plan, |_| Ok::<_, OpenhandError>(()))?;
+        troth_server::found(dir, plan, |_| Ok::<_, OpenhandError>(()))?;
+        let network = troth_server::add_mirrors(dir, &mirrors).map_err(OpenhandError::from)?;
 
-        let (mut doors, mut links) = (Vec::new(), Vec::new());
-        for (from, own) in addresses.iter().enumerate() {
-            doors.push(runtime.block_on(Relay::start(&own.http))?);
-            let mut peers = Vec::new();
-            for (to, other) in addresses.iter().enumerate() {
-                let link = runtime.block_on(Relay::start(&other.peer))?;
-                peers.push(link.address().to_string());
-                links.push((from, to, link));
+        let door = |server: &ServerAddress| runtime.block_on(Relay::start(host(&server.url)));
+        let (doors, mut links) = (network.servers.iter().map(door).collect::<io::Result<Vec<_>>>()?, Vec::new());
+        for from in 0..doors.len() {
+            let mut link = |to, target: String| {
+                let relay = runtime.block_on(Relay::start(&target))?;
+                let address = relay.address().to_string();
+                links.push(Link { ends: [from, to], target, relay });
+                io::Result::Ok(address)
+            };
+            let folder = cluster::folder(dir, &network, from);
+            if from < servers {
+                let peers = (0..servers).map(|to| link(to, addresses[to].peer.clone()));
+                set_peers(&folder, peers.collect::<Result<_, _>>()?)?;
+            } else {
+                let followed = if (from - servers) % 2 == 0 { 0..servers } else { from - 1..from };
+                let upstreams = followed.map(|to| link(to, doors[to].address().to_string()));
+                set_upstreams(&folder, &network, upstreams.collect::<Result<_, _>>()?)?;
             }
-            set_peers(&dir.join(format!("server-{from}/settings.toml")), peers)?;
         }
 
         let mut cluster = Cluster::start(binary, dir)?;
         cluster.wait_until_ready(interrupt)?;
         let (servers, runtime) = (Servers::new(&network)?, runtime.clone());
-        Ok(Self {
-            cluster,
-            dir: dir.into(),
-            addresses,
-            doors,
-            links,
-            liars: Vec::new(),
-            servers,
-            runtime,
-            _ports: ports,
-        })
+        Ok(Self { cluster, doors, links, liars: Vec::new(), servers, runtime, _ports: ports })
     }
 
     /// With the servers' own addresses.
@@ -96,21 +99,21 @@ impl Site {
 
     /// Every other server tells the truth.
     pub fn set_liars(&mut self, roles: &[Role]) -> io::Result<()> {
-        self.doors.iter().zip(&self.addresses).for_each(|(door, own)| door.lead_to(Some(&own.http)));
+        self.doors.iter().zip(self.servers.urls()).for_each(|(door, own)| door.lead_to(Some(host(own))));
         self.liars.clear();
         for role in roles {
             let honest = &self.network().servers[role.server].url;
             let liar = self.runtime.block_on(Liar::start(role.lie, honest, self.servers.catalogue().clone()))?;
-            self.doors[role.server].lead_to(Some(liar.url().trim_start_matches("http://")));
+            self.doors[role.server].lead_to(Some(host(liar.url())));
             self.liars.push(liar);
         }
         Ok(())
     }
 
-    /// Parts `side` from the other servers, and mends every other link. Clients still reach both sides.
+    /// Parts `side` from the other servers and mirrors, and mends every other link. Clients still reach both sides.
     pub fn cut_off(&self, side: &[usize]) {
-        for (from, to, link) in &self.links {
-            link.lead_to((side.contains(from) == side.contains(to)).then_some(&self.addresses[*to].peer));
+        for Link { ends: [from, to], target, relay } in &self.links {
+            relay.lead_to((side.contains(from) == side.contains(to)).then_some(target));
         }
     }
 
@@ -132,11 +135,11 @@ impl Site {
         fs::rename(self.path(server, "backup"), self.path(server, "data"))
     }
 
-    /// Waits until every server has a block that none had before. If one never does, it says which and why.
+    /// Waits until every server and mirror has a block that none had before. If one never does, it says which and why.
     pub fn recover(&mut self, interrupt: &Interrupt) -> Result<(), String> {
         let began = Instant::now();
-        let before = (0..self.addresses.len()).filter_map(|server| self.height(server)).max();
-        for server in 0..self.addresses.len() {
+        let before = (0..self.doors.len()).filter_map(|server| self.height(server)).max();
+        for server in 0..self.doors.len() {
             while self.height(server) <= before && !interrupt.happened() {
                 if let Some(stopped) = self.cluster.next_stopped() {
                     return Err(stopped.to_string());
@@ -157,12 +160,24 @@ impl Site {
     }
 
     fn path(&self, server: usize, name: &str) -> PathBuf {
-        self.dir.join(format!("server-{server}/{name}"))
+        self.cluster.folder(server).join(name)
     }
 }
 
-fn set_peers(path: &Path, peers: Vec<String>) -> io::Result<()> {
-    let mut settings: toml::Table = fs::read_to_string(path)?.parse().map_err(io::Error::other)?;
+fn host(url: &str) -> &str {
+    url.trim_start_matches("http://")
+}
+
+fn set_upstreams(folder: &Path, network: &Network, hosts: Vec<String>) -> io::Result<()> {
+    let servers = hosts.iter().map(|host| ServerAddress { url: format!("http://{host}") }).collect();
+    // One that follows a wiped mirror has to take a snapshot, and the run would stand still while it waited.
+    fs::write(folder.join("settings.toml"), "timing.catch_up_timeout_ms = 2000")?;
+    fs::write(folder.join("network.json"), serde_json::to_vec(&Network { servers, ..network.clone() })?)
+}
+
+fn set_peers(folder: &Path, peers: Vec<String>) -> io::Result<()> {
+    let path = folder.join("settings.toml");
+    let mut settings: toml::Table = fs::read_to_string(&path)?.parse().map_err(io::Error::other)?;
     settings.insert("peers".into(), peers.into());
     fs::write(path, settings.to_string())
 }

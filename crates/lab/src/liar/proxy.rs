@@ -22,6 +22,8 @@ use troth_model::{Catalogue, Request, Submission, wire};
 
 const QUERY: &str = "/v1/query";
 const SUBMIT: &str = "/v1/submit";
+const BLOCKS: &str = "/v1/blocks";
+const TIME: &str = "/v1/time";
 
 const BUSY: &str = r#"{"status":429,"code":"busy","title":"Busy","detail":"this server is busy; ask another"}"#;
 const SLOW_BY: Duration = Duration::from_millis(200);
@@ -63,6 +65,7 @@ impl Proxy {
             _ if Instant::now() < self.from => return Ok(truth.await?.into_response()),
             (QUERY, Ok(request), _) => (request, None),
             (SUBMIT, _, Ok(submission)) => (submission.request, Some(submission.transaction)),
+            (BLOCKS | TIME, ..) => return self.deliver(truth).await,
             _ => return Ok(truth.await?.into_response()),
         };
         let edited = |edit, truth: Bytes| {
@@ -78,19 +81,24 @@ impl Proxy {
                 lies::with_receipt(&transaction, &self.catalogue, &absent).map_or(absent, Bytes::from)
             }
             (Lie::SwallowWrites, Some(_)) => self.ask(&request).await?,
-            (Lie::ReplayStale | Lie::AnswerAnother, Some(_)) | (Lie::FakeOutcome | Lie::SwallowWrites, None) => {
-                truth.await?
-            }
-            (Lie::Refuse, _) => return Err((StatusCode::TOO_MANY_REQUESTS, BUSY.into())),
-            (Lie::Silent, _) => future::pending().await,
-            (Lie::Trickle, _) => return Ok(trickle(truth.await?)),
-            (Lie::Endless, _) => return Ok(endless()),
-            (Lie::Slow, _) => {
-                sleep(SLOW_BY).await;
-                truth.await?
-            }
+            _ => return self.deliver(truth).await,
         };
         Ok(reply.into_response())
+    }
+
+    /// The lies that need not understand a reply, and so are told to mirrors too.
+    async fn deliver(&self, truth: impl Future<Output = Relayed>) -> Relayed<Response> {
+        match self.lie {
+            Lie::Refuse => Err((StatusCode::TOO_MANY_REQUESTS, BUSY.into())),
+            Lie::Silent => future::pending().await,
+            Lie::Trickle => Ok(trickle(truth.await?)),
+            Lie::Endless => Ok(endless()),
+            Lie::Slow => {
+                sleep(SLOW_BY).await;
+                Ok(truth.await?.into_response())
+            }
+            _ => Ok(truth.await?.into_response()),
+        }
     }
 
     async fn replay(&self, request: &Request) -> Relayed {

@@ -53,7 +53,8 @@ fn check_quorums(events: &[Event], accepted: &[Acceptance], verdict: &mut Verdic
             (good_signatures(network, committee, *header, bytes)? >= quorum).then_some(*header)
         })
         .collect();
-    for Seen { height, header, signers } in accepted.iter().flat_map(|acceptance| acceptance.headers) {
+    for Seen { height, header, signers, sender } in accepted.iter().flat_map(|acceptance| acceptance.headers) {
+        verdict.count("replies accepted from mirrors", usize::from(*sender >= committee.len()));
         let distinct: BTreeSet<_> = signers.iter().filter(|&&signer| signer < committee.len()).collect();
         if distinct.len() < quorum || !certified.contains(header) {
             let how = format!("header {height} was accepted without {quorum} good signatures; it named {signers:?}");

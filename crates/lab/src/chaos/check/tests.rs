@@ -22,7 +22,7 @@ fn certificate(header: Hash, honest: usize) -> Event {
 }
 
 fn seen(height: u64) -> Seen {
-    Seen { height, header: Hash([height as u8; 32]), signers: (0..9).collect() }
+    Seen { height, header: Hash([height as u8; 32]), signers: (0..9).collect(), sender: 0 }
 }
 
 fn during(second: u64) -> Span {
