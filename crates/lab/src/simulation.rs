@@ -172,6 +172,11 @@ impl Simulation {
         *self.wires.shared.stamps_asked.lock()
     }
 
+    /// What honest servers have sent so far of gossip, previews and blocks, fetched ones included.
+    pub fn bytes_relayed(&self) -> usize {
+        *self.wires.shared.bytes_relayed.lock()
+    }
+
     /// From now on, nobody answers for this server when it is asked the time.
     pub async fn withhold_stamps(&self, server: usize) {
         self.wires.open(server, STAMPS).await;

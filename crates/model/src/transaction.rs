@@ -113,6 +113,10 @@ impl SignedTransaction {
         &self.0.transaction
     }
 
+    pub fn signature(&self) -> &Signature {
+        &self.0.signature
+    }
+
     pub fn is_signed(&self) -> bool {
         self.transaction().signer.signed(&self.id().message(), &self.0.signature)
     }

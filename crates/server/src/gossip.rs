@@ -4,9 +4,12 @@
 //! may be lost: that server still holds the transaction, and leads in its turn. Each server checks the signature as it
 //! arrives, so that there is little left to check when a block must be voted on. See `journal/pending-transactions.md`.
 
-use commonware_p2p::{Receiver, Recipients, Sender};
+mod unchecked;
+
+pub use unchecked::Unchecked;
+
+use commonware_p2p::{Recipients, Sender};
 use commonware_runtime::Clock;
-use futures::FutureExt;
 use std::{
     collections::BTreeMap,
     sync::{Arc, LazyLock},
@@ -17,11 +20,12 @@ use troth_model::{SignedTransaction, Timestamp};
 
 use crate::{
     PeerKey, Runtime, Service,
-    consensus::{encoded_len, read_transactions, write_transactions},
+    consensus::{encoded_len, write_transactions},
     pending::{Added, Pending, TICK},
     runtime::now,
     signatures,
 };
+use unchecked::Batch;
 
 /// A batch is closed once it reaches this size.
 const BATCH_BYTES: usize = 1 << 20;
@@ -53,35 +57,36 @@ impl Gossip {
         mut peers: impl Sender<PublicKey = PeerKey>,
     ) {
         while let Some(first) = news.recv().await {
-            let mut bytes = Vec::new();
-            write_transactions(&Vec::from_iter(batch(first, || news.try_recv().ok(), encoded_len)), &mut bytes);
+            let (told, mut bytes) = (Vec::from_iter(batch(first, || news.try_recv().ok(), encoded_len)), Vec::new());
+            write_transactions(&told, &mut bytes);
             peers.send(Recipients::All, bytes, false);
+            self.pending.note_told(&told);
             clock.sleep(self.interval).await;
         }
     }
 
     /// Blocks its thread while it checks signatures. They are checked together, which a forgery makes slow. But peers
     /// are known by their keys, so each can do that only once in a while.
-    pub async fn listen(self, mut runtime: impl Runtime, mut peers: impl Receiver<PublicKey = PeerKey>) {
+    pub async fn listen(self, mut runtime: impl Runtime, mut heard: mpsc::UnboundedReceiver<Arc<Batch>>) {
         let (mut unheard_until, readings) = (BTreeMap::<PeerKey, Timestamp>::new(), Arc::new(()));
-        while let Ok(first) = peers.recv().await {
+        while let Some(first) = heard.recv().await {
             let (now, next, mut new) = (now(&runtime), runtime.current() + self.interval, Vec::new());
             unheard_until.retain(|_, until| *until > now);
-            let messages = batch(first, || peers.recv().now_or_never()?.ok(), |(_, bytes)| bytes.len());
-            for (peer, bytes) in messages.filter(|(peer, _)| !unheard_until.contains_key(peer)) {
-                let transactions = read_transactions(self.service.network(), bytes.as_ref()).unwrap_or_default();
-                let screen = |one| Some((peer.clone(), self.service.screen(&one).ok()??, one));
-                new.extend(transactions.into_iter().filter_map(screen));
+            let messages = Vec::from_iter(batch(first, || heard.try_recv().ok(), |message| message.bytes()));
+            for message in messages.iter().filter(|message| !unheard_until.contains_key(&message.peer)) {
+                let screen = |one| Some((&message.peer, self.service.screen(one).ok()??, one));
+                new.extend(message.transactions.iter().filter_map(screen));
             }
-            let signed = signatures::check_each(&Vec::from_iter(new.iter().map(|(.., one)| one)), &mut runtime);
+            let signed = signatures::check_each(&Vec::from_iter(new.iter().map(|&(.., one)| one)), &mut runtime);
             let mut added = Vec::new();
             for ((peer, signer, transaction), is_signed) in new.into_iter().zip(signed) {
                 if is_signed {
-                    added.extend((self.pending.add(signer, &transaction) == Added::New).then_some(transaction));
+                    added.extend((self.pending.add(signer, transaction) == Added::New).then(|| transaction.clone()));
                 } else if unheard_until.insert(peer.clone(), now.after(DISGRACE)).is_none() {
                     tracing::warn!(%peer, "a server passed on a forged transaction; its gossip is ignored for a while");
                 }
             }
+            drop(messages);
             self.read_ahead(&added, &readings);
             runtime.sleep_until(next).await;
         }

@@ -23,6 +23,7 @@ mod host;
 mod links;
 mod overload;
 mod pending;
+mod relay;
 mod runtime;
 mod server;
 mod service;

@@ -10,23 +10,25 @@ use troth_model::{Committee, Founding};
 use crate::{
     Error,
     consensus::{Block, Chain, Scheme},
+    relay::NAMES_BYTES_MAX,
 };
 
 /// A server's public key, as the engine holds it.
 pub type PeerKey = commonware_cryptography::ed25519::PublicKey;
 
 /// The number of each channel, and how many messages a peer may send on it.
-pub const CHANNELS: [(Channel, Quota); 10] = [
+pub const CHANNELS: [(Channel, Quota); 11] = [
     (0, Quota::per_second(NZU32!(256))), // votes
     (1, Quota::per_second(NZU32!(256))), // certificates
     (2, Quota::per_second(NZU32!(256))), // missing certificates
-    (3, Quota::per_second(NZU32!(32))),  // proposed blocks
+    (3, Quota::per_second(NZU32!(32))),  // outlines of proposed blocks
     (4, Quota::per_second(NZU32!(64))),  // missing blocks
     (5, Quota::per_second(NZU32!(128))), // transactions
     (6, Quota::per_second(NZU32!(32))),  // what a restarted server has signed
     (7, Quota::per_second(NZU32!(512))), // time readings
-    (8, Quota::per_second(NZU32!(8))),   // previews of blocks
+    (8, Quota::per_second(NZU32!(32))),  // lists of previews
     (9, Quota::per_second(NZU32!(8))),   // busy notes
+    (10, Quota::per_second(NZU32!(32))), // asks for listed transactions
 ];
 
 pub struct Links<Sender, Receiver, Peers, Blocker> {
@@ -48,8 +50,9 @@ pub fn peer_keys(committee: &Committee) -> Result<Set<PeerKey>, Error> {
     keys.map(Set::from_iter_dedup).map_err(|_| Error::BadCommittee)
 }
 
-/// The longest message that the network must carry: a full block with its certificate.
+/// The longest message that the network must carry: a full block with its certificate, or with its names.
 pub fn message_bytes_max(founding: &Founding) -> Result<u32, Error> {
     let chain = Chain::new(founding)?;
-    Ok(marshal::max_payload_size::<Standard<Block>, Scheme>(chain.servers.len() as u32, &chain) as u32)
+    let certified = marshal::max_payload_size::<Standard<Block>, Scheme>(chain.servers.len() as u32, &chain);
+    Ok((certified + NAMES_BYTES_MAX) as u32)
 }

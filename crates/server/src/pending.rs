@@ -7,6 +7,7 @@
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::RangeInclusive,
     sync::Arc,
     time::Duration,
 };
@@ -33,6 +34,8 @@ struct Queue {
     lanes: BTreeMap<Signer, Lane>,
     /// Ids sort by expiry, so the first here expires first.
     places: BTreeMap<TransactionId, (Signer, u64)>,
+    /// Those that this server took from a phone, and has not gossiped.
+    untold: BTreeSet<TransactionId>,
     arrived: u64,
     /// What that was at each of the last few ticks.
     arrived_before: VecDeque<u64>,
@@ -125,6 +128,28 @@ impl Pending {
         place.is_some_and(|(signer, arrival)| queue.lanes[signer].by_arrival[arrival].bytes() == transaction.bytes())
     }
 
+    /// The first few whose ids are in this range.
+    pub fn among(&self, ids: RangeInclusive<TransactionId>, count_max: usize) -> Vec<SignedTransaction> {
+        let queue = self.0.lock();
+        let places = queue.places.range(ids).take(count_max);
+        places.map(|(_, (signer, arrival))| queue.lanes[signer].by_arrival[arrival].clone()).collect()
+    }
+
+    pub fn note_untold(&self, id: TransactionId) {
+        let queue = &mut *self.0.lock();
+        queue.untold.extend(queue.places.contains_key(&id).then_some(id));
+    }
+
+    pub fn note_told(&self, transactions: &[SignedTransaction]) {
+        let mut queue = self.0.lock();
+        transactions.iter().for_each(|transaction| _ = queue.untold.remove(&transaction.id()));
+    }
+
+    /// Those that no peer has heard of from this server.
+    pub fn untold(&self) -> BTreeSet<TransactionId> {
+        self.0.lock().untold.clone()
+    }
+
     /// What to propose, in order, until `bytes` are passed. The member that has had the least work done goes next, so
     /// whoever is left out of a full block comes earlier in the one after.
     pub fn candidates(
@@ -194,6 +219,7 @@ impl Queue {
     /// Says whose it was.
     fn remove(&mut self, id: TransactionId) -> Option<Signer> {
         let (signer, arrival) = self.places.remove(&id)?;
+        self.untold.remove(&id);
         let lane = self.lanes.get_mut(&signer)?;
         let bytes = lane.by_arrival.remove(&arrival)?.bytes().len();
         lane.bytes -= bytes;

@@ -11,11 +11,12 @@ use troth_trie::Store;
 use crate::{
     Error, Limits, Links, PeerKey, Runtime, Service, Timing,
     consensus::{Log, Seat},
-    execution::{self, BlockSize, Executor, Previews, Shares, Worker},
+    execution::{self, BlockSize, Executor, Shares, Worker},
     feed::Feed,
-    gossip::Gossip,
+    gossip::{Gossip, Unchecked},
     overload::Notary,
     pending::Pending,
+    relay::{Assembly, Relay, Shelf, Stock},
     runtime::now,
     service::Inbox,
     settings::millis,
@@ -27,12 +28,12 @@ const PARTS: [&str; 11] = [
     "rejoining",
     "the saving of peers' votes",
     "the block log",
-    "broadcast",
     "gossip out",
     "gossip in",
+    "the checking of gossip",
     "the intake's clock",
     "the timekeeper",
-    "previews",
+    "the relay",
     "busy notes",
 ];
 
@@ -103,19 +104,21 @@ impl Server {
             votes,
             certificates,
             missing_certificates,
-            blocks,
+            outlines,
             missing_blocks,
             (gossip_out, gossip_in),
             inquiries,
             stamps,
-            previews_channel,
+            lists,
             busy_notes,
+            asks,
         ] = channels;
         let started = now(&runtime);
 
         let (mailbox, jobs) = execution::mailbox();
-        let (log, [marshal, broadcast]) =
-            Log::start(&runtime, &seat, mailbox.clone(), peers, blocker.clone(), [blocks, missing_blocks]).await?;
+        let (shelf, own) = Shelf::new(seat.key.clone());
+        let (log, marshal) =
+            Log::start(&runtime, &seat, mailbox.clone(), peers, blocker.clone(), shelf.clone(), missing_blocks).await?;
         let header = if anchor.is_some() { anchor } else { log.header(saved.height()).await };
         let header = header.filter(|header| header.state == saved.root()).ok_or(Error::Mismatched(saved.height()))?;
         tracing::info!(server = seat.number, height = %header.height, "started");
@@ -130,10 +133,18 @@ impl Server {
             Gossip { service: service.clone(), pending: pending.clone(), interval: millis(timing.gossip_interval_ms) };
         let block_size = BlockSize::new(limits.block_bytes, millis(timing.leader_timeout_ms), seat.faults);
         let shares = Shares::new(limits.member_work);
-        let peers_previews = Previews { chain: seat.chain.clone(), witness: seat.witness.clone(), executor: mailbox };
-        let (previews, own_previews) = mpsc::channel(1);
-        let previewing =
-            runtime.child("previews").spawn(|runtime| peers_previews.run(runtime, own_previews, previews_channel));
+        let (unchecked, (checker, heard)) = (Unchecked::default(), mpsc::unbounded_channel());
+        let relay = Relay {
+            assembly: Assembly::new(seat.chain.clone(), Stock { pending: pending.clone(), unchecked: unchecked.clone() }),
+            pending: pending.clone(),
+            witness: seat.witness.clone(),
+            executor: mailbox,
+            shelf: shelf.clone(),
+            own,
+        };
+        let relaying = runtime.child("relay").spawn(|runtime| relay.run(runtime, [lists, outlines, asks]));
+        let network = seat.chain.network;
+        let hearing = runtime.child("hearing").spawn(move |_| unchecked.hear(network, gossip_in, checker));
         let executor = Executor::new(seat.number, database, header, saved, pending, block_size, shares);
         let (blocks_kept, patience) = (limits.blocks_kept, millis(timing.catch_up_timeout_ms));
         let worker = Worker {
@@ -142,7 +153,7 @@ impl Server {
             log,
             service,
             saving,
-            previews,
+            shelf,
             started,
             blocks_kept,
             patience,
@@ -157,13 +168,13 @@ impl Server {
         let thread = |name| runtime.child(name).dedicated();
         let executor = thread("executor").spawn(|runtime| worker.run(runtime, jobs));
         let saver = thread("saver").spawn(|runtime| saver.run(runtime));
-        let listening = thread("peers").spawn(|runtime| gossip.listen(runtime, gossip_in));
+        let listening = thread("peers").spawn(|runtime| gossip.listen(runtime, heard));
         let stamping = thread("timekeeper").spawn(|runtime| timekeeper.run(runtime, wishes, stamps));
 
         // A failing executor or saver drops its blocks' acknowledgements, which ends the log before it can say why.
         let ended = async {
             let (_, part, _) = future::select_all([
-                simplex, rejoin, noting, marshal, broadcast, telling, listening, intake, stamping, previewing, signing,
+                simplex, rejoin, noting, marshal, telling, hearing, listening, intake, stamping, relaying, signing,
             ])
             .await;
             runtime.sleep(REASON_WAIT).await;

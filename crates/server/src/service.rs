@@ -165,7 +165,10 @@ impl Service {
             return Err(Refusal::BadSignature);
         }
         match self.0.pending.add(signer, &transaction) {
-            Added::New => drop(self.0.news.try_send(transaction)), // Gossip may be lost.
+            Added::New => {
+                self.0.pending.note_untold(transaction.id());
+                let _ = self.0.news.try_send(transaction); // Gossip may be lost.
+            }
             Added::AlreadyHeld => {}
             Added::NoRoom => return Err(Refusal::Busy),
         }

@@ -16,9 +16,12 @@ use super::{traitor::Traitor, watch::Watch};
 pub const VOTES: Channel = 0;
 pub const CERTIFICATES: Channel = 1;
 pub const BLOCKS: Channel = 3;
+const MISSING_BLOCKS: Channel = 4;
 pub const GOSSIP: Channel = 5;
 pub const INQUIRIES: Channel = 6;
 pub const STAMPS: Channel = 7;
+pub const PREVIEWS: Channel = 8;
+pub const ASKS: Channel = 10;
 
 /// 80 ms there and back.
 pub const USUAL_LINK: Link =
@@ -49,6 +52,7 @@ pub struct Shared {
     /// A bit for each server. Traitors tell the two sides different things.
     pub sides: Mutex<u64>,
     pub stamps_asked: Mutex<usize>,
+    pub bytes_relayed: Mutex<usize>,
 }
 
 /// What a story may do to everybody's messages.
@@ -81,7 +85,7 @@ impl Wires {
             simulated::Network::new_with_peers(runtime.child("network"), config, addresses.clone()).await;
         network.start();
         let watch = Watch::new(&founding.committee).into();
-        let shared = Shared { addresses, watch, meddling: None.into(), sides: 0.into(), stamps_asked: 0.into() };
+        let shared = Shared { addresses, watch, meddling: None.into(), sides: 0.into(), stamps_asked: 0.into(), bytes_relayed: 0.into() };
         Self { oracle, shared: Arc::new(shared) }
     }
 
@@ -196,6 +200,14 @@ impl Tap {
                 if let Recipients::Some(asked) = to {
                     *self.shared.stamps_asked.lock() += asked.len();
                 }
+            }
+            (None, BLOCKS | MISSING_BLOCKS | GOSSIP | PREVIEWS | ASKS) => {
+                let copies = match to {
+                    Recipients::All => addresses.len() - 1,
+                    Recipients::Some(some) => some.len(),
+                    Recipients::One(_) => 1,
+                };
+                *self.shared.bytes_relayed.lock() += copies * bytes.len();
             }
             (None, _) => {}
         }

@@ -2,6 +2,7 @@
 
 mod gate;
 mod rejoining;
+mod relay;
 mod storms;
 
 use std::time::Duration;

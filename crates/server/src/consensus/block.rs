@@ -40,14 +40,35 @@ impl Chain {
     pub fn new(founding: &Founding) -> Result<Self, Error> {
         Ok(Self { network: founding.id(), servers: Arc::new(peer_keys(&founding.committee)?) })
     }
+
+    pub fn leader(&self, view: u64) -> &PeerKey {
+        &self.servers[(view % self.servers.len() as u64) as usize]
+    }
 }
 
 impl Block {
     /// For a block made here, whose header is known to name these transactions and this leader.
     pub fn new(header: Header, transactions: Vec<SignedTransaction>, leader: PeerKey) -> Digested<Self> {
-        let block = Self { header, transactions, leader };
-        let digest = block.digest();
-        Digested::precomputed(block, digest)
+        Self { header, transactions, leader }.digested()
+    }
+
+    /// For a block from anywhere else, whether it came whole or was put together here.
+    pub fn checked(chain: &Chain, header: Header, transactions: Vec<SignedTransaction>) -> Result<Self, &'static str> {
+        let leader = chain.servers.get(header.leader.into()).ok_or("no such leader")?.clone();
+        // The log could save such a block, but never read it again.
+        if transactions.iter().map(encoded_len).sum::<usize>() > BODY_BYTES_MAX {
+            return Err("the body is too long");
+        }
+        // The engine trusts any block whose digest was certified, and the digest covers the body only through this.
+        if header.body != SignedTransaction::body_hash(&transactions) {
+            return Err("the body is not the header's");
+        }
+        Ok(Self { header, transactions, leader })
+    }
+
+    pub fn digested(self) -> Digested<Self> {
+        let digest = self.digest();
+        Digested::precomputed(self, digest)
     }
 
     pub fn header(&self) -> &Header {
@@ -105,14 +126,9 @@ impl Read for Block {
         let invalid = |problem| CodecError::Invalid("block", problem);
         let header = Bytes::read_cfg(bytes, &(..=HEADER_BYTES_MAX).into())?;
         let header: Header = wire::decode(&header, HEADER_BYTES_MAX, "header").map_err(|_| invalid("bad header"))?;
-        let leader = chain.servers.get(header.leader.into()).ok_or(invalid("no such leader"))?.clone();
         let body = Bytes::read_cfg(bytes, &(..=BODY_BYTES_MAX).into())?;
         let transactions = read_transactions(chain.network, &body).ok_or(invalid("bad transaction"))?;
-        // The engine trusts any block whose digest was certified, and the digest covers the body only through this.
-        if header.body != SignedTransaction::body_hash(&transactions) {
-            return Err(invalid("the body is not the header's"));
-        }
-        Ok(Self { header, transactions, leader })
+        Self::checked(chain, header, transactions).map_err(invalid)
     }
 }
 

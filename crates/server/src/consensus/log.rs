@@ -1,6 +1,5 @@
 //! The block log. A block is on disk here before this server's final vote, so it is also the state's write-ahead log.
 
-use commonware_broadcast::buffered;
 use commonware_codec::Encode;
 use commonware_consensus::{
     Reporter,
@@ -27,7 +26,7 @@ use super::{
     Block, FETCH_RETRY, LARGE_BUFFER_BYTES, MAILBOX_SIZE, SMALL_BUFFER_BYTES, Scheme, Seat, VIEWS_KEPT,
     witness::Finalization,
 };
-use crate::{Error, PeerKey, Runtime, execution, settings::millis};
+use crate::{Error, PeerKey, Runtime, execution, relay::Shelf, settings::millis};
 
 /// The log delivers no further block while this many wait for their states to be saved.
 pub const UNSAVED_BLOCKS_MAX: NonZeroUsize = NZUsize!(64);
@@ -45,8 +44,9 @@ impl Log {
         executor: execution::Mailbox,
         peers: impl Provider<PublicKey = PeerKey>,
         blocker: impl Blocker<PublicKey = PeerKey>,
-        [proposed, missing]: [(impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>); 2],
-    ) -> Result<(Self, [Handle<()>; 2]), Error> {
+        proposed: Shelf,
+        missing: (impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>),
+    ) -> Result<(Self, Handle<()>), Error> {
         let unreadable = |cause: archive::Error| Error::Failed(format!("the block log cannot be opened: {cause}"));
         let config = archive(seat, "certificates", Scheme::certificate_codec_config_unbounded());
         let certificates = prunable::Archive::init(runtime.child("certificates"), config).await.map_err(unreadable)?;
@@ -72,17 +72,6 @@ impl Log {
         let (marshal, mailbox, _) =
             marshal::core::Actor::init(runtime.child("marshal"), certificates, blocks, config).await;
 
-        let config = buffered::Config {
-            public_key: seat.key.clone(),
-            mailbox_size: MAILBOX_SIZE,
-            deque_size: 4,
-            priority: false,
-            codec_config: seat.chain.clone(),
-            peer_provider: peers.clone(),
-            strategy: Sequential,
-        };
-        let (broadcast, received) = buffered::Engine::new(runtime.child("broadcast"), config);
-
         let config = resolver::p2p::Config {
             public_key: seat.key.clone(),
             peer_provider: peers,
@@ -95,7 +84,7 @@ impl Log {
         };
         let backfill = resolver::p2p::init(runtime.child("backfill"), config, missing);
 
-        Ok((Self(mailbox), [marshal.start(executor, received, backfill), broadcast.start(proposed)]))
+        Ok((Self(mailbox), marshal.start(executor, proposed, backfill)))
     }
 
     pub async fn block(&self, height: Height) -> Option<Digested<Block>> {

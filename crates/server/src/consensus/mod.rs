@@ -1,4 +1,4 @@
-//! The engine's wiring. `simplex` agrees on blocks; `marshal` spreads them, logs them, fetches the missing ones, and
+//! The engine's wiring. `simplex` agrees on blocks; `marshal` logs them, fetches the missing ones, and
 //! delivers the final ones in order.
 
 mod application;
@@ -58,7 +58,7 @@ const VIEWS_KEPT: ViewDelta = ViewDelta::new(16);
 #[derive(Clone)]
 pub struct Seat {
     pub number: u16,
-    key: PeerKey,
+    pub key: PeerKey,
     pub chain: Chain,
     pub witness: Witness,
     scheme: Scheme,

@@ -11,7 +11,7 @@ use crate::consensus::{Block, Slot};
 #[derive(Clone)]
 pub struct Mailbox(mpsc::UnboundedSender<Job>);
 
-pub struct Jobs(pub(super) mpsc::UnboundedReceiver<Job>);
+pub struct Jobs(mpsc::UnboundedReceiver<Job>);
 
 pub(super) enum Job {
     Judge(Vec<Digested<Block>>, oneshot::Sender<Verdict>),
@@ -47,10 +47,40 @@ impl Mailbox {
     }
 }
 
+impl Jobs {
+    /// Passes over those whose rounds ended while they waited, or a server that is behind would fall further behind.
+    pub(super) async fn next(&mut self, certified_view: impl Fn() -> u64) -> Option<Job> {
+        loop {
+            match self.0.recv().await? {
+                Job::Judge(_, reply) if reply.is_closed() => {}
+                Job::Build(_, reply) if reply.is_closed() => {}
+                Job::Foresee(preview) if preview.view <= certified_view() => {}
+                job => return Some(job),
+            }
+        }
+    }
+}
+
 impl Reporter for Mailbox {
     type Activity = Update<Block>;
 
     fn report(&mut self, update: Update<Block>) -> Feedback {
         self.0.send(Job::Follow(update)).map_or(Feedback::Closed, |()| Feedback::Ok)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::relay::tests::preview;
+    use futures::FutureExt;
+
+    #[test]
+    fn a_preview_is_dropped_if_its_round_ends_while_it_waits() {
+        let (mailbox, mut jobs) = mailbox();
+        (1..=5).for_each(|view| mailbox.foresee(preview(view, &[])));
+        let next = jobs.next(|| 3).now_or_never().flatten();
+        assert!(matches!(next, Some(Job::Foresee(preview)) if preview.view == 4));
+        assert!(jobs.next(|| 5).now_or_never().is_none());
     }
 }

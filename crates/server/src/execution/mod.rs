@@ -15,7 +15,7 @@ mod validity;
 pub use block_size::BlockSize;
 pub use executor::{Executor, Verdict};
 pub use mailbox::{Jobs, Mailbox, mailbox};
-pub use preview::Previews;
+pub use preview::Preview;
 pub use saver::{Saving, saver};
 pub use shares::Shares;
 pub use states::Executed;
@@ -24,16 +24,15 @@ pub use validity::execute;
 use commonware_consensus::marshal::Update;
 use commonware_cryptography::Digested;
 use std::time::Duration;
-use tokio::sync::mpsc;
 use troth_model::{Header, Height, Timestamp};
 
 use crate::{
     Error, Runtime, Service,
     consensus::{Block, Log, Slot, Witness},
+    relay::Shelf,
     runtime::now,
 };
 use mailbox::Job;
-use preview::Preview;
 
 /// Takes the engine's jobs to the executor, and its final states to the service and the saver.
 pub struct Worker {
@@ -42,7 +41,7 @@ pub struct Worker {
     pub witness: Witness,
     pub service: Service,
     pub saving: Saving,
-    pub previews: mpsc::Sender<Preview>,
+    pub shelf: Shelf,
     pub started: Timestamp,
     pub blocks_kept: Option<u64>,
     /// How long to wait for the next block while far behind.
@@ -56,19 +55,16 @@ const BLOCKS_BETWEEN_TRIMS: u64 = 64;
 
 impl Worker {
     /// Blocks its thread while it executes.
-    pub async fn run(mut self, mut runtime: impl Runtime, Jobs(mut jobs): Jobs) -> Result<(), Error> {
-        while let Some(job) = jobs.recv().await {
+    pub async fn run(mut self, mut runtime: impl Runtime, mut jobs: Jobs) -> Result<(), Error> {
+        while let Some(job) = jobs.next(|| self.witness.certified_view()).await {
             match job {
-                Job::Judge(branch, reply) if !reply.is_closed() => {
+                Job::Judge(branch, reply) => {
                     let _ = reply.send(self.executor.judge(&branch, &mut runtime)?);
                 }
-                Job::Build(slot, reply) if !reply.is_closed() => {
+                Job::Build(slot, reply) => {
                     let _ = reply.send(self.build(*slot, &runtime)?);
                 }
-                Job::Foresee(preview) if preview.view > self.witness.certified_view() => {
-                    self.executor.foresee(*preview, &runtime)?;
-                }
-                Job::Judge(..) | Job::Build(..) | Job::Foresee(_) => {} // Its round is over.
+                Job::Foresee(preview) => self.executor.foresee(*preview, &runtime)?,
                 Job::Follow(Update::Tip(round, height, _)) => {
                     self.executor.note_final(Height(height.get()), round.view().get());
                     self.check_not_stuck(now(&runtime))?;
@@ -84,9 +80,7 @@ impl Worker {
 
     fn build(&mut self, slot: Slot, runtime: &impl Runtime) -> Result<Option<Digested<Block>>, Error> {
         let Some(preview) = self.executor.plan(&slot, runtime) else { return Ok(None) };
-        if !preview.candidates.is_empty() {
-            let _ = self.previews.try_send(preview.clone()); // Without it the round only takes longer.
-        }
+        self.shelf.send_preview(preview.clone());
         self.executor.build(slot, preview, runtime).map(Some)
     }
 

@@ -1,0 +1,103 @@
+//! How previews and blocks travel without the transactions that gossip has brought already.
+//!
+//! A preview goes as a *list* of short names, and carries whole only what the leader has not yet gossiped. A voter that
+//! lacks any other asks the leader. A block goes as an *outline*: its header, and which of the list it includes.
+//!
+//! None of it is trusted. What a voter puts together counts as a block only if the header commits to those very bytes.
+//! If all else fails, the block log fetches the whole block once a quorum has voted for it. See `journal/relay.md`.
+
+mod assembly;
+mod gathering;
+mod messages;
+mod shelf;
+mod turn;
+
+pub use assembly::Assembly;
+pub use gathering::Stock;
+pub use messages::NAMES_BYTES_MAX;
+pub use shelf::Shelf;
+
+use commonware_p2p::{Receiver, Recipients, Sender};
+use rand::RngExt;
+use std::time::Duration;
+use tokio::sync::mpsc;
+
+use crate::{PeerKey, Runtime, consensus::Witness, execution::Mailbox, pending::Pending};
+use assembly::Step;
+use messages::Ask;
+use shelf::Own;
+use turn::Turn;
+
+/// In one round a voter asks once for what it lacks, and once for all if the block does not come out right.
+const ASKS_MAX: u8 = 2;
+const RETRY: Duration = Duration::from_millis(5);
+
+pub struct Relay {
+    pub assembly: Assembly,
+    pub pending: Pending,
+    pub witness: Witness,
+    pub executor: Mailbox,
+    pub shelf: Shelf,
+    pub own: mpsc::UnboundedReceiver<Own>,
+}
+
+impl Relay {
+    pub async fn run(
+        mut self,
+        mut runtime: impl Runtime,
+        [mut lists, mut outlines, mut asks]: [(impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>); 3],
+    ) {
+        let (mut turn, mut next_retry) = (None::<Turn>, runtime.current());
+        let open_view = || self.witness.certified_view() + 1;
+        loop {
+            let mut step = None;
+            tokio::select! {
+                biased;
+                Some(own) = self.own.recv() => match own {
+                    Own::Preview(preview) => {
+                        let (turn, untold) = (turn.insert(Turn::new(preview, runtime.random())), self.pending.untold());
+                        if let Some(list) = turn.list(|_, one| untold.contains(&one.id())) {
+                            lists.0.send(Recipients::All, list.encode(), true);
+                        }
+                    }
+                    Own::Block(block, recipients) => {
+                        if let Some(outline) = turn.as_ref().and_then(|turn| turn.outline(block.inner())) {
+                            outlines.0.send(recipients, outline.encode(), true);
+                        }
+                    }
+                },
+                heard = asks.1.recv() => {
+                    let Ok((peer, bytes)) = heard else { return };
+                    if let Some(list) = Ask::decode(bytes.as_ref()).and_then(|ask| turn.as_mut()?.answer(&peer, &ask)) {
+                        lists.0.send(Recipients::One(peer), list.encode(), true);
+                    }
+                }
+                heard = lists.1.recv() => {
+                    let Ok((peer, bytes)) = heard else { return };
+                    step = self.assembly.hear_list(&peer, bytes.as_ref(), open_view());
+                }
+                heard = outlines.1.recv() => {
+                    let Ok((peer, bytes)) = heard else { return };
+                    step = self.assembly.hear_outline(&peer, bytes.as_ref(), open_view());
+                }
+                () = runtime.sleep_until(next_retry), if self.assembly.is_waiting() => {
+                    step = self.assembly.retry(open_view());
+                    next_retry = runtime.current() + RETRY;
+                }
+            }
+            match step {
+                Some(Step::Ask(leader, ask)) => {
+                    let lacking = ask.lacking.iter().filter(|&&is_lacking| is_lacking).count();
+                    tracing::debug!(view = ask.view, lacking, of = ask.lacking.len(), "asked the leader");
+                    asks.0.send(Recipients::One(leader), ask.encode(), true);
+                }
+                Some(Step::Foresee(preview)) => self.executor.foresee(preview),
+                Some(Step::Deliver(leader, block)) => self.shelf.put(leader, block),
+                None => {}
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+pub mod tests;
