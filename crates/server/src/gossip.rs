@@ -77,7 +77,8 @@ impl Gossip {
                 let screen = |one| Some((&message.peer, self.service.screen(one).ok()??, one));
                 new.extend(message.transactions.iter().filter_map(screen));
             }
-            let signed = signatures::check_each(&Vec::from_iter(new.iter().map(|&(.., one)| one)), &mut runtime);
+            let transactions = Vec::from_iter(new.iter().map(|&(.., one)| one));
+            let signed = signatures::check_new(&transactions, &self.pending, &mut runtime);
             let mut added = Vec::new();
             for ((peer, signer, transaction), is_signed) in new.into_iter().zip(signed) {
                 if is_signed {

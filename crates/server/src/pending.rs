@@ -25,6 +25,8 @@ const BEHIND_BLOCKS: u32 = 2;
 const BACKLOG_TICKS: f64 = 15.0;
 /// And this many more, so that a few which missed their gossip hold up nobody.
 const STRAGGLERS: usize = 32;
+/// Gossip that is more blocks behind than this finds its transactions final, and checks nothing.
+const VOUCHED_BLOCKS: usize = 4;
 
 #[derive(Clone)]
 pub struct Pending(Arc<Mutex<Queue>>);
@@ -36,6 +38,8 @@ struct Queue {
     places: BTreeMap<TransactionId, (Signer, u64)>,
     /// Those that this server took from a phone, and has not gossiped.
     untold: BTreeSet<TransactionId>,
+    /// Of the last few blocks, those whose signatures were checked there. Each block's are sorted by id.
+    vouched: VecDeque<Vec<SignedTransaction>>,
     arrived: u64,
     /// What that was at each of the last few ticks.
     arrived_before: VecDeque<u64>,
@@ -126,6 +130,22 @@ impl Pending {
         let queue = self.0.lock();
         let place = queue.places.get(&transaction.id());
         place.is_some_and(|(signer, arrival)| queue.lanes[signer].by_arrival[arrival].bytes() == transaction.bytes())
+    }
+
+    /// Remembers for a while that these signatures are good. They came in a block, and their gossip may yet follow.
+    pub fn vouch(&self, mut transactions: Vec<SignedTransaction>) {
+        transactions.sort_by_key(SignedTransaction::id);
+        let vouched = &mut self.0.lock().vouched;
+        vouched.push_front(transactions);
+        vouched.truncate(VOUCHED_BLOCKS);
+    }
+
+    /// Like [`Self::holds`], it goes by the bytes.
+    pub fn is_vouched(&self, transaction: &SignedTransaction) -> bool {
+        self.0.lock().vouched.iter().any(|some| {
+            let place = some.binary_search_by_key(&transaction.id(), SignedTransaction::id);
+            place.is_ok_and(|place| some[place].bytes() == transaction.bytes())
+        })
     }
 
     /// The first few whose ids are in this range.

@@ -135,7 +135,10 @@ impl Server {
         let shares = Shares::new(limits.member_work);
         let (unchecked, (checker, heard)) = (Unchecked::default(), mpsc::unbounded_channel());
         let relay = Relay {
-            assembly: Assembly::new(seat.chain.clone(), Stock { pending: pending.clone(), unchecked: unchecked.clone() }),
+            assembly: Assembly::new(
+                seat.chain.clone(),
+                Stock { pending: pending.clone(), unchecked: unchecked.clone() },
+            ),
             pending: pending.clone(),
             witness: seat.witness.clone(),
             executor: mailbox,

@@ -4,11 +4,21 @@ use rand::{CryptoRng, SeedableRng, rngs::StdRng};
 use rayon::prelude::*;
 use troth_model::SignedTransaction;
 
+use crate::pending::Pending;
+
 /// Larger batches save little more, and one forgery in a batch means checking all of it singly.
 const BATCH: usize = 128;
 
-/// Whether each transaction's signature is good.
-pub fn check_each(transactions: &[&SignedTransaction], random: &mut impl CryptoRng) -> Vec<bool> {
+/// Whether each transaction's signature is good. None is checked that a block has had checked already.
+pub fn check_new(transactions: &[&SignedTransaction], pending: &Pending, random: &mut impl CryptoRng) -> Vec<bool> {
+    let mut verdicts = Vec::from_iter(transactions.iter().map(|one| pending.is_vouched(one)));
+    let new = Vec::from_iter(transactions.iter().zip(&verdicts).filter(|&(_, &known)| !known).map(|(&one, _)| one));
+    let unknown = verdicts.iter_mut().filter(|known| !**known);
+    unknown.zip(check_each(&new, random)).for_each(|(verdict, is_good)| *verdict = is_good);
+    verdicts
+}
+
+fn check_each(transactions: &[&SignedTransaction], random: &mut impl CryptoRng) -> Vec<bool> {
     let batches: Vec<_> = transactions.chunks(BATCH).map(|batch| (batch, StdRng::from_rng(random))).collect();
     let check = |(batch, random): (&[&SignedTransaction], StdRng)| {
         let all_good = batch.len() > 1 && SignedTransaction::all_signed(batch.iter().copied(), random);
@@ -25,6 +35,15 @@ pub fn check_each(transactions: &[&SignedTransaction], random: &mut impl CryptoR
 mod tests {
     use super::*;
     use crate::pending::tests::{forged, transaction};
+
+    #[test]
+    fn a_signature_that_was_vouched_for_is_not_checked_again_and_excuses_no_other() {
+        let (pending, [one, two, three]) = (Pending::new(0, 0), [1, 2, 3].map(transaction));
+        // Only a forgery can show that nobody looked.
+        pending.vouch(vec![two.clone(), forged(&one)]);
+        let verdicts = check_new(&[&forged(&two), &forged(&one), &three, &two], &pending, &mut rand::rng());
+        assert_eq!(verdicts, [false, true, true, true]);
+    }
 
     #[test]
     fn finds_exactly_the_forgeries_in_any_batch() {

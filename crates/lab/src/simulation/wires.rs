@@ -85,7 +85,14 @@ impl Wires {
             simulated::Network::new_with_peers(runtime.child("network"), config, addresses.clone()).await;
         network.start();
         let watch = Watch::new(&founding.committee).into();
-        let shared = Shared { addresses, watch, meddling: None.into(), sides: 0.into(), stamps_asked: 0.into(), bytes_relayed: 0.into() };
+        let shared = Shared {
+            addresses,
+            watch,
+            meddling: None.into(),
+            sides: 0.into(),
+            stamps_asked: 0.into(),
+            bytes_relayed: 0.into(),
+        };
         Self { oracle, shared: Arc::new(shared) }
     }
 

@@ -5,7 +5,7 @@ use troth_lab::simulation::Simulation;
 use troth_model::Height;
 use troth_server::Limits;
 
-use crate::{committed};
+use crate::committed;
 
 /// Sends 500 notes a second for 4 s to each of `servers` in turn. No round may fail meanwhile. Returns how often
 /// a note has crossed to each of 11 peers.

@@ -102,17 +102,23 @@ impl Executor {
                 let parent_is_final = header.height <= self.final_height.next();
                 return Ok(if parent_is_final { Verdict::NotYet } else { Verdict::NeedsParent });
             }
-            let unchecked: Vec<_> = block.transactions().iter().filter(|&one| !self.pending.holds(one)).collect();
-            let flaw = match signatures::check_each(&unchecked, runtime).contains(&false) {
-                true => Some(Flaw::Signature),
-                false => self.execute(block, runtime)?,
-            };
+            let flaw =
+                if self.is_signed(block, runtime) { self.execute(block, runtime)? } else { Some(Flaw::Signature) };
             if let Some(flaw) = flaw {
                 tracing::warn!(leader = header.leader, view = header.view, "refused a block: {flaw}");
                 return Ok(Verdict::Invalid);
             }
         }
         Ok(Verdict::Valid)
+    }
+
+    fn is_signed(&self, block: &Block, runtime: &mut impl Runtime) -> bool {
+        let unheld: Vec<_> = block.transactions().iter().filter(|&one| !self.pending.holds(one)).collect();
+        let is_signed = !signatures::check_new(&unheld, &self.pending, runtime).contains(&false);
+        if is_signed {
+            self.pending.vouch(unheld.into_iter().cloned().collect());
+        }
+        is_signed
     }
 
     /// Chooses a block to follow a parent that was judged valid, unless the chain has moved past it since.

@@ -45,7 +45,8 @@ impl Relay {
     pub async fn run(
         mut self,
         mut runtime: impl Runtime,
-        [mut lists, mut outlines, mut asks]: [(impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>); 3],
+        [mut lists, mut outlines, mut asks]: [(impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>);
+            3],
     ) {
         let (mut turn, mut next_retry) = (None::<Turn>, runtime.current());
         let open_view = || self.witness.certified_view() + 1;

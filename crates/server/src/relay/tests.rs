@@ -148,7 +148,8 @@ fn no_lie_makes_a_block_that_is_not_its_headers_or_more_than_two_asks() {
     ] {
         let (mut voter, list) = (Voter::holding(&all), whole(listed).unwrap());
         let outline = Outline { included, ..true_outline.clone() };
-        let steps = Vec::from_iter((0..5).flat_map(|_| [voter.hear_outline(&outline), voter.hear_list(&list)]).flatten());
+        let steps =
+            Vec::from_iter((0..5).flat_map(|_| [voter.hear_outline(&outline), voter.hear_list(&list)]).flatten());
         assert!(matches!(steps[..], [Step::Ask(..), Step::Ask(..)]), "{steps:?}");
     }
 }
@@ -198,7 +199,8 @@ fn a_leader_answers_each_peer_twice_and_only_about_its_turn() {
 fn no_damage_to_a_message_makes_another_body() {
     let all = some(3);
     let (turn, _) = lead(&all);
-    let messages = [turn.list(|place, _| place == 1).unwrap().encode(), Voter::holding(&[]).outline(&turn, &all).encode()];
+    let messages =
+        [turn.list(|place, _| place == 1).unwrap().encode(), Voter::holding(&[]).outline(&turn, &all).encode()];
     let mut voter = Voter::holding(&all);
     for (which, place) in (0..2).flat_map(|which| (0..messages[which].len()).map(move |place| (which, place))) {
         let (mut flipped, mut cut) = (messages.clone(), messages.clone());

@@ -152,6 +152,17 @@ fn a_preview_stands_in_for_execution_only_if_it_is_of_that_very_block() {
 }
 
 #[test]
+fn signatures_that_were_first_met_in_a_block_are_remembered_if_they_are_good() {
+    test(|runtime| {
+        let (mut leader, mut voter, good) = (Fixture::new(), Fixture::new(), transaction(SOON));
+        let block = leader.lead(1, &voter.first, std::slice::from_ref(&good), runtime);
+        voter.judge(&[&leader.altered(&block, &[forged(&good)], |_| {})], runtime);
+        voter.judge(&[&block], runtime);
+        assert!(voter.executor.pending.is_vouched(&good) && !voter.executor.pending.is_vouched(&forged(&good)));
+    });
+}
+
+#[test]
 fn time_must_rise() {
     test(|runtime| {
         let (mut leader, mut voter) = (Fixture::new(), Fixture::new());
