@@ -74,9 +74,11 @@ fn reading_ahead_that_is_stuck_holds_up_neither_gossip_nor_a_block() {
         let under_way = Arc::new(());
         (0..READINGS_MAX).for_each(|_| gossip.read_ahead(&block, &under_way));
         read.recv().unwrap();
+        // Counted now, since the block fills the cache, and so lets a reader that starts late run on.
+        let readings = Arc::strong_count(&under_way);
         // It needs the very page that a reader is waiting for.
         let executed = database.execute(&state, &header, Timestamp(1), &block).unwrap();
-        done.send((Arc::strong_count(&under_way), executed.left_out.len())).unwrap();
+        done.send((readings, executed.left_out.len())).unwrap();
     });
     assert_eq!(ended.recv_timeout(PATIENCE), Ok((READINGS_MAX, 0)));
 }
