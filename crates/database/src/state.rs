@@ -14,7 +14,7 @@ pub(crate) const CATALOGUE_KEY: &[u8] = b"\xff\xffcatalogue";
 pub(crate) const HEAD_KEY: &[u8] = b"\xff\xffhead";
 
 /// The version of the store's format.
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 3;
 
 /// It never changes, and cloning it is cheap.
 #[derive(Clone)]

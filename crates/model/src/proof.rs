@@ -16,12 +16,19 @@ use smallvec::{SmallVec, smallvec};
 
 /// The most nodes in all the proofs of one reply, each counted by its [`weight`].
 pub const NODES_MAX: usize = 1 << 17;
+const BYTES_PER_WEIGHT: usize = 1024;
 
 /// A node with a long seal counts as several. Otherwise a server could forge one huge bound, and have the phone hash it
 /// again at each of 60,000 branches above.
 #[inline]
 pub fn weight(seal: &[u8]) -> usize {
-    1 + seal.len() / 1024
+    1 + seal.len() / BYTES_PER_WEIGHT
+}
+
+/// Whether every node that has this layout weighs 1.
+#[inline]
+pub fn is_always_light(layout: &Layout) -> bool {
+    HASH_BYTES + layout.summary_bytes_max() < BYTES_PER_WEIGHT
 }
 
 /// What the server chose. A bad choice costs bytes, never truth.

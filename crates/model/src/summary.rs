@@ -77,6 +77,13 @@ impl Layout {
         self.slots.iter().find(|slot| slot.column == column)
     }
 
+    #[inline]
+    pub(crate) fn summary_bytes_max(&self) -> usize {
+        // A number takes up to 10 bytes and a sum 19. A bound has its length, and may be 8 bytes longer than is kept.
+        let bounds = |slot: &Slot| slot.bytes_kept.map_or(10 + 10 + 19, |kept| 2 * (3 + usize::from(kept) + 8));
+        10 + self.slots.iter().map(|slot| 10 + bounds(slot)).sum::<usize>()
+    }
+
     /// Appends the summary of one row.
     pub fn summarise(&self, row: &[Cell], out: &mut Vec<u8>) {
         wire::put_varint(out, 1);

@@ -29,6 +29,7 @@ mod server;
 mod service;
 mod settings;
 mod settling;
+mod shared_proofs;
 mod signatures;
 mod timekeeper;
 
@@ -41,5 +42,5 @@ pub use links::{CHANNELS, Links, PeerKey, message_bytes_max, peer_keys};
 pub use runtime::{Runtime, now};
 pub use server::Server;
 pub use service::{Newest, Refusal, Service};
-pub use settings::{BadSetting, Limits, Timing};
+pub use settings::{BadSetting, CacheBytes, Limits, Timing};
 pub use timekeeper::TimeMessage;

@@ -20,6 +20,7 @@ use crate::{
     runtime::now,
     service::Inbox,
     settings::millis,
+    shared_proofs::SharedProofs,
     timekeeper::Timekeeper,
 };
 
@@ -67,9 +68,14 @@ impl Server {
         timing.check()?;
         limits.check()?;
         let mut seat = Seat::new(founding, key, timing, limits)?;
-        let (database, saved) = Database::open(store, limits.cache_bytes)?;
+        let (database, saved) = Database::open(store, limits.cache_size())?;
         let pending = Pending::new(limits.pending_bytes, limits.member_bytes_per_s);
-        let (service, inbox) = Service::new(founding.id(), pending.clone(), Feed::new(limits.feed_bytes));
+        let (service, inbox) = Service::new(
+            founding.id(),
+            pending.clone(),
+            Feed::new(limits.feed_bytes),
+            SharedProofs::new(limits.shared_proof_bytes),
+        );
         let anchor = database.anchor()?.map(|(header, certificate)| seat.anchor_at(certificate).map(|()| header));
         let anchor = anchor.transpose()?.filter(|header| header.height == saved.height());
         let timekeeper = Timekeeper::new(founding, seat.number, key)?;

@@ -6,7 +6,7 @@ use std::sync::{
     atomic::{AtomicU64, Ordering},
 };
 use tokio::sync::{Notify, mpsc, oneshot};
-use troth_database::{Inadmissible, ProveError, Signer, State};
+use troth_database::{Budget, Inadmissible, ProveError, Signer, State};
 use troth_model::{
     Excess, Hash, Header, Height, Malformed, Nonce, Reply, Request, SignedTransaction, TimeReading, Timestamp,
     TransactionId,
@@ -18,6 +18,7 @@ use crate::{
     overload::Overload,
     pending::{Added, Pending},
     settling::Settling,
+    shared_proofs::SharedProofs,
     timekeeper::{WISHES_MAX, Wish},
 };
 
@@ -35,6 +36,8 @@ struct Shared {
     pending: Pending,
     overload: Overload,
     feed: Feed,
+    /// Each header has one that is made from it.
+    proofs: SharedProofs,
     settling: Settling,
     news: mpsc::Sender<SignedTransaction>,
     wishes: mpsc::Sender<Wish>,
@@ -54,6 +57,7 @@ pub struct Newest {
     pub(crate) state: State,
     /// The header and certificate, encoded once for all replies.
     head: Vec<u8>,
+    proofs: SharedProofs,
 }
 
 /// Why a server did not do as it was asked. It proves nothing: another server may do it.
@@ -86,7 +90,7 @@ pub enum Refusal {
 }
 
 impl Service {
-    pub(crate) fn new(network: Hash, pending: Pending, feed: Feed) -> (Self, Inbox) {
+    pub(crate) fn new(network: Hash, pending: Pending, feed: Feed, proofs: SharedProofs) -> (Self, Inbox) {
         let ((news, told), (failures, failed)) = (mpsc::channel(NEWS_MAX), mpsc::channel(1));
         let (wishes, wished) = mpsc::channel(WISHES_MAX);
         let shared = Shared {
@@ -97,6 +101,7 @@ impl Service {
             pending,
             overload: Overload::default(),
             feed,
+            proofs,
             settling: Settling::default(),
             news,
             wishes,
@@ -126,12 +131,16 @@ impl Service {
     /// The bytes of a [`Reply`] under the newest header, as yet without a reading.
     pub fn answer(&self, request: &Request) -> Result<Vec<u8>, Refusal> {
         let newest = self.0.newest.load();
-        let Newest { header, state, head } = newest.as_deref().ok_or(Refusal::CatchingUp)?;
+        let Newest { header, state, head, proofs } = newest.as_deref().ok_or(Refusal::CatchingUp)?;
         if header.height < request.floor {
             return Err(Refusal::Behind(header.height));
         }
         let mut reply = Vec::with_capacity(16 << 10);
-        match state.prove(request, head, &mut reply) {
+        let prove = |reply: &mut _| state.prove_query(Budget::DEFAULT, &request.query, head, reply);
+        match state
+            .begin_reply(request, head, &mut reply)
+            .and_then(|()| proofs.write(&request.query, &mut reply, prove))
+        {
             Ok(()) => Ok(reply),
             Err(ProveError::Unanswerable(why)) => Err(Refusal::Unanswerable(why)),
             Err(ProveError::NotYet(height)) => Err(Refusal::Behind(height)),
@@ -247,7 +256,7 @@ impl Service {
 
     pub(crate) fn publish(&self, header: Header, certificate: &[u8], state: State) {
         let (height, time, head) = (header.height, header.time, Reply::head(&header, certificate));
-        if self.0.newest.swap(Some(Arc::new(Newest { header, state, head }))).is_none() {
+        if self.0.newest.swap(Some(Arc::new(Newest { header, state, head, proofs: self.0.proofs.next() }))).is_none() {
             tracing::info!(%height, "caught up, and answering");
         }
         self.0.advanced.notify_waiters();

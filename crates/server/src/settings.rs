@@ -65,8 +65,13 @@ pub struct Limits {
     pub member_bytes_per_s: usize,
     /// What one member may keep up in the blocks that this server proposes. A one-row insert costs about 200.
     pub member_work: u64,
+    /// What this server may use of its machine. It is found out, not set.
+    #[serde(skip)]
+    pub memory_bytes: u64,
     /// The pages kept in memory for reading.
-    pub cache_bytes: u64,
+    pub cache_bytes: CacheBytes,
+    /// The proofs that are kept under the newest header, for phones that ask the same. With 0, each is made anew.
+    pub shared_proof_bytes: usize,
     /// Changed pages are saved early once they reach this, and execution waits for the disk at twice this.
     pub unsaved_bytes: usize,
     /// The block log keeps at least this many blocks, or all if this is unset. No row, receipt or header depends on it.
@@ -89,7 +94,9 @@ impl Default for Limits {
             pending_bytes: 32 << 20,
             member_bytes_per_s: 4 << 20,
             member_work: 600_000,
-            cache_bytes: 256 << 20,
+            memory_bytes: 2 << 30,
+            cache_bytes: CacheBytes::Auto,
+            shared_proof_bytes: 4 << 20,
             unsaved_bytes: 128 << 20,
             blocks_kept: None,
             feed_bytes: 64 << 20,
@@ -99,6 +106,15 @@ impl Default for Limits {
             large_message_bytes: 256 << 20,
         }
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase", expecting = "give a number of bytes, or \"auto\"")]
+pub enum CacheBytes {
+    /// A quarter of what is left of the memory after 1 GiB.
+    Auto,
+    #[serde(untagged)]
+    Exactly(u64),
 }
 
 /// A setting that breaks a rule.
@@ -128,6 +144,15 @@ impl Timing {
 }
 
 impl Limits {
+    /// Most memory is left to the system, whose cache of the files holds more pages in the same room.
+    pub(crate) fn cache_size(&self) -> u64 {
+        const FOR_ALL_ELSE: u64 = 1 << 30;
+        match self.cache_bytes {
+            CacheBytes::Auto => (self.memory_bytes.saturating_sub(FOR_ALL_ELSE) / 4).max(64 << 20),
+            CacheBytes::Exactly(bytes) => bytes,
+        }
+    }
+
     pub(crate) fn check(&self) -> Result<(), BadSetting> {
         if self.block_bytes > BLOCK_BYTES_MAX {
             return Err(BadSetting::BlockTooLarge);
@@ -144,4 +169,15 @@ impl Limits {
 
 pub(crate) fn millis(setting_ms: u32) -> Duration {
     Duration::from_millis(setting_ms.into())
+}
+
+#[test]
+fn the_cache_fits_the_memory_unless_its_size_is_given() {
+    let mebibytes = |setting: &str, memory: u64| {
+        toml::from_str::<Limits>(setting)
+            .map(|limits| Limits { memory_bytes: memory << 20, ..limits }.cache_size() >> 20)
+    };
+    assert_eq!([512, 2048, 16_384].map(|memory| mebibytes("cache_bytes = 'auto'", memory)), [64, 256, 3840].map(Ok));
+    assert_eq!(mebibytes("cache_bytes = 1048576", 16_384), Ok(1));
+    assert!(mebibytes("cache_bytes = '1 GB'", 0).unwrap_err().to_string().contains("a number of bytes"));
 }

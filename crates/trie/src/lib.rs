@@ -6,6 +6,7 @@
 //! A [`Root`] names one immutable version of a trie, whose pages are found through [`Pages`]. A [`Walk`] reads it.
 //! A [`Draft`] changes it, and is sealed into a new root and a [`Layer`] of new pages, which in time reach a [`Store`].
 
+mod bare;
 mod bits;
 mod bulk;
 mod disk;

@@ -1,9 +1,9 @@
 //! A page: a few kilobytes of one trie, read and written as a unit.
 //!
-//! On disk a page has only its rows, its links and the bits that its branches test. A hash for every node would double
-//! the disk. The other seals are worked out when the page is read, which also shows whether it is intact.
+//! On disk a page has only its rows, its links, the bits that its branches test, and a checksum. A hash for every node
+//! would double the disk. The other seals are worked out when they are first needed: see [`bare`].
 
-use crate::{Shape, StoreError, weight::Weight};
+use crate::{Shape, StoreError, bare, weight::Weight};
 use troth_model::{
     Era, Malformed, TableId, TrieId,
     row::{self, Cells},
@@ -81,11 +81,13 @@ impl Page {
                 wire::put_bytes(&mut out, node.seal());
             }
         }
+        out.extend(bare::checksum(&out, self.root().seal()));
         out
     }
 
     pub fn decode(shape: &Shape, bytes: &[u8]) -> Result<Self, StoreError> {
-        let (mut reader, mut builder, mut subtrees) = (Reader(bytes), Builder::new(shape), 0);
+        let (nodes, checksum) = bytes.split_last_chunk().ok_or(Malformed("page"))?;
+        let (mut reader, mut builder, mut subtrees) = (Reader(nodes), Builder::new(shape), 0);
         while !reader.0.is_empty() {
             let tag = reader.varint()?;
             let number = (tag >> 2) as usize;
@@ -104,7 +106,8 @@ impl Page {
                 _ => return Err(Malformed("page").into()),
             }
         }
-        if subtrees == 1 { Ok(builder.finish()) } else { Err(Malformed("page").into()) }
+        let page = (subtrees == 1).then(|| builder.finish());
+        Ok(page.filter(|page| bare::checksum(nodes, page.root().seal()) == *checksum).ok_or(Malformed("page"))?)
     }
 }
 

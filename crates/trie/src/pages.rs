@@ -1,17 +1,18 @@
 //! Finding the pages of one version of the state.
 //!
 //! The store overwrites pages in place, and lags some seconds behind. So a version is a snapshot of the store, under
-//! the layers that later blocks wrote. Decoded pages are cached by their *hash*: every version can share the cache, and
+//! the layers that later blocks wrote. Pages are cached by their *hash*: every version can share the cache, and
 //! nothing in it is ever stale.
 
 use crate::{
     Shape, Snapshot, StoreError, Write,
+    bare::Bare,
     page::{At, Page},
     ration,
 };
 use foldhash::HashMap;
 use quick_cache::{OptionsBuilder, Weighter, sync::Cache};
-use std::sync::Arc;
+use std::{borrow::Cow, sync::Arc};
 use troth_model::{Hash, TrieId, seal};
 
 pub(crate) type PageName = (TrieId, Hash);
@@ -22,10 +23,17 @@ const PROVEN_SHARE: f64 = 0.6;
 
 #[derive(Clone)]
 pub struct Pages {
-    cache: Arc<Cache<PageName, Arc<Page>, ByMemory>>,
+    cache: Arc<Cache<PageName, Kept, ByMemory>>,
     saved: Arc<dyn Snapshot>,
     /// Oldest first.
     unsaved: Vec<Arc<Layer>>,
+}
+
+#[derive(Clone)]
+pub(crate) enum Kept {
+    Sealed(Arc<Page>),
+    /// A third of the size.
+    Bare(Bare),
 }
 
 /// What one block did to the pages.
@@ -63,30 +71,57 @@ impl Pages {
         layer.replaced.iter().for_each(|name| drop(self.cache.remove(name)));
     }
 
+    /// The page that `link` names, with all its seals.
     #[inline]
     pub(crate) fn follow(&self, shape: &Shape, link: At) -> Result<Arc<Page>, StoreError> {
-        ration::enter_page()?;
-        self.cache.get(&(shape.id, seal::hash(link.seal()))).map_or_else(|| self.load(shape, link), Ok)
+        match self.cached(shape, link)? {
+            Some(Kept::Sealed(page)) => Ok(page),
+            Some(Kept::Bare(page)) => self.seal(shape, link, page.bytes()),
+            None => self.seal(shape, link, &self.read(shape, link)?),
+        }
+    }
+
+    /// The leaf page that `link` names, in whichever form takes least work.
+    #[inline]
+    pub(crate) fn follow_for_rows(&self, shape: &Shape, link: At) -> Result<Kept, StoreError> {
+        if let Some(page) = self.cached(shape, link)? {
+            return Ok(page);
+        }
+        let page = Kept::Bare(Bare::checked(&self.read(shape, link)?, link.seal()).ok_or_else(|| damaged(shape))?);
+        self.cache.insert((shape.id, seal::hash(link.seal())), page.clone());
+        Ok(page)
     }
 
     pub(crate) fn remember(&self, trie: TrieId, page: Arc<Page>) {
-        self.cache.insert((trie, seal::hash(page.root().seal())), page);
+        self.cache.insert((trie, seal::hash(page.root().seal())), Kept::Sealed(page));
     }
 
-    fn load(&self, shape: &Shape, link: At) -> Result<Arc<Page>, StoreError> {
+    #[inline]
+    fn cached(&self, shape: &Shape, link: At) -> Result<Option<Kept>, StoreError> {
+        ration::enter_page()?;
+        Ok(self.cache.get(&(shape.id, seal::hash(link.seal()))))
+    }
+
+    fn read(&self, shape: &Shape, link: At) -> Result<Cow<'_, [u8]>, StoreError> {
         let address = link.address(shape.id);
-        let page = match self.unsaved.iter().rev().find_map(|layer| layer.writes.get(&address)) {
-            Some(bytes) => bytes.as_deref().map(|bytes| Page::decode(shape, bytes)),
-            None => ration::read(|| self.saved.get(&address))?.map(|bytes| Page::decode(shape, &bytes)),
+        let bytes = match self.unsaved.iter().rev().find_map(|layer| layer.writes.get(&address)) {
+            Some(bytes) => bytes.as_deref().map(Cow::from),
+            None => ration::read(|| self.saved.get(&address))?.map(Cow::from),
         };
+        bytes.ok_or_else(|| damaged(shape))
+    }
+
+    fn seal(&self, shape: &Shape, link: At, bytes: &[u8]) -> Result<Arc<Page>, StoreError> {
         // The link's seal comes down from the state root, so a page that matches it is the right one, undamaged.
-        let Some(page) = page.transpose()?.filter(|page| page.root().seal() == link.seal()) else {
-            return Err(StoreError::Damaged(format!("a page of table {} is missing or altered", shape.table.name)));
-        };
-        let page = Arc::new(page);
+        let page = Page::decode(shape, bytes).ok().filter(|page| page.root().seal() == link.seal());
+        let page = Arc::new(page.ok_or_else(|| damaged(shape))?);
         self.remember(shape.id, page.clone());
         Ok(page)
     }
+}
+
+fn damaged(shape: &Shape) -> StoreError {
+    StoreError::Damaged(format!("a page of table {} is missing or altered", shape.table.name))
 }
 
 impl Layer {
@@ -113,8 +148,12 @@ impl Layer {
 #[derive(Clone)]
 struct ByMemory;
 
-impl Weighter<PageName, Arc<Page>> for ByMemory {
-    fn weight(&self, _: &PageName, page: &Arc<Page>) -> u64 {
-        (page.memory() + size_of::<PageName>()) as u64
+impl Weighter<PageName, Kept> for ByMemory {
+    fn weight(&self, _: &PageName, page: &Kept) -> u64 {
+        let memory = match page {
+            Kept::Sealed(page) => page.memory(),
+            Kept::Bare(page) => page.bytes().len(),
+        };
+        (memory + size_of::<(PageName, Kept)>()) as u64
     }
 }

@@ -1,20 +1,25 @@
 //! Reading a trie, a node at a time, without seeing where its pages end.
 
 use crate::{
-    Pages, Shape, StoreError, bits,
+    Pages, Shape, StoreError,
+    bare::Bare,
+    bits,
     page::{At, Kind, Page},
+    pages::Kept,
+    ration,
     tree::{New, Parts, Tree},
 };
 use smallvec::SmallVec;
-use std::sync::Arc;
-use troth_model::seal;
+use std::{cell::OnceCell, sync::Arc};
+use troth_model::{proof, seal};
 use typed_arena::Arena;
 
 /// Keeps alive the pages that one reader has touched, so that nodes can be plain references.
 pub struct Walk<'a> {
     shape: &'a Shape,
     pages: &'a Pages,
-    touched: Arena<Arc<Page>>,
+    sealed: Arena<Arc<Page>>,
+    bare: OnceCell<Arena<Bare>>,
 }
 
 #[derive(Clone, Copy)]
@@ -33,7 +38,7 @@ pub enum Opened<'a> {
 
 impl<'a> Walk<'a> {
     pub fn new(shape: &'a Shape, pages: &'a Pages) -> Self {
-        Self { shape, pages, touched: Arena::with_capacity(32) }
+        Self { shape, pages, sealed: Arena::with_capacity(32), bare: OnceCell::new() }
     }
 
     pub fn shape(&self) -> &'a Shape {
@@ -66,34 +71,56 @@ impl<'a> Walk<'a> {
         Ok(Opened::Branch { bit: node.bit(), left: left.into(), right: right.into() })
     }
 
-    /// Visits a sealed subtree in pre-order: each node with its row, if it is a leaf.
+    /// Visits a sealed subtree in pre-order: each node's [`proof::weight`], with its row if it is a leaf.
     #[inline]
     pub fn visit_all<'n, E: From<StoreError>>(
         &'n self,
         top: Node<'n>,
-        mut visit: impl FnMut(Node<'n>, Option<&'n [u8]>) -> Result<(), E>,
+        mut visit: impl FnMut(usize, Option<&'n [u8]>) -> Result<(), E>,
     ) -> Result<(), E> {
         let (mut node, mut ahead) = (top.stored(), SmallVec::<[At; 32]>::new());
+        ration::expect_pages(node.weight().leaf_pages_min())?;
         loop {
             match node.kind() {
-                Kind::Link => node = self.follow(node)?,
                 Kind::Branch => {
-                    visit(node.into(), None)?;
+                    visit(proof::weight(node.seal()), None)?;
                     let (left, right) = node.children();
                     ahead.push(right);
                     node = left;
+                    continue;
                 }
-                Kind::Row => {
-                    visit(node.into(), Some(node.body()))?;
-                    let Some(next) = ahead.pop() else { return Ok(()) };
-                    node = next;
+                Kind::Row => visit(proof::weight(node.seal()), Some(node.body()))?,
+                Kind::Link if node.weight().level() > 0 || !proof::is_always_light(self.shape.layout()) => {
+                    node = self.follow(node)?;
+                    continue;
                 }
+                Kind::Link => match self.pages.follow_for_rows(self.shape, node)? {
+                    Kept::Sealed(page) => {
+                        node = self.sealed.alloc(page).root();
+                        node.prefetch();
+                        continue;
+                    }
+                    Kept::Bare(page) => {
+                        for &(branches, row) in &self
+                            .bare
+                            .get_or_init(|| Arena::with_capacity(16))
+                            .alloc(page)
+                            .rows()
+                            .map_err(StoreError::from)?
+                        {
+                            (0..branches).try_for_each(|_| visit(1, None))?;
+                            visit(1, Some(row))?;
+                        }
+                    }
+                },
             }
+            let Some(next) = ahead.pop() else { return Ok(()) };
+            node = next;
         }
     }
 
     fn follow(&self, link: At) -> Result<At<'_>, StoreError> {
-        let root = self.touched.alloc(self.pages.follow(self.shape, link)?).root();
+        let root = self.sealed.alloc(self.pages.follow(self.shape, link)?).root();
         // Higher pages are more often in the processor's cache, and less of each is read.
         if link.weight().level() == 0 {
             root.prefetch();

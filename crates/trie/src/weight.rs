@@ -38,6 +38,11 @@ impl Weight {
         (by_bytes + u32::from(self.height / PAGE_HEIGHT)) as u8
     }
 
+    /// The rows below cannot fit in fewer.
+    pub fn leaf_pages_min(self) -> usize {
+        (self.bytes / LEAF_PAGE_BYTES) as usize
+    }
+
     pub fn write(self, out: &mut Vec<u8>) {
         wire::put_varint(out, self.bytes.into());
         wire::put_varint(out, self.height.into());

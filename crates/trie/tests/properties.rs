@@ -1,12 +1,13 @@
 //! The trie against a plain sorted map.
 
 use proptest::prelude::*;
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use troth_model::{
     Cell, Column, ColumnId, Era, Key, KeyPart, Summary, Table, TableId, Term, TrieId, Type, row, wire::Reader,
 };
 use troth_trie::{
-    Bulk, DiskStore, Draft, Layer, MemoryStore, Node, Opened, Pages, Root, Shape, Store, StoreError, Walk,
+    Bulk, DiskStore, Draft, Layer, MemoryStore, Node, Opened, Pages, Ration, Root, Shape, Spent, Store, StoreError,
+    Walk,
 };
 
 const NAME: ColumnId = ColumnId(2);
@@ -25,6 +26,8 @@ fn shape() -> Shape {
 
 /// A name, with an amount and a length of padding, or nothing to delete it.
 type Write = (Vec<u8>, Option<(Option<i64>, usize)>);
+/// A node's weight, and its row.
+type Visited = (usize, Option<Vec<u8>>);
 type Plain = BTreeMap<Vec<u8>, (Option<i64>, usize)>;
 
 fn entry(shape: &Shape, (name, content): &Write) -> (Vec<u8>, Option<Arc<[u8]>>) {
@@ -62,6 +65,18 @@ impl<S: Store> Saved<S> {
 
     fn rows(&self) -> Result<Vec<Vec<u8>>, StoreError> {
         rows(&Walk::new(&self.shape, &self.pages()), self.root.node())
+    }
+
+    /// In pre-order.
+    fn visited(&self, pages: &Pages) -> Result<Vec<Visited>, StoreError> {
+        let (walk, mut nodes) = (Walk::new(&self.shape, pages), Vec::new());
+        if let Some(top) = self.root.node() {
+            walk.visit_all(top, |weight, row| {
+                nodes.push((weight, row.map(<[u8]>::to_vec)));
+                Ok::<_, StoreError>(())
+            })?;
+        }
+        Ok(nodes)
     }
 }
 
@@ -123,6 +138,17 @@ proptest! {
     }
 
     #[test]
+    fn a_page_shows_the_same_nodes_with_its_seals_or_without(blocks in blocks()) {
+        let mut trie = Saved::new(MemoryStore::default());
+        trie.block(&blocks.concat());
+        let pages = Pages::new(trie.store.snapshot(), 1 << 30);
+        let bare = trie.visited(&pages).unwrap();
+        // Opening every node seals every page.
+        assert_eq!(rows(&Walk::new(&trie.shape, &pages), trie.root.node()).unwrap(), trie.rows().unwrap());
+        assert_eq!(bare, trie.visited(&pages).unwrap());
+    }
+
+    #[test]
     fn a_draft_is_current_after_every_write(blocks in blocks()) {
         let (mut trie, mut plain) = (Saved::new(MemoryStore::default()), Plain::new());
         trie.block(&blocks[0]);
@@ -178,17 +204,36 @@ fn an_old_version_can_be_read_after_its_pages_are_overwritten_on_disk() {
 }
 
 #[test]
-fn a_damaged_page_is_noticed() {
+fn a_page_that_is_damaged_missing_or_out_of_date_is_noticed() {
     let mut trie = Saved::new(MemoryStore::default());
+    trie.block(&Vec::from_iter(
+        numbered(500).into_iter().map(|(name, old)| (name, old.map(|(n, pad)| (n.map(|n| -1 - n), pad)))),
+    ));
+    let earlier = trie.store.entries();
     trie.block(&numbered(500));
     for (address, page) in trie.store.entries().iter() {
-        let mut damaged = page.to_vec();
-        damaged[20] ^= 1;
-        trie.store.commit(&[(address, Some(&damaged))]).unwrap();
-        assert!(matches!(trie.rows(), Err(StoreError::Damaged(_))));
+        let flipped = |at: usize| Some([&page[..at], &[page[at] ^ 4], &page[at + 1..]].concat());
+        // The last byte before the checksum is of the bit that the page's root tests, which no seal covers.
+        let flips = [0, 20, page.len() - 9, page.len() - 1].map(flipped);
+        let out_of_date = earlier.get(address).unwrap().to_vec();
+        for damaged in flips.into_iter().chain([Some(out_of_date), Some(Vec::new()), None]) {
+            trie.store.commit(&[(address, damaged.as_deref())]).unwrap();
+            assert!(matches!(trie.rows(), Err(StoreError::Damaged(_))));
+            assert!(matches!(trie.visited(&trie.pages()), Err(StoreError::Damaged(_))));
+        }
         trie.store.commit(&[(address, Some(page))]).unwrap();
     }
     assert_eq!(trie.rows().unwrap().len(), 500);
+}
+
+#[test]
+fn a_subtree_that_is_too_large_for_a_ration_is_not_begun() {
+    let mut trie = Saved::new(MemoryStore::default());
+    trie.block(&numbered(5000));
+    let within = |pages| Ration { pages, reading: Duration::MAX }.run(|| trie.visited(&trie.pages()).is_ok());
+    let needed = within(usize::MAX).1.pages;
+    assert!(within(needed).0);
+    assert!(matches!(within(needed / 4), (false, Spent { pages: 0, .. })));
 }
 
 #[test]

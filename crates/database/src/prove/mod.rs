@@ -55,7 +55,22 @@ impl State {
         head: &[u8],
         out: &mut Vec<u8>,
     ) -> Result<(), ProveError> {
-        let Query { as_of, scans } = &request.query;
+        self.begin_reply(request, head, out)?;
+        self.prove_query(budget, &request.query, head, out)
+    }
+
+    /// Appends the part of the reply that depends on what the phone has seen.
+    pub fn begin_reply(&self, request: &Request, head: &[u8], out: &mut Vec<u8>) -> Result<(), ProveError> {
+        out.extend_from_slice(head);
+        let is_known = request.catalogue == self.catalogue().hash();
+        wire::put_bytes(out, if is_known { &[] } else { self.catalogue().bytes() });
+        wire::put_bytes(out, &if request.catching_up { self.prove_lineage(request.floor, head)? } else { Vec::new() });
+        Ok(())
+    }
+
+    /// Appends the rest, which is the same for every phone.
+    pub fn prove_query(&self, budget: Budget, query: &Query, head: &[u8], out: &mut Vec<u8>) -> Result<(), ProveError> {
+        let Query { as_of, scans } = query;
         if !(1..=Query::SCANS_MAX).contains(&scans.len()) {
             return Err(ProveError::Unanswerable("it has no scan, or too many"));
         }
@@ -65,10 +80,6 @@ impl State {
         let as_of_time = matches!(as_of, Moment::Time(_));
         let (budget, utmost) = (budget.share(scans.len()), Budget::UTMOST.share(scans.len() + usize::from(as_of_time)));
 
-        out.extend_from_slice(head);
-        let is_known = request.catalogue == self.catalogue().hash();
-        wire::put_bytes(out, if is_known { &[] } else { self.catalogue().bytes() });
-        wire::put_bytes(out, &if request.catching_up { self.prove_lineage(request.floor, head)? } else { Vec::new() });
         let as_of = match *as_of {
             Moment::Now => self.height(),
             Moment::Height(past) if past <= self.height() => past,

@@ -48,7 +48,7 @@ impl<'a> Pruning<'a> {
             let (need, shown) = match finding {
                 // The search opens nothing that lies wholly after the last row.
                 Finding::Opened(left) => {
-                    self.show(node, None)?;
+                    self.show(proof::weight(node.seal()), None)?;
                     ahead.extend([known(&survey.0[left + 1]), known(&survey.0[left])]);
                     continue;
                 }
@@ -66,11 +66,11 @@ impl<'a> Pruning<'a> {
                     self.gather_group(&summary);
                     self.seal(node, &summary)?;
                 }
-                Need::Everything => trie.walk.visit_all(node, |node, row| self.show(node, row))?,
+                Need::Everything => trie.walk.visit_all(node, |weight, row| self.show(weight, row))?,
                 Need::Open => match trie.walk.open(node)? {
-                    Opened::Row(row) => self.show(node, Some(row))?,
+                    Opened::Row(row) => self.show(proof::weight(node.seal()), Some(row))?,
                     Opened::Branch { left, right, .. } => {
-                        self.show(node, None)?;
+                        self.show(proof::weight(node.seal()), None)?;
                         let on_left = if shown == 0 { 0 } else { Summary::count_in(trie.walk.summary(left))? };
                         let in_piece = in_piece.filter(|&in_piece| in_piece == Match::All);
                         let child = |node, shown| Ahead { node, in_piece, finding: Finding::Shown(shown) };
@@ -83,22 +83,22 @@ impl<'a> Pruning<'a> {
     }
 
     fn seal(&mut self, node: Node, summary: &Summary) -> Result<(), Stop> {
-        self.spend_on(node)?;
+        self.spend(proof::weight(node.seal()))?;
         Ok(self.writer.write_sealed(node.seal(), summary)?)
     }
 
     /// Writes a leaf with its `row`, or a branch.
     #[inline(always)]
-    fn show(&mut self, node: Node, row: Option<&[u8]>) -> Result<(), Stop> {
-        self.spend_on(node)?;
+    fn show(&mut self, weight: usize, row: Option<&[u8]>) -> Result<(), Stop> {
+        self.spend(weight)?;
         let Some(row) = row else { return Ok(self.writer.write(proof::Node::Branch)?) };
         self.writer.write(proof::Node::Row(row))?;
         if self.gathered.is_some() { self.gather_row(row) } else { Ok(()) }
     }
 
     #[inline(always)]
-    fn spend_on(&mut self, node: Node) -> Result<(), Stop> {
-        let nodes = self.left.nodes.checked_sub(proof::weight(node.seal()));
+    fn spend(&mut self, weight: usize) -> Result<(), Stop> {
+        let nodes = self.left.nodes.checked_sub(weight);
         self.left.nodes = nodes.filter(|_| self.writer.length() <= self.left.bytes).ok_or(Stop::OverBudget)?;
         Ok(())
     }

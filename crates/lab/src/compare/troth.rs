@@ -60,6 +60,8 @@ fn fill(genesis: &mut Genesis, work: &Work, interrupt: &Interrupt) -> Result<(),
 fn set_cache(path: &Path) -> io::Result<()> {
     let mut settings: toml::Table = fs::read_to_string(path)?.parse().map_err(io::Error::other)?;
     settings["limits"]["cache_bytes"] = (i64::from(CACHE_MIB) << 20).into();
+    // The same queries come again and again here, and the others must work each out anew.
+    settings["limits"]["shared_proof_bytes"] = 0.into();
     fs::write(path, settings.to_string())
 }
 

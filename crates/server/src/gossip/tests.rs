@@ -7,7 +7,7 @@ use troth_model::{
 use troth_trie::{MemoryStore, Snapshot, Store, StoreError, Write};
 
 use super::*;
-use crate::feed::Feed;
+use crate::{feed::Feed, shared_proofs::SharedProofs};
 
 const ROWS: i64 = 2000;
 /// Only a test that fails waits it out.
@@ -64,7 +64,7 @@ fn reading_ahead_that_is_stuck_holds_up_neither_gossip_nor_a_block() {
     let (hold, (reads, read)) = (Arc::new(RwLock::new(())), sync::channel());
     let (database, state) = Database::open(Arc::new(Disk { store, hold: hold.clone(), reads }), 1 << 20).unwrap();
     let pending = Pending::new(1 << 20, usize::MAX);
-    let service = Service::new(Hash::default(), pending.clone(), Feed::new(0)).0;
+    let service = Service::new(Hash::default(), pending.clone(), Feed::new(0), SharedProofs::new(0)).0;
     service.publish(header.clone(), &[], state.clone());
     let gossip = Gossip { service, pending, interval: Duration::ZERO };
     let block = Vec::from_iter((0..ROWS).step_by(10).map(|n| insert(&key, notes, 2 * n + 1)));

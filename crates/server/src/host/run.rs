@@ -18,9 +18,9 @@ use super::{
     diagnosis,
     folder::{self, Claim, Folder},
     http, peers, snapshot,
-    usage::Meter,
+    usage::{self, Meter},
 };
-use crate::{Error, Server};
+use crate::{Error, Limits, Server};
 
 const STOP_WAIT: Duration = Duration::from_secs(2);
 /// A block has too little work for more threads than this.
@@ -80,8 +80,15 @@ pub(super) fn keep_running(
 
 /// An idle thread spins for a while before it sleeps, so servers that share a machine must not each take all its cores.
 pub(super) fn share_of_cores(peers: &[Address]) -> usize {
-    let here = peers.iter().filter(|peer| peer.listen().ip().is_loopback()).count().max(1);
-    thread::available_parallelism().map_or(1, usize::from).div_ceil(here).max(2)
+    thread::available_parallelism().map_or(1, usize::from).div_ceil(servers_here(peers)).max(2)
+}
+
+pub(super) fn share_of_memory(peers: &[Address]) -> u64 {
+    usage::memory_allowed().unwrap_or(0) / servers_here(peers) as u64
+}
+
+fn servers_here(peers: &[Address]) -> usize {
+    peers.iter().filter(|peer| peer.listen().ip().is_loopback()).count().max(1)
 }
 
 /// `trouble` is what ended the last attempt.
@@ -111,7 +118,8 @@ fn serve(
     TcpListener::bind(settings.peer_listen).map_err(taken("peer_listen", settings.peer_listen))?;
 
     let store = Arc::new(DiskStore::open(&dir.join(folder::STATE))?);
-    let server = Server::open(&network.founding, key, store, settings.timing, settings.limits)?;
+    let limits = Limits { memory_bytes: share_of_memory(&settings.peers), ..settings.limits };
+    let server = Server::open(&network.founding, key, store, settings.timing, limits)?;
     let meter = Meter::start(phones.handle(), dir);
     phones.spawn(http::serve(
         listener,

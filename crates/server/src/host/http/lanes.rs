@@ -27,10 +27,10 @@ use crate::Refusal;
 pub const CHEAP_PAGES: usize = 256;
 /// One that asks for more rows than this is either short or very long, so less is wasted on finding out which.
 const FEW_ROWS: u64 = 1_000;
-const UNLIMITED_PAGES: usize = 32;
+const UNLIMITED_PAGES: usize = 64;
 /// A larger scan costs more at every node, so it gets fewer pages.
 const USUAL_SCAN_SIZE: usize = 32;
-/// While reads sleep for less than this on average, the kernel has them cached, and they are not worth handing over.
+/// While reads wait for less than this on average, the kernel has them cached, and they are not worth handing over.
 const QUICK_READ: Duration = Duration::from_micros(80);
 /// How long a request may then read before it is handed over after all.
 const READING_MAX: Duration = Duration::from_millis(2);
@@ -43,8 +43,9 @@ const PLACES_PER_THREAD: usize = 32;
 pub struct Lanes {
     cold: Lane,
     costly: Lane,
-    /// How long a read of the store has lately slept.
+    /// How long a read of the store has lately waited for the disk.
     read_nanos: AtomicU64,
+    has_read_disk: fn() -> bool,
 }
 
 struct Lane {
@@ -65,7 +66,7 @@ pub fn cheap_pages(query: &Query) -> usize {
 impl Lanes {
     pub fn new(threads: &Handles) -> Arc<Self> {
         let (cold, costly) = (Lane::new(&threads.cold, COLD_THREADS), Lane::new(&threads.costly, threads.desks.len()));
-        Arc::new(Self { cold, costly, read_nanos: 0.into() })
+        Arc::new(Self { cold, costly, read_nanos: 0.into(), has_read_disk })
     }
 
     /// `work` may be begun up to three times. It is costly if it enters more than `pages`.
@@ -90,11 +91,10 @@ impl Lanes {
     }
 
     fn attempt<T>(&self, ration: Ration, work: impl FnOnce() -> Result<T, Refusal>) -> Outcome<T> {
-        let sleeps_before = sleeps();
         let (done, Spent { reads, reading, short_of, .. }) = ration.run(work);
         if let Some(read) = reading.checked_div(reads) {
-            // A read that was slow only for want of a core would gain nothing by another thread.
-            let read = if sleeps_before.is_some() && sleeps() == sleeps_before { Duration::ZERO } else { read };
+            // A read that was slow only for want of a core, or of a lock, would gain nothing by another thread.
+            let read = if read >= QUICK_READ && (self.has_read_disk)() { read } else { Duration::ZERO };
             let (read, before) = (read.min(STALLED_READ).as_nanos() as u64, self.read_nanos.load(Relaxed));
             self.read_nanos.store((before * (REMEMBERED - 1) + read) / REMEMBERED, Relaxed);
         }
@@ -120,12 +120,17 @@ impl Lane {
     }
 }
 
-/// How often this thread has given up its core of its own accord, if the system tells.
-fn sleeps() -> Option<impl Eq> {
+/// Whether this thread has made the kernel go to the disk since it last asked. Where the system does not tell, it may have.
+fn has_read_disk() -> bool {
     #[cfg(target_os = "linux")]
-    return resource::getrusage(resource::UsageWho::RUSAGE_THREAD).ok().map(|usage| usage.voluntary_context_switches());
-    #[cfg(not(target_os = "linux"))]
-    None::<()>
+    if let Ok(usage) = resource::getrusage(resource::UsageWho::RUSAGE_THREAD) {
+        thread_local!(static BLOCKS_READ: std::cell::Cell<u64> = const { std::cell::Cell::new(0) });
+        static IS_COUNTED: std::sync::LazyLock<bool> =
+            std::sync::LazyLock::new(|| std::path::Path::new("/proc/self/io").exists());
+        let blocks = usage.block_reads() as u64;
+        return BLOCKS_READ.replace(blocks) != blocks || !*IS_COUNTED;
+    }
+    true
 }
 
 #[cfg(test)]

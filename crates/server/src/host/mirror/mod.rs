@@ -37,7 +37,10 @@ use super::{
     http, run, snapshot,
     usage::Meter,
 };
-use crate::{Error, Service, consensus::Chain, feed::Feed, pending::Pending, service::Inbox, settings::millis};
+use crate::{
+    Error, Service, consensus::Chain, feed::Feed, pending::Pending, service::Inbox, settings::millis,
+    shared_proofs::SharedProofs,
+};
 use folder::Settings;
 use puller::Puller;
 use replica::Replica;
@@ -56,14 +59,16 @@ impl Mirror {
     /// If its state is missing or damaged, or nobody has the blocks that it lacks, it fetches a snapshot and carries on.
     pub fn run(mut self, dir: &Path, stop: impl Future<Output = ()>) -> Result<(), Error> {
         let listed = self.network.servers.iter().filter_map(|server| server.url.strip_prefix("http://")?.parse().ok());
-        let cores = run::share_of_cores(&listed.collect::<Vec<Address>>());
+        let listed: Vec<Address> = listed.collect();
+        let (cores, memory) = (run::share_of_cores(&listed), run::share_of_memory(&listed));
         if self.follow.is_empty() {
             self.network.servers.truncate(self.network.founding.committee.0.len());
         } else {
             self.network.servers = self.follow.iter().map(|url| ServerAddress { url: url.clone() }).collect();
         }
         Upstreams::new(&self.network)?; // Before anything is written.
-        let (settings, mut stop) = (Settings::read(dir)?, pin!(stop));
+        let (mut settings, mut stop) = (Settings::read(dir)?, pin!(stop));
+        settings.limits.memory_bytes = memory;
         run::keep_running(dir, cores, |phones, threads, trouble| {
             self.serve(dir, &settings, phones, threads, trouble, stop.as_mut())
         })
@@ -82,7 +87,12 @@ impl Mirror {
         let listener = phones.block_on(async { http::Listener::bind(self.listen) });
         let listener = listener.map_err(|cause| Error::MirrorListen { address: self.listen, cause })?;
         let pending = Pending::new(limits.pending_bytes, limits.member_bytes_per_s);
-        let (service, inbox) = Service::new(self.network.id, pending.clone(), Feed::new(limits.feed_bytes));
+        let (service, inbox) = Service::new(
+            self.network.id,
+            pending.clone(),
+            Feed::new(limits.feed_bytes),
+            SharedProofs::new(limits.shared_proof_bytes),
+        );
         let Inbox { news, wishes, mut failures } = inbox;
         let meter = Meter::start(phones.handle(), dir);
         phones.spawn(http::serve(listener, threads.handles(), service.clone(), meter, None, timing, limits));
@@ -94,7 +104,7 @@ impl Mirror {
                 Either::Right(_) => return Ok(()),
             }
         }
-        let (database, saved) = Database::open(Arc::new(DiskStore::open(&dir.join(STATE))?), limits.cache_bytes)?;
+        let (database, saved) = Database::open(Arc::new(DiskStore::open(&dir.join(STATE))?), limits.cache_size())?;
         let upstreams = Upstreams::new(&self.network)?;
         let header = match phones.block_on(future::select(pin!(upstreams.header(saved.height())), &mut stop)) {
             Either::Left((header, _)) => header?,

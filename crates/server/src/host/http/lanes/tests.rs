@@ -44,6 +44,10 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
+        Self::with(|| true)
+    }
+
+    fn with(has_read_disk: fn() -> bool) -> Self {
         let (disk, scratch) = (Arc::new(Disk::default()), tempfile::tempdir().unwrap());
         let mut genesis =
             Genesis::new(disk.clone(), Catalogue::new(system::tables().to_vec()), scratch.path()).unwrap();
@@ -51,7 +55,8 @@ impl Fixture {
         (1..2000).for_each(|member| genesis.add_key(member, SecretKey::from_seed(rand::random()).public()).unwrap());
         genesis.finish().unwrap();
         let threads = Threads::start(1).unwrap();
-        Self { disk, lanes: Lanes::new(&threads.handles()), _threads: threads }
+        let lanes = Lanes { has_read_disk, ..Arc::into_inner(Lanes::new(&threads.handles())).unwrap() };
+        Self { disk, lanes: lanes.into(), _threads: threads }
     }
 
     /// It has a cache of its own, with nothing in it.
@@ -89,6 +94,15 @@ fn once_the_disk_has_been_slow_a_cold_request_holds_up_no_warm_one() {
     assert!(fixture.is_answered_at_once(&warm));
     drop(stopped);
     assert_eq!(block_on(waiting).unwrap(), "cold");
+}
+
+#[test]
+fn reads_that_were_slow_without_the_disk_send_no_request_to_the_cold_lane() {
+    let fixture = Fixture::with(|| false);
+    let state = fixture.cold_state();
+    *fixture.disk.delay.write() = STALLED_READ;
+    block_on(fixture.look_up(&state, 1)).unwrap();
+    assert_eq!(fixture.lanes.read_nanos.load(Relaxed), 0);
 }
 
 #[test]

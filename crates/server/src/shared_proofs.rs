@@ -1,0 +1,115 @@
+//! The proofs of popular queries under one header, which phones that ask the same can share.
+//!
+//! Most queries are never asked again, and keeping their proofs would cost more than the rest save. So a proof is kept
+//! only if its query has been seen before, under this header or an earlier one.
+
+use parking_lot::Mutex;
+use std::{
+    collections::HashMap,
+    hash::BuildHasher,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+};
+use troth_model::{Query, wire};
+
+/// A query is forgotten after about this many others.
+const QUERIES_SEEN: usize = 4096;
+/// Of one query and its proofs.
+const ENTRY_BYTES_MAX: usize = 64 << 10;
+
+pub struct SharedProofs {
+    /// The same for all headers.
+    seen: Arc<Seen>,
+    kept: Mutex<Kept>,
+}
+
+struct Seen {
+    hasher: std::hash::RandomState,
+    marks: [AtomicU32; QUERIES_SEEN],
+    bytes_max: usize,
+}
+
+#[derive(Default)]
+struct Kept {
+    proofs: HashMap<Vec<u8>, Arc<[u8]>>,
+    bytes: usize,
+}
+
+impl SharedProofs {
+    pub fn new(bytes_max: usize) -> Self {
+        let seen = Seen { hasher: Default::default(), marks: [const { AtomicU32::new(0) }; _], bytes_max };
+        Self { seen: seen.into(), kept: Mutex::default() }
+    }
+
+    /// For another header. It has no proofs yet.
+    pub fn next(&self) -> Self {
+        Self { seen: self.seen.clone(), kept: Mutex::default() }
+    }
+
+    /// Appends the proofs of `query` to `out`, by calling `prove` unless they were kept.
+    pub fn write<E>(
+        &self,
+        query: &Query,
+        out: &mut Vec<u8>,
+        prove: impl FnOnce(&mut Vec<u8>) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let query = (self.seen.bytes_max > 0).then(|| wire::encode(query));
+        let Some(query) = query.filter(|query| self.seen.mark(query)) else { return prove(out) };
+        let kept = self.kept.lock().proofs.get(&query).cloned();
+        if let Some(proofs) = kept {
+            out.extend_from_slice(&proofs);
+            return Ok(());
+        }
+        let start = out.len();
+        prove(out)?;
+        let bytes = query.len() + out.len() - start;
+        if bytes <= ENTRY_BYTES_MAX {
+            let (proofs, mut kept) = (out[start..].into(), self.kept.lock());
+            if kept.bytes + bytes <= self.seen.bytes_max {
+                kept.bytes += bytes;
+                kept.proofs.insert(query, proofs);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Seen {
+    /// Returns whether it seems to have been marked before.
+    fn mark(&self, query: &[u8]) -> bool {
+        let hash = self.hasher.hash_one(query);
+        let mark = (hash >> 32) as u32;
+        self.marks[hash as usize % QUERIES_SEEN].swap(mark, Relaxed) == mark
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use troth_model::{Header, Height};
+
+    /// The reply to query `n`, if a new proof would be 1,000 of `byte`: which byte it is made of.
+    fn ask(shared: &SharedProofs, n: u64, byte: u8) -> u8 {
+        let (mut out, prove) = (vec![0xff], |out: &mut Vec<u8>| std::io::Write::write_all(out, &[byte; 1000]));
+        shared.write(&Header::query(Height(n)), &mut out, prove).unwrap();
+        assert_eq!((out[0], &out[1..]), (0xff, &[out[1]; 1000][..]));
+        out[1]
+    }
+
+    #[test]
+    fn a_proof_is_shared_only_by_the_same_query_under_the_same_header() {
+        let shared = SharedProofs::new(1 << 20);
+        assert_eq!([1, 2, 3].map(|byte| ask(&shared, 7, byte)), [1, 2, 2]);
+        let next = shared.next();
+        assert_eq!([4, 5].map(|byte| ask(&next, 7, byte)), [4, 4]);
+        assert_eq!([6, 7, 8].map(|byte| ask(&next, 8, byte)), [6, 7, 7]);
+    }
+
+    #[test]
+    fn no_more_is_kept_than_is_allowed() {
+        let shared = SharedProofs::new(1500);
+        assert_eq!([7, 8].map(|n| [1, 2, 3].map(|byte| ask(&shared, n, byte))), [[1, 2, 2], [1, 2, 3]]);
+    }
+}
