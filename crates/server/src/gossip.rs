@@ -98,7 +98,7 @@ impl Gossip {
         let Ok(newest) = self.service.newest() else { return };
         for some in transactions.chunks(READ_TOGETHER).take_while(|_| Arc::strong_count(under_way) < READINGS_MAX) {
             let (some, newest, ticket) = (some.to_vec(), newest.clone(), under_way.clone());
-            READERS.spawn(move || drop((some.iter().try_for_each(|one| newest.state.read_ahead(one)), ticket)));
+            READERS.spawn(move || drop((newest.state.read_ahead(&some), ticket)));
         }
     }
 

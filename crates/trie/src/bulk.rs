@@ -29,11 +29,9 @@ impl<'a> Bulk<'a> {
     pub fn append(&mut self, rows: Vec<Change>) -> Result<(), StoreError> {
         let saved = self.store.snapshot();
         let pages = Pages::new(saved.clone(), 0).with(saved, vec![self.unfinished.clone()]);
-        let mut draft = Draft::new(self.shape, &pages, &self.root);
-        draft.set_sorted(rows)?;
-        let (root, layer) = draft.seal()?;
+        let (root, log) = Draft::new(self.shape, &pages, &self.root).seal_with(rows)?;
         self.root = root;
-        self.move_on_to(layer)
+        self.move_on_to(Layer::from_iter([log]))
     }
 
     pub fn finish(mut self) -> Result<Root, StoreError> {

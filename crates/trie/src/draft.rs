@@ -1,7 +1,7 @@
 //! A version of a trie, and the making of the next.
 
 use crate::{
-    Layer, Node, Pages, Shape, StoreError, Walk,
+    Finder, Log, Node, Pages, Shape, StoreError,
     merge::{Change, Edit},
     page::Page,
     tree::{Parts, Tree},
@@ -13,7 +13,7 @@ use std::{
 
 /// One version of a trie: a link to its top page, or nothing if it is empty.
 #[derive(Clone, Debug, Default)]
-pub struct Root(Option<Arc<Page>>);
+pub struct Root(Option<Page>);
 
 impl Root {
     /// Empty if the trie is.
@@ -30,7 +30,7 @@ impl Root {
     }
 
     pub fn decode(shape: &Shape, bytes: &[u8]) -> Result<Self, StoreError> {
-        Ok(Self(if bytes.is_empty() { None } else { Some(Page::decode(shape, bytes)?.into()) }))
+        Ok(Self(if bytes.is_empty() { None } else { Some(Page::decode(shape, bytes)?) }))
     }
 }
 
@@ -41,12 +41,14 @@ pub struct Draft<'a> {
     pages: &'a Pages,
     tree: Option<Tree>,
     waiting: BTreeMap<Vec<u8>, Option<Arc<[u8]>>>,
-    layer: Mutex<Layer>,
+    log: Mutex<Log>,
+    finder: Finder<'a>,
 }
 
 impl<'a> Draft<'a> {
     pub fn new(shape: &'a Shape, pages: &'a Pages, root: &Root) -> Self {
-        Self { shape, pages, tree: root.0.clone().map(Tree::whole), waiting: BTreeMap::new(), layer: Mutex::default() }
+        let (tree, finder) = (root.0.clone().map(Tree::whole), Finder::new(shape, pages));
+        Self { shape, pages, tree, finder, waiting: BTreeMap::new(), log: Mutex::default() }
     }
 
     /// Puts `row` under `key`, which must be its key in this trie, or deletes what is there.
@@ -54,20 +56,11 @@ impl<'a> Draft<'a> {
         self.waiting.insert(key, row);
     }
 
-    /// The same for many, whose keys are sorted and distinct.
-    pub(crate) fn set_sorted(&mut self, mut changes: Vec<Change>) -> Result<(), StoreError> {
-        self.catch_up()?;
-        let edit = Edit { shape: self.shape, pages: self.pages, layer: &self.layer };
-        self.tree = edit.merge(self.tree.take(), &mut changes, 0)?;
-        Ok(())
-    }
-
-    pub fn get(&self, key: &[u8]) -> Result<Option<Arc<[u8]>>, StoreError> {
+    pub fn get(&mut self, key: &[u8]) -> Result<Option<Arc<[u8]>>, StoreError> {
         if let Some(row) = self.waiting.get(key) {
             return Ok(row.clone());
         }
-        let walk = Walk::new(self.shape, self.pages);
-        Ok(walk.find(self.tree.as_ref().map(Node::from), key)?.map(Arc::from))
+        self.finder.find(self.tree.as_ref().map(Node::from), key)
     }
 
     /// The longest path to a row, not counting changes that still wait. A writer can make it thousands of nodes.
@@ -98,22 +91,30 @@ impl<'a> Draft<'a> {
         Ok(count)
     }
 
-    pub fn seal(mut self) -> Result<(Root, Layer), StoreError> {
-        self.catch_up()?;
-        if let Some(tree) = &mut self.tree {
-            Edit { shape: self.shape, pages: self.pages, layer: &self.layer }.pack(tree)?;
-        }
+    pub fn seal(mut self) -> Result<(Root, Log), StoreError> {
+        let changes = self.take_waiting();
+        self.seal_with(changes)
+    }
+
+    /// No changes wait. The keys of these are sorted and distinct.
+    pub(crate) fn seal_with(self, mut changes: Vec<Change>) -> Result<(Root, Log), StoreError> {
+        let edit = Edit { shape: self.shape, pages: self.pages, log: &self.log, is_last: true };
+        let mut tree = edit.merge(self.tree, &mut changes, 0)?;
+        tree.iter_mut().try_for_each(|tree| edit.pack(tree))?;
         // The root keeps a link of its own, not a place in the page that the link happened to be in.
         let root =
-            self.tree.as_ref().and_then(Tree::link).map(|link| Page::link_to(link, link.body(), link.bit()).into());
-        Ok((Root(root), self.layer.into_inner().expect("no holder panics")))
+            tree.as_ref().and_then(Tree::link).map(|link| Page::link_to(self.shape, link, link.body(), link.bit()));
+        Ok((Root(root), self.log.into_inner().expect("no holder panics")))
     }
 
     fn catch_up(&mut self) -> Result<(), StoreError> {
-        if self.waiting.is_empty() {
-            return Ok(());
-        }
-        let changes = std::mem::take(&mut self.waiting).into_iter().collect();
-        self.set_sorted(changes)
+        let mut changes = self.take_waiting();
+        let edit = Edit { shape: self.shape, pages: self.pages, log: &self.log, is_last: false };
+        self.tree = edit.merge(self.tree.take(), &mut changes, 0)?;
+        Ok(())
+    }
+
+    fn take_waiting(&mut self) -> Vec<Change> {
+        std::mem::take(&mut self.waiting).into_iter().collect()
     }
 }

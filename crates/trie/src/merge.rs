@@ -1,7 +1,9 @@
 //! Applying sorted changes to a tree. The two sides of a branch go side by side, and so do the page reads they need.
 
 use crate::{
-    Layer, Pages, Shape, StoreError, bits,
+    Pages, Shape, StoreError, bits,
+    log::Log,
+    page::At,
     tree::{Tree, with_stack},
 };
 use std::sync::{Arc, Mutex};
@@ -17,7 +19,9 @@ const CHANGES_SHARED_MIN: usize = 8;
 pub struct Edit<'a> {
     pub shape: &'a Shape,
     pub pages: &'a Pages,
-    pub layer: &'a Mutex<Layer>,
+    pub log: &'a Mutex<Log>,
+    /// No changes follow these. So each page is packed as soon as it is merged, while the processor's cache holds it.
+    pub is_last: bool,
 }
 
 impl Edit<'_> {
@@ -41,7 +45,8 @@ impl Edit<'_> {
                 return self.split(fork, left, right, changes);
             }
         }
-        match self.unlink(tree)?.into_children() {
+        let tree = if let Some(link) = tree.link() { self.unlink(link)? } else { tree };
+        match tree.into_children() {
             Some((left, right)) => self.split(shared, Some(left), Some(right), changes),
             // It is a row with this very key, so the change takes its place.
             None => self.merge(None, changes, agreed),
@@ -60,16 +65,17 @@ impl Edit<'_> {
         let left = || with_stack(|| self.merge(left, for_left, bit + 1));
         let right = || with_stack(|| self.merge(right, for_right, bit + 1));
         let (left, right) = if is_worth_sharing { rayon::join(left, right) } else { (left(), right()) };
-        Ok(Tree::join(bit, left?, right?))
+        let mut tree = Tree::join(bit, left?, right?);
+        tree.iter_mut().filter(|_| self.is_last).try_for_each(|tree| self.settle(tree))?;
+        Ok(tree)
     }
 
-    /// Replaces a link by the page that it names. That page is then gone from the store, unless it is written again.
-    pub fn unlink(&self, tree: Tree) -> Result<Tree, StoreError> {
-        let Some(link) = tree.link() else { return Ok(tree) };
+    /// The page that `link` names. It is then gone from the store, unless it is written again.
+    pub fn unlink(&self, link: At) -> Result<Tree, StoreError> {
         let (page, address) = (self.pages.follow(self.shape, link)?, link.address(self.shape.id));
-        let mut layer = self.layer.lock().expect("no holder panics");
-        layer.writes.entry(address).or_insert(None);
-        layer.replaced.push((self.shape.id, seal::hash(link.seal())));
+        // Nearly all of it will be copied.
+        page.root().prefetch();
+        self.log.lock().expect("no holder panics").opened.push((address, (self.shape.id, seal::hash(link.seal()))));
         Ok(Tree::whole(page))
     }
 }

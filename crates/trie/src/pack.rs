@@ -3,10 +3,9 @@
 use crate::{
     StoreError, bits,
     merge::Edit,
-    page::{At, Builder, Page},
+    page::{Builder, Page},
     tree::{Parts, Tree, with_stack},
 };
-use std::sync::Arc;
 
 impl Edit<'_> {
     /// Makes `tree` a page of its own, and leaves a link to that page in its place.
@@ -14,45 +13,46 @@ impl Edit<'_> {
         if tree.link().is_some() {
             return Ok(());
         }
-        self.settle(tree, tree.weight().level())?;
+        self.settle(tree)?;
         let mut builder = Builder::new(self.shape);
         build(tree, &mut builder)?;
         let page = builder.finish();
 
         let key = tree.sample_key(self.shape)?;
         let shared = tree.shared_bits().unwrap_or(8 * key.len());
-        let link = Page::link_to(page.root(), &bits::prefix(&key, shared), shared);
+        let link = Page::link_to(self.shape, page.root(), &bits::prefix(&key, shared), shared);
         let (address, bytes) = (link.root().address(self.shape.id), page.encode());
-        self.layer.lock().expect("no holder panics").writes.insert(address, Some(bytes));
-        self.pages.remember(self.shape.id, page.into());
-        *tree = Tree::whole(Arc::new(link));
+        self.log.lock().expect("no holder panics").written.push((address, bytes));
+        self.pages.remember(self.shape.id, page);
+        *tree = Tree::whole(link);
         Ok(())
     }
 
-    /// Leaves in `tree` just what belongs in a page of `level`.
-    fn settle(&self, tree: &mut Tree, level: u8) -> Result<(), StoreError> {
-        if tree.weight().level() < level {
-            return self.pack(tree);
-        }
-        match tree {
+    /// Leaves below `tree` just what belongs in its page.
+    pub fn settle(&self, tree: &mut Tree) -> Result<(), StoreError> {
+        let level = tree.weight().level();
+        let Tree::New(new) = tree else { return Ok(()) };
+        let (false, Parts::Branch { left, right, .. }) = (new.is_settled, &mut new.parts) else { return Ok(()) };
+        new.is_settled = true;
+        let is_worth_sharing = level > 0 && left.is_unsettled() && right.is_unsettled();
+        let settle = |child: &mut Tree| match child.link() {
+            _ if child.weight().level() < level => with_stack(|| self.pack(child)),
             // A link at the page's own level is one whose parent has shrunk. The two pages become one.
-            Tree::Stored(page, index) => *tree = self.unlink(Tree::Stored(page.clone(), *index))?,
-            Tree::New(new) => {
-                let Parts::Branch { left, right, .. } = &mut new.parts else { return Ok(()) };
-                let is_worth_sharing = level > 0 && matches!((&left, &right), (Tree::New(_), Tree::New(_)));
-                let mut left = || with_stack(|| self.settle(left, level));
-                let mut right = || with_stack(|| self.settle(right, level));
-                let (left, right) = if is_worth_sharing { rayon::join(left, right) } else { (left(), right()) };
-                left.and(right)?;
-            }
-        }
-        Ok(())
+            Some(link) => self.unlink(link).map(|page| *child = page),
+            None => with_stack(|| self.settle(child)),
+        };
+        let (left, right) = if is_worth_sharing {
+            rayon::join(|| settle(left), || settle(right))
+        } else {
+            (settle(left), settle(right))
+        };
+        left.and(right)
     }
 }
 
 fn build(tree: &Tree, builder: &mut Builder) -> Result<(), StoreError> {
     match tree {
-        Tree::Stored(page, index) => builder.copy(At { page, index: *index }),
+        Tree::Stored(held) => builder.copy(held.node()),
         Tree::New(new) => match &new.parts {
             Parts::Row { row, .. } => builder.row(row)?,
             Parts::Branch { bit, left, right } => {

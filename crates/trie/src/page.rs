@@ -3,11 +3,14 @@
 //! On disk a page has only its rows, its links, the bits that its branches test, and a checksum. A hash for every node
 //! would double the disk. The other seals are worked out when they are first needed: see [`bare`].
 
+mod builder;
+
+pub use builder::Builder;
+
 use crate::{Shape, StoreError, bare, weight::Weight};
+use std::{cell::Cell, sync::Arc};
 use troth_model::{
-    Era, Malformed, TableId, TrieId,
-    row::{self, Cells},
-    seal,
+    Era, Malformed, TableId, TrieId, seal,
     wire::{self, Reader},
 };
 
@@ -23,24 +26,20 @@ pub fn trie_in(address: &[u8]) -> Option<TrieId> {
     Some(TrieId { table: TableId(u16::from_be_bytes([high, low])), index, era })
 }
 
-/// Nodes in post-order, so that every subtree is one run of `nodes` and one run of `bytes`.
-#[derive(Debug, Default)]
-pub struct Page {
-    nodes: Vec<Entry>,
-    /// For each node its seal, then its body.
-    bytes: Vec<u8>,
-}
+/// In memory a node is its children or its body, then its seal, then a [`Footer`]. So a subtree is one run of bytes
+/// that means the same in any page, and a page is one allocation. Clones share it.
+#[derive(Clone, Debug)]
+pub struct Page(Arc<[u8]>);
 
+/// One node of a page, with all of the page that is below it.
 #[derive(Clone, Copy, Debug)]
-struct Entry {
-    seal_at: u32,
-    body_at: u32,
+pub struct At<'a>(&'a [u8]);
+
+/// The same, for a holder who keeps the page alive.
+pub struct Held {
+    page: Page,
+    start: u32,
     end: u32,
-    /// How many of the page's nodes its subtree has.
-    span: u32,
-    weight: Weight,
-    bit: u16,
-    kind: Kind,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,36 +52,36 @@ pub enum Kind {
     Link = 2,
 }
 
-/// One node of a page.
-#[derive(Clone, Copy, Debug)]
-pub struct At<'a> {
-    pub page: &'a Page,
-    pub index: u32,
+#[derive(Clone, Copy)]
+struct Footer {
+    /// The length of the whole subtree.
+    span: usize,
+    seal_length: usize,
+    kind: Kind,
+    bit: u16,
+    weight: Weight,
 }
 
 impl Page {
     #[inline]
     pub fn root(&self) -> At<'_> {
-        At { page: self, index: self.nodes.len() as u32 - 1 }
+        At(&self.0)
     }
 
     pub fn memory(&self) -> usize {
-        size_of::<Self>() + self.bytes.capacity() + size_of::<Entry>() * self.nodes.capacity()
+        2 * size_of::<usize>() + self.0.len()
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let mut out = Vec::with_capacity(self.bytes.len() / 2);
-        for node in (0..self.nodes.len() as u32).map(|index| At { page: self, index }) {
-            let number = if node.kind() == Kind::Row { node.body().len() } else { node.bit() };
-            wire::put_varint(&mut out, (number as u64) << 2 | node.kind() as u64);
-            out.extend_from_slice(node.body());
-            if node.kind() == Kind::Link {
-                node.weight().write(&mut out);
-                wire::put_bytes(&mut out, node.seal());
-            }
-        }
+        thread_local!(static SPARE: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
+        let mut out = SPARE.take();
+        out.clear();
+        self.root().encode(&mut out);
         out.extend(bare::checksum(&out, self.root().seal()));
-        out
+        // A layer holds it for seconds, so it is copied to fit.
+        let fitted = out.clone();
+        SPARE.set(out);
+        fitted
     }
 
     pub fn decode(shape: &Shape, bytes: &[u8]) -> Result<Self, StoreError> {
@@ -112,45 +111,56 @@ impl Page {
 }
 
 impl<'a> At<'a> {
-    #[inline]
-    fn entry(self) -> &'a Entry {
-        &self.page.nodes[self.index as usize]
+    /// The subtree that `bytes` end with, and the bytes before it.
+    #[inline(always)]
+    fn last_in(bytes: &'a [u8]) -> (&'a [u8], Self) {
+        let (before, last) = bytes.split_at(bytes.len() - Self(bytes).footer().span);
+        (before, Self(last))
+    }
+
+    #[inline(always)]
+    fn footer(self) -> Footer {
+        Footer::decode(*self.0.last_chunk().expect("a node ends with its footer"))
     }
 
     #[inline]
     pub fn kind(self) -> Kind {
-        self.entry().kind
+        self.footer().kind
     }
 
     #[inline]
     pub fn seal(self) -> &'a [u8] {
-        &self.page.bytes[self.entry().seal_at as usize..self.entry().body_at as usize]
+        &self.0[self.body().len()..self.0.len() - Footer::BYTES]
     }
 
+    /// For a branch, its children.
     #[inline]
     pub fn body(self) -> &'a [u8] {
-        &self.page.bytes[self.entry().body_at as usize..self.entry().end as usize]
+        &self.0[..self.0.len() - Footer::BYTES - self.footer().seal_length]
     }
 
     #[inline]
     pub fn bit(self) -> usize {
-        self.entry().bit.into()
+        self.footer().bit.into()
     }
 
+    #[inline]
     pub fn weight(self) -> Weight {
-        self.entry().weight
+        self.footer().weight
     }
 
     #[inline]
     pub fn children(self) -> (Self, Self) {
-        let right = Self { index: self.index - 1, ..self };
-        (Self { index: right.index - right.entry().span, ..self }, right)
+        let (left, right) = Self::last_in(self.body());
+        (Self(left), right)
     }
 
     /// The leftmost row or link below.
-    #[inline]
-    pub fn first(self) -> Self {
-        Self { index: self.index + 1 - self.entry().span, ..self }
+    pub fn first(mut self) -> Self {
+        while self.kind() == Kind::Branch {
+            self = self.children().0;
+        }
+        self
     }
 
     /// Reads a little of each cache line that the subtree takes. The processor then waits for them all at once,
@@ -158,93 +168,78 @@ impl<'a> At<'a> {
     #[inline]
     pub fn prefetch(self) {
         const LINE: usize = 64;
-        let entries = &self.page.nodes[self.first().index as usize..=self.index as usize];
-        let spans = entries.iter().step_by(LINE / size_of::<Entry>()).fold(0, |all, entry| all | entry.span);
-        let bytes = &self.page.bytes[entries[0].seal_at as usize..self.entry().end as usize];
-        std::hint::black_box((spans, bytes.iter().step_by(LINE).fold(0, |all, byte| all | byte)));
+        std::hint::black_box(self.0.iter().step_by(LINE).fold(0, |all, byte| all | byte));
     }
 
     /// Where a link's page is stored. Levels are kept apart because the upper ones are rewritten far more often.
     pub fn address(self, trie: TrieId) -> Vec<u8> {
         let [high, low] = trie.table.0.to_be_bytes();
         let head = [high, low, trie.index, trie.era as u8, self.weight().level()];
-        [&head, self.body(), &self.entry().bit.to_be_bytes()].concat()
+        [&head, self.body(), &self.footer().bit.to_be_bytes()].concat()
+    }
+
+    /// In post-order. The recursion is shallow, since a level ends a page.
+    fn encode(self, out: &mut Vec<u8>) {
+        let tag = |number: usize| (number as u64) << 2 | self.kind() as u64;
+        match self.kind() {
+            Kind::Branch => {
+                let (left, right) = self.children();
+                left.encode(out);
+                right.encode(out);
+                wire::put_varint(out, tag(self.bit()));
+            }
+            Kind::Row => {
+                wire::put_varint(out, tag(self.body().len()));
+                out.extend_from_slice(self.body());
+            }
+            Kind::Link => {
+                wire::put_varint(out, tag(self.bit()));
+                out.extend_from_slice(self.body());
+                self.weight().write(out);
+                wire::put_bytes(out, self.seal());
+            }
+        }
     }
 }
 
-/// Makes a page from its nodes, in post-order.
-pub struct Builder<'a> {
-    shape: &'a Shape,
-    page: Page,
-    children: Vec<u8>,
-}
-
-impl<'a> Builder<'a> {
-    pub fn new(shape: &'a Shape) -> Self {
-        let page = Page { nodes: Vec::with_capacity(96), bytes: Vec::with_capacity(8192) };
-        Self { shape, page, children: Vec::with_capacity(256) }
+impl Held {
+    pub fn whole(page: Page) -> Self {
+        Self { start: 0, end: page.0.len() as u32, page }
     }
 
-    pub fn row(&mut self, bytes: &[u8]) -> Result<(), Malformed> {
-        let mut cells = Cells::new();
-        row::read(&self.shape.table, &mut Reader(bytes), &mut cells)?;
-        seal::leaf(self.shape.layout(), bytes, &cells, &mut self.page.bytes);
-        self.page.push(Kind::Row, bytes, 0, 1, Weight::of_row(bytes));
-        Ok(())
-    }
-
-    pub fn link(&mut self, seal: &[u8], weight: Weight, prefix: &[u8], bits: usize) {
-        self.page.bytes.extend_from_slice(seal);
-        self.page.push(Kind::Link, prefix, bits, 1, weight);
-    }
-
-    /// Joins the last two subtrees.
-    pub fn branch(&mut self, bit: usize) -> Result<(), Malformed> {
-        let (left, right) = At { page: &self.page, index: self.page.nodes.len() as u32 }.children();
-        self.children.clear();
-        self.children.extend_from_slice(left.seal());
-        self.children.extend_from_slice(right.seal());
-        let (span, weight) =
-            (left.entry().span + right.entry().span + 1, Weight::of_branch(left.weight(), right.weight()));
-        seal::branch(self.shape.layout(), &self.children, left.seal().len(), &mut self.page.bytes)?;
-        self.page.push(Kind::Branch, &[], bit, span, weight);
-        Ok(())
-    }
-
-    /// Takes over a subtree of another page, with its seals.
-    pub fn copy(&mut self, subtree: At) {
-        let (from, to) = (subtree.first().entry().seal_at, self.page.bytes.len() as u32);
-        self.page.bytes.extend_from_slice(&subtree.page.bytes[from as usize..subtree.entry().end as usize]);
-        let entries = &subtree.page.nodes[subtree.first().index as usize..=subtree.index as usize];
-        self.page.nodes.extend(entries.iter().map(|entry| Entry {
-            seal_at: entry.seal_at - from + to,
-            body_at: entry.body_at - from + to,
-            end: entry.end - from + to,
-            ..*entry
-        }));
-    }
-
-    /// The page is copied to fit, since it may stay in the cache for long.
-    pub fn finish(self) -> Page {
-        Page { nodes: self.page.nodes.as_slice().into(), bytes: self.page.bytes.as_slice().into() }
-    }
-}
-
-impl Page {
-    /// A page that holds only a link to `target`, whose keys start with these `bits` of `prefix`.
-    pub fn link_to(target: At, prefix: &[u8], bits: usize) -> Self {
-        let mut link =
-            Self { nodes: Vec::with_capacity(1), bytes: Vec::with_capacity(target.seal().len() + prefix.len()) };
-        link.bytes.extend_from_slice(target.seal());
-        link.push(Kind::Link, prefix, bits, 1, target.weight());
-        link
-    }
-
-    /// Ends a node whose seal has just been added to `bytes`.
     #[inline]
-    fn push(&mut self, kind: Kind, body: &[u8], bit: usize, span: u32, weight: Weight) {
-        let (seal_at, body_at) = (self.nodes.last().map_or(0, |before| before.end), self.bytes.len() as u32);
-        self.bytes.extend_from_slice(body);
-        self.nodes.push(Entry { seal_at, body_at, end: self.bytes.len() as u32, span, weight, bit: bit as u16, kind });
+    pub fn node(&self) -> At<'_> {
+        At(&self.page.0[self.start as usize..self.end as usize])
+    }
+
+    /// The two sides of a branch.
+    pub fn into_children(self) -> Option<(Self, Self)> {
+        let (left, right) = Some(self.node()).filter(|node| node.kind() == Kind::Branch)?.children();
+        let (start, middle) = (self.start, self.start + left.0.len() as u32);
+        let end = middle + right.0.len() as u32;
+        Some((Self { page: self.page.clone(), start, end: middle }, Self { page: self.page, start: middle, end }))
+    }
+}
+
+impl Footer {
+    const BYTES: usize = size_of::<u128>();
+
+    #[inline(always)]
+    fn encode(self) -> [u8; Self::BYTES] {
+        let Self { span, seal_length, kind, bit, weight } = self;
+        let lengths = span as u64 | (seal_length as u64) << 34 | (kind as u64) << 32;
+        (u128::from(lengths) | u128::from(bit) << 64 | u128::from(weight.to_bits()) << 80).to_le_bytes()
+    }
+
+    #[inline(always)]
+    fn decode(bytes: [u8; Self::BYTES]) -> Self {
+        let bits = u128::from_le_bytes(bytes);
+        let kind = match bits >> 32 & 3 {
+            0 => Kind::Branch,
+            1 => Kind::Row,
+            _ => Kind::Link,
+        };
+        let (span, seal_length) = (bits as u32 as usize, (bits as u64 >> 34) as usize);
+        Self { span, seal_length, kind, bit: (bits >> 64) as u16, weight: Weight::from_bits((bits >> 80) as u64) }
     }
 }

@@ -31,7 +31,7 @@ pub struct Pages {
 
 #[derive(Clone)]
 pub(crate) enum Kept {
-    Sealed(Arc<Page>),
+    Sealed(Page),
     /// A third of the size.
     Bare(Bare),
 }
@@ -73,7 +73,7 @@ impl Pages {
 
     /// The page that `link` names, with all its seals.
     #[inline]
-    pub(crate) fn follow(&self, shape: &Shape, link: At) -> Result<Arc<Page>, StoreError> {
+    pub(crate) fn follow(&self, shape: &Shape, link: At) -> Result<Page, StoreError> {
         match self.cached(shape, link)? {
             Some(Kept::Sealed(page)) => Ok(page),
             Some(Kept::Bare(page)) => self.seal(shape, link, page.bytes()),
@@ -92,7 +92,7 @@ impl Pages {
         Ok(page)
     }
 
-    pub(crate) fn remember(&self, trie: TrieId, page: Arc<Page>) {
+    pub(crate) fn remember(&self, trie: TrieId, page: Page) {
         self.cache.insert((trie, seal::hash(page.root().seal())), Kept::Sealed(page));
     }
 
@@ -111,10 +111,10 @@ impl Pages {
         bytes.ok_or_else(|| damaged(shape))
     }
 
-    fn seal(&self, shape: &Shape, link: At, bytes: &[u8]) -> Result<Arc<Page>, StoreError> {
+    fn seal(&self, shape: &Shape, link: At, bytes: &[u8]) -> Result<Page, StoreError> {
         // The link's seal comes down from the state root, so a page that matches it is the right one, undamaged.
         let page = Page::decode(shape, bytes).ok().filter(|page| page.root().seal() == link.seal());
-        let page = Arc::new(page.ok_or_else(|| damaged(shape))?);
+        let page = page.ok_or_else(|| damaged(shape))?;
         self.remember(shape.id, page.clone());
         Ok(page)
     }
@@ -125,12 +125,6 @@ fn damaged(shape: &Shape) -> StoreError {
 }
 
 impl Layer {
-    /// Adds the layer of another trie.
-    pub fn absorb(&mut self, other: Self) {
-        self.writes.extend(other.writes);
-        self.replaced.extend(other.replaced);
-    }
-
     pub fn bytes(&self) -> usize {
         self.writes.iter().map(|(address, page)| address.len() + page.as_ref().map_or(0, Vec::len)).sum()
     }

@@ -2,7 +2,7 @@
 
 use crate::{
     Shape, StoreError,
-    page::{At, Kind, Page},
+    page::{At, Held, Kind, Page},
     weight::Weight,
 };
 use std::{
@@ -12,13 +12,15 @@ use std::{
 use troth_model::{row, seal};
 
 pub enum Tree {
-    Stored(Arc<Page>, u32),
+    Stored(Held),
     New(Box<New>),
 }
 
 pub struct New {
     pub parts: Parts,
     weight: Weight,
+    /// Whether all below it that belongs in other pages has been packed.
+    pub is_settled: bool,
     /// Worked out only if a statement reads it. The hash waits for the block's end.
     summary: OnceLock<Vec<u8>>,
 }
@@ -34,15 +36,15 @@ pub fn with_stack<T>(recurse: impl FnOnce() -> T) -> T {
 }
 
 impl Tree {
-    pub fn whole(page: Arc<Page>) -> Self {
-        let index = page.root().index;
-        Self::Stored(page, index)
+    pub fn whole(page: Page) -> Self {
+        Self::Stored(Held::whole(page))
     }
 
     pub fn row(key: Vec<u8>, row: Arc<[u8]>) -> Self {
         Self::New(Box::new(New {
             weight: Weight::of_row(&row),
             parts: Parts::Row { key, row },
+            is_settled: true,
             summary: OnceLock::new(),
         }))
     }
@@ -53,6 +55,7 @@ impl Tree {
             (Some(left), Some(right)) => Some(Self::New(Box::new(New {
                 weight: Weight::of_branch(left.weight(), right.weight()),
                 parts: Parts::Branch { bit, left, right },
+                is_settled: false,
                 summary: OnceLock::new(),
             }))),
             (left, right) => left.or(right),
@@ -61,22 +64,24 @@ impl Tree {
 
     pub fn weight(&self) -> Weight {
         match self {
-            Self::Stored(page, index) => At { page, index: *index }.weight(),
+            Self::Stored(held) => held.node().weight(),
             Self::New(new) => new.weight,
         }
     }
 
+    pub fn is_unsettled(&self) -> bool {
+        matches!(self, Self::New(new) if !new.is_settled)
+    }
+
     pub fn link(&self) -> Option<At<'_>> {
-        let Self::Stored(page, index) = self else { return None };
-        Some(At { page, index: *index }).filter(|node| node.kind() == Kind::Link)
+        let Self::Stored(held) = self else { return None };
+        Some(held.node()).filter(|node| node.kind() == Kind::Link)
     }
 
     /// How many bits all its keys share. `None` for a row, which has only one key.
     pub fn shared_bits(&self) -> Option<usize> {
         match self {
-            Self::Stored(page, index) => {
-                Some(At { page, index: *index }).filter(|node| node.kind() != Kind::Row).map(At::bit)
-            }
+            Self::Stored(held) => Some(held.node()).filter(|node| node.kind() != Kind::Row).map(At::bit),
             Self::New(new) => match new.parts {
                 Parts::Row { .. } => None,
                 Parts::Branch { bit, .. } => Some(bit),
@@ -93,8 +98,8 @@ impl Tree {
                     Parts::Row { key, .. } => return Ok(key.into()),
                     Parts::Branch { left, .. } => tree = left,
                 },
-                Self::Stored(page, index) => {
-                    let first = At { page, index: *index }.first();
+                Self::Stored(held) => {
+                    let first = held.node().first();
                     return Ok(if first.kind() == Kind::Link {
                         first.body().into()
                     } else {
@@ -108,12 +113,7 @@ impl Tree {
     /// The two sides of a branch.
     pub fn into_children(self) -> Option<(Self, Self)> {
         match self {
-            Self::Stored(page, index) => {
-                let (left, right) =
-                    Some(At { page: &page, index }).filter(|node| node.kind() == Kind::Branch)?.children();
-                let (left, right) = (left.index, right.index);
-                Some((Self::Stored(page.clone(), left), Self::Stored(page, right)))
-            }
+            Self::Stored(held) => held.into_children().map(|(left, right)| (Self::Stored(left), Self::Stored(right))),
             Self::New(new) => match new.parts {
                 Parts::Row { .. } => None,
                 Parts::Branch { left, right, .. } => Some((left, right)),
@@ -123,7 +123,7 @@ impl Tree {
 
     fn summary(&self, shape: &Shape) -> &[u8] {
         match self {
-            Self::Stored(page, index) => seal::summary(At { page, index: *index }.seal()),
+            Self::Stored(held) => seal::summary(held.node().seal()),
             Self::New(new) => new.summary(shape),
         }
     }

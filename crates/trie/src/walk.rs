@@ -3,14 +3,13 @@
 use crate::{
     Pages, Shape, StoreError,
     bare::Bare,
-    bits,
     page::{At, Kind, Page},
     pages::Kept,
     ration,
     tree::{New, Parts, Tree},
 };
 use smallvec::SmallVec;
-use std::{cell::OnceCell, sync::Arc};
+use std::cell::OnceCell;
 use troth_model::{proof, seal};
 use typed_arena::Arena;
 
@@ -18,15 +17,15 @@ use typed_arena::Arena;
 pub struct Walk<'a> {
     shape: &'a Shape,
     pages: &'a Pages,
-    sealed: Arena<Arc<Page>>,
+    sealed: Arena<Page>,
     bare: OnceCell<Arena<Bare>>,
 }
 
 #[derive(Clone, Copy)]
-pub struct Node<'a>(Place<'a>);
+pub struct Node<'a>(pub(crate) Place<'a>);
 
 #[derive(Clone, Copy)]
-enum Place<'a> {
+pub(crate) enum Place<'a> {
     Stored(At<'a>),
     New(&'a New),
 }
@@ -127,21 +126,6 @@ impl<'a> Walk<'a> {
         }
         Ok(root)
     }
-
-    /// The row with this key.
-    pub fn find<'n>(&'n self, top: Option<Node<'n>>, key: &[u8]) -> Result<Option<&'n [u8]>, StoreError> {
-        let Some(mut node) = top else { return Ok(None) };
-        loop {
-            if matches!(node.0, Place::Stored(link) if link.kind() == Kind::Link && bits::fork(link.body(), key) < link.bit())
-            {
-                return Ok(None);
-            }
-            match self.open(node)? {
-                Opened::Branch { bit, left, right } => node = if bits::is_set(key, bit) { right } else { left },
-                Opened::Row(row) => return Ok((self.shape.key_of(row)? == key).then_some(row)),
-            }
-        }
-    }
 }
 
 impl<'a> Node<'a> {
@@ -153,7 +137,7 @@ impl<'a> Node<'a> {
     }
 
     #[inline]
-    fn stored(self) -> At<'a> {
+    pub(crate) fn stored(self) -> At<'a> {
         let Place::Stored(node) = self.0 else { panic!("a draft's new nodes have no hashes yet") };
         node
     }
@@ -169,7 +153,7 @@ impl<'a> From<At<'a>> for Node<'a> {
 impl<'a> From<&'a Tree> for Node<'a> {
     fn from(tree: &'a Tree) -> Self {
         match tree {
-            Tree::Stored(page, index) => At { page, index: *index }.into(),
+            Tree::Stored(held) => held.node().into(),
             Tree::New(new) => Self(Place::New(new)),
         }
     }

@@ -43,6 +43,17 @@ impl Weight {
         (self.bytes / LEAF_PAGE_BYTES) as usize
     }
 
+    /// It takes 48.
+    #[inline]
+    pub fn to_bits(self) -> u64 {
+        u64::from(self.bytes) << 16 | u64::from(self.height)
+    }
+
+    #[inline]
+    pub fn from_bits(bits: u64) -> Self {
+        Self { bytes: (bits >> 16) as u32, height: bits as u16 }
+    }
+
     pub fn write(self, out: &mut Vec<u8>) {
         wire::put_varint(out, self.bytes.into());
         wire::put_varint(out, self.height.into());

@@ -58,7 +58,8 @@ impl<S: Store> Saved<S> {
         let pages = self.pages();
         let mut draft = Draft::new(&self.shape, &pages, &self.root);
         writes.iter().map(|write| entry(&self.shape, write)).for_each(|(key, row)| draft.set(key, row));
-        let (root, layer) = draft.seal().unwrap();
+        let (root, log) = draft.seal().unwrap();
+        let layer = Layer::from_iter([log]);
         self.store.commit(&Layer::net_writes([&layer])).unwrap();
         self.root = Root::decode(&self.shape, &root.encode()).unwrap();
     }

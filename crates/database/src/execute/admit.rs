@@ -1,8 +1,9 @@
 //! Which transactions a block may include. One that may not leaves no receipt, so strangers cannot fill the state.
 
+use super::lookups::Lookups;
 use crate::State;
 use troth_model::{
-    Cell, Era, PublicKey, SignedTransaction, TableId, Timestamp, Transaction, TransactionId, row,
+    Cell, PublicKey, SignedTransaction, Timestamp, Transaction, TransactionId, row,
     system::{keys, receipts},
 };
 use troth_trie::StoreError;
@@ -41,6 +42,20 @@ impl State {
         transaction: &SignedTransaction,
         time: Timestamp,
     ) -> Result<Result<Signer, Inadmissible>, StoreError> {
+        Lookups::new(self).admits(transaction, time)
+    }
+
+    pub fn has_receipt(&self, id: TransactionId) -> Result<bool, StoreError> {
+        Lookups::new(self).has_receipt(id)
+    }
+}
+
+impl Lookups<'_> {
+    pub fn admits(
+        &mut self,
+        transaction: &SignedTransaction,
+        time: Timestamp,
+    ) -> Result<Result<Signer, Inadmissible>, StoreError> {
         let id = transaction.id();
         Ok(if id.expiry < time {
             Err(Inadmissible::Expired)
@@ -53,27 +68,12 @@ impl State {
         })
     }
 
-    pub fn has_receipt(&self, id: TransactionId) -> Result<bool, StoreError> {
+    fn has_receipt(&mut self, id: TransactionId) -> Result<bool, StoreError> {
         let row = [Cell::Null, Cell::Null, Cell::Int(id.expiry.int()), Cell::Bytes(&id.hash.0)];
-        Ok(self.look_up(receipts::TABLE, &row, |_| Some(()))?.is_some())
+        Ok(self.row(receipts::TABLE, &row, |_, _| Some(()))?.is_some())
     }
 
-    fn signer(&self, key: &PublicKey) -> Result<Option<Signer>, StoreError> {
-        self.look_up(keys::TABLE, &[Cell::Null, Cell::Null, Cell::Bytes(&key.0)], Signer::from_row)
-    }
-
-    /// Reads the live row that has the primary key of `like`.
-    pub(super) fn look_up<T>(
-        &self,
-        table: TableId,
-        like: &[Cell],
-        read: impl Fn(&[Cell]) -> Option<T>,
-    ) -> Result<Option<T>, StoreError> {
-        let position = self.0.schema.primary(table);
-        let walk = self.walk(position);
-        let Some(bytes) = walk.find(self.0.roots[position].node(), &walk.shape().key.of(like, Era::Live))? else {
-            return Ok(None);
-        };
-        Ok(read(&row::decode(&walk.shape().table, bytes)?))
+    fn signer(&mut self, key: &PublicKey) -> Result<Option<Signer>, StoreError> {
+        self.row(keys::TABLE, &[Cell::Null, Cell::Null, Cell::Bytes(&key.0)], |_, row| Signer::from_row(row))
     }
 }

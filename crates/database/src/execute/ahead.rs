@@ -3,6 +3,7 @@
 //! None of this is charged, and none of it can change a result.
 
 use super::{
+    lookups::Lookups,
     tables::pinned_primary_key,
     work::{self, Work},
 };
@@ -19,30 +20,31 @@ const ROWS_MAX: usize = 64;
 const WAITING_ROWS_MAX: usize = 4;
 
 impl State {
-    /// Reads the places in every index that `transaction` plainly will change. Call it while the transaction waits.
-    pub fn read_ahead(&self, transaction: &SignedTransaction) -> Result<(), StoreError> {
-        for (table, row) in inserted(self, transaction).take(WAITING_ROWS_MAX) {
-            self.read_places(table, &row)?;
-        }
-        for (table, like) in replaced(self, transaction).take(WAITING_ROWS_MAX) {
-            self.look_up(table, &like, |old| Some(self.read_places(table, old)))?.transpose()?;
+    /// Reads the places in every index that `transactions` plainly will change. Call it while they wait.
+    pub fn read_ahead(&self, transactions: &[SignedTransaction]) -> Result<(), StoreError> {
+        let mut lookups = Lookups::new(self);
+        for transaction in transactions {
+            for (table, row) in inserted(self, transaction).take(WAITING_ROWS_MAX) {
+                lookups.reach_places(table, &row)?;
+            }
+            for (table, like) in replaced(self, transaction).take(WAITING_ROWS_MAX) {
+                lookups.row(table, &like, |lookups, old| Some(lookups.reach_places(table, old)))?.transpose()?;
+            }
         }
         Ok(())
     }
+}
 
+impl Lookups<'_> {
     /// Reads only what the statements themselves look at. They run one at a time, whereas indexes change side by side.
-    pub(super) fn read_primary_keys(&self, transaction: &SignedTransaction) -> Result<(), StoreError> {
-        let mut rows = inserted(self, transaction).chain(replaced(self, transaction));
-        rows.try_for_each(|(table, row)| self.read_place(self.0.schema.primary(table), &row))
+    pub fn reach_primary_keys(&mut self, transaction: &SignedTransaction) -> Result<(), StoreError> {
+        let state = self.state;
+        let mut rows = inserted(state, transaction).chain(replaced(state, transaction));
+        rows.try_for_each(|(table, row)| self.reach(state.0.schema.primary(table), &row))
     }
 
-    fn read_places(&self, table: TableId, row: &[Cell]) -> Result<(), StoreError> {
-        self.0.schema.indexes(table, Era::Live).try_for_each(|position| self.read_place(position, row))
-    }
-
-    fn read_place(&self, position: usize, row: &[Cell]) -> Result<(), StoreError> {
-        let walk = self.walk(position);
-        walk.find(self.0.roots[position].node(), &walk.shape().key.of(row, Era::Live)).map(drop)
+    fn reach_places(&mut self, table: TableId, row: &[Cell]) -> Result<(), StoreError> {
+        self.state.0.schema.indexes(table, Era::Live).try_for_each(|position| self.reach(position, row))
     }
 }
 

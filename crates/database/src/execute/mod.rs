@@ -5,6 +5,7 @@ mod ahead;
 mod claims;
 mod conflict;
 mod keys;
+mod lookups;
 pub(crate) mod rules;
 mod search;
 mod statement;
@@ -16,6 +17,7 @@ pub use work::Allowance;
 
 use crate::State;
 use claims::Balances;
+use lookups::Lookups;
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
 use tables::Tables;
@@ -51,14 +53,15 @@ pub fn block(
 ) -> Result<Executed, StoreError> {
     let height = parent.height().next();
     let likely = ahead::affordable(parent, candidates);
-    let admit = |(n, candidate)| {
+    let admit = |lookups: &mut Lookups, (n, candidate)| {
         if n < likely.len() {
-            parent.read_primary_keys(candidate)?;
+            lookups.reach_primary_keys(candidate)?;
         }
-        parent.admits(candidate, time)
+        lookups.admits(candidate, time)
     };
+    let numbered = candidates.par_iter().enumerate().with_min_len(16);
     let (signers, balances) = rayon::join(
-        || candidates.par_iter().enumerate().with_min_len(16).map(admit).collect::<Result<Vec<_>, _>>(),
+        || numbered.map_init(|| Lookups::new(parent), admit).collect::<Result<Vec<_>, _>>(),
         || Balances::foresee(parent, likely),
     );
 

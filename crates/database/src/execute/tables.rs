@@ -117,7 +117,8 @@ impl<'a> Tables<'a> {
     pub fn get(&mut self, table: TableId, like: &[Cell]) -> Result<Option<Arc<[u8]>>, Failure> {
         let position = self.schema().primary(table);
         self.work.charge(Work::LOOK_UP + u64::from(self.drafts[position].height() / 64))?;
-        Ok(self.drafts[position].get(&self.schema().shapes[position].key.of(like, Era::Live))?)
+        let key = self.schema().shapes[position].key.of(like, Era::Live);
+        Ok(self.drafts[position].get(&key)?)
     }
 
     /// Up to `most` of the live rows that meet `condition`.
@@ -148,11 +149,8 @@ impl<'a> Tables<'a> {
     /// Hashes what the block changed, and makes the state after it.
     pub fn seal(self) -> Result<State, StoreError> {
         let sealed = self.drafts.into_par_iter().map(Draft::seal).collect::<Result<Vec<_>, _>>()?;
-        let (mut roots, mut layer) = (Vec::new(), Layer::default());
-        for (root, pages) in sealed {
-            roots.push(root);
-            layer.absorb(pages);
-        }
+        let (roots, logs): (_, Vec<_>) = sealed.into_iter().unzip();
+        let layer = Layer::from_iter(logs);
         let parent = &self.parent.0;
         let pages = parent.pages.with(parent.pages.saved().clone(), [parent.pages.unsaved(), &[layer.into()]].concat());
         Ok(State::new(parent.height.next(), parent.schema.clone(), roots, pages, parent.lineage.clone()))

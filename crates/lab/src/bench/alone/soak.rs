@@ -130,7 +130,7 @@ impl Run<'_> {
             let goes_on = self.wait_until(self.start + Duration::from_secs(n - first) / self.soak.rows_per_s as u32);
             let solo = self.newest.lock().0.clone();
             let bundle = Vec::from_iter((n..n + BUNDLE).map(|n| signed(&solo, self.ledger, n)));
-            bundle.iter().try_for_each(|transaction| solo.state().read_ahead(transaction))?;
+            solo.state().read_ahead(&bundle)?;
             drop(solo);
             if queue.send(bundle).is_err() || !goes_on {
                 return Ok(());
