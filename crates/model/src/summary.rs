@@ -50,6 +50,12 @@ pub struct Bounds<'a> {
     pub sum: i128,
 }
 
+struct Integers {
+    least: i64,
+    greatest: i64,
+    sum: i128,
+}
+
 impl<'a> Summary<'a> {
     /// The count of an encoded summary.
     #[inline]
@@ -109,8 +115,16 @@ impl Layout {
         let count = left_count.checked_add(right_count).ok_or(IMPOSSIBLE)?;
         wire::put_varint(out, count);
         for slot in &self.slots {
-            let bounds = slot.read(left_count, 0, &mut left)?.merge(&slot.read(right_count, 0, &mut right)?);
-            slot.write(count, &bounds, 0, out);
+            // Most slots are of this kind, and a block spends as long here as it does on hashes.
+            if !slot.nullable && slot.bytes_kept.is_none() {
+                let (a, b) =
+                    (slot.read_integers(left_count, 0, &mut left)?, slot.read_integers(right_count, 0, &mut right)?);
+                let (least, greatest) = (a.least.min(b.least), a.greatest.max(b.greatest));
+                slot.write_integers(count, Integers { least, greatest, sum: a.sum.wrapping_add(b.sum) }, 0, out);
+            } else {
+                let bounds = slot.read(left_count, 0, &mut left)?.merge(&slot.read(right_count, 0, &mut right)?);
+                slot.write(count, &bounds, 0, out);
+            }
         }
         Ok(())
     }
@@ -197,13 +211,7 @@ impl Slot {
         let values = count - bounds.nulls;
         match (bounds.least, bounds.greatest) {
             (Cell::Int(least), Cell::Int(greatest)) => {
-                wire::put_signed(out, least.wrapping_sub(base));
-                if values > 1 {
-                    wire::put_varint(out, greatest.wrapping_sub(least) as u64);
-                }
-                if self.summed && greatest != least {
-                    wire::put_wide(out, bounds.sum.wrapping_sub(i128::from(least) * i128::from(values)) as u128);
-                }
+                self.write_integers(values, Integers { least, greatest, sum: bounds.sum }, base, out);
             }
             (Cell::Bytes(least), Cell::Bytes(greatest)) => {
                 wire::put_bytes(out, least);
@@ -231,11 +239,28 @@ impl Slot {
             };
             return Ok(Bounds { nulls, least: Cell::Bytes(least), greatest: Cell::Bytes(greatest), sum: 0 });
         }
+        let Integers { least, greatest, sum } = self.read_integers(values, base, reader)?;
+        Ok(Bounds { nulls, least: Cell::Int(least), greatest: Cell::Int(greatest), sum })
+    }
+
+    #[inline(always)]
+    fn write_integers(&self, values: u64, Integers { least, greatest, sum }: Integers, base: i64, out: &mut Vec<u8>) {
+        wire::put_signed(out, least.wrapping_sub(base));
+        if values > 1 {
+            wire::put_varint(out, greatest.wrapping_sub(least) as u64);
+        }
+        if self.summed && greatest != least {
+            wire::put_wide(out, sum.wrapping_sub(i128::from(least) * i128::from(values)) as u128);
+        }
+    }
+
+    #[inline(always)]
+    fn read_integers(&self, values: u64, base: i64, reader: &mut Reader) -> Result<Integers, Malformed> {
         let least = reader.signed()?.wrapping_add(base);
         let span = if values > 1 { reader.varint()? } else { 0 };
         let excess = if self.summed && span > 0 { reader.wide()? } else { 0 };
         let sum = (i128::from(least) * i128::from(values)).wrapping_add(excess as i128);
-        Ok(Bounds { nulls, least: Cell::Int(least), greatest: Cell::Int(least.wrapping_add(span as i64)), sum })
+        Ok(Integers { least, greatest: least.wrapping_add(span as i64), sum })
     }
 }
 
