@@ -1,28 +1,56 @@
-//! The store on disk against a plain map. Large commits and small ones take different ways in.
+//! The store on disk against a plain map, through every kind of compaction.
 
-use std::{collections::BTreeMap, sync::Arc, thread};
-use troth_trie::{DiskStore, Snapshot, Store};
+use std::{
+    collections::BTreeMap,
+    env, fs,
+    io::{BufRead, BufReader},
+    path::Path,
+    process::{Command, Stdio},
+    sync::Arc,
+    thread,
+    time::Duration,
+};
+use troth_trie::{DiskStore, Snapshot, Store, StoreError};
 
 /// For each key, the round that last wrote it.
 type Plain = BTreeMap<u16, u8>;
 
 const KEYS: u16 = 1_000;
-const SMALL: usize = 100;
-/// With 600 keys or more, it makes a large commit.
-const LARGE: usize = 60_000;
+const ROUNDS: u8 = 60;
 
-/// Round by round, a different fifth of the keys is deleted, and another left alone. They are not in order.
-fn commit(store: &DiskStore, plain: &mut Plain, round: u8, bytes: usize) {
-    let (value, mut writes) = (vec![round; bytes], Vec::new());
-    for key in (0..KEYS).rev() {
-        match (key + u16::from(round)) % 5 {
-            0 => continue,
-            1 => plain.remove(&key),
-            _ => plain.insert(key, round),
-        };
-        writes.push((key.to_be_bytes(), plain.contains_key(&key).then_some(value.as_slice())));
+/// Small commits are merged with each other, and middling ones into the hot level. A large one overfills that.
+fn value_bytes(round: u8) -> usize {
+    match round % 30 {
+        0 => 120_000,
+        1..15 => 4_000,
+        _ => 100,
     }
-    store.commit(&Vec::from_iter(writes.iter().map(|(key, value)| (key.as_slice(), *value)))).unwrap();
+}
+
+/// Round by round, of ever fewer keys, a different fifth is deleted and another left alone. They are not in order.
+fn play(plain: &mut Plain, round: u8) -> Vec<u16> {
+    let is_touched = |key: &u16| !(key + u16::from(round)).is_multiple_of(5);
+    let keys = Vec::from_iter((0..KEYS - 2 * u16::from(round)).rev().filter(is_touched));
+    for &key in &keys {
+        _ = if (key + u16::from(round)) % 5 == 1 { plain.remove(&key) } else { plain.insert(key, round) };
+    }
+    keys
+}
+
+fn try_commit(store: &DiskStore, plain: &mut Plain, round: u8) -> Result<(), StoreError> {
+    let (keys, value) = (play(plain, round), vec![round; value_bytes(round)]);
+    let writes = Vec::from_iter(keys.iter().map(|key| (key.to_be_bytes(), plain.get(key).map(|_| value.as_slice()))));
+    store.commit(&Vec::from_iter(writes.iter().map(|(key, value)| (key.as_slice(), *value))))
+}
+
+fn commit(store: &DiskStore, plain: &mut Plain, round: u8) {
+    try_commit(store, plain, round).unwrap();
+}
+
+fn after(rounds: u8) -> Plain {
+    let mut plain = Plain::new();
+    (0..rounds).for_each(|round| drop(play(&mut plain, round)));
+    plain
 }
 
 fn read(snapshot: &dyn Snapshot) -> Plain {
@@ -34,13 +62,12 @@ fn snapshots_keep_their_commit_through_later_ones_and_compactions() {
     let folder = tempfile::tempdir().unwrap();
     let (store, mut plain) = (DiskStore::open(folder.path()).unwrap(), Plain::new());
     let mut kept: Vec<(Arc<dyn Snapshot>, Plain)> = Vec::new();
-    // Three of the middle size fill a memtable.
-    let middle = LARGE * 3 / 4;
-    for (round, bytes) in (0..).zip([SMALL, LARGE, SMALL, LARGE, LARGE, middle, middle, middle, SMALL, LARGE]) {
-        commit(&store, &mut plain, round, bytes);
+    for round in 0..ROUNDS {
+        commit(&store, &mut plain, round);
         kept.push((store.snapshot(), plain.clone()));
-        kept.iter().for_each(|(snapshot, then)| assert_eq!(read(snapshot.as_ref()), *then, "in round {round}"));
     }
+    drop(store);
+    kept.iter().for_each(|(snapshot, then)| assert_eq!(read(snapshot.as_ref()), *then));
 }
 
 #[test]
@@ -50,8 +77,8 @@ fn a_snapshot_opened_at_any_moment_shows_whole_commits() {
     let (whole, seen) = thread::scope(|scope| {
         let writer = scope.spawn(|| {
             let (mut plain, mut whole) = (Plain::new(), vec![Plain::new()]);
-            for (round, bytes) in (0..).zip([SMALL, LARGE].repeat(4)) {
-                commit(&store, &mut plain, round, bytes);
+            for round in 0..ROUNDS {
+                commit(&store, &mut plain, round);
                 whole.push(plain.clone());
             }
             whole
@@ -68,10 +95,77 @@ fn a_snapshot_opened_at_any_moment_shows_whole_commits() {
 }
 
 #[test]
-fn the_journal_does_not_bring_back_what_a_large_commit_replaced() {
+fn commits_keep_their_order_across_restarts() {
     let (folder, mut plain) = (tempfile::tempdir().unwrap(), Plain::new());
-    for (round, bytes) in (0..).zip([SMALL, LARGE, SMALL, LARGE, LARGE, SMALL]) {
-        commit(&DiskStore::open(folder.path()).unwrap(), &mut plain, round, bytes);
-        assert_eq!(read(DiskStore::open(folder.path()).unwrap().snapshot().as_ref()), plain, "in round {round}");
+    for round in 0..ROUNDS {
+        let store = DiskStore::open(folder.path()).unwrap();
+        assert_eq!(read(store.snapshot().as_ref()), plain, "before round {round}");
+        commit(&store, &mut plain, round);
+    }
+}
+
+#[test]
+fn merged_files_are_deleted_once_no_snapshot_holds_them() {
+    let folder = tempfile::tempdir().unwrap();
+    let (store, mut plain) = (DiskStore::open(folder.path()).unwrap(), Plain::new());
+    for round in 0..200 {
+        commit(&store, &mut plain, 15 + round % 15);
+        drop(store.snapshot());
+    }
+    assert!(fs::read_dir(folder.path().join("tables")).unwrap().count() < 50);
+}
+
+#[test]
+fn a_folder_is_open_only_once() {
+    let folder = tempfile::tempdir().unwrap();
+    let _store = DiskStore::open(folder.path()).unwrap();
+    assert!(matches!(DiskStore::open(folder.path()), Err(StoreError::Failed(_))));
+}
+
+#[test]
+fn damage_that_a_compaction_meets_fails_a_later_commit() {
+    for round in [1, 15] {
+        let folder = tempfile::tempdir().unwrap();
+        let (store, mut plain) = (DiskStore::open(folder.path()).unwrap(), Plain::new());
+        (0..3).for_each(|_| commit(&store, &mut plain, round));
+        for file in fs::read_dir(folder.path().join("tables")).unwrap().map(|entry| entry.unwrap().path()) {
+            let mut bytes = fs::read(&file).unwrap();
+            bytes[10_000] ^= 1;
+            fs::write(file, bytes).unwrap();
+        }
+        let failure = (0..40).find_map(|_| try_commit(&store, &mut plain, round).err());
+        assert!(matches!(failure, Some(StoreError::Damaged(_))), "{failure:?}");
+    }
+}
+
+/// It runs itself as the writer, who is told a folder and a first round.
+#[test]
+fn a_killed_writer_leaves_whole_commits_and_all_that_it_confirmed() {
+    if let Ok((first, folder)) = env::var("FIRST_ROUND").and_then(|first| Ok((first, env::var("FOLDER")?))) {
+        let (store, first) = (DiskStore::open(Path::new(&folder)).unwrap(), first.parse().unwrap());
+        let mut plain = after(first);
+        for round in first..ROUNDS {
+            commit(&store, &mut plain, round);
+            eprintln!("confirmed");
+        }
+        return;
+    }
+    let (folder, mut rounds) = (tempfile::tempdir().unwrap(), 0);
+    for kill in 0..ROUNDS {
+        if rounds == ROUNDS {
+            break;
+        }
+        let mut writer = Command::new(env::current_exe().unwrap());
+        writer.args(["a_killed_writer", "--nocapture"]).env("FOLDER", folder.path());
+        writer.env("FIRST_ROUND", rounds.to_string()).stdout(Stdio::null()).stderr(Stdio::piped());
+        let mut writer = writer.spawn().unwrap();
+        let mut said = BufReader::new(writer.stderr.take().unwrap()).lines().map(Result::unwrap);
+        assert_eq!(said.next().as_deref(), Some("confirmed"));
+        thread::sleep(Duration::from_micros(u64::from(kill) * 7_919 % 20_000));
+        writer.kill().and_then(|()| writer.wait()).unwrap();
+
+        let confirmed = rounds + 1 + said.filter(|line| line == "confirmed").count() as u8;
+        let found = read(DiskStore::open(folder.path()).unwrap().snapshot().as_ref());
+        rounds = (confirmed..=confirmed + 1).find(|&rounds| after(rounds) == found).expect("it is a whole commit");
     }
 }

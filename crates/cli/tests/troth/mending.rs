@@ -148,7 +148,7 @@ fn damage_that_only_a_compaction_meets_is_mended() {
         |file: &_| !sound.contains(file) && fs::read(file).unwrap().windows(4096).any(|all| all == [7; 4096]);
     let unused = files_in(&state).into_iter().find(is_unused).unwrap();
     damage(&unused, 100_000..200_000);
-    (0..4).for_each(|_| load(1, 1));
+    (0..16).for_each(|_| load(1, 1));
 
     site.serve_aloud(0);
     until("server 0 has a new state", || site.read("said-0").contains("installed the snapshot"));
