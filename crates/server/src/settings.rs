@@ -73,6 +73,7 @@ pub struct Limits {
     /// The proofs that are kept under the newest header, for phones that ask the same. With 0, each is made anew.
     pub shared_proof_bytes: usize,
     /// Changed pages are saved early once they reach this, and execution waits for the disk at twice this.
+    /// With under 2 GiB of memory it is held to a 16th of that, and `feed_bytes` to a 32nd.
     pub unsaved_bytes: usize,
     /// The block log keeps at least this many blocks, or all if this is unset. No row, receipt or header depends on it.
     pub blocks_kept: Option<u64>,

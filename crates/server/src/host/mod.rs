@@ -5,6 +5,7 @@ mod diagnosis;
 mod folder;
 mod found;
 mod http;
+mod memory;
 mod mirror;
 mod peers;
 mod run;
@@ -14,6 +15,7 @@ mod usage;
 
 pub use found::{Addresses, Plan, found};
 pub use http::Status;
+pub use memory::fit_to_memory;
 pub use mirror::{Mirror, add_mirrors};
 pub use run::run;
 pub use sockets::make_room_for_sockets;

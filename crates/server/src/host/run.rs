@@ -18,9 +18,9 @@ use super::{
     diagnosis,
     folder::{self, Claim, Folder},
     http, peers, snapshot,
-    usage::{self, Meter},
+    usage::Meter,
 };
-use crate::{Error, Limits, Server};
+use crate::{Error, Server};
 
 const STOP_WAIT: Duration = Duration::from_secs(2);
 /// A block has too little work for more threads than this.
@@ -83,11 +83,7 @@ pub(super) fn share_of_cores(peers: &[Address]) -> usize {
     thread::available_parallelism().map_or(1, usize::from).div_ceil(servers_here(peers)).max(2)
 }
 
-pub(super) fn share_of_memory(peers: &[Address]) -> u64 {
-    usage::memory_allowed().unwrap_or(0) / servers_here(peers) as u64
-}
-
-fn servers_here(peers: &[Address]) -> usize {
+pub(super) fn servers_here(peers: &[Address]) -> usize {
     peers.iter().filter(|peer| peer.listen().ip().is_loopback()).count().max(1)
 }
 
@@ -118,7 +114,7 @@ fn serve(
     TcpListener::bind(settings.peer_listen).map_err(taken("peer_listen", settings.peer_listen))?;
 
     let store = Arc::new(DiskStore::open(&dir.join(folder::STATE))?);
-    let limits = Limits { memory_bytes: share_of_memory(&settings.peers), ..settings.limits };
+    let limits = super::fit_to_memory(settings.limits, servers_here(&settings.peers));
     let server = Server::open(&network.founding, key, store, settings.timing, limits)?;
     let meter = Meter::start(phones.handle(), dir);
     phones.spawn(http::serve(

@@ -56,15 +56,6 @@ pub fn cpu_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }
 
-/// The machine's memory, or what this process's control group allows if that is less.
-pub fn memory_allowed() -> Option<u64> {
-    let (mut system, pid) = (System::new().ok()?, Pid::from_u32(std::process::id()));
-    system.refresh_memory();
-    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), true, ProcessRefreshKind::nothing());
-    let group = system.process(pid)?.cgroup_limits().map_or(u64::MAX, |limits| limits.total_memory);
-    Some(system.total_memory().min(group))
-}
-
 fn memory_bytes() -> Option<u64> {
     let (mut system, pid) = (System::new().ok()?, Pid::from_u32(std::process::id()));
     let wanted = ProcessRefreshKind::nothing().without_tasks().with_memory();

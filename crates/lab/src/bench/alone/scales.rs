@@ -1,7 +1,7 @@
 //! A store that weighs what passes through it, so that a soak can say what the disk holds.
 
 use parking_lot::Mutex;
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, hash::BuildHasher, sync::Arc};
 use troth_model::{Era, system};
 use troth_trie::{Load, Snapshot, Store, StoreError, Write, trie_in};
 
@@ -23,7 +23,8 @@ pub struct Weights {
 #[derive(Default)]
 struct Tally {
     weights: Weights,
-    sizes: HashMap<Box<[u8]>, u64>,
+    /// By a hash of the address, since this grows with the receipts and counts as the database's memory.
+    sizes: HashMap<u64, u64>,
 }
 
 impl Scales {
@@ -49,7 +50,8 @@ impl Store for Scales {
                 Some(trie) if trie.era == Era::History => &mut weights.history,
                 _ => continue,
             };
-            let before = if size == 0 { sizes.remove(key) } else { sizes.insert(key.into(), size) };
+            let page = sizes.hasher().hash_one(key);
+            let before = if size == 0 { sizes.remove(&page) } else { sizes.insert(page, size) };
             *weight = *weight + size - before.unwrap_or(0);
         }
         drop(tally);

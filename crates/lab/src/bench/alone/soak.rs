@@ -65,6 +65,7 @@ pub struct Lap {
 
 struct Run<'a> {
     soak: Soak,
+    limits: Limits,
     ledger: &'a Ledger,
     start: Instant,
     /// The newest state, and the writes that it holds.
@@ -90,6 +91,7 @@ impl Alone {
         let (ledger, scales, folder) = (self.ledger.clone(), self.scales.clone(), self.folder.clone());
         let run = &Run {
             soak,
+            limits: troth_server::fit_to_memory(Limits::default(), 1),
             ledger: &ledger,
             start: Instant::now(),
             newest: Mutex::new((Arc::new(self.solo.clone()), self.writes)),
@@ -139,12 +141,11 @@ impl Run<'_> {
     }
 
     fn execute(&self, alone: &mut Alone, waiting: Receiver<Vec<SignedTransaction>>) -> Result<(), StoreError> {
-        let unsaved_bytes_max = 2 * Limits::default().unsaved_bytes;
         let mut due = self.start + Solo::BLOCK_INTERVAL;
         while self.wait_until(due) {
             due = (due + Solo::BLOCK_INTERVAL).max(Instant::now());
             // Like a server, it executes nothing while the store is too far behind.
-            if alone.solo.database.unsaved_bytes() > unsaved_bytes_max {
+            if alone.solo.database.unsaved_bytes() > 2 * self.limits.unsaved_bytes {
                 continue;
             }
             let took = alone.commit(&Vec::from_iter(waiting.try_iter().take((BLOCK_ROWS / BUNDLE) as usize).flatten()));
@@ -161,7 +162,7 @@ impl Run<'_> {
         let interval = Duration::from_millis(Timing::default().save_interval_ms.into());
         let mut due = self.start + interval;
         while self.wait_until(Instant::now() + Duration::from_millis(20)) {
-            if Instant::now() >= due || database.unsaved_bytes() >= Limits::default().unsaved_bytes {
+            if Instant::now() >= due || database.unsaved_bytes() >= self.limits.unsaved_bytes {
                 let (saved, took) = timed(|| database.save());
                 self.times.lock().save.add_wait(saved.map(|_| Some(took))?);
                 due = Instant::now() + interval;

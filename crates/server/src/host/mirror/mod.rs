@@ -60,7 +60,7 @@ impl Mirror {
     pub fn run(mut self, dir: &Path, stop: impl Future<Output = ()>) -> Result<(), Error> {
         let listed = self.network.servers.iter().filter_map(|server| server.url.strip_prefix("http://")?.parse().ok());
         let listed: Vec<Address> = listed.collect();
-        let (cores, memory) = (run::share_of_cores(&listed), run::share_of_memory(&listed));
+        let cores = run::share_of_cores(&listed);
         if self.follow.is_empty() {
             self.network.servers.truncate(self.network.founding.committee.0.len());
         } else {
@@ -68,7 +68,7 @@ impl Mirror {
         }
         Upstreams::new(&self.network)?; // Before anything is written.
         let (mut settings, mut stop) = (Settings::read(dir)?, pin!(stop));
-        settings.limits.memory_bytes = memory;
+        settings.limits = super::fit_to_memory(settings.limits, run::servers_here(&listed));
         run::keep_running(dir, cores, |phones, threads, trouble| {
             self.serve(dir, &settings, phones, threads, trouble, stop.as_mut())
         })
