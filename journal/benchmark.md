@@ -89,6 +89,18 @@ Linux doubles a process's table of open files as it fills. In a test program on 
 24 to 44 ms, in which no thread can open a socket. Servers and the load now grow the table when they start. Whether that shortens
 the waits of a ramp could not be told on that machine.
 
+## What the load itself costs
+
+0.31 ms of CPU a request, at 5,000 queries and 500 rows a second on a busy machine. One profile gave:
+
+| Checking proofs | Assembling answers | Reading SQL | HTTP, with the kernel's part | Waking and parking threads, and the rest |
+|--:|--:|--:|--:|--:|
+| 21% | 14% | 9% | 21% | 35% |
+
+No function of ours has over 5%, and **nothing was cut.** For 33,000 requests, 32 threads took 8.8 and 9.9 s, four took 8.5 and 9.5, and one took
+7.4 and 6.7. So a runtime and a pool for each thread might save a fifth. But in one of those two runs the single thread fell a second behind,
+and such waits would be counted against the servers.
+
 ## What it does not measure
 - The phones share open connections and one cache of checked certificates and time stamps, and are not throttled. A real phone also pays
   for its link, and for each certificate and reading that it sees.

@@ -96,11 +96,23 @@ All five promises held in each. On one machine, three servers lied in each fault
 | `e9f769b` | one machine; seed 2; 30 faults | 128,148 | 26,078 | 545 | 3.1 s |
 | `795ddfa` | one machine; seed 3; 20 faults | 85,519 | 17,681 | 538 | 2.3 s |
 
+## With mirrors (measured)
+
+Mirrors were added later, by another hand, and the checker gained only a count. One follows the servers through the same liars as
+clients, and the other follows only that one. During each fault one of them is killed, paused, cut off, wiped or rolled back. Each must
+then reach a new block, and at the end give every row by itself. A seed harms the servers as it did before.
+
+Eight runs on one machine, at about `08583c5`, with 8 clients: seeds 2 to 6 on 4 servers, 7 and 8 on 7, and 9 on 12. **All five promises held,**
+and no request failed, over 86,432 answers and 19,242 commits; 17,303 replies came from mirrors. With at most f faulty the longest wait was 3.0 s.
+Seed 3 failed at its first try: the shell that had started it ended, and the system hung up on the two paused processes.
+
 ## What it does not show
 
 - How servers bear a crowd that returns after an outage: the load machine gave way first. And the load was far below the peak.
 - No server votes, proposes or previews falsely here. Nor is any clock wrong.
-- It checks that answers never go back, but not their age in seconds, nor `--strict`. It uses no mirror and no `--cached`.
+- It checks that answers never go back, but not their age in seconds, nor `--strict`. It uses no `--cached`.
+- Its clients can always turn from a mirror to a server, so it does not show how soon a mirror alone would serve them. Its liars withhold
+  and delay blocks and time readings, but only the mirrors' own tests forge them.
 - It does not see votes, so not whether a server voted while behind, or twice.
 - Only the checked clients' writes are audited one by one. The benchmark's are only sampled, through its queries.
 - Its transactions never read their own writes, and it uses no staff keys, history queries or rule over sums.

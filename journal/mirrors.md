@@ -33,6 +33,11 @@ save a hop, but would let any stranger order signatures. This way a root costs w
 A write is screened, its signature checked and its member's share counted as at a voter. The mirror then submits it with the ordinary
 client, which already deals with liars, and proves the receipt from its own state. So mirrors take no writes off the voters.
 
+**When the voters refuse it as overloaded,** the mirror used to drop the write, hold the phone for 8 s, and then prove "not yet". It now
+answers 429 when its client gives up, or once it has had as many refusals as it has upstreams, since a mirror of mirrors gets no
+signed notes. Passing on the first refusal would let one lying upstream drive phones away. The voters' notes are not passed on: one about
+writes counts only from its signer. So a phone that knows only a mirror keeps trying until its write commits or is proven expired.
+
 ## Caches
 
 Every phone has its own floor, so a URL with the floor in it would seldom be shared. The GET has none, and the phone holds the reply to
@@ -69,6 +74,23 @@ The aim is missed wherever a block takes over 100 ms to execute. In the last run
 *Wrong guess:* that a mirror need only answer under the header at the end of a run. One that is over 2 MiB behind then stands still until
 it has caught up. It now also answers under the certified headers that it passes. The table is from before that change.
 
+**Who waits for it.** *Measured* with `troth bench --rows 200000 --servers 4 --mirrors 1 --queries-per-s 200`, on loopback, on 32 cores
+that other work kept at a load of 60 to 150. For 22 s the status was polled every 4 ms, and three phones each read one row twice in
+a row, 150 to 200 times. The table has their second reads. Milliseconds, p50 / p99, one run for each line:
+
+| Rows a second | Voters behind the first | The mirror behind it | A phone that stays with a voter | with the mirror | A voter, and at once the mirror |
+|--:|--:|--:|--:|--:|--:|
+| 1,000 | 2 / 12 | 17 / 38 | 1 / 4 | 1 / 4 | 1 / 13 |
+| 3,000 | 9 / 95 | 86 / 181 | 1 / 26 | 1 / 30 | 4 / 124 |
+| 3,000 | 8 / 151 | 106 / 256 | 1 / 43 | 2 / 33 | 5 / 208 |
+
+So a phone that stays with a mirror reads as quickly as at a voter, since its floor came from that mirror. Its answers are older by the lag,
+and its receipts later (reasoned). One that changes over waits once, for what is left of the lag, and the client changes only after a failure, a late reply or a page.
+A run at 2,000 rows and 2,000 queries is left out: the machine was so short of cores that the load ran 1.8 s late, and the mirrors' lag was 391 / 1,082.
+
+The lag was therefore **not cut.** That would take executing blocks before they are final, which needs a second kind of feed, states
+that can be abandoned, and a bound on what a lying upstream can have a mirror execute.
+
 ## Not covered
 
 - A mirror has blocks for others only in memory, and only since it started. One that follows only mirrors takes a snapshot if it is
@@ -77,4 +99,5 @@ it has caught up. It now also answers under the certified headers that it passes
 - Strangers can use up the turns at a voter's log. That slows a mirror that is catching up, and not one that keeps up.
 - Mirrors that are told to follow each other pass a root round while no voter answers, at most once in 10 ms each.
 - A mirror stops at a certified block that does not follow from its state, but keeps no evidence of the fork.
-- Mirrors are in neither the simulation nor `troth chaos`.
+- A mirror learns anew for each write that its member is backed up, at the cost of 2f + 1 refusals.
+- Mirrors are in [`troth chaos`](chaos.md), but not in the simulation.
