@@ -19,7 +19,7 @@ use troth_server::PeerKey;
 
 use super::{
     watch::Vote,
-    wires::{BLOCKS, GOSSIP, Tap, VOTES},
+    wires::{BLOCKS, GOSSIP, PREVIEWS, Tap, VOTES},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -73,7 +73,7 @@ impl Traitor {
         match (self.treachery, channel) {
             (Twins, _) => Some(tap.on_side(twin == SplitOrigin::Primary, to)),
             (Censors, GOSSIP) => None,
-            (Stalls, _) => matches!(channel, VOTES | BLOCKS).then(|| tap.on_side(true, to)),
+            (Stalls, _) => matches!(channel, VOTES | PREVIEWS | BLOCKS).then(|| tap.on_side(true, to)),
             (Equivocates, BLOCKS) => {
                 self.propose(tap, tap.on_side(false, to), bytes);
                 Some(tap.on_side(true, to))

@@ -21,7 +21,7 @@ pub const GOSSIP: Channel = 5;
 pub const INQUIRIES: Channel = 6;
 pub const STAMPS: Channel = 7;
 pub const PREVIEWS: Channel = 8;
-pub const ASKS: Channel = 10;
+const ASKS: Channel = 10;
 
 /// 80 ms there and back.
 pub const USUAL_LINK: Link =
@@ -62,6 +62,8 @@ pub enum Meddling {
     InquiriesOnly,
     /// The same, but every answer says that it never voted. That holds its gate open.
     BlankInquiriesOnly,
+    /// No leader supplies the transactions that a voter lacks.
+    NoAsks,
 }
 
 /// One server's end of the wires.
@@ -218,7 +220,12 @@ impl Tap {
             }
             (None, _) => {}
         }
-        (channel == INQUIRIES || meddling.is_none()).then(|| to.clone())
+        let passes = match meddling {
+            None => true,
+            Some(Meddling::InquiriesOnly | Meddling::BlankInquiriesOnly) => channel == INQUIRIES,
+            Some(Meddling::NoAsks) => channel != ASKS,
+        };
+        passes.then(|| to.clone())
     }
 
     pub fn send(&self, channel: Channel, to: Recipients<PeerKey>, bytes: Vec<u8>) {

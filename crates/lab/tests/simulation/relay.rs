@@ -1,7 +1,7 @@
 //! What it takes to bring transactions and blocks to every server.
 
 use std::time::Duration;
-use troth_lab::simulation::Simulation;
+use troth_lab::simulation::{Meddling, Simulation};
 use troth_model::Height;
 use troth_server::Limits;
 
@@ -41,13 +41,28 @@ fn a_transaction_crosses_to_each_server_about_once() {
 }
 
 #[test]
-fn voters_that_keep_no_gossip_lose_no_round() {
+fn voters_that_keep_no_gossip_lose_no_round_though_no_quorum_can_do_without_them() {
     Simulation::run_unstarted(21, 12, async |simulation| {
-        // No quorum can do without them.
-        for server in 0..12 {
-            let pending_bytes = if server < 7 { Limits::default().pending_bytes } else { 0 };
-            simulation.start_with(server, Limits { pending_bytes, ..Limits::default() }).await;
-        }
+        start_with_room_in(simulation, 7).await;
         load(simulation, 7).await;
     });
+}
+
+#[test]
+fn voters_whom_leaders_leave_short_fetch_the_blocks_and_still_lead() {
+    Simulation::run_unstarted(22, 12, async |simulation| {
+        start_with_room_in(simulation, 9).await;
+        simulation.meddle(Some(Meddling::NoAsks));
+        load(simulation, 9).await;
+        let newest = simulation.service(0).newest().unwrap().header.height;
+        simulation.service(11).reached(newest).await;
+    });
+}
+
+/// The rest can hold no pending transaction.
+async fn start_with_room_in(simulation: &mut Simulation, servers: usize) {
+    for server in 0..12 {
+        let pending_bytes = if server < servers { Limits::default().pending_bytes } else { 0 };
+        simulation.start_with(server, Limits { pending_bytes, ..Limits::default() }).await;
+    }
 }
