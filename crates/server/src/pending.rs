@@ -26,7 +26,7 @@ const BACKLOG_TICKS: f64 = 15.0;
 /// And this many more, so that a few which missed their gossip hold up nobody.
 const STRAGGLERS: usize = 32;
 /// Gossip that is more blocks behind than this finds its transactions final, and checks nothing.
-const VOUCHED_BLOCKS: usize = 4;
+const REMEMBERED_BLOCKS: usize = 4;
 
 #[derive(Clone)]
 pub struct Pending(Arc<Mutex<Queue>>);
@@ -40,6 +40,9 @@ struct Queue {
     untold: BTreeSet<TransactionId>,
     /// Of the last few blocks, those whose signatures were checked there. Each block's are sorted by id.
     vouched: VecDeque<Vec<SignedTransaction>>,
+    /// Of the last few blocks, those that became final before they were held. Their gossip may be halfway through its
+    /// checks. If they were added then, this server would propose what no other holds.
+    overtaken: VecDeque<BTreeSet<TransactionId>>,
     arrived: u64,
     /// What that was at each of the last few ticks.
     arrived_before: VecDeque<u64>,
@@ -91,7 +94,8 @@ impl Pending {
     /// The caller has checked its signature.
     pub fn add(&self, signer: Signer, transaction: &SignedTransaction) -> Added {
         let queue = &mut *self.0.lock();
-        if queue.places.contains_key(&transaction.id()) {
+        let id = transaction.id();
+        if queue.places.contains_key(&id) || queue.overtaken.iter().any(|ids| ids.contains(&id)) {
             return Added::AlreadyHeld;
         }
         if !queue.has_room(signer, transaction) {
@@ -101,7 +105,7 @@ impl Pending {
         (lane.bytes, lane.intake) = (lane.bytes + bytes, lane.intake + bytes);
         queue.bytes_free -= bytes;
         queue.arrived += 1;
-        queue.places.insert(transaction.id(), (signer, queue.arrived));
+        queue.places.insert(id, (signer, queue.arrived));
         lane.by_arrival.insert(queue.arrived, transaction.clone());
         Added::New
     }
@@ -137,7 +141,7 @@ impl Pending {
         transactions.sort_by_key(SignedTransaction::id);
         let vouched = &mut self.0.lock().vouched;
         vouched.push_front(transactions);
-        vouched.truncate(VOUCHED_BLOCKS);
+        vouched.truncate(REMEMBERED_BLOCKS);
     }
 
     /// Like [`Self::holds`], it goes by the bytes.
@@ -202,9 +206,16 @@ impl Pending {
     /// For the transactions of one block.
     pub fn remove<'a>(&self, transactions: impl IntoIterator<Item = &'a SignedTransaction>) {
         let mut queue = self.0.lock();
-        let mut taken = BTreeMap::<Signer, f64>::new();
-        for signer in transactions.into_iter().filter_map(|transaction| queue.remove(transaction.id())) {
-            *taken.entry(signer).or_default() += 1.0;
+        let (mut taken, mut overtaken) = (BTreeMap::<Signer, f64>::new(), BTreeSet::new());
+        for id in transactions.into_iter().map(SignedTransaction::id) {
+            match queue.remove(id) {
+                Some(signer) => *taken.entry(signer).or_default() += 1.0,
+                None => _ = overtaken.insert(id),
+            }
+        }
+        if !overtaken.is_empty() {
+            queue.overtaken.push_front(overtaken);
+            queue.overtaken.truncate(REMEMBERED_BLOCKS);
         }
         let late = queue.last_late();
         for (signer, count) in taken {

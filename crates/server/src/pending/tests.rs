@@ -124,3 +124,11 @@ fn a_held_transaction_does_not_vouch_for_another_signature() {
     assert_eq!(forged(&transaction(10)).id(), transaction(10).id());
     assert!(!pending.holds(&forged(&transaction(10))));
 }
+
+#[test]
+fn gossip_that_its_block_has_overtaken_is_not_held() {
+    let pending = Pending::new(bytes(100), usize::MAX);
+    pending.remove(&[transaction(1)]);
+    offer(&pending, member(1), [1, 2]);
+    assert_eq!(proposed(&pending, usize::MAX, &Allowance::WHOLE, &[]), [2]);
+}
