@@ -26,6 +26,7 @@ numbers, what failed, and the limits of what was measured.
 | [serving.md](serving.md) | Lanes for cold and costly queries, priorities, and what a refusal costs |
 | [speculative-states.md](speculative-states.md) | One task executes every block; the block log is the write-ahead log; slow blocks shrink |
 | [previews.md](previews.md) | A leader says what it is executing, so that voters execute it at the same time; blocks are sized by measured pace |
+| [relay.md](relay.md) | Previews and blocks name the transactions that gossip has brought, so each crosses the network once |
 | [pending-transactions.md](pending-transactions.md) | A transaction is sent once to every server, and its signature is checked once on each |
 | [agreement.md](agreement.md) | 100,000 random queries and a real ledger, compared with SQLite |
 | [isolation.md](isolation.md) | Hermitage, random transactions against SQLite, and a conflict check after 600,000 blocks |

@@ -16,7 +16,7 @@ write should have its receipt within a second. Signatures must not be checked wh
 | Send to the next few leaders | 2-3 | Not built. It must guess who leads next, and send again after each failed round. The other servers would first meet the signature in the block |
 | **Send once to all** | 11 | **Measured:** 275 ms and 481 ms |
 | Everyone passes on what is new | about 120 | Not built. It mends only the loss of gossip, which the first option already covers |
-| Blocks of ids, with the bodies from gossip | 11, and the block shrinks | Not built. A voter that lacks a body must fetch it before it votes. Worth trying if the leader's uplink becomes the limit |
+| Blocks of ids, with the bodies from gossip | 11, and the block shrinks | Built later: [relay.md](relay.md). A voter that lacks a body must fetch it before it votes |
 
 The two runs had 12 servers on one busy machine, over loopback, and 500 writes a second for 15 s. One run each.
 

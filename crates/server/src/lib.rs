@@ -7,7 +7,7 @@
 //!                                               store     block log
 //! ```
 //!
-//! Beside these a timekeeper has the peers stamp phones' nonces with the time.
+//! Beside these a relay carries previews and blocks, and a timekeeper has the peers stamp phones' nonces with the time.
 //!
 //! The core, [`Server`], has no threads, files, sockets or clocks of its own. It takes them from a [`Runtime`], its
 //! [`Links`] and a store, so the same code runs in a deterministic simulation. The host gives it real ones: [`found`]
