@@ -6,8 +6,8 @@ use troth_model::{
     Cell, Column, ColumnId, Era, Key, KeyPart, Summary, Table, TableId, Term, TrieId, Type, row, wire::Reader,
 };
 use troth_trie::{
-    Bulk, DiskStore, Draft, Layer, MemoryStore, Node, Opened, Pages, Ration, Root, Shape, Spent, Store, StoreError,
-    Walk,
+    Bulk, DiskStore, Draft, Finder, Layer, MemoryStore, Node, Opened, Pages, Ration, Root, Shape, Spent, Store,
+    StoreError, Walk,
 };
 
 const NAME: ColumnId = ColumnId(2);
@@ -165,6 +165,13 @@ proptest! {
                 assert_agrees(&Walk::new(&trie.shape, &pages), draft.node().unwrap(), &plain);
             }
         }
+
+        // Nodes that were merged for a reader are packed with the rest, and leave no page behind.
+        let (root, log) = draft.seal().unwrap();
+        trie.store.commit(&Layer::net_writes([&Layer::from_iter([log])])).unwrap();
+        let mut at_once = Saved::new(MemoryStore::default());
+        at_once.block(&writes_of(&plain));
+        assert_eq!((root.seal(), trie.store.entries()), (at_once.root.seal(), at_once.store.entries()));
     }
 
     /// The stores are compared too, so no page is ever left behind.
@@ -235,6 +242,21 @@ fn a_subtree_that_is_too_large_for_a_ration_is_not_begun() {
     let needed = within(usize::MAX).1.pages;
     assert!(within(needed).0);
     assert!(matches!(within(needed / 4), (false, Spent { pages: 0, .. })));
+}
+
+#[test]
+fn a_key_that_was_reached_is_found_without_the_store_and_then_without_the_cache() {
+    let (mut trie, writes) = (Saved::new(MemoryStore::default()), numbered(5000));
+    trie.block(&writes);
+    let (pages, top) = (Pages::new(trie.store.snapshot(), 64 << 20), trie.root.node());
+    let mut finder = Finder::new(&trie.shape, &pages);
+    let mut find = |key: &[u8], pages| Ration { pages, reading: Duration::ZERO }.run(|| finder.find(top, key)).0;
+    for (key, row) in writes.iter().step_by(1000).map(|write| entry(&trie.shape, write)) {
+        assert_eq!(find(&key, usize::MAX), Err(StoreError::OverRation));
+        Finder::new(&trie.shape, &pages).reach(top, &key).unwrap();
+        assert_eq!(find(&key, usize::MAX).unwrap(), row);
+        assert_eq!(find(&key, 0).unwrap(), row);
+    }
 }
 
 #[test]
