@@ -13,7 +13,7 @@ same band of weight: up to 2 KB, then 16 times more for each level (at first 32:
 can demand that a bulk load and any sequence of blocks leave *identical stores*. That also shows that no page leaks.
 
 **No seals on disk, except on links.** Reading a page hashes it again, and compares the result with the link that led to
-it. So damage is always noticed. Measured at 8M rows: **194 bytes a row** for all three indexes. The price is the cold
+it. So damage is always noticed. (A query that only copies a page's rows now [goes by a checksum](query-cost.md).) Measured at 8M rows: **194 bytes a row** for all three indexes. The price is the cold
 read: a `row` query takes about 31 µs when its leaf page is not cached, and 4 µs when it is.
 
 **The cache is keyed by a page's hash.** All versions share it and nothing in it can be stale. The store is keyed by

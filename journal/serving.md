@@ -11,7 +11,7 @@ refused, and the phone then waited a whole turn of 1.5 s.
 - **A query is tried where it arrives, within a ration** of pages: 256, or 32 if it asks for rows without a small limit. If it runs
   short it starts again in the *costly* lane, which has a thread for each core at nice 5.
 - **A read of the store is made in place while reads seldom sleep,** and otherwise in the *cold* lane of 32 threads. The kernel's count
-  of voluntary switches tells a read that slept from one that lost its core. A submission's look-ups go the same way.
+  of blocks read tells a read that waited for the disk from one that lost its core. A submission's look-ups go the same way.
 - A lane has 32 places for each thread, and refuses at once when they are taken.
 - A connection stays with one thread, and accepting has threads of its own, so no request delays it.
 - A server [refuses for lateness](overload.md) only once a crowd has stood for 500 ms.

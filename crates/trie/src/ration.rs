@@ -51,18 +51,6 @@ pub(crate) fn enter_page() -> Result<(), StoreError> {
     Ok(())
 }
 
-/// Stops at once a reader that is bound to run short.
-#[inline]
-pub(crate) fn expect_pages(pages: usize) -> Result<(), StoreError> {
-    match ACCOUNT.get() {
-        // It may be in the first of them already.
-        Some((ration, spent)) if spent.pages + pages.saturating_sub(1) > ration.pages => {
-            stop(ration, spent, Shortage::Pages)
-        }
-        _ => Ok(()),
-    }
-}
-
 pub(crate) fn read<T>(read: impl FnOnce() -> Result<T, StoreError>) -> Result<T, StoreError> {
     let Some((ration, spent)) = ACCOUNT.get() else { return read() };
     if spent.reading >= ration.reading {

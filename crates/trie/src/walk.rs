@@ -5,7 +5,6 @@ use crate::{
     bare::Bare,
     page::{At, Kind, Page},
     pages::Kept,
-    ration,
     tree::{New, Parts, Tree},
 };
 use smallvec::SmallVec;
@@ -78,7 +77,6 @@ impl<'a> Walk<'a> {
         mut visit: impl FnMut(usize, Option<&'n [u8]>) -> Result<(), E>,
     ) -> Result<(), E> {
         let (mut node, mut ahead) = (top.stored(), SmallVec::<[At; 32]>::new());
-        ration::expect_pages(node.weight().leaf_pages_min())?;
         loop {
             match node.kind() {
                 Kind::Branch => {

@@ -38,11 +38,6 @@ impl Weight {
         (by_bytes + u32::from(self.height / PAGE_HEIGHT)) as u8
     }
 
-    /// The rows below cannot fit in fewer.
-    pub fn leaf_pages_min(self) -> usize {
-        (self.bytes / LEAF_PAGE_BYTES) as usize
-    }
-
     /// It takes 48.
     #[inline]
     pub fn to_bits(self) -> u64 {

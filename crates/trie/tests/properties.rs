@@ -6,8 +6,8 @@ use troth_model::{
     Cell, Column, ColumnId, Era, Key, KeyPart, Summary, Table, TableId, Term, TrieId, Type, row, wire::Reader,
 };
 use troth_trie::{
-    Bulk, DiskStore, Draft, Finder, Layer, MemoryStore, Node, Opened, Pages, Ration, Root, Shape, Spent, Store,
-    StoreError, Walk,
+    Bulk, DiskStore, Draft, Finder, Layer, MemoryStore, Node, Opened, Pages, Ration, Root, Shape, Store, StoreError,
+    Walk,
 };
 
 const NAME: ColumnId = ColumnId(2);
@@ -232,16 +232,6 @@ fn a_page_that_is_damaged_missing_or_out_of_date_is_noticed() {
         trie.store.commit(&[(address, Some(page))]).unwrap();
     }
     assert_eq!(trie.rows().unwrap().len(), 500);
-}
-
-#[test]
-fn a_subtree_that_is_too_large_for_a_ration_is_not_begun() {
-    let mut trie = Saved::new(MemoryStore::default());
-    trie.block(&numbered(5000));
-    let within = |pages| Ration { pages, reading: Duration::MAX }.run(|| trie.visited(&trie.pages()).is_ok());
-    let needed = within(usize::MAX).1.pages;
-    assert!(within(needed).0);
-    assert!(matches!(within(needed / 4), (false, Spent { pages: 0, .. })));
 }
 
 #[test]

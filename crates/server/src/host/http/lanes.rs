@@ -27,7 +27,7 @@ use crate::Refusal;
 pub const CHEAP_PAGES: usize = 256;
 /// One that asks for more rows than this is either short or very long, so less is wasted on finding out which.
 const FEW_ROWS: u64 = 1_000;
-const UNLIMITED_PAGES: usize = 64;
+const UNLIMITED_PAGES: usize = 32;
 /// A larger scan costs more at every node, so it gets fewer pages.
 const USUAL_SCAN_SIZE: usize = 32;
 /// While reads wait for less than this on average, the kernel has them cached, and they are not worth handing over.
