@@ -15,14 +15,16 @@ use std::{
     thread::{self, JoinHandle},
 };
 
-/// So many fresh files are merged into the hot level. A save at peak makes one or two.
-const FRESH_FILES: u8 = 12;
+/// At least so many fresh files are merged into the hot level at once. A save at peak makes one or two.
+const FRESH_FILES_MIN: usize = 12;
 /// A writer who is this far ahead has to help.
-const FRESH_FILES_MAX: usize = 3 * FRESH_FILES as usize;
+const FRESH_FILES_MAX: usize = 40;
+/// Of the files that a merge makes.
+const FILE_BYTES_MAX: u64 = 48 << 20;
 /// Fresh files that hold less than this are merged with each other, or an idle server would keep rewriting the hot level.
 const SMALL_BYTES: u64 = 16 << 20;
 const HOT_BYTES_MIN: u64 = 64 << 20;
-const HOT_BYTES_MAX: u64 = 512 << 20;
+const HOT_BYTES_MAX: u64 = 1 << 30;
 /// Each level is this much smaller than the one below.
 const LEVEL_RATIO: u64 = 10;
 
@@ -62,7 +64,7 @@ impl Compactor {
     /// taken for older than the small ones that this merges.
     pub fn make_room(&self) -> Result<(), StoreError> {
         let (files, bytes) = self.levels.fresh();
-        if files + 1 >= FRESH_FILES.into() && bytes < SMALL_BYTES {
+        if files + 1 >= FRESH_FILES_MIN && bytes < SMALL_BYTES {
             self.levels.merge(PullDown(0, 0))?;
         }
         while self.levels.fresh().0 >= FRESH_FILES_MAX && self.levels.merge_next()? {}
@@ -108,9 +110,9 @@ impl Levels {
         let sizes = level_sizes(self.tree.disk_space());
         // The last level may grow without end.
         let ratios = sizes.windows(2).map(|pair| pair[1] as f32 / pair[0] as f32).chain([1e6]);
-        // The tree takes the hot level's size to be that of as many files as may be fresh.
-        let strategy = Leveled::default().with_l0_threshold(FRESH_FILES);
-        let strategy = strategy.with_table_target_size(sizes[0] / u64::from(FRESH_FILES));
+        // The tree takes the hot level's size to be that of as many files as may be fresh, so the two grow together.
+        let files = sizes[0].div_ceil(FILE_BYTES_MAX).max(FRESH_FILES_MIN as u64);
+        let strategy = Leveled::default().with_l0_threshold(files as u8).with_table_target_size(sizes[0] / files);
         self.merge(strategy.with_level_ratio_policy(ratios.collect()))
     }
 
@@ -153,6 +155,6 @@ fn the_levels_above_the_last_hold_a_small_share_at_any_size() {
     let mebibytes = |tree: u64| Vec::from_iter(level_sizes(tree << 20).iter().map(|size| size >> 20));
     assert_eq!(mebibytes(0), [64]);
     assert_eq!(mebibytes(3_000), [300]);
-    assert_eq!(mebibytes(10_000), [512]);
-    assert_eq!(mebibytes(200_000), [512, 2_000, 20_000]);
+    assert_eq!(mebibytes(15_000), [1_024]);
+    assert_eq!(mebibytes(300_000), [1_024, 3_000, 30_000]);
 }
