@@ -142,10 +142,8 @@ fn damage_that_only_a_compaction_meets_is_mended() {
         }
         load.finish().unwrap();
     };
-    let sound = files_in(&state);
     load(100, 4096);
-    let is_unused =
-        |file: &_| !sound.contains(file) && fs::read(file).unwrap().windows(4096).any(|all| all == [7; 4096]);
+    let is_unused = |file: &_| fs::read(file).unwrap().windows(4096).any(|all| all == [7; 4096]);
     let unused = files_in(&state).into_iter().find(is_unused).unwrap();
     damage(&unused, 100_000..200_000);
     (0..16).for_each(|_| load(1, 1));
