@@ -1,7 +1,10 @@
 //! The threads that serve phones. However many queries come, they take no more than these threads' share of the cores.
 
 use std::{io, thread, time::Duration};
-use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::{
+    runtime::{Builder, Handle, Runtime},
+    sync::oneshot,
+};
 
 /// A costly query gets a quarter of a core that anything else wants. The other threads keep their priority: lowering it
 /// made every query wait whenever the cores were busy.
@@ -10,10 +13,20 @@ const COSTLY_NICENESS: i32 = 5;
 pub const COLD_THREADS: usize = 32;
 
 pub struct Threads {
-    /// A connection stays with one thread. Threads that share work wake each other for every request.
-    desks: Vec<Runtime>,
+    desks: Vec<Desk>,
     cold: Runtime,
     costly: Runtime,
+}
+
+/// A connection stays with one thread. Threads that share work wake each other for every request.
+///
+/// It is a runtime of the single-threaded kind, which alone takes turns in order. The other kind sets aside all but the
+/// newest 256 tasks, so in an overload thousands waited for seconds to be refused.
+struct Desk {
+    handle: Handle,
+    /// Dropping it ends the thread.
+    stop: oneshot::Sender<()>,
+    thread: thread::JoinHandle<()>,
 }
 
 /// Where to send work. Once the [`Threads`] are gone, it is dropped.
@@ -27,29 +40,40 @@ pub struct Handles {
 impl Threads {
     pub fn start(cores: usize) -> io::Result<Self> {
         let cores = cores.min(thread::available_parallelism().map_or(1, usize::from));
-        let desk = |_| named(Builder::new_multi_thread().worker_threads(1).enable_all(), "http", 0);
         let pool = |name, threads, niceness| {
             named(Builder::new_current_thread().max_blocking_threads(threads), name, niceness)
         };
         Ok(Self {
-            desks: (0..cores).map(desk).collect::<Result<_, _>>()?,
+            desks: (0..cores).map(|_| Desk::start()).collect::<Result<_, _>>()?,
             cold: pool("cold", COLD_THREADS, 0)?,
             costly: pool("costly", cores, COSTLY_NICENESS)?,
         })
     }
 
     pub fn handles(&self) -> Handles {
-        let handle = |runtime: &Runtime| runtime.handle().clone();
         Handles {
-            desks: self.desks.iter().map(handle).collect(),
-            cold: handle(&self.cold),
-            costly: handle(&self.costly),
+            desks: self.desks.iter().map(|desk| desk.handle.clone()).collect(),
+            cold: self.cold.handle().clone(),
+            costly: self.costly.handle().clone(),
         }
     }
 
-    /// Like dropping them, but it waits only so long for each.
+    /// Like dropping them, but it waits for the desks, and only so long for the lanes.
     pub fn stop(self, wait: Duration) {
-        self.desks.into_iter().chain([self.cold, self.costly]).for_each(|runtime| runtime.shutdown_timeout(wait));
+        for Desk { stop, thread, .. } in self.desks {
+            drop(stop);
+            let _ = thread.join(); // It cannot have panicked: the runtime catches what its tasks do.
+        }
+        [self.cold, self.costly].into_iter().for_each(|runtime| runtime.shutdown_timeout(wait));
+    }
+}
+
+impl Desk {
+    fn start() -> io::Result<Self> {
+        let (runtime, (stop, stopped)) = (Builder::new_current_thread().enable_all().build()?, oneshot::channel());
+        let handle = runtime.handle().clone();
+        let thread = thread::Builder::new().name("http".into()).spawn(move || _ = runtime.block_on(stopped))?;
+        Ok(Self { handle, stop, thread })
     }
 }
 
