@@ -7,8 +7,8 @@
 //! - One goes out together with the second call of a write, or of a phone that has no open connection. With 3 bad
 //!   servers of 12, one such phone in 22 draws two of them in a row, and cannot afford to wait for both.
 //!
-//! A late receipt more often means a slow chain, where no other server can help, than a swallowed write. So a write's
-//! turns double for the first half of its life, and only then do the remaining servers get short ones.
+//! The more servers are late, the likelier it is that all are, and that no call can help. So turns double for the first
+//! half of the time, and only then do the remaining servers get short ones.
 
 use crate::{Expected, Fault, Limits, choice::Choice};
 use std::time::Duration;
@@ -115,11 +115,8 @@ impl Tempo {
         }
         // However short the timeout, the last server must get its turn after all the others stayed silent.
         let share = self.turns_end.saturating_sub(now) / (unasked as u32 + 2);
-        if self.expected != Expected::Held {
-            return TURN.max(self.patience).min(share);
-        }
-        let (waited, half_life) = (now.saturating_sub(self.began), (self.turns_end - self.began) / 2);
-        self.patience.max(waited).min(share.max(half_life.saturating_sub(waited)))
+        let (waited, half) = (now.saturating_sub(self.began), (self.turns_end - self.began) / 2);
+        TURN.max(self.patience).max(waited).min(share.max(half.saturating_sub(waited)))
     }
 
     pub fn failed(&mut self, fault: &Fault, now: Duration) {

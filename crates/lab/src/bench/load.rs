@@ -26,8 +26,6 @@ use troth_client::{Limits, Phone, Servers};
 const DONORS: u64 = 200_000;
 const STAFF: u64 = 50_000;
 const PHONES_OF_ONE_MACHINE_MAX: u64 = 50_000;
-/// Of either kind. It bounds the memory. A request that waits to try again holds no socket, so this is not their limit.
-const IN_FLIGHT_MAX: usize = 100_000;
 /// About as many as one machine can have open.
 const PORTS: u64 = 50_000;
 /// So many queries are a phone's first since waking, and so carry a nonce.
@@ -39,6 +37,8 @@ pub struct Crowd {
     ledger: Arc<Ledger>,
     load: Load,
     keys: Keys,
+    /// Of either kind. Many more than there are sockets would form a queue here, which real phones do not have.
+    in_flight_max: usize,
     pub questions: Rates,
     pub writes: Rates,
     donors: Vec<Phone>,
@@ -75,6 +75,7 @@ impl Crowd {
             ledger,
             load,
             keys,
+            in_flight_max: 2 * sockets,
             log,
         })
     }
@@ -83,8 +84,8 @@ impl Crowd {
         self.log.start.get_or_init(|| pacer.start);
         thread::scope(|scope| {
             let ask = |turn| self.clone().ask(turn);
-            scope.spawn(move || pacer.pace(Stream::QuestionArrival, &self.questions, IN_FLIGHT_MAX, ask));
-            pacer.pace(Stream::WriteArrival, &self.writes, IN_FLIGHT_MAX, |turn| self.clone().write(turn));
+            scope.spawn(move || pacer.pace(Stream::QuestionArrival, &self.questions, self.in_flight_max, ask));
+            pacer.pace(Stream::WriteArrival, &self.writes, self.in_flight_max, |turn| self.clone().write(turn));
         });
     }
 
