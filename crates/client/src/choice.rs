@@ -23,6 +23,8 @@ const OPEN_FOR: Duration = Duration::from_secs(60);
 /// two at once, and then one for every ten answers or ten seconds, however slow the servers are.
 const SPARE_CALL: Duration = Duration::from_secs(10);
 const ANSWERS_PER_SPARE_CALL: u32 = 10;
+/// The debt for a spare call that did not help. A crowded network does that, and its servers cannot see it.
+const IN_VAIN: Duration = Duration::from_secs(60);
 /// The debt of a phone that has met an overload.
 const OVERLOAD: Duration = Duration::from_secs(300);
 
@@ -84,7 +86,7 @@ impl Choice {
     /// none can teach the phone to wait by slowing down little by little.
     pub fn patience(&self, server: usize, least: Duration, now: Duration) -> Duration {
         let patience = least.max(2 * self.paces().min().unwrap_or_default());
-        if self.is_open(server, now) { patience } else { patience.saturating_add(patience / 2) }
+        if self.is_open(server, now) { patience } else { patience.saturating_add(patience / 5) }
     }
 
     pub fn is_connected(&self, now: Duration) -> bool {
@@ -97,6 +99,11 @@ impl Choice {
 
     pub fn spare_a_call(&mut self, now: Duration) {
         self.in_debt_until = self.in_debt_until.max(now) + SPARE_CALL;
+    }
+
+    /// A second server was asked, and the answer that came first was late even so.
+    pub fn spared_in_vain(&mut self, now: Duration) {
+        self.in_debt_until = self.in_debt_until.max(now + IN_VAIN);
     }
 
     /// Three servers have said that they are busy. Liars seldom draw all three calls, and an overload always does.

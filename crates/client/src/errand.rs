@@ -209,6 +209,9 @@ impl<Q: Question> Errand<Q> {
 
         // A server that was called with the winner, or after it, has not had its chance to be late.
         let called_at = self.attempts[place].called_at;
+        if self.attempts.iter().any(|attempt| attempt.is_spare) && self.tempo.is_late(now.steady - called_at) {
+            client.choice.spared_in_vain(now.steady);
+        }
         // The winner is named too if it failed before. It may have swallowed the very write whose receipt it now shows.
         self.attempts[place].fault.take_if(|fault| fault.is_blameless());
         self.attempts.retain(|attempt| attempt.fault.is_some() || attempt.called_at + TOGETHER < called_at);

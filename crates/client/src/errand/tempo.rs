@@ -90,6 +90,11 @@ impl Tempo {
         is_due
     }
 
+    /// Whether a short answer that took this long was late. A long one or a receipt may take its time.
+    pub fn is_late(&self, took: Duration) -> bool {
+        self.expected == Expected::Short && took > self.patience
+    }
+
     pub fn is_spare(&self, now: Duration) -> bool {
         now < self.owed_at
     }

@@ -89,3 +89,17 @@ fn liars_cannot_send_a_phone_away_from_the_one_honest_server() {
     assert!(answers(&mut new, 3, &fresh), "it cannot tell how old they are");
     assert!(!answers(&mut awake(&stage, SERVERS), 3, &fresh));
 }
+
+#[test]
+fn a_spare_call_that_did_not_help_is_the_last_for_a_minute() {
+    let stage = Stage::new();
+    let calls_later = |others_take_ms, later_s| {
+        let mut client = awake(&stage, SERVERS);
+        let takes = |server| Duration::from_millis(if server == 0 { 400 } else { others_take_ms });
+        assert_eq!(run(&mut client, short_query(), |call, _| (takes(call.server), stage.honest(2).1)).asked.len(), 2);
+        let later = Duration::from_secs(later_s);
+        let reply = stage.reply(Script { time: START.after(later), ..Script::at(3) });
+        run_from(later, &mut client, short_query(), |_, _| (takes(0), Ok(reply.clone()))).asked.len()
+    };
+    assert_eq!([calls_later(50, 1), calls_later(400, 45), calls_later(400, 60)], [2, 1, 2]);
+}
