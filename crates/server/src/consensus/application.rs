@@ -45,12 +45,12 @@ impl<R: Runtime> commonware_consensus::Application<R> for Application {
         let parent_time = ancestry.peek()?.inner().header().time;
         // Never more than one interval, or a leader who dates its block ahead could make the next one time out.
         let wait = parent_time.after(self.block_interval).since(now(&runtime)).min(self.block_interval);
-        let due = runtime.current() + wait;
+        let due = now(&runtime).after(wait);
         if !self.is_valid(&runtime, ancestry).await? {
             return None;
         }
-        runtime.sleep_until(due).await;
-        self.executor.build(slot).await
+        runtime.sleep(due.since(now(&runtime)).min(wait)).await;
+        self.executor.build(slot, due).await
     }
 
     async fn verify(&mut self, (runtime, _): (R, Slot), ancestry: impl Ancestry<Block>) -> bool {

@@ -33,14 +33,16 @@ impl BlockSize {
         self.part = if took < USUAL.1 { part.max(self.part) } else { part };
     }
 
-    pub fn bytes(&self, rounds_since_final: u64) -> usize {
+    /// A leader that is `late`, from executing the parent, has that much less time. A small block loses less than a round.
+    pub fn bytes(&self, rounds_since_final: u64, late: Duration) -> usize {
         let halvings = rounds_since_final.saturating_sub(self.rounds_excused).min(31);
-        ((self.bytes_max as f64 * self.part) as usize >> halvings).max(BYTES_MIN).min(self.bytes_max)
+        let time_left = self.time_max.saturating_sub(late).div_duration_f64(self.time_max);
+        ((self.bytes_max as f64 * self.part * time_left) as usize >> halvings).max(BYTES_MIN).min(self.bytes_max)
     }
 
     /// The same, as a part of the usual size. A few bytes can ask for much work, so that must shrink too.
-    pub fn part(&self, rounds_since_final: u64) -> f64 {
-        self.bytes(rounds_since_final) as f64 / self.bytes_max as f64
+    pub fn part(&self, bytes: usize) -> f64 {
+        bytes as f64 / self.bytes_max as f64
     }
 }
 
@@ -56,8 +58,13 @@ mod tests {
 
     #[test]
     fn dead_leaders_cost_nothing_but_further_failed_rounds_halve_the_block() {
-        let bytes = [1, 5, 6, 7, u64::MAX].map(|rounds| size().bytes(rounds));
+        let bytes = [1, 5, 6, 7, u64::MAX].map(|rounds| size().bytes(rounds, Duration::ZERO));
         assert_eq!(bytes, [FULL, FULL, FULL / 2, FULL / 4, BYTES_MIN]);
+    }
+
+    #[test]
+    fn a_late_leader_proposes_what_fits_in_the_time_that_is_left() {
+        assert_eq!([0, 150, 900].map(|ms| size().bytes(1, Duration::from_millis(ms))), [FULL, FULL / 2, BYTES_MIN]);
     }
 
     #[test]
@@ -65,13 +72,13 @@ mod tests {
         let mut size = size();
         let mut settle = |full_block_ms: f64| {
             for _ in 0..12 {
-                let part = size.part(1);
+                let part = size.part;
                 size.observe(
                     (work::BLOCK_MAX as f64 * part) as u64,
                     Duration::from_secs_f64(full_block_ms * part / 1e3),
                 );
             }
-            (size.part(1) * full_block_ms).round()
+            (size.part * full_block_ms).round()
         };
         assert!((280.0..330.0).contains(&settle(1500.0)));
         assert_eq!(settle(100.0), 100.0);
@@ -81,9 +88,9 @@ mod tests {
     fn empty_blocks_lower_nothing_and_do_not_pass_for_quick_full_ones() {
         let mut size = size();
         size.observe(0, Duration::ZERO);
-        assert_eq!(size.part(1), 1.0);
+        assert_eq!(size.part, 1.0);
         (0..12).for_each(|_| size.observe(1000, Duration::from_secs(9)));
         (0..12).for_each(|_| size.observe(0, Duration::ZERO));
-        assert!((0.25..0.35).contains(&size.part(1)));
+        assert!((0.25..0.35).contains(&size.part));
     }
 }

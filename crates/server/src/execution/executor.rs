@@ -122,11 +122,13 @@ impl Executor {
     }
 
     /// Chooses a block to follow a parent that was judged valid, unless the chain has moved past it since.
-    pub fn plan(&self, slot: &Slot, clock: &impl Clock) -> Option<Preview> {
+    /// It should have been begun when it was `due`.
+    pub fn plan(&self, slot: &Slot, due: Timestamp, clock: &impl Clock) -> Option<Preview> {
         let (view, parent) = (slot.round.view().get(), Hash(slot.parent.1.0));
         let time = now(clock).max(self.states.get(parent)?.header.time.after(Duration::from_millis(1)));
         let rounds = view.saturating_sub(self.final_view);
-        let (bytes, allowance) = (self.block_size.bytes(rounds), self.shares.allowance(self.block_size.part(rounds)));
+        let bytes = self.block_size.bytes(rounds, now(clock).since(due));
+        let allowance = self.shares.allowance(self.block_size.part(bytes));
         // Those in an ancestor stay pending, because the ancestor may yet be abandoned.
         let candidates = self.pending.candidates(bytes, &allowance, &self.states.unfinished_transactions(parent));
         Some(Preview { view, parent, time, allowance, candidates })

@@ -4,6 +4,7 @@ use commonware_actor::Feedback;
 use commonware_consensus::{Reporter, marshal::Update};
 use commonware_cryptography::Digested;
 use tokio::sync::{mpsc, oneshot};
+use troth_model::Timestamp;
 
 use super::{Verdict, preview::Preview};
 use crate::consensus::{Block, Slot};
@@ -15,7 +16,7 @@ pub struct Jobs(mpsc::UnboundedReceiver<Job>);
 
 pub(super) enum Job {
     Judge(Vec<Digested<Block>>, oneshot::Sender<Verdict>),
-    Build(Box<Slot>, oneshot::Sender<Option<Digested<Block>>>),
+    Build(Box<Slot>, Timestamp, oneshot::Sender<Option<Digested<Block>>>),
     Foresee(Box<Preview>),
     Follow(Update<Block>),
 }
@@ -34,10 +35,10 @@ impl Mailbox {
         verdict.await.ok()
     }
 
-    /// See [`super::Executor::build`].
-    pub async fn build(&self, slot: Slot) -> Option<Digested<Block>> {
+    /// See [`super::Executor::plan`].
+    pub async fn build(&self, slot: Slot, due: Timestamp) -> Option<Digested<Block>> {
         let (reply, block) = oneshot::channel();
-        self.0.send(Job::Build(Box::new(slot), reply)).ok()?;
+        self.0.send(Job::Build(Box::new(slot), due, reply)).ok()?;
         block.await.ok()?
     }
 
@@ -53,7 +54,7 @@ impl Jobs {
         loop {
             match self.0.recv().await? {
                 Job::Judge(_, reply) if reply.is_closed() => {}
-                Job::Build(_, reply) if reply.is_closed() => {}
+                Job::Build(.., reply) if reply.is_closed() => {}
                 Job::Foresee(preview) if preview.view <= certified_view() => {}
                 job => return Some(job),
             }

@@ -61,8 +61,8 @@ impl Worker {
                 Job::Judge(branch, reply) => {
                     let _ = reply.send(self.executor.judge(&branch, &mut runtime)?);
                 }
-                Job::Build(slot, reply) => {
-                    let _ = reply.send(self.build(*slot, &runtime)?);
+                Job::Build(slot, due, reply) => {
+                    let _ = reply.send(self.build(*slot, due, &runtime)?);
                 }
                 Job::Foresee(preview) => self.executor.foresee(*preview, &runtime)?,
                 Job::Follow(Update::Tip(round, height, _)) => {
@@ -78,8 +78,8 @@ impl Worker {
         Ok(())
     }
 
-    fn build(&mut self, slot: Slot, runtime: &impl Runtime) -> Result<Option<Digested<Block>>, Error> {
-        let Some(preview) = self.executor.plan(&slot, runtime) else { return Ok(None) };
+    fn build(&mut self, slot: Slot, due: Timestamp, runtime: &impl Runtime) -> Result<Option<Digested<Block>>, Error> {
+        let Some(preview) = self.executor.plan(&slot, due, runtime) else { return Ok(None) };
         self.shelf.send_preview(preview.clone());
         self.executor.build(slot, preview, runtime).map(Some)
     }

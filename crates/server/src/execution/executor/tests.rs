@@ -67,7 +67,7 @@ impl Fixture {
         arrivals.iter().for_each(|transaction| _ = self.executor.pending.add(member(0), transaction));
         let parent: (View, Digest) = (View::new(parent.inner().header().view), parent.digest());
         let slot = Slot { round: Round::new(Epoch::zero(), View::new(view)), leader: self.leader.clone(), parent };
-        let plan = self.executor.plan(&slot, clock).unwrap();
+        let plan = self.executor.plan(&slot, now(clock), clock).unwrap();
         self.last_plan = Some(plan.clone());
         self.executor.build(slot, plan, clock).unwrap()
     }

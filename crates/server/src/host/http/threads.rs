@@ -70,8 +70,9 @@ impl Threads {
 
 impl Desk {
     fn start() -> io::Result<Self> {
-        let (runtime, (stop, stopped)) = (Builder::new_current_thread().enable_all().build()?, oneshot::channel());
-        let handle = runtime.handle().clone();
+        // New connections, and requests that another thread has woken, would otherwise get one turn in 31.
+        let runtime = Builder::new_current_thread().global_queue_interval(2).enable_all().build()?;
+        let (handle, (stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
         let thread = thread::Builder::new().name("http".into()).spawn(move || _ = runtime.block_on(stopped))?;
         Ok(Self { handle, stop, thread })
     }
