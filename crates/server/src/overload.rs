@@ -21,16 +21,16 @@ use crate::{PeerKey, Refusal, runtime::now};
 const TICK: Duration = Duration::from_millis(200);
 /// A server in a lasting overload refuses in spells, with up to a second between them.
 const NOTE_LIFE: Duration = Duration::from_millis(1500);
-const EXCESSES: [Excess; 2] = [Excess::Queries, Excess::Writes];
 
 /// The side that refuses. On a mirror nobody signs, and it has no notes to give.
 #[derive(Clone, Default)]
-pub struct Overload(Arc<[Pressure; EXCESSES.len()]>);
+pub struct Overload(Arc<Shared>);
 
 #[derive(Default)]
-struct Pressure {
-    is_felt: AtomicBool,
-    notes_in_hex: ArcSwap<String>,
+struct Shared {
+    refuses_queries: AtomicBool,
+    /// For each [`Excess`].
+    notes_in_hex: [ArcSwap<String>; 2],
 }
 
 /// The side that signs.
@@ -40,17 +40,22 @@ pub struct Notary {
     number: u16,
     key: SecretKey,
     overload: Overload,
-    notes: BTreeMap<(Excess, u16), BusyNote>,
+    /// Each voter's latest about queries.
+    notes: BTreeMap<u16, BusyNote>,
 }
 
 impl Overload {
     /// Has this server say for a while that it is overloaded.
-    pub fn feel(&self, excess: Excess) {
-        self.0[excess as usize].is_felt.store(true, Relaxed);
+    pub fn note_refused_query(&self) {
+        self.0.refuses_queries.store(true, Relaxed);
     }
 
     pub fn refusal(&self, excess: Excess) -> Refusal {
-        Refusal::Overloaded { notes_in_hex: self.0[excess as usize].notes_in_hex.load_full() }
+        Refusal::Overloaded { notes_in_hex: self.0.notes_in_hex[excess as usize].load_full() }
+    }
+
+    fn offer(&self, excess: Excess, notes: Vec<BusyNote>) {
+        self.0.notes_in_hex[excess as usize].store(hex::encode(wire::encode(&notes)).into());
     }
 }
 
@@ -90,26 +95,21 @@ impl Notary {
             && let Some(key) = self.committee.0.get(usize::from(note.server)).filter(|key| key.0 == peer)
             && key.signed(&note.message(self.network).0, &note.signature)
         {
-            self.notes.insert((note.excess, note.server), note);
+            self.notes.insert(note.server, note);
         }
     }
 
     /// Returns what to tell the peers.
     fn tick(&mut self, now: Timestamp) -> Option<BusyNote> {
+        let sign = |excess| BusyNote::sign(self.network, self.number, &self.key, excess, now);
+        let news = self.overload.0.refuses_queries.swap(false, Relaxed).then(|| sign(Excess::Queries));
+        self.notes.extend(news.map(|note| (self.number, note)));
         self.notes.retain(|_, note| now.since(note.time) <= NOTE_LIFE);
-        let mut news = None;
-        for (excess, pressure) in EXCESSES.into_iter().zip(self.overload.0.iter()) {
-            if pressure.is_felt.swap(false, Relaxed) {
-                let note = BusyNote::sign(self.network, self.number, &self.key, excess, now);
-                self.notes.insert((excess, self.number), note);
-                news = news.or(Some(note).filter(|_| excess == Excess::Queries));
-            }
-            let mut notes = Vec::from_iter(self.notes.values().filter(|note| note.excess == excess));
-            if notes.len() < self.committee.quorum() {
-                notes.retain(|note| note.server == self.number);
-            }
-            pressure.notes_in_hex.store(hex::encode(wire::encode(&notes)).into());
-        }
+        let has_quorum = self.notes.len() >= self.committee.quorum();
+        let about_queries = self.notes.values().copied().filter(|note| has_quorum || note.server == self.number);
+        self.overload.offer(Excess::Queries, about_queries.collect());
+        // Kept ready, or the first write to be refused in a while would get none. Only a refusal shows it to anyone.
+        self.overload.offer(Excess::Writes, vec![sign(Excess::Writes)]);
         news
     }
 }
@@ -135,10 +135,9 @@ mod tests {
             notary.hear(&keys[peer].public().0, &wire::encode(&note));
         };
 
-        overload.feel(Excess::Writes);
         assert_eq!(notary.tick(Timestamp(0)), None);
         assert_eq!((signers(Excess::Queries), signers(Excess::Writes)), (vec![], vec![0]));
-        overload.feel(Excess::Queries);
+        overload.note_refused_query();
         for (peer, server, signer) in [(1, 1, 1), (1, 2, 2), (2, 2, 1), (1, 9, 1)] {
             tell(&mut notary, peer, server, signer);
         }
@@ -147,6 +146,6 @@ mod tests {
         tell(&mut notary, 2, 2, 2);
         assert_eq!((notary.tick(Timestamp(400)), signers(Excess::Queries)), (None, vec![0, 1, 2]));
         notary.tick(Timestamp(2000));
-        assert_eq!((signers(Excess::Queries), signers(Excess::Writes)), (vec![], vec![]));
+        assert_eq!((signers(Excess::Queries), signers(Excess::Writes)), (vec![], vec![0]));
     }
 }

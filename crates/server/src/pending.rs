@@ -20,7 +20,7 @@ pub const TICK: Duration = Duration::from_millis(100);
 const LATE_TICKS: usize = 10;
 /// A lane is behind once this many blocks have taken from it and left late ones. A chain that stands still is no
 /// overload: it may take all at once.
-const BEHIND_BLOCKS: u32 = 6;
+const BEHIND_BLOCKS: u32 = 3;
 /// It may then hold what blocks take from it in this many ticks, which is less than a phone waits for its receipt.
 const BACKLOG_TICKS: f64 = 15.0;
 /// And this many more, so that a few which missed their gossip hold up nobody.

@@ -167,7 +167,6 @@ impl Service {
     pub fn offer(&self, transaction: SignedTransaction) -> Result<(), Refusal> {
         let Some(signer) = self.screen(&transaction)? else { return Ok(()) };
         if self.0.pending.is_backed_up(signer) {
-            self.0.overload.feel(Excess::Writes);
             return Err(self.0.overload.refusal(Excess::Writes));
         }
         if !transaction.is_signed() {

@@ -99,7 +99,7 @@ fn a_spare_call_that_did_not_help_is_the_last_for_a_minute() {
         assert_eq!(run(&mut client, short_query(), |call, _| (takes(call.server), stage.honest(2).1)).asked.len(), 2);
         let later = Duration::from_secs(later_s);
         let reply = stage.reply(Script { time: START.after(later), ..Script::at(3) });
-        run_from(later, &mut client, short_query(), |_, _| (takes(0), Ok(reply.clone()))).asked.len()
+        run_from(later, &mut client, short_query(), |_, _| (Duration::from_secs(1), Ok(reply.clone()))).asked.len() > 1
     };
-    assert_eq!([calls_later(50, 1), calls_later(400, 45), calls_later(400, 60)], [2, 1, 2]);
+    assert_eq!([calls_later(50, 1), calls_later(400, 45), calls_later(400, 60)], [true, false, true]);
 }

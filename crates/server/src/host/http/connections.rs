@@ -112,7 +112,7 @@ impl Door {
         let pass = service_fn(move |request: Request<Incoming>| {
             let is_shed = patience(request.uri()).is_some_and(|patience| place.is_overdue(patience));
             if is_shed && place.is_overdue(QUERY) {
-                self.overload.feel(Excess::Queries);
+                self.overload.note_refused_query();
             }
             self.clone().pass(is_shed, request)
         });
