@@ -6,6 +6,7 @@ mod followers;
 mod lanes;
 mod problem;
 mod queue;
+mod rounds;
 mod threads;
 
 use axum::{
