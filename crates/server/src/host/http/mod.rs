@@ -6,7 +6,6 @@ mod followers;
 mod lanes;
 mod problem;
 mod queue;
-mod rounds;
 mod threads;
 
 use axum::{

@@ -6,8 +6,6 @@ use tokio::{
     sync::oneshot,
 };
 
-use super::rounds;
-
 /// A costly query gets a quarter of a core that anything else wants. The other threads keep their priority: lowering it
 /// made every query wait whenever the cores were busy.
 const COSTLY_NICENESS: i32 = 5;
@@ -73,7 +71,7 @@ impl Threads {
 impl Desk {
     fn start() -> io::Result<Self> {
         // New connections, and requests that another thread has woken, would otherwise get one turn in 31.
-        let runtime = rounds::keep(Builder::new_current_thread().global_queue_interval(2).enable_all()).build()?;
+        let runtime = Builder::new_current_thread().global_queue_interval(2).enable_all().build()?;
         let (handle, (stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
         let thread = thread::Builder::new().name("http".into()).spawn(move || _ = runtime.block_on(stopped))?;
         Ok(Self { handle, stop, thread })
