@@ -11,12 +11,11 @@ pub use unchecked::Unchecked;
 use commonware_p2p::{Recipients, Sender};
 use commonware_runtime::Clock;
 use std::{
-    collections::BTreeMap,
     sync::{Arc, LazyLock},
     time::Duration,
 };
 use tokio::sync::mpsc;
-use troth_model::{SignedTransaction, Timestamp};
+use troth_model::SignedTransaction;
 
 use crate::{
     PeerKey, Runtime, Service,
@@ -29,8 +28,6 @@ use unchecked::Batch;
 
 /// A batch is closed once it reaches this size.
 const BATCH_BYTES: usize = 1 << 20;
-/// How long a peer that passed on a forgery goes unheard. No honest server ever does.
-const DISGRACE: Duration = Duration::from_secs(60);
 
 /// Pages are read ahead for this many transactions at a time, in up to this many jobs.
 const READ_TOGETHER: usize = 16;
@@ -67,13 +64,17 @@ impl Gossip {
 
     /// Blocks its thread while it checks signatures. They are checked together, which a forgery makes slow. But peers
     /// are known by their keys, so each can do that only once in a while.
-    pub async fn listen(self, mut runtime: impl Runtime, mut heard: mpsc::UnboundedReceiver<Arc<Batch>>) {
-        let (mut unheard_until, readings) = (BTreeMap::<PeerKey, Timestamp>::new(), Arc::new(()));
+    pub async fn listen(
+        self,
+        mut runtime: impl Runtime,
+        unchecked: Unchecked,
+        mut heard: mpsc::UnboundedReceiver<Arc<Batch>>,
+    ) {
+        let readings = Arc::new(());
         while let Some(first) = heard.recv().await {
             let (now, next, mut new) = (now(&runtime), runtime.current() + self.interval, Vec::new());
-            unheard_until.retain(|_, until| *until > now);
             let messages = Vec::from_iter(batch(first, || heard.try_recv().ok(), |message| message.bytes()));
-            for message in messages.iter().filter(|message| !unheard_until.contains_key(&message.peer)) {
+            for message in messages.iter().filter(|message| !unchecked.is_disgraced(&message.peer, now)) {
                 let screen = |one| Some((&message.peer, self.service.screen(one).ok()??, one));
                 new.extend(message.transactions.iter().filter_map(screen));
             }
@@ -83,8 +84,8 @@ impl Gossip {
             for ((peer, signer, transaction), is_signed) in new.into_iter().zip(signed) {
                 if is_signed {
                     added.extend((self.pending.add(signer, transaction) == Added::New).then(|| transaction.clone()));
-                } else if unheard_until.insert(peer.clone(), now.after(DISGRACE)).is_none() {
-                    tracing::warn!(%peer, "a server passed on a forged transaction; its gossip is ignored for a while");
+                } else {
+                    unchecked.disgrace(peer, now, "a forged transaction");
                 }
             }
             drop(messages);

@@ -152,8 +152,8 @@ impl Server {
             own,
         };
         let relaying = runtime.child("relay").spawn(|runtime| relay.run(runtime, [lists, outlines, asks]));
-        let network = seat.chain.network;
-        let hearing = runtime.child("hearing").spawn(move |_| unchecked.hear(network, gossip_in, checker));
+        let (network, hearer) = (seat.chain.network, unchecked.clone());
+        let hearing = runtime.child("hearing").spawn(move |runtime| hearer.hear(runtime, network, gossip_in, checker));
         let executor = Executor::new(seat.number, database, header, saved, pending, block_size, shares);
         let (blocks_kept, patience) = (limits.blocks_kept, millis(timing.catch_up_timeout_ms));
         let worker = Worker {
@@ -177,7 +177,7 @@ impl Server {
         let thread = |name| runtime.child(name).dedicated();
         let executor = thread("executor").spawn(|runtime| worker.run(runtime, jobs));
         let saver = thread("saver").spawn(|runtime| saver.run(runtime));
-        let listening = thread("peers").spawn(|runtime| gossip.listen(runtime, heard));
+        let listening = thread("peers").spawn(|runtime| gossip.listen(runtime, unchecked, heard));
         let stamping = thread("timekeeper").spawn(|runtime| timekeeper.run(runtime, wishes, stamps));
 
         // A failing executor or saver drops its blocks' acknowledgements, which ends the log before it can say why.

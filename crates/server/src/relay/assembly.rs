@@ -16,6 +16,14 @@ use crate::{
 
 /// How often a list is looked at again. It may come a little before some gossip, or the certificate that opens its round.
 const RETRIES_MAX: u32 = 30;
+/// How far from the open round a turn may be. So a liar gets new turns only as the chain moves on. A voter that lags by
+/// more fetches its blocks whole.
+const VIEWS_APART_MAX: u64 = 16;
+/// What an honest leader sends one voter in a turn: the list and its answers; the outline, which the engine may repeat.
+const LISTS_MAX: u8 = 1 + ASKS_MAX;
+const OUTLINES_MAX: u8 = 2;
+/// After so much searching in one turn, only the leader's answer can supply what is lacking.
+const WORK_MAX: usize = 1 << 16;
 
 pub struct Assembly {
     chain: Chain,
@@ -37,7 +45,10 @@ struct Parts {
     view: u64,
     gathering: Option<Gathering>,
     outline: Option<Outline>,
+    lists: u8,
+    outlines: u8,
     asks: u8,
+    work: usize,
     retries: u32,
     is_delivered: bool,
 }
@@ -48,21 +59,22 @@ impl Assembly {
     }
 
     pub fn hear_list(&mut self, peer: &PeerKey, bytes: &[u8], open_view: u64) -> Option<Step> {
-        let list = List::decode(self.chain.network, bytes)?;
-        let parts = parts_of(&mut self.by_leader, &self.chain, peer, list.preview.view)?;
-        let (is_first, mut gathering) = (parts.gathering.is_none(), Gathering::new(list, parts.gathering.take()));
-        gathering.search(&self.stock);
+        let parts = parts_of(&mut self.by_leader, &self.chain, peer, List::view(bytes)?, open_view)?;
+        count(&mut parts.lists, LISTS_MAX)?;
+        let (list, is_first) = (List::decode(self.chain.network, bytes)?, parts.gathering.is_none());
+        parts.gathering = Gathering::new(list, parts.gathering.take());
+        parts.search(&self.stock);
         // The gossip may be just behind, but to wait for it would slow whoever has missed it for good.
-        let lacking = (is_first && !gathering.is_whole()).then(|| gathering.lacking());
-        parts.gathering = Some(gathering);
+        let short = parts.gathering.as_ref().filter(|gathering| is_first && !gathering.is_whole());
+        let lacking = short.map(Gathering::lacking);
         lacking.and_then(|lacking| parts.ask(peer, lacking)).or_else(|| self.advance(peer, open_view))
     }
 
     pub fn hear_outline(&mut self, peer: &PeerKey, bytes: &[u8], open_view: u64) -> Option<Step> {
-        let outline = Outline::decode(bytes)?;
-        let parts = parts_of(&mut self.by_leader, &self.chain, peer, outline.header.view)?;
-        parts.outline = Some(outline);
-        parts.gathering.iter_mut().for_each(|gathering| gathering.search(&self.stock));
+        let parts = parts_of(&mut self.by_leader, &self.chain, peer, Outline::view(bytes)?, open_view)?;
+        count(&mut parts.outlines, OUTLINES_MAX)?;
+        parts.outline = Some(Outline::decode(bytes)?);
+        parts.search(&self.stock);
         self.advance(peer, open_view)
     }
 
@@ -75,8 +87,9 @@ impl Assembly {
     pub fn retry(&mut self, open_view: u64) -> Option<Step> {
         self.by_leader.values_mut().for_each(|parts| parts.retries = parts.retries.saturating_add(1));
         let leader = self.chain.leader(open_view).clone();
-        let is_due = |parts: &&mut Parts| parts.view == open_view && parts.retries <= RETRIES_MAX;
-        self.by_leader.get_mut(&leader).filter(is_due)?.gathering.as_mut()?.search(&self.stock);
+        let is_due =
+            |parts: &&mut Parts| parts.view == open_view && parts.retries <= RETRIES_MAX && parts.gathering.is_some();
+        self.by_leader.get_mut(&leader).filter(is_due)?.search(&self.stock);
         self.advance(&leader, open_view)
     }
 
@@ -94,21 +107,34 @@ impl Assembly {
     }
 }
 
-/// `None` unless `peer` leads `view`, has spoken of no later one, and still owes its block.
+/// `None` unless `peer` leads `view` near the open one, has spoken of no later one, and still owes its block.
 fn parts_of<'a>(
     by_leader: &'a mut BTreeMap<PeerKey, Parts>,
     chain: &Chain,
     peer: &PeerKey,
     view: u64,
+    open_view: u64,
 ) -> Option<&'a mut Parts> {
-    let parts = (chain.leader(view) == peer).then(|| by_leader.entry(peer.clone()).or_default())?;
+    let is_due = chain.leader(view) == peer && view.abs_diff(open_view) <= VIEWS_APART_MAX;
+    let parts = is_due.then(|| by_leader.entry(peer.clone()).or_default())?;
     if parts.view < view {
         *parts = Parts { view, ..Parts::default() };
     }
     (parts.view == view && !parts.is_delivered).then_some(parts)
 }
 
+/// Counts one more, or gives `None` if there have been enough.
+fn count(so_far: &mut u8, max: u8) -> Option<()> {
+    (*so_far < max).then(|| *so_far += 1)
+}
+
 impl Parts {
+    fn search(&mut self, stock: &Stock) {
+        if self.work < WORK_MAX {
+            self.gathering = self.gathering.take().and_then(|gathering| gathering.search(stock, &mut self.work));
+        }
+    }
+
     fn make_block(&mut self, leader: &PeerKey, chain: &Chain) -> Option<Step> {
         let Outline { header, included } = self.outline.as_ref()?;
         let body = self.gathering.as_ref().map_or(Some(Vec::new()), |gathering| gathering.body(included))?;
@@ -120,9 +146,7 @@ impl Parts {
     }
 
     fn ask(&mut self, leader: &PeerKey, lacking: Vec<bool>) -> Option<Step> {
-        (self.asks < ASKS_MAX).then(|| {
-            self.asks += 1;
-            Step::Ask(leader.clone(), Ask { view: self.view, lacking })
-        })
+        count(&mut self.asks, ASKS_MAX)?;
+        Some(Step::Ask(leader.clone(), Ask { view: self.view, lacking }))
     }
 }

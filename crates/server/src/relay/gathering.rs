@@ -24,26 +24,30 @@ pub struct Gathering {
     list: List,
     /// One for each name. No signature here counts as checked.
     found: Vec<Option<SignedTransaction>>,
+    /// What those would take in a block.
+    bytes: usize,
 }
 
+/// A list that comes to more than a block may hold is a lie, and its gathering is dropped at once.
 impl Gathering {
     /// What an `earlier` copy of the list has found is kept.
-    pub fn new(mut list: List, earlier: Option<Self>) -> Self {
+    pub fn new(mut list: List, earlier: Option<Self>) -> Option<Self> {
         let carried = std::mem::take(&mut list.preview.candidates);
         let earlier = earlier.filter(|earlier| earlier.list.salt == list.salt && earlier.list.names == list.names);
-        let found = earlier.map_or_else(|| vec![None; list.names.len()], |earlier| earlier.found);
-        let mut gathering = Self { list, found };
-        gathering.take_carried(carried);
-        gathering
+        let (found, bytes) =
+            earlier.map_or_else(|| (vec![None; list.names.len()], 0), |earlier| (earlier.found, earlier.bytes));
+        Self { list, found, bytes }.take_carried(carried)
     }
 
-    pub fn search(&mut self, stock: &Stock) {
+    /// Adds to `work` one for each name that it looks for, and for each unchecked transaction that it sorts.
+    pub fn search(mut self, stock: &Stock, work: &mut usize) -> Option<Self> {
         // Taken first, or one that is being checked could slip from here to there unseen.
         let unchecked = stock.unchecked.batches();
-        self.fill(|name, salt| pick(stock.pending.among(name.ids(), TRIES_MAX).iter(), name, salt));
-        if !self.is_whole() {
-            self.search_among(unchecked.iter().flat_map(|batch| batch.transactions.iter().cloned()).collect());
+        self = self.fill(work, |name, salt| pick(stock.pending.among(name.ids(), TRIES_MAX).iter(), name, salt))?;
+        if self.is_whole() {
+            return Some(self);
         }
+        self.search_among(unchecked.iter().flat_map(|batch| batch.transactions.iter().cloned()).collect(), work)
     }
 
     pub fn is_whole(&self) -> bool {
@@ -54,11 +58,8 @@ impl Gathering {
         self.found.iter().map(Option::is_none).collect()
     }
 
-    /// A liar could name one large transaction over and over, so the size is checked here.
     pub fn preview(&self) -> Option<Preview> {
-        let candidates: Vec<_> = self.found.iter().cloned().collect::<Option<_>>()?;
-        let fits = candidates.iter().map(encoded_len).sum::<usize>() <= BODY_BYTES_MAX;
-        fits.then(|| Preview { candidates, ..self.list.preview.clone() })
+        Some(Preview { candidates: self.found.iter().cloned().collect::<Option<_>>()?, ..self.list.preview.clone() })
     }
 
     /// `None` while any of them is lacking.
@@ -67,28 +68,34 @@ impl Gathering {
     }
 
     /// They come in the order of their names, so none is missed however many ids begin alike.
-    fn take_carried(&mut self, carried: Vec<SignedTransaction>) {
+    fn take_carried(mut self, carried: Vec<SignedTransaction>) -> Option<Self> {
         let mut places = self.found.iter_mut().zip(&self.list.names);
         for one in carried {
             let name = Name::of(&one, &self.list.salt);
-            let Some((found, _)) = places.find(|(_, other)| **other == name) else { return };
-            *found = Some(one);
+            let Some((found, _)) = places.find(|(_, other)| **other == name) else { break };
+            self.bytes += encoded_len(&one);
+            self.bytes -= found.replace(one).as_ref().map_or(0, encoded_len);
         }
+        (self.bytes <= BODY_BYTES_MAX).then_some(self)
     }
 
-    fn search_among(&mut self, mut some: Vec<SignedTransaction>) {
+    fn search_among(self, mut some: Vec<SignedTransaction>, work: &mut usize) -> Option<Self> {
+        *work += some.len();
         some.sort_by_key(SignedTransaction::id);
-        self.fill(|name, salt| {
+        self.fill(work, |name, salt| {
             let ids = name.ids();
             let from_first = some[some.partition_point(|one| one.id() < *ids.start())..].iter();
             pick(from_first.take_while(|one| ids.contains(&one.id())).take(TRIES_MAX), name, salt)
-        });
+        })
     }
 
-    fn fill(&mut self, find: impl Fn(&Name, &Salt) -> Option<SignedTransaction>) {
+    fn fill(mut self, work: &mut usize, find: impl Fn(&Name, &Salt) -> Option<SignedTransaction>) -> Option<Self> {
         for (found, name) in self.found.iter_mut().zip(&self.list.names).filter(|(found, _)| found.is_none()) {
             *found = find(name, &self.list.salt);
+            *work += 1;
+            self.bytes += found.as_ref().map_or(0, encoded_len);
         }
+        (self.bytes <= BODY_BYTES_MAX).then_some(self)
     }
 }
 

@@ -85,6 +85,10 @@ impl List {
         bytes
     }
 
+    pub fn view(bytes: &[u8]) -> Option<u64> {
+        Reader(bytes).get("view").ok()
+    }
+
     pub fn decode(network: Hash, bytes: &[u8]) -> Option<Self> {
         let mut reader = Reader(bytes);
         let (view, parent, time, allowance, salt, count): (_, _, Timestamp, _, _, u32) = reader.get("list").ok()?;
@@ -110,10 +114,13 @@ impl Outline {
         bytes
     }
 
+    pub fn view(bytes: &[u8]) -> Option<u64> {
+        Some(read_header(&mut Reader(bytes))?.view)
+    }
+
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let mut reader = Reader(bytes);
-        let header = wire::decode(reader.bytes().ok()?, usize::MAX, "header").ok()?;
-        Some(Self { header, included: read_bits(reader.0)? })
+        Some(Self { header: read_header(&mut reader)?, included: read_bits(reader.0)? })
     }
 }
 
@@ -128,6 +135,10 @@ impl Ask {
         let mut reader = Reader(bytes);
         Some(Self { view: reader.get("view").ok()?, lacking: read_bits(reader.0)? })
     }
+}
+
+fn read_header(reader: &mut Reader) -> Option<Header> {
+    wire::decode(reader.bytes().ok()?, usize::MAX, "header").ok()
 }
 
 /// The last byte is filled up with `false`.

@@ -17,7 +17,8 @@ pub use gathering::Stock;
 pub use messages::NAMES_BYTES_MAX;
 pub use shelf::Shelf;
 
-use commonware_p2p::{Receiver, Recipients, Sender};
+use commonware_p2p::{Message, Receiver, Recipients, Sender};
+use futures::{Stream, StreamExt, stream};
 use rand::RngExt;
 use std::time::Duration;
 use tokio::sync::mpsc;
@@ -41,6 +42,13 @@ pub struct Relay {
     pub own: mpsc::UnboundedReceiver<Own>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Kind {
+    List,
+    Outline,
+    Ask,
+}
+
 impl Relay {
     pub async fn run(
         mut self,
@@ -49,9 +57,14 @@ impl Relay {
             3],
     ) {
         let (mut turn, mut next_retry) = (None::<Turn>, runtime.current());
-        let open_view = || self.witness.certified_view() + 1;
+        let mut heard = by_turns([(Kind::List, lists.1), (Kind::Outline, outlines.1), (Kind::Ask, asks.1)]);
         loop {
-            let mut step = None;
+            // A timer is not ready when it is first polled, so it would always lose to a flood of messages.
+            if self.assembly.is_waiting() && runtime.current() >= next_retry {
+                let step = self.assembly.retry(self.open_view());
+                self.take(step, &mut asks.0);
+                next_retry = runtime.current() + RETRY;
+            }
             tokio::select! {
                 biased;
                 Some(own) = self.own.recv() => match own {
@@ -67,37 +80,54 @@ impl Relay {
                         }
                     }
                 },
-                heard = asks.1.recv() => {
-                    let Ok((peer, bytes)) = heard else { return };
-                    if let Some(list) = Ask::decode(bytes.as_ref()).and_then(|ask| turn.as_mut()?.answer(&peer, &ask)) {
-                        lists.0.send(Recipients::One(peer), list.encode(), true);
-                    }
+                message = heard.next() => {
+                    let Some((kind, Ok((peer, bytes)))) = message else { return };
+                    let (bytes, open_view) = (bytes.as_ref(), self.open_view());
+                    let step = match kind {
+                        Kind::List => self.assembly.hear_list(&peer, bytes, open_view),
+                        Kind::Outline => self.assembly.hear_outline(&peer, bytes, open_view),
+                        Kind::Ask => {
+                            if let Some(list) = Ask::decode(bytes).and_then(|ask| turn.as_mut()?.answer(&peer, &ask)) {
+                                lists.0.send(Recipients::One(peer), list.encode(), true);
+                            }
+                            None
+                        }
+                    };
+                    self.take(step, &mut asks.0);
                 }
-                heard = lists.1.recv() => {
-                    let Ok((peer, bytes)) = heard else { return };
-                    step = self.assembly.hear_list(&peer, bytes.as_ref(), open_view());
-                }
-                heard = outlines.1.recv() => {
-                    let Ok((peer, bytes)) = heard else { return };
-                    step = self.assembly.hear_outline(&peer, bytes.as_ref(), open_view());
-                }
-                () = runtime.sleep_until(next_retry), if self.assembly.is_waiting() => {
-                    step = self.assembly.retry(open_view());
-                    next_retry = runtime.current() + RETRY;
-                }
-            }
-            match step {
-                Some(Step::Ask(leader, ask)) => {
-                    let lacking = ask.lacking.iter().filter(|&&is_lacking| is_lacking).count();
-                    tracing::debug!(view = ask.view, lacking, of = ask.lacking.len(), "asked the leader");
-                    asks.0.send(Recipients::One(leader), ask.encode(), true);
-                }
-                Some(Step::Foresee(preview)) => self.executor.foresee(preview),
-                Some(Step::Deliver(leader, block)) => self.shelf.put(leader, block),
-                None => {}
+                () = runtime.sleep_until(next_retry), if self.assembly.is_waiting() => {}
             }
         }
     }
+
+    fn open_view(&self) -> u64 {
+        self.witness.certified_view() + 1
+    }
+
+    fn take(&self, step: Option<Step>, asks: &mut impl Sender<PublicKey = PeerKey>) {
+        match step {
+            Some(Step::Ask(leader, ask)) => {
+                let lacking = ask.lacking.iter().filter(|&&is_lacking| is_lacking).count();
+                tracing::debug!(view = ask.view, lacking, of = ask.lacking.len(), "asked the leader");
+                asks.send(Recipients::One(leader), ask.encode(), true);
+            }
+            Some(Step::Foresee(preview)) => self.executor.foresee(preview),
+            Some(Step::Deliver(leader, block)) => self.shelf.put(leader, block),
+            None => {}
+        }
+    }
+}
+
+/// A channel that has been heard goes behind the others. No chance is involved, so a simulation repeats itself.
+fn by_turns<R: Receiver>(
+    channels: [(Kind, R); 3],
+) -> impl Stream<Item = (Kind, Result<Message<R::PublicKey>, R::Error>)> + Unpin {
+    stream::select_all(channels.map(|(kind, channel)| {
+        Box::pin(stream::unfold(
+            channel,
+            move |mut channel| async move { Some(((kind, channel.recv().await), channel)) },
+        ))
+    }))
 }
 
 #[cfg(test)]

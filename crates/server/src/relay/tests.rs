@@ -1,4 +1,5 @@
-use std::sync::Arc;
+use futures::FutureExt;
+use std::{collections::VecDeque, io, num::NonZeroUsize, sync::Arc};
 use tokio::sync::Semaphore;
 use troth_database::Allowance;
 use troth_model::{Committee, Founding, Hash, Header, SecretKey, SignedTransaction, Statement, Timestamp, Transaction};
@@ -17,6 +18,30 @@ const SALT: Salt = [3; 16];
 pub fn preview(view: u64, candidates: &[SignedTransaction]) -> Preview {
     let (parent, time) = (Hash::default(), Timestamp(2));
     Preview { view, parent, time, allowance: Allowance::WHOLE, candidates: candidates.into() }
+}
+
+/// Eight fit in a block.
+pub fn large(expiry: u64) -> SignedTransaction {
+    let key = SecretKey::from_seed([8; 32]);
+    let statements = vec![Statement::Authorise { key: key.public(), name: "x".repeat(500_000) }];
+    Transaction { statements, ..transaction(expiry).transaction().clone() }.sign(Hash::default(), &key)
+}
+
+/// A channel on which these messages wait, and which then closes.
+#[derive(Debug)]
+pub struct Waiting(pub VecDeque<(PeerKey, Vec<u8>)>);
+
+impl Receiver for Waiting {
+    type Error = io::Error;
+    type PublicKey = PeerKey;
+
+    async fn recv(&mut self) -> io::Result<Message<PeerKey>> {
+        self.0.pop_front().map(|(peer, bytes)| (peer, bytes.into())).ok_or(io::ErrorKind::BrokenPipe.into())
+    }
+
+    fn capacity(&self) -> NonZeroUsize {
+        NonZeroUsize::MAX
+    }
 }
 
 /// One of four servers, in a round that is open.
@@ -111,7 +136,7 @@ fn a_voter_is_sent_just_what_it_lacks_or_holds_with_another_signature() {
 fn gossip_counts_before_it_is_checked_and_if_it_comes_before_the_answer() {
     let all = some(3);
     let (mut voter, (mut turn, list)) = (Voter::holding(&all[..1]), lead(&all));
-    let room = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
+    let room = [(); 2].map(|()| Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap());
     let _batch = voter.unchecked.add(voter.leader.clone(), vec![forged(&all[1]), all[1].clone()], room);
     assert_eq!(answer(&mut turn, voter.hear_list(&list)).preview.candidates, all[2..]);
     assert!(voter.assembly.is_waiting() && voter.assembly.retry(VIEW).is_none());
@@ -156,15 +181,78 @@ fn no_lie_makes_a_block_that_is_not_its_headers_or_more_than_two_asks() {
 
 #[test]
 fn names_cannot_make_a_preview_or_a_block_longer_than_a_block_may_be() {
-    let key = SecretKey::from_seed([8; 32]);
-    let statements = vec![Statement::Authorise { key: key.public(), name: "x".repeat(500_000) }];
-    let large = Transaction { statements, ..transaction(9).transaction().clone() }.sign(Hash::default(), &key);
     for (count, fits) in [(8, true), (9, false)] {
-        let body = vec![large.clone(); count];
+        let body = vec![large(9); count];
         let (mut voter, (turn, list)) = (Voter::holding(&body), lead(&body));
         assert_eq!(matches!(voter.hear_list(&list), Some(Step::Foresee(_))), fits);
         assert_eq!(matches!(voter.hear_outline(&voter.outline(&turn, &body)), Some(Step::Deliver(..))), fits);
     }
+}
+
+#[test]
+fn no_more_than_a_block_is_kept_of_a_list_that_never_becomes_whole() {
+    let all = Vec::from_iter((0..10).map(large));
+    let (turn, bare) = lead(&all);
+    let carrying = |places: std::ops::Range<usize>| turn.list(|place, _| places.contains(&place)).unwrap();
+    for (held, second, is_kept) in [(0..0, 0..8, true), (0..0, 5..9, false), (5..8, 0..0, true), (5..9, 0..0, false)] {
+        let mut voter = Voter::holding(&[]);
+        voter.hear_list(&bare);
+        voter.hear_list(&carrying(0..5));
+        all[held].iter().for_each(|one| _ = voter.pending.add(member(0), one));
+        voter.hear_list(&carrying(second));
+        assert_eq!(voter.assembly.is_waiting(), is_kept);
+    }
+}
+
+#[test]
+fn a_turn_far_from_the_open_round_is_refused() {
+    let all = some(2);
+    for (view, open_view, is_heard) in [(21, 5, true), (21, 4, false), (5, 21, true), (5, 22, false)] {
+        let (mut voter, turn) = (Voter::holding(&[]), Turn::new(preview(view, &all), SALT));
+        let list = turn.list(|_, _| false).unwrap().encode();
+        assert_eq!(voter.assembly.hear_list(&voter.leader, &list, open_view).is_some(), is_heard);
+        let header = Header { view, body: SignedTransaction::body_hash(&[]), ..voter.first.clone() };
+        let outline = Outline { header, included: Vec::new() }.encode();
+        assert_eq!(voter.assembly.hear_outline(&voter.leader, &outline, open_view).is_some(), is_heard);
+    }
+}
+
+#[test]
+fn a_turn_has_three_lists_and_two_outlines() {
+    let all = some(2);
+    let (turn, bare) = lead(&all);
+    for (earlier, is_heard) in [(2, true), (3, false)] {
+        let mut voter = Voter::holding(&[]);
+        (0..earlier).for_each(|_| _ = voter.hear_list(&bare));
+        assert_eq!(voter.hear_list(&turn.list(|_, _| true).unwrap()).is_some(), is_heard);
+    }
+    for (earlier, is_heard) in [(1, true), (2, false)] {
+        let mut voter = Voter::holding(&all[..1]);
+        voter.hear_list(&bare);
+        (0..earlier).for_each(|_| _ = voter.hear_outline(&voter.outline(&turn, &all)));
+        assert_eq!(voter.hear_outline(&voter.outline(&turn, &all[..1])).is_some(), is_heard);
+    }
+}
+
+#[test]
+fn searching_ends_once_it_has_cost_too_much_and_the_answer_still_counts() {
+    for (names, is_found) in [(1000, true), (20_000, false)] {
+        let all = vec![transaction(1); names];
+        let (mut voter, (mut turn, list)) = (Voter::holding(&[]), lead(&all));
+        let whole = answer(&mut turn, voter.hear_list(&list));
+        assert!((0..3).all(|_| voter.assembly.retry(VIEW).is_none()));
+        voter.pending.add(member(0), &all[0]);
+        assert_eq!(voter.assembly.retry(VIEW).is_some(), is_found);
+        assert_eq!(voter.hear_list(&whole).is_some(), !is_found);
+    }
+}
+
+#[test]
+fn a_flooded_channel_starves_no_other() {
+    let (peer, kinds) = (Voter::holding(&[]).leader, [Kind::List, Kind::Outline, Kind::Ask]);
+    let heard = by_turns(kinds.map(|kind| (kind, Waiting(vec![(peer.clone(), Vec::new()); 9].into()))));
+    let mut heard = heard.map(|(kind, _)| kind);
+    assert_eq!([(); 6].map(|()| heard.next().now_or_never().flatten().unwrap())[..], kinds.repeat(2));
 }
 
 #[test]
