@@ -5,9 +5,11 @@
 //! so its version is pinned.
 
 mod compaction;
+mod list;
 
 use crate::{Load, Snapshot, Store, StoreError, Write};
 use compaction::Compactor;
+use list::Pen;
 use lsm_tree::{
     AbstractTree, AnyIngestion, AnyTree, Cache, Config, DescriptorTable, SeqNo, SequenceNumberCounter,
     config::{BloomConstructionPolicy, FilterPolicy, FilterPolicyEntry, PinningPolicy},
@@ -47,11 +49,13 @@ impl DiskStore {
     pub fn open(path: &Path) -> Result<Self, StoreError> {
         let folder = fs::create_dir_all(path).and_then(|()| File::open(path)).map_err(failed)?;
         folder.try_lock().map_err(|cause| failed(cause.into()))?;
+        let lock = Lock(folder);
+        list::verify(path)?;
 
         // A page is asked for only if it exists, so the last level needs no filters.
         let mut filters = [FilterPolicyEntry::Bloom(BloomConstructionPolicy::BitsPerKey(16.0)); 7];
         filters[6] = FilterPolicyEntry::None;
-        let commits = SequenceNumberCounter::default();
+        let (commits, pen) = (SequenceNumberCounter::default(), Pen::default());
         let tree = Config::new(path, commits.clone(), SequenceNumberCounter::default())
             .use_cache(Cache::with_capacity_bytes(CACHE_BYTES).into())
             .use_descriptor_table(Some(DescriptorTable::new(OPEN_FILES_MAX).into()))
@@ -60,11 +64,12 @@ impl DiskStore {
             .filter_block_partitioning_policy(PinningPolicy::all(false))
             // A file's whole index is 600 KB, too much to read for one page.
             .index_block_partitioning_policy(PinningPolicy::all(true))
+            .with_compaction_filter_factory(Some(Arc::new(pen.clone())))
             .open()?;
         // Of two values for a key, a compaction keeps the one with the higher number.
         commits.set(tree.get_highest_persisted_seqno().map_or(0, |last| last + 1));
-        let compactor = Compactor::start(tree.clone()).map_err(failed)?;
-        Ok(Self { tree, compactor, turn: Mutex::new(()), _lock: Lock(folder) })
+        let compactor = Compactor::start(tree.clone(), pen).map_err(failed)?;
+        Ok(Self { tree, compactor, turn: Mutex::new(()), _lock: lock })
     }
 }
 

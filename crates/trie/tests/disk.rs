@@ -4,7 +4,7 @@ use std::{
     collections::BTreeMap,
     env, fs,
     io::{BufRead, BufReader},
-    path::Path,
+    path::{Path, PathBuf},
     process::{Command, Stdio},
     sync::Arc,
     thread,
@@ -65,6 +65,7 @@ fn snapshots_keep_their_commit_through_later_ones_and_compactions() {
     for round in 0..ROUNDS {
         commit(&store, &mut plain, round);
         kept.push((store.snapshot(), plain.clone()));
+        kept.iter().for_each(|(snapshot, then)| assert_eq!(read(snapshot.as_ref()), *then, "in round {round}"));
     }
     drop(store);
     kept.iter().for_each(|(snapshot, then)| assert_eq!(read(snapshot.as_ref()), *then));
@@ -136,6 +137,52 @@ fn damage_that_a_compaction_meets_fails_a_later_commit() {
         let failure = (0..40).find_map(|_| try_commit(&store, &mut plain, round).err());
         assert!(matches!(failure, Some(StoreError::Damaged(_))), "{failure:?}");
     }
+}
+
+/// The list of files that counts, or one that is to come.
+fn list(folder: &Path, later: u64) -> PathBuf {
+    let id = u64::from_le_bytes(*fs::read(folder.join("current")).unwrap().first_chunk().unwrap());
+    folder.join(format!("v{}", id + later))
+}
+
+#[test]
+fn any_damage_to_the_list_of_files_is_reported_and_deletes_nothing() {
+    let folder = tempfile::tempdir().unwrap();
+    let (store, mut plain) = (DiskStore::open(folder.path()).unwrap(), Plain::new());
+    (15..20).for_each(|round| commit(&store, &mut plain, round));
+    drop(store);
+    for file in [folder.path().join("current"), list(folder.path(), 0)] {
+        let assert_damaged = |how: &str| {
+            let failure = DiskStore::open(folder.path()).err();
+            assert!(matches!(failure, Some(StoreError::Damaged(_))), "{file:?} {how}: {failure:?}");
+        };
+        let whole = fs::read(&file).unwrap();
+        for at in 0..whole.len() {
+            for bits in [1, 0xff] {
+                fs::write(&file, [&whole[..at], &[whole[at] ^ bits], &whole[at + 1..]].concat()).unwrap();
+                assert_damaged(&format!("flipped at {at}"));
+            }
+            fs::write(&file, &whole[..at]).unwrap();
+            assert_damaged(&format!("cut at {at}"));
+        }
+        fs::remove_file(&file).unwrap();
+        assert_damaged("removed");
+        fs::write(&file, whole).unwrap();
+    }
+    assert_eq!(read(DiskStore::open(folder.path()).unwrap().snapshot().as_ref()), plain);
+}
+
+#[test]
+fn once_a_list_could_not_be_written_no_other_is() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = DiskStore::open(folder.path()).unwrap();
+    let (mut load, next) = (store.load().unwrap(), list(folder.path(), 1));
+    load.put(b"key", b"value").unwrap();
+    fs::create_dir(&next).unwrap();
+    assert!(matches!(try_commit(&store, &mut Plain::new(), 15), Err(StoreError::Failed(_))));
+    fs::remove_dir(&next).unwrap();
+    assert!(matches!(load.finish(), Err(StoreError::Failed(_))));
+    assert!(!next.exists());
 }
 
 /// It runs itself as the writer, who is told a folder and a first round.

@@ -4,6 +4,7 @@
 //! then merged into a *hot* level that is large enough for such pages to die there. The levels below are sized from the
 //! last one, which bounds the share of dead pages at any size. `journal/compaction.md` has the figures.
 
+use super::list::Pen;
 use crate::{Snapshot, StoreError};
 use lsm_tree::{
     AbstractTree, AnyIngestion, AnyTree, SeqNo,
@@ -37,17 +38,18 @@ pub struct Compactor {
 
 struct Levels {
     tree: AnyTree,
+    pen: Pen,
     /// Held for each merge.
     merging: Mutex<()>,
     snapshots: Mutex<Vec<Arc<dyn Snapshot>>>,
-    /// Why no file may be added or merged any more. After a failure, the list on disk may differ from the one here.
+    /// Why there are no more commits or merges.
     end: OnceLock<StoreError>,
 }
 
 impl Compactor {
-    pub fn start(tree: AnyTree) -> io::Result<Self> {
+    pub fn start(tree: AnyTree, pen: Pen) -> io::Result<Self> {
         let levels =
-            Arc::new(Levels { tree, merging: Mutex::new(()), snapshots: Mutex::default(), end: OnceLock::new() });
+            Arc::new(Levels { tree, pen, merging: Mutex::new(()), snapshots: Mutex::default(), end: OnceLock::new() });
         let (shared, (wake, woken)) = (levels.clone(), mpsc::sync_channel(1));
         let thread = thread::Builder::new().name("compactor".into()).spawn(move || {
             while let Ok(has_merged) = shared.merge_next() {
@@ -72,7 +74,7 @@ impl Compactor {
     }
 
     pub fn add(&self, files: AnyIngestion) -> Result<(), StoreError> {
-        files.finish().map_err(|failure| self.levels.fail(failure))?;
+        self.levels.change(|| files.finish())?;
         let _ = self.wake.try_send(()); // It is awake already, or has failed and said why.
         Ok(())
     }
@@ -122,7 +124,7 @@ impl Levels {
         let before = self.tree.current_version();
         self.check()?;
         // A snapshot has files of its own, so no old value need be kept.
-        self.tree.compact(Arc::new(strategy), SeqNo::MAX).map_err(|failure| self.fail(failure))?;
+        self.change(|| self.tree.compact(Arc::new(strategy), SeqNo::MAX))?;
         Ok(self.tree.current_version().id() != before.id())
     }
 
@@ -130,8 +132,8 @@ impl Levels {
         self.end.get().cloned().map_or(Ok(()), Err)
     }
 
-    fn fail(&self, failure: lsm_tree::Error) -> StoreError {
-        self.end.get_or_init(|| failure.into()).clone()
+    fn change(&self, change: impl FnOnce() -> lsm_tree::Result<()>) -> Result<(), StoreError> {
+        self.pen.write(change).map_err(|failure| self.end.get_or_init(|| failure).clone())
     }
 
     fn release_snapshots(&self) {
