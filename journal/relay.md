@@ -34,6 +34,20 @@ If an ask or its answer is lost, the voter does not ask again. It casts no first
 So a round is lost if more than f voters are left short, as it was if they missed the block. A member can still make voters ask, by
 sending two signatures to two servers.
 
+An independent review found that one liar could exhaust memory, and that a few could keep the relay or gossip busy without end. So:
+
+| Lie | Bound |
+|---|---|
+| One list again and again, each time carrying more | What is found is dropped once it exceeds a block's 4 MiB |
+| Turns far ahead, or endless lists and outlines | The view is read first, and must be within 16 of the open one. A turn has three lists and two outlines |
+| Names that nobody holds | A turn starts no search once it has handled 65,536 names and unchecked transactions. The leader's answer still counts |
+| A flood on one channel | The channels are heard by turns, and a retry that is due goes first |
+| Malformed or overlong gossip | The peer goes unheard for a minute, as for a forgery, and its messages are not even decoded |
+| More gossip than can be checked | A peer has 2 MiB of the 8. The rest is dropped unread, even an honest peer's, and voters then ask for it |
+
+Unit tests cover these, except the order of retries. No flood was run against a live server. Afterwards 1,000 storms of 4 servers and 100
+of 12 passed.
+
 ## Other options
 
 | Option | Outcome |
