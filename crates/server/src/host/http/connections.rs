@@ -21,7 +21,7 @@ use std::{
     io,
     net::{SocketAddr, TcpStream},
     sync::Arc,
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 use tokio::{
     net::TcpListener,
@@ -29,7 +29,7 @@ use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     time::{error::Elapsed, sleep, timeout},
 };
-use troth_model::{Excess, Submission};
+use troth_model::{Excess, Submission, Timestamp};
 
 use super::queue::{Patience, Place, QUERY, Queue, SPARE};
 use crate::{Limits, Refusal, overload::Overload};
@@ -110,6 +110,10 @@ impl Door {
     async fn attend(self: Arc<Self>, stream: TcpStream, place: Arc<Place>) -> io::Result<()> {
         let stream = TokioIo::new(tokio::net::TcpStream::from_std(stream)?);
         let pass = service_fn(move |request: Request<Incoming>| {
+            // The whole thread waits, since it is its use of a core that matters.
+            while self.overload.must_give_way(|| Timestamp(0).after(UNIX_EPOCH.elapsed().unwrap_or_default())) {
+                std::thread::sleep(Duration::from_millis(2));
+            }
             let is_shed = patience(request.uri()).is_some_and(|patience| place.is_overdue(patience));
             if is_shed && place.is_overdue(QUERY) {
                 self.overload.note_refused_query();
