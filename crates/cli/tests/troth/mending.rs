@@ -8,7 +8,7 @@ use std::{
     fs::{self, File},
     ops::Range,
     os::unix::fs::FileExt,
-    path::Path,
+    path::{Path, PathBuf},
     process::{Command, Stdio},
     thread,
     time::Duration,
@@ -28,9 +28,15 @@ fn damage(path: &Path, bytes: Range<usize>) {
     (bytes.start..bytes.end.min(length)).step_by(50).for_each(|at| file.write_all_at(b"?", at as u64).unwrap());
 }
 
-fn damage_log(site: &Site, kind: &str, bytes: Range<usize>) {
-    let mut files = files_in(&site.path(DATA).join("log"));
+fn log_files(site: &Site, kind: &str) -> Vec<PathBuf> {
+    let log = site.path(DATA).join("log");
+    let mut files = if log.exists() { files_in(&log) } else { Vec::new() };
     files.retain(|file| file.parent().unwrap().file_name().unwrap().to_str().unwrap().contains(kind));
+    files
+}
+
+fn damage_log(site: &Site, kind: &str, bytes: Range<usize>) {
+    let files = log_files(site, kind);
     assert!(!files.is_empty(), "the log has no {kind}");
     files.iter().for_each(|file| damage(file, bytes.clone()));
 }
@@ -62,6 +68,13 @@ fn damage_within_each_kind_of_file_is_mended() {
     for (round, kind) in (1..).zip(KINDS) {
         write_some(&site, round);
         site.kill([0]);
+        // If it met the last damage late, it was killed in the middle of mending that. It must survive this too.
+        if log_files(&site, kind).is_empty() {
+            site.serve(0);
+            assert_eq!(from_server_0(&site, EVERYTHING), site.rows(EVERYTHING), "before {kind}");
+            until(kind, || !log_files(&site, kind).is_empty());
+            site.kill([0]);
+        }
         damage_log(&site, kind, BODY);
         site.serve(0);
         assert_eq!(from_server_0(&site, EVERYTHING), site.rows(EVERYTHING), "{kind}");
