@@ -17,6 +17,8 @@ numbers, what failed, and the limits of what was measured.
 | [rejoining.md](rejoining.md) | A snapshot is a query, and a gate keeps a server with an old disk from voting twice |
 | [simulation.md](simulation.md) | The real server in storms of faults and traitors, from a seed, and the bugs that they found |
 | [store.md](store.md) | fjall, for its build, though RocksDB ran better in a soak; reads that wait for no compaction |
+| [compaction.md](compaction.md) | fjall's tree without fjall: every save goes into files, and hot pages die in a level of their own |
+| [memory.md](memory.md) | Where a server's memory goes, and what it gives up when there is little |
 | [sql.md](sql.md) | A small grammar, totals as weighted rows, and order in bounded memory |
 | [client.md](client.md) | One server at a time and another when it is late; a floor on disk; answers shown whole or not at all |
 | [current.md](current.md) | The time from signed readings, never from the phone; catching up by one lookup; forks |

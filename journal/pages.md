@@ -42,7 +42,7 @@ in the columns of such rules are now checked once: 8M rows took 57 s of CPU in p
 365,000 (one run each, on 8 cores of a busy machine).
 
 **Two fjall workers.** The first worker hands compactions to the others, and spins while none is free: 5 to 8% of all
-samples in a profile. There are now four.
+samples in a profile. There were then four, until [fjall went](compaction.md).
 
 ## Wrong guesses
 

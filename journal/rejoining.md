@@ -105,7 +105,7 @@ A damaged log is moved to `data/damaged`, in place of the last one, and the serv
 only once its peers have proven a new state. Until then nothing on the disk changes, so a wrong diagnosis destroys nothing.
 
 **fjall** says only `Poisoned` after a compaction has failed, and would after every start. The store then reads all its entries:
-an unreadable one means damage.
+an unreadable one means damage. (Since [fjall went](compaction.md), a failed merge gives its own cause.)
 
 **A race hid the reason.** `from_damaged_pages` timed out once in about 35 runs. An executor that meets damage drops its block's
 acknowledgement, which ends the log. If the server heard of that first, it stopped with "the block log ended", and mended nothing.

@@ -4,6 +4,8 @@
 and 553 ms at 100M with memory capped (target 250). At 100M it still took 5,000 rows a second, since a server reads a transaction's
 pages ahead while it waits. **8M rows do not run in a third of their size:** peak writes need about 1 GB.
 
+These figures are from before the changes in [compaction.md](compaction.md) and [memory.md](memory.md).
+
 One database without a cluster, on 4 cores, at commit `741e9bc`, one run each. **The machine and its disk were shared, for every
 figure:** the first 8M run and the 25M run had another soak or a bulk load beside them. Every answer was verified.
 

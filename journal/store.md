@@ -1,5 +1,7 @@
 # The store: fjall, though RocksDB ran better
 
+**Since then** the store has kept only fjall's tree, and writes less: [compaction.md](compaction.md) has today's figures. This is the earlier choice.
+
 **Decision.** The tries' pages live in fjall, behind a small trait. In a soak of 30 minutes RocksDB wrote 40% less for each
 byte saved, and its disk did not drift, where fjall's did. Waits, memory and CPU were close. fjall stays because it builds in
 one CPU-minute, where RocksDB needs 25 and clang. **It is a close call, and neither passed the soak cleanly.** Commit `c364376`
@@ -100,7 +102,7 @@ Flushing and compacting took 0.52 of a core in fjall, and 0.41 in RocksDB. Both 
 - **fjall's disk drifted** past the target of 250 bytes a row, and its writes were still growing at the end. Its levels have fixed
   sizes, 0.25 and 2.5 GB here, and they fill with newer copies of pages. RocksDB sizes its levels from the last one.
 - **Memory crept** by 4 to 5 MB a minute in both after the tenth. The soak's own tally of pages is about 1 MB of that
-  (*computed*). The rest was not traced.
+  (*computed*). [memory.md](memory.md) corrects that.
 
 ## What the soak changed
 
