@@ -71,7 +71,7 @@ troth measure --from DIR --soak 6 --lap 25 --writes 10000 --queries 200 --cache 
 ## The soak
 
 25M rows (4.9 GB), growing to 34M, on 4 cores that others used too, with memory capped at a third. The load on the machine went from 7 to 99.
-It ran at `4741df9`, before the list of files got its guard. Times are the median of the minutes' figures, and
+It ran on the store of `a82fe03`, before the list of files got its guard. Times are the median of the minutes' figures, and
 [experiments/soak](../experiments/soak/lsm-tree.txt) has every minute. Every answer verified.
 
 ```sh
