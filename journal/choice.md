@@ -41,10 +41,11 @@ Two wrong guesses:
 - **Pace** is a running mean of a server's short answers, less connecting and the time reading. A phone stays with a
   server whose pace is under 100 ms or within a quarter of the best. Otherwise it tries strangers, until it has timed
   over a third of the servers. Seeking the very fastest would crowd it.
-- **Patience** is twice the best pace known, at least 100 ms; half as much again to connect, and 100 ms for a reading. Going
+- **Patience** is twice the best pace known, at least 125 ms; a fifth more to connect, and 100 ms for a reading. It was 100 until
+  that proved too near the waits at the peak. A connected phone gives its second server four times as long. Going
   by the server's own pace would let it slow down little by little.
 - **The budget** is two spare calls, and one more for every ten answers or ten seconds. A call after a lie or a failure
-  is free, and so is one after 1.5 s of waiting, so the budget never keeps a phone from the one honest server.
+  is free, and so is one after a [whole turn](overload.md), so the budget never keeps a phone from the one honest server.
 - **A long reply is not late while it arrives,** at 4 KB or more for each spell of patience, for up to half the timeout.
   A query for at most 200 rows, or for totals, earns no such time: otherwise junk sent at full speed would hold it.
 - No reply may take over 8 MiB or 15 s. A server that failed is asked last for 10 s, and a liar for 10 minutes.

@@ -28,8 +28,8 @@ No function has over 7%. All of it is slow alike, as if each request found the p
    covers the bits that branches test, which no seal does.
 2. **Shared proofs.** Under one header, a query that was seen lately is proven once (`shared_proof_bytes`, 4 MiB). Others are not kept.
    `troth compare` turns this off. With 60 months in place of 2, it would help about half as often (*computed*).
-3. **Rounds.** A thread with 32 or more connections and frequent requests looks for them only every 5 ms, unless it has work. That adds
-   3 to 5 ms to the median wait.
+3. **Rounds, since taken out** (`db1de18`). A busy thread looked for requests only every 5 ms. On 12 separate machines at the peak, its
+   CPU was 0.50 to 0.63 of a core against 0.53 to 0.62 without, and the median wait rose by 4 to 6 ms. The figures below include them.
 4. **The cold lane goes by the kernel's count of blocks read,** which is asked only after a slow read. The count of voluntary switches
    also rose when a thread waited for a lock. On crowded cores that lane's CPU was 0.6-4.1 µs a query before, and is 0-2.9. A real slow disk was not tried.
 5. **`cache_bytes = "auto"`** is a quarter of the server's memory beyond 1 GiB, and at least 64 MiB. A control group's limit counts, and servers on

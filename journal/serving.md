@@ -18,7 +18,7 @@ refused, and the phone then waited a whole turn of 1.5 s.
 - Two changes to the phone were tried in `7042c7b`, and taken out after an independent review: growing pauses after a refusal
   (25, 75, 225 ms), and ending a read at its second refusal while every server's last word was a failure. The first made four
   calls where there had been one. With the second, two liars could end reads for a minute after an overload had passed. The
-  figures below were taken with both. So a refused phone still goes on until its timeout, and is not "refused quickly".
+  figures below were taken with both. [Signed notes](overload.md) have since done that job.
 - A block wakes only the submissions that it settles. Before, each looked for its receipt at every block.
 
 ## Figures
@@ -65,7 +65,7 @@ Pages entered: `row` 5, `mine` 18 to 20, the mix 16 at the median, 104 at p99 an
 ## What remains
 
 - A refusal costs 40 to 60 µs over loopback (*computed* from the last row), and the kernel has 39% of an overloaded server's time. So a crowd that does not
-  back off takes 33 to 46% of the capacity. The phone's rule for ending early is tested in simulated time only.
+  back off takes 33 to 46% of the capacity.
 - A costly query with a small limit uses its 256 pages, about 0.4 ms, before it is moved or refused.
 - Costly queries share one queue, so a flood of them delays an honest `whole`, and a snapshot.
 - When a quick disk stalls, one read on each serving thread waits for it before the rest are moved.
