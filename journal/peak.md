@@ -1,6 +1,6 @@
 # The peak
 
-**The peak is not carried yet.** The writes are by themselves, and the queries are with too long a wait. [performance.md](../docs/performance.md) has the figures, and this
+**The peak is carried, unless memory is capped.** [performance.md](../docs/performance.md) has the figures, and this
 has the way there. All are from single runs of about a minute, at 16M rows.
 
 The servers were 12 virtual machines of 4 cores in three sites 80 ms apart, and the load came from six of 8 cores, 50 ms away.
@@ -9,7 +9,10 @@ their time was taken by their hosts.
 
 ## Where a server's cores go
 
-At 50,000 queries and 2,000 rows a second: the tunnel 1.1; queries 1.1; executing 0.45; gossip, saving and time readings 0.2;
+**Now,** at the peak: the tunnel 1.0; queries 0.6; executing 0.3; reading ahead 0.2; gossip, saving and time readings 0.25; consensus 0.1;
+compaction 0.1; idle 0.9 to 1.6.
+
+**Before,** on other machines of the same kind, at 50,000 queries and 2,000 rows a second: the tunnel 1.1; queries 1.1; executing 0.45; gossip, saving and time readings 0.2;
 compaction 0.15; consensus 0.1; idle 0.7. At 5,000 rows, executing takes 0.8 and the two after it 0.5. That comes to the whole machine.
 
 The profile is flat, and mostly waits for memory. Hashing and merging summaries are about a quarter of executing.
@@ -36,13 +39,32 @@ The profile is flat, and mostly waits for memory. Hashing and merging summaries 
 - **That refusing any query 50 ms late was harmless.** Stalls of that length are common, and the refusals made the p99 1,555 ms.
   Only a crowd that lasts is refused now.
 
+## The second round
+
+The query p99 and the write p99 at the peak, in ms, over stages of 10 to 20 s on one set of machines. **Runs of one build differ as much as
+neighbouring rows do,** since up to 1.2 cores of a server were taken by its host.
+
+| After | Queries | Writes |
+|---|--:|--:|
+| Reads without the store's lock, a single-threaded runtime for each serving thread, and [busy notes](overload.md) | 88; 265; 750 | 927; 2,013; never |
+| [Cheaper execution](executing.md) and [queries](query-cost.md), [transactions sent once](relay.md), less eager hedging | 105; 115; 126 | 1,101; 1,224; 2,400 |
+| [A lighter store](compaction.md), turns for woken requests, and a late leader's smaller block | 87; 89; 94; 107; 117 | 790 to 1,349 |
+
+Not kept:
+- **Gossip every 50 ms, with saves every 6 s:** queries 137 to 177, and writes 1,829 to 3,229. The two were not tried apart.
+- **Two serving threads in place of four:** one of two runs collapsed.
+- **Serving threads at nice 5,** and **serving in rounds:** see [overload.md](overload.md) and [query-cost.md](query-cost.md).
+
+A leader whose host was starving it lost its round while it executed the parent, which cost 1.1 s each time. It now proposes only what fits
+in the time that is left.
+
+**A wrong guess:** that a quarter of the CPU had to go first. The first run that carried the peak came before any was cut. What had been taken
+for a lack of cores was in part an overload feeding itself, and in part slower machines. How much of each is not known.
+
 ## What stands in the way
 
-1. **Overload feeds on itself.** Once receipts take over 2 s, a write goes on to one server after another, and holds a connection at
-   each. Load machines then ran out of sockets, and the rows a second fell to 1,400-2,400. Servers hold 28 s
-   of writes (*computed*) before they refuse any. They should refuse far sooner, and a phone should not call on while the chain itself is slow.
-   The benchmark's phones also share a pool of connections that has no bound, so it [collapses after an outage](chaos.md) even if servers are idle.
-2. **The slowest leaders set the pace.** A quorum needs only the quickest 9, but every server leads, and must first execute the parent.
-3. **CPU.** A quarter must go, or the tunnel. When cores are short, reads that are merely delayed also pass for cold, and 0.3 of a core
-   moves to the cold lane.
-4. **Memory.** A server holds about 1 GB beside its cache, so a cap of a third of the data needs well over 16M rows.
+1. **Capped memory.** At 1,620 MB a server held 970 itself, which left 650 to cache 5 GB of files. It read the disk 12,000 times a second, and a
+   transaction took 205 µs of a block, not 60. Over 700 MB of that memory does not grow with the data, so larger data should fare better. That was not run.
+2. **The first 40 s** of a cold network, and of phones that have yet to meet the liars.
+3. **Refusing writes comes too easily.** With 3 servers dead, one hiccup had 900 refused.
+4. **With one server dead in each site,** a time reading needs a far one, and a waking phone's p99 rose from 96 to 164 ms.

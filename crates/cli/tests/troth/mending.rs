@@ -70,6 +70,7 @@ fn damage_within_each_kind_of_file_is_mended() {
         site.kill([0]);
         // If it met the last damage late, it was killed in the middle of mending that. It must survive this too.
         if log_files(&site, kind).is_empty() {
+            assert!(has_set_its_log_aside(&site), "the log has no {kind}");
             site.serve(0);
             assert_eq!(from_server_0(&site, EVERYTHING), site.rows(EVERYTHING), "before {kind}");
             until(kind, || !log_files(&site, kind).is_empty());
