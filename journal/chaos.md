@@ -40,50 +40,56 @@ starts one for each round's votes. So a power cut can easily hide a missing sync
 
 ## On 12 machines (measured)
 
-Commit `741e9bc`, run by a reviewer who wrote none of it. Servers of 4 cores in three sites 80 ms apart; 1,000,000 rows at the founding;
-21 minutes. On one more machine, of 8 cores, 48 checked clients ran beside `troth bench` at 2,000 queries and 2,000 rows a second.
-Power loss dropped unsynced writes. The machines were virtual, and their speeds vary. Nobody lied.
+Commit `2ddc5ef`, with the store without a journal, blocks as outlines, and busy notes. It was run once, by a reviewer who wrote none of it.
+Servers of 2 cores in three sites 80 ms apart; 500,000 rows at the founding; 25 minutes. On one more machine, of 8 cores, 48 checked clients
+ran beside `troth bench` at 2,000 queries and 1,000 rows a second. Power loss dropped unsynced writes. The machines were virtual. Nobody lied.
 
-**All five promises held:** 416,692 answers; 70,907 commits, 15,346 aborts, 641 rejections and 48 expiries; 44 outcomes first learnt
-at the end. Each server by itself then gave every checked row. The benchmark found 0 of 684 sampled answers wrong, and 6 undecided.
-**But the benchmark did not recover from the first outage,** so the last four faults met few writes (see below).
+**Promises 1 to 4 held:** 660,192 answers; 91,385 commits, 19,614 aborts, 753 rejections and 201 expiries; 188 outcomes first learnt at the end.
+Each server by itself then gave every checked row. The benchmark found 0 of 884 sampled answers wrong, and 40 undecided.
+
+**The checker called promise 5 broken, 231 times, because the chain stood still for 90 s in a fault that was planned as tolerable.** Three servers
+had been rolled back by 2,000 blocks. A minute later three others were wiped, while the first were still replaying. So six were faulty, by
+the reading that [guarantees.md](../docs/guarantees.md) had before the run. The chain went on within 2 s of the last replay's end. Checked again
+with those 89 s marked as more than f, from the servers' logs, the same record keeps all five. The run was not repeated.
+
+**The weakness is that replay is slow:** 121 to 144 s, where a server with an empty disk was back in 22 s. A server fetches a snapshot only
+when its replay is stuck, and not when it is long. Until that changes, wait for `troth status` to say `ready`, and for the server to sign
+again, before harming the next.
 
 A *wait* runs from a request until that client next succeeds. These are the longest of any checked client, in seconds, from one fault
-to the next.
+to the next. The last column is how long the benchmark took to return to its rate once a quorum was back, to within 5 s.
 
-| Fault | Lasted | Reads | Writes | Failed requests | From its start until a server answered |
-|---|--:|--:|--:|--:|--:|
-| power loss on 1, in a save | 28 | 2.3 | 2.0 | 0 | 11 |
-| power loss on 3, in a save | 34 | 2.2 | 3.3 | 0 | 8 to 12 |
-| 3 cut off | 31 | 2.6 | 3.7 | 0 | |
-| 3 cannot send | 26 | 2.2 | 3.8 | 0 | |
-| 3 cannot hear | 26 | 2.1 | 2.3 | 0 | |
-| 3 paused | 26 | 3.6 | 3.1 | 0 | |
-| 3 rolled back by 4.5 minutes | 5 | 2.5 | 2.4 | 0 | 81 to 98, by replay |
-| 1 disk full: it stopped, and said why | 31 | 2.6 | 0.9 | 0 | 13 |
-| 1 block log damaged | 1 | 1.9 | 1.9 | 0 | 44, by snapshot |
-| 1 destroyed, and replaced with an empty disk | 49 | 2.4 | 2.2 | 0 | 55, by snapshot |
-| 3 disks slowed to 20 operations and 1 MiB a second | 38 | 3.6 | 4.0 | 0 | |
-| **More than f** | | | | | |
-| power loss on all, in a save | 23 | 25.1 | 28.9 | 0 | 5 or 6; one took 21 |
-| 7 parted from 5 | 31 | 23.4 | 34.1 | 52 | |
-| a site of 4 cannot send | 21 | 15.0 | 23.6 | 0 | |
-| all paused | 16 | 17.7 | 16.9 | 0 | |
-| power loss on all | 15 | 21.7 | 21.4 | 0 | 4 or 5 |
+| Fault | Lasted | Reads | Writes | Failed requests | From its start until a server answered | Benchmark |
+|---|--:|--:|--:|--:|--:|--:|
+| power loss on 1, in a save | 34 | 0.2 | 2.5 | 0 | 6 | |
+| power loss on 3, in a save | 37 | 1.6 | 2.7 | 0 | 6 to 11 | |
+| 3 cut off | 41 | 1.8 | 4.1 | 0 | | |
+| 3 cannot send | 31 | 1.7 | 4.4 | 0 | | |
+| 3 cannot hear | 31 | 1.6 | 2.1 | 0 | | |
+| 3 paused | 31 | 2.8 | 4.0 | 0 | | |
+| 1 destroyed, and replaced with an empty disk | 47 | 1.5 | 2.1 | 0 | 22, by snapshot | |
+| 3 rolled back by 8.5 minutes | 8 | 1.3 | 2.6 | 0 | 121 to 144, by replay | |
+| 1 disk full: it stopped, and said why | 41 | 0.4 | 1.3 | 0 | 17 | |
+| **More than f** | | | | | | |
+| 3 wiped during that replay, and their disks then slowed | 89 | 81.1 | 91.6 | 231 | 117 to 134, by snapshot | 20 |
+| power loss on all | 16 | 22.4 | 25.5 | 24 | 5 | 15 |
+| all paused | 21 | 24.1 | 23.7 | 0 | | 15 |
+| 7 parted from 5 | 41 | 32.6 | 42.4 | 102 | | **over 50** |
+| a site of 4 cannot send | 31 | 24.5 | 34.4 | 50 | | 15 |
+| three sites parted | 21 | 14.6 | 23.9 | 0 | | 10 |
+| power loss on all, in a save | 14 | 18.6 | 24.3 | 16 | 6 | 20 |
 
-Writes resumed 1 to 6 s after a quorum was back. With at most f faulty, the benchmark too had no failed request.
+"In a save" means that a server was frozen up to 10 ms after its store began a new file, for a save or a merge, and then lost power. In all
+16 cases that file was not yet listed. Every server opened its state again, and none needed a snapshot.
 
-**Large saves met power loss.** A save of 32 MiB or more goes [straight to files](store.md). At this rate most were about 26 MB at first, so nine
-servers had `save_interval_ms = 6000`. Their journals then stayed almost empty, while files of 50 MB appeared. "In a save" means that a
-server was frozen up to 120 ms after a save began, and then lost power. In 9 of 15 such cases a file was written but not yet listed.
-Every server opened its state again.
+**The benchmark now recovers from each outage.** It had no failed request with at most f faulty, and 532,585 in and after the outages. After
+the parting of 7 from 5 it ran at about half its rate for 30 s, and had only just caught up when the next fault came. The checked clients
+meanwhile waited 7 ms for a read at the median, so the load program is the likelier cause; it began requests up to 4 s late. That was not traced.
 
-**The benchmark collapses after an outage.** Its phones share a pool of connections that has no bound, and an outage of 20 s leaves 80,000
-requests waiting. The load machine then ran out of sockets: 56% of its CPU went into seeking a free port. Few of its requests succeeded
-in the last 400 s, and 1,536,239 failed. Meanwhile the servers were 80% idle, and the checked clients were served.
+**The crowd that returns is a short overload.** Of the checked clients' 423 failures, 40 were "overloaded", all in an outage or within 12 s of its end.
 
-A first try was given up after 4 minutes for the same collapse, there at one process's limit of 20,000 files. The run above used 8
-processes, and put the outages last. The first try had no final audit, so it shows nothing of promise 1. Its record kept the other four.
+The record (499 MB) takes 3 minutes to check. The second check was made in 12 parts, each with every write and header, and the reads of a
+twelfth of the clients.
 
 ## Earlier runs (measured)
 
@@ -91,10 +97,15 @@ All five promises held in each. On one machine, three servers lied in each fault
 
 | Commit | Where | Answers | Commits | Lies caught | Longest wait with at most f faulty |
 |---|---|--:|--:|--:|--:|
+| `741e9bc` | 12 machines of 4 cores; 16 faults in 21 minutes; 2,000 rows a second | 416,692 | 70,907 | | 4.0 s |
 | `e9f769b` | 12 machines of 2 cores; 16 faults in 21 minutes; 300 rows a second | 404,743 | 75,933 | | 2.9 s |
 | `795ddfa` | 12 machines; 3 minutes; repeated power loss on all while parted; 3 disks wiped | 51,667 | 10,435 | | 2.0 s |
 | `e9f769b` | one machine; seed 2; 30 faults | 128,148 | 26,078 | 545 | 3.1 s |
 | `795ddfa` | one machine; seed 3; 20 faults | 85,519 | 17,681 | 538 | 2.3 s |
+
+At `741e9bc` the benchmark never recovered from the first outage, so the last four faults met few writes. Its pool of connections had no bound:
+56% of the load machine's CPU went into seeking a free port, and 1,536,239 requests failed while the servers were 80% idle. A first try had
+been given up after 4 minutes for the same collapse, with no final audit. That run also had a damaged block log, and 3 slow disks on running servers.
 
 ## With mirrors (measured)
 
@@ -108,7 +119,10 @@ Seed 3 failed at its first try: the shell that had started it ended, and the sys
 
 ## What it does not show
 
-- How servers bear a crowd that returns after an outage: the load machine gave way first. And the load was far below the peak.
+- **A slow disk under a running server, with the present store.** The slowed disks were those of the wiped servers, which were waiting for a
+  snapshot or fetching it. And the full disk stopped the log before the store met it.
+- The whole crowd that returns after an outage: the benchmark left 317,609 requests unsent. And the load was far below the peak.
+- Whether a request that ended as overloaded had the notes for it. It is simply counted as failed.
 - No server votes, proposes or previews falsely here. Nor is any clock wrong.
 - It checks that answers never go back, but not their age in seconds, nor `--strict`. It uses no `--cached`.
 - Its clients can always turn from a mirror to a server, so it does not show how soon a mirror alone would serve them. Its liars withhold
