@@ -38,7 +38,18 @@ second. The load stepped from 25,000 to 70,000 and back. Verified answers a seco
 | **Phones hedge** | 48,045 | 58,810 | 80 ms | 604 ms |
 | They hedge, before the last mend below | 32,800 | 32,439 | 6,729 ms | 5,185 ms |
 
-So hedging costs 6% while phones are learning of the overload, and nothing after. Refusals came in about 105 ms, of which 50 are the way.
+So there hedging cost 6% while phones were learning of the overload, and nothing after. Refusals came in about 105 ms, of which 50 are the way.
+
+**It costs more where most queries come from phones that have not learnt yet** (*measured*, on the final rules):
+
+| Four servers | Phones | With hedging | Without |
+|---|--:|---|---|
+| A machine of one core each, offered 10,000 | 50,000 | 9,911; 7,839; 7,795; 9,908 | 8,787; 9,982; 9,630; 9,980 |
+| One core for all, offered 18,000 | 50,000 | 4,365; 4,654; 5,947 | 6,945; 6,232; 3,197 |
+| A machine of one core each, offered 6,000 and then more | 200,000 | **1,544, and then none,** at 3 to 5 calls a query | not run |
+
+The last happened once, and the same machines later served 6,000. In it nearly every query was a phone's first, as it would be among 2 million
+donors. A budget for each phone cannot bound such a crowd.
 
 For writes, 12 servers shared 4 cores and were offered 3,000 to 4,600 rows a second. Nine stages averaged 2,025 rows a second with hedging
 and 1,979 without. Hedging did make more calls (1.7 to 9.6 a write, against 1.9 to 3.0), counting those that waited for a socket.
@@ -75,6 +86,8 @@ A thread cannot take back its priority without privileges, so giving way is a sl
 
 ## What remains
 
+- **Hedging by a crowd of new phones can still deepen an overload,** as above. And a server whose refusals fill its core answers nothing: it
+  could serve a fixed share, however late. Neither is mended.
 - **A flood still slows the chain somewhat:** by a fifth at the median, and single gaps reached 1.8 s. The machines' network tunnel was
   near its limit, and carries the votes too.
 - **A refused write costs seven calls.** One would do if a phone could tell that a note is about its own member.
