@@ -3,7 +3,7 @@
 use crate::schema::Schema;
 use std::sync::Arc;
 use troth_model::{
-    Catalogue, Hash, Height, Malformed, Tree, state,
+    Catalogue, Hash, Height, Malformed, Summary, Tree, seal, state,
     wire::{self, Reader},
 };
 use troth_trie::{Pages, Root, Snapshot, StoreError, Walk};
@@ -60,6 +60,13 @@ impl State {
 
     pub fn catalogue(&self) -> &Catalogue {
         &self.0.schema.catalogue
+    }
+
+    /// How many rows all the tables hold, counting every version.
+    pub fn versions(&self) -> Result<u64, StoreError> {
+        let tries = self.0.schema.shapes.iter().zip(&self.0.roots);
+        let primary = tries.filter(|(shape, root)| shape.id.index == 0 && !root.seal().is_empty());
+        primary.map(|(_, root)| Ok(Summary::count_in(seal::summary(root.seal()))?)).sum()
     }
 
     pub(crate) fn walk(&self, position: usize) -> Walk<'_> {

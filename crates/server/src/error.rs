@@ -1,6 +1,6 @@
 //! Why a server could not be founded or started, or had to stop.
 
-use std::{io, net::SocketAddr, path::PathBuf};
+use std::{io, net::SocketAddr, path::PathBuf, time::Duration};
 use troth_database::GenesisError;
 use troth_model::{Height, PublicKey};
 use troth_trie::StoreError;
@@ -31,6 +31,10 @@ pub enum Error {
     NoPeers,
     #[error("no peer has supplied the block after {0}, which they may have trimmed")]
     FarBehind(Height),
+    #[error("replaying the blocks that this server lacks would take about {} s, and a snapshot less", .0.as_secs())]
+    LongReplay(Duration),
+    #[error("peers supply the snapshot too slowly")]
+    SlowSnapshot,
     #[error("cannot listen on {address}: {cause}; free the port, or change `{setting}` in settings.toml")]
     Listen { setting: &'static str, address: SocketAddr, cause: io::Error },
     #[error("cannot listen on {address}: {cause}; free the port, or change --listen")]
@@ -72,6 +76,7 @@ impl Error {
                 | Self::Mismatched(_)
                 | Self::Foreign(_)
                 | Self::FarBehind(_)
+                | Self::LongReplay(_)
         )
     }
 }

@@ -42,6 +42,6 @@ pub use host::{
 pub use links::{CHANNELS, Links, PeerKey, message_bytes_max, peer_keys};
 pub use runtime::{Runtime, now};
 pub use server::Server;
-pub use service::{Newest, Refusal, Service};
+pub use service::{Newest, Position, Refusal, Service};
 pub use settings::{BadSetting, CacheBytes, Limits, Timing};
 pub use timekeeper::TimeMessage;

@@ -157,6 +157,7 @@ impl Server {
         let executor = Executor::new(seat.number, database, header, saved, pending, block_size, shares);
         let (blocks_kept, patience) = (limits.blocks_kept, millis(timing.catch_up_timeout_ms));
         let worker = Worker {
+            server: seat.number,
             executor,
             witness: seat.witness.clone(),
             log,

@@ -32,6 +32,7 @@ struct Shared {
     network: Hash,
     newest: ArcSwapOption<Newest>,
     executed_view: AtomicU64,
+    far_behind: ArcSwapOption<Position>,
     advanced: Notify,
     pending: Pending,
     overload: Overload,
@@ -58,6 +59,13 @@ pub struct Newest {
     /// The header and certificate, encoded once for all replies.
     head: Vec<u8>,
     proofs: SharedProofs,
+}
+
+/// How far a replay has come.
+#[derive(Clone, Copy, Debug)]
+pub struct Position {
+    pub height: Height,
+    pub versions: u64,
 }
 
 /// Why a server did not do as it was asked. It proves nothing: another server may do it.
@@ -97,6 +105,7 @@ impl Service {
             network,
             newest: None.into(),
             executed_view: 0.into(),
+            far_behind: None.into(),
             advanced: Notify::new(),
             pending,
             overload: Overload::default(),
@@ -126,6 +135,11 @@ impl Service {
     /// The view of the last final block that this server has executed, whether or not it answers yet.
     pub fn executed_view(&self) -> u64 {
         self.0.executed_view.load(Ordering::Relaxed)
+    }
+
+    /// Where this server stands, if it is far behind and is free to skip the blocks that it lacks.
+    pub fn far_behind(&self) -> Option<Position> {
+        self.0.far_behind.load().as_deref().copied()
     }
 
     /// The bytes of a [`Reply`] under the newest header, as yet without a reading.
@@ -243,6 +257,10 @@ impl Service {
 
     pub(crate) fn note_executed(&self, header: &Header) {
         self.0.executed_view.store(header.view, Ordering::Relaxed);
+    }
+
+    pub(crate) fn note_far_behind(&self, position: Option<Position>) {
+        self.0.far_behind.store(position.map(Arc::new));
     }
 
     /// The next state to be published has the receipts of `transactions`.

@@ -34,6 +34,9 @@ pub struct Timing {
     pub receipt_wait_ms: u32,
     /// A server that is far behind, and gets no next block for this long, fetches a snapshot instead.
     pub catch_up_timeout_ms: u32,
+    /// A server that is far behind also fetches a snapshot if that is expected to save this much. Its log then lacks
+    /// all earlier blocks, so one that is to keep them needs the greatest value here.
+    pub shortcut_gain_ms: u32,
 }
 
 impl Default for Timing {
@@ -49,6 +52,7 @@ impl Default for Timing {
             floor_wait_ms: 500,
             receipt_wait_ms: 8000,
             catch_up_timeout_ms: 30_000,
+            shortcut_gain_ms: 6000,
         }
     }
 }

@@ -20,6 +20,7 @@ mod overload;
 mod rejoining;
 mod relay;
 mod sandbox;
+mod shortcut;
 mod surrounded;
 mod transactions;
 mod writes;

@@ -78,6 +78,12 @@ impl Simulation {
         self.start(server).await;
     }
 
+    /// The same, as a traitor from now on.
+    pub async fn start_as(&mut self, server: usize, treachery: Treachery) {
+        self.machines[server].treachery = Some(treachery);
+        self.start(server).await;
+    }
+
     /// Ends a server at once. It loses all that it had not synced.
     pub async fn kill(&mut self, server: usize) {
         self.crash(&[server], 0.0).await;

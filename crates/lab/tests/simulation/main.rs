@@ -3,6 +3,7 @@
 mod gate;
 mod rejoining;
 mod relay;
+mod replay;
 mod storms;
 
 use std::time::Duration;

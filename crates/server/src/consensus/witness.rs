@@ -12,7 +12,7 @@ use commonware_utils::Participant;
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc};
 
-use super::{LARGE_BUFFER_BYTES, SMALL_BUFFER_BYTES, Scheme};
+use super::{LARGE_BUFFER_BYTES, SMALL_BUFFER_BYTES, Scheme, VIEWS_KEPT};
 use crate::{Error, Runtime};
 
 pub type Certificate = types::Certificate<Scheme, Digest>;
@@ -97,6 +97,12 @@ impl Witness {
 
     pub fn final_view(&self) -> u64 {
         self.0.lock().finalized.as_ref().map_or(0, |finalized| finalized.view().get())
+    }
+
+    /// Whether the engine of `server`, which is this one, has journalled a vote that it is not about to prune.
+    pub fn has_recent_vote(&self, server: u16) -> bool {
+        let voted = self.0.lock().voted_by.get(&Participant::new(server.into())).map(|vote| vote.step().view);
+        voted.is_some_and(|view| view + VIEWS_KEPT.get() / 2 > self.final_view())
     }
 
     pub fn saw_vote(&self, vote: Vote) {

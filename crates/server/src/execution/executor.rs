@@ -13,7 +13,7 @@ use super::{
     validity::{self, Flaw},
 };
 use crate::{
-    Error, Runtime,
+    Error, Position, Runtime,
     consensus::{Block, Slot},
     pending::Pending,
     runtime::now,
@@ -85,6 +85,10 @@ impl Executor {
 
     pub fn applied_height(&self) -> Height {
         self.states.last_final().header.height
+    }
+
+    pub fn position(&self) -> Result<Position, Error> {
+        Ok(Position { height: self.applied_height(), versions: self.states.last_final().state.versions()? })
     }
 
     pub fn note_final(&mut self, height: Height, view: u64) {

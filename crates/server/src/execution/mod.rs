@@ -36,6 +36,7 @@ use mailbox::Job;
 
 /// Takes the engine's jobs to the executor, and its final states to the service and the saver.
 pub struct Worker {
+    pub server: u16,
     pub executor: Executor,
     pub log: Log,
     pub witness: Witness,
@@ -76,6 +77,7 @@ impl Worker {
                 }
             }
             self.service.overload().note_executing(None);
+            self.report_lag()?;
         }
         Ok(())
     }
@@ -105,13 +107,22 @@ impl Worker {
     }
 
     fn check_not_stuck(&mut self, now: Timestamp) -> Result<(), Error> {
-        let applied = self.executor.applied_height();
-        if self.executor.final_height().0 > applied.0 + BLOCKS_BEHIND_MAX
-            && now.since(*self.stuck_since.get_or_insert(now)) > self.patience
-        {
-            return Err(Error::FarBehind(applied));
+        if self.is_far_behind() && now.since(*self.stuck_since.get_or_insert(now)) > self.patience {
+            return Err(Error::FarBehind(self.executor.applied_height()));
         }
         Ok(())
+    }
+
+    /// With a snapshot and no vote in its journal, a server takes itself for one that has lost its log. It would sit
+    /// out rounds that may need it, so it had better replay.
+    fn report_lag(&self) -> Result<(), Error> {
+        let may_skip = self.is_far_behind() && self.witness.has_recent_vote(self.server);
+        self.service.note_far_behind(may_skip.then(|| self.executor.position()).transpose()?);
+        Ok(())
+    }
+
+    fn is_far_behind(&self) -> bool {
+        self.executor.final_height().0 > self.executor.applied_height().0 + BLOCKS_BEHIND_MAX
     }
 
     /// The date matters because, just after a start, the newest block known may only be the newest on this disk.

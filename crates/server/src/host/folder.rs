@@ -8,6 +8,7 @@
 //! data/state/     the tries
 //! data/log/       the engine's blocks, certificates and votes
 //! data/snapshot/  a state that is being fetched from peers
+//! data/shortcut/  the same, while replaying remains a choice
 //! data/damaged/   the last log that was found damaged, which is never read and may be deleted
 //! ```
 
@@ -37,6 +38,7 @@ pub const STATE: &str = "data/state";
 pub const LOG: &str = "data/log";
 pub const DAMAGED_LOG: &str = "data/damaged";
 pub const SNAPSHOT: &str = "data/snapshot";
+pub const SHORTCUT: &str = "data/shortcut";
 
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -17,10 +17,11 @@ use super::{
     address::Address,
     diagnosis,
     folder::{self, Claim, Folder},
-    http, peers, snapshot,
+    http, peers,
+    snapshot::{self, shortcut},
     usage::Meter,
 };
-use crate::{Error, Server};
+use crate::{Error, Server, settings::millis};
 
 const STOP_WAIT: Duration = Duration::from_secs(2);
 /// A block has too little work for more threads than this.
@@ -97,11 +98,17 @@ fn serve(
     mut stop: Pin<&mut impl Future<Output = ()>>,
 ) -> Result<(), Error> {
     let Folder { settings, key, network } = folder;
-    if trouble.is_some() || snapshot::is_needed(dir) {
+    let is_fetching = trouble.is_some() || snapshot::is_needed(dir);
+    if is_fetching {
         if network.servers.len() < 2 {
             return Err(Error::NoPeers);
         }
-        let fetch = pin!(snapshot::fetch(dir, network, trouble));
+        let fetch = pin!(async {
+            match trouble {
+                Some(Error::LongReplay(replay)) => shortcut::take(dir, network, *replay).await,
+                _ => snapshot::fetch(dir, network, trouble).await,
+            }
+        });
         match phones.block_on(future::select(fetch, &mut stop)) {
             Either::Left((fetched, _)) => fetched?,
             Either::Right(_) => return Ok(()),
@@ -127,6 +134,14 @@ fn serve(
         settings.limits,
     ));
 
+    let lookout = shortcut::Lookout {
+        dir: dir.into(),
+        network: network.clone(),
+        service: server.service(),
+        gain: millis(settings.timing.shortcut_gain_ms),
+    };
+    let lookout = phones.spawn(lookout.watch(is_fetching));
+
     let log = dir.join(folder::LOG);
     let config = engine::Config::new()
         .with_storage_directory(&log)
@@ -136,6 +151,7 @@ fn serve(
         let (links, connections) = peers::connect(&runtime, folder)?;
         tokio::select! {
             Err(failure) = server.run(runtime.child("server"), links) => Err(failure),
+            Ok(replay) = lookout => Err(Error::LongReplay(replay)),
             _ = connections => Err(Error::Failed("the connections to peers ended".into())),
             () = stop => {
                 // The log already holds all that matters, so this is a courtesy to the engine and may be cut short.
@@ -149,7 +165,7 @@ fn serve(
         diagnosis::catch(|| engine::Runner::new(config).start(async |runtime| ended = Some(serve(runtime).await)));
     // Stopping can itself make a task panic, which must not hide why the server stopped.
     match ended {
-        Some(ended @ (Ok(()) | Err(Error::Store(_) | Error::FarBehind(_)))) => ended,
+        Some(ended @ (Ok(()) | Err(Error::Store(_) | Error::FarBehind(_) | Error::LongReplay(_)))) => ended,
         _ => caught.and(ended.unwrap_or(Ok(()))).map_err(|failure| diagnosis::explain(failure, &log)),
     }
 }

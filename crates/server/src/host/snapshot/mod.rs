@@ -8,9 +8,9 @@
 //! the disk changes until peers have proven a state, so a server that waits in vain can be started again as it was.
 
 mod part;
+pub mod shortcut;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures::{StreamExt, TryStreamExt, stream};
 use std::{
     convert::Infallible,
     fs, io,
@@ -21,9 +21,10 @@ use std::{
     },
     time::{Duration, Instant, SystemTime},
 };
+use tokio::{sync::Semaphore, task::JoinSet};
 use troth_client::{Limits, Phone, Servers};
 use troth_database::{Genesis, GenesisError};
-use troth_model::{Catalogue, Header, Moment, Network, Timestamp, wire};
+use troth_model::{Catalogue, Header, Height, Moment, Network, Timestamp, wire};
 use troth_trie::DiskStore;
 
 use super::folder::{DAMAGED_LOG, LOG, SNAPSHOT, STATE, cannot};
@@ -57,7 +58,7 @@ pub async fn fetch(dir: &Path, network: &Network, trouble: Option<&Error>) -> Re
     let (began, work) = (Instant::now(), dir.join(SNAPSHOT));
     let peers = Servers::new(network).map_err(|_| Error::NoPeers)?;
 
-    let plan = match fs::read(work.join("plan")).ok().and_then(|bytes| borsh::from_slice(&bytes).ok()) {
+    let plan = match Plan::load(&work) {
         Some(plan) => plan,
         None => {
             let plan =
@@ -69,15 +70,29 @@ pub async fn fetch(dir: &Path, network: &Network, trouble: Option<&Error>) -> Re
             plan
         }
     };
-    tracing::info!(height = %plan.header.height, rows = plan.rows, "fetching a snapshot from peers");
-    plan.download(&peers, &work).await?;
+    plan.download(&peers, &work, Arc::default()).await?;
+    let height = plan.header.height;
+    plan.rebuild(work).await?;
+    install(dir, height, began).await
+}
 
-    let (height, dir) = (plan.header.height, dir.to_owned());
-    tokio::task::spawn_blocking(move || plan.install(&dir))
-        .await
-        .map_err(|panic| Error::Failed(panic.to_string()))??;
+/// Puts the state that has been built in `data/snapshot/` in the place of the old one.
+async fn install(dir: &Path, height: Height, began: Instant) -> Result<(), Error> {
+    let (work, state) = (dir.join(SNAPSHOT), dir.join(STATE));
+    blocking(move || {
+        remove(&state)?;
+        fs::rename(work.join("state"), &state).map_err(cannot("replace", &state))?;
+        remove(&work)?;
+        let data = state.parent().expect("the state is inside the data folder");
+        fs::File::open(data).and_then(|data| data.sync_all()).map_err(cannot("sync", data))
+    })
+    .await?;
     tracing::info!(%height, took = ?began.elapsed(), "installed the snapshot");
     Ok(())
+}
+
+async fn blocking(work: impl FnOnce() -> Result<(), Error> + Send + 'static) -> Result<(), Error> {
+    tokio::task::spawn_blocking(work).await.map_err(|panic| Error::Failed(panic.to_string()))?
 }
 
 async fn complain(trouble: Option<&Error>) -> Infallible {
@@ -131,14 +146,28 @@ impl Plan {
         fs::write(&path, wire::encode(self)).map_err(cannot("write", &path))
     }
 
-    async fn download(&self, peers: &Servers, work: &Path) -> Result<(), Error> {
-        let fetched = Arc::new(AtomicU64::new(0));
-        let start = |(n, part): (usize, &Part)| {
-            let task =
-                tokio::spawn(part.clone().fetch(peers.clone(), self.header.height, file_of(work, n), fetched.clone()));
-            async { task.await.map_err(|panic| Error::Failed(panic.to_string()))? }
+    fn load(work: &Path) -> Option<Self> {
+        borsh::from_slice(&fs::read(work.join("plan")).ok()?).ok()
+    }
+
+    /// Counts the rows in `fetched`. Dropping this ends the fetching of every part.
+    async fn download(&self, peers: &Servers, work: &Path, fetched: Arc<AtomicU64>) -> Result<(), Error> {
+        tracing::info!(height = %self.header.height, rows = self.rows, "fetching a snapshot from peers");
+        let (mut tasks, turns) = (JoinSet::new(), Arc::new(Semaphore::new(PARTS_AT_ONCE)));
+        for (n, part) in self.parts.iter().enumerate() {
+            let fetch = part.clone().fetch(peers.clone(), self.header.height, file_of(work, n), fetched.clone());
+            let turn = turns.clone().acquire_owned();
+            tasks.spawn(async {
+                let _turn = turn.await;
+                fetch.await
+            });
+        }
+        let all = async {
+            while let Some(ended) = tasks.join_next().await {
+                ended.map_err(|panic| Error::Failed(panic.to_string()))??;
+            }
+            Ok(())
         };
-        let all = stream::iter(self.parts.iter().enumerate().map(start)).buffer_unordered(PARTS_AT_ONCE).try_collect();
         let report = async {
             loop {
                 tokio::time::sleep(REPORT_EVERY).await;
@@ -148,22 +177,19 @@ impl Plan {
         tokio::select! { done = all => done, never = report => never }
     }
 
-    fn install(&self, dir: &Path) -> Result<(), Error> {
-        let (work, state) = (dir.join(SNAPSHOT), dir.join(STATE));
-        let built = work.join("state");
-        remove(&built)?;
-        if let Err(failure) = self.build(&work, &built) {
+    /// Builds the state afresh from the parts in `work`.
+    async fn rebuild(self, work: PathBuf) -> Result<(), Error> {
+        blocking(move || {
+            let built = work.join("state");
+            remove(&built)?;
+            let outcome = self.build(&work, &built);
             // The rows were proven when they came, so they must have been damaged since. They can be fetched again.
-            if matches!(failure, Error::Genesis(GenesisError::Rule(_))) {
+            if matches!(outcome, Err(Error::Genesis(GenesisError::Rule(_)))) {
                 remove(&work.join("plan"))?;
             }
-            return Err(failure);
-        }
-        remove(&state)?;
-        fs::rename(&built, &state).map_err(cannot("replace", &state))?;
-        remove(&work)?;
-        let data = state.parent().expect("the state is inside the data folder");
-        fs::File::open(data).and_then(|data| data.sync_all()).map_err(cannot("sync", data))
+            outcome
+        })
+        .await
     }
 
     fn build(&self, work: &Path, built: &Path) -> Result<(), Error> {

@@ -1,0 +1,63 @@
+//! Servers that have missed hundreds of blocks. Executing takes no simulated time, so only fetching is timed here.
+
+use crate::{SECOND, assert_kept, commit};
+use troth_lab::simulation::{Simulation, Treachery};
+use troth_model::Height;
+
+#[test]
+fn missed_blocks_are_fetched_many_at_a_time_though_a_peer_is_dead_and_another_supplies_none() {
+    Simulation::run(30, 12, async |simulation| {
+        commit(simulation, 0, 1).await;
+        simulation.crash(&[0, 1], 0.0).await;
+        simulation.service(3).reached(Height(300)).await;
+        simulation.kill(2).await;
+        simulation.start_as(2, Treachery::Stalls).await;
+
+        let began = simulation.now();
+        simulation.start(0).await;
+        simulation.service(0).reached(Height(300)).await;
+        // One round trip for each block would take 24 s.
+        assert!(simulation.now().since(began) < 8 * SECOND, "{:?}", simulation.now().since(began));
+    });
+}
+
+/// Whether the server, which has just started, offers to skip blocks before it has caught up.
+async fn offers_to_skip(simulation: &Simulation, server: usize) -> bool {
+    let service = simulation.service(server);
+    while service.newest().is_err() && service.far_behind().is_none() {
+        simulation.wait(SECOND / 1000).await;
+    }
+    service.far_behind().is_some()
+}
+
+#[test]
+fn a_server_that_has_skipped_blocks_votes_at_once_if_the_chain_has_stopped_for_it() {
+    Simulation::run(31, 4, async |simulation| {
+        commit(simulation, 3, 1).await;
+        simulation.kill(3).await;
+        simulation.service(0).reached(Height(400)).await;
+        let missed = commit(simulation, 0, 2).await;
+        simulation.start(3).await;
+        assert!(offers_to_skip(simulation, 3).await);
+
+        simulation.kill(3).await;
+        simulation.take_snapshot(3, 0);
+        simulation.kill(0).await;
+        simulation.start(3).await;
+        assert_kept(simulation, 3..4, &[missed]).await;
+        assert!(simulation.service(3).far_behind().is_none());
+        assert_eq!(simulation.misdeeds(), []);
+    });
+}
+
+#[test]
+fn a_server_that_a_snapshot_would_silence_replays() {
+    Simulation::run_unstarted(32, 4, async |simulation| {
+        for server in 0..3 {
+            simulation.start(server).await;
+        }
+        simulation.service(0).reached(Height(400)).await;
+        simulation.start(3).await;
+        assert!(!offers_to_skip(simulation, 3).await);
+    });
+}
