@@ -52,8 +52,8 @@ had been rolled back by 2,000 blocks. A minute later three others were wiped, wh
 the reading that [guarantees.md](../docs/guarantees.md) had before the run. The chain went on within 2 s of the last replay's end. Checked again
 with those 89 s marked as more than f, from the servers' logs, the same record keeps all five. The run was not repeated.
 
-**The weakness is that replay is slow:** 121 to 144 s, where a server with an empty disk was back in 22 s. A server fetches a snapshot only
-when its replay is stuck, and not when it is long. Until that changes, wait for `troth status` to say `ready`, and for the server to sign
+**The weakness is that replay is slow:** 121 to 144 s, where a server with an empty disk was back in 22 s. A server then fetched a snapshot only
+when its replay was stuck, and not when it was long. [That has changed since.](replay.md) Still, wait for `troth status` to say `ready`, and for the server to sign
 again, before harming the next.
 
 A *wait* runs from a request until that client next succeeds. These are the longest of any checked client, in seconds, from one fault

@@ -84,7 +84,7 @@ taken a snapshot no longer has the blocks before it, though it has every row, ve
 
 **When.** If the state or the log is missing, or either is damaged, or they do not match; or if the server is over 256 blocks behind and
 no peer supplies the next block for 30 s. Distance alone is not the test: a large snapshot takes long enough to leave a
-server far behind again, for ever.
+server far behind again, for ever. But [a replay that would be slower](replay.md) gives way to one snapshot.
 
 **Not covered** (reasoned, not tried).
 

@@ -59,7 +59,13 @@ fn the_snapshot_is_given_up_if_the_chain_stops_for_want_of_this_server() {
     thread::sleep(Duration::from_secs(11));
     signal(site.pid(0), Signal::CONT);
 
-    until("it gives up", || site.read("said-0").contains("replaying after all"));
+    until("it runs again", || site.read("said-0").matches("started").count() == 2);
+    assert!(site.read("said-0").contains("replaying after all"), "{}", site.read("said-0"));
+
+    // The rest of the replay need not be slow.
+    site.kill([0]);
+    set(&site, 0, "unsaved_bytes", 1 << 27);
+    site.serve_aloud(0);
     assert_eq!(from_server_0(&site, EVERYTHING), site.rows(EVERYTHING));
     write_some(&site, 3);
     assert!(!site.read("said-0").contains("installed the snapshot") && !site.path(DATA).join("shortcut").exists());

@@ -1,6 +1,6 @@
 //! Servers that have missed hundreds of blocks. Executing takes no simulated time, so only fetching is timed here.
 
-use crate::{SECOND, assert_kept, commit};
+use crate::{SECOND, assert_kept, commit, height};
 use troth_lab::simulation::{Simulation, Treachery};
 use troth_model::Height;
 
@@ -47,6 +47,20 @@ fn a_server_that_has_skipped_blocks_votes_at_once_if_the_chain_has_stopped_for_i
         assert_kept(simulation, 3..4, &[missed]).await;
         assert!(simulation.service(3).far_behind().is_none());
         assert_eq!(simulation.misdeeds(), []);
+    });
+}
+
+#[test]
+fn a_running_server_that_was_cut_off_may_skip_blocks_too() {
+    Simulation::run(33, 4, async |simulation| {
+        commit(simulation, 3, 1).await;
+        simulation.cut_off(3).await;
+        simulation.service(0).reached(Height(400)).await;
+        simulation.reconnect(3).await;
+        while simulation.service(3).far_behind().is_none() {
+            assert!(height(simulation, 3) < 400, "it has replayed them all");
+            simulation.wait(SECOND / 1000).await;
+        }
     });
 }
 
