@@ -15,10 +15,13 @@ only if k is 1 or 2. This took three tries to see.
 **A server**
 - times each connection from being ready to being served. With 8 or more waiting it refuses a *spare* call that waited over 10 ms, and
   once that has lasted 500 ms ([why](serving.md)), a query that waited over 50.
+- after three refusals in a row answers the next query, however late.
+- in such an overload sets aside, unread, a connection that has waited over 75 ms, and gives those one turn in eight.
+- takes no new connections while over 64 are set aside on a thread, and cuts the kernel's queue of them from 4,096 to 64.
 - refuses a member's write once three blocks have left that member's transactions waiting over a second, and it holds more of them than
   blocks take in 1.5 s. Other members are not refused, and nor is anyone while the chain merely stands still.
 - signs a *busy note* while it refuses queries, and sends it to its peers. Each refusal carries its own note, or those of a quorum.
-- stops serving for the 40th to the 200th millisecond of a block's execution, while a quorum is busy.
+- serves at a low priority while a quorum is busy.
 
 **A phone**
 - marks each call that it makes only because another is late or busy, and has a budget of them. It makes none for a minute after one that
@@ -40,19 +43,35 @@ second. The load stepped from 25,000 to 70,000 and back. Verified answers a seco
 
 So there hedging cost 6% while phones were learning of the overload, and nothing after. Refusals came in about 105 ms, of which 50 are the way.
 
-**It costs more where most queries come from phones that have not learnt yet** (*measured*, on the final rules):
-
-| Four servers | Phones | With hedging | Without |
-|---|--:|---|---|
-| A machine of one core each, offered 10,000 | 50,000 | 9,911; 7,839; 7,795; 9,908 | 8,787; 9,982; 9,630; 9,980 |
-| One core for all, offered 18,000 | 50,000 | 4,365; 4,654; 5,947 | 6,945; 6,232; 3,197 |
-| A machine of one core each, offered 6,000 and then more | 200,000 | **1,544, and then none,** at 3 to 5 calls a query | not run |
-
-The last happened once, and the same machines later served 6,000. In it nearly every query was a phone's first, as it would be among 2 million
-donors. A budget for each phone cannot bound such a crowd.
-
 For writes, 12 servers shared 4 cores and were offered 3,000 to 4,600 rows a second. Nine stages averaged 2,025 rows a second with hedging
 and 1,979 without. Hedging did make more calls (1.7 to 9.6 a write, against 1.9 to 3.0), counting those that waited for a socket.
+
+## A crowd of new phones
+
+A budget for each phone cannot bound 2 million donors, most of whom have met no overload yet. And a phone that hears nothing *must* make three
+calls within 400 ms, or it misses its target among liars. So only a server can help, by not being late.
+
+The first benchmark hid this: its phones stayed, learnt, and shared sockets. With `troth bench --visits` each waking phone is new, opens its
+own connections, and asks about five times. **The servers then fell to no answers at all, and stayed there after the load had gone.** Late
+replies brought hedges, each hedge was a new connection, and refusing them all filled the thread.
+
+Four servers of one core, which together answer 7,000 to 10,000 such queries a second. Verified answers a second over 12 s, while 12,000 were
+offered. Each figure is one run, and the designs took turns on four such networks (*measured*):
+
+| Servers | Phones hedge | Phones never hedge |
+|---|---|---|
+| Only refuse | **627; 0; 669** | not run |
+| Also answer a share, set aside, and stop accepting at 512 | 7,690; 7,843; 7,497 | 7,752; 7,619; 7,886 |
+| The same, but accept everything (10,000 offered) | **2,077; 1,758** | 8,861; 4,871 |
+| **Stop at 64, with a short queue in the kernel** | 6,197; 6,538; 5,920; 6,150 | 7,964; 4,953; 5,388; 7,805 |
+| The same, but refusing after 100 ms of crowding and 30 of waiting | 6,540; 5,871; 5,296; 9,493 | 7,985; 6,810; 6,170; 7,495 |
+
+So hedging now costs 5% on average, at 7,500 offered too, and runs differ by far more than that. The second row answers most, but from a stale
+queue in the kernel: once the load fell to 4,000, its median wait over the next 10 s was 1.6 s, against 0.2 to 0.9 over 8 s for the fourth.
+The fifth would refuse after hiccups at the peak.
+
+**The wrong guess** was that the order of serving would be enough. The third row shows that it is the connections that cost. These machines are
+harsh: their network tunnel runs on the same core and ahead of the server, and took over half of it.
 
 ## What was tried
 
@@ -86,12 +105,11 @@ A thread cannot take back its priority without privileges, so giving way is a sl
 
 ## What remains
 
-- **Hedging by a crowd of new phones can still deepen an overload,** as above. And a server whose refusals fill its core answers nothing: it
-  could serve a fixed share, however late. Neither is mended.
 - **A flood still slows the chain somewhat:** by a fifth at the median, and single gaps reached 1.8 s. The machines' network tunnel was
   near its limit, and carries the votes too.
 - **A refused write costs seven calls.** One would do if a phone could tell that a note is about its own member.
 - More than f liars can replay fresh notes about one member's writes to end another's, as "unknown".
 - One liar can draw out a real overload by 3 s, for the phones that ask it first.
-- The benchmark's phones share sockets, 8,000 to a machine, and it fails a request once 16,000 are waiting. Real phones have no such limit.
+- While a server takes no connections, a new phone's write waits with the queries, and a phone that cannot connect is not told why.
+- A load machine has 20,000 sockets, and fails a request once 16,000 are waiting. Real phones have no such limit, and the runs above reached it.
 - A full lane for cold or costly queries, and a full table of connections, refuse without notes.

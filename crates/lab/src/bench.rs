@@ -7,6 +7,7 @@
 
 mod alone;
 mod company;
+mod donors;
 mod figures;
 mod flood;
 mod hot;
@@ -79,6 +80,8 @@ pub struct Setting {
     pub bad_after_seconds: u64,
     /// How many throttled phones run at once.
     pub phones: u64,
+    /// Whether donors come and go, each with connections of its own. Otherwise they stay, and share them.
+    pub visits: bool,
     /// Which of several load machines this is, and how many others there are. They take turns at queries and writes.
     pub machine: u64,
     pub other_machines: u64,

@@ -8,10 +8,9 @@ use commonware_p2p::{Receiver, Recipients, Sender};
 use commonware_runtime::Clock;
 use std::{
     collections::BTreeMap,
-    ops::Range,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -19,12 +18,9 @@ use troth_model::{BusyNote, Committee, Excess, Founding, Hash, SecretKey, Timest
 
 use crate::{PeerKey, Refusal, runtime::now};
 
-const TICK: Duration = Duration::from_millis(200);
+pub const TICK: Duration = Duration::from_millis(200);
 /// A server in a lasting overload refuses in spells, with up to a second between them.
 const NOTE_LIFE: Duration = Duration::from_millis(1500);
-
-/// The part of a block's execution that has the cores to itself. It ends, so that no stall can shut phones out.
-const GIVING_WAY: Range<Duration> = Duration::from_millis(40)..Duration::from_millis(200);
 
 /// The side that refuses. On a mirror nobody signs, and it has no notes to give.
 #[derive(Clone, Default)]
@@ -35,8 +31,6 @@ struct Shared {
     refuses_queries: AtomicBool,
     /// A quorum does.
     is_general: AtomicBool,
-    /// When the executor began its present job, or 0.
-    executing_since_ms: AtomicU64,
     /// For each [`Excess`].
     notes_in_hex: [ArcSwap<String>; 2],
 }
@@ -58,15 +52,10 @@ impl Overload {
         self.0.refuses_queries.store(true, Relaxed);
     }
 
-    pub fn note_executing(&self, since: Option<Timestamp>) {
-        self.0.executing_since_ms.store(since.map_or(0, |since| since.0), Relaxed);
-    }
-
-    /// Whether phones should wait, so that a flood of them does not slow the chain. Giving way at all times would double
+    /// Phones should then give way, so that a flood of them does not slow the chain. Giving way at all times would double
     /// their waits at the peak.
-    pub fn must_give_way(&self, now: impl FnOnce() -> Timestamp) -> bool {
-        let since = self.0.executing_since_ms.load(Relaxed);
-        self.0.is_general.load(Relaxed) && since > 0 && GIVING_WAY.contains(&now().since(Timestamp(since)))
+    pub fn is_general(&self) -> bool {
+        self.0.is_general.load(Relaxed)
     }
 
     pub fn refusal(&self, excess: Excess) -> Refusal {
@@ -165,11 +154,9 @@ mod tests {
         assert_eq!(signers(Excess::Queries), [0]);
         tell(&mut notary, 2, 2, 2);
         assert_eq!((notary.tick(Timestamp(400)), signers(Excess::Queries)), (None, vec![0, 1, 2]));
-        overload.note_executing(Some(Timestamp(1000)));
-        let gives_way = || [1010, 1100, 1300].map(|ms| overload.must_give_way(|| Timestamp(ms)));
-        assert_eq!(gives_way(), [false, true, false]);
+        assert!(overload.is_general());
         notary.tick(Timestamp(2000));
-        assert_eq!(gives_way(), [false; 3]);
+        assert!(!overload.is_general());
         assert_eq!((signers(Excess::Queries), signers(Excess::Writes)), (vec![], vec![0]));
     }
 }

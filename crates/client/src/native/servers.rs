@@ -118,6 +118,12 @@ impl Servers {
         Self { sockets: Some(self.servers.iter().map(|_| Semaphore::new(each)).collect()), ..self.clone() }
     }
 
+    /// The same, but with connections of its own.
+    #[must_use]
+    pub fn apart(&self) -> Self {
+        Self { servers: self.urls().map(Server::unconnected).collect(), ..self.clone() }
+    }
+
     /// The network's first catalogue.
     pub fn catalogue(&self) -> &Arc<Catalogue> {
         self.certifier.trust().catalogue()
@@ -165,10 +171,14 @@ impl Server {
         if !url.parse().is_ok_and(is_sound) {
             return Err(SetupError::Url(url.into()));
         }
+        Ok(Self::unconnected(url))
+    }
+
+    fn unconnected(url: &str) -> Self {
         let mut connector = HttpConnector::new();
         connector.set_nodelay(true);
         let pool = legacy::Client::builder(TokioExecutor::new()).pool_timer(TokioTimer::new()).build(connector);
-        Ok(Self { url: url.trim_end_matches('/').into(), pool })
+        Self { url: url.trim_end_matches('/').into(), pool }
     }
 
     async fn exchange(

@@ -2,6 +2,7 @@
 
 use super::{
     Load, Progress, Stress,
+    donors::Donors,
     flood::FLOODER,
     pacer::{OVERFLOW, Pacer, Turn},
     plain::Sample,
@@ -41,8 +42,8 @@ pub struct Crowd {
     in_flight_max: usize,
     pub questions: Rates,
     pub writes: Rates,
-    donors: Vec<Phone>,
-    staff: Vec<Phone>,
+    donors: Donors,
+    staff: Vec<Arc<Phone>>,
     /// Holds a recent time reading for the phones that are to be awake already. It asks nothing itself.
     timekeeper: Phone,
     log: Arc<Log>,
@@ -58,17 +59,23 @@ impl Crowd {
         let log = Arc::new(Log { start: OnceLock::new(), record: Mutex::new(Record::new(&load.schedule)) });
         // Real phones have sockets of their own. Without a limit these would fail every call at once after an outage.
         let sockets = (getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(PORTS) * 2 / 5) as usize;
-        let phones = |in_all: u64, calls: fn(&mut Tally) -> &mut Calls| {
+        let counted = |calls: fn(&mut Tally) -> &mut Calls| {
             let log = log.clone();
-            let servers = servers.limited(sockets).watched(move |sighting| {
-                calls(log.record.lock().part_at(log.now())).add(sighting);
-            });
+            servers.watched(move |sighting| calls(log.record.lock().part_at(log.now())).add(sighting))
+        };
+        let (asked, written_to) = (counted(|tally| &mut tally.query_calls), counted(|tally| &mut tally.write_calls));
+        let phones = |in_all: u64, servers: Servers| {
+            let servers = servers.limited(sockets);
             let here = in_all.div_ceil(load.setting.machines()).min(PHONES_OF_ONE_MACHINE_MAX);
-            (0..here).map(|_| Phone::new(&servers, Limits::default())).collect()
+            (0..here).map(|_| Phone::new(&servers, Limits::default()).into()).collect()
         };
         Arc::new(Self {
-            donors: phones(DONORS, |tally| &mut tally.query_calls),
-            staff: phones(STAFF, |tally| &mut tally.write_calls),
+            donors: if load.setting.visits {
+                Donors::visitors(asked)
+            } else {
+                Donors::Residents(phones(DONORS, asked))
+            },
+            staff: phones(STAFF, written_to),
             timekeeper: Phone::new(servers, Limits::default()),
             questions: load.schedule.each_second(|stage| stage.queries_per_s).collect(),
             writes: load.schedule.each_second(|stage| stage.rows_per_s - load.hot_rows_per_s()).collect(),
@@ -103,11 +110,10 @@ impl Crowd {
         let question = self.ledger.question(n, self.writes.expected_by(due) as u64, &self.load.classes);
         // Drawn, because every fifth would always fall to the same phones, and of five machines to the same one.
         let mut dice = Dice::new(self.ledger.seed(), Stream::Waking, n);
-        let (phone, wakes) = (self.phone(&self.donors, n), dice.percent(WAKING_PERCENT));
-        if wakes {
-            phone.resume()
-        } else {
-            phone.share_time(&self.timekeeper)
+        let wakes = dice.percent(WAKING_PERCENT);
+        let phone = &self.donors.phone(self.turn(n), wakes);
+        if !wakes {
+            phone.share_time(&self.timekeeper);
         }
         let answer = match has_room {
             true => openhand::ask(phone, &question.sql()).await.map_err(|e| e.to_string()),
@@ -126,7 +132,7 @@ impl Crowd {
 
     async fn write(self: Arc<Self>, Turn { n, due, has_room }: Turn) {
         let sent = self.log.now();
-        let (phone, write) = (self.phone(&self.staff, n), self.ledger.write(n));
+        let (phone, write) = (&self.staff[self.turn(n) % self.staff.len()], self.ledger.write(n));
         if matches!(self.load.setting.stress, Stress::Flood(_)) && write.entry().charity == FLOODER {
             return;
         }
@@ -143,8 +149,8 @@ impl Crowd {
     }
 
     /// This machine's phones take turns at its share of the requests.
-    fn phone<'a>(&self, phones: &'a [Phone], n: u64) -> &'a Phone {
-        &phones[(n / self.load.setting.machines()) as usize % phones.len()]
+    fn turn(&self, n: u64) -> usize {
+        (n / self.load.setting.machines()) as usize
     }
 }
 

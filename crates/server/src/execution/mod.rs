@@ -58,7 +58,6 @@ impl Worker {
     /// Blocks its thread while it executes.
     pub async fn run(mut self, mut runtime: impl Runtime, mut jobs: Jobs) -> Result<(), Error> {
         while let Some(job) = jobs.next(|| self.witness.certified_view()).await {
-            self.service.overload().note_executing(Some(now(&runtime)));
             match job {
                 Job::Judge(branch, reply) => {
                     let _ = reply.send(self.executor.judge(&branch, &mut runtime)?);
@@ -76,7 +75,6 @@ impl Worker {
                     self.saving.then_acknowledge(acknowledgement, &runtime).await;
                 }
             }
-            self.service.overload().note_executing(None);
             self.report_lag()?;
         }
         Ok(())

@@ -7,6 +7,7 @@ use axum::{
     http::Uri,
     response::{IntoResponse, Response},
 };
+use futures::FutureExt;
 use hyper::{
     body::Incoming,
     server::conn::http1,
@@ -16,63 +17,29 @@ use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
-use socket2::{Domain, Socket, Type};
-use std::{
-    io,
-    net::{SocketAddr, TcpStream},
-    sync::Arc,
-    time::{Duration, UNIX_EPOCH},
-};
+use std::{io, net::TcpStream, sync::Arc, time::Duration};
 use tokio::{
-    net::TcpListener,
     runtime::Handle,
     sync::{OwnedSemaphorePermit, Semaphore},
-    time::{error::Elapsed, sleep, timeout},
+    time::{error::Elapsed, timeout},
 };
-use troth_model::{Excess, Submission, Timestamp};
+use troth_model::{Excess, Submission};
 
-use super::queue::{Patience, Place, QUERY, Queue, SPARE};
+use super::{
+    listener::Listener,
+    queue::{Kind, Place, Queue, Verdict},
+};
 use crate::{Limits, Refusal, overload::Overload};
 
 /// Longer than a client keeps an idle connection, so that it is the client that closes it.
 const IDLE_TIME_MAX: Duration = Duration::from_secs(120);
 /// From a request's head to the start of its reply; and for a reply that the phone has stopped reading.
-const STALL_TIME_MAX: Duration = Duration::from_secs(20);
+pub const STALL_TIME_MAX: Duration = Duration::from_secs(20);
 /// Any connection may hold this much. So a flood of large messages never shuts out the usual ones.
 const SMALL_BYTES: usize = 32 << 10;
 
-pub struct Listener(TcpListener);
-
-impl Listener {
-    /// The runtime in which this is called does the accepting, and should do little else.
-    pub fn bind(address: SocketAddr) -> io::Result<Self> {
-        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
-        socket.set_reuse_address(true)?;
-        socket.set_nonblocking(true)?;
-        // Every connection inherits these.
-        socket.set_tcp_nodelay(true)?;
-        #[cfg(target_os = "linux")]
-        socket.set_tcp_user_timeout(Some(STALL_TIME_MAX))?;
-        socket.bind(&address.into())?;
-        // When a server dies its phones all turn to the others at once, and a connection that overflows waits a second.
-        socket.listen(4096)?;
-        Ok(Self(TcpListener::from_std(socket.into())?))
-    }
-
-    /// It belongs to no runtime yet.
-    async fn accept(&self) -> TcpStream {
-        loop {
-            match self.0.accept().await.and_then(|(stream, _)| stream.into_std()) {
-                Ok(stream) => return stream,
-                // Most likely out of files, until some connection closes.
-                Err(_) => sleep(Duration::from_millis(10)).await,
-            }
-        }
-    }
-}
-
 /// Deals connections to `desks` in turn.
-pub async fn serve(listener: Listener, desks: Vec<Handle>, routes: Router, overload: Overload, limits: Limits) {
+pub async fn serve(mut listener: Listener, desks: Vec<Handle>, routes: Router, overload: Overload, limits: Limits) {
     let permits = Arc::new(Semaphore::new(limits.connections.min(Semaphore::MAX_PERMITS)));
     let large_bytes = Arc::new(Semaphore::new(limits.large_message_bytes.min(Semaphore::MAX_PERMITS)));
     let door = || Door {
@@ -82,6 +49,7 @@ pub async fn serve(listener: Listener, desks: Vec<Handle>, routes: Router, overl
     };
     let desks = Vec::from_iter(desks.into_iter().map(|desk| (desk, Arc::new(door()), Queue::new())));
     for (desk, door, queue) in desks.iter().cycle() {
+        listener.hold_back(|| queue.is_swamped()).await;
         let stream = listener.accept().await;
         // Closing at once sends the phone to another server. Leaving it in the queue would make it wait.
         let Ok(permit) = permits.clone().try_acquire_owned() else { continue };
@@ -91,12 +59,11 @@ pub async fn serve(listener: Listener, desks: Vec<Handle>, routes: Router, overl
     }
 }
 
-/// A write is never refused for having waited, unless it is spare: there are few, and each member's are limited.
-fn patience(target: &Uri) -> Option<Patience> {
+fn kind(target: &Uri) -> Kind {
     match (target.path(), target.query()) {
-        (_, Some("spare")) => Some(SPARE),
-        ("/v1/query" | "/v1/blocks", _) => Some(QUERY),
-        _ => None,
+        (_, Some("spare")) => Kind::Spare,
+        ("/v1/query" | "/v1/blocks", _) => Kind::Query,
+        _ => Kind::Other,
     }
 }
 
@@ -109,16 +76,12 @@ struct Door {
 impl Door {
     async fn attend(self: Arc<Self>, stream: TcpStream, place: Arc<Place>) -> io::Result<()> {
         let stream = TokioIo::new(tokio::net::TcpStream::from_std(stream)?);
-        let pass = service_fn(move |request: Request<Incoming>| {
-            // The whole thread waits, since it is its use of a core that matters.
-            while self.overload.must_give_way(|| Timestamp(0).after(UNIX_EPOCH.elapsed().unwrap_or_default())) {
-                std::thread::sleep(Duration::from_millis(2));
-            }
-            let is_shed = patience(request.uri()).is_some_and(|patience| place.is_overdue(patience));
-            if is_shed && place.is_overdue(QUERY) {
+        let pass = service_fn(|request: Request<Incoming>| {
+            let verdict = place.judge(kind(request.uri()));
+            if verdict == Verdict::Overloaded {
                 self.overload.note_refused_query();
             }
-            self.clone().pass(is_shed, request)
+            self.clone().pass(verdict != Verdict::Serve, request).inspect(|_| place.finish())
         });
         let mut http = http1::Builder::new();
         http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIME_MAX).max_buf_size(SMALL_BYTES);

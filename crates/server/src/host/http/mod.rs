@@ -4,6 +4,7 @@ mod cached;
 mod connections;
 mod followers;
 mod lanes;
+mod listener;
 mod problem;
 mod queue;
 mod threads;
@@ -15,16 +16,16 @@ use axum::{
     routing::{get, post},
 };
 use serde::{Deserialize, Serialize};
-use std::{sync::Arc, time::Duration};
-use tokio::time::{Instant, timeout, timeout_at};
+use std::{mem, sync::Arc, time::Duration};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use troth_model::{Freshness, Hash, Height, Reply, Request, SignedTransaction, Submission, Timestamp};
 
 use super::usage::{Meter, Usage};
-use crate::{Limits, Refusal, Service, Timing, settings::millis};
+use crate::{Limits, Refusal, Service, Timing, overload::TICK, settings::millis};
 use lanes::{CHEAP_PAGES, Lanes, cheap_pages};
 use threads::Handles;
 
-pub use connections::Listener;
+pub use listener::Listener;
 pub use threads::Threads;
 
 /// What `GET /v1/status` says. It is a server's own word, for operators and scripts: nothing proves it.
@@ -72,7 +73,13 @@ pub async fn serve(
         .fallback(problem::no_such_path)
         .method_not_allowed_fallback(problem::wrong_method)
         .with_state(Api { service, meter, lanes, server, floor_wait, receipt_wait });
-    connections::serve(listener, threads.desks, routes, overload, limits).await;
+    let give_way = async {
+        loop {
+            threads.must_give_way.send_if_modified(|must| mem::replace(must, overload.is_general()) != *must);
+            sleep(TICK).await;
+        }
+    };
+    tokio::join!(give_way, connections::serve(listener, threads.desks, routes, overload.clone(), limits));
 }
 
 async fn query(State(api): State<Api>, body: Body) -> Result<Vec<u8>, Refusal> {

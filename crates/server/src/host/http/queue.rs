@@ -1,86 +1,122 @@
 //! How long a request waited for a thread, and whether it is still worth serving.
 //!
 //! Requests are served on the thread that reads them, so an overload shows as connections that are ready and wait their
-//! turn. Refusing those that have waited long keeps that queue short, at a fraction of what answering would cost.
-//! A burst of queries is left to drain, since a refusal costs its phone a round trip.
+//! turn. A burst is left to drain, since a refusal costs its phone a round trip. Once a crowd has stood for a while:
+//! - Those that have waited long are refused, which keeps the queue short, at a fraction of what answering would cost.
+//! - Those that have waited longer still are set aside unread. Their phones have asked elsewhere already, and to keep
+//!   the others waiting behind them would make those do so too.
+//! - Every so often one is answered however late, so that refusals cannot fill the thread.
+//!
 //! A phone marks the calls that it makes only because another is late. They are refused first, so they are served from
-//! idle time alone, and cannot deepen an overload. See `journal/overload.md`.
+//! idle time alone. See `journal/overload.md`.
 
 use futures::task::AtomicWaker;
+use parking_lot::Mutex;
 use std::{
+    collections::VecDeque,
     future::poll_fn,
+    iter, mem,
     pin::pin,
-    sync::{
-        Arc,
-        atomic::{
-            AtomicU64, AtomicUsize,
-            Ordering::{Acquire, Relaxed, Release},
-        },
-    },
-    task::{Context, Wake, Waker},
+    sync::{Arc, Weak},
+    task::{Context, Poll, Wake, Waker},
     time::{Duration, Instant},
 };
 
-/// A query waits half as long as its phone does before asking another server.
-pub const QUERY: Patience = Patience { wait: Duration::from_millis(50), crowd: Duration::from_millis(500) };
-pub const SPARE: Patience = Patience { wait: Duration::from_millis(10), crowd: Duration::ZERO };
 /// With fewer behind it, a request was held up by a hiccup, and refusing it would help nobody.
 const CROWD: usize = 8;
-const NOT_WAITING: u64 = u64::MAX;
+/// A crowd that has stood for longer is an overload.
+const BURST: Duration = Duration::from_millis(500);
+const SPARE_WAIT: Duration = Duration::from_millis(10);
+/// A phone asks another server when a reply is about 75 ms later than its link explains.
+const QUERY_WAIT: Duration = Duration::from_millis(50);
+const UNREAD_WAIT: Duration = Duration::from_millis(75);
+/// A refusal costs half of what an answer does, so answers keep two fifths of the thread.
+const REFUSALS_IN_A_ROW_MAX: u32 = 3;
+/// In a crowd, those set aside get one turn in so many.
+const TURNS_PER_RECALL: u32 = 8;
+/// A thread with more set aside takes no new connections.
+const ASIDE_MAX: usize = 64;
 
-/// A request is refused if it has waited longer than `wait`, in a crowd that has stood for longer than `crowd`.
-#[derive(Clone, Copy)]
-pub struct Patience {
-    pub wait: Duration,
-    pub crowd: Duration,
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Kind {
+    /// Made only because another call is late.
+    Spare,
+    Query,
+    /// Never refused for having waited: there are few, and each member's writes are limited.
+    Other,
 }
 
-pub struct Queue {
-    start: Instant,
-    waiting: AtomicUsize,
-    crowded_since: AtomicU64,
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Verdict {
+    Serve,
+    /// Only for being spare.
+    Decline,
+    Overloaded,
 }
 
-/// One connection's place. Times are nanoseconds, since the queue's start.
+pub struct Queue(Mutex<Line>);
+
+struct Line {
+    /// Ready for a turn, and not set aside.
+    waiting: usize,
+    aside: VecDeque<Weak<Place>>,
+    crowded_since: Instant,
+    refusals_in_a_row: u32,
+    turns: u32,
+}
+
+/// One connection's place.
 pub struct Place {
     queue: Arc<Queue>,
     task: AtomicWaker,
-    ready_at: AtomicU64,
-    /// Before its latest turn.
-    waited: AtomicU64,
+    standing: Mutex<Standing>,
 }
+
+#[derive(Default)]
+struct Standing {
+    ready_at: Option<Instant>,
+    is_recalled: bool,
+    /// Before its latest turn, or [`ASIDE`].
+    waited: Duration,
+    /// Work that has begun is never set aside.
+    has_request: bool,
+}
+
+/// Stands for the wait of one that was set aside.
+const ASIDE: Duration = Duration::MAX;
 
 impl Queue {
     pub fn new() -> Arc<Self> {
-        Arc::new(Self { start: Instant::now(), waiting: 0.into(), crowded_since: 0.into() })
+        let (aside, crowded_since) = (VecDeque::new(), Instant::now());
+        Arc::new(Self(Line { waiting: 0, aside, crowded_since, refusals_in_a_row: 0, turns: 0 }.into()))
     }
 
     /// A new connection is waiting from the start.
     pub fn join(self: &Arc<Self>) -> Arc<Place> {
-        Arc::new(Place {
-            queue: self.clone(),
-            task: AtomicWaker::new(),
-            ready_at: self.count().into(),
-            waited: 0.into(),
-        })
+        let place = Arc::new(Place { queue: self.clone(), task: AtomicWaker::new(), standing: Mutex::default() });
+        place.wake_by_ref();
+        place
     }
 
-    /// Counts one more as waiting, and says since when.
-    fn count(&self) -> u64 {
-        let now = self.now();
-        if self.waiting.fetch_add(1, Relaxed) < CROWD {
-            self.crowded_since.store(now, Relaxed);
-        }
-        now
+    pub fn is_swamped(&self) -> bool {
+        self.0.lock().aside.len() > ASIDE_MAX
+    }
+}
+
+impl Line {
+    fn is_crowded(&self) -> bool {
+        self.waiting + self.aside.len() >= CROWD
     }
 
-    fn has_been_crowded_for(&self, time: Duration) -> bool {
-        self.waiting.load(Relaxed) >= CROWD
-            && Duration::from_nanos(self.now().saturating_sub(self.crowded_since.load(Relaxed))) >= time
+    fn is_overloaded(&self) -> bool {
+        self.is_crowded() && self.crowded_since.elapsed() >= BURST
     }
 
-    fn now(&self) -> u64 {
-        self.start.elapsed().as_nanos() as u64
+    /// Called at each turn. The last in a queue finds it short, so none stays aside for want of a turn.
+    fn recall(&mut self) -> Option<Arc<Place>> {
+        self.turns = (self.turns + 1) % TURNS_PER_RECALL;
+        let is_due = self.turns == 0 || self.waiting < CROWD;
+        is_due.then(|| iter::from_fn(|| self.aside.pop_front()).find_map(|place| place.upgrade())).flatten()
     }
 }
 
@@ -90,24 +126,49 @@ impl Place {
         let (mut connection, waker) = (pin!(connection), Waker::from(self.clone()));
         poll_fn(|task| {
             self.task.register(task.waker());
-            let waited = self.leave().map_or(0, |ready_at| self.queue.now().saturating_sub(ready_at));
-            self.waited.store(waited, Relaxed);
-            connection.as_mut().poll(&mut Context::from_waker(&waker))
+            let has_turn = self.take_turn();
+            let recalled = self.queue.0.lock().recall();
+            if let Some(place) = recalled {
+                place.standing.lock().is_recalled = true;
+                place.wake();
+            }
+            if has_turn { connection.as_mut().poll(&mut Context::from_waker(&waker)) } else { Poll::Pending }
         })
         .await
     }
 
-    pub fn is_overdue(&self, Patience { wait, crowd }: Patience) -> bool {
-        Duration::from_nanos(self.waited.load(Relaxed)) > wait && self.queue.has_been_crowded_for(crowd)
+    /// Call [`Self::finish`] once the reply is made.
+    pub fn judge(&self, kind: Kind) -> Verdict {
+        let (mut own, mut line) = (self.standing.lock(), self.queue.0.lock());
+        let is_overdue = own.waited > QUERY_WAIT && line.is_overloaded();
+        let is_owed = line.refusals_in_a_row >= REFUSALS_IN_A_ROW_MAX && own.waited != ASIDE;
+        let verdict = match kind {
+            Kind::Query if is_overdue && !is_owed => Verdict::Overloaded,
+            Kind::Spare if is_overdue => Verdict::Overloaded,
+            Kind::Spare if own.waited > SPARE_WAIT && line.is_crowded() => Verdict::Decline,
+            _ => Verdict::Serve,
+        };
+        line.refusals_in_a_row = if verdict == Verdict::Serve { 0 } else { line.refusals_in_a_row.saturating_add(1) };
+        own.has_request = true;
+        verdict
     }
 
-    /// Returns since when it was waiting, if it was.
-    fn leave(&self) -> Option<u64> {
-        let ready_at = self.ready_at.swap(NOT_WAITING, Acquire);
-        (ready_at != NOT_WAITING).then(|| {
-            self.queue.waiting.fetch_sub(1, Relaxed);
-            ready_at
-        })
+    pub fn finish(&self) {
+        self.standing.lock().has_request = false;
+    }
+
+    /// False if it is set aside instead.
+    fn take_turn(self: &Arc<Self>) -> bool {
+        let (mut own, mut line) = (self.standing.lock(), self.queue.0.lock());
+        let waited = own.ready_at.take().map(|ready_at| ready_at.elapsed());
+        line.waiting -= usize::from(waited.is_some());
+        own.waited = if mem::take(&mut own.is_recalled) { ASIDE } else { waited.unwrap_or_default() };
+        let is_late = (UNREAD_WAIT..ASIDE).contains(&own.waited) && !own.has_request;
+        let is_set_aside = is_late && line.waiting >= CROWD && line.is_overloaded();
+        if is_set_aside {
+            line.aside.push_back(Arc::downgrade(self));
+        }
+        !is_set_aside
     }
 }
 
@@ -117,16 +178,23 @@ impl Wake for Place {
     }
 
     fn wake_by_ref(self: &Arc<Self>) {
-        // It is counted before another thread can see it waiting, so that the count never goes below zero.
-        if self.ready_at.compare_exchange(NOT_WAITING, self.queue.count(), Release, Relaxed).is_err() {
-            self.queue.waiting.fetch_sub(1, Relaxed);
-        }
+        self.standing.lock().ready_at.get_or_insert_with(|| {
+            let (mut line, now) = (self.queue.0.lock(), Instant::now());
+            if !line.is_crowded() {
+                line.crowded_since = now;
+            }
+            line.waiting += 1;
+            now
+        });
         self.task.wake();
     }
 }
 
 impl Drop for Place {
     fn drop(&mut self) {
-        self.leave();
+        self.queue.0.lock().waiting -= usize::from(self.standing.get_mut().ready_at.is_some());
     }
 }
+
+#[cfg(test)]
+mod tests;

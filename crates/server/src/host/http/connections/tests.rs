@@ -11,7 +11,8 @@ use tokio::runtime::Builder;
 fn served(targets: &[&str], takes: Duration) -> Vec<bool> {
     let runtime = Builder::new_current_thread().enable_all().build().unwrap();
     let listener = runtime.block_on(async { Listener::bind(([127, 0, 0, 1], 0).into()) }).unwrap();
-    let phones = Vec::from_iter(targets.iter().map(|_| TcpStream::connect(listener.0.local_addr().unwrap()).unwrap()));
+    let phones =
+        Vec::from_iter(targets.iter().map(|_| TcpStream::connect(listener.socket.local_addr().unwrap()).unwrap()));
     runtime.spawn(serve(
         listener,
         vec![runtime.handle().clone()],
@@ -61,24 +62,4 @@ fn a_burst_of_queries_is_served_but_not_one_of_spare_calls() {
 #[test]
 fn a_late_request_with_few_behind_it_is_served() {
     assert_eq!(served(&["/v1/query?spare"; 4], Duration::from_millis(200)), [true; 4]);
-}
-
-#[test]
-fn spare_calls_are_refused_before_queries() {
-    let is_shed_after = |target: &str, ms| {
-        patience(&target.parse().unwrap()).is_some_and(|patience| Duration::from_millis(ms) > patience.wait)
-    };
-    let shed = |ms| ["/v1/query?spare", "/v1/query", "/v1/submit"].map(|target| is_shed_after(target, ms));
-    assert_eq!([shed(5), shed(30), shed(100)], [[false; 3], [true, false, false], [true, true, false]]);
-}
-
-#[test]
-#[cfg(target_os = "linux")]
-fn a_connection_inherits_its_options_from_the_listener() {
-    Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
-        let listener = Listener::bind(([127, 0, 0, 1], 0).into()).unwrap();
-        let _phone = TcpStream::connect(listener.0.local_addr().unwrap()).unwrap();
-        let stream = Socket::from(listener.accept().await);
-        assert_eq!((stream.tcp_nodelay().unwrap(), stream.tcp_user_timeout().unwrap()), (true, Some(STALL_TIME_MAX)));
-    });
 }

@@ -1,0 +1,93 @@
+//! Takes phones' connections, at the pace that the server can serve them.
+
+use socket2::{Domain, SockRef, Socket, Type};
+use std::{
+    io,
+    net::{SocketAddr, TcpStream},
+    time::{Duration, Instant},
+};
+use tokio::{net::TcpListener, time::sleep};
+
+#[cfg(target_os = "linux")]
+use super::connections::STALL_TIME_MAX;
+
+/// When a server dies its phones all turn to the others at once, and a connection that overflows waits a second.
+const BACKLOG: i32 = 4096;
+/// In an overload a long one would be a queue that the server cannot see, full of calls whose phones have moved on.
+const SHORT_BACKLOG: i32 = 64;
+const SHORT_FOR: Duration = Duration::from_secs(2);
+
+pub struct Listener {
+    pub(super) socket: TcpListener,
+    shortened_at: Option<Instant>,
+}
+
+impl Listener {
+    /// The runtime in which this is called does the accepting, and should do little else.
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        socket.set_reuse_address(true)?;
+        socket.set_nonblocking(true)?;
+        // Every connection inherits these.
+        socket.set_tcp_nodelay(true)?;
+        #[cfg(target_os = "linux")]
+        socket.set_tcp_user_timeout(Some(STALL_TIME_MAX))?;
+        socket.bind(&address.into())?;
+        socket.listen(BACKLOG)?;
+        Ok(Self { socket: TcpListener::from_std(socket.into())?, shortened_at: None })
+    }
+
+    /// Waits while the server `is_swamped`. The kernel then drops each new connection's first packet, which is the only
+    /// refusal that costs next to nothing. A phone that asks another server as well nearly always has to connect.
+    pub(super) async fn hold_back(&mut self, is_swamped: impl Fn() -> bool) {
+        // Where the backlog cannot be changed, it stays as it is.
+        let set_backlog = |backlog| _ = SockRef::from(&self.socket).listen(backlog);
+        while is_swamped() {
+            if self.shortened_at.replace(Instant::now()).is_none() {
+                set_backlog(SHORT_BACKLOG);
+            }
+            sleep(Duration::from_millis(2)).await;
+        }
+        if self.shortened_at.take_if(|at| at.elapsed() > SHORT_FOR).is_some() {
+            set_backlog(BACKLOG);
+        }
+    }
+
+    /// It belongs to no runtime yet.
+    pub(super) async fn accept(&self) -> TcpStream {
+        loop {
+            match self.socket.accept().await.and_then(|(stream, _)| stream.into_std()) {
+                Ok(stream) => return stream,
+                // Most likely out of files, until some connection closes.
+                Err(_) => sleep(Duration::from_millis(10)).await,
+            }
+        }
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+    use std::cell::Cell;
+
+    #[tokio::test]
+    async fn a_connection_inherits_its_options_from_the_listener() {
+        let listener = Listener::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let _phone = TcpStream::connect(listener.socket.local_addr().unwrap()).unwrap();
+        let stream = Socket::from(listener.accept().await);
+        assert_eq!((stream.tcp_nodelay().unwrap(), stream.tcp_user_timeout().unwrap()), (true, Some(STALL_TIME_MAX)));
+    }
+
+    #[tokio::test]
+    async fn few_connections_may_wait_while_the_server_is_swamped_and_many_afterwards() {
+        let mut listener = Listener::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let address = listener.socket.local_addr().unwrap();
+        let connect = |_| TcpStream::connect_timeout(&address, Duration::from_millis(500)).ok();
+        let is_swamped = Cell::new(true);
+        listener.hold_back(|| is_swamped.replace(false)).await;
+        assert_eq!((0..120).map_while(connect).count(), SHORT_BACKLOG as usize + 1);
+        sleep(SHORT_FOR).await;
+        listener.hold_back(|| false).await;
+        assert_eq!((0..50).map_while(connect).count(), 50);
+    }
+}
