@@ -17,7 +17,7 @@ only if k is 1 or 2. This took three tries to see.
   once that has lasted 500 ms ([why](serving.md)), a query that waited over 50.
 - after three refusals in a row answers the next query, however late.
 - in such an overload sets aside, unread, a connection that has waited over 75 ms, and gives those one turn in eight.
-- takes no new connections while over 64 are set aside on a thread, and cuts the kernel's queue of them from 4,096 to 64.
+- takes only 100 new connections a second while every thread has over 64 set aside, and cuts the kernel's queue of them from 4,096 to 64.
 - refuses a member's write once three blocks have left that member's transactions waiting over a second, and it holds more of them than
   blocks take in 1.5 s. Other members are not refused, and nor is anyone while the chain merely stands still.
 - signs a *busy note* while it refuses queries, and sends it to its peers. Each refusal carries its own note, or those of a quorum.
@@ -70,6 +70,8 @@ So hedging now costs 5% on average, at 7,500 offered too, and runs differ by far
 queue in the kernel: once the load fell to 4,000, its median wait over the next 10 s was 1.6 s, against 0.2 to 0.9 over 8 s for the fourth.
 The fifth would refuse after hiccups at the peak.
 
+In these runs one swamped thread stopped all accepting. A review showed that 100 connections could then shut out everyone else.
+
 **The wrong guess** was that the order of serving would be enough. The third row shows that it is the connections that cost. These machines are
 harsh: their network tunnel runs on the same core and ahead of the server, and took over half of it.
 
@@ -110,6 +112,6 @@ A thread cannot take back its priority without privileges, so giving way is a sl
 - **A refused write costs seven calls.** One would do if a phone could tell that a note is about its own member.
 - More than f liars can replay fresh notes about one member's writes to end another's, as "unknown".
 - One liar can draw out a real overload by 3 s, for the phones that ask it first.
-- While a server takes no connections, a new phone's write waits with the queries, and a phone that cannot connect is not told why.
+- While a server holds back connections, a new phone's write waits with the queries, and a phone that cannot connect is not told why.
 - A load machine has 20,000 sockets, and fails a request once 16,000 are waiting. Real phones have no such limit, and the runs above reached it.
 - A full lane for cold or costly queries, and a full table of connections, refuse without notes.

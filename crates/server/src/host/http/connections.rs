@@ -38,7 +38,7 @@ pub const STALL_TIME_MAX: Duration = Duration::from_secs(20);
 /// Any connection may hold this much. So a flood of large messages never shuts out the usual ones.
 const SMALL_BYTES: usize = 32 << 10;
 
-/// Deals connections to `desks` in turn.
+/// Deals connections in turn to those of `desks` that have room.
 pub async fn serve(mut listener: Listener, desks: Vec<Handle>, routes: Router, overload: Overload, limits: Limits) {
     let permits = Arc::new(Semaphore::new(limits.connections.min(Semaphore::MAX_PERMITS)));
     let large_bytes = Arc::new(Semaphore::new(limits.large_message_bytes.min(Semaphore::MAX_PERMITS)));
@@ -48,8 +48,9 @@ pub async fn serve(mut listener: Listener, desks: Vec<Handle>, routes: Router, o
         large_bytes: large_bytes.clone(),
     };
     let desks = Vec::from_iter(desks.into_iter().map(|desk| (desk, Arc::new(door()), Queue::new())));
-    for (desk, door, queue) in desks.iter().cycle() {
-        listener.hold_back(|| queue.is_swamped()).await;
+    let is_swamped = || desks.iter().all(|(.., queue)| queue.is_swamped());
+    for (desk, door, queue) in desks.iter().cycle().filter(|(.., queue)| !queue.is_swamped() || is_swamped()) {
+        listener.hold_back(is_swamped).await;
         let stream = listener.accept().await;
         // Closing at once sends the phone to another server. Leaving it in the queue would make it wait.
         let Ok(permit) = permits.clone().try_acquire_owned() else { continue };

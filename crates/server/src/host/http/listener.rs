@@ -16,6 +16,8 @@ const BACKLOG: i32 = 4096;
 /// In an overload a long one would be a queue that the server cannot see, full of calls whose phones have moved on.
 const SHORT_BACKLOG: i32 = 64;
 const SHORT_FOR: Duration = Duration::from_secs(2);
+/// So that those who are connected already can never shut out all others.
+const HOLD_MAX: Duration = Duration::from_millis(10);
 
 pub struct Listener {
     pub(super) socket: TcpListener,
@@ -42,7 +44,8 @@ impl Listener {
     pub(super) async fn hold_back(&mut self, is_swamped: impl Fn() -> bool) {
         // Where the backlog cannot be changed, it stays as it is.
         let set_backlog = |backlog| _ = SockRef::from(&self.socket).listen(backlog);
-        while is_swamped() {
+        let began = Instant::now();
+        while is_swamped() && began.elapsed() < HOLD_MAX {
             if self.shortened_at.replace(Instant::now()).is_none() {
                 set_backlog(SHORT_BACKLOG);
             }
@@ -68,7 +71,6 @@ impl Listener {
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;
-    use std::cell::Cell;
 
     #[tokio::test]
     async fn a_connection_inherits_its_options_from_the_listener() {
@@ -83,8 +85,7 @@ mod tests {
         let mut listener = Listener::bind(([127, 0, 0, 1], 0).into()).unwrap();
         let address = listener.socket.local_addr().unwrap();
         let connect = |_| TcpStream::connect_timeout(&address, Duration::from_millis(500)).ok();
-        let is_swamped = Cell::new(true);
-        listener.hold_back(|| is_swamped.replace(false)).await;
+        listener.hold_back(|| true).await;
         assert_eq!((0..120).map_while(connect).count(), SHORT_BACKLOG as usize + 1);
         sleep(SHORT_FOR).await;
         listener.hold_back(|| false).await;

@@ -75,6 +75,7 @@ pub struct Place {
 #[derive(Default)]
 struct Standing {
     ready_at: Option<Instant>,
+    is_aside: bool,
     is_recalled: bool,
     /// Before its latest turn, or [`ASIDE`].
     waited: Duration,
@@ -162,13 +163,17 @@ impl Place {
         let (mut own, mut line) = (self.standing.lock(), self.queue.0.lock());
         let waited = own.ready_at.take().map(|ready_at| ready_at.elapsed());
         line.waiting -= usize::from(waited.is_some());
+        // Something else woke it. Left among the others, it might be recalled after its end, and give nobody a turn.
+        if mem::take(&mut own.is_aside) && !own.is_recalled {
+            line.aside.retain(|place| place.as_ptr() != Arc::as_ptr(self));
+        }
         own.waited = if mem::take(&mut own.is_recalled) { ASIDE } else { waited.unwrap_or_default() };
         let is_late = (UNREAD_WAIT..ASIDE).contains(&own.waited) && !own.has_request;
-        let is_set_aside = is_late && line.waiting >= CROWD && line.is_overloaded();
-        if is_set_aside {
+        own.is_aside = is_late && line.waiting >= CROWD && line.is_overloaded();
+        if own.is_aside {
             line.aside.push_back(Arc::downgrade(self));
         }
-        !is_set_aside
+        !own.is_aside
     }
 }
 

@@ -1,7 +1,8 @@
 //! The threads that serve phones. However many queries come, they take no more than these threads' share of the cores.
 
+use parking_lot::RwLock;
 use rustix::process::{getpid, getpriority_process, setpriority_process};
-use std::{io, thread, time::Duration};
+use std::{io, iter, sync::Arc, thread, time::Duration};
 use tokio::{
     runtime::{Builder, Handle, Runtime},
     sync::{oneshot, watch},
@@ -46,9 +47,6 @@ pub struct Handles {
 impl Threads {
     pub fn start(cores: usize) -> io::Result<Self> {
         let cores = cores.min(thread::available_parallelism().map_or(1, usize::from));
-        let pool = |name, threads, niceness| {
-            named(Builder::new_current_thread().max_blocking_threads(threads), name, niceness)
-        };
         let must_give_way = watch::Sender::new(false);
         Ok(Self {
             desks: (0..cores).map(|_| Desk::start(must_give_way.subscribe())).collect::<Result<_, _>>()?,
@@ -114,8 +112,19 @@ impl Desk {
     }
 }
 
-fn named(builder: &mut Builder, name: &str, niceness: i32) -> io::Result<Runtime> {
-    builder.thread_name(name).on_thread_start(move || lower_priority(niceness)).build()
+/// Its threads are all started now and kept, since one that a desk started while giving way would inherit its priority.
+fn pool(name: &str, threads: usize, niceness: i32) -> io::Result<Runtime> {
+    let pool = Builder::new_current_thread()
+        .max_blocking_threads(threads)
+        .thread_keep_alive(Duration::MAX)
+        .thread_name(name)
+        .on_thread_start(move || lower_priority(niceness))
+        .build()?;
+    // None is free until all are asked for, so each is a new one.
+    let gate = Arc::new(RwLock::new(()));
+    let _shut = gate.write();
+    iter::repeat_n(gate.clone(), threads).for_each(|gate| drop(pool.spawn_blocking(move || drop(gate.read()))));
+    Ok(pool)
 }
 
 /// Puts this thread so far below the process's first. Where that is not allowed, it serves all the same.
@@ -135,13 +144,16 @@ mod tests {
     #[test]
     fn a_desk_gives_way_and_then_has_its_priority_back() {
         let (own, threads) = (getpriority_process(None).unwrap(), Threads::start(1).unwrap());
-        let Handles { desks, must_give_way, .. } = threads.handles();
+        let Handles { desks, must_give_way, cold, .. } = threads.handles();
         for (must, niceness) in [(true, (own + GIVING_WAY_NICENESS).min(19)), (false, own)].repeat(2) {
             must_give_way.send_replace(must);
             let began = Instant::now();
             while block_on(desks[0].spawn(async { getpriority_process(None).unwrap() })).unwrap() != niceness {
                 assert!(began.elapsed() < Duration::from_secs(60), "it never ran at {niceness}");
             }
+            let cold = cold.clone();
+            let lane = async move { cold.spawn_blocking(|| getpriority_process(None).unwrap()).await.unwrap() };
+            assert_eq!(block_on(desks[0].spawn(lane)).unwrap(), own);
         }
         must_give_way.send_replace(true);
         threads.stop(Duration::ZERO);

@@ -27,7 +27,7 @@ use troth_database::{Genesis, GenesisError};
 use troth_model::{Catalogue, Header, Height, Moment, Network, Timestamp, wire};
 use troth_trie::DiskStore;
 
-use super::folder::{DAMAGED_LOG, LOG, SNAPSHOT, STATE, cannot};
+use super::folder::{DAMAGED_LOG, LOG, SHORTCUT, SNAPSHOT, STATE, cannot};
 use crate::Error;
 use part::Part;
 
@@ -78,13 +78,17 @@ pub async fn fetch(dir: &Path, network: &Network, trouble: Option<&Error>) -> Re
 
 /// Puts the state that has been built in `data/snapshot/` in the place of the old one.
 async fn install(dir: &Path, height: Height, began: Instant) -> Result<(), Error> {
-    let (work, state) = (dir.join(SNAPSHOT), dir.join(STATE));
+    let (work, state, spent) = (dir.join(SNAPSHOT), dir.join(STATE), dir.join(SHORTCUT));
     blocking(move || {
         remove(&state)?;
         fs::rename(work.join("state"), &state).map_err(cannot("replace", &state))?;
-        remove(&work)?;
         let data = state.parent().expect("the state is inside the data folder");
-        fs::File::open(data).and_then(|data| data.sync_all()).map_err(cannot("sync", data))
+        sync(data)?;
+        // Half of the folder would pass for a snapshot that is still to be fetched, so it first gets a name that nobody heeds.
+        remove(&spent)?;
+        fs::rename(&work, &spent).map_err(cannot("rename", &work))?;
+        sync(data)?;
+        remove(&spent)
     })
     .await?;
     tracing::info!(%height, took = ?began.elapsed(), "installed the snapshot");
@@ -213,6 +217,10 @@ impl Plan {
 
 fn file_of(work: &Path, part: usize) -> PathBuf {
     work.join(format!("part-{part}"))
+}
+
+fn sync(path: &Path) -> Result<(), Error> {
+    fs::File::open(path).and_then(|file| file.sync_all()).map_err(cannot("sync", path))
 }
 
 fn remove(path: &Path) -> Result<(), Error> {

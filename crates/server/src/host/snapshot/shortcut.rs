@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 use troth_client::Servers;
 use troth_model::{Height, Network};
 
-use super::{Plan, install, remove};
+use super::{Plan, file_of, install, remove, sync};
 use crate::{
     Error, Position, Service,
     host::folder::{SHORTCUT, SNAPSHOT, cannot},
@@ -106,6 +106,9 @@ async fn prepare(work: &Path, network: &Network, replay: Duration) -> Result<Hei
         // Liars can keep it going with tiny pieces.
         () = sleep(replay + PATIENCE) => return Err(Error::SlowSnapshot),
     }
+    // After a loss of power, the state must be built again from these without a peer.
+    let parts = (0..plan.parts.len()).map(|part| file_of(work, part));
+    parts.chain([work.join("plan"), work.into()]).try_for_each(|path| sync(&path))?;
     let height = plan.header.height;
     plan.rebuild(work.into()).await?;
     Ok(height)

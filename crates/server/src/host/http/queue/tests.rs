@@ -1,7 +1,7 @@
 //! Waits are made by setting clocks back, so nothing here depends on the machine's speed.
 
 use super::{Kind::*, Verdict::*, *};
-use futures::{FutureExt, task::noop_waker_ref};
+use futures::{executor::LocalPool, task::LocalSpawnExt};
 use std::{cell::RefCell, rc::Rc};
 
 const LONG: Duration = Duration::from_secs(1);
@@ -40,26 +40,29 @@ fn refusals_never_fill_a_thread() {
 fn a_newcomer_passes_those_who_are_late_and_then_each_of_them_has_its_turn() {
     let (queue, mut places) = crowd(200, LONG, LONG);
     let turns = Rc::new(RefCell::new(Vec::new()));
-    let hold = |(n, place): (usize, &Arc<Place>)| {
-        let turns = turns.clone();
-        Some(place.clone().hold(async move { turns.borrow_mut().push(n) }).boxed_local())
-    };
     places.push(queue.join());
-    let mut connections = Vec::from_iter(places.iter().enumerate().map(hold));
-    // As a runtime would, it polls only those that have been woken.
-    let mut round = || {
-        let ready = Vec::from_iter((0..places.len()).filter(|&n| places[n].standing.lock().ready_at.is_some()));
-        for &n in &ready {
-            connections[n].take_if(|it| it.poll_unpin(&mut Context::from_waker(noop_waker_ref())).is_ready());
-        }
-        !ready.is_empty()
-    };
+    let mut thread = LocalPool::new();
+    for (n, place) in places.into_iter().enumerate() {
+        let (queue, turns) = (queue.clone(), turns.clone());
+        thread
+            .spawner()
+            .spawn_local(place.hold(async move { turns.borrow_mut().push((n, queue.is_swamped())) }))
+            .unwrap();
+    }
 
-    round();
-    assert!(turns.borrow().len() <= CROWD + 1 && turns.borrow().contains(&200) && queue.is_swamped());
-    while round() {}
+    thread.run_until_stalled();
+    assert!(turns.borrow()[..=CROWD].contains(&(200, true)));
     assert_eq!(turns.borrow().len(), 201);
     assert!(!queue.is_swamped() && !queue.0.lock().is_crowded());
+}
+
+#[test]
+fn one_that_is_woken_while_aside_is_not_recalled() {
+    let (queue, places) = crowd(20, LONG, LONG);
+    assert!(!places[0].take_turn());
+    places[0].wake_by_ref();
+    places[0].standing.lock().has_request = true;
+    assert!(places[0].take_turn() && queue.0.lock().aside.is_empty());
 }
 
 #[test]
