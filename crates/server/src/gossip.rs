@@ -32,10 +32,12 @@ const BATCH_BYTES: usize = 1 << 20;
 /// Pages are read ahead for this many transactions at a time, in up to this many jobs.
 const READ_TOGETHER: usize = 16;
 const READINGS_MAX: usize = 128;
+/// A row costs about three reads, and each thread waits for one at a time.
+const READER_THREADS: usize = 8;
 /// They are apart from the threads that execute, so that no block waits behind what a member has merely sent.
 static READERS: LazyLock<rayon::ThreadPool> = LazyLock::new(|| {
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(2).thread_name(|_| "reader".into());
-    pool.build().expect("the system has two threads to spare")
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(READER_THREADS).thread_name(|_| "reader".into());
+    pool.build().expect("the system has a few threads to spare")
 });
 
 #[derive(Clone)]
@@ -53,11 +55,13 @@ impl Gossip {
         mut news: mpsc::Receiver<SignedTransaction>,
         mut peers: impl Sender<PublicKey = PeerKey>,
     ) {
+        let readings = Arc::new(());
         while let Some(first) = news.recv().await {
             let (told, mut bytes) = (Vec::from_iter(batch(first, || news.try_recv().ok(), encoded_len)), Vec::new());
             write_transactions(&told, &mut bytes);
             peers.send(Recipients::All, bytes, false);
             self.pending.note_told(&told);
+            self.read_ahead(&told, &readings);
             clock.sleep(self.interval).await;
         }
     }

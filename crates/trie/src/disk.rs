@@ -5,13 +5,15 @@
 //! so its version is pinned.
 
 mod compaction;
+mod files;
 mod list;
 
 use crate::{Load, Snapshot, Store, StoreError, Write};
 use compaction::Compactor;
+use files::OpenFiles;
 use list::Pen;
 use lsm_tree::{
-    AbstractTree, AnyIngestion, AnyTree, Cache, Config, DescriptorTable, SeqNo, SequenceNumberCounter,
+    AbstractTree, AnyIngestion, AnyTree, Cache, Config, DescriptorTable, SeqNo, SequenceNumberCounter, Table,
     config::{BloomConstructionPolicy, FilterPolicy, FilterPolicyEntry, PinningPolicy},
     table::filter::standard_bloom::Builder as Filter,
 };
@@ -28,6 +30,7 @@ const OPEN_FILES_MAX: usize = 900;
 
 pub struct DiskStore {
     tree: AnyTree,
+    open_files: OpenFiles,
     compactor: Compactor,
     /// Held while files are added.
     turn: Mutex<()>,
@@ -56,9 +59,10 @@ impl DiskStore {
         let mut filters = [FilterPolicyEntry::Bloom(BloomConstructionPolicy::BitsPerKey(16.0)); 7];
         filters[6] = FilterPolicyEntry::None;
         let (commits, pen) = (SequenceNumberCounter::default(), Pen::default());
+        let descriptors = Arc::new(DescriptorTable::new(OPEN_FILES_MAX));
         let tree = Config::new(path, commits.clone(), SequenceNumberCounter::default())
             .use_cache(Cache::with_capacity_bytes(CACHE_BYTES).into())
-            .use_descriptor_table(Some(DescriptorTable::new(OPEN_FILES_MAX).into()))
+            .use_descriptor_table(Some(descriptors.clone()))
             .filter_policy(FilterPolicy::new(filters))
             .filter_block_pinning_policy(PinningPolicy::all(true))
             .filter_block_partitioning_policy(PinningPolicy::all(false))
@@ -69,7 +73,8 @@ impl DiskStore {
         // Of two values for a key, a compaction keeps the one with the higher number.
         commits.set(tree.get_highest_persisted_seqno().map_or(0, |last| last + 1));
         let compactor = Compactor::start(tree.clone(), pen).map_err(failed)?;
-        Ok(Self { tree, compactor, turn: Mutex::new(()), _lock: lock })
+        let open_files = OpenFiles { tree: tree.id(), descriptors };
+        Ok(Self { tree, open_files, compactor, turn: Mutex::new(()), _lock: lock })
     }
 }
 
@@ -91,10 +96,11 @@ impl Store for DiskStore {
 
     /// It looks in the files itself. The tree's own reads take a lock, which a compaction holds while it syncs.
     fn snapshot(&self) -> Arc<dyn Snapshot> {
-        let files = self.tree.current_version();
+        let (files, open_files) = (self.tree.current_version(), self.open_files.clone());
         let snapshot = Arc::new(DiskSnapshot(move |key: &[u8]| {
             let (runs, hash) = (files.iter_levels().flat_map(|level| level.iter()), Filter::get_hash(key));
-            let mut newest_first = runs.filter_map(|run| run.get_for_key(key)?.get(key, SeqNo::MAX, hash).transpose());
+            let read = |table| open_files.open(table).and_then(|()| Table::get(table, key, SeqNo::MAX, hash));
+            let mut newest_first = runs.filter_map(|run| read(run.get_for_key(key)?).transpose());
             let entry = newest_first.next().transpose()?;
             Ok(entry.filter(|entry| !entry.key.is_tombstone()).map(|entry| entry.value.to_vec()))
         }));
