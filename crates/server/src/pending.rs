@@ -2,8 +2,11 @@
 //!
 //! Each member has two lanes, one for its own key and one for its staff's, and what one lane may take is bounded so
 //! that the others always find room. A thief with a staff key therefore cannot shut out its revocation.
-//! See `journal/fair-shares.md`, and `journal/overload.md` for when a lane is backed up.
+//! See `journal/fair-shares.md`, and [`backlog`] for when a lane is backed up.
 
+mod backlog;
+
+use backlog::{Backlog, Pace};
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -18,13 +21,6 @@ use troth_model::{SignedTransaction, Timestamp, TransactionId};
 pub const TICK: Duration = Duration::from_millis(100);
 /// While blocks keep pace, no transaction waits for this many ticks.
 const LATE_TICKS: usize = 10;
-/// A lane is behind once this many blocks have taken from it and left late ones. A chain that stands still is no
-/// overload: it may take all at once.
-const BEHIND_BLOCKS: u32 = 3;
-/// It may then hold what blocks take from it in this many ticks, which is less than a phone waits for its receipt.
-const BACKLOG_TICKS: f64 = 15.0;
-/// And this many more, so that a few which missed their gossip hold up nobody.
-const STRAGGLERS: usize = 32;
 /// Gossip that is more blocks behind than this finds its transactions final, and checks nothing.
 const REMEMBERED_BLOCKS: usize = 4;
 
@@ -46,6 +42,7 @@ struct Queue {
     arrived: u64,
     /// What that was at each of the last few ticks.
     arrived_before: VecDeque<u64>,
+    pace: Pace,
     bytes_free: usize,
     lane_bytes_per_s: usize,
 }
@@ -56,10 +53,7 @@ struct Lane {
     bytes: usize,
     /// What came in lately. Room alone would not bound gossip, since transactions that expire at once free theirs.
     intake: usize,
-    /// How many blocks took lately. It fades, and so settles at what they take in [`BACKLOG_TICKS`].
-    taken: f64,
-    /// The blocks that have taken from it since it last held nothing late.
-    blocks_while_late: u32,
+    backlog: Backlog,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,9 +80,7 @@ impl Pending {
     /// Whether one more would wait so long that its phone had better be refused at once. Gossip does not ask: what one
     /// server has taken, all should hold.
     pub fn is_backed_up(&self, signer: Signer) -> bool {
-        self.0.lock().lanes.get(&signer).is_some_and(|lane| {
-            lane.blocks_while_late >= BEHIND_BLOCKS && lane.by_arrival.len() > STRAGGLERS + lane.taken as usize
-        })
+        self.0.lock().lanes.get(&signer).is_some_and(|lane| lane.backlog.is_too_long(lane.by_arrival.len()))
     }
 
     /// The caller has checked its signature.
@@ -117,12 +109,10 @@ impl Pending {
         queue.arrived_before.push_front(queue.arrived);
         let bytes = (queue.lane_bytes_per_s as f64 * TICK.as_secs_f64()) as usize;
         let late = queue.last_late();
+        queue.pace.tick();
         for lane in queue.lanes.values_mut() {
-            if !lane.holds_any_up_to(late) {
-                lane.blocks_while_late = 0;
-            }
+            lane.backlog.tick(lane.holds_any_up_to(late));
             lane.intake = lane.intake.saturating_sub(bytes);
-            lane.taken -= lane.taken / BACKLOG_TICKS;
         }
     }
 
@@ -205,11 +195,11 @@ impl Pending {
 
     /// For the transactions of one block.
     pub fn remove<'a>(&self, transactions: impl IntoIterator<Item = &'a SignedTransaction>) {
-        let mut queue = self.0.lock();
-        let (mut taken, mut overtaken) = (BTreeMap::<Signer, f64>::new(), BTreeSet::new());
+        let queue = &mut *self.0.lock();
+        let (mut taken, mut overtaken) = (BTreeMap::<Signer, usize>::new(), BTreeSet::new());
         for id in transactions.into_iter().map(SignedTransaction::id) {
             match queue.remove(id) {
-                Some(signer) => *taken.entry(signer).or_default() += 1.0,
+                Some(signer) => *taken.entry(signer).or_default() += 1,
                 None => _ = overtaken.insert(id),
             }
         }
@@ -217,11 +207,10 @@ impl Pending {
             queue.overtaken.push_front(overtaken);
             queue.overtaken.truncate(REMEMBERED_BLOCKS);
         }
-        let late = queue.last_late();
+        let (late, left) = (queue.last_late(), queue.pace.note_block(taken.values().sum(), queue.places.len()));
         for (signer, count) in taken {
             let lane = queue.lanes.entry(signer).or_default();
-            lane.taken += count;
-            lane.blocks_while_late += u32::from(lane.holds_any_up_to(late));
+            lane.backlog.note_block(count, lane.holds_any_up_to(late), left);
         }
     }
 
