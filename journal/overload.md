@@ -18,8 +18,8 @@ only if k is 1 or 2. This took three tries to see.
 - after three refusals in a row answers the next query, however late.
 - in such an overload sets aside, unread, a connection that has waited over 75 ms, and gives those one turn in eight.
 - takes only 100 new connections a second while every thread has over 64 set aside, and cuts the kernel's queue of them from 4,096 to 64.
-- refuses a member's write once three blocks have left that member's transactions waiting over a second, and it holds more of them than
-  blocks take in 1.5 s. Other members are not refused, and nor is anyone while the chain merely stands still.
+- refuses a member's write while that member is [behind](#a-backlog-is-not-an-overload), and it holds more of its transactions than blocks
+  take in 1.5 s. Other members are not refused, and nor is anyone while the chain stands still or catches up.
 - signs a *busy note* while it refuses queries, and sends it to its peers. Each refusal carries its own note, or those of a quorum.
 - serves at a low priority while a quorum is busy.
 
@@ -104,6 +104,37 @@ Twelve machines of 4 cores, offered 100,000 queries and 5,000 rows a second for 
 | **Give way only in a general overload** | 297 | 4,883 | 80,406 | 96 |
 
 A thread cannot take back its priority without privileges, so giving way is a sleep.
+
+## A backlog is not an overload
+
+At first a member was behind once three blocks had left its transactions waiting over a second. At the peak that refused 900 writes
+when three servers were killed, and 15,252 in the first 37 s among liars, though a write may then take 4 s.
+
+**The wrong guess** was that a member should be allowed more. But members take turns, so after a stall the busiest is served slowly until
+the others have caught up. Its own lane looks just as it does in an overload. Only the whole queue tells them apart: after a stall it is
+longest at the first block, and in an overload at the latest.
+
+So now a block that leaves a member's transactions late is a *setback* only if the whole queue is longer than at any block since they
+became late, or longer than blocks take in 5 s. A member is behind after 5 setbacks, or 40 such blocks of any kind, and until it has had
+nothing late for a second.
+
+The model in `pending/backlog/tests.rs` has 40 members by Zipf's law, who write 5,000 rows a second (*computed*):
+
+| Behind after | Refused: a 2 s stall at 80% of capacity | Refused in 60 s: 3 dead leaders in a row | 10,000 against 6,000: first refusal; longest queue; last | Others refused: a flood and a stall |
+|---|--:|--:|--:|--:|
+| 3 blocks | 5,514 | 16,928 | 1.8 s; 11,196; 6,990 | 2,349 |
+| 3 blocks, and it may hold 4 s | 3,815 | 8,989 | 1.8 s; 11,628; 10,737 | not run |
+| 20 blocks | 1,007 | 0 | 6.1 s; 27,937; 20,515 | not run |
+| 5 setbacks, until nothing is late | 0 | 0 | 2.3 s; 15,819; 12,078 | 0 |
+| **5 setbacks, until a second of calm** | **0** | **0** | 2.3 s; 13,144; 5,530 | **0** |
+
+**The price:** an overload *with* dead leaders is refused after 7.3 s, not 3.1, and its queue reaches 47,000, not 30,000. As an overload
+begins, the busiest member's writes wait up to 16 s, not 13.
+
+**Blocks do not shrink for long after a hiccup** (*read, not measured*). One slow block at most halves the next, each quick one restores half
+of what is missing, and three dead leaders' rounds are excused. That was left alone.
+
+**A refused phone does not try again by itself.** A refusal now means an overload that has lasted, and each try costs seven calls.
 
 ## What remains
 

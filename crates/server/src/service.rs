@@ -232,14 +232,17 @@ impl Service {
     }
 
     /// Waits until the newest state proves how a transaction ended, or that it never will be included.
-    pub async fn settled(&self, id: TransactionId) -> Result<(), Refusal> {
+    /// Call it before offering the transaction, which a mirror may turn away at once.
+    pub fn settled(&self, id: TransactionId) -> impl Future<Output = Result<(), Refusal>> {
         let settling = self.0.settling.wait_for(id);
-        let newest = self.reached(Height(0)).await;
-        if newest.header.time > id.expiry || newest.state.has_receipt(id).map_err(|failure| self.fail(failure))? {
-            self.0.settling.forget(id);
+        async move {
+            let newest = self.reached(Height(0)).await;
+            if newest.header.time > id.expiry || newest.state.has_receipt(id).map_err(|failure| self.fail(failure))? {
+                self.0.settling.forget(id);
+            }
+            drop(newest); // It would keep an old snapshot of the store alive.
+            settling.await
         }
-        drop(newest); // It would keep an old snapshot of the store alive.
-        settling.await
     }
 
     /// Tells those who wait for a transaction's receipt that they had better ask elsewhere.

@@ -18,11 +18,20 @@ struct Waits {
     included: Vec<TransactionId>,
 }
 
+/// Its fields are dropped in this order.
+struct Wait<'a> {
+    end: watch::Receiver<()>,
+    _tidier: Tidier<'a>,
+}
+
+/// Forgets an id that nobody waits for any more, since anyone may begin to wait for any id.
+struct Tidier<'a>(&'a Settling, TransactionId);
+
 impl Settling {
     /// It misses no [`Self::wake`] after this call, so look at the newest state between calling and awaiting.
-    pub fn wait_for(&self, id: TransactionId) -> impl Future<Output = Result<(), Refusal>> + use<> {
-        let mut end = self.0.lock().awaited.entry(id).or_default().subscribe();
-        async move { end.changed().await.map_or(Ok(()), |()| Err(Refusal::NotTaken)) }
+    pub fn wait_for(&self, id: TransactionId) -> impl Future<Output = Result<(), Refusal>> {
+        let end = self.0.lock().awaited.entry(id).or_default().subscribe();
+        Wait { end, _tidier: Tidier(self, id) }.end()
     }
 
     /// For a transaction that turned out to have settled already.
@@ -53,6 +62,22 @@ impl Settling {
     }
 }
 
+impl Wait<'_> {
+    async fn end(mut self) -> Result<(), Refusal> {
+        self.end.changed().await.map_or(Ok(()), |()| Err(Refusal::NotTaken))
+    }
+}
+
+impl Drop for Tidier<'_> {
+    fn drop(&mut self) {
+        let Self(settling, id) = self;
+        let awaited = &mut settling.0.lock().awaited;
+        if awaited.get(id).is_some_and(watch::Sender::is_closed) {
+            awaited.remove(id);
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -71,5 +96,16 @@ mod tests {
         assert_eq!(woken(), [true, true, false, false]);
         settling.wake(Timestamp(21));
         assert_eq!(woken(), [true, true, true, false]);
+    }
+
+    #[test]
+    fn a_wait_counts_before_it_is_awaited_and_ends_no_other_when_it_is_dropped() {
+        let (settling, id) = (Settling::default(), TransactionId { expiry: Timestamp(1), hash: Hash::default() });
+        let (wait, forgers) = (settling.wait_for(id), settling.wait_for(id));
+        drop(forgers);
+        settling.turn_away(id);
+        assert!(matches!(wait.now_or_never(), Some(Err(Refusal::NotTaken))));
+        drop(settling.wait_for(id));
+        assert!(settling.0.lock().awaited.is_empty());
     }
 }

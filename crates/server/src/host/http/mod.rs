@@ -92,9 +92,10 @@ async fn submit(State(api): State<Api>, body: Body) -> Result<Vec<u8>, Refusal> 
     let Submission { transaction, request } = Submission::decode(&read(body, Submission::BYTES_MAX).await?)?;
     let transaction = SignedTransaction::decode(api.service.network(), &transaction)?;
     let (id, freshness, service) = (transaction.id(), request.freshness, api.service.clone());
+    let settled = api.service.settled(id);
     api.lanes.run(CHEAP_PAGES, move || service.offer(transaction.clone())).await?;
     let answer = async {
-        timeout(api.receipt_wait, api.service.settled(id)).await.unwrap_or(Ok(()))?;
+        timeout(api.receipt_wait, settled).await.unwrap_or(Ok(()))?;
         api.answer(request).await
     };
     api.dated(freshness, answer).await
