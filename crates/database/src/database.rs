@@ -9,7 +9,7 @@ use crate::{
 };
 use std::sync::{Arc, Mutex, MutexGuard};
 use troth_model::{Hash, Header, Height, SignedTransaction, Timestamp, wire};
-use troth_trie::{Layer, Snapshot, Store, StoreError};
+use troth_trie::{Layer, MemoryStore, Snapshot, Store, StoreError};
 
 #[derive(Clone)]
 pub struct Database(Arc<Inner>);
@@ -55,10 +55,12 @@ impl Database {
         time: Timestamp,
         candidates: &[SignedTransaction],
     ) -> Result<Executed, StoreError> {
-        self.propose(parent, parent_header, time, candidates, &Allowance::WHOLE)
+        let parent = self.progress().on_newest_save(parent);
+        execute::block(&parent, parent_header, time, candidates, &Allowance::WHOLE, false)
     }
 
-    /// The same, but also leaves out the candidates that come after `allowance` is used up.
+    /// The same, but also leaves out the candidates that come after `allowance` is used up. They have waited for a
+    /// block, so their pages are taken to have been read ahead.
     pub fn propose(
         &self,
         parent: &State,
@@ -68,18 +70,21 @@ impl Database {
         allowance: &Allowance,
     ) -> Result<Executed, StoreError> {
         let parent = self.progress().on_newest_save(parent);
-        execute::block(&parent, parent_header, time, candidates, allowance)
+        execute::block(&parent, parent_header, time, candidates, allowance, true)
     }
 
     /// Records that `state` is final. Its parent was the last to be.
     pub fn finalize(&self, state: &State) {
-        let layer = state.0.pages.unsaved().last().expect("an executed state has a layer");
+        let layer = state.0.pages.unsaved().last().expect("an executed state has a layer").clone();
         let (bytes, mut progress) = (layer.bytes(), self.progress());
         assert_eq!(state.height(), progress.finalized.height().next(), "blocks are finalised in order");
         progress.unsaved_bytes += bytes;
-        let _dropped_without_the_lock = std::mem::replace(&mut progress.finalized, state.clone());
+        let parent = std::mem::replace(&mut progress.finalized, state.clone());
         drop(progress);
-        state.0.pages.forget_replaced(layer);
+        // The next block need not wait while memory is freed: the replaced pages, and the saved layers that the parent
+        // was the last to hold. The job may outlive the store, so it keeps none of its files.
+        let old = parent.0.pages.with(MemoryStore::default().snapshot(), parent.0.pages.unsaved().to_vec());
+        rayon::spawn(move || old.forget_replaced(&layer));
     }
 
     /// How much memory the finalised states hold that a save would free.

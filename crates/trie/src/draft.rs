@@ -5,11 +5,9 @@ use crate::{
     merge::{Change, Edit},
     page::Page,
     tree::{Parts, Tree},
+    waiting::Waiting,
 };
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, Mutex},
-};
+use std::sync::{Arc, Mutex};
 
 /// One version of a trie: a link to its top page, or nothing if it is empty.
 #[derive(Clone, Debug, Default)]
@@ -40,7 +38,7 @@ pub struct Draft<'a> {
     shape: &'a Shape,
     pages: &'a Pages,
     tree: Option<Tree>,
-    waiting: BTreeMap<Vec<u8>, Option<Arc<[u8]>>>,
+    waiting: Waiting,
     log: Mutex<Log>,
     finder: Finder<'a>,
 }
@@ -48,12 +46,12 @@ pub struct Draft<'a> {
 impl<'a> Draft<'a> {
     pub fn new(shape: &'a Shape, pages: &'a Pages, root: &Root) -> Self {
         let (tree, finder) = (root.0.clone().map(Tree::whole), Finder::new(shape, pages));
-        Self { shape, pages, tree, finder, waiting: BTreeMap::new(), log: Mutex::default() }
+        Self { shape, pages, tree, finder, waiting: Waiting::default(), log: Mutex::default() }
     }
 
     /// Puts `row` under `key`, which must be its key in this trie, or deletes what is there.
     pub fn set(&mut self, key: Vec<u8>, row: Option<Arc<[u8]>>) {
-        self.waiting.insert(key, row);
+        self.waiting.add((key, row));
     }
 
     pub fn get(&mut self, key: &[u8]) -> Result<Option<Arc<[u8]>>, StoreError> {
@@ -92,7 +90,7 @@ impl<'a> Draft<'a> {
     }
 
     pub fn seal(mut self) -> Result<(Root, Log), StoreError> {
-        let changes = self.take_waiting();
+        let changes = self.waiting.take();
         self.seal_with(changes)
     }
 
@@ -108,13 +106,9 @@ impl<'a> Draft<'a> {
     }
 
     fn catch_up(&mut self) -> Result<(), StoreError> {
-        let mut changes = self.take_waiting();
+        let mut changes = self.waiting.take();
         let edit = Edit { shape: self.shape, pages: self.pages, log: &self.log, is_last: false };
         self.tree = edit.merge(self.tree.take(), &mut changes, 0)?;
         Ok(())
-    }
-
-    fn take_waiting(&mut self) -> Vec<Change> {
-        std::mem::take(&mut self.waiting).into_iter().collect()
     }
 }

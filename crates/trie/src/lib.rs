@@ -23,6 +23,7 @@ mod ration;
 mod shape;
 mod store;
 mod tree;
+mod waiting;
 mod walk;
 mod weight;
 

@@ -8,6 +8,8 @@ use super::{
     work::{self, Work},
 };
 use crate::State;
+use rayon::prelude::*;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use troth_model::{
     Cell, Era, SignedTransaction, Statement, TableId,
     row::{self, Cells},
@@ -33,6 +35,23 @@ impl State {
         }
         Ok(())
     }
+}
+
+/// Does `work`, which takes one thread. Until it ends, the others read the places that `transactions` will add rows to.
+pub fn read_beside<T: Send>(state: &State, transactions: &[SignedTransaction], work: impl FnOnce() -> T + Send) -> T {
+    let is_over = AtomicBool::new(false);
+    // A page that cannot be read is left for the block to meet.
+    let read = |lookups: &mut Lookups, transaction| {
+        let mut rows = inserted(state, transaction).take(WAITING_ROWS_MAX);
+        rows.try_for_each(|(table, row)| lookups.reach_places(table, &row)).ok()?;
+        (!is_over.load(Relaxed)).then_some(())
+    };
+    let work = || {
+        let done = work();
+        is_over.store(true, Relaxed);
+        done
+    };
+    rayon::join(work, || transactions.par_iter().with_min_len(16).try_for_each_init(|| Lookups::new(state), read)).0
 }
 
 impl Lookups<'_> {

@@ -19,10 +19,10 @@ use crate::State;
 use claims::Balances;
 use lookups::Lookups;
 use rayon::prelude::*;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use tables::Tables;
 use troth_model::{
-    Cell, Ending, Header, Malformed, PublicKey, Receipt, SignedTransaction, Statement, Timestamp, Version,
+    Cell, Ending, Header, Height, Malformed, PublicKey, Receipt, SignedTransaction, Statement, Timestamp, Version,
     system::{headers, receipts},
     wire,
 };
@@ -50,6 +50,7 @@ pub fn block(
     time: Timestamp,
     candidates: &[SignedTransaction],
     allowance: &Allowance,
+    is_read_ahead: bool,
 ) -> Result<Executed, StoreError> {
     let height = parent.height().next();
     let likely = ahead::affordable(parent, candidates);
@@ -65,10 +66,30 @@ pub fn block(
         || Balances::foresee(parent, likely),
     );
 
-    let (mut tables, mut spending) = (Tables::new(parent), Spending::within(allowance));
+    let (mut tables, mut spending, signers) = (Tables::new(parent), Spending::within(allowance), signers?);
     tables.balances = balances;
-    let (mut included, mut revoked, mut left_out) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
-    for (n, (candidate, signer)) in candidates.iter().zip(signers?).enumerate() {
+    let run = || run_in_turn(&mut tables, &mut spending, height, time, candidates, signers);
+    let left_out = if is_read_ahead { run() } else { ahead::read_beside(parent, likely, run) }?;
+
+    // A header cannot be in the state that it commits to, so each block adds its parent's.
+    let (since, bytes) = (Version::new(height, 0), wire::encode(parent_header));
+    let (parent_height, parent_time) = (Cell::Int(parent_header.height.0 as i64), Cell::Int(parent_header.time.int()));
+    tables.record(headers::TABLE, &[Cell::Int(since.0), Cell::Null, parent_height, parent_time, Cell::Bytes(&bytes)]);
+    Ok(Executed { state: tables.seal()?, left_out, work: spending.by_member })
+}
+
+/// Runs each candidate that may be included, and records its receipt. Returns the others.
+fn run_in_turn(
+    tables: &mut Tables,
+    spending: &mut Spending,
+    height: Height,
+    time: Timestamp,
+    candidates: &[SignedTransaction],
+    signers: Vec<Result<Signer, Inadmissible>>,
+) -> Result<Vec<(usize, Inadmissible)>, StoreError> {
+    let (mut included, mut revoked, mut left_out) =
+        (HashSet::with_capacity(candidates.len()), BTreeSet::new(), Vec::new());
+    for (n, (candidate, signer)) in candidates.iter().zip(signers).enumerate() {
         let transaction = candidate.transaction();
         let admitted = match (signer, u16::try_from(included.len())) {
             (Err(why), _) => Err(why),
@@ -82,7 +103,7 @@ pub fn block(
         let Ok((signer, version)) = admitted.map_err(|why| left_out.push((n, why))) else { continue };
 
         tables.begin(version, work::TRANSACTION_MAX);
-        let ending = match statement::run(&mut tables, signer, transaction) {
+        let ending = match statement::run(tables, signer, transaction) {
             Ok(()) => Ending::Committed,
             Err(Failure::Aborted(reason)) => Ending::Aborted(reason),
             Err(Failure::Rejected(reason)) => Ending::Rejected(reason),
@@ -97,12 +118,7 @@ pub fn block(
         let receipt = Receipt { id: candidate.id(), version, member: signer.member, key: transaction.signer, ending };
         tables.record(receipts::TABLE, &receipt.to_row(time));
     }
-
-    // A header cannot be in the state that it commits to, so each block adds its parent's.
-    let (since, bytes) = (Version::new(height, 0), wire::encode(parent_header));
-    let (parent_height, parent_time) = (Cell::Int(parent_header.height.0 as i64), Cell::Int(parent_header.time.int()));
-    tables.record(headers::TABLE, &[Cell::Int(since.0), Cell::Null, parent_height, parent_time, Cell::Bytes(&bytes)]);
-    Ok(Executed { state: tables.seal()?, left_out, work: spending.by_member })
+    Ok(left_out)
 }
 
 fn revoked_key(statement: &Statement) -> Option<PublicKey> {
