@@ -8,7 +8,7 @@ numbers, what failed, and the limits of what was measured.
 | [prior-art.md](prior-art.md) | What exists already, how fast it is, and 20 forgeries that a verifier must refuse |
 | [index.md](index.md) | A Patricia trie of summaries, with amount and time interleaved in the key |
 | [pages.md](pages.md) | Pages by weight, with no seals on disk, and a cache keyed by hash |
-| [executing.md](executing.md) | Where a block's CPU goes; pages packed as they are merged, each in one allocation |
+| [executing.md](executing.md) | Where a block's CPU goes; pages packed as they are merged, each in one allocation; what runs on one thread, and what caps the rows a second |
 | [proving.md](proving.md) | Where a warm query's time goes, and what was done about it |
 | [pieces.md](pieces.md) | Large answers in pieces, each ended by a cursor of the server's choice |
 | [engine.md](engine.md) | Commonware for consensus, with blocks executed before the final vote |

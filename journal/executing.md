@@ -57,3 +57,61 @@ Encoding a page only when it is saved was not built. It would spare under half o
 
 **What is left** is mostly a fixed cost for each page: a look-up, an insertion and a removal in the cache, each several misses deep.
 Larger blocks share more upper pages, and a table with one index fewer would cost about 40% less (*computed* from the counts above).
+
+## The second round: what runs on one thread
+
+Two figures were missed: 169 to 183 ms for 5,000 rows, against 150, and 23,319 rows a second on servers of 8 cores, against 25,000.
+**The first is now about met: 143 to 155 ms, where the version before took 180 to 185 in turn with it. The second was not run again.**
+The machine's load was 30 to 80 throughout, so the figures of one table compare, and little else does. Our processes ran at nice -10.
+Both versions reached the same 21 state roots.
+
+### The profile
+
+One server, alone in its network, had 8 cores and 4M rows. Four cores of load could offer it 20,000 rows a second, so **it was not profiled at its limit.**
+It took every write over HTTP itself, which was over half of its CPU. One of twelve takes a twelfth, and checks gossip for the rest.
+
+| Before anything was moved | The server, µs a row | `troth measure`, ms a block | Threads |
+|---|--:|--:|---|
+| Counting what may be read ahead | 0.5 | 1 | **one** |
+| Admitting, and adding up funds | 1.7 | 6 | all |
+| Statements | 5.0 | 17 | **one** |
+| Merging, hashing and packing | 13.9 | 82 to 91 | all |
+| Gathering the layer | 0.8 | 3 | **one** |
+| Finalising: freeing the replaced pages | 3.3 | 14 to 15 | **one** |
+| Saving | 7.1 | 40 to 49 | one, which a server runs beside the next blocks |
+
+These are wall times, from a build that already sorted changes late. Within the statements nothing stands out: receipts, the foreign key and
+first touches of each transaction's bytes take about a sixth each. With two servers, gossip's signatures were about 30% of the hashing threads' CPU.
+
+**No plain limit caps the rate at 23,319.** A one-row insert is 200 bytes and 216 units of work, so a block holds 9,270 by `BLOCK_MAX` and 10,400 by
+`block_bytes`. A member may take 30% of that work, and send 20,000 rows a second. A save takes a third of the time that its blocks do.
+
+**The likely cause** (*computed*, not traced): the next leader starts only when it has the votes, so a round is a block's execution and a round trip
+of 80 ms. A leader proposes at most 300 ms of execution. So 25,000 rows a second need 31 µs a row or less, and 23,319 is what 34 gives. Finalising came on
+top whenever it outlasted the 40 ms that a voter has to spare. At 3.3 µs a row it about filled them on this machine.
+
+### The designs
+
+| Design | Result | |
+|---|---|---|
+| **Free replaced pages and saved layers in the pool,** while the next block's statements run | a block fell from 122-130 to 105-118 ms. `troth measure` times only the hand-over, and a fair share of that work would add 4 ms | kept |
+| **Read the other indexes' pages while the statements run** | a further 5 to 9 ms (97, 96, 113) | kept for blocks that had no preview, as in a replay or on a mirror |
+| The same for every block | in a server whose pages were cached, statements slowed from 5.0 to 6.8 µs a row, and the rest was no quicker | no |
+| **Sort a trie's changes at the block's end,** side by side, and not as each is made | about 1.5 µs a row off the one thread by the profile; within the noise of a block's time | kept |
+| No reading ahead after gossip | saves 18 to 23 µs of CPU a row. A row took 44, 81 and 53 µs without, and 68, 73 and 84 with, which is noise. Nearly all pages were cached, and where they are not the block pays | no |
+| Larger blocks: one every 600 ms | 19.4 µs a row at 8,000 rows, against about 22 at 4,500. Every write would wait longer | no |
+| `block_bytes` of 3 MiB | no change, as the load could not fill even 2. `BLOCK_MAX` binds first | no |
+
+With what was kept, the executor's thread takes 8 to 11 µs of CPU a row, not 16. The process's CPU is no less.
+
+| `troth measure` at 8M rows on 4 cores, in turn: executed + saved, ms | |
+|---|---|
+| Before (`94d2650`), under a load of 60 | 143 + 42, 140 + 40, 143 + 41 |
+| After | **105 + 38, 103 + 41, 111 + 44** |
+| Before, under a load of 60 to 80 | 233 + 59, 151 + 50, 160 + 49, 164 + 46 |
+| After | 231 + 62, 103 + 47, 134 + 52, 114 + 42 |
+
+**Not built:**
+- **A preview sent before the parent has its votes** would take up to 40 ms off each round. It changes whom a voter heeds, and when.
+- **Hashing while the statements run** must guess that none fails, or hash the upper pages twice.
+- **A save written by several threads** would shorten only the benchmark, since a server does not wait for it.
