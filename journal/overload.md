@@ -131,6 +131,19 @@ The model in `pending/backlog/tests.rs` has 40 members by Zipf's law, who write 
 **The price:** an overload *with* dead leaders is refused after 7.3 s, not 3.1, and its queue reaches 47,000, not 30,000. As an overload
 begins, the busiest member's writes wait up to 16 s, not 13.
 
+Twelve real servers and their load shared 8 cores of a busy machine, so these are rough. Writes that failed (*measured*):
+
+| Rows a second | Before | After |
+|---|---|---|
+| 3,000, with 4 servers paused for 2 s | 0; 0; 1,417 | 0; 0; 0 |
+| 5,000, with 3 killed | 0 | 0 |
+| 5,000, with 3 liars | 1,326 | 0 |
+| 5,000, with 4 paused for 2 s, which was more than those cores could make up | 14,178; 5,025 | **24,069**; 1,194 |
+
+The last row shows little. Few calls were refused after the change, and the load seems to have run out of sockets, as it did in both runs
+at 14,000 rows a second. So refusing in a lasting overload was shown only by the model. A write that waits 2 s is also sent to more
+servers, which is work that a longer backlog adds and the model leaves out.
+
 **Blocks do not shrink for long after a hiccup** (*read, not measured*). One slow block at most halves the next, each quick one restores half
 of what is missing, and three dead leaders' rounds are excused. That was left alone.
 
