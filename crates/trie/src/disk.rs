@@ -13,8 +13,9 @@ use compaction::Compactor;
 use files::OpenFiles;
 use list::Pen;
 use lsm_tree::{
-    AbstractTree, AnyIngestion, AnyTree, Cache, Config, DescriptorTable, SeqNo, SequenceNumberCounter, Table,
-    config::{BloomConstructionPolicy, FilterPolicy, FilterPolicyEntry, PinningPolicy},
+    AbstractTree, AnyIngestion, AnyTree, Cache, CompressionType, Config, DescriptorTable, SeqNo, SequenceNumberCounter,
+    Table,
+    config::{BloomConstructionPolicy, CompressionPolicy, FilterPolicy, FilterPolicyEntry, PinningPolicy},
     table::filter::standard_bloom::Builder as Filter,
 };
 use std::{
@@ -63,6 +64,8 @@ impl DiskStore {
         let tree = Config::new(path, commits.clone(), SequenceNumberCounter::default())
             .use_cache(Cache::with_capacity_bytes(CACHE_BYTES).into())
             .use_descriptor_table(Some(descriptors.clone()))
+            // Rows shrink by a third, in the system's cache as on the disk.
+            .data_block_compression_policy(CompressionPolicy::all(CompressionType::Lz4))
             .filter_policy(FilterPolicy::new(filters))
             .filter_block_pinning_policy(PinningPolicy::all(true))
             .filter_block_partitioning_policy(PinningPolicy::all(false))

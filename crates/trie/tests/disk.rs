@@ -6,11 +6,12 @@ use std::{
     io::{BufRead, BufReader},
     path::{Path, PathBuf},
     process::{Command, Stdio},
-    sync::Arc,
+    sync::{Arc, LazyLock},
     thread,
     time::Duration,
 };
 use troth_trie::{DiskStore, Snapshot, Store, StoreError};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// For each key, the round that last wrote it.
 type Plain = BTreeMap<u16, u8>;
@@ -27,6 +28,13 @@ fn value_bytes(round: u8) -> usize {
     }
 }
 
+/// The round, and then noise, so that compression leaves the files as large as they are meant to be.
+fn value(key: u16, round: u8) -> Vec<u8> {
+    static NOISE: LazyLock<Vec<u8>> =
+        LazyLock::new(|| (0..1u32 << 20).flat_map(|n| xxh3_64(&n.to_le_bytes()).to_le_bytes()).collect());
+    [&[round], &NOISE[4096 * usize::from(key)..][..value_bytes(round) - 1]].concat()
+}
+
 /// Round by round, of ever fewer keys, a different fifth is deleted and another left alone. They are not in order.
 fn play(plain: &mut Plain, round: u8) -> Vec<u16> {
     let is_touched = |key: &u16| !(key + u16::from(round)).is_multiple_of(5);
@@ -38,9 +46,9 @@ fn play(plain: &mut Plain, round: u8) -> Vec<u16> {
 }
 
 fn try_commit(store: &DiskStore, plain: &mut Plain, round: u8) -> Result<(), StoreError> {
-    let (keys, value) = (play(plain, round), vec![round; value_bytes(round)]);
-    let writes = Vec::from_iter(keys.iter().map(|key| (key.to_be_bytes(), plain.get(key).map(|_| value.as_slice()))));
-    store.commit(&Vec::from_iter(writes.iter().map(|(key, value)| (key.as_slice(), *value))))
+    let keys = play(plain, round);
+    let writes = Vec::from_iter(keys.iter().map(|key| (key.to_be_bytes(), plain.get(key).map(|_| value(*key, round)))));
+    store.commit(&Vec::from_iter(writes.iter().map(|(key, value)| (key.as_slice(), value.as_deref()))))
 }
 
 fn commit(store: &DiskStore, plain: &mut Plain, round: u8) {

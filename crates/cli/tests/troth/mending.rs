@@ -152,12 +152,13 @@ fn damage_that_only_a_compaction_meets_is_mended() {
         let store = DiskStore::open(&state).unwrap();
         let mut load = store.load().unwrap();
         for key in (0..keys).chain([u32::MAX]) {
-            load.put(&[b"\xff\xffunused".as_slice(), &key.to_be_bytes()].concat(), &vec![7; bytes]).unwrap();
+            let incompressible = Vec::from_iter((0..bytes).map(|_| rand::random::<u8>()));
+            load.put(&[b"\xff\xffunused".as_slice(), &key.to_be_bytes()].concat(), &incompressible).unwrap();
         }
         load.finish().unwrap();
     };
     load(100, 4096);
-    let is_unused = |file: &_| fs::read(file).unwrap().windows(4096).any(|all| all == [7; 4096]);
+    let is_unused = |file: &_| fs::read(file).unwrap().windows(8).any(|all| all == b"\xff\xffunused");
     let unused = files_in(&state).into_iter().find(is_unused).unwrap();
     damage(&unused, 100_000..200_000);
     (0..16).for_each(|_| load(1, 1));
