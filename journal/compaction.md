@@ -49,7 +49,8 @@ The shares are of about 4 GB, so the larger sizes suit only larger stores. CPU t
   memory and replay. That is left to `save_interval_ms` and `unsaved_bytes`.
 - **A tree for each level of pages** was not built: files cannot be added to several trees at once, so a save would not be atomic.
 - **A strategy of our own** cannot be written, since `lsm-tree` does not export the types that its trait names.
-- **Not tried:** compression, other sizes of block, a lower priority for merging, and saving a page as its change.
+- **Compression** came [later](memory.md#reading-less), and no figure here has it.
+- **Not tried:** other sizes of block, a lower priority for merging, and saving a page as its change.
 
 ## Beside fjall
 

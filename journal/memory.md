@@ -1,7 +1,8 @@
 # Where a server's memory goes
 
-**A server with 16M rows now survives a cap of a third of its data, but does not carry its share of the peak there.**
-With under 2 GiB it turns huge pages off, and holds `unsaved_bytes` to a 16th of its memory and `feed_bytes` to a 32nd.
+**With 25M rows and a cap of 1,620 MB, one server now writes 5,000 rows a second, but has too little CPU left to answer all its queries.**
+[Reading less](#reading-less) says what changed; the other sections are from before that.
+With under 2 GiB a server turns huge pages off, and holds `unsaved_bytes` to a 16th of its memory and `feed_bytes` to a 32nd.
 The machine and its disk were shared for every figure, at a load of 60 to 180 on 32 cores.
 
 ## What it holds
@@ -49,6 +50,44 @@ rows a second, and chose a cache of 64 MiB.
 
 It refused the rest as overloaded. Little was left for the system's cache of files. Its memory was not sampled in these runs; we suspect
 connections, of which an overloaded server holds thousands. This disk also reads 8 MiB ahead, for each of the dozen files of a merge.
+
+## Reading less
+
+On 12 machines of 4 cores, capped at a third of 25M rows, 1,644 rows a second were written. To see why, one `troth serve` on 4 cores was
+put under `scripts/capped 1620`, and `troth bench --network` offered it 5,000 rows a second. It takes every write from a phone itself, so it has
+more connections and signatures than one of twelve. These are single runs of 20 to 30 s from a fresh founding, at a load of 35 to 80 on 32 cores,
+so merging had not settled. Reads a second are the whole disk's.
+
+| Offered 4,167 queries a second | Rows a second | Queries answered | Read, MB/s | Reads a second | System CPU, cores | Written, MB/s |
+|---|--:|--:|--:|--:|--:|--:|
+| Before | 3,825 | 2,322 | 177 | 12,400 | 0.73 | 41 |
+| All pending transactions read ahead, by 8 threads | 4,987 | 4,104 | 192 | 15,000 | 0.85 | 54 |
+| And no read-ahead by the system: 4 runs | 4,832-5,021 | 2,076-4,007 | 90-102 | 10,400-11,700 | 0.75-0.82 | 51-63 |
+| **And LZ4: 2 runs** | 4,992-5,017 | 3,294-4,042 | **51-56** | **7,900-8,800** | **0.63** | **32-36** |
+| The third row with no cap | 5,076 | 2,689 | 0 | | 0.41 | 51 |
+
+**The column of queries is mostly noise.** Once the shared cores fell short, phones opened up to 14,000 connections and the server refused queries,
+with no cap as well. Offered 2,500 a second, it answered all but one, with a p99 of 80 ms, in 3.0 cores. With no cap that took 23 ms and 1.9 cores.
+
+- **A row needs about three pages from the store, and one or two of them from the disk:** a leaf in each of two indexes, and often the page above.
+  Only transactions from peers were read ahead, so the first row of the table read none ahead, and is worse than one of twelve would be.
+- **The system read twice what was asked.** Files are now [opened for random reads](../crates/trie/src/disk/files.rs). A server that starts with
+  nothing cached and ample memory should warm up more slowly for it; that was not measured.
+- **LZ4 takes the store from 196 bytes a row to 125,** so 1,620 MB is a third of the pages, but half of the files. Other rows may shrink less.
+  With no cap, at 5M rows and 10,000 a second, two soaks side by side wrote 36-57 MB/s with it and 66-115 without. It cost 0.05 to 0.28 of a core
+  in 2.6, some of which was slower cores, and a save took 300-360 ms instead of 185-260. Old files are still read.
+
+| Also tried, at 2,500 queries a second | Read, MB/s | Reads a second | CPU, cores | |
+|---|--:|--:|--:|---|
+| As kept | 50 | 7,600 | 3.0 | Blocks read 750 times a second for themselves |
+| 2 threads reading ahead | 43 | 6,600 | 2.8 | Blocks read 1,900 times; the p99 of writes was 1,051 ms, and 400 to 860 with 8 |
+| Pages above the leaves are cached as if asked for twice | 42 | 6,300 | 2.8 | It asked the store as often; within the noise |
+| That for the higher ones, and a cache of 300 MB, not 135 | 51 | 7,500 | 2.8 | What it gains, the system's cache loses |
+| Dropping what a merge wrote from the system's cache | 48 | 7,500 | 2.8 | No gain; few merges fall in so short a run |
+
+Without LZ4, a cache of 400 MB raised reads to 135 MB/s. Giving the store's own cache 80 MB instead of 32 spared a seventh of the calls that read
+ahead, but no reads of the disk. Smaller blocks were not tried: a block for each page would more than triple the indexes (*computed*).
+**The server still holds 700 to 850 MB,** and over 1,000 with a crowd of connections.
 
 ## The creep
 
