@@ -63,7 +63,8 @@ pub(super) fn keep_running(
             .enable_all()
             .build();
         let phones = phones.map_err(Error::System)?;
-        let threads = http::Threads::start(cores).map_err(Error::System)?;
+        // A quarter of the cores is left to the chain, whatever phones do.
+        let threads = http::Threads::start(cores - cores / 4).map_err(Error::System)?;
         match serve(&phones, &threads, trouble.as_ref()) {
             Err(failure) if failure.calls_for_snapshot() => {
                 tracing::warn!("{failure}; replacing the state");
