@@ -93,6 +93,9 @@ struct Adversity {
     /// Also run this many `troth sql` processes, each with a quarter of a core, 64 MiB, and a link of 50 ms and 10 Mbit/s
     #[arg(long, value_name = "N", default_value_t = 0, value_parser = value_parser!(u64).range(..=1_000))]
     phones: u64,
+    /// This machine's round trip to the servers, which counts towards those 50 ms
+    #[arg(long, value_name = "MS", default_value_t = 0, requires = "phones")]
+    distance: u64,
     /// Donors come and go, as among millions: each is a new phone, opens its own connections, and asks about five times
     #[arg(long)]
     visits: bool,
@@ -215,7 +218,7 @@ impl Args {
             Some(Payments::ReadThenWrite) => Stress::HotFund(Way::ReadThenWrite),
             None => self.flood.map_or(Stress::None, Stress::Flood),
         };
-        let Adversity { phones, visits, ref liars, ref dead, bad_after } = self.adversity;
+        let Adversity { phones, distance, visits, ref liars, ref dead, bad_after } = self.adversity;
         let (liars, dead, binary) = (liars.clone(), dead.clone(), std::env::current_exe()?);
         let Elsewhere { machine, machines, start_at, .. } = self.elsewhere;
         anyhow::ensure!(machine < machines, "--machine counts from 0, so it must be below --machines");
@@ -224,6 +227,7 @@ impl Args {
             dead,
             bad_after_seconds: bad_after,
             phones,
+            distance_ms: distance,
             visits,
             machine,
             other_machines: machines - 1,

@@ -80,6 +80,8 @@ pub struct Setting {
     pub bad_after_seconds: u64,
     /// How many throttled phones run at once.
     pub phones: u64,
+    /// The round trip from this machine to the servers, which counts towards those phones' own.
+    pub distance_ms: u64,
     /// Whether donors come and go, each with connections of its own. Otherwise they stay, and share them.
     pub visits: bool,
     /// Which of several load machines this is, and how many others there are. They take turns at queries and writes.

@@ -81,7 +81,7 @@ impl Phones<'_> {
         thread::scope(|scope| {
             let start = |n| {
                 let phone = n * self.load.setting.machines() + self.load.setting.machine;
-                let link = runtime.block_on(Link::start(network));
+                let link = runtime.block_on(Link::start(network, Duration::from_millis(self.load.setting.distance_ms)));
                 scope.spawn(move || self.live(phone, &link?, throttle, tally))
             };
             let phones: Vec<_> = (0..self.load.setting.phones).map(start).collect();

@@ -32,14 +32,22 @@ pub struct Link {
 struct Wires {
     up: Mutex<Instant>,
     down: Mutex<Instant>,
+    round_trip: Duration,
+}
+
+impl Wires {
+    fn new(round_trip: Duration) -> Self {
+        Self { up: Instant::now().into(), down: Instant::now().into(), round_trip }
+    }
 }
 
 impl Link {
-    pub const ROUND_TRIP: Duration = Duration::from_millis(50);
+    const ROUND_TRIP: Duration = Duration::from_millis(50);
     const BITS_PER_S: f64 = 10e6;
 
-    pub async fn start(network: &Network) -> io::Result<Self> {
-        let wires = Arc::new(Wires { up: Instant::now().into(), down: Instant::now().into() });
+    /// It adds to the round trip only what the `distance` of this machine from the servers leaves.
+    pub async fn start(network: &Network, distance: Duration) -> io::Result<Self> {
+        let wires = Arc::new(Wires::new(Self::ROUND_TRIP.saturating_sub(distance)));
         let (mut network, mut relays) = (network.clone(), JoinSet::new());
         for ServerAddress { url } in &mut network.servers {
             let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
@@ -68,20 +76,25 @@ async fn accept(listener: TcpListener, server: Arc<str>, wires: Arc<Wires>) -> i
 
 async fn relay(mut phone: TcpStream, server: Arc<str>, wires: Arc<Wires>) -> io::Result<()> {
     // The handshake, after which the phone would learn that a server is down, or else send its request.
-    let connected = sleep_until(Instant::now() + Link::ROUND_TRIP);
-    let (server, ()) = tokio::join!(TcpStream::connect(&*server), connected);
+    let server = TcpStream::connect(&*server).await;
+    sleep_until(Instant::now() + wires.round_trip).await;
     let mut server = server?;
     phone.set_nodelay(true)?;
     server.set_nodelay(true)?;
     let ((from_phone, to_phone), (from_server, to_server)) = (phone.split(), server.split());
     tokio::select! {
-        ended = carry(from_phone, &wires.up, to_server) => ended,
-        ended = carry(from_server, &wires.down, to_phone) => ended,
+        ended = carry(from_phone, &wires.up, wires.round_trip / 2, to_server) => ended,
+        ended = carry(from_server, &wires.down, wires.round_trip / 2, to_phone) => ended,
     }
 }
 
 /// Ends once all that was sent has arrived.
-async fn carry(mut from: ReadHalf<'_>, wire: &Mutex<Instant>, mut to: WriteHalf<'_>) -> io::Result<()> {
+async fn carry(
+    mut from: ReadHalf<'_>,
+    wire: &Mutex<Instant>,
+    delay: Duration,
+    mut to: WriteHalf<'_>,
+) -> io::Result<()> {
     let (sender, mut under_way) = mpsc::channel(PACKETS_MAX);
     let send = async move {
         let mut buffer = [0; PACKET_BYTES];
@@ -91,7 +104,7 @@ async fn carry(mut from: ReadHalf<'_>, wire: &Mutex<Instant>, mut to: WriteHalf<
                 *free = Instant::now().max(*free) + Link::time_to_send(length as u64);
                 *free
             };
-            sender.send((sent + Link::ROUND_TRIP / 2, buffer[..length].to_vec())).await.map_err(io::Error::other)?;
+            sender.send((sent + delay, buffer[..length].to_vec())).await.map_err(io::Error::other)?;
             if sent > Instant::now() + QUEUE {
                 sleep_until(sent - QUEUE).await;
             }
@@ -118,7 +131,7 @@ mod tests {
         const BYTES: usize = 250_000;
         let bind = || TcpListener::bind((Ipv4Addr::LOCALHOST, 0));
         let (server, near) = (bind().await.unwrap(), bind().await.unwrap());
-        let (wires, address) = (Wires { up: Instant::now().into(), down: Instant::now().into() }, near.local_addr());
+        let (wires, address) = (Wires::new(Link::ROUND_TRIP), near.local_addr());
         tokio::spawn(accept(near, server.local_addr().unwrap().to_string().into(), wires.into()));
         tokio::spawn(async move {
             while let Ok((mut socket, _)) = server.accept().await {
