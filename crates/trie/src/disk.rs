@@ -32,6 +32,7 @@ const OPEN_FILES_MAX: usize = 900;
 pub struct DiskStore {
     tree: AnyTree,
     open_files: OpenFiles,
+    memory_bytes: u64,
     compactor: Compactor,
     /// Held while files are added.
     turn: Mutex<()>,
@@ -77,7 +78,13 @@ impl DiskStore {
         commits.set(tree.get_highest_persisted_seqno().map_or(0, |last| last + 1));
         let compactor = Compactor::start(tree.clone(), pen).map_err(failed)?;
         let open_files = OpenFiles { tree: tree.id(), descriptors };
-        Ok(Self { tree, open_files, compactor, turn: Mutex::new(()), _lock: lock })
+        Ok(Self { tree, open_files, memory_bytes: 0, compactor, turn: Mutex::new(()), _lock: lock })
+    }
+
+    /// While the files take under half of this, the system may read ahead in them, which soon warms its cache.
+    #[must_use]
+    pub fn with_memory(self, memory_bytes: u64) -> Self {
+        Self { memory_bytes, ..self }
     }
 }
 
@@ -100,9 +107,10 @@ impl Store for DiskStore {
     /// It looks in the files itself. The tree's own reads take a lock, which a compaction holds while it syncs.
     fn snapshot(&self) -> Arc<dyn Snapshot> {
         let (files, open_files) = (self.tree.current_version(), self.open_files.clone());
+        let fits = self.tree.disk_space() < self.memory_bytes / 2;
         let snapshot = Arc::new(DiskSnapshot(move |key: &[u8]| {
             let (runs, hash) = (files.iter_levels().flat_map(|level| level.iter()), Filter::get_hash(key));
-            let read = |table| open_files.open(table).and_then(|()| Table::get(table, key, SeqNo::MAX, hash));
+            let read = |table| open_files.open(table, fits).and_then(|()| Table::get(table, key, SeqNo::MAX, hash));
             let mut newest_first = runs.filter_map(|run| read(run.get_for_key(key)?).transpose());
             let entry = newest_first.next().transpose()?;
             Ok(entry.filter(|entry| !entry.key.is_tombstone()).map(|entry| entry.value.to_vec()))

@@ -38,7 +38,7 @@ impl State {
 }
 
 /// Does `work`, which takes one thread. Until it ends, the others read the places that `transactions` will add rows to.
-pub fn read_beside<T: Send>(state: &State, transactions: &[SignedTransaction], work: impl FnOnce() -> T + Send) -> T {
+pub fn read_beside<T>(state: &State, transactions: &[SignedTransaction], work: impl FnOnce() -> T) -> T {
     let is_over = AtomicBool::new(false);
     // A page that cannot be read is left for the block to meet.
     let read = |lookups: &mut Lookups, transaction| {
@@ -46,12 +46,13 @@ pub fn read_beside<T: Send>(state: &State, transactions: &[SignedTransaction], w
         rows.try_for_each(|(table, row)| lookups.reach_places(table, &row)).ok()?;
         (!is_over.load(Relaxed)).then_some(())
     };
-    let work = || {
+    // On a thread of the pool, `work` could be handed a reader's job while it waits, and so never end the reading.
+    rayon::in_place_scope(|scope| {
+        scope.spawn(|_| _ = transactions.par_iter().with_min_len(16).try_for_each_init(|| Lookups::new(state), read));
         let done = work();
         is_over.store(true, Relaxed);
         done
-    };
-    rayon::join(work, || transactions.par_iter().with_min_len(16).try_for_each_init(|| Lookups::new(state), read)).0
+    })
 }
 
 impl Lookups<'_> {

@@ -15,9 +15,9 @@ pub struct OpenFiles {
 
 impl OpenFiles {
     /// Comes before each read of `table`.
-    pub fn open(&self, table: &Table) -> lsm_tree::Result<()> {
+    pub fn open(&self, table: &Table, may_read_ahead: bool) -> lsm_tree::Result<()> {
         let id = GlobalTableId::from((self.tree, table.id()));
-        if self.descriptors.access_for_table(&id).is_none() {
+        if !may_read_ahead && self.descriptors.access_for_table(&id).is_none() {
             let file = File::open(&*table.path)?;
             // A system that refuses is only slower.
             #[cfg(target_os = "linux")]

@@ -11,8 +11,9 @@ use tokio::{
 /// A costly query gets a quarter of a core that anything else wants. The other threads keep their priority: lowering it
 /// made every query wait whenever the cores were busy.
 const COSTLY_NICENESS: i32 = 5;
-/// In a general overload, a desk gets a tenth of a core that the chain wants.
-const GIVING_WAY_NICENESS: i32 = 10;
+/// In a general overload, a desk gets half as much of a core as a thread of the chain. With a tenth, so many replies were
+/// late that the overload kept itself going.
+const GIVING_WAY_NICENESS: i32 = 3;
 /// They mostly sleep, and a disk serves many reads at once about as fast as one.
 pub const COLD_THREADS: usize = 32;
 
