@@ -18,7 +18,7 @@ use troth_model::{BusyNote, Committee, Excess, Founding, Hash, SecretKey, Timest
 
 use crate::{PeerKey, Refusal, runtime::now};
 
-pub const TICK: Duration = Duration::from_millis(200);
+const TICK: Duration = Duration::from_millis(200);
 /// A server in a lasting overload refuses in spells, with up to a second between them.
 const NOTE_LIFE: Duration = Duration::from_millis(1500);
 
@@ -29,8 +29,6 @@ pub struct Overload(Arc<Shared>);
 #[derive(Default)]
 struct Shared {
     refuses_queries: AtomicBool,
-    /// A quorum does.
-    is_general: AtomicBool,
     /// For each [`Excess`].
     notes_in_hex: [ArcSwap<String>; 2],
 }
@@ -50,12 +48,6 @@ impl Overload {
     /// Has this server say for a while that it is overloaded.
     pub fn note_refused_query(&self) {
         self.0.refuses_queries.store(true, Relaxed);
-    }
-
-    /// Phones should then give way, so that a flood of them does not slow the chain. Giving way at all times would double
-    /// their waits at the peak.
-    pub fn is_general(&self) -> bool {
-        self.0.is_general.load(Relaxed)
     }
 
     pub fn refusal(&self, excess: Excess) -> Refusal {
@@ -114,7 +106,6 @@ impl Notary {
         self.notes.extend(news.map(|note| (self.number, note)));
         self.notes.retain(|_, note| now.since(note.time) <= NOTE_LIFE);
         let has_quorum = self.notes.len() >= self.committee.quorum();
-        self.overload.0.is_general.store(has_quorum, Relaxed);
         let about_queries = self.notes.values().copied().filter(|note| has_quorum || note.server == self.number);
         self.overload.offer(Excess::Queries, about_queries.collect());
         // Kept ready, or the first write to be refused in a while would get none. Only a refusal shows it to anyone.
@@ -154,9 +145,7 @@ mod tests {
         assert_eq!(signers(Excess::Queries), [0]);
         tell(&mut notary, 2, 2, 2);
         assert_eq!((notary.tick(Timestamp(400)), signers(Excess::Queries)), (None, vec![0, 1, 2]));
-        assert!(overload.is_general());
         notary.tick(Timestamp(2000));
-        assert!(!overload.is_general());
         assert_eq!((signers(Excess::Queries), signers(Excess::Writes)), (vec![], vec![0]));
     }
 }

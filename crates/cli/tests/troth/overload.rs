@@ -102,7 +102,6 @@ fn a_backed_up_members_writes_end_as_busy_even_through_mirrors_while_anothers_co
 #[cfg(target_os = "linux")]
 fn overloaded_servers_refuse_with_a_quorums_notes_which_end_a_query() {
     use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
-    use std::{collections::BTreeSet, fs, path::Path};
     let on_one_core = || {
         let mut core = CpuSet::new();
         core.set(sched_getcpu());
@@ -136,18 +135,6 @@ fn overloaded_servers_refuse_with_a_quorums_notes_which_end_a_query() {
     let has_quorum = |fault: &Fault| matches!(fault, Fault::Refused { notes, .. } if notes.len() >= 3);
     assert!(failures.iter().any(|failure| has_quorum(&failure.fault)), "{failures:?}");
 
-    let niceness = |task: &Path| {
-        let stat = fs::read_to_string(task.join("stat")).ok()?;
-        stat.split_once("(http) ")?.1.split(' ').nth(16)?.parse::<i32>().ok()
-    };
-    let gives_way = || {
-        let tasks = fs::read_dir(format!("/proc/{}/task", site.read("net/server-0/pid").trim())).unwrap();
-        let desks = BTreeSet::from_iter(tasks.filter_map(|task| niceness(&task.ok()?.path())));
-        desks.len() > 1
-    };
-    until("a server gives way to the chain", gives_way);
-
     sockets.iter().for_each(|socket| drop(socket.shutdown(std::net::Shutdown::Both)));
     until("queries are answered again", || runtime.block_on(phone.header(Height(0))).is_ok());
-    until("it has its priority back", || !gives_way());
 }

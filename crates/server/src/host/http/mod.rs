@@ -16,12 +16,12 @@ use axum::{
     routing::{get, post},
 };
 use serde::{Deserialize, Serialize};
-use std::{mem, sync::Arc, time::Duration};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use std::{sync::Arc, time::Duration};
+use tokio::time::{Instant, timeout, timeout_at};
 use troth_model::{Freshness, Hash, Height, Reply, Request, SignedTransaction, Submission, Timestamp};
 
 use super::usage::{Meter, Usage};
-use crate::{Limits, Refusal, Service, Timing, overload::TICK, settings::millis};
+use crate::{Limits, Refusal, Service, Timing, settings::millis};
 use lanes::{CHEAP_PAGES, Lanes, cheap_pages};
 use threads::Handles;
 
@@ -73,13 +73,7 @@ pub async fn serve(
         .fallback(problem::no_such_path)
         .method_not_allowed_fallback(problem::wrong_method)
         .with_state(Api { service, meter, lanes, server, floor_wait, receipt_wait });
-    let give_way = async {
-        loop {
-            threads.must_give_way.send_if_modified(|must| mem::replace(must, overload.is_general()) != *must);
-            sleep(TICK).await;
-        }
-    };
-    tokio::join!(give_way, connections::serve(listener, threads.desks, routes, overload.clone(), limits));
+    connections::serve(listener, threads.desks, routes, overload, limits).await;
 }
 
 async fn query(State(api): State<Api>, body: Body) -> Result<Vec<u8>, Refusal> {
