@@ -89,6 +89,25 @@ Without LZ4, a cache of 400 MB raised reads to 135 MB/s. Giving the store's own 
 ahead, but no reads of the disk. Smaller blocks were not tried: a block for each page would more than triple the indexes (*computed*).
 **The server still holds 700 to 850 MB,** and over 1,000 with a crowd of connections.
 
+## On separate machines
+
+Machines of 4 cores, 80 ms apart, each capped at 65 bytes a row: a third of its pages, and half of its files once they are compressed.
+Each was offered 5,000 rows a second. One run each (*measured*).
+
+| Servers | Rows | Queries a second, each | Rows a second | Block gap: p50; p99 | Write p99 |
+|---|---|--:|--:|--:|--:|
+| 4, not compressed | 45M | 250, for 60 s | all | 252; 348 to 607 | 782 to 1,263 |
+| | | 1,000, for 20 s | all | 252; 521 | 1,074 |
+| | | 2,000, for 20 s | **3,604** | 317; 2,279 | **9,207** |
+| | 25M | 250 | **4,261 and falling** | 486; 2,367 | **10,313** |
+| 12, compressed, in a slow hour | 45M | 1,000, for 150 s | **3,587** | 532; 2,883 | **never** |
+
+A read of the disk cost about 130 µs of CPU there (*computed*), and a server made 5,000 to 9,000 a second. In [that slow hour](peak.md#slower-machines)
+twelve servers did not carry the peak uncapped either.
+
+Without read-ahead, a server with ample memory still read its disk 1,000 times a second after a minute. So it is turned off only once the
+files take half of the memory.
+
 ## The creep
 
 The first soak grew by 4 to 5 MB a minute, in both stores. The likeliest cause is the soak's own tally of the pages of receipts: the record of

@@ -21,7 +21,7 @@ only if k is 1 or 2. This took three tries to see.
 - refuses a member's write while that member is [behind](#a-backlog-is-not-an-overload), and it holds more of its transactions than blocks
   take in 1.5 s. Other members are not refused, and nor is anyone while the chain stands still or catches up.
 - signs a *busy note* while it refuses queries, and sends it to its peers. Each refusal carries its own note, or those of a quorum.
-- serves at a low priority while a quorum is busy.
+- serves on only three quarters of its cores, so that the chain keeps the rest.
 
 **A phone**
 - marks each call that it makes only because another is late or busy, and has a budget of them. It makes none for a minute after one that
@@ -66,11 +66,22 @@ offered. Each figure is one run, and the designs took turns on four such network
 | **Stop at 64, with a short queue in the kernel** | 6,197; 6,538; 5,920; 6,150 | 7,964; 4,953; 5,388; 7,805 |
 | The same, but refusing after 100 ms of crowding and 30 of waiting | 6,540; 5,871; 5,296; 9,493 | 7,985; 6,810; 6,170; 7,495 |
 
-So hedging now costs 5% on average, at 7,500 offered too, and runs differ by far more than that. The second row answers most, but from a stale
+So hedging cost 5% on average, at 7,500 offered too, and runs differ by far more than that. The second row answers most, but from a stale
 queue in the kernel: once the load fell to 4,000, its median wait over the next 10 s was 1.6 s, against 0.2 to 0.9 over 8 s for the fourth.
 The fifth would refuse after hiccups at the peak.
 
 In these runs one swamped thread stopped all accepting. A review showed that 100 connections could then shut out everyone else.
+
+The final rules were measured again, on machines that then had under half that capacity, and on one machine with no tunnel:
+
+| Offered | Phones hedge | Phones never hedge | Cost |
+|---|---|---|--:|
+| Slow machines, 7,500 | 2,247; 2,410; 2,499; 2,799 | 3,160; 3,020; 3,048; 3,168 | **20%** |
+| Slow machines, 12,000 | 2,719; 2,995; 3,045; 2,999 | 3,235; 3,807; 2,950; 3,261 | **11%** |
+| Four servers on two cores of one machine, 12,000 | 9,152; 11,919; 7,770 | 9,098; 10,036; 9,914 | 1% |
+
+So no run collapsed, but **hedging is not free where packets cost more than answers.** A server cannot refuse a packet that has already arrived.
+On the slow machines 4,000 a second was still an overload, so recovery was seen only on the last, within 6 s.
 
 **The wrong guess** was that the order of serving would be enough. The third row shows that it is the connections that cost. These machines are
 harsh: their network tunnel runs on the same core and ahead of the server, and took over half of it.
@@ -101,9 +112,35 @@ Twelve machines of 4 cores, offered 100,000 queries and 5,000 rows a second for 
 |---|--:|--:|--:|--:|
 | As all others | 377; 438 | 4,543; 3,890 | 95,690; 89,808 | 87; 101 |
 | Always at nice 5 | 280; 269 | 4,802; 4,857 | 83,520; 87,107 | **238; 229** |
-| **Give way only in a general overload** | 297 | 4,883 | 80,406 | 96 |
+| Sleeping during execution, in a general overload | 297 | 4,883 | 80,406 | 96 |
+| At nice 10, in a general overload (4M rows, as all below) | 288 | 4,642 | 95,339 | 80 |
+| The same at nice 19 | 439 | 4,588 | 89,451 | 88 |
+| At nice 10, and three threads | 265 | 4,788 | 95,242 | 94 |
+| At nice 10, and two threads | 262; 261 | 4,856; 4,829 | 83,289; 81,945 | 87; 163 |
+| Two threads, as all others | 272 | 4,757 | 90,950 | 87 |
 
-A thread cannot take back its priority without privileges, so giving way is a sleep.
+A thread cannot take back its priority without privileges, so a stand-in thread drove each runtime for the spell (`88f58e2` has it, at nice 3).
+It looked best here, and **was taken out** after runs on machines that could barely carry the peak. There it made replies late, which kept the
+overload going. Of 50,000 queries a second, these were answered in the last 15 s of a run:
+
+| Nice 10 | Nice 3 | As all others |
+|---|---|---|
+| 30,797; 30,297; 42,268; 49,905; 30,552; 36,801; 42,996; 39,960 | 50,039, but about 42,000 on other machines | 49,699; 50,078; 49,831; 49,288; 50,009; 50,005 |
+
+Fewer threads did more for the chain than priority, so **a server serves on three of its four cores.** That very setting was flooded only on one
+machine: four servers of 4 cores, 4M rows, 5,000 rows a second, and 1,000 connections to each that asked one query without pause. No proof was shared.
+
+| The flood | Block gap: p50; p99 | Of 200 other queries a second, answered | Write p99 |
+|---|--:|--:|--:|
+| None | 251; 253 | all | 379 to 480 |
+| One row, 31,000 a second each | 251; 254 | all | 459 |
+| 100 rows, 17,000 a second each | 251; 254 | 178 | 473 |
+| A count by an unindexed column | 252; 257 to 260 | **13; 15; 14** | **10,076; 3,227; 2,967** |
+| The same at `742e414`, before any was set aside | 251; 261 to 288 | **58; 56** | 525; 524 |
+
+The chain keeps its pace. **But a flood of costly queries starves cheap ones, and now more than before.** The likely cause (*read, not traced*):
+each is tried on the serving thread before a full lane refuses it, and that counts as its share of answers. The flood keeps its connections,
+while a phone that gave up on one must wait to make another.
 
 ## A backlog is not an overload
 
@@ -151,8 +188,8 @@ of what is missing, and three dead leaders' rounds are excused. That was left al
 
 ## What remains
 
-- **A flood still slows the chain somewhat:** by a fifth at the median, and single gaps reached 1.8 s. The machines' network tunnel was
-  near its limit, and carries the votes too.
+- **A flood of costly queries starves cheap ones,** as above. A share of time for each connection or address would be the next design.
+- **Across a tunnel a flood still slows the chain,** by 4 to 8% at the median and twofold at p99. The tunnel took 1.3 of 4 cores, and carries the votes too.
 - **A refused write costs seven calls.** One would do if a phone could tell that a note is about its own member.
 - More than f liars can replay fresh notes about one member's writes to end another's, as "unknown".
 - One liar can draw out a real overload by 3 s, for the phones that ask it first.

@@ -68,3 +68,21 @@ for a lack of cores was in part an overload feeding itself, and in part slower m
 2. **The first 40 s** of a cold network, and of phones that have yet to meet the liars.
 3. **Refusing writes comes too easily.** With 3 servers dead, one hiccup had 900 refused.
 4. **With one server dead in each site,** a time reading needs a far one, and a waking phone's p99 rose from 96 to 164 ms.
+
+## Slower machines
+
+Three later sets of twelve machines did not carry the peak at 16M rows. A transaction took 85 to 280 µs to execute, where an hour before, at 4M rows,
+it had taken 77 to 93 under twice the queries. One-core machines of that hour answered under half as many queries as before.
+
+The first guess was a regression, and part of it was: [a low priority for serving](overload.md#a-flood-of-queries-and-the-chain), since taken out.
+But `742e414`, which had carried the peak, failed on the same machines. The last 15 s of each run (*measured*):
+
+| Server | Queries a second; p99 | Rows a second | Block gap, p50 |
+|---|---|---|---|
+| `742e414`, on compressed data | 50,048; 283 and 50,362; 381 | 4,675 and 3,567 | 422 and 575 |
+| Three threads, at the usual priority, as now | 50,078; 315 | 4,758 | 297 |
+| Four, with the changes to the store and the backlog turned off | 49,831; 203 and 49,288; 759 | 4,799 and 4,140 | 387 and 342 |
+| The same, on data that was never compressed | 50,005; 338 | 3,662 | 524 |
+
+**So the peak is carried with no slack.** In these runs about one core in four was idle, while a round took its execution and 170 to 400 ms more.
+Letting execution overlap the votes for the parent is the design to try next.
