@@ -38,7 +38,51 @@ The hard part was to lose the data, and four earlier tries did not show the bug.
 unsynced data: of 720 KB appended to a file between such syncs, 612 KB outlived a power loss. The engine syncs each new file, and
 starts one for each round's votes. So a power cut can easily hide a missing sync.
 
-## On 12 machines (measured)
+## On 12 machines, again (measured)
+
+Commit `0bceb50`, with [snapshots in place of long replays](replay.md), compressed blocks, and the new handling of overload. It was run once, by a
+reviewer who wrote none of it, with the faults, timing, sizes, seeds and load of the run below. **One thing differed by mistake:** the clients' machine was in
+the first site, 80 ms from eight servers, where before it seems to have been near all twelve. So a read took 80 ms at the median, and not 3, and the checked
+clients got a quarter fewer answers. `troth status` was also asked each second, and the second third of the faults began 10 s later.
+
+**All five promises held:** 488,794 answers; 84,355 commits, 18,210 aborts, 714 rejections and 102 expiries; 85 outcomes first learnt at the end.
+With at most f faulty no request failed, the benchmark's included. With more, 242 of the checked clients' did, 52 of them as "overloaded".
+The benchmark found 0 of 935 sampled answers wrong, and 25 undecided.
+
+**The rolled-back servers took a snapshot, and were back in 30 to 35 s, not 121 to 144.** They were 2,000 blocks behind, and chose it 3 to 4 s after they
+started, reckoning the replay at 162 s. The last of them was signing again 19 s before three others were wiped, so the chain went on.
+That margin is for 2.1 million versions of rows, and a larger state would use it up.
+
+| Fault | Lasted | Reads | Writes | Failed requests | From its start until a server answered | And signed |
+|---|--:|--:|--:|--:|--:|--:|
+| power loss on 1, in a save | 33 | 1.9 | 1.4 | 0 | 5 | 6 |
+| power loss on 3, in a save | 37 | 2.8 | 2.7 | 0 | 8 to 9 | 9 to 10 |
+| 3 cut off | 41 | 3.0 | 3.3 | 0 | | |
+| 3 cannot send | 31 | 2.5 | 2.5 | 0 | | |
+| 3 cannot hear | 31 | 2.7 | 2.2 | 0 | | |
+| 3 paused | 31 | 3.5 | 4.4 | 0 | | |
+| 1 destroyed, and replaced with an empty disk | 46 | 2.3 | 2.6 | 0 | 24, by snapshot | 25 |
+| 3 rolled back by 8.5 minutes | 7 | 2.3 | 2.1 | 0 | 30 to 35, by snapshot | 31 to 37 |
+| 3 wiped | 7 | 3.1 | 2.1 | 0 | 28 to 34, by snapshot | 30 to 35 |
+| 3 disks slowed to 20 operations a second | 51 | 2.0 | 2.1 | 0 | | |
+| 1 disk full: it stopped, and said why | 41 | 2.4 | 0.8 | 0 | 16 | 17 |
+| **More than f** | | | | | | |
+| power loss on all | 16 | 22.9 | 29.1 | 46 | 5 to 6 | |
+| all paused | 21 | 23.5 | 23.4 | 0 | | |
+| 7 parted from 5 | 41 | 32.5 | 43.9 | 107 | | |
+| a site of 4 cannot send | 31 | 22.6 | 32.6 | 51 | | |
+| three sites parted | 21 | 17.0 | 24.9 | 0 | | |
+| power loss on all, in a save | 15 | 18.6 | 22.8 | 38 | 5 | |
+
+The columns are explained below. In all 16 saves the new file was not yet listed, and no server needed a snapshot after one. Two weaknesses remain:
+
+- **A server on a slow disk says `ready` while it falls behind.** The three were about 140 blocks behind after 50 s, and their signatures were in no header that
+  a client got until 11 to 13 s after the disks recovered. So compare the heights in `troth status` too, before harming another.
+- **The benchmark again took over 50 s to recover from the parting of 7 from 5,** and 10 to 15 s from the other outages. It counted 26,540 failures
+  from about 20 to 50 s after the healing, so some may have begun after the 30 s of grace; it does not record when. From 5 to 50 s after the healing the chain
+  made 3.8 blocks a second, and none of the checked clients' 19,729 requests failed or took over 2.6 s. So the load program is again the likelier cause. It is still not traced.
+
+## On 12 machines, before that (measured)
 
 Commit `2ddc5ef`, with the store without a journal, blocks as outlines, and busy notes. It was run once, by a reviewer who wrote none of it.
 Servers of 2 cores in three sites 80 ms apart; 500,000 rows at the founding; 25 minutes. On one more machine, of 8 cores, 48 checked clients
@@ -119,9 +163,8 @@ Seed 3 failed at its first try: the shell that had started it ended, and the sys
 
 ## What it does not show
 
-- **A slow disk under a running server, with the present store.** The slowed disks were those of the wiped servers, which were waiting for a
-  snapshot or fetching it. And the full disk stopped the log before the store met it.
-- The whole crowd that returns after an outage: the benchmark left 317,609 requests unsent. And the load was far below the peak.
+- A full disk under the store: it stopped the log before the store met it.
+- The whole crowd that returns after an outage: the benchmark left 190,687 requests unsent in the last run. And the load was far below the peak.
 - Whether a request that ended as overloaded had the notes for it. It is simply counted as failed.
 - No server votes, proposes or previews falsely here. Nor is any clock wrong.
 - It checks that answers never go back, but not their age in seconds, nor `--strict`. It uses no `--cached`.

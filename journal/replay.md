@@ -47,7 +47,7 @@ The returning server had 2 cores, 80 ms from its peers, which were idle. Seconds
 |--:|--:|
 | 32.2 (and 29.0 and 29.1, with few empty blocks) | 9.6, 9.7, 9.8 |
 
-**It has not been run on the 12 machines.** There it should take a wiped server's 22 s, and a few more for the first start (*computed*).
+**On the 12 machines,** under load, three such servers at once [answered after 30 to 35 s](chaos.md), and three wiped ones after 28 to 34.
 
 ## The rule
 
