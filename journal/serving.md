@@ -9,7 +9,7 @@ refused, and the phone then waited a whole turn of 1.5 s.
 ## The rules
 
 - **A query is tried where it arrives, within a ration** of pages: 256, or 32 if it asks for rows without a small limit. If it runs
-  short it starts again in the *costly* lane, which has a thread for each core at nice 5.
+  short it starts again in the *costly* lane, which has as many threads as serve phones, at nice 5.
 - **A read of the store is made in place while reads seldom sleep,** and otherwise in the *cold* lane of 32 threads. The kernel's count
   of blocks read tells a read that waited for the disk from one that lost its core. A submission's look-ups go the same way.
 - A lane has 32 places for each thread, and refuses at once when they are taken.
@@ -67,6 +67,7 @@ Pages entered: `row` 5, `mine` 18 to 20, the mix 16 at the median, 104 at p99 an
 - A refusal costs 40 to 60 µs over loopback (*computed* from the last row), and the kernel has 39% of an overloaded server's time. So a crowd that does not
   back off takes 33 to 46% of the capacity.
 - A costly query with a small limit uses its 256 pages, about 0.4 ms, before it is moved or refused.
+- **A flood of costly queries over 1,000 connections [starves cheap ones](overload.md#a-flood-of-queries-and-the-chain).** The lanes do not prevent it.
 - Costly queries share one queue, so a flood of them delays an honest `whole`, and a snapshot.
 - When a quick disk stalls, one read on each serving thread waits for it before the rest are moved.
 - Not measured: a real cap on memory, and what waking only the settled submissions saves.
