@@ -1,9 +1,10 @@
 //! Damage is mended from peers, wherever it is found. A disk that fails stops the server, and harms nothing.
 
 use crate::{
-    harness::{Site, until},
+    harness::{Site, signal, until},
     rejoining::{DATA, EVERYTHING, assert_server_0_is_whole_and_votes, files_in, from_server_0, site, write_some},
 };
+use rustix::process::Signal;
 use std::{
     fs::{self, File},
     ops::Range,
@@ -87,15 +88,19 @@ fn damage_within_each_kind_of_file_is_mended() {
 fn a_damaged_block_is_mended_when_a_peer_asks_for_it() {
     let mut site = site();
     let url = site.network().servers[3].url.clone();
-    // Server 3 may ask any peer for the blocks that it missed.
+    let others = [site.pid(1), site.pid(2)];
+    let send_others = |sent| others.iter().for_each(|&pid| signal(pid, sent));
+    site.kill([3]);
+    thread::sleep(Duration::from_secs(3));
+    // Server 3 draws lots for whom to ask for the blocks that it missed, so server 0 must be the only one to have them.
+    send_others(Signal::STOP);
+    damage_log(&site, "0-blocks-values", BODY);
+    site.serve(3);
     until("server 0 reads a damaged block", || {
-        site.kill([3]);
-        thread::sleep(Duration::from_secs(3));
-        damage_log(&site, "0-blocks-values", BODY);
-        site.serve(3);
-        until("server 3 answers", || site.sql_with(&["--server", &url], "SELECT 1 FROM funds").code == 0);
         site.read("net/server-0/log").contains("the log of blocks and votes is damaged")
     });
+    send_others(Signal::CONT);
+    until("server 3 answers", || site.sql_with(&["--server", &url], "SELECT 1 FROM funds").code == 0);
     assert_server_0_is_whole_and_votes(&site);
     assert!(has_set_its_log_aside(&site));
 }
