@@ -7,18 +7,19 @@ use crate::{
 use rustix::process::Signal;
 use std::{
     fs::{self, File},
+    io::Write,
+    net::TcpStream,
     ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     process::{Command, Stdio},
-    thread,
-    time::Duration,
 };
 use troth_trie::{DiskStore, Store};
 
 /// Each of the log's files begins with a head, and what the engine stores comes after it.
 const HEAD: Range<usize> = 0..4096;
 const BODY: Range<usize> = 4096..usize::MAX;
+const DAMAGED: &str = "the log of blocks and votes is damaged";
 /// Words from the names of the log's folders.
 const KINDS: [&str; 7] = ["votes", "0-blocks-", "0-certificates-", "marshal-cache", "application", "gate", "seen"];
 
@@ -44,6 +45,12 @@ fn damage_log(site: &Site, kind: &str, bytes: Range<usize>) {
 
 fn has_set_its_log_aside(site: &Site) -> bool {
     site.path(DATA).join("damaged").exists()
+}
+
+fn await_blocks(site: &Site, count: u64) {
+    let height = || site.sql("SELECT 1 FROM funds").expect("verified")["height"].as_u64().unwrap();
+    let awaited = height() + count;
+    until("the chain has grown", || height() > awaited);
 }
 
 #[test]
@@ -91,16 +98,41 @@ fn a_damaged_block_is_mended_when_a_peer_asks_for_it() {
     let others = [site.pid(1), site.pid(2)];
     let send_others = |sent| others.iter().for_each(|&pid| signal(pid, sent));
     site.kill([3]);
-    thread::sleep(Duration::from_secs(3));
+    await_blocks(&site, 12);
     // Server 3 draws lots for whom to ask for the blocks that it missed, so server 0 must be the only one to have them.
     send_others(Signal::STOP);
     damage_log(&site, "0-blocks-values", BODY);
     site.serve(3);
-    until("server 0 reads a damaged block", || {
-        site.read("net/server-0/log").contains("the log of blocks and votes is damaged")
-    });
+    until("server 0 reads a damaged block", || site.read("net/server-0/log").contains(DAMAGED));
     send_others(Signal::CONT);
     until("server 3 answers", || site.sql_with(&["--server", &url], "SELECT 1 FROM funds").code == 0);
+    assert_server_0_is_whole_and_votes(&site);
+    assert!(has_set_its_log_aside(&site));
+}
+
+/// Here the damage is met while the server is voting and executing.
+#[test]
+fn a_damaged_block_is_mended_when_a_mirror_asks_for_it() {
+    let mut site = site();
+    site.kill([0]);
+    let settings = site.read("net/server-0/settings.toml");
+    let forgetful = |line: &str| if line.starts_with("feed_bytes") { "feed_bytes = 0".into() } else { line.to_owned() };
+    site.write("net/server-0/settings.toml", Vec::from_iter(settings.lines().map(forgetful)).join("\n"));
+    site.serve_aloud(0);
+    from_server_0(&site, EVERYTHING);
+    let url = site.network().servers[0].url.clone();
+    let newest = || site.sql_with(&["--server", &url], "SELECT 1 FROM funds").expect("verified");
+    let missed = newest()["height"].as_u64().unwrap();
+    until("server 0 has signed a much later block", || {
+        let newest = newest();
+        newest["height"].as_u64() > Some(missed + 12) && newest["signers"].as_array().unwrap().contains(&0.into())
+    });
+
+    assert!(!site.read("said-0").contains(DAMAGED));
+    damage_log(&site, "0-blocks-values", BODY);
+    let mut mirror = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
+    write!(mirror, "GET /v1/blocks?from={missed} HTTP/1.1\r\nhost: troth\r\n\r\n").unwrap();
+    until("server 0 reads a damaged block", || site.read("said-0").contains(DAMAGED));
     assert_server_0_is_whole_and_votes(&site);
     assert!(has_set_its_log_aside(&site));
 }
@@ -126,9 +158,7 @@ fn servers_that_are_all_ahead_of_their_logs_say_so_and_lose_nothing() {
     write_some(&site, 1);
     let log = |site: &Site, server, name| site.path(format!("net/server-{server}/data/{name}"));
     // A server saves its state every 3 s, which is 12 blocks.
-    let height = |site: &Site| site.sql("SELECT 1 FROM funds").expect("verified")["height"].as_u64().unwrap();
-    let saved = height(&site) + 40;
-    until("every server has saved a state", || height(&site) > saved);
+    await_blocks(&site, 40);
     site.kill(0..4);
     for server in 0..4 {
         fs::rename(log(&site, server, "log"), log(&site, server, "whole")).unwrap();

@@ -4,10 +4,9 @@ use axum::{
     Router,
     body::{Body, Bytes, HttpBody},
     extract::Request,
-    http::Uri,
+    http::{StatusCode, Uri},
     response::{IntoResponse, Response},
 };
-use futures::FutureExt;
 use hyper::{
     body::Incoming,
     server::conn::http1,
@@ -17,7 +16,13 @@ use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
-use std::{io, net::TcpStream, sync::Arc, time::Duration};
+use parking_lot::Mutex;
+use std::{
+    io,
+    net::{IpAddr, TcpStream},
+    sync::Arc,
+    time::Duration,
+};
 use tokio::{
     runtime::Handle,
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -28,6 +33,7 @@ use troth_model::{Excess, Submission};
 use super::{
     listener::Listener,
     queue::{Kind, Place, Queue, Verdict},
+    sources::Sources,
 };
 use crate::{Limits, Refusal, overload::Overload};
 
@@ -42,20 +48,25 @@ const SMALL_BYTES: usize = 32 << 10;
 pub async fn serve(mut listener: Listener, desks: Vec<Handle>, routes: Router, overload: Overload, limits: Limits) {
     let permits = Arc::new(Semaphore::new(limits.connections.min(Semaphore::MAX_PERMITS)));
     let large_bytes = Arc::new(Semaphore::new(limits.large_message_bytes.min(Semaphore::MAX_PERMITS)));
+    let sources = Arc::new(Sources::new());
     let door = || Door {
         routes: TowerToHyperService::new(routes.clone()),
         overload: overload.clone(),
         large_bytes: large_bytes.clone(),
+        sources: sources.clone(),
     };
     let desks = Vec::from_iter(desks.into_iter().map(|desk| (desk, Arc::new(door()), Queue::new())));
     let is_swamped = || desks.iter().all(|(.., queue)| queue.is_swamped());
     for (desk, door, queue) in desks.iter().cycle().filter(|(.., queue)| !queue.is_swamped() || is_swamped()) {
         listener.hold_back(is_swamped).await;
-        let stream = listener.accept().await;
+        let (stream, source) = listener.accept().await;
         // Closing at once sends the phone to another server. Leaving it in the queue would make it wait.
         let Ok(permit) = permits.clone().try_acquire_owned() else { continue };
         let place = queue.join();
-        let connection = place.clone().hold(door.clone().attend(stream, place));
+        if sources.is_marked(source) {
+            place.forfeit();
+        }
+        let connection = place.clone().hold(door.clone().attend(stream, source, place));
         desk.spawn(async move { drop((connection.await, permit)) });
     }
 }
@@ -72,25 +83,40 @@ struct Door {
     routes: TowerToHyperService<Router>,
     overload: Overload,
     large_bytes: Arc<Semaphore>,
+    sources: Arc<Sources>,
 }
 
 impl Door {
-    async fn attend(self: Arc<Self>, stream: TcpStream, place: Arc<Place>) -> io::Result<()> {
+    async fn attend(self: Arc<Self>, stream: TcpStream, source: IpAddr, place: Arc<Place>) -> io::Result<()> {
         let stream = TokioIo::new(tokio::net::TcpStream::from_std(stream)?);
-        let pass = service_fn(|request: Request<Incoming>| {
-            let verdict = place.judge(kind(request.uri()));
-            if verdict == Verdict::Overloaded {
-                self.overload.note_refused_query();
-            }
-            self.clone().pass(verdict != Verdict::Serve, request).inspect(|_| place.finish())
-        });
+        let source = Mutex::new(Some(source));
+        let pass = service_fn(|request| self.judge(&place, &source, request));
         let mut http = http1::Builder::new();
         http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIME_MAX).max_buf_size(SMALL_BYTES);
         http.auto_date_header(false).serve_connection(stream, pass).await.map_err(io::Error::other)
     }
 
-    /// An error closes the connection.
-    async fn pass(self: Arc<Self>, is_shed: bool, request: Request<Incoming>) -> Result<Response, Elapsed> {
+    /// A connection marks its `source` once at most, so a flood that keeps its connections leaves no mark. An error closes the connection.
+    async fn judge(
+        &self,
+        place: &Place,
+        source: &Mutex<Option<IpAddr>>,
+        request: Request<Incoming>,
+    ) -> Result<Response, Elapsed> {
+        let verdict = place.judge(kind(request.uri()));
+        if verdict == Verdict::Overloaded {
+            self.overload.note_refused_query();
+        }
+        let response = self.pass(verdict != Verdict::Serve, request).await?;
+        if verdict == Verdict::Serve && response.status() == StatusCode::TOO_MANY_REQUESTS {
+            place.forfeit();
+            source.lock().take().inspect(|&source| self.sources.mark(source));
+        }
+        place.finish();
+        Ok(response)
+    }
+
+    async fn pass(&self, is_shed: bool, request: Request<Incoming>) -> Result<Response, Elapsed> {
         if is_shed {
             // Left unread, the body would close the connection, and the phone would have to open another.
             timeout(STALL_TIME_MAX, axum::body::to_bytes(Body::new(request.into_body()), SMALL_BYTES)).await?.ok();

@@ -3,7 +3,7 @@
 use socket2::{Domain, SockRef, Socket, Type};
 use std::{
     io,
-    net::{SocketAddr, TcpStream},
+    net::{IpAddr, SocketAddr, TcpStream},
     time::{Duration, Instant},
 };
 use tokio::{net::TcpListener, time::sleep};
@@ -57,10 +57,10 @@ impl Listener {
     }
 
     /// It belongs to no runtime yet.
-    pub(super) async fn accept(&self) -> TcpStream {
+    pub(super) async fn accept(&self) -> (TcpStream, IpAddr) {
         loop {
-            match self.socket.accept().await.and_then(|(stream, _)| stream.into_std()) {
-                Ok(stream) => return stream,
+            match self.socket.accept().await.and_then(|(stream, from)| Ok((stream.into_std()?, from.ip()))) {
+                Ok(accepted) => return accepted,
                 // Most likely out of files, until some connection closes.
                 Err(_) => sleep(Duration::from_millis(10)).await,
             }
@@ -76,7 +76,7 @@ mod tests {
     async fn a_connection_inherits_its_options_from_the_listener() {
         let listener = Listener::bind(([127, 0, 0, 1], 0).into()).unwrap();
         let _phone = TcpStream::connect(listener.socket.local_addr().unwrap()).unwrap();
-        let stream = Socket::from(listener.accept().await);
+        let stream = Socket::from(listener.accept().await.0);
         assert_eq!((stream.tcp_nodelay().unwrap(), stream.tcp_user_timeout().unwrap()), (true, Some(STALL_TIME_MAX)));
     }
 

@@ -7,6 +7,8 @@ mod lanes;
 mod listener;
 mod problem;
 mod queue;
+mod shares;
+mod sources;
 mod threads;
 
 use axum::{

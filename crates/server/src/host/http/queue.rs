@@ -2,6 +2,7 @@
 //!
 //! Requests are served on the thread that reads them, so an overload shows as connections that are ready and wait their
 //! turn. A burst is left to drain, since a refusal costs its phone a round trip. Once a crowd has stood for a while:
+//! - Those that have used more than their [share](super::shares) of the thread wait behind all that have not.
 //! - Those that have waited long are refused, which keeps the queue short, at a fraction of what answering would cost.
 //! - Those that have waited longer still are set aside unread. Their phones have asked elsewhere already, and to keep
 //!   the others waiting behind them would make those do so too.
@@ -22,6 +23,8 @@ use std::{
     time::{Duration, Instant},
 };
 
+use super::shares::{self, Shares, Ticket, Used};
+
 /// With fewer behind it, a request was held up by a hiccup, and refusing it would help nobody.
 const CROWD: usize = 8;
 /// A crowd that has stood for longer is an overload.
@@ -32,7 +35,7 @@ const QUERY_WAIT: Duration = Duration::from_millis(50);
 const UNREAD_WAIT: Duration = Duration::from_millis(75);
 /// A refusal costs half of what an answer does, so answers keep two fifths of the thread.
 const REFUSALS_IN_A_ROW_MAX: u32 = 3;
-/// In a crowd, those set aside get one turn in so many.
+/// In a crowd, those set aside get one turn in so many, and those who have waited for their share get two.
 const TURNS_PER_RECALL: u32 = 8;
 /// A thread with more set aside takes no new connections.
 const ASIDE_MAX: usize = 64;
@@ -57,9 +60,10 @@ pub enum Verdict {
 pub struct Queue(Mutex<Line>);
 
 struct Line {
-    /// Ready for a turn, and not set aside.
+    /// Ready for a turn, and neither set aside nor over their share.
     waiting: usize,
     aside: VecDeque<Weak<Place>>,
+    shares: Shares<Weak<Place>>,
     crowded_since: Instant,
     refusals_in_a_row: u32,
     turns: u32,
@@ -75,12 +79,19 @@ pub struct Place {
 #[derive(Default)]
 struct Standing {
     ready_at: Option<Instant>,
-    is_aside: bool,
+    deferred: Option<Deferred>,
     is_recalled: bool,
+    used: Used,
     /// Before its latest turn, or [`ASIDE`].
     waited: Duration,
     /// Work that has begun is never set aside.
     has_request: bool,
+}
+
+/// Why a connection that was ready did not have its turn.
+enum Deferred {
+    Aside,
+    OverShare { ticket: Ticket, ready_at: Instant },
 }
 
 /// Stands for the wait of one that was set aside.
@@ -88,8 +99,8 @@ const ASIDE: Duration = Duration::MAX;
 
 impl Queue {
     pub fn new() -> Arc<Self> {
-        let (aside, crowded_since) = (VecDeque::new(), Instant::now());
-        Arc::new(Self(Line { waiting: 0, aside, crowded_since, refusals_in_a_row: 0, turns: 0 }.into()))
+        let (aside, shares, crowded_since) = (VecDeque::new(), Shares::new(), Instant::now());
+        Arc::new(Self(Line { waiting: 0, aside, shares, crowded_since, refusals_in_a_row: 0, turns: 0 }.into()))
     }
 
     /// A new connection is waiting from the start.
@@ -105,8 +116,12 @@ impl Queue {
 }
 
 impl Line {
+    fn len(&self) -> usize {
+        self.waiting + self.aside.len() + self.shares.waiting()
+    }
+
     fn is_crowded(&self) -> bool {
-        self.waiting + self.aside.len() >= CROWD
+        self.len() >= CROWD
     }
 
     fn is_overloaded(&self) -> bool {
@@ -116,8 +131,11 @@ impl Line {
     /// Called at each turn. The last in a queue finds it short, so none stays aside for want of a turn.
     fn recall(&mut self) -> Option<Arc<Place>> {
         self.turns = (self.turns + 1) % TURNS_PER_RECALL;
-        let is_due = self.turns == 0 || self.waiting < CROWD;
-        is_due.then(|| iter::from_fn(|| self.aside.pop_front()).find_map(|place| place.upgrade())).flatten()
+        // Each of a flood may take milliseconds, so no more than two of them stand ahead of a newcomer.
+        let (is_short, is_free) = (self.waiting < CROWD, self.waiting < 2);
+        let aside = iter::from_fn(|| (is_short || self.turns == 0).then(|| self.aside.pop_front())?);
+        let over_share = iter::from_fn(|| (is_free || self.turns % 4 == 1).then(|| self.shares.next(is_free))?);
+        aside.chain(over_share).find_map(|place| place.upgrade())
     }
 }
 
@@ -128,12 +146,20 @@ impl Place {
         poll_fn(|task| {
             self.task.register(task.waker());
             let has_turn = self.take_turn();
-            let recalled = self.queue.0.lock().recall();
+            let (recalled, is_overloaded) = {
+                let mut line = self.queue.0.lock();
+                (line.recall(), line.is_overloaded())
+            };
             if let Some(place) = recalled {
                 place.standing.lock().is_recalled = true;
                 place.wake();
             }
-            if has_turn { connection.as_mut().poll(&mut Context::from_waker(&waker)) } else { Poll::Pending }
+            let mut turn = || connection.as_mut().poll(&mut Context::from_waker(&waker));
+            match (has_turn, is_overloaded) {
+                (false, _) => Poll::Pending,
+                (true, false) => turn(),
+                (true, true) => self.charge(shares::time(turn)),
+            }
         })
         .await
     }
@@ -158,22 +184,50 @@ impl Place {
         self.standing.lock().has_request = false;
     }
 
-    /// False if it is set aside instead.
+    /// For one that asked for what there is no room for. A flood of such is then known before it has used its allowance.
+    pub fn forfeit(&self) {
+        let (mut own, line) = (self.standing.lock(), self.queue.0.lock());
+        line.shares.forfeit(&mut own.used);
+    }
+
+    fn charge<T>(&self, (done, time): (T, Duration)) -> T {
+        let (mut own, mut line) = (self.standing.lock(), self.queue.0.lock());
+        let rivals = line.len();
+        line.shares.charge(&mut own.used, time, rivals);
+        done
+    }
+
+    /// False if it is deferred instead.
     fn take_turn(self: &Arc<Self>) -> bool {
         let (mut own, mut line) = (self.standing.lock(), self.queue.0.lock());
-        let waited = own.ready_at.take().map(|ready_at| ready_at.elapsed());
-        line.waiting -= usize::from(waited.is_some());
-        // Something else woke it. Left among the others, it might be recalled after its end, and give nobody a turn.
-        if mem::take(&mut own.is_aside) && !own.is_recalled {
-            line.aside.retain(|place| place.as_ptr() != Arc::as_ptr(self));
+        line.waiting -= usize::from(own.ready_at.is_some());
+        let (mut ready_at, is_recalled) =
+            (own.ready_at.take().unwrap_or_else(Instant::now), mem::take(&mut own.is_recalled));
+        // If something else woke it and it were left among the others, it might be recalled after its end, and give nobody a turn.
+        match own.deferred.take() {
+            Some(Deferred::Aside) if is_recalled => {
+                own.waited = ASIDE;
+                return true;
+            }
+            Some(Deferred::Aside) => line.aside.retain(|place| place.as_ptr() != Arc::as_ptr(self)),
+            Some(Deferred::OverShare { ticket, ready_at: first }) => {
+                line.shares.leave(ticket);
+                ready_at = first;
+            }
+            None => {}
         }
-        own.waited = if mem::take(&mut own.is_recalled) { ASIDE } else { waited.unwrap_or_default() };
-        let is_late = (UNREAD_WAIT..ASIDE).contains(&own.waited) && !own.has_request;
-        own.is_aside = is_late && line.waiting >= CROWD && line.is_overloaded();
-        if own.is_aside {
+        own.waited = ready_at.elapsed();
+        if is_recalled || !line.is_overloaded() {
+            return true;
+        }
+        if line.shares.is_over(own.used) {
+            let ticket = line.shares.wait(own.used, Arc::downgrade(self));
+            own.deferred = Some(Deferred::OverShare { ticket, ready_at });
+        } else if own.waited >= UNREAD_WAIT && !own.has_request && line.waiting >= CROWD {
             line.aside.push_back(Arc::downgrade(self));
+            own.deferred = Some(Deferred::Aside);
         }
-        !own.is_aside
+        own.deferred.is_none()
     }
 }
 

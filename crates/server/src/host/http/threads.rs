@@ -71,7 +71,8 @@ impl Threads {
 impl Desk {
     fn start() -> io::Result<Self> {
         // New connections, and requests that another thread has woken, would otherwise get one turn in 31.
-        let runtime = Builder::new_current_thread().global_queue_interval(2).enable_all().build()?;
+        // A flood never lets it idle, so it must look for others' requests more often than once in 61 turns.
+        let runtime = Builder::new_current_thread().global_queue_interval(2).event_interval(5).enable_all().build()?;
         let (handle, (stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
         let thread = thread::Builder::new().name("http".into()).spawn(move || _ = runtime.block_on(stopped))?;
         Ok(Self { handle, stop, thread })

@@ -75,3 +75,21 @@ fn neither_a_burst_nor_work_that_has_begun_is_set_aside() {
     places[1].judge(Query);
     assert!(places[1].take_turn() && !places[2].take_turn());
 }
+
+#[test]
+fn one_that_has_used_little_passes_a_flood_which_does_not_shut_out_new_connections() {
+    let (queue, places) = crowd(201, Duration::ZERO, LONG);
+    (0..200).for_each(|n| places[n].forfeit());
+    let turns = Rc::new(RefCell::new(Vec::new()));
+    let mut thread = LocalPool::new();
+    for (n, place) in places.into_iter().enumerate() {
+        let (queue, turns) = (queue.clone(), turns.clone());
+        let turn = async move { turns.borrow_mut().push((n, queue.is_swamped())) };
+        thread.spawner().spawn_local(place.hold(turn)).unwrap();
+    }
+
+    thread.run_until_stalled();
+    assert!(turns.borrow()[..=1].contains(&(200, false)));
+    assert_eq!(turns.borrow().len(), 201);
+    assert!(!queue.0.lock().is_crowded());
+}
