@@ -28,6 +28,7 @@ numbers, what failed, and the limits of what was measured.
 | [choice.md](choice.md) | Stay with a server that is fast enough; when it is late ask others, within a budget |
 | [overload.md](overload.md) | Servers refuse by how long a request has waited; signed notes let a refused phone give up; a flood and the chain |
 | [serving.md](serving.md) | Lanes for cold and costly queries, priorities, and what a refusal costs |
+| [shares.md](shares.md) | Equal shares of an overloaded thread, so that a flood mostly delays itself |
 | [query-cost.md](query-cost.md) | Where a server's time for a query goes; bare pages, shared proofs; the size of the cache |
 | [speculative-states.md](speculative-states.md) | One task executes every block; the block log is the write-ahead log; slow blocks shrink |
 | [previews.md](previews.md) | A leader says what it is executing, so that voters execute it at the same time; blocks are sized by measured pace |

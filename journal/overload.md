@@ -15,8 +15,9 @@ only if k is 1 or 2. This took three tries to see.
 **A server**
 - times each connection from being ready to being served. With 8 or more waiting it refuses a *spare* call that waited over 10 ms, and
   once that has lasted 500 ms ([why](serving.md)), a query that waited over 50.
+- in such an overload gives each connection [an equal share](shares.md) of its time.
 - after three refusals in a row answers the next query, however late.
-- in such an overload sets aside, unread, a connection that has waited over 75 ms, and gives those one turn in eight.
+- in it also sets aside, unread, a connection that has waited over 75 ms, and gives those one turn in eight.
 - takes only 100 new connections a second while every thread has over 64 set aside, and cuts the kernel's queue of them from 4,096 to 64.
 - refuses a member's write while that member is [behind](#a-backlog-is-not-an-overload), and it holds more of its transactions than blocks
   take in 1.5 s. Other members are not refused, and nor is anyone while the chain stands still or catches up.
@@ -79,8 +80,14 @@ The final rules were measured again, on machines that then had under half that c
 | Slow machines, 7,500 | 2,247; 2,410; 2,499; 2,799 | 3,160; 3,020; 3,048; 3,168 | **20%** |
 | Slow machines, 12,000 | 2,719; 2,995; 3,045; 2,999 | 3,235; 3,807; 2,950; 3,261 | **11%** |
 | Four servers on two cores of one machine, 12,000 | 9,152; 11,919; 7,770 | 9,098; 10,036; 9,914 | 1% |
+| With [shares](shares.md): two cores, 16,000 | 8,646, the mean of 8 runs from 6,985 to 10,707 | 9,279, of 8 from 7,738 to 13,116 | 7%, or none by the median |
+| With shares: one core, 8,000 | 3,708 ± 273, of 12 runs | 3,200 ± 204, of 12 | none |
 
-So no run collapsed, but **hedging is not free where packets cost more than answers.** A server cannot refuse a packet that has already arrived.
+Where the server is the bottleneck, 23 runs of each show no cost that stands out from the noise. Serving a spare call like any other when it
+comes on a new connection, whose cost is already paid, gained nothing (3,215 ± 119).
+
+No run collapsed, but **hedging is not free where packets cost more than answers.** A server cannot refuse a packet that has already arrived,
+and a phone cannot tell a dropped one from a dead server. That cost did not grow with the overload.
 On the slow machines 4,000 a second was still an overload, so recovery was seen only on the last, within 6 s.
 
 **The wrong guess** was that the order of serving would be enough. The third row shows that it is the connections that cost. These machines are
@@ -128,7 +135,7 @@ overload going. Of 50,000 queries a second, these were answered in the last 15 s
 | 30,797; 30,297; 42,268; 49,905; 30,552; 36,801; 42,996; 39,960 | 50,039, but about 42,000 on other machines | 49,699; 50,078; 49,831; 49,288; 50,009; 50,005 |
 
 Fewer threads did more for the chain than priority, so **a server serves on three of its four cores.** That very setting was flooded only on one
-machine: four servers of 4 cores, 4M rows, 5,000 rows a second, and 1,000 connections to each that asked one query without pause. No proof was shared.
+machine: four servers of 4 cores, which served on two threads since they shared it, with 4M rows, 5,000 rows a second, and 1,000 connections to each that asked one query without pause. No proof was shared.
 
 | The flood | Block gap: p50; p99 | Of 200 other queries a second, answered | Write p99 |
 |---|--:|--:|--:|
@@ -138,9 +145,7 @@ machine: four servers of 4 cores, 4M rows, 5,000 rows a second, and 1,000 connec
 | A count by an unindexed column | 252; 257 to 260 | **13; 15; 14** | **10,076; 3,227; 2,967** |
 | The same at `742e414`, before any was set aside | 251; 261 to 288 | **58; 56** | 525; 524 |
 
-The chain keeps its pace. **But a flood of costly queries starves cheap ones, and now more than before.** The likely cause (*read, not traced*):
-each is tried on the serving thread before a full lane refuses it, and that counts as its share of answers. The flood keeps its connections,
-while a phone that gave up on one must wait to make another.
+The chain kept its pace, **but a flood of costly queries starved cheap ones.** [Equal shares](shares.md) have since mended that.
 
 ## A backlog is not an overload
 
@@ -188,7 +193,6 @@ of what is missing, and three dead leaders' rounds are excused. That was left al
 
 ## What remains
 
-- **A flood of costly queries starves cheap ones,** as above. A share of time for each connection or address would be the next design.
 - **Across a tunnel a flood still slows the chain,** by 4 to 8% at the median and twofold at p99. The tunnel took 1.3 of 4 cores, and carries the votes too.
 - **A refused write costs seven calls.** One would do if a phone could tell that a note is about its own member.
 - More than f liars can replay fresh notes about one member's writes to end another's, as "unknown".

@@ -121,3 +121,11 @@ that ends without a reason waits 5 s for another's. The test then passed 205 suc
   every 15 s, and changes nothing. The mend is to put back copies of `data`.
 - Nothing looks for damage in what is never read.
 - The test of a full disk is a limit on the size of files. No test makes a sync alone fail.
+
+## A test that waited for chance
+
+`a_damaged_block_is_mended_when_a_peer_asks_for_it` failed once. It restarted a peer until that happened to ask the damaged server, which
+the engine decides by lot: 20 of 44 restarts did (*measured*), and twelve misses in a row are likely in 1 run of 100 to 1,000 (*computed*).
+That run's server log was not kept, so this cause is not proven. Now the other peers are paused, so the first ask must meet the damage. An
+independent review found that weaker, since the chain then stands still. So a second test meets the damage through a mirror's request while
+the server votes, and another review found the pair as strict.

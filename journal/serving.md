@@ -67,7 +67,7 @@ Pages entered: `row` 5, `mine` 18 to 20, the mix 16 at the median, 104 at p99 an
 - A refusal costs 40 to 60 µs over loopback (*computed* from the last row), and the kernel has 39% of an overloaded server's time. So a crowd that does not
   back off takes 33 to 46% of the capacity.
 - A costly query with a small limit uses its 256 pages, about 0.4 ms, before it is moved or refused.
-- **A flood of costly queries over 1,000 connections [starves cheap ones](overload.md#a-flood-of-queries-and-the-chain).** The lanes do not prevent it.
+- The lanes alone let a flood of costly queries starve cheap ones. [Equal shares](shares.md) prevent that.
 - Costly queries share one queue, so a flood of them delays an honest `whole`, and a snapshot.
 - When a quick disk stalls, one read on each serving thread waits for it before the rest are moved.
 - Not measured: a real cap on memory, and what waking only the settled submissions saves.
