@@ -22,7 +22,7 @@ use crate::{
     consensus::{encoded_len, write_transactions},
     pending::{Added, Pending, TICK},
     runtime::now,
-    signatures,
+    scheduling, signatures,
 };
 use unchecked::Batch;
 
@@ -34,10 +34,13 @@ const READ_TOGETHER: usize = 16;
 const READINGS_MAX: usize = 128;
 /// A row costs about three reads, and each thread waits for one at a time.
 const READER_THREADS: usize = 8;
+const READER_NICENESS: i32 = 10;
 /// They are apart from the threads that execute, so that no block waits behind what a member has merely sent.
 static READERS: LazyLock<rayon::ThreadPool> = LazyLock::new(|| {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(READER_THREADS).thread_name(|_| "reader".into());
-    pool.build().expect("the system has a few threads to spare")
+    pool.start_handler(|_| scheduling::give_way(READER_NICENESS))
+        .build()
+        .expect("the system has a few threads to spare")
 });
 
 #[derive(Clone)]

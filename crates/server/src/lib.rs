@@ -25,6 +25,7 @@ mod overload;
 mod pending;
 mod relay;
 mod runtime;
+mod scheduling;
 mod server;
 mod service;
 mod settings;

@@ -49,6 +49,7 @@ pub(super) fn keep_running(
 ) -> Result<(), Error> {
     let _claim = Claim::take(dir)?;
     super::make_room_for_sockets().map_err(Error::System)?;
+    crate::scheduling::take_short_turns();
     // It fails only if this process has a pool already, which will do.
     let _ = rayon::ThreadPoolBuilder::new()
         .num_threads(cores.min(HASHERS_MAX))

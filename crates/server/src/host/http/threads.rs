@@ -6,6 +6,8 @@ use tokio::{
     sync::oneshot,
 };
 
+use crate::scheduling;
+
 /// A costly query gets a quarter of a core that anything else wants. The other threads keep their priority: lowering it
 /// made every query wait whenever the cores were busy.
 const COSTLY_NICENESS: i32 = 5;
@@ -40,13 +42,13 @@ pub struct Handles {
 impl Threads {
     pub fn start(cores: usize) -> io::Result<Self> {
         let cores = cores.min(thread::available_parallelism().map_or(1, usize::from));
-        let pool = |name, threads, niceness| {
-            named(Builder::new_current_thread().max_blocking_threads(threads), name, niceness)
+        let pool = |name, threads, begin: fn()| {
+            Builder::new_current_thread().max_blocking_threads(threads).thread_name(name).on_thread_start(begin).build()
         };
         Ok(Self {
             desks: (0..cores).map(|_| Desk::start()).collect::<Result<_, _>>()?,
-            cold: pool("cold", COLD_THREADS, 0)?,
-            costly: pool("costly", cores, COSTLY_NICENESS)?,
+            cold: pool("cold", COLD_THREADS, || ())?,
+            costly: pool("costly", cores, || scheduling::give_way(COSTLY_NICENESS))?,
         })
     }
 
@@ -77,15 +79,4 @@ impl Desk {
         let thread = thread::Builder::new().name("http".into()).spawn(move || _ = runtime.block_on(stopped))?;
         Ok(Self { handle, stop, thread })
     }
-}
-
-fn named(builder: &mut Builder, name: &str, niceness: i32) -> io::Result<Runtime> {
-    let own = rustix::process::getpriority_process(None)?;
-    let give_way = move || {
-        // Elsewhere this would lower the whole process. Where it is not allowed, the thread serves all the same.
-        if cfg!(target_os = "linux") {
-            let _ = rustix::process::setpriority_process(None, own + niceness);
-        }
-    };
-    builder.thread_name(name).on_thread_start(give_way).build()
 }
