@@ -8,11 +8,11 @@ use commonware_cryptography::Digested;
 use commonware_runtime::Clock;
 use futures::StreamExt;
 use std::{future, time::Duration};
-use troth_model::CLOCK_SKEW_MAX;
+use troth_model::{CLOCK_SKEW_MAX, Header};
 
-use super::{Block, Scheme, Slot};
+use super::{Block, Chain, Scheme, Slot};
 use crate::{
-    Runtime,
+    PeerKey, Runtime,
     execution::{Mailbox, Verdict},
     runtime::now,
 };
@@ -21,6 +21,8 @@ const RETRY: Duration = Duration::from_millis(50);
 
 #[derive(Clone)]
 pub struct Application {
+    pub server: PeerKey,
+    pub chain: Chain,
     pub executor: Mailbox,
     pub block_interval: Duration,
     /// Up to this view it may have proposed a block already, and forgotten.
@@ -56,11 +58,15 @@ impl<R: Runtime> commonware_consensus::Application<R> for Application {
     async fn verify(&mut self, (runtime, _): (R, Slot), ancestry: impl Ancestry<Block>) -> bool {
         let verdict = async {
             // "No" must be every honest server's answer for ever, so a block from the future is waited out instead.
-            let time = ancestry.peek()?.inner().header().time;
-            while time.since(now(&runtime)) > CLOCK_SKEW_MAX {
+            let header = ancestry.peek()?.inner().header().clone();
+            while header.time.since(now(&runtime)) > CLOCK_SKEW_MAX {
                 runtime.sleep(RETRY).await;
             }
-            self.is_valid(&runtime, ancestry).await
+            let is_valid = self.is_valid(&runtime, ancestry).await?;
+            if is_valid && self.is_due_after(&header, &runtime) {
+                self.executor.prepare(header.view + 1, header.hash());
+            }
+            Some(is_valid)
         };
         match verdict.await {
             Some(valid) => valid,
@@ -70,6 +76,12 @@ impl<R: Runtime> commonware_consensus::Application<R> for Application {
 }
 
 impl Application {
+    /// Whether this server leads next, and would begin at once if `parent` had its votes. While blocks keep pace it is not.
+    fn is_due_after(&self, parent: &Header, clock: &impl Clock) -> bool {
+        let leads = parent.view >= self.silent_through && *self.chain.leader(parent.view + 1) == self.server;
+        leads && now(clock).since(parent.time) >= self.block_interval
+    }
+
     /// Has the newest block of `ancestry` executed, after any ancestors whose states the executor lacks, as it does
     /// after a restart. `None` means that the server is stopping.
     async fn is_valid(&self, clock: &impl Clock, ancestry: impl Ancestry<Block>) -> Option<bool> {

@@ -135,8 +135,9 @@ impl Seat {
                     // As the engine reports its own files, so that the host can tell damage from a full disk.
                     Err(cause) => std::panic::resume_unwind(Box::new(format!("the gate cannot be saved: {cause}"))),
                 };
-            let application =
-                Application { executor, block_interval: millis(seat.timing.block_interval_ms), silent_through };
+            let (server, chain) = (seat.key.clone(), seat.chain.clone());
+            let block_interval = millis(seat.timing.block_interval_ms);
+            let application = Application { server, chain, executor, block_interval, silent_through };
             let _ =
                 seat.start_engine(&runtime, &log, application, witness, blocker, [votes, certificates, missing]).await;
         });

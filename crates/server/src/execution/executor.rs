@@ -32,6 +32,8 @@ pub struct Executor {
     final_view: u64,
     /// What the last preview came to.
     foreseen: Option<Tried>,
+    /// This server's next block, begun before its round: the plan, what of it was included, and what that came to.
+    prepared: Option<(Preview, Vec<SignedTransaction>, Tried)>,
 }
 
 /// A plan that was executed. Any block with this parent, time and body has this outcome.
@@ -76,6 +78,7 @@ impl Executor {
             final_height,
             final_view,
             foreseen: None,
+            prepared: None,
         }
     }
 
@@ -127,21 +130,49 @@ impl Executor {
 
     /// Chooses a block to follow a parent that was judged valid, unless the chain has moved past it since.
     /// It should have been begun when it was `due`.
-    pub fn plan(&self, slot: &Slot, due: Timestamp, clock: &impl Clock) -> Option<Preview> {
-        let (view, parent) = (slot.round.view().get(), Hash(slot.parent.1.0));
+    pub fn plan(&self, view: u64, parent: Hash, due: Timestamp, clock: &impl Clock) -> Option<Preview> {
         let time = now(clock).max(self.states.get(parent)?.header.time.after(Duration::from_millis(1)));
         let rounds = view.saturating_sub(self.final_view);
         let bytes = self.block_size.bytes(rounds, now(clock).since(due));
         let allowance = self.shares.allowance(self.block_size.part(bytes));
         // Those in an ancestor stay pending, because the ancestor may yet be abandoned.
-        let candidates = self.pending.candidates(bytes, &allowance, &self.states.unfinished_transactions(parent));
+        let taken = self.states.unfinished_transactions(parent);
+        let candidates = match self.prepared(view) {
+            Some(early) if early.parent == parent => return Some(early.clone()),
+            // A turn has one list, so even on another parent the block is drawn from what the voters were sent.
+            Some(early) => early.candidates.iter().filter(|one| !taken.contains(&one.id())).cloned().collect(),
+            None => self.pending.candidates(bytes, &allowance, &taken),
+        };
         Some(Preview { view, parent, time, allowance, candidates })
+    }
+
+    /// The same, before `parent` has its votes. `None` if this turn has been begun, or there is nothing to execute.
+    pub fn plan_early(&self, view: u64, parent: Hash, clock: &impl Clock) -> Option<Preview> {
+        let is_begun = self.prepared(view).is_some() || self.states.newest_view() >= view;
+        self.plan(view, parent, now(clock), clock).filter(|plan| !is_begun && !plan.candidates.is_empty())
+    }
+
+    /// Executes what has just been planned early. Nothing comes of it unless the engine asks for a block on that parent.
+    pub fn prepare(&mut self, plan: Preview, clock: &impl Clock) -> Result<(), Error> {
+        let parent = self.states.get(plan.parent).expect("it was there for the plan");
+        let (transactions, tried) = self.try_out(parent, &plan, clock)?;
+        self.prepared = Some((plan, transactions, tried));
+        Ok(())
+    }
+
+    pub fn prepared(&self, view: u64) -> Option<&Preview> {
+        self.prepared.as_ref().map(|(plan, ..)| plan).filter(|plan| plan.view == view)
     }
 
     /// Makes the block that has just been planned.
     pub fn build(&mut self, slot: Slot, plan: Preview, clock: &impl Clock) -> Result<Digested<Block>, Error> {
         let parent = self.states.get(plan.parent).expect("it was there for the plan");
-        let (transactions, tried) = self.try_out(parent, &plan, clock)?;
+        let (transactions, tried) = match self.prepared.take() {
+            Some((early, included, tried)) if (early.view, early.parent) == (plan.view, plan.parent) => {
+                (included, tried)
+            }
+            _ => self.try_out(parent, &plan, clock)?,
+        };
         let hopeless = tried.outcome.left_out.iter().filter(|(_, why)| *why != Inadmissible::BlockFull);
         self.pending.remove(hopeless.map(|&(place, _)| &plan.candidates[place]));
         let header = Header {
@@ -201,6 +232,7 @@ impl Executor {
         }
         self.states.finalize(header.hash());
         self.note_final(header.height, header.view);
+        self.prepared.take_if(|(plan, ..)| plan.view <= header.view);
         self.pending.remove(block.transactions());
         self.pending.expire(header.time);
         let state = &self.states.last_final().state;

@@ -3,20 +3,28 @@
 use commonware_actor::Feedback;
 use commonware_consensus::{Reporter, marshal::Update};
 use commonware_cryptography::Digested;
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering},
+};
 use tokio::sync::{mpsc, oneshot};
-use troth_model::Timestamp;
+use troth_model::{Hash, Timestamp};
 
 use super::{Verdict, preview::Preview};
 use crate::consensus::{Block, Slot};
 
 #[derive(Clone)]
-pub struct Mailbox(mpsc::UnboundedSender<Job>);
+pub struct Mailbox {
+    jobs: mpsc::UnboundedSender<Job>,
+    asked_view: Arc<AtomicU64>,
+}
 
 pub struct Jobs(mpsc::UnboundedReceiver<Job>);
 
 pub(super) enum Job {
     Judge(Vec<Digested<Block>>, oneshot::Sender<Verdict>),
     Build(Box<Slot>, Timestamp, oneshot::Sender<Option<Digested<Block>>>),
+    Prepare { view: u64, parent: Hash },
     Foresee(Box<Preview>),
     Follow(Update<Block>),
 }
@@ -24,27 +32,43 @@ pub(super) enum Job {
 /// The queue needs no bound of its own: the log limits its deliveries, and each round asks one question at a time.
 pub fn mailbox() -> (Mailbox, Jobs) {
     let (sender, receiver) = mpsc::unbounded_channel();
-    (Mailbox(sender), Jobs(receiver))
+    (Mailbox { jobs: sender, asked_view: Arc::default() }, Jobs(receiver))
 }
 
 impl Mailbox {
     /// See [`super::Executor::judge`].
     pub async fn judge(&self, branch: Vec<Digested<Block>>) -> Option<Verdict> {
         let (reply, verdict) = oneshot::channel();
-        self.0.send(Job::Judge(branch, reply)).ok()?;
+        self.ask(branch.last()?.inner().header().view, Job::Judge(branch, reply))?;
         verdict.await.ok()
     }
 
     /// See [`super::Executor::plan`].
     pub async fn build(&self, slot: Slot, due: Timestamp) -> Option<Digested<Block>> {
         let (reply, block) = oneshot::channel();
-        self.0.send(Job::Build(Box::new(slot), due, reply)).ok()?;
+        self.ask(slot.round.view().get(), Job::Build(Box::new(slot), due, reply))?;
         block.await.ok()?
+    }
+
+    /// See [`super::Executor::prepare`].
+    pub fn prepare(&self, view: u64, parent: Hash) {
+        let _ = self.jobs.send(Job::Prepare { view, parent }); // The server may be stopping.
     }
 
     /// See [`super::Executor::foresee`].
     pub fn foresee(&self, preview: Preview) {
-        let _ = self.0.send(Job::Foresee(Box::new(preview))); // The server may be stopping.
+        let _ = self.jobs.send(Job::Foresee(Box::new(preview))); // The server may be stopping.
+    }
+
+    /// The newest round whose block was to be judged or built. No job that is sent now can hold that up.
+    pub fn asked_view(&self) -> u64 {
+        self.asked_view.load(Ordering::Acquire)
+    }
+
+    fn ask(&self, view: u64, job: Job) -> Option<()> {
+        self.jobs.send(job).ok()?;
+        self.asked_view.fetch_max(view, Ordering::Release);
+        Some(())
     }
 }
 
@@ -55,6 +79,8 @@ impl Jobs {
             match self.0.recv().await? {
                 Job::Judge(_, reply) if reply.is_closed() => {}
                 Job::Build(.., reply) if reply.is_closed() => {}
+                // It is no longer early, and the engine's own question allows for being late.
+                Job::Prepare { view, .. } if view <= certified_view() + 1 => {}
                 Job::Foresee(preview) if preview.view <= certified_view() => {}
                 job => return Some(job),
             }
@@ -66,7 +92,7 @@ impl Reporter for Mailbox {
     type Activity = Update<Block>;
 
     fn report(&mut self, update: Update<Block>) -> Feedback {
-        self.0.send(Job::Follow(update)).map_or(Feedback::Closed, |()| Feedback::Ok)
+        self.jobs.send(Job::Follow(update)).map_or(Feedback::Closed, |()| Feedback::Ok)
     }
 }
 
@@ -83,5 +109,12 @@ mod tests {
         let next = jobs.next(|| 3).now_or_never().flatten();
         assert!(matches!(next, Some(Job::Foresee(preview)) if preview.view == 4));
         assert!(jobs.next(|| 5).now_or_never().is_none());
+    }
+
+    #[test]
+    fn a_block_is_prepared_only_while_its_parent_lacks_its_votes() {
+        let (mailbox, mut jobs) = mailbox();
+        (1..=5).for_each(|view| mailbox.prepare(view, Hash::default()));
+        assert!(matches!(jobs.next(|| 3).now_or_never().flatten(), Some(Job::Prepare { view: 5, .. })));
     }
 }

@@ -24,7 +24,7 @@ pub use validity::execute;
 use commonware_consensus::marshal::Update;
 use commonware_cryptography::Digested;
 use std::time::Duration;
-use troth_model::{Header, Height, Timestamp};
+use troth_model::{Hash, Header, Height, Timestamp};
 
 use crate::{
     Error, Runtime, Service,
@@ -65,6 +65,7 @@ impl Worker {
                 Job::Build(slot, due, reply) => {
                     let _ = reply.send(self.build(*slot, due, &runtime)?);
                 }
+                Job::Prepare { view, parent } => self.prepare(view, parent, &runtime)?,
                 Job::Foresee(preview) => self.executor.foresee(*preview, &runtime)?,
                 Job::Follow(Update::Tip(round, height, _)) => {
                     self.executor.note_final(Height(height.get()), round.view().get());
@@ -81,9 +82,19 @@ impl Worker {
     }
 
     fn build(&mut self, slot: Slot, due: Timestamp, runtime: &impl Runtime) -> Result<Option<Digested<Block>>, Error> {
-        let Some(preview) = self.executor.plan(&slot, due, runtime) else { return Ok(None) };
-        self.shelf.send_preview(preview.clone());
+        let view = slot.round.view().get();
+        let Some(preview) = self.executor.plan(view, Hash(slot.parent.1.0), due, runtime) else { return Ok(None) };
+        if self.executor.prepared(view).is_none() {
+            self.shelf.send_preview(preview.clone());
+        }
         self.executor.build(slot, preview, runtime).map(Some)
+    }
+
+    fn prepare(&mut self, view: u64, parent: Hash, runtime: &impl Runtime) -> Result<(), Error> {
+        let Some(preview) = self.executor.plan_early(view, parent, runtime) else { return Ok(()) };
+        tracing::debug!(view, "began a block early");
+        self.shelf.send_preview(preview.clone());
+        self.executor.prepare(preview, runtime)
     }
 
     async fn apply(&mut self, block: &Block, runtime: &impl Runtime) -> Result<(), Error> {

@@ -100,8 +100,9 @@ impl Relay {
         }
     }
 
+    /// For previews, a round opens as soon as the block before it is with the executor, though its votes are not in.
     fn open_view(&self) -> u64 {
-        self.witness.certified_view() + 1
+        self.witness.certified_view().max(self.executor.asked_view()) + 1
     }
 
     fn take(&self, step: Option<Step>, asks: &mut impl Sender<PublicKey = PeerKey>) {

@@ -67,7 +67,7 @@ impl Fixture {
         arrivals.iter().for_each(|transaction| _ = self.executor.pending.add(member(0), transaction));
         let parent: (View, Digest) = (View::new(parent.inner().header().view), parent.digest());
         let slot = Slot { round: Round::new(Epoch::zero(), View::new(view)), leader: self.leader.clone(), parent };
-        let plan = self.executor.plan(&slot, now(clock), clock).unwrap();
+        let plan = self.executor.plan(view, Hash(slot.parent.1.0), now(clock), clock).unwrap();
         self.last_plan = Some(plan.clone());
         self.executor.build(slot, plan, clock).unwrap()
     }
@@ -148,6 +148,33 @@ fn a_preview_stands_in_for_execution_only_if_it_is_of_that_very_block() {
         let mut voter = Fixture::new();
         voter.executor.foresee(Preview { time: Timestamp(u64::MAX), ..plan }, runtime).unwrap();
         assert!(voter.executor.foreseen.is_none(), "a preview from the future is not executed");
+    });
+}
+
+#[test]
+fn a_block_that_was_begun_early_keeps_to_its_list_on_any_parent() {
+    test(|runtime| {
+        let [one, two, three, late] = [1, 2, 3, 4].map(|n| transaction(SOON + n));
+        for is_parent_kept in [true, false] {
+            let (mut leader, mut voter) = (Fixture::new(), Fixture::new());
+            let hoped = Fixture::new().lead(1, &voter.first, std::slice::from_ref(&one), runtime);
+            let rival = Fixture::new().lead(1, &voter.first, std::slice::from_ref(&two), runtime);
+            assert_eq!([&hoped, &rival].map(|block| leader.judge(&[block], runtime)), [Verdict::Valid; 2]);
+            let hash = hoped.inner().header().hash();
+            assert!(leader.executor.plan_early(2, hash, runtime).is_none(), "there is nothing to execute");
+
+            [&one, &two, &three].iter().for_each(|arrival| _ = leader.executor.pending.add(member(0), arrival));
+            let plan = leader.executor.plan_early(2, hash, runtime).unwrap();
+            leader.executor.prepare(Preview { time: Timestamp(77), ..plan }, runtime).unwrap();
+            assert!(leader.executor.plan_early(2, hash, runtime).is_none(), "a turn is begun once");
+
+            let parent = if is_parent_kept { &hoped } else { &rival };
+            let block = leader.lead(2, parent, std::slice::from_ref(&late), runtime);
+            assert_eq!(block.inner().transactions(), &[two.clone(), three.clone()][usize::from(!is_parent_kept)..]);
+            assert_eq!(block.inner().header().time == Timestamp(77), is_parent_kept);
+            assert_eq!(voter.judge(&[parent, &block], runtime), Verdict::Valid);
+            assert!(leader.executor.plan_early(2, hash, runtime).is_none(), "its block has been made");
+        }
     });
 }
 
