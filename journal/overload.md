@@ -162,6 +162,9 @@ nothing late for a second.
 
 The model in `pending/backlog/tests.rs` has 40 members by Zipf's law, who write 5,000 rows a second (*computed*):
 
+Only one block counts in each tenth of a second. One storm in 500 found a server that had been cut off, and that took the blocks it
+then caught up with for setbacks, and refused a write.
+
 | Behind after | Refused: a 2 s stall at 80% of capacity | Refused in 60 s: 3 dead leaders in a row | 10,000 against 6,000: first refusal; longest queue; last | Others refused: a flood and a stall |
 |---|--:|--:|--:|--:|
 | 3 blocks | 5,514 | 16,928 | 1.8 s; 11,196; 6,990 | 2,349 |

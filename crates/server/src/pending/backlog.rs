@@ -47,6 +47,8 @@ struct Spell {
     blocks: u32,
     setbacks: u32,
     longest_queue: usize,
+    /// Only one block counts in a tick. More come only to a server that is catching up, and were made without its queue.
+    has_counted: bool,
 }
 
 impl Pace {
@@ -67,6 +69,7 @@ impl Backlog {
 
     pub fn tick(&mut self, is_late: bool) {
         self.taken -= self.taken / LANE_TICKS;
+        self.spell.has_counted = false;
         if !is_late {
             self.spell = Spell::default();
             self.calm_owed = self.calm_owed.saturating_sub(1);
@@ -75,7 +78,7 @@ impl Backlog {
 
     pub fn note_block(&mut self, taken: usize, is_late: bool, queue: Left) {
         self.taken += taken as f64;
-        if is_late {
+        if is_late && !std::mem::replace(&mut self.spell.has_counted, true) {
             let spell = &mut self.spell;
             spell.blocks += 1;
             spell.setbacks += u32::from(queue.is_too_long || queue.len > spell.longest_queue);

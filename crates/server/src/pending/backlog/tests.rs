@@ -153,3 +153,17 @@ fn a_flood_is_refused_and_no_other_member_is_even_after_a_stall() {
     assert!(outcome.refused == 0 && outcome.longest_wait < LATE_TICKS);
     assert_eq!(run(Trouble { has_blocks: |tick| !(300..320).contains(&tick), ..flood }).refused, 0);
 }
+
+#[test]
+fn blocks_that_come_in_a_burst_are_no_sign_of_overload() {
+    for (has_ticks_between, is_refused) in [(true, true), (false, false)] {
+        let (mut backlog, mut pace) = (Backlog::default(), Pace::default());
+        for _ in 0..LATE_BLOCKS_MAX {
+            backlog.note_block(0, true, pace.note_block(0, 100));
+            if has_ticks_between {
+                backlog.tick(true);
+            }
+        }
+        assert_eq!(backlog.is_too_long(100), is_refused);
+    }
+}
