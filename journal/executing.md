@@ -112,6 +112,5 @@ With what was kept, the executor's thread takes 8 to 11 µs of CPU a row, not 16
 | After | 231 + 62, 103 + 47, 134 + 52, 114 + 42 |
 
 **Not built:**
-- **A preview sent before the parent has its votes** would take up to 40 ms off each round. It changes whom a voter heeds, and when.
 - **Hashing while the statements run** must guess that none fails, or hash the upper pages twice.
 - **A save written by several threads** would shorten only the benchmark, since a server does not wait for it.

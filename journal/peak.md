@@ -85,4 +85,4 @@ But `742e414`, which had carried the peak, failed on the same machines. The last
 | The same, on data that was never compressed | 50,005; 338 | 3,662 | 524 |
 
 **So the peak is carried with no slack.** In these runs about one core in four was idle, while a round took its execution and 170 to 400 ms more.
-Letting execution overlap the votes for the parent is the design to try next.
+Execution now [overlaps the votes for the parent](previews.md#early-previews), which was not run on such machines.
