@@ -160,10 +160,10 @@ So now a block that leaves a member's transactions late is a *setback* only if t
 became late, or longer than blocks take in 5 s. A member is behind after 5 setbacks, or 40 such blocks of any kind, and until it has had
 nothing late for a second.
 
-The model in `pending/backlog/tests.rs` has 40 members by Zipf's law, who write 5,000 rows a second (*computed*):
-
 Only one block counts in each tenth of a second. One storm in 500 found a server that had been cut off, and that took the blocks it
 then caught up with for setbacks, and refused a write.
+
+The model in `pending/backlog/tests.rs` has 40 members by Zipf's law, who write 5,000 rows a second (*computed*):
 
 | Behind after | Refused: a 2 s stall at 80% of capacity | Refused in 60 s: 3 dead leaders in a row | 10,000 against 6,000: first refusal; longest queue; last | Others refused: a flood and a stall |
 |---|--:|--:|--:|--:|

@@ -43,7 +43,9 @@ block interval has passed by then. There is no timer, so a chain that keeps pace
 
 - **A voter heeds the next round's preview once the block before is in its executor's queue.** So it cannot hold that block up, and a liar
   still wastes one execution, in its own turn.
-- **A turn still has one list.** If the engine names another parent, the leader draws its block from the same list, and voters execute it unforeseen.
+- **If the engine names another parent, or asks over 1.5 s later, the leader plans again** and sends a second list, which voters execute unforeseen.
+  At first it kept to the early list. An independent review showed that a liar could then empty the next leader's block, by showing it alone a
+  parent that held all the pending transactions.
 - **A leader that has seen the parent's votes waits to be asked,** since it may be late and must then propose less.
 
 Four servers of 3 cores held 1M rows, behind a proxy that delayed their links. To stand for slow machines, a scratch build slept 100 µs for each

@@ -39,7 +39,7 @@ An independent review found that one liar could exhaust memory, and that a few c
 | Lie | Bound |
 |---|---|
 | One list again and again, each time carrying more | What is found is dropped once it exceeds a block's 4 MiB |
-| Turns far ahead, or endless lists and outlines | The view is read first, and must be within 16 of the open one. A turn has three lists and two outlines |
+| Turns far ahead, or endless lists and outlines | The view is read first, and must be within 16 of the open one. A turn has four lists and two outlines |
 | Names that nobody holds | A turn starts no search once it has handled 65,536 names and unchecked transactions. The leader's answer still counts |
 | A flood on one channel | The channels are heard by turns, and a retry that is due goes first |
 | Malformed or overlong gossip | The peer goes unheard for a minute, as for a forgery, and its messages are not even decoded |

@@ -20,6 +20,9 @@ use crate::{
     signatures,
 };
 
+/// A block that was begun longer ago than this would be stale, so it is planned again.
+const EARLY_MAX: Duration = Duration::from_millis(1500);
+
 pub struct Executor {
     server: u16,
     database: Database,
@@ -132,17 +135,15 @@ impl Executor {
     /// It should have been begun when it was `due`.
     pub fn plan(&self, view: u64, parent: Hash, due: Timestamp, clock: &impl Clock) -> Option<Preview> {
         let time = now(clock).max(self.states.get(parent)?.header.time.after(Duration::from_millis(1)));
+        let still_fits = |early: &&Preview| early.parent == parent && time.since(early.time) <= EARLY_MAX;
+        if let Some(early) = self.prepared(view).filter(still_fits) {
+            return Some(early.clone());
+        }
         let rounds = view.saturating_sub(self.final_view);
         let bytes = self.block_size.bytes(rounds, now(clock).since(due));
         let allowance = self.shares.allowance(self.block_size.part(bytes));
         // Those in an ancestor stay pending, because the ancestor may yet be abandoned.
-        let taken = self.states.unfinished_transactions(parent);
-        let candidates = match self.prepared(view) {
-            Some(early) if early.parent == parent => return Some(early.clone()),
-            // A turn has one list, so even on another parent the block is drawn from what the voters were sent.
-            Some(early) => early.candidates.iter().filter(|one| !taken.contains(&one.id())).cloned().collect(),
-            None => self.pending.candidates(bytes, &allowance, &taken),
-        };
+        let candidates = self.pending.candidates(bytes, &allowance, &self.states.unfinished_transactions(parent));
         Some(Preview { view, parent, time, allowance, candidates })
     }
 
@@ -160,17 +161,20 @@ impl Executor {
         Ok(())
     }
 
-    pub fn prepared(&self, view: u64) -> Option<&Preview> {
+    pub fn is_prepared(&self, plan: &Preview) -> bool {
+        self.prepared(plan.view).is_some_and(|early| (early.parent, early.time) == (plan.parent, plan.time))
+    }
+
+    fn prepared(&self, view: u64) -> Option<&Preview> {
         self.prepared.as_ref().map(|(plan, ..)| plan).filter(|plan| plan.view == view)
     }
 
     /// Makes the block that has just been planned.
     pub fn build(&mut self, slot: Slot, plan: Preview, clock: &impl Clock) -> Result<Digested<Block>, Error> {
         let parent = self.states.get(plan.parent).expect("it was there for the plan");
+        let is_prepared = self.is_prepared(&plan);
         let (transactions, tried) = match self.prepared.take() {
-            Some((early, included, tried)) if (early.view, early.parent) == (plan.view, plan.parent) => {
-                (included, tried)
-            }
+            Some((_, included, tried)) if is_prepared => (included, tried),
             _ => self.try_out(parent, &plan, clock)?,
         };
         let hopeless = tried.outcome.left_out.iter().filter(|(_, why)| *why != Inadmissible::BlockFull);

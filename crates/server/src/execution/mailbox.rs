@@ -60,7 +60,7 @@ impl Mailbox {
         let _ = self.jobs.send(Job::Foresee(Box::new(preview))); // The server may be stopping.
     }
 
-    /// The newest round whose block was to be judged or built. No job that is sent now can hold that up.
+    /// The newest round whose block was to be judged or built. A job that is sent now comes after its first try.
     pub fn asked_view(&self) -> u64 {
         self.asked_view.load(Ordering::Acquire)
     }

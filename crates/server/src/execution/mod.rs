@@ -84,7 +84,7 @@ impl Worker {
     fn build(&mut self, slot: Slot, due: Timestamp, runtime: &impl Runtime) -> Result<Option<Digested<Block>>, Error> {
         let view = slot.round.view().get();
         let Some(preview) = self.executor.plan(view, Hash(slot.parent.1.0), due, runtime) else { return Ok(None) };
-        if self.executor.prepared(view).is_none() {
+        if !self.executor.is_prepared(&preview) {
             self.shelf.send_preview(preview.clone());
         }
         self.executor.build(slot, preview, runtime).map(Some)

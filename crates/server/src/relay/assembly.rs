@@ -19,8 +19,9 @@ const RETRIES_MAX: u32 = 30;
 /// How far from the open round a turn may be. So a liar gets new turns only as the chain moves on. A voter that lags by
 /// more fetches its blocks whole.
 const VIEWS_APART_MAX: u64 = 16;
-/// What an honest leader sends one voter in a turn: the list and its answers; the outline, which the engine may repeat.
-const LISTS_MAX: u8 = 1 + ASKS_MAX;
+/// What an honest leader sends one voter in a turn: an early list, one in its place, and the answers; the outline, which the
+/// engine may repeat.
+const LISTS_MAX: u8 = 2 + ASKS_MAX;
 const OUTLINES_MAX: u8 = 2;
 /// After so much searching in one turn, only the leader's answer can supply what is lacking.
 const WORK_MAX: usize = 1 << 16;
@@ -61,7 +62,8 @@ impl Assembly {
     pub fn hear_list(&mut self, peer: &PeerKey, bytes: &[u8], open_view: u64) -> Option<Step> {
         let parts = parts_of(&mut self.by_leader, &self.chain, peer, List::view(bytes)?, open_view)?;
         count(&mut parts.lists, LISTS_MAX)?;
-        let (list, is_first) = (List::decode(self.chain.network, bytes)?, parts.gathering.is_none());
+        let list = List::decode(self.chain.network, bytes)?;
+        let is_first = !parts.gathering.as_ref().is_some_and(|gathering| gathering.is_of(&list));
         parts.gathering = Gathering::new(list, parts.gathering.take());
         parts.search(&self.stock);
         // The gossip may be just behind, but to wait for it would slow whoever has missed it for good.

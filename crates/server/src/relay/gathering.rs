@@ -33,7 +33,7 @@ impl Gathering {
     /// What an `earlier` copy of the list has found is kept.
     pub fn new(mut list: List, earlier: Option<Self>) -> Option<Self> {
         let carried = std::mem::take(&mut list.preview.candidates);
-        let earlier = earlier.filter(|earlier| earlier.list.salt == list.salt && earlier.list.names == list.names);
+        let earlier = earlier.filter(|earlier| earlier.is_of(&list));
         let (found, bytes) =
             earlier.map_or_else(|| (vec![None; list.names.len()], 0), |earlier| (earlier.found, earlier.bytes));
         Self { list, found, bytes }.take_carried(carried)
@@ -48,6 +48,10 @@ impl Gathering {
             return Some(self);
         }
         self.search_among(unchecked.iter().flat_map(|batch| batch.transactions.iter().cloned()).collect(), work)
+    }
+
+    pub fn is_of(&self, list: &List) -> bool {
+        self.list.salt == list.salt && self.list.names == list.names
     }
 
     pub fn is_whole(&self) -> bool {

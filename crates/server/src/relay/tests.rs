@@ -133,6 +133,18 @@ fn a_voter_is_sent_just_what_it_lacks_or_holds_with_another_signature() {
 }
 
 #[test]
+fn a_voter_asks_again_for_a_list_that_replaces_an_early_one() {
+    let all = some(4);
+    let (mut voter, (mut early, list)) = (Voter::holding(&all[..1]), lead(&all[..2]));
+    let again = answer(&mut early, voter.hear_list(&list));
+    assert_eq!(foreseen(voter.hear_list(&again)), all[..2]);
+    let (mut turn, list) = lead(&all);
+    let again = answer(&mut turn, voter.hear_list(&list));
+    assert!(voter.hear_list(&again).is_none(), "a turn is foreseen once");
+    assert_eq!(delivered(voter.hear_outline(&voter.outline(&turn, &all))), all);
+}
+
+#[test]
 fn gossip_counts_before_it_is_checked_and_if_it_comes_before_the_answer() {
     let all = some(3);
     let (mut voter, (mut turn, list)) = (Voter::holding(&all[..1]), lead(&all));
@@ -218,10 +230,10 @@ fn a_turn_far_from_the_open_round_is_refused() {
 }
 
 #[test]
-fn a_turn_has_three_lists_and_two_outlines() {
+fn a_turn_has_four_lists_and_two_outlines() {
     let all = some(2);
     let (turn, bare) = lead(&all);
-    for (earlier, is_heard) in [(2, true), (3, false)] {
+    for (earlier, is_heard) in [(3, true), (4, false)] {
         let mut voter = Voter::holding(&[]);
         (0..earlier).for_each(|_| _ = voter.hear_list(&bare));
         assert_eq!(voter.hear_list(&turn.list(|_, _| true).unwrap()).is_some(), is_heard);

@@ -152,10 +152,11 @@ fn a_preview_stands_in_for_execution_only_if_it_is_of_that_very_block() {
 }
 
 #[test]
-fn a_block_that_was_begun_early_keeps_to_its_list_on_any_parent() {
-    test(|runtime| {
+fn a_block_that_was_begun_early_is_planned_again_on_another_parent_or_once_it_is_stale() {
+    deterministic::Runner::seeded(0).start(|mut runtime| async move {
+        let runtime = &mut runtime;
         let [one, two, three, late] = [1, 2, 3, 4].map(|n| transaction(SOON + n));
-        for is_parent_kept in [true, false] {
+        for (is_parent_kept, age_ms) in [(true, 0), (false, 0), (true, 2000)] {
             let (mut leader, mut voter) = (Fixture::new(), Fixture::new());
             let hoped = Fixture::new().lead(1, &voter.first, std::slice::from_ref(&one), runtime);
             let rival = Fixture::new().lead(1, &voter.first, std::slice::from_ref(&two), runtime);
@@ -165,13 +166,16 @@ fn a_block_that_was_begun_early_keeps_to_its_list_on_any_parent() {
 
             [&one, &two, &three].iter().for_each(|arrival| _ = leader.executor.pending.add(member(0), arrival));
             let plan = leader.executor.plan_early(2, hash, runtime).unwrap();
-            leader.executor.prepare(Preview { time: Timestamp(77), ..plan }, runtime).unwrap();
+            let time = plan.time;
+            leader.executor.prepare(plan, runtime).unwrap();
+            runtime.sleep(Duration::from_millis(age_ms)).await;
             assert!(leader.executor.plan_early(2, hash, runtime).is_none(), "a turn is begun once");
 
             let parent = if is_parent_kept { &hoped } else { &rival };
             let block = leader.lead(2, parent, std::slice::from_ref(&late), runtime);
-            assert_eq!(block.inner().transactions(), &[two.clone(), three.clone()][usize::from(!is_parent_kept)..]);
-            assert_eq!(block.inner().header().time == Timestamp(77), is_parent_kept);
+            let has = |one| block.inner().transactions().contains(one);
+            assert_eq!([&one, &two, &late].map(has), [!is_parent_kept, is_parent_kept, !is_parent_kept || age_ms > 0]);
+            assert!(has(&three) && (age_ms == 0 || block.inner().header().time.since(time) > EARLY_MAX));
             assert_eq!(voter.judge(&[parent, &block], runtime), Verdict::Valid);
             assert!(leader.executor.plan_early(2, hash, runtime).is_none(), "its block has been made");
         }
