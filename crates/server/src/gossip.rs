@@ -38,7 +38,7 @@ const READER_NICENESS: i32 = 10;
 /// They are apart from the threads that execute, so that no block waits behind what a member has merely sent.
 static READERS: LazyLock<rayon::ThreadPool> = LazyLock::new(|| {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(READER_THREADS).thread_name(|_| "reader".into());
-    pool.start_handler(|_| if std::env::var("RN").is_err() { scheduling::give_way(READER_NICENESS) })
+    pool.start_handler(|_| scheduling::give_way(READER_NICENESS))
         .build()
         .expect("the system has a few threads to spare")
 });
@@ -103,7 +103,6 @@ impl Gossip {
 
     /// Gossip never waits for this, and skips it if the disk is far behind. Damage is left for the block to meet.
     fn read_ahead(&self, transactions: &[SignedTransaction], under_way: &Arc<()>) {
-        static NO: LazyLock<bool> = LazyLock::new(|| std::env::var("NOAHEAD").is_ok()); if *NO { return; }
         let Ok(newest) = self.service.newest() else { return };
         for some in transactions.chunks(READ_TOGETHER).take_while(|_| Arc::strong_count(under_way) < READINGS_MAX) {
             let (some, newest, ticket) = (some.to_vec(), newest.clone(), under_way.clone());

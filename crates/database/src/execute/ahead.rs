@@ -47,13 +47,6 @@ pub fn read_beside<T>(state: &State, transactions: &[SignedTransaction], work: i
         (!is_over.load(Relaxed)).then_some(())
     };
     // On a thread of the pool, `work` could be handed a reader's job while it waits, and so never end the reading.
-    static WIDE: std::sync::LazyLock<Option<rayon::ThreadPool>> = std::sync::LazyLock::new(|| std::env::var("WIDE").ok().map(|_| rayon::ThreadPoolBuilder::new().num_threads(16).thread_name(|_| "wide".into()).build().unwrap()));
-    if let Some(pool) = &*WIDE {
-        return pool.in_place_scope(|scope| {
-            scope.spawn(|_| _ = transactions.par_iter().with_min_len(16).with_max_len(32).try_for_each_init(|| Lookups::new(state), read));
-            work()
-        });
-    }
     rayon::in_place_scope(|scope| {
         scope.spawn(|_| _ = transactions.par_iter().with_min_len(16).try_for_each_init(|| Lookups::new(state), read));
         let done = work();

@@ -69,7 +69,7 @@ pub fn block(
     let (mut tables, mut spending, signers) = (Tables::new(parent), Spending::within(allowance), signers?);
     tables.balances = balances;
     let run = || run_in_turn(&mut tables, &mut spending, height, time, candidates, signers);
-    let left_out = if is_read_ahead && std::env::var("WIDE").is_err() { run() } else { ahead::read_beside(parent, likely, run) }?;
+    let left_out = if is_read_ahead { run() } else { ahead::read_beside(parent, likely, run) }?;
 
     // A header cannot be in the state that it commits to, so each block adds its parent's.
     let (since, bytes) = (Version::new(height, 0), wire::encode(parent_header));

@@ -18,8 +18,6 @@ use crate::{
 };
 
 const RETRY: Duration = Duration::from_millis(50);
-/// A quorum has executed the parent. A leader that is further behind them passes, which ends its round at once.
-const LAG_MAX: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
 pub struct Application {
@@ -50,10 +48,8 @@ impl<R: Runtime> commonware_consensus::Application<R> for Application {
         // Never more than one interval, or a leader who dates its block ahead could make the next one time out.
         let wait = parent_time.after(self.block_interval).since(now(&runtime)).min(self.block_interval);
         let due = now(&runtime).after(wait);
-        tokio::select! {
-            biased;
-            is_valid = self.is_valid(&runtime, ancestry) => is_valid?.then_some(())?,
-            () = runtime.sleep(wait + LAG_MAX) => return None,
+        if !self.is_valid(&runtime, ancestry).await? {
+            return None;
         }
         runtime.sleep(due.since(now(&runtime)).min(wait)).await;
         self.executor.build(slot, due).await

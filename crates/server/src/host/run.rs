@@ -123,8 +123,7 @@ fn serve(
     TcpListener::bind(settings.peer_listen).map_err(taken("peer_listen", settings.peer_listen))?;
 
     let limits = super::fit_to_memory(settings.limits, servers_here(&settings.peers));
-    let open = || { if std::env::var("GIVE").is_ok() { crate::scheduling::give_way(5); } DiskStore::open(&dir.join(folder::STATE)) };
-    let store = Arc::new(thread::scope(|scope| scope.spawn(open).join().unwrap())?.with_memory(limits.memory_bytes));
+    let store = Arc::new(DiskStore::open(&dir.join(folder::STATE))?.with_memory(limits.memory_bytes));
     let server = Server::open(&network.founding, key, store, settings.timing, limits)?;
     let meter = Meter::start(phones.handle(), dir);
     phones.spawn(http::serve(

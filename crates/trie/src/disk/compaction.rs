@@ -11,7 +11,6 @@ use lsm_tree::{
     compaction::{CompactionStrategy, Leveled, PullDown},
 };
 use std::{
-    hash::{BuildHasher, RandomState},
     io, iter,
     sync::{Arc, Mutex, OnceLock, mpsc},
     thread::{self, JoinHandle},
@@ -53,13 +52,7 @@ impl Compactor {
             Arc::new(Levels { tree, pen, merging: Mutex::new(()), snapshots: Mutex::default(), end: OnceLock::new() });
         let (shared, (wake, woken)) = (levels.clone(), mpsc::sync_channel(1));
         let thread = thread::Builder::new().name("compactor".into()).spawn(move || {
-            // Servers save the same pages at the same pace. Unless each begins at a moment of its own, they all merge at once.
-            let mut first_at = Some(2 + RandomState::new().hash_one(()) as usize % FRESH_FILES_MIN).filter(|_| std::env::var("STAGGER").is_ok());
             while let Ok(has_merged) = shared.merge_next() {
-                let (files, bytes) = shared.fresh();
-                if first_at.take_if(|&mut at| files >= at && bytes >= SMALL_BYTES).is_some() && shared.merge_with(1).is_err() {
-                    break;
-                }
                 shared.release_snapshots();
                 if !has_merged && woken.recv().is_err() {
                     break;
@@ -116,16 +109,12 @@ impl Levels {
 
     /// Says whether there was anything to do.
     fn merge_next(&self) -> Result<bool, StoreError> {
-        self.merge_with(u64::MAX)
-    }
-
-    fn merge_with(&self, fresh_files_max: u64) -> Result<bool, StoreError> {
         let sizes = level_sizes(self.tree.disk_space());
         // The last level may grow without end.
         let ratios = sizes.windows(2).map(|pair| pair[1] as f32 / pair[0] as f32).chain([1e6]);
         // The tree takes the hot level's size to be that of as many files as may be fresh, so the two grow together.
         let files = sizes[0].div_ceil(FILE_BYTES_MAX).max(FRESH_FILES_MIN as u64);
-        let strategy = Leveled::default().with_l0_threshold(files.min(fresh_files_max) as u8).with_table_target_size(sizes[0] / files);
+        let strategy = Leveled::default().with_l0_threshold(files as u8).with_table_target_size(sizes[0] / files);
         self.merge(strategy.with_level_ratio_policy(ratios.collect()))
     }
 
