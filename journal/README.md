@@ -29,6 +29,7 @@ numbers, what failed, and the limits of what was measured.
 | [overload.md](overload.md) | Servers refuse by how long a request has waited; signed notes let a refused phone give up; a flood and the chain |
 | [serving.md](serving.md) | Lanes for cold and costly queries, priorities, and what a refusal costs |
 | [shares.md](shares.md) | Equal shares of an overloaded thread, so that a flood mostly delays itself |
+| [scheduling.md](scheduling.md) | Short slices of a core for the threads that others wait for |
 | [query-cost.md](query-cost.md) | Where a server's time for a query goes; bare pages, shared proofs; the size of the cache |
 | [speculative-states.md](speculative-states.md) | One task executes every block; the block log is the write-ahead log; slow blocks shrink |
 | [previews.md](previews.md) | A leader says what it is executing, so that voters execute it at the same time; blocks are sized by measured pace |

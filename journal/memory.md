@@ -1,5 +1,6 @@
 # Where a server's memory goes
 
+**Twelve capped servers do not keep pace with 5,000 rows a second: [they write about 3,400](#how-the-pace-is-lost).**
 **With 25M rows and a cap of 1,620 MB, one server now writes 5,000 rows a second, but has too little CPU left to answer all its queries.**
 [Reading less](#reading-less) says what changed; the other sections are from before that.
 With under 2 GiB a server turns huge pages off, and holds `unsaved_bytes` to a 16th of its memory and `feed_bytes` to a 32nd.
@@ -107,6 +108,40 @@ twelve servers did not carry the peak uncapped either.
 
 Without read-ahead, a server with ample memory still read its disk 1,000 times a second after a minute. So it is turned off only once the
 files take half of the memory.
+
+## How the pace is lost
+
+Twelve such machines at 45M rows, with [short slices](scheduling.md), were offered 5,000 rows and 12,000 queries a second. One run each (*measured*):
+
+| Server | Rows a second: from 10 to 40 s | In the next minute | Write p99, from 10 to 40 s |
+|---|--:|--:|--:|
+| As it was | 4,154 | 3,488 | never |
+| **With [early previews](previews.md#early-previews)** | **all** | 3,404 | 1,833 |
+| And a leader that is behind passes its turn at once (`c198645`) | all | 3,395 | 2,051 |
+
+The servers' logs of the last two runs show the way down:
+
+1. A transaction takes 55 to 115 µs on most servers, and blocks keep pace.
+2. After about 45 s, and then about every 55, that doubles for some 16 s **on nearly all servers together.** The likely cause is a merge of the store:
+   they all save the same pages at the same pace, and the compactor was busy in such a spell.
+3. A backlog forms. Each leader sizes its block by its own speed, and the machines differ threefold. So the quick propose 4,000 to 6,000
+   transactions, which take the others 0.5 to 1.3 s. Slow leaders fall 3 s behind, and about one round in six is lost, with its execution.
+4. Refused writes take five to seven calls each, over 5,000 connections to a server.
+
+Four servers of 3 cores on one machine and one disk, capped at 1,950 MB with 30M rows, fall behind too. With 1,000 queries a second each, they
+are short of cores from the start, so this setting cannot show what a merge does. One run each, some with builds beside them (`aa2c3e9`):
+
+| | Rows a second, of 5,000 | Block gap p99 |
+|---|--:|--:|
+| As kept: for 130 s; for 35 s | 3,395; 3,772 | 2,069; 1,215 |
+| Each server begins to merge at a moment of its own, at nice 5: 130 s | 3,405 | 1,453 |
+| Reading ahead at the usual priority: 35 s | 3,562 | 2,181 |
+| Each block first reads its pages on 16 threads: 35 s | 3,588 | 963 |
+
+The last did end the block's waits for the disk, and spent the gain in CPU. In a profile, hashing threads had 31% and reading ahead 29%: 12 points of that
+in the kernel's reads, and 5 in rebuilding the summaries that stored pages leave out. No function had over 7%.
+
+**To try next, on separate machines:** merges at different moments, which a quorum can hide; and blocks sized by how long the quorum takes.
 
 ## The creep
 

@@ -1,6 +1,6 @@
 # The peak
 
-**The peak is carried, unless memory is capped.** [performance.md](../docs/performance.md) has the figures, and this
+**The peak was carried on quick machines, unless memory was capped. On [slower ones](#slower-machines) it is not.** [performance.md](../docs/performance.md) has the figures, and this
 has the way there. All are from single runs of about a minute, at 16M rows.
 
 The servers were 12 virtual machines of 4 cores in three sites 80 ms apart, and the load came from six of 8 cores, 50 ms away.
@@ -29,7 +29,7 @@ The profile is flat, and mostly waits for memory. Hashing and merging summaries 
 | [Time from the nearest peers](current.md) | with few queries, the p99 of one with a nonce is within 8 ms of one without; before, its median was 88 ms longer | kept |
 | [Cheaper proofs](proving.md), [lanes](serving.md), [a store without its lock](store.md) | see each | kept |
 | A cache of 6 GB | almost no pages were read, and executing was no quicker. Memory that is touched for the first time is slow on these machines | no |
-| Pinning the hashing threads, and raising their priority | their part of a block fell from about 122 to 68 µs a transaction. It was done by hand, and its cost to queries was not measured | not yet |
+| Pinning the hashing threads, and raising their priority | their part of a block fell from about 122 to 68 µs a transaction. It was done by hand, and its cost to queries was not measured | [no](scheduling.md) |
 | The allocator: never giving memory back; no huge pages | within the noise | no |
 
 ## Wrong guesses
@@ -85,4 +85,4 @@ But `742e414`, which had carried the peak, failed on the same machines. The last
 | The same, on data that was never compressed | 50,005; 338 | 3,662 | 524 |
 
 **So the peak is carried with no slack.** In these runs about one core in four was idle, while a round took its execution and 170 to 400 ms more.
-Execution now [overlaps the votes for the parent](previews.md#early-previews), which was not run on such machines.
+Execution now [overlaps the votes for the parent](previews.md#early-previews), and threads [wait less for a core](scheduling.md). The two were not run together at the peak.

@@ -71,4 +71,4 @@ In the last pair a header's age had a p99 of 577 to 621 ms before, and 587 to 66
 **Where cores are short it showed no clear gain.** With no sleep, a cache of 1 MB and 9,000 rows offered, servers carried 8,038, 7,295 and 8,564 before,
 and 7,788, 8,613 and 9,001 after. The load was at its own limit of waiting requests.
 
-Blocks of 450 ms were not kept: they leave a leader 300 ms to spare, and were not tried with a dead or a starved one. None of this was run on separate machines.
+Blocks of 450 ms were not kept: they leave a leader 300 ms to spare, and were not tried with a dead or a starved one. On separate machines there is [one run of each](memory.md#how-the-pace-is-lost), with memory capped.
