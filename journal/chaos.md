@@ -38,6 +38,12 @@ The hard part was to lose the data, and four earlier tries did not show the bug.
 unsynced data: of 720 KB appended to a file between such syncs, 612 KB outlived a power loss. The engine syncs each new file, and
 starts one for each round's votes. So a power cut can easily hide a missing sync.
 
+## On 12 machines, a third time (measured)
+
+Commit `2e36715`, with [equal shares](shares.md), short time slices and early previews, run once by a reviewer who wrote none of it.
+**All five promises held,** over 691,702 answers and 94,472 commits. Its load barely exercised early previews or the shares. After the
+partition into 7 and 5, the benchmark that ran beside the checked clients again took over 50 s to recover, and why is not traced.
+
 ## On 12 machines, again (measured)
 
 Commit `0bceb50`, with [snapshots in place of long replays](replay.md), compressed blocks, and the new handling of overload. It was run once, by a

@@ -73,6 +73,8 @@ Waits in ms as p50 / p99, for all classes but `whole`, on a quiet machine of 32 
 | 3 killed and silent from mid-run | 129 / 394 | 129 / 160 | 68 / 116 | 1,456 |
 | 3 endless (100 queries a second) | 126 / 425 | 125 / 148 | 69 / 123 | 326 |
 
+At `2e36715`, for 30 s, the first and third rows were 122 / 148, 123 / 194, 66 / 100 and 132 / 402, 127 / 157, 68 / 108.
+
 No request failed, and none of the load's 1,000 or so compared answers in each run was wrong. Read the figures with care:
 - A run has about 740 new phones, so their p99 is the eighth slowest. With silent servers most of those who meet one wait
   about 400 ms, and the 499 meets its target by chance. A shorter run on a busy machine gave 414.

@@ -82,13 +82,26 @@ The final rules were measured again, on machines that then had under half that c
 | Four servers on two cores of one machine, 12,000 | 9,152; 11,919; 7,770 | 9,098; 10,036; 9,914 | 1% |
 | With [shares](shares.md): two cores, 16,000 | 8,646, the mean of 8 runs from 6,985 to 10,707 | 9,279, of 8 from 7,738 to 13,116 | 7%, or none by the median |
 | With shares: one core, 8,000 | 3,708 ± 273, of 12 runs | 3,200 ± 204, of 12 | none |
+| The same at `2e36715` | 2,901 ± 90, of 12 | 2,917 ± 100, of 12 | none |
 
-Where the server is the bottleneck, 23 runs of each show no cost that stands out from the noise. Serving a spare call like any other when it
+Where the server is the bottleneck, 35 runs of each show no loss of answers that stands out from the noise. Serving a spare call like any other when it
 comes on a new connection, whose cost is already paid, gained nothing (3,215 ± 119).
 
 No run collapsed, but **hedging is not free where packets cost more than answers.** A server cannot refuse a packet that has already arrived,
 and a phone cannot tell a dropped one from a dead server. That cost did not grow with the overload.
 On the slow machines 4,000 a second was still an overload, so recovery was seen only on the last, within 6 s.
+
+**Hedging does make an overload last longer.** In those last runs the load then fell to 1,500 a second for 10 s. Of those queries 3,065 failed with hedging,
+and 1,660 without. A phone goes on trying to connect to every server that it has called, so the kernel's retries keep coming. Eight more runs of each (`f8699eb`):
+
+| Phones | Answers a second in the overload | Failed after it | Calls for a query |
+|---|--:|--:|--:|
+| Never hedge | 3,335 ± 170 | 812 | 4.1 |
+| Hedge | 3,110 ± 87 | **2,468** | 6.7 |
+| Hedge, and stop connecting after 900 ms | 2,911 ± 138 | **792** | 1.7 |
+
+The last row ends the longer tail, and may cost answers. **It is not kept yet:** as tried, a phone on a link slower than that would never connect. It should
+give up a connection only once it has called another server.
 
 **The wrong guess** was that the order of serving would be enough. The third row shows that it is the connections that cost. These machines are
 harsh: their network tunnel runs on the same core and ahead of the server, and took over half of it.

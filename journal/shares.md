@@ -34,6 +34,8 @@ The flood had an address of its own from the fifth row on, but for that row's fi
 390 with no flood and 3 to 10 s before. The block gap was 252 ms at the median, and at most 315 at p99. A flood of cheap queries of 100 rows used to
 cost the others 11%; under the sixth row's rules it cost them none, after 2 s.
 
+At `2e36715` the same two runs answered all, with a p99 of 29 ms, and 99%.
+
 The sixth row answers an independent review. It found that a crowd of new connections froze the level, and so starved old ones, and that a
 stranger could escape its share by always having a request begun.
 

@@ -20,7 +20,6 @@ const SECOND_THOUGHTS: u32 = 4;
 /// A long reply is arriving if this much of it comes in each spell of patience. Less is a trickle.
 const ARRIVING_BYTES_MIN: usize = 4 << 10;
 
-static NOHEDGE: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("NOHEDGE").is_ok());
 #[derive(Debug)]
 pub(super) struct Tempo {
     pub expected: Expected,
@@ -84,7 +83,7 @@ impl Tempo {
             self.owed_at = self.owed_at.max(self.late_at);
             return false;
         }
-        let is_due = now >= self.owed_at || (!*NOHEDGE && choice.can_spare_a_call(now));
+        let is_due = now >= self.owed_at || choice.can_spare_a_call(now);
         if !is_due {
             self.late_at = self.owed_at;
         }
@@ -116,9 +115,6 @@ impl Tempo {
     }
 
     fn turn(&self, unasked: usize, now: Duration) -> Duration {
-        if *NOHEDGE {
-            return Duration::from_secs(100);
-        }
         if unasked == 0 {
             return TURN;
         }

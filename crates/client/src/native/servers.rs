@@ -177,7 +177,6 @@ impl Server {
     fn unconnected(url: &str) -> Self {
         let mut connector = HttpConnector::new();
         connector.set_nodelay(true);
-        connector.set_connect_timeout(std::env::var("DROP").ok().map(|_| Duration::from_millis(900)));
         let pool = legacy::Client::builder(TokioExecutor::new()).pool_timer(TokioTimer::new()).build(connector);
         Self { url: url.trim_end_matches('/').into(), pool }
     }
@@ -190,9 +189,7 @@ impl Server {
     ) -> Result<Delivery, Fault> {
         let exchange = async {
             let request = request.map_err(|error| unreachable(&error))?;
-            let (head, body) = match self.pool.request(request).await {
- Err(e) if e.is_connect() && format!("{e:?}").contains("TimedOut") => std::future::pending().await,
- other => other }.map_err(|error| unreachable(&error))?.into_parts();
+            let (head, body) = self.pool.request(request).await.map_err(|error| unreachable(&error))?.into_parts();
             let body = receive(body, heard).await?;
             match head.status {
                 StatusCode::OK => Ok(Delivery { wire_bytes: (head_bytes(&head) + body.len()) as u64, body }),
