@@ -91,17 +91,21 @@ No run collapsed, but **hedging is not free where packets cost more than answers
 and a phone cannot tell a dropped one from a dead server. That cost did not grow with the overload.
 On the slow machines 4,000 a second was still an overload, so recovery was seen only on the last, within 6 s.
 
-**Hedging does make an overload last longer.** In those last runs the load then fell to 1,500 a second for 10 s. Of those queries 3,065 failed with hedging,
-and 1,660 without. A phone goes on trying to connect to every server that it has called, so the kernel's retries keep coming. Eight more runs of each (`f8699eb`):
+**Hedging seemed to make an overload last longer.** When the load then fell to 1,500 a second, 2,468 queries failed with hedging and 812 without (8 runs
+of each, `f8699eb`). The guess was that phones went on knocking at servers that took no connections. A phone that stops after 900 ms brought it down to 792 once,
+and then showed no gain in four more trials (`49f30e6`), so it is not kept.
 
-| Phones | Answers a second in the overload | Failed after it | Calls for a query |
-|---|--:|--:|--:|
-| Never hedge | 3,335 ± 170 | 812 | 4.1 |
-| Hedge | 3,110 ± 87 | **2,468** | 6.7 |
-| Hedge, and stop connecting after 900 ms | 2,911 ± 138 | **792** | 1.7 |
+**Most of that tail was the benchmark's own.** One load process has 8,000 sockets for queries, and further calls wait in a queue that real phones do not have.
+Hedges fill it sooner. With five load processes no call waited for a socket. Four servers shared 0.6 of a core, and new phones offered 6,500 queries a second
+for 8 s, and then 700. The two kinds of phone took turns, for 36 runs each (mean ± standard error):
 
-The last row ends the longer tail, and may cost answers. **It is not kept yet:** as tried, a phone on a link slower than that would never connect. It should
-give up a connection only once it has called another server.
+| Phones | Answers a second in the overload | Failed, of 52,000 in it | Failed, of 5,600 after it | Median wait after it, ms | Calls for a query |
+|---|--:|--:|--:|--:|--:|
+| Never hedge | 2,380 ± 45 | 15,474 ± 375 | 1,227 ± 61 | 819 | 1.05 |
+| Hedge | 2,479 ± 62 | 17,739 ± 486 | 1,313 ± 43 | 1,143 | 2.18 |
+
+So the servers answer as many with hedging as without. A few more phones are refused, where the others wait for their one server. In four of the hedging runs
+the load itself ran late. The runs on slow machines above also reached the limit on sockets, and were not taken again.
 
 **The wrong guess** was that the order of serving would be enough. The third row shows that it is the connections that cost. These machines are
 harsh: their network tunnel runs on the same core and ahead of the server, and took over half of it.

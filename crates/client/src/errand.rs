@@ -19,7 +19,6 @@ const PAUSE: Duration = Duration::from_millis(250);
 const PAUSE_MAX: Duration = Duration::from_secs(2);
 /// Calls that start this close together were made at the same moment.
 const TOGETHER: Duration = Duration::from_millis(10);
-const SPARE: &str = "?spare";
 
 #[derive(Debug)]
 pub struct Errand<Q> {
@@ -70,7 +69,7 @@ pub struct Call {
 #[derive(Debug)]
 struct Attempt {
     server: usize,
-    /// A spare call that was refused as busy, or never connected, is none: the server is still owed its turn.
+    /// A spare call that was refused as busy is none: the server is still owed its turn.
     tries: u32,
     is_spare: bool,
     /// This and all other times are by the steady clock.
@@ -89,14 +88,6 @@ enum State {
 
 impl Call {
     pub const TIME_MAX: Duration = Duration::from_secs(15);
-    /// Just short of the second after which TCP knocks again.
-    pub const SPARE_CONNECTING_TIME_MAX: Duration = Duration::from_millis(900);
-
-    /// If a spare call has no connection after [`Self::SPARE_CONNECTING_TIME_MAX`], end it with [`Fault::Unconnected`].
-    /// A swamped server takes no new connections, and all those knocks would keep it swamped after the load has gone.
-    pub fn is_spare(&self) -> bool {
-        self.target.ends_with(SPARE)
-    }
 }
 
 impl<Q: Question> Errand<Q> {
@@ -193,7 +184,7 @@ impl<Q: Question> Errand<Q> {
             Expected::Held => client.limits.write_patience,
         };
         let unasked = client.choice.servers() - self.attempts.iter().filter(|attempt| attempt.tries > 0).count();
-        let mark = if is_spare { SPARE } else { "" };
+        let mark = if is_spare { "?spare" } else { "" };
         self.tempo.called(&mut client.choice, patience, unasked, now.steady);
         Some(match shared {
             Some(target) => Call { server, target, body: Vec::new() },
@@ -272,7 +263,7 @@ impl<Q: Question> Errand<Q> {
             let pause = PAUSE.saturating_mul(2u32.saturating_pow(attempt.tries - 1)).min(PAUSE_MAX);
             attempt.state = if fault.may_pass() { State::Paused { until: now.steady + pause } } else { State::GivenUp };
         }
-        attempt.tries -= u32::from(attempt.is_spare && (fault.is_busy() || fault == Fault::Unconnected));
+        attempt.tries -= u32::from(attempt.is_spare && fault.is_busy());
         attempt.fault = Some(fault);
         let busy = self.attempts.iter().filter(|attempt| attempt.fault.as_ref().is_some_and(Fault::is_busy));
         if self.overload.is_proven || busy.count() >= 3 {

@@ -75,9 +75,6 @@ pub enum Fault {
     Unreachable(String),
     #[error("did not reply in time")]
     Silent,
-    /// Only a spare call ends so. The server is still owed a call that waits for its connection.
-    #[error("did not take a connection in time")]
-    Unconnected,
     #[error("sent more than the {} MiB that a reply may take", Reply::BYTES_MAX >> 20)]
     Endless,
     /// Make this with [`Fault::refusal`]. Nothing in it has been checked.

@@ -20,7 +20,6 @@ const SECOND_THOUGHTS: u32 = 4;
 /// A long reply is arriving if this much of it comes in each spell of patience. Less is a trickle.
 const ARRIVING_BYTES_MIN: usize = 4 << 10;
 
-static MODE: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("MODE").unwrap_or_default());
 #[derive(Debug)]
 pub(super) struct Tempo {
     pub expected: Expected,
@@ -84,7 +83,7 @@ impl Tempo {
             self.owed_at = self.owed_at.max(self.late_at);
             return false;
         }
-        let is_due = now >= self.owed_at || (*MODE != "never" && choice.can_spare_a_call(now));
+        let is_due = now >= self.owed_at || choice.can_spare_a_call(now);
         if !is_due {
             self.late_at = self.owed_at;
         }
@@ -116,7 +115,6 @@ impl Tempo {
     }
 
     fn turn(&self, unasked: usize, now: Duration) -> Duration {
-        if *MODE == "never" { return Duration::from_secs(100); }
         if unasked == 0 {
             return TURN;
         }
@@ -127,11 +125,6 @@ impl Tempo {
     }
 
     pub fn failed(&mut self, fault: &Fault, now: Duration) {
-        if *fault == Fault::Unconnected {
-            // That is no news, so it brings on no call, unless the errand was resting for want of a server to call.
-            self.owed_at = self.owed_at.min(now + TURN);
-            return;
-        }
         self.may_double &= !fault.is_blameless();
         (self.late_at, self.bytes_heard) = (now, 0);
         self.owed_at = if fault.is_busy() { self.owed_at.min(now + TURN) } else { now };

@@ -2,7 +2,7 @@
 
 use crate::{Call, Certifier, Delivery, Fault};
 use bytes::Bytes;
-use futures_util::future::{OptionFuture, select};
+use futures_util::future::OptionFuture;
 use http_body_util::{BodyExt, Full};
 use hyper::{
     Method, Request, StatusCode, Uri,
@@ -10,17 +10,13 @@ use hyper::{
     http::response::Parts,
 };
 use hyper_util::{
-    client::legacy::{
-        self,
-        connect::{CaptureConnection, HttpConnector, capture_connection},
-    },
+    client::legacy::{self, connect::HttpConnector},
     rt::{TokioExecutor, TokioTimer},
 };
 use serde::Deserialize;
 use std::{
     error::Error,
     fmt,
-    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
@@ -31,7 +27,6 @@ use tokio::sync::Semaphore;
 use troth_model::{Catalogue, Height, Network, Reply};
 use troth_verify::Rejection;
 
-static MODE: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("MODE").unwrap_or_default());
 const STATUS_TIME_MAX: Duration = Duration::from_secs(2);
 
 /// All that the phones of one process can share: connections, and the work of checking certificates.
@@ -156,17 +151,12 @@ impl Servers {
 
     /// Adds to `heard` as the bytes of the reply arrive.
     pub(super) async fn call(&self, call: Call, heard: &AtomicUsize) -> Result<Delivery, Fault> {
-        self.tell(Sighting::Called { server: call.server, is_spare: call.is_spare() });
+        self.tell(Sighting::Called { server: call.server, is_spare: call.target.ends_with("spare") });
         let (server, called) = (&self.servers[call.server], Instant::now());
         let method = if call.body.is_empty() { Method::GET } else { Method::POST };
-        let is_spare = call.is_spare();
-        let mut request =
-            Request::builder().method(method).uri(server.url.clone() + &call.target).body(call.body.into());
-        let connection = request.as_mut().ok().filter(|_| (is_spare && *MODE == "spare") || *MODE == "all").map(capture_connection);
+        let request = Request::builder().method(method).uri(server.url.clone() + &call.target).body(call.body.into());
         let _socket = OptionFuture::from(self.sockets.as_ref().map(|sockets| sockets[call.server].acquire())).await;
-        let (exchange, unconnected) = (server.exchange(request, Call::TIME_MAX, heard), unconnected(connection));
-        let (exchange, unconnected) = (pin!(exchange), pin!(unconnected));
-        let (ending, _) = select(exchange, unconnected).await.factor_first();
+        let ending = server.exchange(request, Call::TIME_MAX, heard).await;
         ending.inspect_err(|fault| self.tell(Sighting::Failed { fault, after: called.elapsed() }))
     }
 
@@ -208,17 +198,6 @@ impl Server {
         };
         tokio::time::timeout(time_max, exchange).await.unwrap_or(Err(Fault::Silent))
     }
-}
-
-/// Ends only if there is a connection to watch, and it is not made in time.
-async fn unconnected(connection: Option<CaptureConnection>) -> Result<Delivery, Fault> {
-    if let Some(connection) = connection {
-        tokio::time::sleep(Call::SPARE_CONNECTING_TIME_MAX).await;
-        if connection.connection_metadata().is_none() {
-            return Err(Fault::Unconnected);
-        }
-    }
-    std::future::pending().await
 }
 
 /// Pieces are copied as they come. Kept as they are, each byte of a trickle could pin a whole buffer.
