@@ -37,7 +37,7 @@ mod timekeeper;
 pub use consensus::write_transactions;
 pub use error::Error;
 pub use host::{
-    Addresses, Mirror, Plan, Status, Usage, add_mirrors, cpu_time, disk_bytes, fit_to_memory, found,
+    Addresses, Mirror, Plan, Status, Usage, add_mirrors, cors, cpu_time, disk_bytes, fit_to_memory, found,
     make_room_for_sockets, run,
 };
 pub use links::{CHANNELS, Links, PeerKey, message_bytes_max, peer_keys};

@@ -16,6 +16,7 @@ mod liars;
 mod measure;
 mod mending;
 mod mirrors;
+mod origins;
 mod overload;
 mod rejoining;
 mod relay;

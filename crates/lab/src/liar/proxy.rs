@@ -19,6 +19,7 @@ use std::{
 };
 use tokio::time::sleep;
 use troth_model::{Catalogue, Request, Submission, wire};
+use troth_server::cors;
 
 const QUERY: &str = "/v1/query";
 const SUBMIT: &str = "/v1/submit";
@@ -52,13 +53,16 @@ impl Proxy {
     pub fn routes(self) -> Router {
         Router::new()
             .fallback(async |State(proxy): State<Arc<Self>>, method, uri: Uri, body| {
-                proxy.respond(method, &uri, body).await
+                cors::readable_by_any_page(proxy.respond(method, &uri, body).await.into_response())
             })
             .layer(DefaultBodyLimit::max(Submission::BYTES_MAX))
             .with_state(Arc::new(self))
     }
 
     async fn respond(&self, method: Method, uri: &Uri, body: Bytes) -> Relayed<Response> {
+        if method == Method::OPTIONS {
+            return Ok(cors::preflight());
+        }
         let path = uri.path();
         let truth = self.relay(method, uri.path_and_query().map_or(path, |target| target.as_str()), body.clone());
         let (request, transaction) = match (path, Request::decode(&body), Submission::decode(&body)) {

@@ -14,7 +14,7 @@ mod sockets;
 mod usage;
 
 pub use found::{Addresses, Plan, found};
-pub use http::Status;
+pub use http::{Status, cors};
 pub use memory::fit_to_memory;
 pub use mirror::{Mirror, add_mirrors};
 pub use run::run;

@@ -4,7 +4,7 @@ use axum::{
     Router,
     body::{Body, Bytes, HttpBody},
     extract::Request,
-    http::{StatusCode, Uri},
+    http::{Method, StatusCode, Uri},
     response::{IntoResponse, Response},
 };
 use hyper::{
@@ -31,6 +31,7 @@ use tokio::{
 use troth_model::{Excess, Submission};
 
 use super::{
+    cors,
     listener::Listener,
     queue::{Kind, Place, Queue, Verdict},
     sources::Sources,
@@ -113,10 +114,14 @@ impl Door {
             source.lock().take().inspect(|&source| self.sources.mark(source));
         }
         place.finish();
-        Ok(response)
+        Ok(cors::readable_by_any_page(response))
     }
 
     async fn pass(&self, is_shed: bool, request: Request<Incoming>) -> Result<Response, Elapsed> {
+        // Were this refused, the page would never be shown the refusal.
+        if request.method() == Method::OPTIONS {
+            return Ok(cors::preflight());
+        }
         if is_shed {
             // Left unread, the body would close the connection, and the phone would have to open another.
             timeout(STALL_TIME_MAX, axum::body::to_bytes(Body::new(request.into_body()), SMALL_BYTES)).await?.ok();

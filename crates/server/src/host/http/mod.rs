@@ -2,6 +2,7 @@
 
 mod cached;
 mod connections;
+pub mod cors;
 mod followers;
 mod lanes;
 mod listener;

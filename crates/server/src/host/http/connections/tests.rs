@@ -42,6 +42,7 @@ fn is_served(phone: &TcpStream) -> bool {
     let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok()).unwrap();
     reply.read_exact(&mut vec![0; length]).unwrap();
     assert!(head[0].contains("200") || head[0].contains("429"), "{head:?}");
+    assert!(head.contains(&"access-control-allow-origin: *".into()), "{head:?}");
     head[0].contains("200")
 }
 
