@@ -41,7 +41,7 @@ pub struct Args {
 enum Line {
     Query {
         sql: String,
-        parameters: Vec<String>,
+        parameters: Vec<Option<String>>,
         /// The height that its transaction read.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pinned_at: Option<Height>,
@@ -75,7 +75,7 @@ fn check(lines: &mut Lines, trust: &Trust, format: Format) -> Result<Report> {
     let mut reply = lines.next_reply()?;
     // The first reply proves the catalogue that gives the SQL its meaning.
     let catalogue = catalogue(&Reply::decode(&reply)?, trust)?;
-    let values: Vec<_> = parameters.iter().cloned().map(Datum::Text).collect();
+    let values: Vec<_> = parameters.iter().cloned().map(|text| text.map_or(Datum::Null, Datum::Text)).collect();
     let Action::Read(reading) = Session::default().read(&sql, &values, &catalogue)? else {
         bail!("the query is not a SELECT")
     };
@@ -90,7 +90,9 @@ fn check(lines: &mut Lines, trust: &Trust, format: Format) -> Result<Report> {
     let warrant = reading.finish();
 
     sql.lines().for_each(show::note);
-    parameters.iter().zip(1..).for_each(|(value, n)| show::note(&format!("${n} = {value:?}")));
+    for (value, n) in parameters.iter().zip(1..) {
+        show::note(&value.as_ref().map_or(format!("${n} = NULL"), |value| format!("${n} = {value:?}")));
+    }
     show::note(&format!("Proven under a header of {}:", time::format(warrant.header.header().time.int() / 1000)));
     Ok(Report::Verified { sheet, warrant })
 }
@@ -164,7 +166,8 @@ impl Archive {
 
     pub fn draft(&self, sql: &str, parameters: &[String], pinned_at: Option<Height>) -> Result<Draft> {
         let mut draft = Draft { spool: SpooledTempFile::new(1 << 20), first_catalogue: self.first_catalogue };
-        draft.write(&Line::Query { sql: sql.into(), parameters: parameters.into(), pinned_at })?;
+        let parameters = parameters.iter().cloned().map(Some).collect();
+        draft.write(&Line::Query { sql: sql.into(), parameters, pinned_at })?;
         Ok(draft)
     }
 
@@ -182,11 +185,8 @@ impl Archive {
 }
 
 impl Draft {
-    /// Writes the reply anew, since the server's own may lean on a certificate or a catalogue that the phone held.
     pub fn add(&mut self, page: &Accepted<Verified<Findings>>, catalogue: &Catalogue) -> Result<()> {
-        let (header, certificate) = (page.warrant.header.header().clone(), page.warrant.header.certificate());
-        let catalogue = if catalogue.hash() == self.first_catalogue { &[] } else { catalogue.bytes() };
-        self.write(&Line::Reply(Reply::new(header, certificate, catalogue, &page.proofs).encode()))
+        self.write(&Line::Reply(page.to_reply(catalogue, self.first_catalogue)))
     }
 
     fn write(&mut self, line: &Line) -> Result<()> {

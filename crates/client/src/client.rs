@@ -2,7 +2,7 @@
 
 use crate::{Certifier, Error, Intent, Memory, Now, Reading, TooLarge, choice::Choice, clock::Clock, turns::Turns};
 use std::{sync::Arc, time::Duration};
-use troth_model::{Query, SecretKey, SignedTransaction, Timestamp, Transaction};
+use troth_model::{PublicKey, Query, SecretKey, Signature, SignedTransaction, Timestamp, Transaction, wire};
 
 /// The usual life of a transaction ends this long before the timeout, which leaves time to prove that it expired.
 const TIME_TO_PROVE_EXPIRY: Duration = Duration::from_secs(5);
@@ -128,13 +128,21 @@ impl Client {
         time: Timestamp,
         salt: [u8; 16],
     ) -> Result<SignedTransaction, TooLarge> {
+        Ok(self.unsigned(key.public(), intent, time, salt)?.sign(self.certifier.trust().id(), key))
+    }
+
+    pub(crate) fn unsigned(
+        &self,
+        signer: PublicKey,
+        intent: impl Into<Intent>,
+        time: Timestamp,
+        salt: [u8; 16],
+    ) -> Result<Transaction, TooLarge> {
         let Intent { reads, statements } = intent.into();
-        let transaction =
-            Transaction { signer: key.public(), salt, expiry: time.after(self.limits.life()), reads, statements };
-        let signed = transaction.sign(self.certifier.trust().id(), key);
-        match signed.bytes().len() {
+        let transaction = Transaction { signer, salt, expiry: time.after(self.limits.life()), reads, statements };
+        match wire::encode(&transaction).len() + size_of::<Signature>() {
             bytes if bytes > SignedTransaction::BYTES_MAX => Err(TooLarge { bytes }),
-            _ => Ok(signed),
+            _ => Ok(transaction),
         }
     }
 }

@@ -6,7 +6,8 @@
 //! - A [`Reading`] puts an answer together from its replies, and a [`Draft`] a transaction from its statements.
 //!   A [`Session`] takes both as text, and a [`Backoff`] says when to try an aborted transaction again.
 //!
-//! The default feature, `native`, drives that core with tokio, HTTP and files: start from its `Phone`.
+//! A [`PhoneOn`] some [`Device`] drives that core. The default feature, `native`, is the device of tokio, HTTP and
+//! files: start from its `Phone`.
 
 mod backoff;
 mod certifier;
@@ -14,6 +15,7 @@ mod choice;
 mod client;
 mod clock;
 mod current;
+mod device;
 mod draft;
 mod errand;
 mod error;
@@ -21,6 +23,7 @@ mod expected;
 mod memory;
 #[cfg(feature = "native")]
 mod native;
+mod phone;
 mod question;
 mod reading;
 mod session;
@@ -28,18 +31,21 @@ mod session;
 mod tests;
 mod turns;
 mod warrant;
+mod writing;
 
 pub use backoff::Backoff;
 pub use certifier::Certifier;
 pub use client::{Client, Limits};
 pub use clock::Now;
+pub use device::{Device, SharedClient};
 pub use draft::{Draft, Intent};
 pub use errand::{Call, Delivery, Errand, Event, Step};
 pub use error::{Error, Failure, Failures, Fault, TooLarge, Unsent};
 pub use expected::Expected;
 pub use memory::Memory;
 #[cfg(feature = "native")]
-pub use native::{Phone, Selected, ServerStatus, Servers, SetupError, Sighting, Transacted, Transaction};
+pub use native::{Native, Phone, ServerStatus, Servers, SetupError, Sighting, Transacted, Transaction};
+pub use phone::{PhoneOn, Selected};
 pub use question::{Outcome, Question};
 pub use reading::Reading;
 pub use session::{Action, Invalid, Session};

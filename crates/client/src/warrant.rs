@@ -3,7 +3,7 @@
 use crate::Failure;
 use bytes::Bytes;
 use std::time::Duration;
-use troth_model::Height;
+use troth_model::{Catalogue, Hash, Height, Reply};
 use troth_verify::Certified;
 
 /// What one acceptable reply showed.
@@ -13,6 +13,16 @@ pub struct Accepted<T> {
     pub warrant: Warrant,
     /// As they came, so that they can be saved and checked again.
     pub proofs: Bytes,
+}
+
+impl<T> Accepted<T> {
+    /// The reply written anew, to be checked again by anyone who has the network's file. The server's own may lean on
+    /// a certificate or a catalogue that this phone held.
+    pub fn to_reply(&self, catalogue: &Catalogue, first_catalogue: Hash) -> Vec<u8> {
+        let (header, certificate) = (self.warrant.header.header().clone(), self.warrant.header.certificate());
+        let catalogue = if catalogue.hash() == first_catalogue { &[] } else { catalogue.bytes() };
+        Reply::new(header, certificate, catalogue, &self.proofs).encode()
+    }
 }
 
 #[derive(Clone, Debug)]

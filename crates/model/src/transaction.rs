@@ -74,9 +74,18 @@ impl Transaction {
     pub const LIFE_MAX: Duration = Duration::from_secs(3600);
 
     pub fn sign(self, network: Hash, key: &SecretKey) -> SignedTransaction {
+        self.signed_with(network, |message| key.sign(message))
+    }
+
+    /// What is signed. A key that is held elsewhere signs this, and hands the result to [`Self::signed_with`].
+    pub fn message(&self, network: Hash) -> Vec<u8> {
+        self.id(network, &wire::encode(self)).message()
+    }
+
+    pub fn signed_with(self, network: Hash, sign: impl FnOnce(&[u8]) -> Signature) -> SignedTransaction {
         let mut bytes = wire::encode(&self);
         let id = self.id(network, &bytes);
-        let signature = key.sign(&id.message());
+        let signature = sign(&id.message());
         wire::put(&mut bytes, &signature);
         SignedTransaction(Arc::new(Signed { transaction: self, signature, id, bytes }))
     }

@@ -8,6 +8,6 @@ mod sending;
 mod servers;
 mod transaction;
 
-pub use phone::{Phone, Selected};
+pub use phone::{Native, Phone};
 pub use servers::{ServerStatus, Servers, SetupError, Sighting};
 pub use transaction::{Transacted, Transaction};

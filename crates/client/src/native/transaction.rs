@@ -2,7 +2,7 @@
 
 use super::Phone;
 use crate::{Draft, Invalid, Outcome, Unsent};
-use troth_model::{Datum, Ending, Height, SecretKey};
+use troth_model::{Datum, Height, SecretKey};
 
 /// An open transaction. Dropping it rolls it back: no server has heard of its writes.
 #[derive(Debug)]
@@ -26,9 +26,7 @@ impl Phone {
     }
 
     /// Runs `body` and commits. If that is aborted, it waits as [`crate::Backoff`] says, and runs `body` on new reads.
-    ///
-    /// Nothing else is tried again. A rejection would only recur, an expiry means that the network is already
-    /// struggling, and a transaction whose outcome is unknown may yet commit.
+    /// Nothing else is tried again.
     pub async fn transact<T, E: From<Unsent>>(
         &self,
         key: &SecretKey,
@@ -41,15 +39,7 @@ impl Phone {
             let mut transaction = self.begin();
             let value = body(&mut transaction).await?;
             let outcome = transaction.commit(key).await?;
-            let wait = match outcome.ending() {
-                Some(Ending::Aborted(_)) => Some(self.backoff().lost()),
-                Some(Ending::Committed) => {
-                    self.backoff().won();
-                    None
-                }
-                _ => None,
-            };
-            match wait.filter(|_| tries < tries_max) {
+            match self.wait_before_retry(&outcome).filter(|_| tries < tries_max) {
                 Some(wait) => tokio::time::sleep(wait).await,
                 None => return Ok(Transacted { value, outcome, tries }),
             }

@@ -1,0 +1,175 @@
+//! A client at work on a [`Device`]: the loop that carries errands, and the pages of an answer.
+
+use crate::{
+    Accepted, Backoff, Certifier, Client, Device, Errand, Error, Event, Limits, Now, Question, Reading, SharedClient,
+    Step, Warrant, clock::Fix,
+};
+use futures_util::{
+    StreamExt,
+    future::{Either, select},
+    stream::FuturesUnordered,
+};
+use std::{
+    pin::pin,
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
+use troth_model::{Catalogue, Datum, Header, Height, Query, Timestamp};
+use troth_sql::{Heading, Plan};
+use troth_verify::{Findings, Verified};
+
+/// So that two phones do not pass one reading back and forth, and round its time down at each turn.
+const SHARING_GAIN_MIN: Duration = Duration::from_secs(1);
+
+/// One light client. It is cheap to make, and its requests may overlap.
+#[derive(Debug)]
+pub struct PhoneOn<D> {
+    pub(crate) device: D,
+    client: SharedClient,
+    backoff: Mutex<Backoff>,
+}
+
+/// A whole answer.
+#[derive(Debug)]
+pub struct Selected {
+    pub columns: Vec<Heading>,
+    pub rows: Vec<Vec<Datum>>,
+    pub warrant: Warrant,
+}
+
+impl<D: Device> PhoneOn<D> {
+    /// A phone that has seen nothing, and can ask `servers` servers.
+    pub fn on(device: D, certifier: Arc<Certifier>, servers: usize, limits: Limits) -> Self {
+        let client = SharedClient(Client::new(certifier, servers, limits, device.random()).into());
+        let [a, b, c, d, e, f, g, h, ..] = device.random();
+        Self { client, backoff: Backoff::new(u64::from_le_bytes([a, b, c, d, e, f, g, h])).into(), device }
+    }
+
+    /// See [`Client::recall_experience`].
+    pub fn recall_experience(&self, stored: &[u8]) {
+        self.client().recall_experience(stored, self.now());
+    }
+
+    /// Asks this server first, for as long as it serves well.
+    pub fn prefer(&self, server: usize) {
+        self.client().prefer(server);
+    }
+
+    /// See [`Client::resume`].
+    pub fn resume(&self) {
+        self.client().resume();
+    }
+
+    /// Takes another phone's time reading, if it will last longer than its own. That saves this one a nonce.
+    pub fn share_time(&self, other: &Self) {
+        // Read first, so that the time between the two readings of the clocks is counted twice and not lost.
+        let now = self.now();
+        let Some(theirs) = other.client().clock.fix.and_then(|fix| fix.advanced(other.now())) else { return };
+        let ours = &mut self.client().clock.fix;
+        if ours.and_then(|fix| fix.advanced(now)).is_none_or(|ours| ours.life + SHARING_GAIN_MIN < theirs.life) {
+            *ours = Some(Fix { at: now, ..theirs });
+        }
+    }
+
+    /// The newest catalogue that was proven to this phone. SQL is read against it.
+    pub fn catalogue(&self) -> Arc<Catalogue> {
+        self.client().memory().catalogue().clone()
+    }
+
+    /// Holds every row in memory. For an answer of any size, use a [`Reading`] and [`Self::ask`].
+    pub async fn select(&self, plan: Plan) -> Result<Selected, Error> {
+        let mut reading = Reading::new(plan);
+        let (rows, columns) = (self.complete(&mut reading).await?, reading.columns().to_vec());
+        Ok(Selected { columns, rows, warrant: reading.finish() })
+    }
+
+    pub(crate) async fn complete(&self, reading: &mut Reading) -> Result<Vec<Vec<Datum>>, Error> {
+        let mut rows = Vec::new();
+        while let Some(query) = self.next_page(reading) {
+            match self.ask(&query).await.and_then(|page| Ok(reading.accept(page)?)) {
+                Ok(mut more) => rows.append(&mut more),
+                Err(error) if self.start_over(reading, &error) => rows.clear(),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(rows)
+    }
+
+    /// See [`Client::next_page`].
+    pub fn next_page(&self, reading: &Reading) -> Option<Query> {
+        self.client().next_page(reading, self.now())
+    }
+
+    /// See [`Client::start_over`].
+    pub fn start_over(&self, reading: &mut Reading, error: &Error) -> bool {
+        self.client().start_over(reading, error, self.now())
+    }
+
+    /// The header at `height`, or the proof that there is no such block yet.
+    pub async fn header(&self, height: Height) -> Result<Accepted<Verified<Option<Header>>>, Error> {
+        self.run(self.errand(height)).await
+    }
+
+    /// The latest that the network's time can be. It takes a round trip unless this phone holds a reading.
+    pub async fn time(&self) -> Result<Timestamp, Error> {
+        if let Some(time) = self.client().time(self.now()) {
+            return Ok(time);
+        }
+        let Warrant { header, age, .. } = self.header(Height(0)).await?.warrant;
+        Ok(header.header().time.after(age))
+    }
+
+    /// One reply's worth of `query`.
+    pub async fn ask(&self, query: &Query) -> Result<Accepted<Verified<Findings>>, Error> {
+        self.run(self.errand(query.clone())).await
+    }
+
+    pub(crate) fn errand<Q: Question>(&self, question: Q) -> Errand<Q> {
+        Errand::new(question, &self.client(), self.now())
+    }
+
+    pub(crate) async fn run<Q: Question>(&self, mut errand: Errand<Q>) -> Result<Accepted<Verified<Q::Answer>>, Error> {
+        let heard = AtomicUsize::new(0);
+        let (mut calls, mut event) = (FuturesUnordered::new(), Event::Wake);
+        loop {
+            errand.hear(heard.swap(0, Ordering::Relaxed));
+            let step = self.device.at_home(&self.client, |client| errand.step(client, self.now(), event));
+            let (call, until) = match step.await? {
+                Step::Done(result) => {
+                    self.device.keep_experience(|| self.client().experience(self.now()));
+                    return result;
+                }
+                Step::Wait { call, until } => (call, until),
+            };
+            if let Some(call) = call {
+                calls.push(async {
+                    Event::Returned { server: call.server, result: self.device.call(call, &heard).await }
+                });
+            }
+            let sleep = pin!(self.device.sleep_until(until));
+            event = match select(calls.next(), sleep).await {
+                Either::Left((Some(returned), _)) => returned,
+                Either::Left((None, sleep)) => {
+                    sleep.await;
+                    Event::Wake
+                }
+                Either::Right(_) => Event::Wake,
+            };
+        }
+    }
+
+    pub(crate) fn client(&self) -> MutexGuard<'_, Client> {
+        self.client.lock()
+    }
+
+    pub(crate) fn backoff(&self) -> MutexGuard<'_, Backoff> {
+        self.backoff.lock().expect("the client panicked")
+    }
+
+    fn now(&self) -> Now {
+        self.device.now()
+    }
+}
