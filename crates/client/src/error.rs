@@ -129,6 +129,20 @@ impl Fault {
         }
     }
 
+    /// The same, from the reply's `body`, which should be an RFC 9457 error. If it is not, the status's `name` must do.
+    pub fn problem(status: u16, name: Option<&str>, body: &[u8]) -> Self {
+        #[derive(serde::Deserialize)]
+        struct Problem {
+            detail: String,
+            #[serde(default)]
+            notes: String,
+        }
+        match serde_json::from_slice(body) {
+            Ok(Problem { detail, notes }) => Self::refusal_with_notes(status, &detail, &notes),
+            Err(_) => Self::refusal(status, name.unwrap_or("no reason given")),
+        }
+    }
+
     /// Whether no honest server could have done this.
     pub fn is_lie(&self) -> bool {
         match self {

@@ -29,7 +29,8 @@ type Signed = (Header, Vec<u8>);
 impl Memory {
     pub const BYTES_MAX: usize = Catalogue::BYTES_MAX + Fork::BYTES_MAX + (64 << 10);
 
-    pub(crate) fn blank(certifier: &Certifier) -> Self {
+    /// Of a client that has seen nothing.
+    pub fn blank(certifier: &Certifier) -> Self {
         Self { newest: None, catalogue: certifier.trust().catalogue().clone(), fork: None }
     }
 

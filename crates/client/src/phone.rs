@@ -48,6 +48,11 @@ impl<D: Device> PhoneOn<D> {
         Self { client, backoff: Backoff::new(u64::from_le_bytes([a, b, c, d, e, f, g, h])).into(), device }
     }
 
+    /// Takes in what its home holds, as it will again at each step.
+    pub async fn recall(&self) -> Result<(), Error> {
+        self.device.at_home(&self.client, |_| ()).await
+    }
+
     /// See [`Client::recall_experience`].
     pub fn recall_experience(&self, stored: &[u8]) {
         self.client().recall_experience(stored, self.now());

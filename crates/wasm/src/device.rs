@@ -1,0 +1,143 @@
+//! JavaScript's clocks, `fetch` and storage, as a [`Device`].
+
+use futures_util::future::{Either, select};
+use js_sys::{Promise, Uint8Array};
+use std::{
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
+use troth_client::{Call, Certifier, Client, Delivery, Device, Error, Fault, Memory, Now, SharedClient};
+use troth_model::{Reply, Timestamp};
+use wasm_bindgen::prelude::*;
+use wasm_bindgen_futures::JsFuture;
+
+#[wasm_bindgen]
+extern "C" {
+    /// `js/troth/src/host.ts` says what each of these does.
+    #[wasm_bindgen(typescript_type = "object")]
+    pub type Host;
+    #[wasm_bindgen(method)]
+    fn wall(this: &Host) -> f64;
+    #[wasm_bindgen(method)]
+    fn steady(this: &Host) -> f64;
+    #[wasm_bindgen(method)]
+    fn random(this: &Host, bytes: &mut [u8]);
+    #[wasm_bindgen(method)]
+    fn sleep(this: &Host, ms: f64) -> Task;
+    #[wasm_bindgen(method)]
+    fn call(this: &Host, server: usize, target: &str, body: Vec<u8>) -> Task;
+    #[wasm_bindgen(method)]
+    fn update(this: &Host, change: &ScopedClosure<dyn FnMut(Option<Uint8Array>) -> Option<Vec<u8>>>) -> Task;
+    #[wasm_bindgen(method, js_name = keepExperience)]
+    fn keep_experience(this: &Host, experience: Vec<u8>);
+
+    type Task;
+    #[wasm_bindgen(method)]
+    fn next(this: &Task) -> Promise;
+    #[wasm_bindgen(method)]
+    fn cancel(this: &Task);
+}
+
+pub struct Script {
+    pub host: Host,
+    pub certifier: Arc<Certifier>,
+}
+
+/// A timer, a call or an update, which ends when this is dropped.
+struct Running(Task);
+
+impl Device for Script {
+    fn now(&self) -> Now {
+        let steady = Duration::from_micros((self.host.steady() * 1000.0) as u64);
+        Now { wall: Timestamp(self.host.wall() as u64), steady }
+    }
+
+    fn random(&self) -> [u8; 32] {
+        let mut bytes = [0; 32];
+        self.host.random(&mut bytes);
+        bytes
+    }
+
+    async fn sleep_until(&self, steady: Duration) {
+        // A timer may fire a little early by this clock.
+        while let Some(left) = steady.checked_sub(self.now().steady).filter(|left| !left.is_zero()) {
+            let _ = Running(self.host.sleep(left.as_secs_f64() * 1000.0)).next().await;
+        }
+    }
+
+    async fn call(&self, call: Call, heard: &AtomicUsize) -> Result<Delivery, Fault> {
+        let exchange = Running(self.host.call(call.server, &call.target, call.body));
+        let (reply, silence) = (receive(exchange, heard), self.sleep_until(self.now().steady + Call::TIME_MAX));
+        match select(pin!(reply), pin!(silence)).await {
+            Either::Left((reply, _)) => reply,
+            Either::Right(_) => Err(Fault::Silent),
+        }
+    }
+
+    async fn at_home<T>(&self, client: &SharedClient, act: impl FnOnce(&mut Client) -> T) -> Result<T, Error> {
+        let (mut act, mut done) = (Some(act), None);
+        let mut change = |stored: Option<Uint8Array>| {
+            let (stored, act) = (self.load(stored).map_err(|error| done = Some(Err(error))).ok()?, act.take()?);
+            let mut client = client.lock();
+            client.recall(stored.clone());
+            done = Some(Ok(act(&mut client)));
+            (*client.memory() != stored).then(|| client.memory().encode(&self.certifier))
+        };
+        let change = ScopedClosure::borrow_mut_aborting(&mut change);
+        let stored = Running(self.host.update(&change)).next().await;
+        drop(change);
+        let unusable = |why: &str| Error::Home(format!("cannot keep what this phone has seen: {why}"));
+        stored.map_err(|why| unusable(&why.as_string().unwrap_or_default()))?;
+        done.unwrap_or_else(|| Err(unusable("its storage did not say what it holds")))
+    }
+
+    fn keep_experience(&self, experience: impl FnOnce() -> Vec<u8>) {
+        self.host.keep_experience(experience());
+    }
+}
+
+impl Script {
+    fn load(&self, stored: Option<Uint8Array>) -> Result<Memory, Error> {
+        let Some(stored) = stored else { return Ok(Memory::blank(&self.certifier)) };
+        let bytes = stored.subarray(0, Memory::BYTES_MAX as u32 + 1).to_vec();
+        // Starting afresh without a word would lower the floor.
+        Memory::decode(&bytes, &self.certifier).map_err(|rejection| {
+            Error::Home(format!("what this phone has seen is damaged ({rejection}); clear its storage to forget it"))
+        })
+    }
+}
+
+/// An exchange gives its status first, and then the pieces of its body.
+async fn receive(exchange: Running, heard: &AtomicUsize) -> Result<Delivery, Fault> {
+    let next = async || exchange.next().await.map_err(|why| Fault::Unreachable(why.as_string().unwrap_or_default()));
+    let (status, mut body) = (next().await?.as_f64().unwrap_or_default() as u16, Vec::new());
+    while let Some(piece) = Some(next().await?).filter(|piece| !piece.is_undefined()).map(Uint8Array::unchecked_from_js)
+    {
+        if piece.length() as usize > Reply::BYTES_MAX - body.len() {
+            return Err(Fault::Endless);
+        }
+        heard.fetch_add(piece.length() as usize, Ordering::Relaxed);
+        body.extend(piece.to_vec());
+    }
+    match status {
+        // A script cannot see HTTP's own lines.
+        200 => Ok(Delivery { wire_bytes: body.len() as u64, body: body.into() }),
+        _ => Err(Fault::problem(status, None, &body)),
+    }
+}
+
+impl Running {
+    fn next(&self) -> JsFuture {
+        self.0.next().into()
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.0.cancel();
+    }
+}

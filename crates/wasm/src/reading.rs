@@ -1,0 +1,66 @@
+//! A query, page by page.
+
+use crate::{
+    Core, unless,
+    values::{self, Thrown, invalid, object},
+};
+use js_sys::{Array, Promise, Uint8Array};
+use std::{cell::RefCell, rc::Rc};
+use troth_client::{Action, Draft, Session};
+use wasm_bindgen::prelude::*;
+
+#[wasm_bindgen]
+pub struct Reading {
+    core: Core,
+    /// `None` once it is complete.
+    reading: Option<troth_client::Reading>,
+    /// The transaction that it is part of.
+    draft: Option<Rc<RefCell<Draft>>>,
+}
+
+#[wasm_bindgen]
+impl Core {
+    pub fn read(&self, sql: &str, parameters: Vec<JsValue>) -> Result<Reading, Thrown> {
+        match Session::default().read(sql, &values::parameters(parameters), &self.phone.catalogue()) {
+            Ok(Action::Read(reading)) => Ok(Reading::new(self, *reading, None)),
+            Ok(_) => Err(invalid("this is not a query; use `write` or `transact`")),
+            Err(error) => Err(invalid(error)),
+        }
+    }
+}
+
+impl Reading {
+    pub(crate) fn new(core: &Core, reading: troth_client::Reading, draft: Option<Rc<RefCell<Draft>>>) -> Self {
+        Self { core: core.clone(), reading: Some(reading), draft }
+    }
+}
+
+#[wasm_bindgen]
+impl Reading {
+    pub fn columns(&self) -> Array {
+        self.reading.iter().flat_map(|reading| reading.columns()).map(values::column).collect()
+    }
+
+    /// Gives `{rows, reply, warrant}`, of which only the last page has the warrant. Without `rows`, it has started over.
+    pub async fn next(&mut self, keeps_reply: bool, cancelled: Promise) -> Result<JsValue, Thrown> {
+        let (phone, ended) = (&self.core.phone, || invalid("this answer has ended"));
+        let mut reading = self.reading.take().ok_or_else(ended)?;
+        let page = unless(cancelled, phone.ask(&phone.next_page(&reading).ok_or_else(ended)?)).await?;
+        let reply = page.as_ref().ok().filter(|_| keeps_reply);
+        let reply = reply.map(|page| Uint8Array::from(&*page.to_reply(&phone.catalogue(), self.core.first_catalogue)));
+        let rows = match page.and_then(|page| Ok(reading.accept(page)?)) {
+            Ok(rows) => values::rows(&rows).into(),
+            Err(error) if phone.start_over(&mut reading, &error) => JsValue::UNDEFINED,
+            Err(error) => return Err(error.into()),
+        };
+        let warrant = match &self.draft {
+            _ if reading.next_query().is_some() => {
+                self.reading = Some(reading);
+                JsValue::UNDEFINED
+            }
+            Some(draft) => values::warrant(&draft.borrow_mut().finish(reading)),
+            None => values::warrant(&reading.finish()),
+        };
+        Ok(object(&[("rows", rows), ("reply", reply.into()), ("warrant", warrant)]))
+    }
+}

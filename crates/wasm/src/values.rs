@@ -1,0 +1,160 @@
+//! Rust's values as JavaScript's. `js/troth/src/types.ts` has their types.
+
+use js_sys::{Array, Date, Object, Reflect, Uint8Array};
+use std::fmt::Display;
+use troth_client::{Error, Failure, Outcome, Unsent, Warrant};
+use troth_model::{Datum, Ending, TransactionId, Type};
+use troth_sql::{Heading, Kind};
+use wasm_bindgen::prelude::*;
+
+/// The fields of a `TrothError`, or else what JavaScript threw.
+pub struct Thrown(JsValue);
+
+pub fn object(fields: &[(&str, JsValue)]) -> JsValue {
+    let object = Object::new();
+    for (name, value) in fields {
+        Reflect::set(&object, &JsValue::from_str(name), value).expect_throw("a new object takes any field");
+    }
+    object.into()
+}
+
+/// Each is text or NULL, as in PostgreSQL's protocol, and takes the type of what it meets.
+pub fn parameters(values: Vec<JsValue>) -> Vec<Datum> {
+    values.iter().map(|value| value.as_string().map_or(Datum::Null, Datum::Text)).collect()
+}
+
+pub fn column(Heading { name, kind }: &Heading) -> JsValue {
+    let kind = match kind {
+        Kind::Of(Type::Integer) => "integer",
+        Kind::Of(Type::Boolean) => "boolean",
+        Kind::Of(Type::Time) => "time",
+        Kind::Of(Type::Text { .. } | Type::Enum { .. }) => "text",
+        Kind::Of(Type::Bytes) => "bytes",
+        Kind::Mean => "decimal",
+    };
+    object(&[("name", name.into()), ("type", kind.into())])
+}
+
+pub fn rows(rows: &[Vec<Datum>]) -> Array {
+    rows.iter().map(|row| row.iter().map(datum).collect::<Array>()).collect()
+}
+
+fn datum(datum: &Datum) -> JsValue {
+    match datum {
+        Datum::Null => JsValue::NULL,
+        Datum::Integer(n) => i64::try_from(*n).map_or_else(|_| JsValue::from(*n), JsValue::from),
+        Datum::Boolean(truth) => JsValue::from(*truth),
+        Datum::Time(seconds) => date(*seconds as f64 * 1000.0),
+        Datum::Text(text) => text.into(),
+        Datum::Bytes(bytes) => Uint8Array::from(&bytes[..]).into(),
+        Datum::Mean { .. } => datum.to_string().into(),
+    }
+}
+
+fn date(unix_ms: f64) -> JsValue {
+    Date::new(&unix_ms.into()).into()
+}
+
+pub fn warrant(warrant: &Warrant) -> JsValue {
+    let header = &warrant.header;
+    object(&[
+        ("asOf", warrant.as_of.0.into()),
+        ("height", header.header().height.0.into()),
+        ("header", header.hash().to_string().into()),
+        ("time", date(header.header().time.0 as f64)),
+        ("ageMs", (warrant.age.as_millis() as f64).into()),
+        ("signers", header.signers().iter().map(|&server| JsValue::from(server)).collect::<Array>().into()),
+        ("wireBytes", (warrant.wire_bytes as f64).into()),
+        ("server", warrant.server.into()),
+        ("failures", failures(&warrant.failures)),
+    ])
+}
+
+fn failures(failures: &[Failure]) -> JsValue {
+    let failure = |Failure { server, fault }: &Failure| {
+        object(&[("server", (*server).into()), ("lied", fault.is_lie().into()), ("reason", fault.to_string().into())])
+    };
+    failures.iter().map(failure).collect::<Array>().into()
+}
+
+pub fn outcome(id: TransactionId, outcome: Outcome) -> JsValue {
+    let mut fields = vec![("id", id.to_string().into())];
+    let status = match outcome {
+        Outcome::Included { receipt, warrant: proven } => {
+            fields.extend([("height", receipt.version.height().0.into()), ("warrant", warrant(&proven))]);
+            let (status, reason) = match receipt.ending {
+                Ending::Committed => ("committed", None),
+                Ending::Aborted(reason) => ("aborted", Some(reason)),
+                Ending::Rejected(reason) => ("rejected", Some(reason)),
+            };
+            fields.extend(reason.map(|reason| ("reason", reason.into())));
+            status
+        }
+        Outcome::Expired(proven) => {
+            fields.push(("warrant", warrant(&proven)));
+            "expired"
+        }
+        Outcome::Unknown(error) => {
+            fields.push(("error", Thrown::from(error).0));
+            "unknown"
+        }
+    };
+    fields.push(("status", status.into()));
+    object(&fields)
+}
+
+pub fn invalid(why: impl Display) -> Thrown {
+    Thrown::new("invalid", &why.to_string(), &[], None)
+}
+
+impl Thrown {
+    fn new(kind: &str, message: &str, failed: &[Failure], evidence: Option<String>) -> Self {
+        let (kind, message, failed) = (kind.into(), message.into(), failures(failed));
+        Self(object(&[("kind", kind), ("message", message), ("failures", failed), ("evidence", evidence.into())]))
+    }
+}
+
+impl From<Error> for Thrown {
+    fn from(error: Error) -> Self {
+        let kind = match &error {
+            Error::Timeout(_) => "timeout",
+            Error::Busy(_) => "busy",
+            Error::Refused(_) => "refused",
+            Error::Answer(_) => "invalid",
+            Error::UnknownKey { .. } => "unknown-key",
+            Error::Home(_) => "storage",
+            Error::Fork(fork) => {
+                let message =
+                    format!("{fork}. This phone accepts nothing more from them. Show its members the evidence");
+                return Self::new(
+                    "fork",
+                    &message,
+                    &[],
+                    Some(format!("{{\"fork\":\"{}\"}}\n", hex::encode(fork.encode()))),
+                );
+            }
+        };
+        Self::new(kind, &error.to_string(), error.failures(), None)
+    }
+}
+
+impl From<Unsent> for Thrown {
+    fn from(unsent: Unsent) -> Self {
+        match unsent {
+            Unsent::Unanswered(error) => error.into(),
+            Unsent::Invalid(_) | Unsent::TooLarge(_) => invalid(unsent),
+        }
+    }
+}
+
+impl From<JsValue> for Thrown {
+    fn from(thrown: JsValue) -> Self {
+        Self(thrown)
+    }
+}
+
+impl From<Thrown> for JsValue {
+    fn from(Thrown(thrown): Thrown) -> Self {
+        thrown
+    }
+}

@@ -1,0 +1,66 @@
+//! A transaction, from its statements to its outcome. Its key stays with WebCrypto.
+
+use crate::{
+    Core,
+    reading::Reading,
+    unless,
+    values::{self, Thrown, invalid, object},
+};
+use js_sys::{Function, Promise, Uint8Array};
+use std::{cell::RefCell, rc::Rc};
+use troth_model::{PublicKey, Signature, SignedTransaction};
+use wasm_bindgen::prelude::*;
+use wasm_bindgen_futures::JsFuture;
+
+#[wasm_bindgen]
+pub struct Draft {
+    core: Core,
+    draft: Rc<RefCell<troth_client::Draft>>,
+}
+
+#[wasm_bindgen]
+impl Core {
+    pub fn begin(&self) -> Draft {
+        Draft { core: self.clone(), draft: Rc::default() }
+    }
+
+    /// The id of a signed transaction, which must be of this network.
+    pub fn identify(&self, signed: &[u8]) -> Result<String, Thrown> {
+        Ok(self.decode(signed)?.id().to_string())
+    }
+
+    /// Gives `{outcome, retryAfterMs}`. The second is there only if the transaction is worth trying anew.
+    pub async fn send(&self, signed: Vec<u8>, cancelled: Promise) -> Result<JsValue, Thrown> {
+        let signed = self.decode(&signed)?;
+        let outcome = unless(cancelled, self.phone.send(&signed)).await?;
+        let wait = self.phone.wait_before_retry(&outcome).map(|wait| wait.as_secs_f64() * 1000.0);
+        Ok(object(&[("outcome", values::outcome(signed.id(), outcome)), ("retryAfterMs", wait.into())]))
+    }
+
+    fn decode(&self, signed: &[u8]) -> Result<SignedTransaction, Thrown> {
+        let signed = SignedTransaction::decode(self.phone.network(), signed).map_err(invalid)?;
+        if signed.is_signed() { Ok(signed) } else { Err(invalid("this transaction is not signed for this network")) }
+    }
+}
+
+#[wasm_bindgen]
+impl Draft {
+    /// Takes a write, or starts on a query. After an error the transaction cannot commit.
+    pub fn run(&self, sql: &str, parameters: Vec<JsValue>) -> Result<Option<Reading>, Thrown> {
+        let (catalogue, mut draft) = (self.core.phone.catalogue(), self.draft.borrow_mut());
+        let command = troth_sql::parse(sql, &values::parameters(parameters), &catalogue).inspect_err(|_| draft.spoil());
+        let reading = draft.run(command.map_err(invalid)?, &catalogue).inspect_err(|_| draft.spoil());
+        Ok(reading.map_err(invalid)?.map(|reading| Reading::new(&self.core, reading, Some(self.draft.clone()))))
+    }
+
+    /// `sign` is given a message, and promises its signature.
+    pub async fn sign(&self, signer: &str, sign: Function, cancelled: Promise) -> Result<Vec<u8>, Thrown> {
+        let signer = PublicKey(hex::FromHex::from_hex(signer).map_err(|_| invalid("a public key is 64 hex digits"))?);
+        let (phone, intent) = (&self.core.phone, self.draft.take().close().map_err(invalid)?);
+        let transaction = unless(cancelled, phone.unsigned(signer, intent)).await??;
+        let promised = sign.call1(&JsValue::UNDEFINED, &Uint8Array::from(&*transaction.message(phone.network())))?;
+        let signature = Uint8Array::new(&JsFuture::from(Promise::resolve(&promised)).await?).to_vec();
+        let signature = Signature(signature.try_into().map_err(|_| invalid("a signature is 64 bytes"))?);
+        Ok(transaction.signed_with(phone.network(), |_| signature).bytes().into())
+    }
+}

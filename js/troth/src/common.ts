@@ -1,0 +1,8 @@
+export { type ErrorKind, TrothError } from "./error.js";
+export { generateKey, importKey, type Key } from "./key.js";
+export type { Options, Phone } from "./phone.js";
+export type { QueryOptions } from "./reading.js";
+export { type Parameter, Sql, sql } from "./sql.js";
+export { type Change, memoryStorage, type Storage } from "./storage.js";
+export type { Transaction } from "./transaction.js";
+export type * from "./types.js";

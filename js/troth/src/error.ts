@@ -1,0 +1,48 @@
+import type { Failure } from "./types.js";
+
+export type ErrorKind =
+  /** The fault is the caller's, such as bad SQL. */
+  | "invalid"
+  /** No acceptable reply came in time. Asking again may help. */
+  | "timeout"
+  /** It is proven that the network is overloaded. */
+  | "busy"
+  /** Every server lied, or refused for good. */
+  | "refused"
+  /** The servers signed two histories. The phone accepts nothing more. */
+  | "fork"
+  /** It is proven that no member has the key that signed. */
+  | "unknown-key"
+  /** What the phone has seen could not be read or stored, so no answer may be handed over. */
+  | "storage"
+  /** This browser cannot run the verifier, or cannot sign. */
+  | "unsupported";
+
+/** Why there is no answer. */
+export class TrothError extends Error {
+  override readonly name = "TrothError";
+
+  constructor(
+    readonly kind: ErrorKind,
+    message: string,
+    /** What each server that was asked did last. */
+    readonly failures: Failure[] = [],
+    /** Of a fork: a file that `troth verify` checks. */
+    readonly evidence?: string,
+  ) {
+    super(message);
+  }
+}
+
+/** The core throws an error's bare fields. */
+export function fromCore(thrown: unknown): unknown {
+  if (thrown instanceof Error || typeof thrown !== "object" || thrown === null || !("kind" in thrown)) return thrown;
+  const { kind, message, failures, evidence } = thrown as TrothError;
+  return new TrothError(kind, message, failures, evidence);
+}
+
+/** The innermost cause is the one that says something, such as "connection refused". */
+export function cause(error: unknown): string {
+  if (!(error instanceof Error)) return String(error);
+  return error.cause === undefined ? error.message : cause(error.cause);
+}

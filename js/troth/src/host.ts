@@ -1,0 +1,105 @@
+import { cause } from "./error.js";
+import { type Change, read, type Storage } from "./storage.js";
+
+/** Something under way. Each promise that it gives must settle once it is cancelled. */
+interface Task {
+  next(): Promise<unknown>;
+  cancel(): void;
+}
+
+/** The clocks, connections and home that the core runs on. It decides nothing. Its promises reject with text. */
+export class Host {
+  readonly #started = performance.now();
+  /** The network's id, which begins every name that is stored, so that one storage serves many. */
+  network = "";
+
+  constructor(
+    readonly servers: readonly string[],
+    readonly storage: Storage,
+    readonly fetch: typeof globalThis.fetch,
+  ) {}
+
+  wall(): number {
+    return Date.now();
+  }
+
+  steady(): number {
+    return performance.now() - this.#started;
+  }
+
+  random(bytes: Uint8Array<ArrayBuffer>) {
+    crypto.getRandomValues(bytes);
+  }
+
+  sleep(ms: number): Task {
+    let wake = () => {};
+    const woken = new Promise<void>((resolve) => {
+      wake = resolve;
+    });
+    // A longer one would fire at once. The core sleeps again if it wakes early.
+    const timer = setTimeout(wake, Math.min(Math.ceil(ms), 2 ** 30));
+    return {
+      next: () => woken,
+      cancel() {
+        clearTimeout(timer);
+        wake();
+      },
+    };
+  }
+
+  /** Gives the reply's status, then each piece of its body, and then `undefined`. */
+  call(server: number, target: string, body: Uint8Array<ArrayBuffer>): Task {
+    const [{ fetch }, url, ending] = [this, this.servers[server] + target, new AbortController()];
+    async function* exchange() {
+      // With no header of its own, a request needs no preflight, and so stays at one round trip.
+      const response = await fetch(url, {
+        method: "POST",
+        body,
+        signal: ending.signal,
+        credentials: "omit",
+        referrerPolicy: "no-referrer",
+        // A liar must not be able to send the phone to any address that it likes.
+        redirect: "error",
+      });
+      yield response.status;
+      const reader = response.body?.getReader();
+      for (let piece = await reader?.read(); piece && !piece.done; piece = await reader?.read()) yield piece.value;
+      isOver = true;
+    }
+    const parts = exchange();
+    let isOver = false;
+    return { next: () => parts.next().then((part) => part.value, asText), cancel: () => isOver || ending.abort() };
+  }
+
+  /** Once it is cancelled, `change` no longer exists. */
+  update(change: Change): Task {
+    let isCancelled = false;
+    const update = async () =>
+      this.storage.update(`${this.network}.seen`, (stored) => (isCancelled ? undefined : change(stored)));
+    return {
+      next: () => update().catch(asText),
+      cancel() {
+        isCancelled = true;
+      },
+    };
+  }
+
+  /** Servers are known by their places in a list, so what is kept begins with that list. */
+  keepExperience(experience: Uint8Array) {
+    const kept = Uint8Array.from([...this.#heading(), ...experience]);
+    this.storage.update(`${this.network}.servers`, () => kept, { advice: true }).catch(() => {});
+  }
+
+  async experience(): Promise<Uint8Array> {
+    const [heading, kept] = [this.#heading(), await read(this.storage, `${this.network}.servers`).catch(() => {})];
+    return kept && heading.every((byte, n) => kept[n] === byte) ? kept.subarray(heading.length) : new Uint8Array();
+  }
+
+  #heading(): Uint8Array {
+    return new TextEncoder().encode(`${this.servers.join(" ")}\n`);
+  }
+}
+
+function asText(error: unknown): never {
+  throw cause(error);
+}

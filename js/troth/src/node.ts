@@ -1,0 +1,22 @@
+import { readFile } from "node:fs/promises";
+import { homedir } from "node:os";
+import { join } from "node:path";
+import load from "../core/core.js";
+import { fileStorage } from "./files.js";
+import { type Options, Phone } from "./phone.js";
+
+export * from "./common.js";
+export { fileStorage };
+
+let loaded: Promise<unknown> | undefined;
+
+/**
+ * `network` is `network.json`, as text or parsed: all that the phone takes on trust. No server is asked yet.
+ * What the phone has seen is kept in `~/.local/state/troth-js`, unless another storage is given.
+ */
+export async function connect(network: string | object, options: Options = {}): Promise<Phone> {
+  loaded ??= load({ module_or_path: readFile(new URL("../core/core_bg.wasm", import.meta.url)) });
+  await loaded;
+  const home = join(process.env.XDG_STATE_HOME || join(homedir(), ".local/state"), "troth-js");
+  return Phone.open(network, { ...options, storage: options.storage ?? fileStorage(home) });
+}

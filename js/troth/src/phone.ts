@@ -1,0 +1,168 @@
+import { Core } from "../core/core.js";
+import { call, callUnless } from "./calling.js";
+import { cause, fromCore, TrothError } from "./error.js";
+import { Host } from "./host.js";
+import type { Key } from "./key.js";
+import { inPages, type QueryOptions, whole } from "./reading.js";
+import { Sql } from "./sql.js";
+import { read, type Storage } from "./storage.js";
+import { drafted, type Transaction } from "./transaction.js";
+import type { Answer, AnyRow, Cancellable, Outcome, Page, Signed } from "./types.js";
+
+export interface Options {
+  /** Ask these in place of the network's own servers. Addresses are not trusted. */
+  servers?: readonly string[];
+  storage?: Storage;
+  fetch?: typeof fetch;
+  /** How long to try for each answer, or each page of a long one. 20 s unless given. */
+  timeoutMs?: number;
+  /** Refuse a header that is older than this. 10 s unless given. */
+  maxAgeMs?: number;
+  /** Whether a query must see every write that was confirmed, to anyone, before it began. It takes over a second. */
+  strict?: boolean;
+}
+
+/** One light client. Its requests may overlap. */
+export class Phone {
+  readonly #core: Core;
+  readonly #host: Host;
+
+  private constructor(core: Core, host: Host) {
+    this.#core = core;
+    this.#host = host;
+  }
+
+  /** Use `connect`, which first loads the core. */
+  static async open(network: string | object, options: Options & { storage: Storage }): Promise<Phone> {
+    const text = typeof network === "string" ? network : JSON.stringify(network);
+    const host = new Host(addresses(text, options.servers), options.storage, options.fetch ?? globalThis.fetch);
+    const [timeout, maxAge] = [options.timeoutMs, options.maxAgeMs].map(millis);
+    const core = call(() => new Core(text, host, host.servers.length, timeout, maxAge, options.strict ?? false));
+    host.network = core.network;
+    const experience = await host.experience();
+    await callUnless(undefined, () => core.recall(experience));
+    return new Phone(core, host);
+  }
+
+  /** The network's id, which fixes its first servers' keys and its first data. */
+  get network(): string {
+    return this.#host.network;
+  }
+
+  get servers(): readonly string[] {
+    return this.#host.servers;
+  }
+
+  /** Holds every row in memory. For an answer of any size, use `pages`. */
+  async query<Row = AnyRow>(statement: Sql, options: QueryOptions = {}): Promise<Answer<Row>> {
+    return whole(this.#read(statement), statement, options);
+  }
+
+  /** All pages show one height. Each is asked for only when the last has been taken. */
+  async *pages<Row = AnyRow>(statement: Sql, options: Cancellable = {}): AsyncGenerator<Page<Row>> {
+    yield* inPages(this.#read(statement), options);
+  }
+
+  /** Signs the statements as one transaction, and submits it. If this throws, nothing was sent. */
+  async write(key: Key, statements: Sql | readonly Sql[], options: Cancellable = {}): Promise<Outcome> {
+    return this.submit(await this.sign(key, statements, options), options);
+  }
+
+  /** Sends nothing, but may ask for the network's time, from which the transaction's life counts. */
+  async sign(key: Key, statements: Sql | readonly Sql[], { signal }: Cancellable = {}): Promise<Signed> {
+    const body = (transaction: Transaction) => Promise.all([statements].flat().map((one) => transaction.run(one)));
+    return this.#signed((await drafted(this.#core.begin(), key, body, signal)).bytes);
+  }
+
+  /**
+   * Stores the transaction from before it is sent until its outcome is proven.
+   * Once it may have been sent, cancelling cannot take it back, and so ends in `unknown` and not in an error.
+   */
+  async submit(signed: Signed, { signal }: Cancellable = {}): Promise<Outcome> {
+    return (await this.#submit(this.#signed(signed.bytes), signal)).outcome;
+  }
+
+  /** Runs `body` and commits. If that is aborted by a conflict, it waits a little, and runs `body` on new reads. */
+  async transact<T>(
+    key: Key,
+    body: (transaction: Transaction) => T | Promise<T>,
+    { signal, tries: triesMax = 10 }: Cancellable & { tries?: number } = {},
+  ): Promise<{ value: T; outcome: Outcome; tries: number }> {
+    for (let tries = 1; ; tries++) {
+      const { value, bytes } = await drafted(this.#core.begin(), key, body, signal);
+      const { outcome, retryAfterMs } = await this.#submit(this.#signed(bytes), signal);
+      if (retryAfterMs === undefined || tries >= triesMax) return { value, outcome, tries };
+      const pause = this.#host.sleep(retryAfterMs);
+      await callUnless(signal, (cancelled) => Promise.race([pause.next(), cancelled])).finally(pause.cancel);
+    }
+  }
+
+  /** What was submitted and has no proven outcome yet, by this phone or an earlier one with the same storage. */
+  async outstanding(): Promise<Signed[]> {
+    const { storage } = this.#host;
+    const names = (await storage.names()).filter((name) => name.startsWith(this.#outbox(""))).sort();
+    const kept = await Promise.all(names.map((name) => read(storage, name)));
+    return kept.flatMap((bytes) => (bytes ? [this.#signed(bytes)] : []));
+  }
+
+  /** Asks this server first, for as long as it serves well, and forgets what was held against it. */
+  prefer(server: number) {
+    if (this.servers[server] === undefined) throw new TrothError("invalid", `there is no server ${server}`);
+    this.#core.prefer(server);
+  }
+
+  /** Says that the device has woken, so that it reads the network's time anew. In a browser that is done for you. */
+  resume() {
+    this.#core.resume();
+  }
+
+  #read(statement: Sql) {
+    if (!(statement instanceof Sql)) throw new TrothError("invalid", "write a statement as sql`SELECT ...`");
+    return call(() => this.#core.read(statement.text, statement.parameters));
+  }
+
+  #signed(bytes: Uint8Array): Signed {
+    return { id: call(() => this.#core.identify(bytes)), bytes };
+  }
+
+  #outbox(id: string): string {
+    return `${this.network}.outbox.${id}`;
+  }
+
+  async #submit({ id, bytes }: Signed, signal?: AbortSignal): Promise<{ outcome: Outcome; retryAfterMs?: number }> {
+    const { storage } = this.#host;
+    signal?.throwIfAborted();
+    await storage
+      .update(this.#outbox(id), () => bytes)
+      .catch((error) => Promise.reject(new TrothError("storage", `cannot keep the transaction: ${cause(error)}`)));
+    const unknown = (error: unknown) => ({ outcome: { status: "unknown", id, error } as Outcome });
+    try {
+      const sent = await callUnless(signal, (cancelled) => this.#core.send(bytes, cancelled));
+      if (sent.outcome.status === "unknown") return unknown(fromCore(sent.outcome.error));
+      // If this fails, the transaction is merely submitted once more.
+      await storage.update(this.#outbox(id), () => null, { advice: true }).catch(() => {});
+      return sent;
+    } catch (error) {
+      return unknown(new TrothError("timeout", `it was cancelled after it may have been sent: ${cause(error)}`));
+    }
+  }
+}
+
+function addresses(network: string, given: readonly string[] | undefined): string[] {
+  let urls: readonly string[];
+  try {
+    urls = given ?? JSON.parse(network).servers.map((server: { url: string }) => server.url);
+  } catch (error) {
+    throw new TrothError("invalid", `this is not a network's file: ${cause(error)}`);
+  }
+  if (urls.length === 0) throw new TrothError("invalid", "there is no server to ask; list at least one");
+  return urls.map((url) => {
+    if (typeof url === "string" && /^https?:\/\/[^\s?#]+$/.test(url)) return url.replace(/\/+$/, "");
+    throw new TrothError("invalid", `${JSON.stringify(url)} is not a server's address; write it as https://HOST:PORT`);
+  });
+}
+
+function millis(ms: number | undefined): number | undefined {
+  if (ms === undefined || ms >= 1) return ms && Math.min(ms, 2 ** 32 - 1);
+  throw new TrothError("invalid", `${ms} ms is no time to allow`);
+}

@@ -1,0 +1,65 @@
+import type { Reading } from "../core/core.js";
+import { callUnless } from "./calling.js";
+import { TrothError } from "./error.js";
+import { toHex } from "./hex.js";
+import type { Sql } from "./sql.js";
+import type { Answer, Cancellable, Column, Page, Value, Warrant } from "./types.js";
+
+export interface QueryOptions extends Cancellable {
+  keepProof?: boolean;
+}
+
+/** Without `rows` it says that the answer has started over, so that all before it is void. */
+interface Step<Row> extends Partial<Page<Row>> {
+  columns: Column[];
+  reply?: Uint8Array;
+}
+
+export async function whole<Row>(reading: Reading, statement: Sql, options: QueryOptions): Promise<Answer<Row>> {
+  let taken: Step<Row>[] = [];
+  for await (const step of steps<Row>(reading, options)) {
+    if (step.rows) taken.push(step);
+    else taken = [];
+    if (!step.warrant) continue;
+    const answer = { columns: step.columns, rows: taken.flatMap(({ rows }) => rows ?? []), warrant: step.warrant };
+    return options.keepProof ? { ...answer, proof: proof(statement, taken) } : answer;
+  }
+  throw new Error("an answer ended without a warrant");
+}
+
+export async function* inPages<Row>(reading: Reading, { signal }: Cancellable): AsyncGenerator<Page<Row>> {
+  let hasYielded = false;
+  for await (const { columns, rows, warrant } of steps<Row>(reading, { signal })) {
+    // Going on would give those rows again, and perhaps as of another height.
+    if (!rows && hasYielded) throw new TrothError("refused", "a server spoilt this answer partway; ask it again");
+    if (!rows || (rows.length === 0 && !warrant)) continue;
+    hasYielded = true;
+    yield warrant ? { columns, rows, warrant } : { columns, rows };
+  }
+}
+
+async function* steps<Row>(reading: Reading, { signal, keepProof = false }: QueryOptions): AsyncGenerator<Step<Row>> {
+  try {
+    const columns: Column[] = reading.columns();
+    const names = columns.map((column) => column.name);
+    const twice = names.find((name, n) => names.indexOf(name) < n);
+    if (twice) throw new TrothError("invalid", `two columns are called ${twice}; give one another name with AS`);
+    const named = (values: Value[]) => Object.fromEntries(names.map((name, n) => [name, values[n]])) as Row;
+
+    for (let isWhole = false; !isWhole; ) {
+      const step: { rows?: Value[][]; reply?: Uint8Array; warrant?: Warrant } = await callUnless(signal, (cancelled) =>
+        reading.next(keepProof, cancelled),
+      );
+      isWhole = step.warrant !== undefined;
+      yield { ...step, columns, rows: step.rows?.map(named) };
+    }
+  } finally {
+    reading.free();
+  }
+}
+
+/** It holds no rows. `troth verify` works them out again from the replies. */
+function proof({ text, parameters }: Sql, taken: Step<unknown>[]): string {
+  const replies = taken.flatMap(({ reply }) => (reply ? [{ reply: toHex(reply) }] : []));
+  return [{ query: { sql: text, parameters } }, ...replies].map((line) => `${JSON.stringify(line)}\n`).join("");
+}

@@ -1,0 +1,49 @@
+import type { Draft } from "../core/core.js";
+import { call, callUnless } from "./calling.js";
+import { TrothError } from "./error.js";
+import { type Key, signWith } from "./key.js";
+import { whole } from "./reading.js";
+import type { Sql } from "./sql.js";
+import type { AnyRow } from "./types.js";
+
+/** Its queries all show one height, together with its own writes. No server hears of those before it is whole. */
+export interface Transaction {
+  /** Gives the statement's rows: none, if it is a write. After an error the transaction cannot commit. */
+  run<Row = AnyRow>(statement: Sql): Promise<Row[]>;
+}
+
+/** Runs `body` in `draft`, and signs what it did. */
+export async function drafted<T>(
+  draft: Draft,
+  key: Key,
+  body: (transaction: Transaction) => T | Promise<T>,
+  signal: AbortSignal | undefined,
+): Promise<{ value: T; bytes: Uint8Array }> {
+  // Statements run one after another, also those that the body does not wait for. The first error ends them all.
+  let last: Promise<unknown> = Promise.resolve();
+  let isOpen = true;
+  const transaction: Transaction = {
+    run<Row>(statement: Sql) {
+      if (!isOpen) return Promise.reject(new TrothError("invalid", "this transaction has ended"));
+      const rows = last.then(async () => {
+        const reading = call(() => draft.run(statement.text, statement.parameters));
+        return reading ? (await whole<Row>(reading, statement, { signal })).rows : [];
+      });
+      last = rows;
+      rows.catch(() => {});
+      return rows;
+    },
+  };
+
+  try {
+    const value = await body(transaction);
+    isOpen = false;
+    await last;
+    const sign = (message: Uint8Array<ArrayBuffer>) => signWith(key, message);
+    return { value, bytes: await callUnless(signal, (cancelled) => draft.sign(key.publicKey, sign, cancelled)) };
+  } finally {
+    isOpen = false;
+    await last.catch(() => {});
+    draft.free();
+  }
+}

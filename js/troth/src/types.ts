@@ -1,0 +1,72 @@
+import type { TrothError } from "./error.js";
+
+/** Integers are exact at any size. An average is a decimal, written as text. */
+export type Value = bigint | string | boolean | Date | Uint8Array | null;
+export type AnyRow = Record<string, Value>;
+
+export interface Column {
+  name: string;
+  type: "integer" | "boolean" | "time" | "text" | "bytes" | "decimal";
+}
+
+/** Every row of a query: real, complete and current. */
+export interface Answer<Row = AnyRow> {
+  columns: Column[];
+  rows: Row[];
+  warrant: Warrant;
+  /** With `keepProof`: a file that `troth verify` checks. */
+  proof?: string;
+}
+
+/** Proven rows. They are the whole answer only once a page has come with the warrant, which is the last. */
+export interface Page<Row = AnyRow> {
+  columns: Column[];
+  rows: Row[];
+  warrant?: Warrant;
+}
+
+/** Why to believe an answer, and what it cost. */
+export interface Warrant {
+  /** The height whose state the rows show. */
+  asOf: bigint;
+  /** The height, hash and date of the header that proved them. */
+  height: bigint;
+  header: string;
+  time: Date;
+  /** The most that this header's age can have been when it was accepted. It does not rest on this device's clock. */
+  ageMs: number;
+  signers: number[];
+  wireBytes: number;
+  /** Who sent it: a place in `phone.servers`. */
+  server: number;
+  /** The servers that lied or failed on the way. */
+  failures: Failure[];
+}
+
+export interface Failure {
+  server: number;
+  /** Whether no honest server could have done this. */
+  lied: boolean;
+  /** It reads on from "server 3". */
+  reason: string;
+}
+
+/** However often it is submitted, it applies at most once. */
+export interface Signed {
+  id: string;
+  bytes: Uint8Array;
+}
+
+/** How a transaction ended. A server's word is never an outcome: each of these is proven, or else `unknown`. */
+export type Outcome =
+  | { status: "committed"; id: string; height: bigint; warrant: Warrant }
+  /** `aborted` is a conflict, and `rejected` a broken rule. */
+  | { status: "aborted" | "rejected"; id: string; height: bigint; reason: string; warrant: Warrant }
+  /** No block includes it, and none ever can. */
+  | { status: "expired"; id: string; warrant: Warrant }
+  /** It may have committed, or may yet. Do not make it anew: submit the same again, from `phone.outstanding()`. */
+  | { status: "unknown"; id: string; error: TrothError };
+
+export interface Cancellable {
+  signal?: AbortSignal | undefined;
+}
