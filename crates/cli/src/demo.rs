@@ -1,11 +1,16 @@
 //! `troth demo`: twelve servers, a payment, an audit and four lies, and then a network to play with.
 
+mod app;
+mod funds;
 mod hints;
+mod levers;
 mod story;
 mod voice;
 
 use anyhow::Result;
-use std::{process::ExitCode, sync::Arc, time::Duration};
+use app::App;
+use futures_util::future::OptionFuture;
+use std::{path::PathBuf, process::ExitCode, sync::Arc, time::Duration};
 use story::Story;
 use tokio::{runtime::Runtime, time::MissedTickBehavior};
 use troth_client::{Limits, Phone, Servers};
@@ -21,16 +26,27 @@ const MONTHS: u64 = 13;
 const ROWS_PER_MONTH: u64 = 12_000;
 const WRITES_PER_S: u32 = 5;
 
-pub fn run() -> Result<ExitCode> {
+#[derive(clap::Args)]
+pub struct Args {
+    /// Serve the phone app from this folder, which scripts/build-app makes as js/app/dist
+    #[arg(long, value_name = "DIR")]
+    app: Option<PathBuf>,
+    #[arg(long, value_name = "PORT", requires = "app")]
+    #[arg(help = format!("The app's port on 127.0.0.1 [default: {}, or any if that is taken]", app::USUAL_PORT))]
+    app_port: Option<u16>,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let app = args.app.map(|dir| App::bind(&dir, args.app_port)).transpose()?;
     let interrupt = Interrupt::watch()?;
     // Ctrl-C is how the demo is meant to end, and whatever it cut short is no error.
-    play(&interrupt).or_else(|error| if interrupt.happened() { Ok(()) } else { Err(error) })?;
+    play(app, &interrupt).or_else(|error| if interrupt.happened() { Ok(()) } else { Err(error) })?;
     voice::heading("The servers have stopped, and their data is gone.");
     Ok(ExitCode::SUCCESS)
 }
 
-fn play(interrupt: &Interrupt) -> Result<()> {
-    let ledger = Ledger::new(7, Scale::thin(MONTHS, ROWS_PER_MONTH, now()));
+fn play(app: Option<App>, interrupt: &Interrupt) -> Result<()> {
+    let ledger = Ledger::new(7, Scale::thin(MONTHS, ROWS_PER_MONTH, now())).with_fund_names(&funds::NAMES);
     story::open(&ledger, SERVERS);
     let binary = std::env::current_exe()?;
     let sandbox = Sandbox::start(&binary, &ledger, Rules::Solvent, SERVERS, interrupt)?;
@@ -40,8 +56,11 @@ fn play(interrupt: &Interrupt) -> Result<()> {
     runtime.spawn(keep_writing(ledger, phone.into(), sandbox.keys().clone()));
     runtime.block_on(async {
         let whole_story = async {
-            let liar = story.tell(WRITES_PER_S).await?;
-            hints::give(&binary, &sandbox, &story, liar.url());
+            story.begin(WRITES_PER_S);
+            let link = OptionFuture::from(app.map(|app| app.serve(&sandbox))).await.transpose()?;
+            link.iter().for_each(|link| voice::proven(&format!("the phone app is at {}", link.url)));
+            let liar = story.tell().await?;
+            hints::give(&binary, &sandbox, &story, liar.url(), link.as_ref());
             std::future::pending().await
         };
         tokio::select! {

@@ -34,7 +34,7 @@ const BROKEN_PIPE: u8 = 141;
 #[command(name = "troth", version)]
 enum Command {
     /// Start 12 servers with sample data, and watch a phone prove an answer and catch liars
-    Demo,
+    Demo(demo::Args),
     /// Ask and write in SQL, believing only what is proven
     Sql(sql::Args),
     /// Find out how a write ended, if that was unknown or its client died
@@ -67,7 +67,7 @@ enum Command {
 
 fn main() -> ExitCode {
     let result = match Command::parse() {
-        Command::Demo => demo::run(),
+        Command::Demo(args) => demo::run(args),
         Command::Sql(args) => sql::run(args),
         Command::Outcome(args) => outcome::run(args),
         Command::Key(args) => key::run(args),

@@ -16,6 +16,7 @@ use troth_model::{Catalogue, Network};
 /// It listens until it is dropped.
 pub struct Liar {
     url: String,
+    proxy: Arc<proxy::Proxy>,
     serving: JoinHandle<io::Result<()>>,
 }
 
@@ -43,11 +44,22 @@ impl Liar {
         &self.url
     }
 
+    pub fn lie(&self) -> Option<Lie> {
+        *self.proxy.lie.lock()
+    }
+
+    /// From the next request on it tells this lie, or the truth.
+    pub fn switch(&self, lie: Option<Lie>) {
+        *self.proxy.lie.lock() = lie;
+    }
+
     async fn listen(port: u16, proxy: proxy::Proxy) -> io::Result<Self> {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await?;
         let url = format!("http://{}", listener.local_addr()?);
         let listener = listener.tap_io(|socket| drop(socket.set_nodelay(true)));
-        Ok(Self { url, serving: tokio::spawn(axum::serve(listener, proxy.routes()).into_future()) })
+        let proxy = Arc::new(proxy);
+        let serving = tokio::spawn(axum::serve(listener, proxy.clone().routes()).into_future());
+        Ok(Self { url, proxy, serving })
     }
 }
 

@@ -1,13 +1,14 @@
 //! What to try next, as commands that can be pasted into a POSIX shell.
 
 use super::{
+    app::Link,
     story::{OWNER, Story},
     voice,
 };
 use std::path::Path;
 use troth_lab::Sandbox;
 
-pub fn give(binary: &Path, sandbox: &Sandbox, story: &Story, liar_url: &str) {
+pub fn give(binary: &Path, sandbox: &Sandbox, story: &Story, liar_url: &str, link: Option<&Link>) {
     let (troth, dir) = (quoted(binary), quoted(sandbox.dir()));
     voice::heading("Your turn. Paste these into another terminal");
     voice::code(&format!(
@@ -28,7 +29,21 @@ pub fn give(binary: &Path, sandbox: &Sandbox, story: &Story, liar_url: &str) {
     );
     voice::caption("Look around in the shell, where \\d lists the tables");
     voice::code("troth sql");
+    match link {
+        Some(link) => show_app(link),
+        None => voice::heading("There is a phone app too: build it with scripts/build-app, and add --app js/app/dist"),
+    }
     voice::heading("The network stays up until you press Ctrl-C.");
+}
+
+/// There is no QR code, since a phone cannot reach loopback. Nor would the machine's own address do: a browser gives
+/// an app its keys and its offline files only over HTTPS, or on loopback.
+fn show_app(Link { url, ports }: &Link) {
+    voice::heading("Open the phone app, where you can make a server lie");
+    voice::code(url);
+    voice::caption("Only this machine can reach it. To open that link on an Android phone, plug it in and run");
+    let ports = ports.iter().map(u16::to_string).collect::<Vec<_>>().join(" ");
+    voice::code(&format!("for p in {ports}\ndo adb reverse tcp:$p tcp:$p; done"));
 }
 
 fn quoted(path: &Path) -> String {

@@ -54,13 +54,15 @@ impl<'a> Story<'a> {
         Self { sandbox, last_march: last_march(now) }
     }
 
-    /// Returns a liar that omits rows, for the visitor to try.
-    pub async fn tell(&self, writes_per_s: u32) -> Result<Liar> {
+    pub fn begin(&self, writes_per_s: u32) {
         let committee = &self.sandbox.network().founding.committee;
         let (quorum, faults) = (committee.quorum(), committee.faults());
         voice::proven(&format!("they are up: {quorum} must sign each block, so any {faults} may fail or lie"));
         voice::proven(&format!("charities are writing {writes_per_s} new rows a second"));
+    }
 
+    /// Returns a liar that omits rows, for the visitor to try.
+    pub async fn tell(&self) -> Result<Liar> {
         let mut dupes = Vec::new();
         for (lie, server) in LIES.into_iter().zip(3..) {
             dupes.push(self.dupe(lie, server).await?);

@@ -1,6 +1,7 @@
 //! The real binary, driven as its users drive it, against real server processes.
 
 mod answers;
+mod app;
 mod bad_input;
 mod bench;
 mod caches;

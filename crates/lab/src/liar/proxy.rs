@@ -33,7 +33,7 @@ const TRICKLE_GAP: Duration = Duration::from_millis(100);
 const REPLIES_KEPT: usize = 10_000;
 
 pub struct Proxy {
-    lie: Lie,
+    pub lie: Mutex<Option<Lie>>,
     from: Instant,
     honest_url: String,
     catalogue: Arc<Catalogue>,
@@ -47,16 +47,17 @@ type Relayed<T = Bytes> = Result<T, (StatusCode, Bytes)>;
 impl Proxy {
     pub fn new(lie: Lie, from: Instant, honest_url: &str, catalogue: Arc<Catalogue>) -> io::Result<Self> {
         let http = reqwest::Client::builder().no_proxy().build().map_err(io::Error::other)?;
+        let lie = Mutex::new(Some(lie));
         Ok(Self { lie, from, honest_url: honest_url.into(), catalogue, http, first_replies: Mutex::default() })
     }
 
-    pub fn routes(self) -> Router {
+    pub fn routes(self: Arc<Self>) -> Router {
         Router::new()
             .fallback(async |State(proxy): State<Arc<Self>>, method, uri: Uri, body| {
                 cors::readable_by_any_page(proxy.respond(method, &uri, body).await.into_response())
             })
             .layer(DefaultBodyLimit::max(Submission::BYTES_MAX))
-            .with_state(Arc::new(self))
+            .with_state(self)
     }
 
     async fn respond(&self, method: Method, uri: &Uri, body: Bytes) -> Relayed<Response> {
@@ -65,17 +66,20 @@ impl Proxy {
         }
         let path = uri.path();
         let truth = self.relay(method, uri.path_and_query().map_or(path, |target| target.as_str()), body.clone());
+        let lie = *self.lie.lock();
+        let Some(lie) = lie.filter(|_| Instant::now() >= self.from) else {
+            return Ok(truth.await?.into_response());
+        };
         let (request, transaction) = match (path, Request::decode(&body), Submission::decode(&body)) {
-            _ if Instant::now() < self.from => return Ok(truth.await?.into_response()),
             (QUERY, Ok(request), _) => (request, None),
             (SUBMIT, _, Ok(submission)) => (submission.request, Some(submission.transaction)),
-            (BLOCKS | TIME, ..) => return self.deliver(truth).await,
+            (BLOCKS | TIME, ..) => return Self::deliver(lie, truth).await,
             _ => return Ok(truth.await?.into_response()),
         };
         let edited = |edit, truth: Bytes| {
             lies::with_one_row(edit, &request.query, &self.catalogue, &truth).map_or(truth, Bytes::from)
         };
-        let reply = match (self.lie, transaction) {
+        let reply = match (lie, transaction) {
             (Lie::OmitRow, _) => edited(lies::omit, truth.await?),
             (Lie::AlterRow, _) => edited(lies::alter, truth.await?),
             (Lie::ReplayStale, None) => self.replay(&request).await?,
@@ -85,14 +89,14 @@ impl Proxy {
                 lies::with_receipt(&transaction, &self.catalogue, &absent).map_or(absent, Bytes::from)
             }
             (Lie::SwallowWrites, Some(_)) => self.ask(&request).await?,
-            _ => return self.deliver(truth).await,
+            _ => return Self::deliver(lie, truth).await,
         };
         Ok(reply.into_response())
     }
 
     /// The lies that need not understand a reply, and so are told to mirrors too.
-    async fn deliver(&self, truth: impl Future<Output = Relayed>) -> Relayed<Response> {
-        match self.lie {
+    async fn deliver(lie: Lie, truth: impl Future<Output = Relayed>) -> Relayed<Response> {
+        match lie {
             Lie::Refuse => Err((StatusCode::TOO_MANY_REQUESTS, BUSY.into())),
             Lie::Silent => future::pending().await,
             Lie::Trickle => Ok(trickle(truth.await?)),

@@ -53,6 +53,7 @@ pub struct Ledger {
     pub(super) scale: Scale,
     pub(super) calendar: Calendar,
     pub(super) popularity: Zipf,
+    fund_names: &'static [&'static str],
 }
 
 /// One signed transaction of one row.
@@ -76,7 +77,12 @@ pub(super) enum Role {
 impl Ledger {
     pub fn new(seed: u64, scale: Scale) -> Self {
         let scale = Scale { rows: scale.rows.max(2 * scale.funds), ..scale };
-        Self { seed, scale, calendar: Calendar::new(&scale), popularity: Zipf::new(scale.funds) }
+        Self { seed, scale, calendar: Calendar::new(&scale), popularity: Zipf::new(scale.funds), fund_names: &[] }
+    }
+
+    /// Names the first funds. The rest are named by their numbers.
+    pub fn with_fund_names(self, fund_names: &'static [&'static str]) -> Self {
+        Self { fund_names, ..self }
     }
 
     pub fn seed(&self) -> u64 {
@@ -91,7 +97,9 @@ impl Ledger {
     pub fn funds(&self) -> impl Iterator<Item = Fund> {
         (0..self.scale.funds).map(|id| {
             let grant = self.entry(id);
-            Fund { id: grant.fund, charity: grant.charity, name: format!("Relief fund {id}"), budget: grant.amount }
+            let name =
+                self.fund_names.get(id as usize).map_or_else(|| format!("Relief fund {id}"), |&name| name.into());
+            Fund { id: grant.fund, charity: grant.charity, name, budget: grant.amount }
         })
     }
 
