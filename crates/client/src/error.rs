@@ -86,7 +86,7 @@ pub enum Fault {
     Stale { got: Height, seen: Height },
     #[error(
         "answered at height {height}, which by the servers' own clocks is {} s old, and the limit is {} s",
-        .age.as_secs(), .max_age.as_secs_f64()
+        .age.as_secs(), seconds(*.max_age)
     )]
     TooOld { height: Height, age: Duration, max_age: Duration },
     #[error("answered at height {height}, which by the servers' own clocks is dated {} s ahead", .lead.as_secs())]
@@ -129,20 +129,6 @@ impl Fault {
         }
     }
 
-    /// The same, from the reply's `body`, which should be an RFC 9457 error. If it is not, the status's `name` must do.
-    pub fn problem(status: u16, name: Option<&str>, body: &[u8]) -> Self {
-        #[derive(serde::Deserialize)]
-        struct Problem {
-            detail: String,
-            #[serde(default)]
-            notes: String,
-        }
-        match serde_json::from_slice(body) {
-            Ok(Problem { detail, notes }) => Self::refusal_with_notes(status, &detail, &notes),
-            Err(_) => Self::refusal(status, name.unwrap_or("no reason given")),
-        }
-    }
-
     /// Whether no honest server could have done this.
     pub fn is_lie(&self) -> bool {
         match self {
@@ -172,11 +158,19 @@ impl Fault {
     }
 }
 
+/// Printing a float would add 10 KB to what a phone downloads.
+fn seconds(time: Duration) -> String {
+    format!("{}.{:03}", time.as_secs(), time.subsec_millis()).trim_end_matches('0').trim_end_matches('.').into()
+}
+
 /// Servers that failed alike are named together.
 impl fmt::Display for Failures {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let mut failures: Vec<_> = self.0.iter().map(|failure| (failure.fault.to_string(), failure.server)).collect();
-        failures.sort();
+        let mut failures = Vec::new();
+        // There are few, and a sort of their own would be 5 KB more to download.
+        for failure in self.0.iter().map(|failure| (failure.fault.to_string(), failure.server)) {
+            failures.insert(failures.partition_point(|earlier| *earlier < failure), failure);
+        }
         for (n, alike) in failures.chunk_by(|a, b| a.0 == b.0).enumerate() {
             let servers: Vec<String> = alike.iter().map(|(_, server)| server.to_string()).collect();
             let (separator, plural) = (if n > 0 { "; " } else { "" }, if servers.len() > 1 { "s" } else { "" });

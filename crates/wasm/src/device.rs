@@ -1,7 +1,8 @@
 //! JavaScript's clocks, `fetch` and storage, as a [`Device`].
 
+use crate::values::field;
 use futures_util::future::{Either, select};
-use js_sys::{Promise, Uint8Array};
+use js_sys::{JSON, Promise, Uint8Array};
 use std::{
     pin::pin,
     sync::{
@@ -126,8 +127,14 @@ async fn receive(exchange: Running, heard: &AtomicUsize) -> Result<Delivery, Fau
     match status {
         // A script cannot see HTTP's own lines.
         200 => Ok(Delivery { wire_bytes: body.len() as u64, body: body.into() }),
-        _ => Err(Fault::problem(status, None, &body)),
+        _ => Err(refusal(status, &body)),
     }
+}
+
+fn refusal(status: u16, body: &[u8]) -> Fault {
+    let problem = str::from_utf8(body).ok().and_then(|text| JSON::parse(text).ok()).unwrap_or_default();
+    let [detail, notes] = ["detail", "notes"].map(|name| field(&problem, name).as_string());
+    Fault::refusal_with_notes(status, detail.as_deref().unwrap_or("no reason given"), &notes.unwrap_or_default())
 }
 
 impl Running {

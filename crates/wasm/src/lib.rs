@@ -3,6 +3,7 @@
 //! The package in `js/troth` gives it a [`device::Host`], and wraps it in an API that is pleasant to use.
 
 mod device;
+mod network;
 mod reading;
 mod values;
 mod writing;
@@ -12,13 +13,10 @@ use futures_util::future::{Either, select};
 use js_sys::Promise;
 use std::{pin::pin, rc::Rc, sync::Arc, time::Duration};
 use troth_client::{Certifier, Limits, PhoneOn};
-use troth_model::{Catalogue, Hash, Network};
+use troth_model::Hash;
 use values::{Thrown, invalid};
 use wasm_bindgen::prelude::*;
 use wasm_bindgen_futures::JsFuture;
-
-/// The catalogue in hex, and room for the rest.
-const NETWORK_BYTES_MAX: usize = 2 * Catalogue::BYTES_MAX + (1 << 20);
 
 #[wasm_bindgen]
 #[derive(Clone)]
@@ -29,17 +27,17 @@ pub struct Core {
 
 #[wasm_bindgen]
 impl Core {
-    /// `network` is the text of `network.json`. The host knows the addresses of `servers` servers.
+    /// `network` is `network.json`, parsed. The host knows the addresses of `servers` servers.
     #[wasm_bindgen(constructor)]
     pub fn new(
-        network: &str,
+        network: &JsValue,
         host: Host,
         servers: usize,
         timeout_ms: Option<u32>,
         max_age_ms: Option<u32>,
         strict: bool,
     ) -> Result<Core, Thrown> {
-        let network = read_network(network)?;
+        let network = network::read(network).ok_or_else(|| invalid("this is not a network's file"))?;
         let certifier = Arc::new(Certifier::new(&network).map_err(invalid)?);
         let (usual, millis) = (Limits::default(), |ms: u32| Duration::from_millis(ms.into()));
         let (timeout, max_age) = (timeout_ms.map_or(usual.timeout, millis), max_age_ms.map_or(usual.max_age, millis));
@@ -66,13 +64,6 @@ impl Core {
     pub fn resume(&self) {
         self.phone.resume();
     }
-}
-
-fn read_network(text: &str) -> Result<Network, Thrown> {
-    if text.len() > NETWORK_BYTES_MAX {
-        return Err(invalid("this is too long to be a network's file"));
-    }
-    serde_json::from_slice(text.as_bytes()).map_err(|error| invalid(format!("this is not a network's file: {error}")))
 }
 
 /// Drops `work`, and with it every call under way, once `cancelled` settles.

@@ -13,9 +13,14 @@ pub struct Thrown(JsValue);
 pub fn object(fields: &[(&str, JsValue)]) -> JsValue {
     let object = Object::new();
     for (name, value) in fields {
-        Reflect::set(&object, &JsValue::from_str(name), value).expect_throw("a new object takes any field");
+        Reflect::set(&object, &JsValue::from_str(name), value).ok();
     }
     object.into()
+}
+
+/// `undefined` if there is none.
+pub fn field(object: &JsValue, name: &str) -> JsValue {
+    Reflect::get(object, &name.into()).unwrap_or_default()
 }
 
 /// Each is text or NULL, as in PostgreSQL's protocol, and takes the type of what it meets.

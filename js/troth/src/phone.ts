@@ -34,10 +34,10 @@ export class Phone {
 
   /** Use `connect`, which first loads the core. */
   static async open(network: string | object, options: Options & { storage: Storage }): Promise<Phone> {
-    const text = typeof network === "string" ? network : JSON.stringify(network);
-    const host = new Host(addresses(text, options.servers), options.storage, options.fetch ?? globalThis.fetch);
+    const file = typeof network === "string" ? parse(network) : network;
+    const host = new Host(addresses(file, options.servers), options.storage, options.fetch ?? globalThis.fetch);
     const [timeout, maxAge] = [options.timeoutMs, options.maxAgeMs].map(millis);
-    const core = call(() => new Core(text, host, host.servers.length, timeout, maxAge, options.strict ?? false));
+    const core = call(() => new Core(file, host, host.servers.length, timeout, maxAge, options.strict ?? false));
     host.network = core.network;
     const experience = await host.experience();
     await callUnless(undefined, () => core.recall(experience));
@@ -148,13 +148,16 @@ export class Phone {
   }
 }
 
-function addresses(network: string, given: readonly string[] | undefined): string[] {
-  let urls: readonly string[];
+function parse(network: string): object {
   try {
-    urls = given ?? JSON.parse(network).servers.map((server: { url: string }) => server.url);
+    return JSON.parse(network);
   } catch (error) {
     throw new TrothError("invalid", `this is not a network's file: ${cause(error)}`);
   }
+}
+
+function addresses(file: { servers?: { url: string }[] } | null, given: readonly string[] | undefined): string[] {
+  const urls = given ?? (Array.isArray(file?.servers) ? file.servers.map((server) => server?.url) : []);
   if (urls.length === 0) throw new TrothError("invalid", "there is no server to ask; list at least one");
   return urls.map((url) => {
     if (typeof url === "string" && /^https?:\/\/[^\s?#]+$/.test(url)) return url.replace(/\/+$/, "");

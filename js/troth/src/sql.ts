@@ -62,8 +62,10 @@ function spell(value: unknown): string | null {
   if (value === null || typeof value === "string") return value;
   if (typeof value === "bigint" || typeof value === "boolean" || Number.isSafeInteger(value)) return String(value);
   if (value instanceof Uint8Array) return `\\x${toHex(value)}`;
-  // Tables hold whole seconds.
-  if (value instanceof Date && !Number.isNaN(value.getTime())) return value.toISOString().replace(/\.\d+Z$/, "Z");
-  const mend = typeof value === "number" ? "a number must be whole and exact; use a bigint" : "it has no type in SQL";
+  // Dropping a fraction of a second would change what a comparison means.
+  if (value instanceof Date && value.getMilliseconds() === 0) return value.toISOString().replace(".000Z", "Z");
+  let mend = "it has no type in SQL";
+  if (typeof value === "number") mend = "a number must be whole and exact; use a bigint";
+  if (value instanceof Date) mend = "a time must be a whole second; call setMilliseconds(0)";
   throw new TrothError("invalid", `${String(value)} cannot be a parameter: ${mend}`);
 }

@@ -86,6 +86,14 @@ pub enum SetupError {
     Url(String),
 }
 
+/// An RFC 9457 error, as far as it is read.
+#[derive(Deserialize)]
+struct Problem {
+    detail: String,
+    #[serde(default)]
+    notes: String,
+}
+
 impl Servers {
     /// Connects to nothing yet.
     pub fn new(network: &Network) -> Result<Self, SetupError> {
@@ -185,7 +193,7 @@ impl Server {
             let body = receive(body, heard).await?;
             match head.status {
                 StatusCode::OK => Ok(Delivery { wire_bytes: (head_bytes(&head) + body.len()) as u64, body }),
-                status => Err(Fault::problem(status.as_u16(), status.canonical_reason(), &body)),
+                status => Err(refusal(status, &body)),
             }
         };
         tokio::time::timeout(time_max, exchange).await.unwrap_or(Err(Fault::Silent))
@@ -213,6 +221,13 @@ fn unreachable(mut error: &dyn Error) -> Fault {
         error = cause;
     }
     Fault::Unreachable(error.to_string())
+}
+
+fn refusal(status: StatusCode, body: &[u8]) -> Fault {
+    match serde_json::from_slice(body) {
+        Ok(Problem { detail, notes }) => Fault::refusal_with_notes(status.as_u16(), &detail, &notes),
+        Err(_) => Fault::refusal(status.as_u16(), status.canonical_reason().unwrap_or("no reason given")),
+    }
 }
 
 fn head_bytes(head: &Parts) -> usize {

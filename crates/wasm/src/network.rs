@@ -1,0 +1,26 @@
+//! `network.json`, once JavaScript has parsed it. A JSON parser of our own would add a twelfth to the module.
+
+use crate::values::field;
+use hex::FromHex;
+use js_sys::Array;
+use troth_model::{Catalogue, Committee, Founding, Hash, Network, PublicKey, Timestamp};
+use wasm_bindgen::prelude::*;
+
+/// Nothing read here is believed unless it hashes to the id. The addresses stay with the host.
+pub fn read(file: &JsValue) -> Option<Network> {
+    let founding = field(file, "founding");
+    let committee = field(&founding, "committee").dyn_into::<Array>().ok().filter(|keys| keys.length() <= 1 << 16)?;
+    let founding = Founding {
+        time: Timestamp(field(&founding, "time_ms").as_f64()? as u64),
+        committee: Committee(committee.iter().map(|key| bytes(&key).map(PublicKey)).collect::<Option<_>>()?),
+        catalogue: Hash(bytes(&field(&founding, "catalogue"))?),
+        tries: Hash(bytes(&field(&founding, "tries"))?),
+    };
+    let catalogue = bytes(&field(file, "catalogue"))?;
+    Some(Network { id: Hash(bytes(&field(file, "id"))?), servers: Vec::new(), founding, catalogue })
+}
+
+fn bytes<T: FromHex>(hex: &JsValue) -> Option<T> {
+    let is_short = hex.dyn_ref::<js_sys::JsString>()?.length() as usize <= 2 * Catalogue::BYTES_MAX;
+    T::from_hex(is_short.then(|| hex.as_string())??).ok()
+}
