@@ -1,0 +1,78 @@
+// How long from opening a link until a checked answer is on the screen, with the CPU slowed 6 times, over 150 ms and
+// 1.6 Mbit/s. It asserts no speed. A return is a new browser process on the same profile, so nothing is warm but the disk.
+
+import { mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { chromium, test } from "@playwright/test";
+import { installed } from "../test/phone";
+import { appFiles, DIST, host, startTroth } from "../test/processes";
+import { slowLink } from "./link";
+
+const RUNS = Number(process.env.RUNS ?? 7);
+/** Each view, and what is on the screen once all of it has come. */
+const VIEWS = { "/": ".rows .amount", "/fund/7": ".answer:has(.chart):has(.entries) .totals b" };
+
+test("the first verified answer", async ({ launchOptions, viewport }) => {
+  const demo = await startTroth(["demo", "--app", DIST, "--app-port", "0"], /Ctrl-C/);
+  const network = await (await fetch(`${/http:\S+?(?=#)/.exec(demo.output)}network.json`)).json();
+  const link = slowLink(150, 1_600_000);
+  for (const server of network.servers) server.url = await link.through(server.url);
+  const site = await host({ ...appFiles("/"), "/network.json": JSON.stringify(network) });
+  const app = await link.through(site.url);
+
+  async function visit(profile: string, view: string, whole: string) {
+    const context = await chromium.launchPersistentContext(profile, { ...launchOptions, viewport });
+    const page = await context.newPage();
+    await (await context.newCDPSession(page)).send("Emulation.setCPUThrottlingRate", { rate: 6 });
+    await page.addInitScript(watch, { first: ".stamp.current", whole });
+    // Let the browser itself finish starting.
+    await page.waitForTimeout(1000);
+    const [before, seen] = [link.counted.down, {} as Record<string, number>];
+    await new Promise((resolve) => {
+      page.on("console", (line) => {
+        const [, name, ms] = /^seen (\w+) (\d+)/.exec(line.text()) ?? [];
+        if (name) Object.assign(seen, { [name]: Number(ms) });
+        if (name === "first") seen.kb = Math.round((link.counted.down - before) / 1000);
+        if (seen.first && seen.whole) resolve(undefined);
+      });
+      page.goto(`${app}/#${view}?network=${network.id}`, { waitUntil: "commit" });
+    });
+    await installed(page);
+    await context.close();
+    return seen;
+  }
+
+  for (const [view, whole] of Object.entries(VIEWS)) {
+    const visits: Record<string, Record<string, number>[]> = { "first visit": [], return: [] };
+    for (let run = 0; run < RUNS; run++) {
+      const profile = mkdtempSync(join(tmpdir(), "openhand-"));
+      for (const seen of Object.values(visits)) seen.push(await visit(profile, view, whole));
+      rmSync(profile, { recursive: true });
+    }
+    for (const [name, seen] of Object.entries(visits)) {
+      const all = (figure: string) =>
+        seen
+          .map((one) => one[figure] ?? 0)
+          .sort((a, b) => a - b)
+          .join(" ");
+      console.log(
+        `#${view}, ${name}\n  first answer, ms: ${all("first")}\n  whole view, ms:   ${all("whole")}\n  KB until then:    ${all("kb")}`,
+      );
+    }
+  }
+  site.stop();
+  await demo.stop();
+});
+
+/** Runs in the page. It logs when each selector has first been painted, counted from the start of the navigation. */
+function watch(selectors: Record<string, string>) {
+  const unseen = new Map(Object.entries(selectors));
+  new MutationObserver(() => {
+    for (const [name, selector] of unseen) {
+      if (!document.querySelector(selector)) continue;
+      unseen.delete(name);
+      requestAnimationFrame(() => setTimeout(() => console.log(`seen ${name} ${performance.now()}`)));
+    }
+  }).observe(document, { subtree: true, childList: true, attributes: true });
+}

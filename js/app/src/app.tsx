@@ -1,0 +1,114 @@
+import type { ComponentChildren } from "preact";
+import { useErrorBoundary, useLayoutEffect } from "preact/hooks";
+import { useCell } from "./cell";
+import { parseNumber } from "./money";
+import { DemoPanel } from "./parts/demo-panel";
+import { Icon } from "./parts/icon";
+import { Notices } from "./parts/notices";
+import { Page } from "./parts/page";
+import { href, type Route, route } from "./route";
+import { isPending } from "./staff/outbox";
+import { kept } from "./staff/store";
+import { invitationIn, trusted } from "./trust";
+import { Authorise } from "./views/authorise";
+import { Charities, Charity, Funds } from "./views/browse";
+import { FundView } from "./views/fund";
+import { Gifts } from "./views/gifts";
+import { EntryHistory, FundHistory } from "./views/history";
+import { Invited, NetworkView, Welcome } from "./views/network";
+import { StaffView } from "./views/staff";
+import { trouble } from "./words";
+
+/** `problem` is why the app could not start with a network. */
+export function App({ problem }: { problem?: unknown }) {
+  const here = useCell(route);
+  const invitation = invitationIn(here);
+  // Fund 7 of one network is not fund 7 of another, so a stranger's link shows nothing of the ledger.
+  const isForeign = invitation && invitation.id !== trusted?.phone.network;
+  const view = href(here, { network: "", from: "" });
+  useLayoutEffect(() => void (invitation && !isForeign && location.replace(view)), [here]);
+
+  return (
+    <>
+      <header class="top">
+        <a class="brand" href="#/">
+          <Icon name="hand" /> Openhand
+        </a>
+        {trusted && <DemoPanel />}
+      </header>
+      <main>
+        {trusted && <Notices />}
+        <Boundary key={isForeign ? invitation.id + invitation.from : here.path}>
+          {isForeign ? (
+            <Invited invitation={invitation} view={view} />
+          ) : trusted ? (
+            pick(here)
+          ) : (
+            <Welcome problem={problem} />
+          )}
+        </Boundary>
+      </main>
+      {trusted && <Tabs path={here.path} />}
+    </>
+  );
+}
+
+function pick({ path }: Route) {
+  const [, name, argument = ""] = path.split("/");
+  const id = parseNumber(argument);
+  if (name === "") return <Funds />;
+  if (name === "charities") return <Charities />;
+  if (name === "gifts") return <Gifts />;
+  if (name === "staff") return <StaffView />;
+  if (name === "network") return <NetworkView />;
+  if (name === "authorise" && /^[0-9a-f]{64}$/.test(argument)) return <Authorise publicKey={argument} />;
+  if (id !== undefined) {
+    if (name === "charity") return <Charity charity={id} />;
+    if (name === "fund") return <FundView id={id} />;
+    if (name === "fund-history") return <FundHistory id={id} />;
+    if (name === "entry") return <EntryHistory id={id} />;
+  }
+  return (
+    <Page title="No such page" back={["#/", "Funds"]}>
+      <p>This link leads nowhere in Openhand. It may have been cut short.</p>
+    </Page>
+  );
+}
+
+function Boundary({ children }: { children: ComponentChildren }) {
+  const [error] = useErrorBoundary();
+  if (!error) return children;
+  return (
+    <Page title="This page cannot be shown">
+      <p>{trouble(error)}</p>
+    </Page>
+  );
+}
+
+function Tabs({ path }: { path: string }) {
+  const pending = useCell(kept)?.slips.filter(isPending).length;
+  const current =
+    { gifts: "gifts", staff: "staff", authorise: "staff", network: "network" }[path.split("/")[1] ?? ""] ?? "";
+  const tabs = [
+    ["", "Funds", "funds"],
+    ["gifts", "My gifts", "heart"],
+    ["staff", "Staff", "pen"],
+    ["network", "Network", "shield"],
+  ] as const;
+  return (
+    <nav class="tabs" aria-label="Sections">
+      {tabs.map(([name, label, icon]) => (
+        <a key={name} href={`#/${name}`} aria-current={name === current && "page"}>
+          <Icon name={icon} />
+          {label}
+          {name === "staff" && !!pending && (
+            <span class="badge">
+              {pending}
+              <span class="unseen"> pending</span>
+            </span>
+          )}
+        </a>
+      ))}
+    </nav>
+  );
+}

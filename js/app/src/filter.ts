@@ -1,0 +1,83 @@
+// Which entries a statement shows. It lives in the link, as the text that was typed.
+
+import { type Sql, sql } from "troth";
+import { money, parseMoney } from "./money";
+import { day, iso } from "./words";
+
+const DAY_MS = 86_400_000;
+export const FIELDS = ["kind", "over", "upto", "since", "until", "order"] as const;
+
+export interface Filter {
+  kind?: "donation" | "payment";
+  /** "More than" and "up to", because a round amount is the upper edge of a subtree in entries_audit. */
+  over?: bigint;
+  upto?: bigint;
+  /** Whole days, both included. */
+  since?: Date;
+  until?: Date;
+  order?: "largest" | "oldest";
+}
+
+/** A field that cannot be read is an error. To drop it would answer another question than the link asked. */
+export function parseFilter(query: URLSearchParams): Filter | Error {
+  const parsers = {
+    kind: (text: string) => ["donation", "payment"].find((kind) => kind === text),
+    over: parseMoney,
+    upto: parseMoney,
+    since: parseDay,
+    until: parseDay,
+    order: (text: string) => ["largest", "oldest"].find((order) => order === text),
+  };
+  const filter: Record<string, unknown> = {};
+  for (const field of FIELDS) {
+    const text = query.get(field);
+    if (!text) continue;
+    filter[field] = parsers[field](text);
+    const hint = parsers[field] === parseMoney ? " Write an amount like 1,250.50." : "";
+    if (filter[field] === undefined) return new Error(`The filter “${text}” cannot be read.${hint}`);
+  }
+  return filter;
+}
+
+export function parseDay(text: string): Date | undefined {
+  const date = new Date(`${text}T00:00:00Z`);
+  return /^\d{4}-\d\d-\d\d$/.test(text) && iso(date).startsWith(text) ? date : undefined;
+}
+
+export function condition(scope: Sql, { kind, over, upto, since, until }: Filter): Sql {
+  const terms = [
+    kind && sql`kind = ${kind}`,
+    over !== undefined && sql`amount > ${over}`,
+    upto !== undefined && sql`amount <= ${upto}`,
+    since && sql`at >= ${since}`,
+    until && sql`at <= ${new Date(+until + DAY_MS - 1000)}`,
+  ];
+  return terms.reduce<Sql>((all, term) => (term ? sql`${all} AND ${term}` : all), scope);
+}
+
+export function ordering({ order }: Filter): Sql {
+  return { newest: sql`at DESC`, oldest: sql`at`, largest: sql`amount DESC` }[order ?? "newest"];
+}
+
+/** An amount may cut through a subtree in every month, so a total over many months can cost megabytes. */
+export function isCheapToTotal({ over, upto, since, until }: Filter): boolean {
+  return (over === undefined && upto === undefined) || (!!since && !!until && +until - +since < 93 * DAY_MS);
+}
+
+export function inWords({ kind, over, upto, since, until, order }: Filter, things: string): string {
+  const words = [
+    kind ? { donation: "Donations", payment: "Payments" }[kind] : `All ${things}`,
+    over !== undefined && `over ${money(over)}`,
+    upto !== undefined && `up to ${money(upto)}`,
+    since && `from ${day(since)}`,
+    until && `to ${day(until)}`,
+  ];
+  return `${words.filter(Boolean).join(" ")}, ${order ?? "newest"} first`;
+}
+
+/** The fields that choose one month. */
+export function monthFields(month: number) {
+  const text = (date: number) => iso(new Date(date)).slice(0, 10);
+  const first = (month: number) => new Date(0).setUTCFullYear(0, month);
+  return { since: text(first(month)), until: text(first(month + 1) - DAY_MS) };
+}

@@ -1,0 +1,114 @@
+// Every statement that the app makes. journal/app.md has the size of each one's proof.
+
+import { type Sql, sql } from "troth";
+import type { Ask } from "./checked";
+
+export type Kind = "donation" | "payment";
+
+export interface Fund {
+  id: bigint;
+  charity: bigint;
+  name: string;
+}
+
+export interface Entry {
+  id: bigint;
+  charity: bigint;
+  fund: bigint;
+  kind: Kind;
+  amount: bigint;
+  at: Date;
+  party: bigint;
+  memo: string;
+}
+
+export interface Total {
+  kind: Kind;
+  count: bigint;
+  sum: bigint;
+}
+
+/** A version of a row. Rows of the founding have no receipt, and so no writer. */
+export interface Version {
+  since: bigint;
+  until: bigint | null;
+  /** The blocks that wrote it, and that replaced or deleted it. */
+  height: bigint;
+  ended: bigint | null;
+  writer: bigint | null;
+  staff: string | null;
+  written: Date | null;
+}
+
+/** What a charity has made of a key. */
+export interface Grant {
+  charity: bigint;
+  staff: string;
+  revoked: boolean;
+}
+
+export const fundName = ({ id, name }: Pick<Fund, "id" | "name">) => name.trim() || `Fund ${id}`;
+/** What an entry does to its fund's balance. */
+export const effect = (kind: Kind, amount: bigint) => (kind === "payment" ? -amount : amount);
+export const sumOf = (totals: Total[], kind: Kind) =>
+  totals.reduce((all, total) => all + (total.kind === kind ? total.sum : 0n), 0n);
+export const balanceOf = (totals: Total[]) => sumOf(totals, "donation") - sumOf(totals, "payment");
+
+export const ofFund = (fund: bigint) => sql`fund = ${fund}`;
+export const ofDonor = (donor: bigint) => sql`party = ${donor} AND kind = 'donation'`;
+
+export const funds = (ask: Ask, limit?: number) =>
+  ask<Fund>(sql`SELECT id, charity, name FROM funds ORDER BY id ${limit ? sql`LIMIT ${limit}` : sql``}`);
+
+export const fundsOf = (ask: Ask, charity: bigint) =>
+  ask<Fund>(sql`SELECT id, charity, name FROM funds WHERE charity = ${charity} ORDER BY id`);
+
+export const fundsNumbered = async (ask: Ask, ids: bigint[]) =>
+  ids.length ? ask<Fund>(sql`SELECT id, charity, name FROM funds WHERE id IN (${[...new Set(ids)]})`) : [];
+
+export const charities = (ask: Ask) =>
+  ask<{ charity: bigint; funds: bigint }>(
+    sql`SELECT charity, count(*) AS funds FROM funds GROUP BY charity ORDER BY charity`,
+  );
+
+// Totals are grouped by kind, which entries_audit answers from summaries. `sum(...) FILTER (...) OVER ()` beside the
+// rows would save a query, but sends every row.
+const TOTAL = sql`kind, count(*) AS count, sum(amount) AS sum`;
+
+export const totals = (ask: Ask, where: Sql) =>
+  ask<Total>(sql`SELECT ${TOTAL} FROM entries WHERE ${where} GROUP BY kind`);
+
+export const totalsByFund = async (ask: Ask, ids: bigint[]) =>
+  ids.length
+    ? ask<Total & { fund: bigint }>(sql`SELECT fund, ${TOTAL} FROM entries WHERE fund IN (${ids}) GROUP BY fund, kind`)
+    : [];
+
+export const totalsByMonth = (ask: Ask, fund: bigint) =>
+  ask<Total & { month: Date }>(
+    sql`SELECT month(at) AS month, ${TOTAL} FROM entries WHERE fund = ${fund} GROUP BY month(at), kind`,
+  );
+
+export const everyEntry = (where: Sql, order: Sql) => sql`SELECT * FROM entries WHERE ${where} ORDER BY ${order}`;
+
+export const entries = (ask: Ask, where: Sql, order: Sql, limit: number) =>
+  ask<Entry>(sql`${everyEntry(where, order)} LIMIT ${limit}`);
+
+/** Newest first. `table` is `entries` or `funds`. */
+export const everyVersion = (table: Sql, id: bigint) => sql`
+SELECT t.*, t._since AS since, t._until AS until, height(t._since) AS height, height(t._until) AS ended,
+  r.member AS writer, k.staff, r.at AS written
+FROM ${table} FOR SYSTEM_TIME ALL t
+LEFT JOIN troth_receipts r ON r._since = t._since
+LEFT JOIN troth_keys FOR SYSTEM_TIME ALL k ON k.key = r.key
+WHERE t.id = ${id} ORDER BY t._since DESC`;
+
+export async function grantOf(ask: Ask, publicKey: string): Promise<Grant | undefined> {
+  const [row] = await ask<{ member: bigint; staff: string | null; until: bigint | null }>(
+    sql`SELECT member, staff, _until AS until FROM troth_keys FOR SYSTEM_TIME ALL WHERE key = ${`\\x${publicKey}`}`,
+  );
+  return row && { charity: row.member, staff: row.staff ?? "", revoked: row.until !== null };
+}
+
+export const insertion = ({ id, charity, fund, kind, amount, at, party, memo }: Entry) =>
+  sql`INSERT INTO entries (id, charity, fund, kind, amount, at, party, memo)
+      VALUES (${[id, charity, fund, kind, amount, at, party, memo]})`;

@@ -1,0 +1,33 @@
+// Money is a bigint of cents from the ledger to the screen. The ledger names no currency, so neither do we.
+
+/** `-1234.50`, for programs. */
+export function decimal(cents: bigint): string {
+  const digits = (cents < 0n ? -cents : cents).toString().padStart(3, "0");
+  return `${cents < 0n ? "-" : ""}${digits.slice(0, -2)}.${digits.slice(-2)}`;
+}
+
+/** `−1,234.50`, for people. */
+export function money(cents: bigint): string {
+  return grouped(decimal(cents)).replace("-", "−");
+}
+
+export function signedMoney(cents: bigint): string {
+  return (cents > 0n ? "+" : "") + money(cents);
+}
+
+export function grouped(number: string | bigint): string {
+  return String(number).replace(/\d+/, (whole) => whole.replace(/\B(?=(\d{3})+$)/g, ","));
+}
+
+/** Reads `1,250.50` or `1250,50`. A comma before three digits groups thousands, since no amount has three decimals. */
+export function parseMoney(text: string): bigint | undefined {
+  const parts = /^(\d{1,20}|[1-9]\d{0,2}(?:,\d{3}){1,6})(?:[.,](\d{1,2}))?$/.exec(text.trim());
+  return parts ? parseNumber(parts[1]?.replaceAll(",", "") + (parts[2] ?? "").padEnd(2, "0")) : undefined;
+}
+
+/** A whole number that fits in a BIGINT. */
+export function parseNumber(text: string): bigint | undefined {
+  if (!/^-?\d{1,30}$/.test(text.trim())) return undefined;
+  const number = BigInt(text);
+  return BigInt.asIntN(64, number) === number ? number : undefined;
+}

@@ -1,0 +1,47 @@
+import type { ComponentChildren } from "preact";
+import { useEffect, useRef } from "preact/hooks";
+import type { Route } from "../route";
+import { Icon } from "./icon";
+import { ShareButton } from "./share";
+
+interface Props {
+  title: string;
+  back?: readonly [href: string, label: string];
+  share?: Route;
+  children: ComponentChildren;
+}
+
+let isFirst = true;
+
+export function Page({ title, back, share, children }: Props) {
+  const heading = useRef<HTMLHeadingElement>(null);
+  useEffect(() => {
+    document.title = `${title} · Openhand`;
+  }, [title]);
+  useEffect(() => {
+    // No page is loaded, so a screen reader learns of the new view only by its focus.
+    if (!isFirst) {
+      scrollTo(0, 0);
+      heading.current?.focus({ preventScroll: true });
+    }
+    isFirst = false;
+  }, []);
+
+  return (
+    <>
+      {back && (
+        <a class="back" href={back[0]}>
+          <Icon name="left" />
+          <bdi>{back[1]}</bdi>
+        </a>
+      )}
+      <div class="heading">
+        <h1 ref={heading} tabIndex={-1}>
+          <bdi>{title}</bdi>
+        </h1>
+        {share && <ShareButton view={share} />}
+      </div>
+      {children}
+    </>
+  );
+}

@@ -1,0 +1,60 @@
+import { useEffect, useRef, useState } from "preact/hooks";
+import type { Sql } from "troth";
+import { saveCsv, saveProof } from "../save";
+import { count } from "../words";
+import { useAction } from "./form";
+import { Icon } from "./icon";
+import { Sheet } from "./sheet";
+
+interface Props {
+  /** The file's name, without its ending. */
+  name: string;
+  what: string;
+  statement: Sql;
+}
+
+export function SaveButton(props: Props) {
+  const [open, setOpen] = useState(false);
+  return (
+    <>
+      <button type="button" class="pill" onClick={() => setOpen(true)}>
+        <Icon name="save" /> Save
+      </button>
+      {open && (
+        <Sheet title="Save this answer" onClose={() => setOpen(false)}>
+          <Saver {...props} />
+        </Sheet>
+      )}
+    </>
+  );
+}
+
+function Saver({ name, what, statement }: Props) {
+  const [{ run, busy, problem }, [said, say]] = [useAction(), useState("")];
+  const stop = useRef(new AbortController()).current;
+  useEffect(() => () => stop.abort(), []);
+
+  const progress = (rows: number) => say(`Checked ${count(rows, "row")} so far. Close this to stop.`);
+  async function save(as: typeof saveCsv) {
+    say("Fetching and checking every row. Close this to stop.");
+    const rows = await as(name, statement, stop.signal, progress).finally(() => say(""));
+    say(`Saved ${count(rows, "row")}, all checked on this phone.`);
+  }
+  return (
+    <div class="stack">
+      <p class="quiet">{what}. The file has every row, not only those on the screen.</p>
+      <button type="button" class="option" aria-disabled={busy} onClick={() => busy || run(() => save(saveCsv))}>
+        <b>As CSV</b>
+        <span>For a spreadsheet</span>
+      </button>
+      <button type="button" class="option" aria-disabled={busy} onClick={() => busy || run(() => save(saveProof))}>
+        <b>With its proof</b>
+        <span>
+          Anyone can check it later, offline, with <code>troth verify</code>
+        </span>
+      </button>
+      <p role="status">{said}</p>
+      {problem}
+    </div>
+  );
+}

@@ -1,0 +1,89 @@
+import type { ComponentChildren } from "preact";
+import { useEffect, useState } from "preact/hooks";
+import type { Warrant } from "troth";
+import { useCell } from "../cell";
+import { type Checked, checkAgain, epoch, judge } from "../checked";
+import { grouped } from "../money";
+import { ago, count, moment, trouble } from "../words";
+import { Icon } from "./icon";
+
+/** Says how far what is inside it can be believed. It stays in sight however far the page is scrolled. */
+export function Stamp({ of, children }: { of: Checked<unknown>[]; children: ComponentChildren }) {
+  useCell(epoch);
+  const [, tick] = useState({});
+  useEffect(() => {
+    const timer = setInterval(() => tick({}), 1000);
+    return () => clearInterval(timer);
+  }, []);
+
+  const { status, ageMs, error, warrants } = judge(of);
+  const why = !navigator.onLine ? "This phone is offline." : error ? trouble(error) : "";
+  const spoken = {
+    waiting: why || "Asking a server.",
+    current: "Checked on this phone.",
+    old: `Not current. ${why}`,
+    failed: `Nothing could be checked. ${why}`,
+  }[status];
+
+  return (
+    <>
+      {/* The age changes each second, so only the status is read out unasked. */}
+      <p class="unseen" role="status">
+        {spoken}
+      </p>
+      {status === "current" ? (
+        <details class="stamp current">
+          <summary>
+            <Icon name="checked" />
+            <span>
+              <b>Checked on this phone</b> {ago(ageMs)}
+            </span>
+          </summary>
+          <Grounds warrants={warrants} />
+        </details>
+      ) : (
+        <div class={`stamp ${status === "waiting" && why ? "failed" : status}`}>
+          <Icon name={status === "waiting" && !why ? "clock" : "warning"} />
+          <span>
+            {status === "waiting" && (why || "Asking a server, and checking its answer…")}
+            {status === "failed" && <b>Nothing could be checked. </b>}
+            {status === "old" && <b>Not current. </b>}
+            {status !== "waiting" && why} {status === "old" && `This was checked ${ago(ageMs)}.`}
+          </span>
+          {status !== "waiting" && (
+            <button type="button" class="link" onClick={checkAgain}>
+              Check again
+            </button>
+          )}
+        </div>
+      )}
+      <div class={status === "old" ? "answer old" : "answer"}>{children}</div>
+    </>
+  );
+}
+
+function Grounds({ warrants }: { warrants: Warrant[] }) {
+  const oldest = warrants.reduce((a, b) => (b.asOf < a.asOf ? b : a));
+  const servers = [...new Set(warrants.map(({ server }) => `server ${server}`))];
+  const bytes = warrants.reduce((all, { wireBytes }) => all + wireBytes, 0);
+  return (
+    <>
+      <p>
+        This phone took no server's word. It checked a proof that these figures are in the ledger, that none is missing,
+        and that they are recent. It cannot check that a charity recorded the truth.
+      </p>
+      <dl class="facts">
+        <dt>Ledger as of</dt>
+        <dd>{moment(oldest.time)}</dd>
+        <dt>Block</dt>
+        <dd>
+          {grouped(oldest.asOf)}, signed by {count(oldest.signers.length, "server")}
+        </dd>
+        <dt>Proof</dt>
+        <dd>
+          {(bytes / 1000).toFixed(1)} KB, from {servers.join(" and ")}
+        </dd>
+      </dl>
+    </>
+  );
+}

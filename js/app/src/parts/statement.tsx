@@ -1,0 +1,197 @@
+import { useState } from "preact/hooks";
+import type { Sql } from "troth";
+import { useCell } from "../cell";
+import { useChecked } from "../checked";
+import { condition, FIELDS, inWords, isCheapToTotal, ordering, parseFilter } from "../filter";
+import * as ledger from "../ledger";
+import { money, signedMoney } from "../money";
+import { href, route } from "../route";
+import { count, day } from "../words";
+import { Choice, Field, type Fields, Form } from "./form";
+import { Icon } from "./icon";
+import { SaveButton } from "./saver";
+import { Sheet } from "./sheet";
+
+const PAGE_ROWS = 25;
+
+/**
+ * The entries in `scope` that pass the link's filter, with their totals. It gives the element, and the answers that
+ * the view's stamp must cover. `name` tells one scope from another, and names saved files.
+ */
+export function useStatement(scope: Sql, name: string, of: "fund" | "donor") {
+  const filter = parseFilter(useCell(route).query);
+  const isRead = !(filter instanceof Error);
+  const [where, order] = isRead ? [condition(scope, filter), ordering(filter)] : [];
+  const subject = JSON.stringify([where?.text, where?.parameters]);
+
+  // A longer list is asked for whole, so that it is one answer at one height, with no gap between its pages.
+  const [longer, setLonger] = useState({ subject, limit: PAGE_ROWS });
+  const limit = longer.subject === subject ? longer.limit : PAGE_ROWS;
+  const list = useChecked(
+    async (ask) => {
+      if (!where || !order) return undefined;
+      const rows = await ledger.entries(ask, where, order, limit + 1);
+      const funds = await ledger.fundsNumbered(ask, of === "donor" ? rows.map(({ fund }) => fund) : []);
+      return { rows: rows.slice(0, limit), hasMore: rows.length > limit, funds };
+    },
+    subject + order?.text,
+    limit,
+  );
+
+  const [totalled, setTotalled] = useState("");
+  const wantsTotals = isRead && (of === "donor" || isCheapToTotal(filter) || totalled === subject);
+  const totals = useChecked(async (ask) => where && wantsTotals && ledger.totals(ask, where), subject, wantsTotals);
+
+  const what = isRead ? inWords(filter, of === "donor" ? "gifts" : "entries") : "";
+  const [shown, sums] = [list.answer?.value, totals.answer?.value];
+  const element = (
+    <section>
+      <div class="heading">
+        <h2>Statement</h2>
+        <FilterButton hasKinds={of === "fund"} />
+        {where && order && (
+          <SaveButton name={`openhand-${name}`} what={what} statement={ledger.everyEntry(where, order)} />
+        )}
+      </div>
+      {isRead ? <p class="quiet">{what}</p> : <p class="problem">{filter.message}</p>}
+      {isRead && (
+        <p class="totals">
+          {sums && sums.length > 0 && <Totals totals={sums} of={of} />}
+          {!wantsTotals && (
+            <button type="button" class="link" onClick={() => setTotalled(subject)}>
+              Add these up
+            </button>
+          )}
+        </p>
+      )}
+      {shown && <Entries {...shown} />}
+      {shown?.hasMore && (
+        <button type="button" class="wide" onClick={() => setLonger({ subject, limit: 2 * shown.rows.length })}>
+          Show more
+        </button>
+      )}
+    </section>
+  );
+  return { element, answers: [list, totals] };
+}
+
+function Totals({ totals, of }: { totals: ledger.Total[]; of: "fund" | "donor" }) {
+  const rows = totals.reduce((all, total) => all + total.count, 0n);
+  const word = { donation: of === "donor" ? "given" : "in", payment: "out" };
+  return (
+    <>
+      <span>{of === "donor" ? count(rows, "gift") : count(rows, "entry", "entries")}</span>
+      {totals.map(({ kind, sum }) => (
+        <span key={kind}>
+          {" "}
+          <b>{money(sum)}</b> {word[kind]}
+        </span>
+      ))}
+    </>
+  );
+}
+
+function Entries({ rows, funds }: { rows: ledger.Entry[]; funds: ledger.Fund[] }) {
+  if (!rows.length) return <p class="card empty">There are none. That too is proven.</p>;
+  const days: { date: string; entries: ledger.Entry[] }[] = [];
+  for (const entry of rows) {
+    if (days.at(-1)?.date !== day(entry.at)) days.push({ date: day(entry.at), entries: [] });
+    days.at(-1)?.entries.push(entry);
+  }
+  return days.map(({ date, entries }, n) => (
+    <div key={n}>
+      <h3 class="day">{date}</h3>
+      <ul class="card rows entries">
+        {entries.map((entry) => (
+          <li key={`${entry.id}`}>
+            <a href={`#/entry/${entry.id}`}>
+              <EntryLine entry={entry} fund={funds.find(({ id }) => id === entry.fund)} />
+            </a>
+          </li>
+        ))}
+      </ul>
+    </div>
+  ));
+}
+
+export function EntryLine({ entry: { kind, amount, party, memo }, fund }: { entry: ledger.Entry; fund?: ledger.Fund }) {
+  const [noun, whom] = kind === "donation" ? ["Donation", "from donor"] : ["Payment", "to payee"];
+  const change = ledger.effect(kind, amount);
+  const about = fund ? ` · ${ledger.fundName(fund)}` : party ? ` ${whom} ${party}` : "";
+  return (
+    <>
+      <span class="what">
+        <bdi class="memo">{memo.trim() || noun}</bdi>
+        <span class="quiet small">
+          {amount < 0n ? `Reversed ${kind}` : noun}
+          <bdi>{about}</bdi>
+        </span>
+      </span>
+      <span class={change > 0n ? "amount in" : "amount"}>{signedMoney(change)}</span>
+    </>
+  );
+}
+
+function FilterButton({ hasKinds }: { hasKinds: boolean }) {
+  const [here, [open, setOpen]] = [useCell(route), useState(false)];
+  const given = (field: string) => here.query.get(field) ?? "";
+  function apply(fields: Fields) {
+    const filter = parseFilter(new URLSearchParams(fields));
+    if (filter instanceof Error) throw filter;
+    location.hash = href(here, Object.fromEntries(FIELDS.map((field) => [field, fields[field] ?? ""])));
+    setOpen(false);
+  }
+  return (
+    <>
+      <button type="button" class={FIELDS.some(given) ? "pill on" : "pill"} onClick={() => setOpen(true)}>
+        <Icon name="filter" /> Filter
+      </button>
+      {open && (
+        <Sheet title="Filter the statement" onClose={() => setOpen(false)}>
+          <Form class="stack" onSubmit={apply}>
+            {hasKinds && (
+              <Choice
+                label="Show"
+                name="kind"
+                chosen={given("kind")}
+                options={{ "": "All", donation: "Donations", payment: "Payments" }}
+              />
+            )}
+            <div class="pair">
+              <Field
+                label="More than"
+                name="over"
+                inputMode="decimal"
+                placeholder="any amount"
+                defaultValue={given("over")}
+              />
+              <Field
+                label="Up to"
+                name="upto"
+                inputMode="decimal"
+                placeholder="any amount"
+                defaultValue={given("upto")}
+              />
+              <Field label="First day (UTC)" name="since" type="date" defaultValue={given("since")} />
+              <Field label="Last day (UTC)" name="until" type="date" defaultValue={given("until")} />
+            </div>
+            <Choice
+              label="Order"
+              name="order"
+              chosen={given("order")}
+              options={{ "": "Newest", oldest: "Oldest", largest: "Largest" }}
+            />
+            <div class="buttons">
+              <button type="button" onClick={() => apply({})}>
+                Clear
+              </button>
+              <button type="submit" class="primary">
+                Apply
+              </button>
+            </div>
+          </Form>
+        </Sheet>
+      )}
+    </>
+  );
+}

@@ -1,0 +1,40 @@
+// Saving asks anew for every row. Nothing is handed over until the last page has been checked.
+
+import type { Sql, Value } from "troth";
+import { csvCell, csvLine } from "./csv";
+import { note, witness } from "./lies";
+import { trusted } from "./trust";
+
+/** Both give the number of rows. */
+export async function saveCsv(name: string, statement: Sql, signal: AbortSignal, progress: (rows: number) => void) {
+  // The byte order mark tells spreadsheets that this is UTF-8.
+  const parts: BlobPart[] = ["\ufeff"];
+  let rows = 0;
+  try {
+    for await (const page of trusted.phone.pages<Record<string, Value>>(statement, { signal })) {
+      const columns = page.columns.map(({ name }) => name);
+      if (parts.length === 1) parts.push(csvLine(columns));
+      parts.push(new Blob(page.rows.map((row) => csvLine(columns.map((column) => csvCell(column, row[column]))))));
+      rows += page.rows.length;
+      progress(rows);
+      note(page.warrant);
+    }
+  } catch (error) {
+    note(error);
+    throw error;
+  }
+  download(`${name}.csv`, new Blob(parts, { type: "text/csv" }));
+  return rows;
+}
+
+export async function saveProof(name: string, statement: Sql, signal: AbortSignal) {
+  const { rows, proof = "" } = await witness(trusted.phone.query(statement, { signal, keepProof: true }));
+  download(`${name}.proof`, new Blob([proof], { type: "application/octet-stream" }));
+  return rows.length;
+}
+
+export function download(name: string, contents: Blob) {
+  const href = URL.createObjectURL(contents);
+  Object.assign(document.createElement("a"), { href, download: name }).click();
+  setTimeout(() => URL.revokeObjectURL(href), 60_000);
+}

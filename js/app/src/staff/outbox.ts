@@ -1,0 +1,69 @@
+// Takes each slip from draft to a proven ending.
+//
+//     draft ──sign──▶ signed ──receipt──▶ saved or refused
+//       ▲───proven expired──┘
+//
+// Only bytes that were read back from the store are sent, and a slip holds one signature at a time. So however many
+// tabs, reloads and lost replies there are, at most one of its transactions can ever be included.
+
+import type { Sql } from "troth";
+import { Cell } from "../cell";
+import { grantOf, insertion } from "../ledger";
+import { witness } from "../lies";
+import { trusted } from "../trust";
+import { changeSlip, kept, type Progress, read, type Slip } from "./store";
+
+const RETRY_MS = 5_000;
+
+/** Why the oldest pending slip is still waiting, if a try has failed. */
+export const hindrance = new Cell<unknown>(undefined);
+export const isPending = ({ progress }: Slip) => progress.status === "draft" || progress.status === "signed";
+
+let sending = false;
+
+export function startSending() {
+  addEventListener("online", send);
+  setInterval(() => (kept.value?.slips.some(isPending) ?? true) && send(), RETRY_MS);
+  send();
+}
+
+/** One at a time and in order, since a payment may need the donation before it. */
+export async function send() {
+  if (sending) return;
+  sending = true;
+  try {
+    for (;;) {
+      const slip = (await read()).slips.find(isPending);
+      if (!slip) break;
+      await changeSlip(slip, await advance(slip));
+      hindrance.set(undefined);
+    }
+  } catch (error) {
+    hindrance.set(error);
+  } finally {
+    sending = false;
+  }
+}
+
+async function advance({ key, entry, progress }: Slip): Promise<Progress> {
+  const { phone } = trusted;
+  if (progress.status !== "signed") {
+    // Servers give a revoked key no receipt, so its slips would expire and be signed again for ever.
+    const ask = async <Row>(statement: Sql) => (await witness(phone.query<Row>(statement))).rows;
+    const grant = await grantOf(ask, key.publicKey);
+    if (grant?.revoked) return { status: "refused", reason: `charity ${grant.charity} has revoked this phone's key` };
+    return { status: "signed", signed: await witness(phone.sign(key, insertion(entry))) };
+  }
+  const outcome = await witness(phone.submit(progress.signed));
+  switch (outcome.status) {
+    case "committed":
+      return { status: "saved", height: outcome.height };
+    case "aborted":
+    case "rejected":
+      return { status: "refused", reason: outcome.reason };
+    case "expired":
+      return { status: "draft" };
+    case "unknown":
+      throw outcome.error;
+  }
+}

@@ -1,0 +1,106 @@
+// What a staff phone keeps: its key, and each entry that it has recorded. Every tab shares it.
+
+import { type DBSchema, type IDBPDatabase, openDB } from "idb";
+import type { Key, Signed } from "troth";
+import { Cell } from "../cell";
+import type { Entry, Fund, Grant } from "../ledger";
+import { trusted } from "../trust";
+
+export interface Staff {
+  network: string;
+  key: Key;
+  /** As last proven, so that an entry can be drafted offline. */
+  grant?: Grant;
+  funds: Fund[];
+}
+
+export type Progress =
+  | { status: "draft" }
+  | { status: "signed"; signed: Signed }
+  | { status: "saved"; height: bigint }
+  | { status: "refused"; reason: string };
+
+/** An entry on its way to the ledger. */
+export interface Slip {
+  /** The order in which slips were made, and are sent. */
+  number: number;
+  network: string;
+  /** The entry's id. */
+  row: string;
+  key: Key;
+  entry: Entry;
+  progress: Progress;
+  /** Counts the changes, so that a tab that has been overtaken changes nothing. */
+  step: number;
+}
+
+interface Schema extends DBSchema {
+  staff: { key: string; value: Staff };
+  slips: { key: number; value: Slip; indexes: { network: string; row: string } };
+}
+
+/** Undefined until it has been read. */
+export const kept = new Cell<{ staff?: Staff; slips: Slip[] } | undefined>(undefined);
+
+const tabs = new BroadcastChannel("openhand");
+tabs.onmessage = () => trusted && read();
+let database: Promise<IDBPDatabase<Schema>> | undefined;
+
+function open() {
+  database ??= openDB<Schema>("openhand", 1, {
+    upgrade(fresh) {
+      fresh.createObjectStore("staff", { keyPath: "network" });
+      const slips = fresh.createObjectStore("slips", { keyPath: "number", autoIncrement: true });
+      slips.createIndex("network", "network");
+      slips.createIndex("row", "row", { unique: true });
+    },
+    // Some browsers drop the connection while the app is in the background.
+    terminated: () => (database = undefined),
+  });
+  return database;
+}
+
+export async function read() {
+  const [transaction, { network }] = [(await open()).transaction(["staff", "slips"]), trusted.phone];
+  const [staff, slips] = await Promise.all([
+    transaction.objectStore("staff").get(network),
+    transaction.objectStore("slips").index("network").getAll(network),
+  ]);
+  kept.set({ staff, slips });
+  return { staff, slips };
+}
+
+/** `change` is given what is stored now, which another tab may have written, and may decline. */
+export async function changeStaff(change: (old?: Staff) => Staff | undefined) {
+  const { store, done } = (await open()).transaction("staff", "readwrite", { durability: "strict" });
+  const staff = change(await store.get(trusted.phone.network));
+  await announce(staff && store.put(staff), done);
+}
+
+/** Adding the same entry again does nothing, so a second tap is harmless. */
+export async function addSlip(key: Key, entry: Entry) {
+  const { store, done } = (await open()).transaction("slips", "readwrite", { durability: "strict" });
+  const slip = {
+    network: trusted.phone.network,
+    row: `${entry.id}`,
+    key,
+    entry,
+    progress: { status: "draft" },
+    step: 0,
+  };
+  await announce((await store.index("row").count(slip.row)) || store.add(slip as Slip), done);
+}
+
+/** Moves a slip on, or with no `progress` forgets it, unless it has changed since it was read. On disk when it returns. */
+export async function changeSlip(slip: Slip, progress?: Progress) {
+  const { store, done } = (await open()).transaction("slips", "readwrite", { durability: "strict" });
+  const isUnchanged = (await store.get(slip.number))?.step === slip.step;
+  const write = () => (progress ? store.put({ ...slip, progress, step: slip.step + 1 }) : store.delete(slip.number));
+  await announce(isUnchanged && write(), done);
+}
+
+async function announce(write: unknown, done: Promise<void>) {
+  await Promise.all([write, done]);
+  tabs.postMessage(null);
+  await read();
+}

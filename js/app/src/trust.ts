@@ -1,0 +1,115 @@
+// Whom this phone believes. It is one network.json, and only the person who holds the phone can replace it.
+
+import { connect, type Phone } from "troth";
+import { Cell } from "./cell";
+import { href, type Route } from "./route";
+
+const STORED = "openhand.network";
+const FILE_BYTES_MAX = 1 << 20;
+const BESIDE = new URL("network.json", location.href).href;
+
+/** A network.json that matches its own id. `from` is where it was fetched, if it was. */
+export interface Network {
+  text: string;
+  from?: string;
+  phone: Phone;
+}
+
+/** What a link says of its network. The id vouches for the file, so the file may come from anywhere. */
+export interface Invitation {
+  id: string;
+  from: string;
+}
+
+/** Set once, as the app starts. No view of the ledger is drawn without it. */
+export let trusted: Network;
+
+/** Set if the file that this phone came from now names another network. */
+export const successor = new Cell<Invitation | undefined>(undefined);
+
+/**
+ * A new phone takes the network beside the app without asking: whoever could swap that file could swap the verifier.
+ * Any other is only offered.
+ */
+export async function start(invitation?: Invitation): Promise<void> {
+  const stored = localStorage.getItem(STORED);
+  if (stored) {
+    const { text, from } = JSON.parse(stored);
+    trusted = await open(text, from);
+  } else if (!invitation || invitation.from === BESIDE) {
+    const text = await download(BESIDE).catch(() => undefined);
+    // Some hosts answer every unknown path with a page.
+    if (!text?.trimStart().startsWith("{")) return;
+    const network = await open(text, BESIDE);
+    if (invitation && invitation.id !== network.phone.network) return;
+    store(network);
+    trusted = network;
+  }
+}
+
+/** Starts the app anew, so that nothing of the old network stays on the screen. */
+export function trust(network: Network, view: string) {
+  store(network);
+  history.replaceState(null, "", view);
+  location.reload();
+}
+
+/** With no `from`, the file is beside the `app` that the link leads to. */
+export function invitationIn({ query }: Route, app = location.href): Invitation | undefined {
+  const id = query.get("network")?.toLowerCase();
+  return id ? { id, from: query.get("from") || new URL("network.json", app).href } : undefined;
+}
+
+export async function fromInvitation({ id, from }: Invitation): Promise<Network> {
+  const network = await open(await download(from), from);
+  if (network.phone.network !== id) throw new Error(`the file at ${from} is not the network that the link names`);
+  return network;
+}
+
+export async function fromFile(file: Blob): Promise<Network> {
+  return open(await boundedText(file.stream()));
+}
+
+/** A link to a view that also works on a phone that has never heard of this network. */
+export function link(view: Route): string {
+  const { from = BESIDE, phone } = trusted;
+  return new URL(href(view, { network: phone.network, from: from === BESIDE ? "" : from }), location.href).href;
+}
+
+/** Servers move. Their addresses decide nothing about what is true, so the file's first source may update them. */
+export async function refresh(): Promise<void> {
+  if (!trusted?.from) return;
+  const [before, text] = [localStorage.getItem(STORED), await download(trusted.from)];
+  if (text === trusted.text) return;
+  const network = await open(text, trusted.from);
+  if (network.phone.network !== trusted.phone.network) successor.set({ id: network.phone.network, from: trusted.from });
+  else if (before === localStorage.getItem(STORED)) store(network);
+}
+
+async function open(text: string, from?: string): Promise<Network> {
+  return { text, from, phone: await connect(text) };
+}
+
+function store({ text, from }: Network) {
+  localStorage.setItem(STORED, JSON.stringify({ text, from }));
+}
+
+async function download(url: string): Promise<string> {
+  const options = { cache: "no-cache", credentials: "omit", signal: AbortSignal.timeout(20_000) } as const;
+  const response = await fetch(url, options).catch(() => undefined);
+  if (!response?.ok || !response.body) throw new Error(`the network's file could not be fetched from ${url}`);
+  return boundedText(response.body);
+}
+
+async function boundedText(stream: ReadableStream<Uint8Array>): Promise<string> {
+  const [reader, decoder] = [stream.getReader(), new TextDecoder()];
+  let text = "";
+  for (let part = await reader.read(); !part.done; part = await reader.read()) {
+    text += decoder.decode(part.value, { stream: true });
+    if (text.length > FILE_BYTES_MAX) {
+      await reader.cancel();
+      throw new Error("that is far too large to be a network's file");
+    }
+  }
+  return text;
+}

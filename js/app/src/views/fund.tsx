@@ -1,0 +1,58 @@
+import { useCell } from "../cell";
+import { useChecked } from "../checked";
+import * as ledger from "../ledger";
+import { money } from "../money";
+import { Chart } from "../parts/chart";
+import { Page } from "../parts/page";
+import { Stamp } from "../parts/stamp";
+import { useStatement } from "../parts/statement";
+import { route } from "../route";
+import { monthOf } from "../words";
+
+export function FundView({ id }: { id: bigint }) {
+  const here = useCell(route);
+  const overview = useChecked(
+    (ask) => Promise.all([ledger.fundsNumbered(ask, [id]), ledger.totalsByMonth(ask, id)]),
+    "",
+  );
+  const statement = useStatement(ledger.ofFund(id), `fund-${id}`, "fund");
+  const [[fund] = [], totals = []] = overview.answer?.value ?? [];
+  const time = overview.answer?.warrants[0]?.time;
+
+  return (
+    <Page
+      title={fund ? ledger.fundName(fund) : `Fund ${id}`}
+      back={fund ? [`#/charity/${fund.charity}`, `Charity ${fund.charity}`] : ["#/", "Funds"]}
+      share={here}
+    >
+      <Stamp of={time ? [overview, ...statement.answers] : [overview]}>
+        {time && !fund && <p class="card empty">There is no fund with this number.</p>}
+        {time && fund && (
+          <>
+            <dl class="card balance">
+              <div>
+                <dt>Balance</dt>
+                <dd>{money(ledger.balanceOf(totals))}</dd>
+              </div>
+              <div>
+                <dt>Received in all</dt>
+                <dd class="in">{money(ledger.sumOf(totals, "donation"))}</dd>
+              </div>
+              <div>
+                <dt>Paid out in all</dt>
+                <dd>{money(ledger.sumOf(totals, "payment"))}</dd>
+              </div>
+            </dl>
+            <Chart totals={totals} now={monthOf(time)} view={here} />
+            {statement.element}
+          </>
+        )}
+        {time && (
+          <a class="aside" href={`#/fund-history/${id}`}>
+            History of this fund's name and budget
+          </a>
+        )}
+      </Stamp>
+    </Page>
+  );
+}

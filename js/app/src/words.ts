@@ -1,0 +1,40 @@
+// Dates are UTC, as the ledger's months are. They are spelled here because starting Intl is slow on a cheap phone.
+
+import { TrothError } from "troth";
+import { grouped } from "./money";
+
+const MONTHS = "January February March April May June July August September October November December".split(" ");
+
+/** Months are numbered from January of the year 0. */
+export const monthOf = (date: Date) => date.getUTCFullYear() * 12 + date.getUTCMonth();
+export const monthName = (month: number) => MONTHS[((month % 12) + 12) % 12] ?? "";
+export const monthAndYear = (month: number) => `${monthName(month)} ${Math.floor(month / 12)}`;
+
+/** `2026-03-14T09:30:00Z`. A writer may choose a time that no Date can hold. */
+export const iso = (date: Date) => (Number.isNaN(+date) ? "" : date.toISOString().replace(".000", ""));
+export const day = (date: Date) => (iso(date) ? `${date.getUTCDate()} ${monthAndYear(monthOf(date))}` : "No real date");
+export const moment = (date: Date) => `${day(date)}, ${iso(date).slice(-9, -4)} UTC`;
+
+export function count(number: number | bigint, one: string, many = `${one}s`): string {
+  return `${grouped(String(number))} ${Number(number) === 1 ? one : many}`;
+}
+
+export function ago(ms: number): string {
+  const seconds = Math.max(1, Math.ceil(ms / 1000));
+  if (seconds < 120) return `${count(seconds, "second")} ago`;
+  if (seconds < 7200) return `${Math.round(seconds / 60)} minutes ago`;
+  if (seconds < 172_800) return `${Math.round(seconds / 3600)} hours ago`;
+  return `${Math.round(seconds / 86_400)} days ago`;
+}
+
+/** A hash or key in groups that two people can read out to each other. */
+export const spaced = (hex: string) => hex.replace(/.{8}(?!$)/g, "$& ");
+
+export function trouble(error: unknown): string {
+  if (error instanceof TrothError && error.kind === "timeout") {
+    return navigator.onLine ? "No server proved an answer in time." : "This phone is offline.";
+  }
+  if (error instanceof TrothError && error.kind === "busy") return "The servers are too busy to answer.";
+  const message = error instanceof Error ? error.message : String(error);
+  return message.replace(/^./, (first) => first.toUpperCase()).replace(/\.?$/, ".");
+}

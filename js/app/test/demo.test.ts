@@ -1,0 +1,37 @@
+import { expect } from "@playwright/test";
+import { expectChecked, look, press, test } from "./phone";
+import { DIST, startTroth } from "./processes";
+
+test("in `troth demo` a visitor makes a server lie, sees it caught, and records a payment", async ({ page }) => {
+  const demo = await startTroth(["demo", "--app", DIST, "--app-port", "0"], /Ctrl-C/);
+  try {
+    await page.goto(/http:\S+#\/\?network=\w+/.exec(demo.output)?.[0] ?? "");
+    await expectChecked(page);
+    for (const lie of ["Answer another question", "Alter a row", "Hide a row"]) {
+      await press(page, /^Demo: /);
+      if (lie === "Hide a row") await look(page, "demo-panel");
+      await press(page, lie);
+      await expect(page.getByRole("dialog")).toHaveCount(0);
+      await expect(page.getByRole("alert")).toContainText(/Server 3 lied.*server \d+ proved the answer/);
+      await expect(page.getByRole("heading", { name: "Flood Relief" })).toBeVisible();
+      await expectChecked(page);
+    }
+    await look(page, "demo-lie");
+    await press(page, "Demo: server 3 is lying");
+    await press(page, "Let it tell the truth");
+    await expect(page.getByText("Server 3 lied")).toHaveCount(0);
+    await expectChecked(page);
+    await look(page, "demo-fund");
+
+    await page.getByRole("link", { name: "Staff" }).click();
+    await press(page, "Make a key");
+    await press(page, "have a charity authorise");
+    await press(page, "Record a payment");
+    await page.getByLabel("Amount").fill("42");
+    await press(page, "Review");
+    await press(page, "Record it");
+    await expect(page.locator(".slips .tag")).toHaveText("Saved");
+  } finally {
+    await demo.stop();
+  }
+});

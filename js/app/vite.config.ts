@@ -1,0 +1,40 @@
+import { createHash } from "node:crypto";
+import { readdirSync, readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { defineConfig, type Plugin } from "vite";
+
+export default defineConfig({
+  base: "./",
+  build: { target: "es2022", assetsInlineLimit: 0, modulePreload: { polyfill: false } },
+  plugins: [preloadWasm(), serviceWorker()],
+});
+
+/** The wasm is most of a first visit, so it must not wait for the script that names it. */
+function preloadWasm(): Plugin {
+  return {
+    name: "preload-wasm",
+    transformIndexHtml: (_, { bundle = {} }) =>
+      Object.keys(bundle)
+        .filter((file) => file.endsWith(".wasm"))
+        .map((file) => ({
+          tag: "link",
+          attrs: { rel: "preload", as: "fetch", href: `./${file}`, crossorigin: true },
+          injectTo: "head",
+        })),
+  };
+}
+
+/** Writes the worker with the list of the built files, and a version that changes when any of them does. */
+function serviceWorker(): Plugin {
+  return {
+    name: "service-worker",
+    writeBundle({ dir = "" }, bundle) {
+      const files = [...Object.keys(bundle), ...readdirSync(new URL("public", import.meta.url))].sort();
+      const hash = createHash("sha256");
+      for (const file of files) hash.update(readFileSync(join(dir, file)));
+      const build = JSON.stringify({ version: hash.digest("hex").slice(0, 16), files });
+      const worker = readFileSync(new URL("src/worker.js", import.meta.url));
+      writeFileSync(join(dir, "worker.js"), `const BUILD = ${build};\n${worker}`);
+    },
+  };
+}
