@@ -1,0 +1,130 @@
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { connect, memoryStorage, sql } from "troth";
+import { expect, test } from "vitest";
+import { troth } from "../../testing/troth.js";
+import {
+  ALTERING,
+  charity,
+  ENDLESS,
+  folder,
+  HONEST,
+  NETWORK,
+  NETWORK_FILE,
+  OMITTING,
+  phone,
+  SILENT,
+} from "./phones.js";
+import { LINES } from "./world.js";
+
+const FEW = sql`SELECT id FROM lines WHERE id < ${3} ORDER BY id`;
+const FEW_ROWS = [{ id: 0n }, { id: 1n }, { id: 2n }];
+
+test("every type comes back exactly as it was written, and so do sums beyond 64 bits", async () => {
+  const [mine, most] = [await phone(), 2n ** 63n - 1n];
+  const rows = [
+    { id: 1n, n: most, at: new Date("0001-01-01Z"), yes: true, words: "é'\"\\😀", raw: Uint8Array.of(0, 255) },
+    { id: 2n, n: most - 1n, at: null, yes: null, words: null, raw: null },
+    { id: 3n, n: -most - 1n, at: new Date("2026-03-01T12:00:01Z"), yes: false, words: "", raw: new Uint8Array() },
+  ];
+  const values = rows.map((row) => sql`(${Object.values(row)})`);
+  expect((await mine.write(await charity(), sql`INSERT INTO things VALUES ${values}`)).status).toBe("committed");
+
+  const answer = await mine.query(sql`SELECT * FROM things WHERE id <= 3 ORDER BY id`);
+  expect(answer.rows).toEqual(rows);
+  expect(answer.columns.map(({ type }) => type).join()).toBe("integer,integer,time,boolean,text,bytes");
+  expect((await mine.query(sql`SELECT sum(n), avg(n) FROM things WHERE id <= 2`)).rows).toEqual([
+    { sum: 2n * most - 1n, avg: "9223372036854775806.5" },
+  ]);
+});
+
+test("a new phone's first answer takes one call, and comes with its warrant", async () => {
+  let calls = 0;
+  const counted: typeof fetch = (...call) => {
+    calls++;
+    return fetch(...call);
+  };
+  const { rows, warrant } = await (await phone({ servers: HONEST.slice(2, 3), fetch: counted })).query(FEW);
+  expect([rows, calls, warrant.asOf, warrant.failures]).toEqual([FEW_ROWS, 1, warrant.height, []]);
+  expect(warrant.signers.length).toBeGreaterThanOrEqual(3);
+});
+
+test("pages show one height while others write, and only the last has the warrant", async () => {
+  const [reader, writer, key] = [await phone(), await phone(), await charity()];
+  const [ids, warrants] = [[] as bigint[], [] as boolean[]];
+  for await (const page of reader.pages<{ id: bigint }>(sql`SELECT * FROM lines ORDER BY id`)) {
+    for (const { id } of page.rows) ids.push(id);
+    if (warrants.push(page.warrant !== undefined) > 1) continue;
+    expect((await writer.write(key, sql`DELETE FROM lines WHERE id = ${LINES - 1}`)).status).toBe("committed");
+  }
+  expect(ids).toEqual(Array.from({ length: LINES }, (_, id) => BigInt(id)));
+  expect(warrants.length).toBeGreaterThan(1);
+  expect(warrants.indexOf(true)).toBe(warrants.length - 1);
+});
+
+test.each([
+  ["omits", OMITTING, true],
+  ["alters", ALTERING, true],
+  ["never ends", ENDLESS, true],
+  ["is not there", "http://127.0.0.1:9", false],
+])("a server that %s gives no row", async (_, liar, lied) => {
+  const alone = await phone({ servers: [liar], timeoutMs: lied ? 60_000 : 1000 });
+  await expect(alone.query(FEW)).rejects.toMatchObject({
+    name: "TrothError",
+    kind: lied ? "refused" : "timeout",
+    failures: [{ server: 0, lied }],
+  });
+});
+
+test("one honest server among liars is enough", async () => {
+  const mine = await phone({ servers: [OMITTING, ALTERING, ENDLESS, SILENT, ...HONEST.slice(3)] });
+  mine.prefer(0);
+  const { rows, warrant } = await mine.query(FEW);
+  expect([rows, warrant.server]).toEqual([FEW_ROWS, 4]);
+  expect(warrant.failures.map(({ server }) => server)).toContain(0);
+});
+
+test("cancelling ends the calls under way, and leaves the phone fit for use", async () => {
+  const [cancel, calls] = [new AbortController(), [] as AbortSignal[]];
+  const hanging: typeof fetch = (url, init) => {
+    if (calls.push(init?.signal as AbortSignal) > 1) return fetch(url, init);
+    setTimeout(() => cancel.abort(new Error("enough")));
+    return fetch(`${SILENT}/v1/query`, init);
+  };
+  const mine = await phone({ servers: HONEST.slice(0, 1), fetch: hanging });
+  await expect(mine.query(FEW, { signal: cancel.signal })).rejects.toThrow("enough");
+  expect(calls.map((call) => call.aborted)).toEqual([true]);
+  await expect(mine.query(FEW, { signal: cancel.signal })).rejects.toThrow("enough");
+  expect((await mine.query(FEW)).rows).toEqual(FEW_ROWS);
+});
+
+test("`troth verify` accepts a kept proof, and only for its own question", async () => {
+  const statement = sql`SELECT id FROM lines WHERE id < ${3} AND ${null} IS NULL ORDER BY id`;
+  const { proof = "" } = await (await phone()).query(statement, { keepProof: true });
+  const verify = (text: string) => {
+    const file = join(folder(), "answer");
+    writeFileSync(file, text);
+    return troth("verify", file, "--network", NETWORK_FILE, "--format", "json");
+  };
+  expect(JSON.parse(await verify(proof)).rows).toEqual([[0], [1], [2]]);
+  await expect(verify(proof.replace('"3"', '"3000"'))).rejects.toMatchObject({ code: 5 });
+});
+
+test.each([
+  [sql`SELECT nothing FROM lines`, "line 1, column 8"],
+  [sql`DELETE FROM lines`, "not a query"],
+  [sql`SELECT id, words AS id FROM lines`, "two columns are called id"],
+  ["SELECT * FROM lines" as never, "sql`"],
+])("a mistake is named: %#", async (statement, words) => {
+  const message = expect.stringContaining(words);
+  await expect((await phone()).query(statement)).rejects.toMatchObject({ kind: "invalid", message });
+});
+
+test("a network's file that is damaged or was tampered with is refused", async () => {
+  const file = JSON.parse(NETWORK);
+  const founding = { ...file.founding, committee: file.founding.committee.slice(1) };
+  const changes = [{ founding }, { founding: null }, { catalogue: "00" }, { id: 7 }, { servers: [{ url: "ftp://a" }] }];
+  for (const network of ["", "null", "[]", ...changes.map((change) => ({ ...file, ...change }))]) {
+    await expect(connect(network, { storage: memoryStorage() })).rejects.toMatchObject({ kind: "invalid" });
+  }
+});

@@ -1,0 +1,29 @@
+// One real cluster for all the tests. In liars.json a liar stands in front of every server.
+
+import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { freePorts, startTroth } from "../../testing/troth.js";
+
+const SCHEMA = `
+  CREATE TABLE things (id BIGINT PRIMARY KEY, n BIGINT, at TIMESTAMPTZ, yes BOOLEAN, words TEXT, raw BYTEA);
+  CREATE TABLE jars (id BIGINT PRIMARY KEY, coins BIGINT NOT NULL CHECK (coins >= 0));
+  CREATE TABLE lines (id BIGINT PRIMARY KEY, words TEXT NOT NULL);`;
+const LIARS = ["0=omitting", "1=altering", "2=endless", "3=silent"];
+/** More than one reply holds. */
+export const LINES = 30_000;
+
+export default async function start() {
+  const dir = mkdtempSync(join(tmpdir(), "troth-js-"));
+  const lines = Array.from({ length: LINES }, (_, id) => `${id},${String(id).repeat(40)}\n`);
+  writeFileSync(join(dir, "schema.sql"), SCHEMA);
+  writeFileSync(join(dir, "lines.csv"), `id,words\n${lines.join("")}`);
+  const contents = ["--schema", join(dir, "schema.sql"), "--load", `lines=${join(dir, "lines.csv")}`];
+  const shape = ["--servers", "4", "--port", `${await freePorts()}`, ...LIARS.flatMap((liar) => ["--liar", liar])];
+  const cluster = await startTroth(["cluster", "up", join(dir, "net"), ...shape, ...contents], /ready:/);
+  process.env.WORLD_DIR = dir;
+  return async () => {
+    await cluster.stop();
+    rmSync(dir, { recursive: true });
+  };
+}

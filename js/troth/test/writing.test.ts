@@ -1,0 +1,77 @@
+import { fileStorage, generateKey, sql, type Transaction } from "troth";
+import { expect, test } from "vitest";
+import { charity, folder, phone } from "./phones.js";
+
+const jar = (id: number, coins: number) => sql`INSERT INTO jars VALUES (${id}, ${coins})`;
+const coins = async (id: number) =>
+  (await (await phone({ strict: true })).query(look(id))).rows.map((row) => row.coins);
+const look = (id: number) => sql`SELECT coins FROM jars WHERE id = ${id}`;
+
+test("a broken rule rejects the whole transaction, with its proven reason", async () => {
+  const outcome = await (await phone()).write(await charity(), [jar(1, 5), jar(2, -1)]);
+  expect(outcome).toMatchObject({ status: "rejected", reason: expect.stringContaining("coins") });
+  expect(await coins(1)).toEqual([]);
+});
+
+test("a new key cannot be read out, and writes only once it is granted", async () => {
+  const [mine, key] = [await phone(), await generateKey()];
+  await expect(crypto.subtle.exportKey("pkcs8", key.secret)).rejects.toThrow();
+  expect(await mine.write(key, jar(3, 1))).toMatchObject({ status: "unknown", error: { kind: "unknown-key" } });
+  expect((await mine.write(await charity(), sql`GRANT KEY ${key.publicKey} TO ${"Ana"}`)).status).toBe("committed");
+  expect((await mine.write(key, jar(4, 1))).status).toBe("committed");
+});
+
+test("transactions that fight over one row lose no update", async () => {
+  const [first, key] = [await phone(), await charity()];
+  await first.write(key, jar(5, 0));
+  let haveRead = 0;
+  const add = async (transaction: Transaction) => {
+    const [row] = await transaction.run<{ coins: bigint }>(look(5));
+    haveRead++;
+    await expect.poll(() => haveRead, { timeout: 60_000 }).toBeGreaterThanOrEqual(3);
+    await transaction.run(sql`UPDATE jars SET coins = ${(row?.coins ?? 0n) + 1n} WHERE id = 5`);
+    return (await transaction.run(look(5)))[0]?.coins;
+  };
+  const ended = await Promise.all([first, first, await phone()].map((one) => one.transact(key, add, { tries: 50 })));
+  expect(
+    ended
+      .map(({ outcome, value }) => `${outcome.status} ${value}`)
+      .sort()
+      .join(),
+  ).toBe("committed 1,committed 2,committed 3");
+  expect(ended.filter(({ tries }) => tries > 1)).toHaveLength(2);
+  expect(await coins(5)).toEqual([3n]);
+});
+
+test("a statement that fails keeps the rest from committing, even if nobody looks at its error", async () => {
+  const [mine, key] = [await phone(), await charity()];
+  let kept: Transaction | undefined;
+  const careless = (transaction: Transaction) => {
+    kept = transaction;
+    transaction.run(jar(6, 1));
+    transaction.run(sql`UPDATE nowhere SET n = 1`);
+  };
+  await expect(mine.transact(key, careless)).rejects.toMatchObject({ kind: "invalid" });
+  await expect(kept?.run(jar(6, 1))).rejects.toThrow("has ended");
+  expect(await coins(6)).toEqual([]);
+});
+
+test("a write whose reply was lost is found after a restart, and applies once", async () => {
+  const [home, key, cancel] = [folder(), await charity(), new AbortController()];
+  await (await phone()).write(key, jar(7, 0));
+  const lossy: typeof fetch = async (url, init) => {
+    const response = await fetch(url, init);
+    if (!String(url).includes("submit")) return response;
+    cancel.abort();
+    throw new Error("lost");
+  };
+  const before = await phone({ storage: fileStorage(home), fetch: lossy });
+  const lost = await before.write(key, sql`UPDATE jars SET coins = coins + 1 WHERE id = 7`, { signal: cancel.signal });
+  expect(lost.status).toBe("unknown");
+
+  const after = await phone({ storage: fileStorage(home) });
+  const outstanding = await after.outstanding();
+  expect(outstanding.map(({ id }) => id)).toEqual([lost.id]);
+  for (const signed of [...outstanding, ...outstanding]) expect((await after.submit(signed)).status).toBe("committed");
+  expect([await coins(7), await after.outstanding()]).toEqual([[1n], []]);
+});
