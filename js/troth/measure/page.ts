@@ -1,0 +1,78 @@
+// What a `page` of Openhand's workload costs a phone, certificate included, in Chromium with its CPU slowed 6 times.
+
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { chromium } from "playwright-core";
+import { onTestFinished, test } from "vitest";
+import { findChromium } from "../../testing/chromium.js";
+import { freePorts, startTroth, troth } from "../../testing/troth.js";
+
+const [ROWS, SERVERS, SLOWED, QUERIES] = ["1000000", 12, 6, 100];
+
+test("a page", async () => {
+  const [dir, port] = [mkdtempSync(join(tmpdir(), "troth-js-")), await freePorts()];
+  onTestFinished(() => rmSync(dir, { recursive: true }));
+  const servers = Array.from({ length: SERVERS }, (_, n) => `127.0.0.1:${port + n}`).join();
+  await troth("bench", "--found", join(dir, "net"), "--seed", `${Date.now()}`, "--rows", ROWS, "--server", servers);
+  const cluster = await startTroth(["cluster", "up", join(dir, "net")], /ready:/);
+  onTestFinished(async () => void (await cluster.stop()));
+
+  const site = createServer(({ url = "/" }, response) => {
+    if (!/^\/(dist|core)\/[\w.-]+$/.test(url)) return response.writeHead(200, { "content-type": "text/html" }).end();
+    response.writeHead(200, { "content-type": url.endsWith(".wasm") ? "application/wasm" : "text/javascript" });
+    response.end(readFileSync(new URL(`..${url}`, import.meta.url)));
+  });
+  await once(site.listen(0, "127.0.0.1"), "listening");
+  onTestFinished(() => site.close().closeAllConnections());
+
+  const browser = await chromium.launch({ executablePath: findChromium() });
+  onTestFinished(() => browser.close());
+  const network = readFileSync(join(dir, "net/network.json"), "utf8");
+  for (const storage of ["memoryStorage", "indexedDbStorage"] as const) {
+    const page = await browser.newPage();
+    await page.goto(`http://127.0.0.1:${(site.address() as AddressInfo).port}`);
+    await page.addScriptTag({ type: "module", content: 'window.troth = await import("/dist/browser.js")' });
+    await page.waitForFunction("window.troth");
+    await (await page.context().newCDPSession(page)).send("Emulation.setCPUThrottlingRate", { rate: SLOWED });
+    const took = await page.evaluate(ask, { network, storage, queries: QUERIES });
+    const [first, sorted] = [took[0], took.toSorted((a, b) => a - b)];
+    const [p50, p90, worst] = [0.5, 0.9, 1].map((share) => sorted[Math.ceil(share * took.length) - 1]?.toFixed(1));
+    console.log(`${storage}: first ${first?.toFixed(1)} ms, p50 ${p50}, p90 ${p90}, worst ${worst}`);
+    await page.close();
+  }
+});
+
+/** Runs in the page. Gives each query's time from the SQL to its rows, less what `fetch` took to bring the reply. */
+async function ask(given: { network: string; storage: "memoryStorage" | "indexedDbStorage"; queries: number }) {
+  const troth = (window as unknown as { troth: typeof import("../src/browser.js") }).troth;
+  const { sql } = troth;
+  let away = 0;
+  const timed: typeof fetch = async (url, init) => {
+    const left = performance.now();
+    const response = await fetch(url, init);
+    const pieces = [new Uint8Array(await response.arrayBuffer())];
+    away = performance.now() - left;
+    const read = async () => ({ done: pieces.length === 0, value: pieces.pop() });
+    return { status: response.status, body: { getReader: () => ({ read }) } } as unknown as Response;
+  };
+  const phone = await troth.connect(given.network, { storage: troth[given.storage](), fetch: timed });
+  const took = [];
+  for (let height = 0n; took.length < given.queries; ) {
+    // So that each comes under a new header, whose certificate has to be checked.
+    await new Promise((wake) => setTimeout(wake, 400));
+    const began = performance.now();
+    const { rows, warrant } = await phone.query(sql`
+      SELECT *, count(*) OVER (), sum(amount) OVER () FROM entries
+      WHERE fund = ${took.length % 3} AND kind = 'payment' AND month(at) = '2026-12-01' AND amount > 100000
+      ORDER BY amount DESC LIMIT 100`);
+    const time = performance.now() - began - away;
+    if (rows.length !== 100) throw new Error(`a page has 100 rows, and not ${rows.length}`);
+    if (warrant.height > height) took.push(time);
+    height = warrant.height;
+  }
+  return took;
+}
