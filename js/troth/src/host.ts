@@ -10,6 +10,8 @@ interface Task {
 /** The clocks, connections and home that the core runs on. It decides nothing. Its promises reject with text. */
 export class Host {
   readonly #started = performance.now();
+  /** Servers are known by their places in a list, so what is kept about them begins with that list. */
+  readonly #heading: Uint8Array;
   /** The network's id, which begins every name that is stored, so that one storage serves many. */
   network = "";
 
@@ -17,7 +19,9 @@ export class Host {
     readonly servers: readonly string[],
     readonly storage: Storage,
     readonly fetch: typeof globalThis.fetch,
-  ) {}
+  ) {
+    this.#heading = new TextEncoder().encode(`${servers.join(" ")}\n`);
+  }
 
   wall(): number {
     return Date.now();
@@ -84,19 +88,16 @@ export class Host {
     };
   }
 
-  /** Servers are known by their places in a list, so what is kept begins with that list. */
   keepExperience(experience: Uint8Array) {
-    const kept = Uint8Array.from([...this.#heading(), ...experience]);
+    const kept = new Uint8Array(this.#heading.length + experience.length);
+    kept.set(this.#heading);
+    kept.set(experience, this.#heading.length);
     this.storage.update(`${this.network}.servers`, () => kept, { advice: true }).catch(() => {});
   }
 
   async experience(): Promise<Uint8Array> {
-    const [heading, kept] = [this.#heading(), await read(this.storage, `${this.network}.servers`).catch(() => {})];
+    const [heading, kept] = [this.#heading, await read(this.storage, `${this.network}.servers`).catch(() => {})];
     return kept && heading.every((byte, n) => kept[n] === byte) ? kept.subarray(heading.length) : new Uint8Array();
-  }
-
-  #heading(): Uint8Array {
-    return new TextEncoder().encode(`${this.servers.join(" ")}\n`);
   }
 }
 

@@ -44,7 +44,7 @@ async function* steps<Row>(reading: Reading, { signal, keepProof = false }: Quer
     const names = columns.map((column) => column.name);
     const twice = names.find((name, n) => names.indexOf(name) < n);
     if (twice) throw new TrothError("invalid", `two columns are called ${twice}; give one another name with AS`);
-    const named = (values: Value[]) => Object.fromEntries(names.map((name, n) => [name, values[n]])) as Row;
+    const named = namer<Row>(names);
 
     for (let isWhole = false; !isWhole; ) {
       const step: { rows?: Value[][]; reply?: Uint8Array; warrant?: Warrant } = await callUnless(signal, (cancelled) =>
@@ -56,6 +56,18 @@ async function* steps<Row>(reading: Reading, { signal, keepProof = false }: Quer
   } finally {
     reading.free();
   }
+}
+
+/** Copying a blank row is several times as quick as building each, and is safe for a column called `__proto__`. */
+function namer<Row>(names: string[]): (values: Value[]) => Row {
+  const blank: Record<string, unknown> = Object.fromEntries(names.map((name) => [name, null]));
+  return (values) => {
+    const row = { ...blank };
+    names.forEach((name, n) => {
+      row[name] = values[n];
+    });
+    return row as Row;
+  };
 }
 
 /** It holds no rows. `troth verify` works them out again from the replies. */
