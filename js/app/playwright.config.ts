@@ -1,11 +1,5 @@
-import { existsSync } from "node:fs";
-import { delimiter, join } from "node:path";
 import { defineConfig, devices } from "@playwright/test";
-
-const onPath = (name: string) => (process.env.PATH ?? "").split(delimiter).map((folder) => join(folder, name));
-const chromium =
-  process.env.CHROMIUM ?? ["chromium", "chromium-browser", "google-chrome"].flatMap(onPath).find(existsSync);
-if (!chromium) throw new Error("the tests need Chromium: put it on PATH, or name it in CHROMIUM");
+import { findChromium } from "../testing/chromium";
 
 export default defineConfig({
   testDir: "test",
@@ -23,6 +17,6 @@ export default defineConfig({
     // A day behind UTC for most of the day, so that a local date or month would show.
     timezoneId: "Pacific/Pago_Pago",
     actionTimeout: 30_000,
-    launchOptions: { executablePath: chromium },
+    launchOptions: { executablePath: findChromium() },
   },
 });
