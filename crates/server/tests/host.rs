@@ -148,6 +148,10 @@ fn a_server_answers_refuses_stops_and_carries_on() {
         assert_eq!(fixture.problem("POST /v1/query", &vec![0; Request::BYTES_MAX + 1]), "413 too_large");
         assert_eq!(fixture.problem("GET /v1/submit", b""), "405 wrong_method");
         assert_eq!(fixture.problem("GET /", b""), "404 no_such_path");
+        assert!(
+            fixture.http("GET /v1/openapi.json", b"")
+                == Some((200, include_bytes!("../../../docs/openapi.json").into()))
+        );
     });
 
     let settings = fixture.server().join("settings.toml");

@@ -10,10 +10,11 @@ use std::{
 };
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 use tokio::{runtime::Handle, sync::watch, task::spawn_blocking};
+use utoipa::ToSchema;
 
 const PERIOD: Duration = Duration::from_secs(2);
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Usage {
     /// User and system time since the process started.
     pub cpu_ms: u64,

@@ -74,7 +74,8 @@ pub async fn serve(mut listener: Listener, desks: Vec<Handle>, routes: Router, o
 
 fn kind(target: &Uri) -> Kind {
     match (target.path(), target.query()) {
-        (_, Some("spare")) => Kind::Spare,
+        // A client made from the OpenAPI description writes the second.
+        (_, Some("spare" | "spare=")) => Kind::Spare,
         ("/v1/query" | "/v1/blocks", _) => Kind::Query,
         _ => Kind::Other,
     }

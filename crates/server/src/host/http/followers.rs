@@ -1,23 +1,26 @@
 //! What mirrors ask of whomever they follow: blocks, and stamps on their batches of nonces. Anyone may ask.
 
 use axum::{
-    Router,
     body::Body,
     extract::{RawQuery, State},
     http::header::CACHE_CONTROL,
     response::IntoResponse,
-    routing::{get, post},
 };
 use commonware_codec::Encode;
 use std::{sync::Arc, time::Duration};
 use tokio::{
-    sync::{Mutex, oneshot},
+    sync::oneshot,
     time::{Instant, sleep, timeout},
 };
 use troth_model::{Hash, Height, Malformed, wire};
+use utoipa::ToSchema;
 
-use super::lanes::{CHEAP_PAGES, Lanes};
-use crate::{Refusal, Service, consensus::Log, feed::Excerpt};
+use super::{
+    Api,
+    lanes::CHEAP_PAGES,
+    openapi::{BINARY, Binary},
+};
+use crate::{Refusal, consensus::Log, feed::Excerpt};
 
 /// How long a request waits for its first block, or for its turn at the log.
 const WAIT_MAX: Duration = Duration::from_secs(2);
@@ -26,44 +29,61 @@ const LOG_REST: u32 = 4;
 const CLOSE_BEHIND: u64 = 2;
 const LOG_TURN: Duration = Duration::from_millis(20);
 
-#[derive(Clone)]
-struct Desk {
-    service: Service,
-    lanes: Arc<Lanes>,
-    log_turn: Arc<Mutex<()>>,
-}
+/// The 32 bytes of a `Hash`.
+#[derive(ToSchema)]
+#[schema(value_type = String, format = Binary, min_length = 32, max_length = 32)]
+struct Root(());
 
-pub fn routes<S>(service: Service, lanes: Arc<Lanes>) -> Router<S> {
-    let desk = Desk { service, lanes, log_turn: Arc::default() };
-    Router::new().route("/v1/blocks", get(blocks)).route("/v1/time", post(time)).with_state(desk)
-}
-
-async fn blocks(State(desk): State<Desk>, RawQuery(query): RawQuery) -> Result<impl IntoResponse, Refusal> {
+/// Give a mirror a run of final blocks
+///
+/// Replies once there is a block at that height, or 2 s have passed.
+#[utoipa::path(
+    get,
+    path = "/v1/blocks",
+    params(("from" = u64, Query, description = "The height of the first block", format = "uint64")),
+    responses(
+        (status = OK, description = "A `Run`: section 10 of docs/protocol.md", body = Binary, content_type = BINARY),
+        Refusal
+    )
+)]
+pub async fn blocks(State(api): State<Arc<Api>>, RawQuery(query): RawQuery) -> Result<impl IntoResponse, Refusal> {
     let from = query.and_then(|query| query.strip_prefix("from=")?.parse().ok());
     let from = Height(from.ok_or(Malformed("request: write /v1/blocks?from=HEIGHT"))?);
-    let (known, feed) = (desk.service.newest()?.header.height, desk.service.feed());
-    let through = timeout(WAIT_MAX, desk.service.reached(from)).await.map_or(known, |newest| newest.header.height);
+    let (known, feed) = (api.service.newest()?.header.height, api.service.feed());
+    let through = timeout(WAIT_MAX, api.service.reached(from)).await.map_or(known, |newest| newest.header.height);
 
     let mut excerpt = feed.recent(from, through);
     if let Some(log) = feed.log.get().filter(|_| excerpt.is_empty() && from <= through) {
-        excerpt = desk.read_log(log.clone(), from, through).await?;
+        excerpt = api.read_log(log.clone(), from, through).await?;
     }
     // Anyone can ask for megabytes of old blocks. One who follows closely asks for a block or two.
     let pages = if from.0.saturating_add(CLOSE_BEHIND) > through.0 { CHEAP_PAGES } else { 0 };
-    let reply = desk.lanes.run(pages, move || excerpt.prove(from, &desk.service)).await?;
+    let service = api.service.clone();
+    let reply = api.lanes.run(pages, move || excerpt.prove(from, &service)).await?;
     Ok(([(CACHE_CONTROL, "no-store")], reply))
 }
 
+/// Have voters stamp a mirror's batch of nonces with the time
+///
 /// A whole batch of a mirror's is one leaf in this server's, so it costs the voters what one phone's nonce does.
-async fn time(State(desk): State<Desk>, body: Body) -> Result<Vec<u8>, Refusal> {
+#[utoipa::path(
+    post,
+    path = "/v1/time",
+    request_body(description = "The root of the batch", content = Root, content_type = BINARY),
+    responses(
+        (status = OK, description = "A `TimeReading`: section 8 of docs/protocol.md", body = Binary, content_type = BINARY),
+        Refusal
+    )
+)]
+pub async fn time(State(api): State<Arc<Api>>, body: Body) -> Result<Vec<u8>, Refusal> {
     let bytes_max = size_of::<Hash>();
     let body = axum::body::to_bytes(body, bytes_max).await.map_err(|_| Refusal::TooLarge(bytes_max))?;
-    desk.service.newest()?;
+    api.service.newest()?;
     let leaf = wire::decode(&body, bytes_max, "root of a batch")?;
-    Ok(wire::encode(&desk.service.stamp(leaf).await?))
+    Ok(wire::encode(&api.service.stamp(leaf).await?))
 }
 
-impl Desk {
+impl Api {
     async fn read_log(&self, log: Log, from: Height, through: Height) -> Result<Excerpt, Refusal> {
         let turn = timeout(WAIT_MAX, self.log_turn.clone().lock_owned()).await.map_err(|_| Refusal::Busy)?;
         let (reply, read) = oneshot::channel();

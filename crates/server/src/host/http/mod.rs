@@ -6,6 +6,7 @@ pub mod cors;
 mod followers;
 mod lanes;
 mod listener;
+mod openapi;
 mod problem;
 mod queue;
 mod shares;
@@ -13,33 +14,45 @@ mod sources;
 mod threads;
 
 use axum::{
-    Json, Router,
+    Json,
     body::{Body, Bytes},
     extract::State,
-    routing::{get, post},
 };
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::{
+    sync::Mutex,
+    time::{Instant, timeout, timeout_at},
+};
 use troth_model::{Freshness, Hash, Height, Reply, Request, SignedTransaction, Submission, Timestamp};
+use utoipa::ToSchema;
+use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::usage::{Meter, Usage};
 use crate::{Limits, Refusal, Service, Timing, settings::millis};
 use lanes::{CHEAP_PAGES, Lanes, cheap_pages};
+use openapi::{BINARY, Binary, Busy, Spare};
 use threads::Handles;
 
 pub use listener::Listener;
 pub use threads::Threads;
 
 /// What `GET /v1/status` says. It is a server's own word, for operators and scripts: nothing proves it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
     /// Its number in the committee. A mirror has none.
+    #[schema(required)]
     pub server: Option<u16>,
     /// Whether it has caught up since it started. Until then it has no header to tell of.
     pub ready: bool,
+    /// Of its newest header.
+    #[schema(required, value_type = Option<u64>)]
     pub height: Option<Height>,
+    /// That header's time, since 1970.
+    #[schema(required, value_type = Option<u64>)]
     pub time_ms: Option<Timestamp>,
+    /// That header's hash.
+    #[schema(required, value_type = Option<String>, pattern = "^[0-9a-f]{64}$")]
     pub header: Option<Hash>,
     /// How many transactions wait for a block.
     pub pending: usize,
@@ -47,11 +60,12 @@ pub struct Status {
     pub usage: Usage,
 }
 
-#[derive(Clone)]
 struct Api {
     service: Service,
     meter: Meter,
     lanes: Arc<Lanes>,
+    /// Whose turn it is, of the followers, to read the log.
+    log_turn: Arc<Mutex<()>>,
     server: Option<u16>,
     floor_wait: Duration,
     receipt_wait: Duration,
@@ -68,24 +82,55 @@ pub async fn serve(
 ) {
     let (floor_wait, receipt_wait) = (millis(timing.floor_wait_ms), millis(timing.receipt_wait_ms));
     let (lanes, overload) = (Lanes::new(&threads), service.overload().clone());
-    let routes = Router::new()
-        .route("/v1/query", post(query).get(cached::query))
-        .route("/v1/submit", post(submit))
-        .route("/v1/status", get(status))
-        .merge(followers::routes(service.clone(), lanes.clone()))
+    let api = Api { service, meter, lanes, log_turn: Arc::default(), server, floor_wait, receipt_wait };
+    let routes = axum::Router::from(routes())
         .fallback(problem::no_such_path)
         .method_not_allowed_fallback(problem::wrong_method)
-        .with_state(Api { service, meter, lanes, server, floor_wait, receipt_wait });
+        .with_state(Arc::new(api));
     connections::serve(listener, threads.desks, routes, overload, limits).await;
 }
 
-async fn query(State(api): State<Api>, body: Body) -> Result<Vec<u8>, Refusal> {
+fn routes() -> OpenApiRouter<Arc<Api>> {
+    OpenApiRouter::default()
+        .routes(routes!(query, cached::cacheable_query))
+        .routes(routes!(submit))
+        .routes(routes!(status))
+        .routes(routes!(followers::blocks))
+        .routes(routes!(followers::time))
+        .routes(routes!(openapi::description))
+}
+
+/// Answer a query, with proof
+#[utoipa::path(
+    post,
+    path = "/v1/query",
+    params(Spare),
+    request_body(description = "A `Request`: section 5 of docs/protocol.md", content = Binary, content_type = BINARY),
+    responses(
+        (status = OK, description = "A `Reply`: section 7 of docs/protocol.md", body = Binary, content_type = BINARY),
+        Refusal
+    )
+)]
+async fn query(State(api): State<Arc<Api>>, body: Body) -> Result<Vec<u8>, Refusal> {
     let request = Request::decode(&read(body, Request::BYTES_MAX).await?)?;
     api.dated(request.freshness, api.answer(request)).await
 }
 
-/// Answers the submission's request once the transaction has settled, or after a while in any case.
-async fn submit(State(api): State<Api>, body: Body) -> Result<Vec<u8>, Refusal> {
+/// Take a signed transaction
+///
+/// Answers the submission's request once the transaction has settled, or after a few seconds in any case.
+/// Only a proven receipt in that answer is an outcome. Submitting a transaction again is harmless.
+#[utoipa::path(
+    post,
+    path = "/v1/submit",
+    params(Spare),
+    request_body(description = "A `Submission`: section 9 of docs/protocol.md", content = Binary, content_type = BINARY),
+    responses(
+        (status = OK, description = "A `Reply`: section 7 of docs/protocol.md", body = Binary, content_type = BINARY),
+        Refusal
+    )
+)]
+async fn submit(State(api): State<Arc<Api>>, body: Body) -> Result<Vec<u8>, Refusal> {
     let Submission { transaction, request } = Submission::decode(&read(body, Submission::BYTES_MAX).await?)?;
     let transaction = SignedTransaction::decode(api.service.network(), &transaction)?;
     let (id, freshness, service) = (transaction.id(), request.freshness, api.service.clone());
@@ -98,7 +143,9 @@ async fn submit(State(api): State<Api>, body: Body) -> Result<Vec<u8>, Refusal> 
     api.dated(freshness, answer).await
 }
 
-async fn status(State(api): State<Api>) -> Json<Status> {
+/// Say how this server is doing
+#[utoipa::path(get, path = "/v1/status", responses((status = OK, description = "Its own word", body = Status), Busy))]
+async fn status(State(api): State<Arc<Api>>) -> Json<Status> {
     let newest = api.service.newest().ok();
     let header = newest.as_ref().map(|newest| &newest.header);
     Json(Status {

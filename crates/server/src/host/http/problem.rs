@@ -5,64 +5,126 @@ use axum::{
     http::{HeaderValue, StatusCode, header},
     response::{IntoResponse, Response},
 };
-use serde_json::json;
+use serde::Serialize;
 use std::sync::LazyLock;
+use strum::{EnumMessage, VariantArray};
+use utoipa::ToSchema;
 
 use crate::Refusal;
 
-const ENDPOINTS: &str = "use POST /v1/query, POST /v1/submit, GET /v1/status, GET /v1/blocks or POST /v1/time";
+pub const MEDIA_TYPE: &str = "application/problem+json";
+const WHERE_TO_LOOK: &str = "GET /v1/openapi.json lists the paths and their methods";
 
 /// An overload sends this many thousands of times a second, so it is written once.
-static OVERLOADED: LazyLock<Bytes> = LazyLock::new(|| {
-    body(StatusCode::TOO_MANY_REQUESTS, "busy", &Refusal::Overloaded { notes_in_hex: Default::default() }.to_string())
-});
+static OVERLOADED: LazyLock<Bytes> =
+    LazyLock::new(|| Code::Busy.body(&Refusal::Overloaded { notes_in_hex: Default::default() }.to_string()));
+
+/// An error in the form of RFC 9457. It proves nothing, and another server may answer.
+#[derive(Serialize, ToSchema)]
+pub struct Problem<'a> {
+    status: u16,
+    /// The usual name of the status.
+    title: &'a str,
+    code: Code,
+    /// For people. It may change.
+    detail: &'a str,
+}
+
+/// What went wrong. Programs may rely on it.
+#[derive(Clone, Copy, Serialize, ToSchema, EnumMessage, VariantArray)]
+#[serde(rename_all = "snake_case")]
+pub enum Code {
+    /// The body or a parameter does not decode.
+    Malformed,
+    /// The transaction's signature is not its signer's, or was made for another network.
+    BadSignature,
+    /// No block may include the transaction: it has expired, or expires too late, or its key is not a member's.
+    Inadmissible,
+    /// The query decodes, but cannot be proven as it stands.
+    Unanswerable,
+    /// No endpoint has this path.
+    NoSuchPath,
+    /// The path takes other methods, which `Allow` names.
+    WrongMethod,
+    /// The body is over the endpoint's limit.
+    TooLarge,
+    /// The server has no room for the request now. A transaction that a mirror refuses so may still commit.
+    Busy,
+    /// The server has not caught up since it started.
+    CatchingUp,
+    /// The request's floor or moment is later than the server's newest header.
+    Behind,
+    /// The server could not get enough voters to stamp the nonce with the time.
+    NoReading,
+    /// The server is stopping.
+    Stopping,
+}
+
+impl Code {
+    pub fn status(self) -> StatusCode {
+        match self {
+            Self::Malformed | Self::BadSignature | Self::Inadmissible | Self::Unanswerable => StatusCode::BAD_REQUEST,
+            Self::NoSuchPath => StatusCode::NOT_FOUND,
+            Self::WrongMethod => StatusCode::METHOD_NOT_ALLOWED,
+            Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            Self::Busy => StatusCode::TOO_MANY_REQUESTS,
+            Self::CatchingUp | Self::Behind | Self::NoReading | Self::Stopping => StatusCode::SERVICE_UNAVAILABLE,
+        }
+    }
+
+    fn respond(self, detail: &str) -> Response {
+        respond(self.status(), self.body(detail))
+    }
+
+    fn body(self, detail: &str) -> Bytes {
+        let (status, title) = (self.status().as_u16(), self.status().canonical_reason().unwrap_or_default());
+        serde_json::to_vec(&Problem { status, title, code: self, detail }).expect("it is plain data").into()
+    }
+}
 
 impl IntoResponse for Refusal {
     fn into_response(self) -> Response {
-        let (status, code) = match self {
-            Self::Malformed(_) => (StatusCode::BAD_REQUEST, "malformed"),
-            Self::TooLarge(_) => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
-            Self::BadSignature => (StatusCode::BAD_REQUEST, "bad_signature"),
-            Self::Inadmissible(_) => (StatusCode::BAD_REQUEST, "inadmissible"),
-            Self::Unanswerable(_) => (StatusCode::BAD_REQUEST, "unanswerable"),
-            Self::Busy | Self::NotTaken => (StatusCode::TOO_MANY_REQUESTS, "busy"),
+        let code = match self {
+            Self::Malformed(_) => Code::Malformed,
+            Self::TooLarge(_) => Code::TooLarge,
+            Self::BadSignature => Code::BadSignature,
+            Self::Inadmissible(_) => Code::Inadmissible,
+            Self::Unanswerable(_) => Code::Unanswerable,
+            Self::Busy | Self::NotTaken => Code::Busy,
             Self::Overloaded { notes_in_hex } => {
                 let fields = &OVERLOADED[..OVERLOADED.len() - "}".len()];
                 let body = [fields, br#","notes":""#, notes_in_hex.as_bytes(), br#""}"#].concat();
-                return respond(StatusCode::TOO_MANY_REQUESTS, body.into());
+                return respond(Code::Busy.status(), body.into());
             }
-            Self::CatchingUp => (StatusCode::SERVICE_UNAVAILABLE, "catching_up"),
-            Self::Behind(_) => (StatusCode::SERVICE_UNAVAILABLE, "behind"),
-            Self::NoReading => (StatusCode::SERVICE_UNAVAILABLE, "no_reading"),
-            Self::Stopping => (StatusCode::SERVICE_UNAVAILABLE, "stopping"),
+            Self::CatchingUp => Code::CatchingUp,
+            Self::Behind(_) => Code::Behind,
+            Self::NoReading => Code::NoReading,
+            Self::Stopping => Code::Stopping,
         };
-        problem(status, code, &self.to_string())
+        code.respond(&self.to_string())
     }
 }
 
 pub async fn no_such_path() -> Response {
-    problem(StatusCode::NOT_FOUND, "no_such_path", ENDPOINTS)
+    Code::NoSuchPath.respond(WHERE_TO_LOOK)
 }
 
 pub async fn wrong_method() -> Response {
-    problem(StatusCode::METHOD_NOT_ALLOWED, "wrong_method", ENDPOINTS)
+    Code::WrongMethod.respond(WHERE_TO_LOOK)
 }
 
-fn problem(status: StatusCode, code: &str, detail: &str) -> Response {
-    respond(status, body(status, code, detail))
-}
-
-fn body(status: StatusCode, code: &str, detail: &str) -> Bytes {
-    let body = json!({ "status": status.as_u16(), "title": status.canonical_reason(), "code": code, "detail": detail });
-    body.to_string().into()
+/// Whether the same request may do better soon, and so the reply says `Retry-After`.
+pub fn will_pass(status: StatusCode) -> bool {
+    matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE)
 }
 
 fn respond(status: StatusCode, body: Bytes) -> Response {
     let mut response = (status, body).into_response();
-    response.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static("application/problem+json"));
-    if matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) {
-        response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
-        response.headers_mut().insert(header::ACCESS_CONTROL_EXPOSE_HEADERS, HeaderValue::from_static("retry-after"));
+    let headers = response.headers_mut();
+    headers.insert(header::CONTENT_TYPE, HeaderValue::from_static(MEDIA_TYPE));
+    if will_pass(status) {
+        headers.insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
+        headers.insert(header::ACCESS_CONTROL_EXPOSE_HEADERS, HeaderValue::from_static("retry-after"));
     }
     response
 }
