@@ -41,6 +41,7 @@ numbers, what failed, and the limits of what was measured.
 | [hot-fund.md](hot-fund.md) | One fund takes 80% of the writes: rules and guards against reading first |
 | [chaos.md](chaos.md) | An independent checker of the five promises, planted bugs, and faults on 12 machines |
 | [checks.md](checks.md) | What `./check` enforces, and how |
+| [bindings.md](bindings.md) | Kotlin, Swift and Python: threads, cancelled calls, and what they add to a build |
 | [attacks.md](attacks.md) | What an independent review, forgeries, fuzzing and mutation found; an answer that liars spoil is started over |
 | [benchmark.md](benchmark.md) | Open-loop load from a seed, with a sample of answers checked by plain loops |
 | [peers.md](peers.md) | Queries a core beside PostgreSQL and GroveDB, on the same rows and queries |

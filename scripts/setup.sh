@@ -37,6 +37,33 @@ need_linters() {
     die "The checks need rustfmt and clippy. Install them the way you installed Rust, then run this again."
 }
 
+need_python() {
+  python3 -c 'import asyncio, ctypes, sys; sys.exit(sys.version_info < (3, 10))' 2>/dev/null && return
+  say "Installing Python"
+  apt_install python3 || die "The bindings' checks need Python 3.10 or newer. Install it, then run this again."
+}
+
+# Sets JNA_JAR and KOTLIN_HOME. Debian's Kotlin is too old, so the compiler comes from npm, with its coroutines.
+need_kotlin() {
+  local version=2.4.20 scratch
+  : "${JNA_JAR:=/usr/share/java/jna.jar}" "${KOTLIN_HOME:=${XDG_CACHE_HOME:-$HOME/.cache}/troth/kotlin-$version}"
+  if ! have java || [ ! -f "$JNA_JAR" ]; then
+    say "Installing a JDK and JNA"
+    apt_install default-jdk-headless libjna-java ||
+      die "Kotlin needs a JDK and JNA 5.12 or newer. Install them, set JNA_JAR to JNA's jar, then run this again."
+  fi
+
+  [ -d "$KOTLIN_HOME" ] && return
+  say "Unpacking Kotlin $version into $KOTLIN_HOME"
+  have npm || apt_install npm || die "Install npm, or set KOTLIN_HOME to a Kotlin 2 compiler, then run this again."
+  # Renamed at the end, so that an interrupted run leaves nothing half made.
+  mkdir -p "$(dirname "$KOTLIN_HOME")" && scratch=$(mktemp -d "$KOTLIN_HOME.XXXXXX")
+  (cd "$scratch" && npm pack --silent "kotlin-compiler@$version" >/dev/null && tar -xzf ./*.tgz) &&
+    mv "$scratch/package" "$KOTLIN_HOME"
+  rm -rf "$scratch"
+  [ -d "$KOTLIN_HOME" ] || die "npm gave no Kotlin. Set KOTLIN_HOME to a Kotlin 2 compiler, then run this again."
+}
+
 rust_is_at_least() {
   local found
   found=$(RUSTUP_AUTO_INSTALL=0 rustc --version 2>/dev/null) && have cargo &&

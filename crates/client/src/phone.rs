@@ -91,7 +91,8 @@ impl<D: Device> PhoneOn<D> {
         Ok(Selected { columns, rows, warrant: reading.finish() })
     }
 
-    pub(crate) async fn complete(&self, reading: &mut Reading) -> Result<Vec<Vec<Datum>>, Error> {
+    /// Asks for all the pages that `reading` still needs, and returns their rows.
+    pub async fn complete(&self, reading: &mut Reading) -> Result<Vec<Vec<Datum>>, Error> {
         let mut rows = Vec::new();
         while let Some(query) = self.next_page(reading) {
             match self.ask(&query).await.and_then(|page| Ok(reading.accept(page)?)) {

@@ -1,0 +1,33 @@
+//! A key that signs writes.
+
+use crate::error::{Result, invalid};
+use troth_model::SecretKey;
+
+/// An Ed25519 key, held in memory.
+#[derive(uniffi::Object)]
+pub struct Key(pub(crate) SecretKey);
+
+/// Makes a key. It can write once a member has run GRANT KEY with its public key.
+#[uniffi::export]
+pub fn generate_key() -> Key {
+    Key(SecretKey::from_seed(rand::random()))
+}
+
+/// Reads the text of a key file.
+#[uniffi::export]
+pub fn import_key(text: &str) -> Result<Key> {
+    SecretKey::from_hex(text).map(Key).map_err(invalid)
+}
+
+#[uniffi::export]
+impl Key {
+    /// In hex, as GRANT KEY takes it.
+    pub fn public_key(&self) -> String {
+        self.0.public().to_string()
+    }
+
+    /// The text of a key file. Whoever reads it can sign, so store it as a password is stored.
+    pub fn secret_text(&self) -> String {
+        self.0.to_hex()
+    }
+}

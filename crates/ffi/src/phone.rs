@@ -1,0 +1,102 @@
+//! Making a phone. `reading` and `writing` have what it can be asked.
+
+use crate::{
+    background,
+    error::{Result, invalid},
+};
+use std::{ops::RangeInclusive, time::Duration};
+use troth_client::{Limits, Servers};
+use troth_model::{Network, ServerAddress};
+
+const NETWORK_BYTES_MAX: usize = 4 << 20;
+/// A wait is added to the clock, which must not overflow.
+const WAITS: RangeInclusive<Duration> = Duration::from_millis(1)..=Duration::from_hours(365 * 24);
+
+/// One light client. Its calls may overlap, and may come from any thread.
+#[derive(uniffi::Object)]
+pub struct Phone {
+    pub(crate) core: troth_client::Phone,
+    servers: Vec<String>,
+}
+
+#[derive(uniffi::Record)]
+pub struct Options {
+    /// Ask these in place of the network's own servers. Addresses are not trusted.
+    #[uniffi(default = None)]
+    pub servers: Option<Vec<String>>,
+    /// How long to try for each answer, or each page of a long one. 20 s unless given.
+    #[uniffi(default = None)]
+    pub timeout: Option<Duration>,
+    /// Refuse a header that is older than this. 10 s unless given.
+    #[uniffi(default = None)]
+    pub max_age: Option<Duration>,
+    /// Whether a query must see every write that was confirmed, to anyone, before it began. It takes over a second.
+    #[uniffi(default = false)]
+    pub strict: bool,
+}
+
+/// `network` is the text of network.json: all that the phone takes on trust. In the folder `home` it keeps the newest
+/// header that it has seen, and the writes whose outcome it has not. No server is asked yet.
+#[uniffi::export(default(options))]
+pub async fn connect(network: String, home: String, options: Options) -> Result<Phone> {
+    background::run(async move {
+        if home.is_empty() {
+            return Err(invalid("the home has no name; give a folder that only this app can write to"));
+        }
+        let limits = options.limits()?;
+        let servers = Servers::new(&read_network(&network, options.servers)?).map_err(invalid)?;
+        let core = troth_client::Phone::new(&servers, limits).with_home(home.as_ref())?;
+        Ok(Phone { core, servers: servers.urls().map(String::from).collect() })
+    })
+    .await
+}
+
+#[uniffi::export]
+impl Phone {
+    /// The network's id, which fixes its first servers' keys and its first data.
+    pub fn network(&self) -> String {
+        self.core.network().to_string()
+    }
+
+    /// The addresses that it asks. Warrants and failures name a server by its place here.
+    pub fn servers(&self) -> Vec<String> {
+        self.servers.clone()
+    }
+
+    /// Asks this server first, for as long as it serves well, and forgets what was held against it.
+    pub fn prefer(&self, server: u32) -> Result<()> {
+        if server as usize >= self.servers.len() {
+            return Err(invalid(format!("there is no server {server}; they are 0 to {}", self.servers.len() - 1)));
+        }
+        self.core.prefer(server as usize);
+        Ok(())
+    }
+
+    /// Call this whenever the device wakes, so that the phone reads the network's time anew.
+    pub fn resume(&self) {
+        self.core.resume();
+    }
+}
+
+impl Options {
+    fn limits(&self) -> Result<Limits> {
+        let usual = Limits::default();
+        let (timeout, max_age) = (self.timeout.unwrap_or(usual.timeout), self.max_age.unwrap_or(usual.max_age));
+        if !WAITS.contains(&timeout) || !WAITS.contains(&max_age) {
+            return Err(invalid("a timeout or an age must lie between a millisecond and a year"));
+        }
+        Ok(Limits { timeout, max_age, strict: self.strict, ..usual })
+    }
+}
+
+fn read_network(text: &str, urls: Option<Vec<String>>) -> Result<Network> {
+    if text.len() > NETWORK_BYTES_MAX {
+        return Err(invalid(format!("this is over {} MiB; give the text of network.json", NETWORK_BYTES_MAX >> 20)));
+    }
+    let mut network: Network = serde_json::from_str(text)
+        .map_err(|error| invalid(format!("this is not the text of network.json: {error}")))?;
+    if let Some(urls) = urls {
+        network.servers = urls.into_iter().map(|url| ServerAddress { url }).collect();
+    }
+    Ok(network)
+}

@@ -1,0 +1,70 @@
+//! Transactions of several statements, which may read.
+
+use crate::{
+    background,
+    error::{Result, invalid},
+    key::Key,
+    phone::Phone,
+    value::{self, Cell},
+    writing::{Outcome, Signed},
+};
+use std::sync::Arc;
+use tokio::sync::Mutex;
+use troth_client::Draft;
+
+const ENDED: &str = "this transaction has ended: it was signed, or a statement failed or was cancelled; begin again";
+
+/// Its queries all show one height, together with its own writes. No server hears of those before it is whole, so to
+/// roll it back, drop it.
+#[derive(uniffi::Object)]
+pub struct Transaction {
+    phone: Arc<Phone>,
+    /// Each call takes the draft out, and only a statement that succeeds puts it back.
+    draft: Mutex<Option<Draft>>,
+}
+
+#[uniffi::export]
+impl Phone {
+    pub fn begin(self: Arc<Self>) -> Transaction {
+        Transaction { phone: self, draft: Some(Draft::default()).into() }
+    }
+}
+
+#[uniffi::export]
+impl Transaction {
+    /// Gives the statement's rows: none, if it is a write. After an error the transaction cannot commit.
+    #[uniffi::method(default(parameters = []))]
+    pub async fn run(&self, sql: String, parameters: Vec<Cell>) -> Result<Vec<Vec<Cell>>> {
+        let mut place = self.draft.lock().await;
+        let draft = place.take().ok_or_else(|| invalid(ENDED))?;
+        let (draft, rows) = background::run(statement(self.phone.clone(), draft, sql, parameters)).await?;
+        *place = Some(draft);
+        Ok(rows)
+    }
+
+    /// Signs it, and submits it. After an error nothing has been sent, but if this is cancelled it may still commit.
+    pub async fn commit(&self, key: Arc<Key>) -> Result<Outcome> {
+        self.phone.clone().submit(self.sign(key).await?).await
+    }
+
+    /// Ends it, and sends nothing.
+    pub async fn sign(&self, key: Arc<Key>) -> Result<Signed> {
+        let intent = self.draft.lock().await.take().ok_or_else(|| invalid(ENDED))?.close()?;
+        let phone = self.phone.clone();
+        background::run(async move { phone.signed(&key, intent).await }).await
+    }
+}
+
+async fn statement(
+    phone: Arc<Phone>,
+    mut draft: Draft,
+    sql: String,
+    parameters: Vec<Cell>,
+) -> Result<(Draft, Vec<Vec<Cell>>)> {
+    let catalogue = phone.core.catalogue();
+    let command = troth_sql::parse(&sql, &value::parameters(parameters)?, &catalogue).map_err(invalid)?;
+    let Some(mut reading) = draft.run(command, &catalogue)? else { return Ok((draft, Vec::new())) };
+    let rows = phone.core.complete(&mut reading).await?;
+    draft.finish(reading);
+    Ok((draft, value::rows(rows)))
+}

@@ -1,0 +1,129 @@
+//! Parameters, and the values of an answer. `uniffi.toml` says what each language makes of a [`Whole`] and a [`Cell`].
+
+use crate::error::{Result, invalid};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use troth_model::{Datum, Type, time};
+use troth_sql::{Heading, Kind};
+
+#[derive(uniffi::Enum)]
+pub enum Value {
+    Null,
+    /// Exact, also where a sum is beyond 64 bits.
+    Integer {
+        value: Whole,
+    },
+    Boolean {
+        value: bool,
+    },
+    /// In whole seconds.
+    Time {
+        value: SystemTime,
+    },
+    /// Also an enumeration's label. As a parameter it takes the type of what it meets, as quoted text does.
+    Text {
+        value: String,
+    },
+    Bytes {
+        value: Vec<u8>,
+    },
+    /// An exact average.
+    Fraction {
+        numerator: Whole,
+        denominator: u64,
+    },
+}
+
+/// UniFFI has no integer of 128 bits, so one crosses as its decimal digits.
+pub struct Whole(String);
+uniffi::custom_newtype!(Whole, String);
+
+/// A [`Value`] in a row or a list of parameters. Python sees through it to a value of its own.
+pub struct Cell(Value);
+uniffi::custom_newtype!(Cell, Value);
+
+#[derive(uniffi::Record)]
+pub struct Column {
+    pub name: String,
+    pub kind: ColumnKind,
+}
+
+#[derive(uniffi::Enum)]
+pub enum ColumnKind {
+    Integer,
+    Boolean,
+    Time,
+    Text,
+    Bytes,
+    Fraction,
+}
+
+pub fn parameters(cells: Vec<Cell>) -> Result<Vec<Datum>> {
+    let datum = |(Cell(value), n): (Cell, usize)| value.datum().map_err(|fault| invalid(format!("${n} {fault}")));
+    cells.into_iter().zip(1..).map(datum).collect()
+}
+
+pub fn rows(rows: Vec<Vec<Datum>>) -> Vec<Vec<Cell>> {
+    rows.into_iter().map(|row| row.into_iter().map(|datum| Cell(datum.into())).collect()).collect()
+}
+
+impl Value {
+    /// An error reads on from the parameter's name.
+    fn datum(self) -> Result<Datum, &'static str> {
+        let integer = |Whole(digits)| digits.parse().map_err(|_| "is not a whole number of at most 128 bits");
+        Ok(match self {
+            Self::Null => Datum::Null,
+            Self::Integer { value } => Datum::Integer(integer(value)?),
+            Self::Boolean { value } => Datum::Boolean(value),
+            Self::Time { value } => Datum::Time(seconds(value)?),
+            Self::Text { value } => Datum::Text(value),
+            Self::Bytes { value } => Datum::Bytes(value),
+            Self::Fraction { denominator: 0, .. } => return Err("has a denominator of 0"),
+            Self::Fraction { numerator, denominator } => Datum::Mean { sum: integer(numerator)?, count: denominator },
+        })
+    }
+}
+
+impl From<Datum> for Value {
+    fn from(datum: Datum) -> Self {
+        let whole = |n: i128| Whole(n.to_string());
+        match datum {
+            Datum::Null => Self::Null,
+            Datum::Integer(n) => Self::Integer { value: whole(n) },
+            Datum::Boolean(value) => Self::Boolean { value },
+            // Arithmetic can leave the calendar, and then no language's type for a time could hold the result.
+            Datum::Time(seconds) if !time::SECONDS.contains(&seconds) => Self::Integer { value: whole(seconds.into()) },
+            Datum::Time(seconds) => Self::Time { value: moment(seconds) },
+            Datum::Text(value) => Self::Text { value },
+            Datum::Bytes(value) => Self::Bytes { value },
+            Datum::Mean { sum, count } => Self::Fraction { numerator: whole(sum), denominator: count },
+        }
+    }
+}
+
+impl From<&Heading> for Column {
+    fn from(Heading { name, kind }: &Heading) -> Self {
+        let kind = match kind {
+            Kind::Of(Type::Integer) => ColumnKind::Integer,
+            Kind::Of(Type::Boolean) => ColumnKind::Boolean,
+            Kind::Of(Type::Time) => ColumnKind::Time,
+            Kind::Of(Type::Text { .. } | Type::Enum { .. }) => ColumnKind::Text,
+            Kind::Of(Type::Bytes) => ColumnKind::Bytes,
+            Kind::Mean => ColumnKind::Fraction,
+        };
+        Self { name: name.clone(), kind }
+    }
+}
+
+fn moment(seconds: i64) -> SystemTime {
+    let distance = Duration::from_secs(seconds.unsigned_abs());
+    if seconds < 0 { UNIX_EPOCH - distance } else { UNIX_EPOCH + distance }
+}
+
+fn seconds(moment: SystemTime) -> Result<i64, &'static str> {
+    let (sign, distance) = moment.duration_since(UNIX_EPOCH).map_or_else(|before| (-1, before.duration()), |d| (1, d));
+    if distance.subsec_nanos() > 0 {
+        return Err("has a fraction of a second, which could change what a comparison means; round it");
+    }
+    let seconds = i64::try_from(distance.as_secs()).ok().map(|seconds| sign * seconds);
+    seconds.filter(|seconds| time::SECONDS.contains(seconds)).ok_or("is not within the years 1 to 9998")
+}

@@ -1,0 +1,110 @@
+//! Writes, and how they end.
+
+use crate::{
+    background,
+    error::{Result, TrothError, invalid},
+    key::Key,
+    phone::Phone,
+    value::Cell,
+    warrant::Warrant,
+};
+use std::{sync::Arc, time::Duration};
+use troth_client::{Action, Intent};
+use troth_model::{Ending, SignedTransaction, TransactionId};
+
+/// A signed transaction, as plain data. However often it is submitted, it applies at most once.
+#[derive(uniffi::Record)]
+pub struct Signed {
+    pub id: String,
+    pub bytes: Vec<u8>,
+}
+
+/// How a transaction ended. A server's word is never an outcome: each of these is proven, or else it is unknown.
+#[derive(uniffi::Enum)]
+pub enum Outcome {
+    /// It took effect, and all that it read was still true.
+    Committed { id: String, height: u64, warrant: Warrant },
+    /// Another write changed what it had read. Wait as long as this says, and begin again.
+    Aborted { id: String, height: u64, reason: String, retry_after: Duration, warrant: Warrant },
+    /// It broke a rule, and changed nothing.
+    Rejected { id: String, height: u64, reason: String, warrant: Warrant },
+    /// No block includes it, and none ever can. Sign it anew.
+    Expired { id: String, warrant: Warrant },
+    /// It may have committed, or may yet. Do not redo it: settle it later.
+    Unknown { id: String, error: TrothError },
+}
+
+#[uniffi::export]
+impl Phone {
+    /// Signs one statement, and submits it. After an error nothing has been sent, but a cancelled write may commit.
+    #[uniffi::method(default(parameters = []))]
+    pub async fn write(self: Arc<Self>, key: Arc<Key>, sql: String, parameters: Vec<Cell>) -> Result<Outcome> {
+        let signed = self.clone().sign(key, sql, parameters).await?;
+        self.submit(signed).await
+    }
+
+    /// Sends nothing, but may ask for the network's time, from which the transaction's life counts.
+    #[uniffi::method(default(parameters = []))]
+    pub async fn sign(self: Arc<Self>, key: Arc<Key>, sql: String, parameters: Vec<Cell>) -> Result<Signed> {
+        background::run(async move {
+            match self.action(&sql, parameters)? {
+                Action::Commit(intent) => self.signed(&key, intent).await,
+                _ => Err(invalid("this is not a write; use `query`, or `begin` a transaction")),
+            }
+        })
+        .await
+    }
+
+    /// The home keeps the transaction from before it is sent until its outcome is proven.
+    pub async fn submit(self: Arc<Self>, signed: Signed) -> Result<Outcome> {
+        background::run(async move {
+            let transaction = SignedTransaction::decode(self.core.network(), &signed.bytes).ok();
+            let transaction = transaction
+                .filter(|transaction| transaction.id().to_string() == signed.id && transaction.is_signed())
+                .ok_or_else(|| invalid("this signed transaction is damaged, or is another network's"))?;
+            Ok(self.outcome(transaction.id(), self.core.submit(&transaction).await))
+        })
+        .await
+    }
+
+    /// The ids of what was submitted and has no proven outcome yet, by this phone or an earlier one with its home.
+    pub async fn outstanding(self: Arc<Self>) -> Result<Vec<String>> {
+        background::run(async move { Ok(self.core.outstanding()?.iter().map(ToString::to_string).collect()) }).await
+    }
+
+    /// Finds out how any transaction ended. One that is outstanding is sent again, which never applies it twice.
+    pub async fn settle(self: Arc<Self>, id: String) -> Result<Outcome> {
+        let id = id.parse().map_err(invalid)?;
+        background::run(async move {
+            let outcome = self.core.settle(id).await;
+            if !matches!(outcome, troth_client::Outcome::Unknown(_)) {
+                self.core.forget(id);
+            }
+            Ok(self.outcome(id, outcome))
+        })
+        .await
+    }
+}
+
+impl Phone {
+    pub(crate) async fn signed(&self, key: &Key, intent: Intent) -> Result<Signed> {
+        let transaction = self.core.sign(&key.0, intent).await?;
+        Ok(Signed { id: transaction.id().to_string(), bytes: transaction.bytes().to_vec() })
+    }
+
+    fn outcome(&self, id: TransactionId, outcome: troth_client::Outcome) -> Outcome {
+        let (id, retry_after) = (id.to_string(), self.core.wait_before_retry(&outcome).unwrap_or_default());
+        match outcome {
+            troth_client::Outcome::Included { receipt, warrant } => {
+                let (height, warrant) = (receipt.version.height().0, warrant.into());
+                match receipt.ending {
+                    Ending::Committed => Outcome::Committed { id, height, warrant },
+                    Ending::Aborted(reason) => Outcome::Aborted { id, height, reason, retry_after, warrant },
+                    Ending::Rejected(reason) => Outcome::Rejected { id, height, reason, warrant },
+                }
+            }
+            troth_client::Outcome::Expired(warrant) => Outcome::Expired { id, warrant: warrant.into() },
+            troth_client::Outcome::Unknown(error) => Outcome::Unknown { id, error: error.into() },
+        }
+    }
+}

@@ -1,0 +1,37 @@
+// What Kotlin does in its own way: big integers, outcomes, errors and cancellation.
+
+import java.io.File
+import java.net.InetAddress
+import java.net.ServerSocket
+import java.time.Duration
+import kotlinx.coroutines.*
+import troth.*
+
+fun main(args: Array<String>): Unit = runBlocking {
+    val (network, home, key) = Triple(File(args[0]).readText(), args[1], importKey(File(args[2]).readText()))
+    val phone = connect(network, home, Options(timeout = Duration.ofSeconds(55)))
+
+    val sum = Long.MAX_VALUE.toBigInteger() * 3.toBigInteger() - 5.toBigInteger()
+    val totals = phone.query("SELECT sum(amount), avg(amount) FROM entries WHERE fund = 9").rows
+    check(totals == listOf(listOf(Value.Integer(sum), Value.Fraction(sum, 3uL)))) { totals }
+
+    val transaction = phone.begin()
+    transaction.run("INSERT INTO samples (id, s) VALUES (-1, $1)", listOf(Value.Text("Kotlin")))
+    val outcome = transaction.commit(key)
+    check(outcome is Outcome.Committed) { outcome }
+    check(phone.query("SELECT s, n FROM samples WHERE id = -1").rows == listOf(listOf(Value.Text("Kotlin"), Value.Null)))
+
+    val stranger = phone.write(generateKey(), "DELETE FROM samples WHERE id = -1")
+    check(stranger is Outcome.Unknown && stranger.error is TrothException.UnknownKey) { stranger }
+    check(runCatching { phone.query("SELECT nothing FROM funds") }.exceptionOrNull() is TrothException.Invalid)
+
+    val silent = ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))
+    val waiting = connect(network, home, Options(servers = listOf("http://127.0.0.1:${silent.localPort}")))
+    val query = launch(Dispatchers.Default) { waiting.query("SELECT * FROM funds") }
+    val call = silent.accept().getInputStream().apply { read() }
+    query.cancelAndJoin()
+    // A call that went on would also hang up in the end, but it would then ask again.
+    call.readAllBytes()
+    silent.soTimeout = 2000
+    check(query.isCancelled && runCatching { silent.accept() }.isFailure) { "a cancelled query asked again" }
+}

@@ -1,0 +1,295 @@
+"""All that the library exports, called from Python."""
+
+import asyncio
+import json
+import unittest
+from datetime import datetime, timedelta, timezone
+from fractions import Fraction
+from pathlib import Path
+
+import troth
+from cluster import LARGEST, LONG, PATIENCE, cluster
+from troth import ColumnKind, Outcome, TrothError
+
+UTC = timezone.utc
+
+
+async def connect(home=None, timeout=PATIENCE, **options):
+    options = troth.Options(timeout=timedelta(seconds=timeout), **options)
+    return await troth.connect(cluster().network, home or cluster().new_home(), options)
+
+
+class WithPhone(unittest.IsolatedAsyncioTestCase):
+    @classmethod
+    def setUpClass(cls):
+        cls.key = troth.import_key(cluster().key_file.read_text())
+
+    async def asyncSetUp(self):
+        asyncio.get_running_loop().set_debug(False)
+        self.home = cluster().new_home()
+        self.phone = await connect(self.home)
+
+    async def rows(self, sql, *parameters):
+        return (await self.phone.query(sql, parameters)).rows
+
+    async def write(self, sql, *parameters, ends=Outcome.COMMITTED, key=None):
+        outcome = await self.phone.write(key or self.key, sql, parameters)
+        self.assertIsInstance(outcome, ends)
+        return outcome
+
+    async def refuses(self, call, words, error=TrothError.Invalid):
+        with self.assertRaises(error) as caught:
+            await call
+        self.assertIn(words, caught.exception.reason)
+        return caught.exception
+
+
+class Reading(WithPhone):
+    async def test_every_type_goes_in_and_comes_out(self):
+        rows = [
+            [1, -LARGEST - 1, True, datetime(1, 1, 1, tzinfo=UTC), "'; -- \0 💧", b"\0\xff"],
+            [2, LARGEST, False, datetime(9998, 12, 31, 23, 59, 59, tzinfo=UTC), "", b""],
+            [3, None, None, None, None, None],
+        ]
+        for row in rows:
+            await self.write("INSERT INTO samples VALUES ($1, $2, $3, $4, $5, $6)", *row)
+        answer = await self.phone.query("SELECT * FROM samples WHERE id BETWEEN 1 AND 3 ORDER BY id")
+        # To Python, True equals 1.
+        self.assertEqual(repr(answer.rows), repr(rows))
+        kinds = " ".join(f"{column.name}:{column.kind.name}" for column in answer.columns)
+        self.assertEqual(kinds, "id:INTEGER n:INTEGER b:BOOLEAN t:TIME s:TEXT x:BYTES")
+
+    async def test_sums_and_averages_are_exact(self):
+        total = 3 * LARGEST - 5
+        answer = await self.phone.query("SELECT sum(amount), -sum(amount), avg(amount) FROM entries WHERE fund = 9")
+        self.assertEqual(answer.rows, [[total, -total, Fraction(total, 3)]])
+        self.assertEqual(answer.columns[2].kind, ColumnKind.FRACTION)
+        same = "SELECT fund FROM entries WHERE fund = 9 GROUP BY fund HAVING sum(amount) = $1 AND avg(amount) = $2"
+        self.assertEqual(await self.rows(same, total, Fraction(total, 3)), [[9]])
+        self.assertEqual(await self.rows(same, total - 1, Fraction(total, 3)), [])
+
+    async def test_a_time_beyond_the_calendar_comes_as_its_seconds(self):
+        far = await self.rows("SELECT at - 1767225600 + $1 FROM entries WHERE id = 1000", -LARGEST - 1)
+        self.assertEqual(far, [[-LARGEST - 1]])
+
+    async def test_the_warrant_says_why_to_believe_the_answer(self):
+        self.phone.resume()
+        warrant = (await self.phone.query("SELECT * FROM funds")).warrant
+        ((height, header, _, time_ms, *_),) = cluster().ask("header", str(warrant.height))
+        time = datetime.fromtimestamp(0, UTC) + timedelta(milliseconds=time_ms)
+        self.assertEqual((warrant.as_of, warrant.header, warrant.time), (height, header, time))
+        self.assertGreaterEqual(len(set(warrant.signers) & {0, 1, 2, 3}), 3)
+        self.assertLessEqual(warrant.age, timedelta(seconds=10))
+        self.assertEqual(self.phone.servers(), cluster().honest)
+        self.assertEqual(self.phone.network(), json.loads(cluster().network)["id"])
+
+    async def test_the_pages_of_a_long_answer_show_one_height(self):
+        pages = [await self.phone.first_page("SELECT id, memo FROM entries WHERE id >= $1 ORDER BY id", [LONG[0]])]
+        late = await self.write("INSERT INTO entries VALUES ($1, 1, 8, 'donation', 1, '2026-01-01')", LONG[-1] + 1)
+        while pages[-1].rest:
+            pages.append(await pages[-1].rest.next_page())
+        self.assertGreater(len(pages), 2)
+        self.assertEqual([row[0] for page in pages for row in page.rows], list(LONG))
+        self.assertEqual([page for page in pages if page.warrant], pages[-1:])
+        self.assertLess(pages[-1].warrant.as_of, late.height)
+        await self.refuses(pages[0].rest.next_page(), "start the query again")
+
+    async def test_an_empty_answer_is_one_page(self):
+        for sql in ["SELECT * FROM funds WHERE false", "SELECT * FROM funds LIMIT 0"]:
+            page = await self.phone.first_page(sql)
+            self.assertEqual((page.rows, page.rest, page.warrant is None), ([], None, False))
+
+    async def test_calls_may_overlap(self):
+        answers = await asyncio.gather(*(self.rows("SELECT amount FROM entries WHERE id = $1", n) for n in range(200)))
+        self.assertEqual(answers, [[[500 * n]] for n in range(200)])
+
+    async def test_liars_give_no_page_and_are_named(self):
+        phone = await connect(servers=[cluster().liars["omitting"], cluster().liars["altering"]])
+        error = await self.refuses(phone.first_page("SELECT * FROM funds"), "lied", TrothError.Refused)
+        self.assertEqual(sorted((failure.server, failure.lied) for failure in error.failures), [(0, True), (1, True)])
+
+    async def test_a_server_that_is_away_is_no_liar(self):
+        phone = await connect(servers=["http://127.0.0.1:1"], timeout=0.5)
+        error = await self.refuses(phone.query("SELECT * FROM funds"), "in time", TrothError.Timeout)
+        self.assertEqual([failure.lied for failure in error.failures], [False])
+
+
+class Writing(WithPhone):
+    async def test_a_broken_rule_is_a_proven_outcome(self):
+        rejected = await self.write("UPDATE funds SET budget = -1 WHERE id = 7", ends=Outcome.REJECTED)
+        self.assertIn("budget", rejected.reason)
+        self.assertEqual(await self.phone.outstanding(), [])
+
+    async def test_a_new_key_writes_once_it_is_granted(self):
+        key = troth.generate_key()
+        refused = await self.write("DELETE FROM samples WHERE id = 10", key=key, ends=Outcome.UNKNOWN)
+        self.assertIsInstance(refused.error, TrothError.UnknownKey)
+        await self.write("GRANT KEY $1 TO 'Ana'", key.public_key())
+        await self.write("INSERT INTO samples (id) VALUES (11)", key=troth.import_key(key.secret_text()))
+
+    async def test_what_is_submitted_twice_applies_once(self):
+        signed = await self.phone.sign(self.key, "UPDATE funds SET budget = budget + 1 WHERE id = 8")
+        outcomes = [await self.phone.submit(signed), await self.phone.submit(signed)]
+        outcomes.append(await (await connect()).settle(signed.id))
+        ends = {(type(outcome), outcome.id, outcome.height) for outcome in outcomes}
+        self.assertEqual(ends, {(Outcome.COMMITTED, signed.id, outcomes[0].height)})
+        self.assertEqual(await self.rows("SELECT budget FROM funds WHERE id = 8"), [[1]])
+
+    async def test_a_swallowed_write_is_proven_to_have_expired(self):
+        signed = await (await connect(timeout=15)).sign(self.key, "INSERT INTO samples (id) VALUES (12)")
+        phone = await connect(servers=[cluster().liars["swallowing"]])
+        self.assertIsInstance(await phone.submit(signed), Outcome.EXPIRED)
+        self.assertEqual(await phone.outstanding(), [])
+
+    async def test_a_write_made_offline_is_settled_by_a_later_phone(self):
+        signed = await self.phone.sign(self.key, "INSERT INTO samples (id) VALUES (13)")
+        offline = await connect(self.home, servers=["http://127.0.0.1:1"], timeout=0.5)
+        for outcome in [await offline.submit(signed), await offline.settle(signed.id)]:
+            self.assertIsInstance(outcome.error, TrothError.Timeout)
+        later = await connect(self.home)
+        self.assertEqual(await later.outstanding(), [signed.id])
+        self.assertIsInstance(await later.settle(signed.id), Outcome.COMMITTED)
+        self.assertEqual(await later.outstanding(), [])
+
+    async def test_a_transaction_is_aborted_if_what_it_read_has_changed(self):
+        async def doubling():
+            transaction = self.phone.begin()
+            ((budget,),) = await transaction.run("SELECT budget FROM funds WHERE id = 10")
+            await transaction.run("UPDATE funds SET budget = $1 WHERE id = 10", [2 * budget])
+            self.assertEqual(await transaction.run("SELECT budget FROM funds WHERE id = 10"), [[2 * budget]])
+            return transaction
+
+        overtaken = await doubling()
+        await self.write("UPDATE funds SET budget = 21 WHERE id = 10")
+        aborted = await overtaken.commit(self.key)
+        self.assertIsInstance(aborted, Outcome.ABORTED)
+        self.assertGreater(aborted.retry_after, timedelta(0))
+
+        again = await doubling()
+        self.assertIsInstance(await again.commit(self.key), Outcome.COMMITTED)
+        await self.refuses(again.commit(self.key), "has ended")
+        self.assertEqual(cluster().rows("SELECT budget FROM funds WHERE id = 10"), [[42]])
+
+    async def test_a_statement_that_fails_ends_its_transaction(self):
+        for sql, parameters in [("SELEKT", []), ("COMMIT", []), ("DELETE FROM samples WHERE id = $1", [2**200])]:
+            transaction = self.phone.begin()
+            await transaction.run("INSERT INTO samples (id) VALUES (14)")
+            await self.refuses(transaction.run(sql, parameters), "")
+            await self.refuses(transaction.commit(self.key), "has ended")
+
+
+class Cancelling(WithPhone):
+    async def asyncSetUp(self):
+        await super().asyncSetUp()
+        self.calls = asyncio.Queue()
+        silent = await asyncio.start_server(lambda *call: self.calls.put_nowait(call), "127.0.0.1")
+        self.addCleanup(silent.close)
+        self.waiting = await connect(self.home, servers=[f"http://127.0.0.1:{silent.sockets[0].getsockname()[1]}"])
+
+    async def cancel_once_sent(self, call):
+        task = asyncio.create_task(call)
+        reader, writer = await self.calls.get()
+        await reader.read(1)
+        task.cancel()
+        with self.assertRaises(asyncio.CancelledError):
+            await task
+        # A call that went on would also hang up in the end, but it would then ask again.
+        await reader.read()
+        writer.close()
+        with self.assertRaises(asyncio.TimeoutError):
+            await asyncio.wait_for(self.calls.get(), 2)
+
+    async def test_a_cancelled_query_hangs_up(self):
+        await self.cancel_once_sent(self.waiting.query("SELECT * FROM funds"))
+
+    async def test_a_cancelled_statement_ends_its_transaction(self):
+        transaction = self.waiting.begin()
+        await self.cancel_once_sent(transaction.run("SELECT * FROM funds"))
+        await self.refuses(transaction.commit(self.key), "has ended")
+
+    async def test_a_cancelled_write_stays_outstanding(self):
+        signed = await self.phone.sign(self.key, "INSERT INTO samples (id) VALUES (20)")
+        await self.cancel_once_sent(self.waiting.submit(signed))
+        self.assertEqual(await self.phone.outstanding(), [signed.id])
+        self.assertIsInstance(await self.phone.settle(signed.id), Outcome.COMMITTED)
+
+
+class BadInput(WithPhone):
+    """A panic would come as an InternalError, which none of these expects."""
+
+    async def test_networks(self):
+        network = json.loads(cluster().network)
+        edited = [network | edit for edit in [{"id": "00" * 32}, {"catalogue": "00"}, {"servers": []}]]
+        edited.append(network | {"founding": network["founding"] | {"committee": []}})
+        for text in ["", "{}", "[" * 100_000, " " * (5 << 20), *map(json.dumps, edited)]:
+            await self.refuses(troth.connect(text, self.home), "")
+
+    async def test_options(self):
+        for url in ["", "localhost", "ftp://host", "http://\0"]:
+            await self.refuses(connect(servers=[url]), "not a server's address")
+        for wait in [timedelta(0), timedelta.max]:
+            for options in [troth.Options(timeout=wait), troth.Options(max_age=wait)]:
+                await self.refuses(troth.connect(cluster().network, self.home, options), "a millisecond and a year")
+        self.phone.prefer(3)
+        self.assertRaises(TrothError.Invalid, self.phone.prefer, 4)
+
+    async def test_homes(self):
+        await self.refuses(troth.connect(cluster().network, ""), "no name")
+        for home in ["a\0b", str(cluster().key_file)]:
+            await self.refuses(connect(home), "cannot keep", TrothError.Storage)
+        await self.rows("SELECT * FROM funds")
+        (seen,) = Path(self.home).glob("*.seen")
+        seen.write_bytes(b"damage")
+        await self.refuses(self.rows("SELECT * FROM funds"), "damaged", TrothError.Storage)
+
+    async def test_sql(self):
+        await self.refuses(self.rows("SELECT nothing FROM funds"), "line 1, column 8")
+        for sql in ["", "\0", "SELECT " + "(" * 100_000, "SELECT " + "1 + " * 500_000, "COMMIT"]:
+            await self.refuses(self.rows(sql), "")
+        await self.refuses(self.rows("SELECT 1 / budget FROM funds WHERE id = 7"), "CASE")
+        await self.refuses(self.rows("DELETE FROM funds"), "not a query")
+        await self.refuses(self.write("SELECT * FROM funds"), "not a write")
+        values = ", ".join(f"({n}, $1)" for n in range(1000))
+        await self.refuses(self.write(f"INSERT INTO samples (id, s) VALUES {values}", "x" * 1000), "512 KiB")
+
+    async def test_parameters(self):
+        by_time = "SELECT * FROM samples WHERE t = $1"
+        await self.refuses(self.rows(by_time), "$1 has no value")
+        await self.refuses(self.rows(by_time, b""), "BYTEA")
+        await self.refuses(self.rows(by_time, 2**127), "128 bits")
+        await self.refuses(self.rows(by_time, datetime(2026, 3, 1, microsecond=1, tzinfo=UTC)), "fraction of a second")
+        await self.refuses(self.rows(by_time, datetime(9999, 1, 1, tzinfo=UTC)), "years")
+        await self.refuses(self.write("INSERT INTO samples (id) VALUES ($1)", LARGEST + 1), "")
+        for inexact in [0.1, datetime(2026, 3, 1), object()]:
+            with self.assertRaises(TypeError):
+                await self.rows(by_time, inexact)
+
+    async def test_extreme_parameters(self):
+        extremes = [-(2**127), 2**127 - 1, -1, Fraction(-(2**127), 2**64 - 1), Fraction(2**127 - 1, 2**64 - 1)]
+        shapes = ["-$1", "abs($1)", "round($1)", "$1 / -1", "$1 % -1", "$1 * amount", "at + $1", "month(at + $1)"]
+        queries = [f"SELECT {shape} FROM entries WHERE id = 1000" for shape in shapes]
+        conditions = ["amount > $1", "amount < $1", "at <= $1", "month(at) >= $1", "height(_since) > $1", "id IN ($1)"]
+        queries += [f"SELECT id FROM entries WHERE fund = 9 AND {condition}" for condition in conditions]
+        queries += ["SELECT id FROM funds LIMIT $1 OFFSET $1"]
+        for sql in queries:
+            for extreme in extremes:
+                try:
+                    await self.rows(sql, extreme)
+                except TrothError.Invalid:
+                    pass
+        # A height that has not come yet is waited for.
+        hasty, future = await connect(timeout=0.5), "SELECT id FROM funds FOR SYSTEM_TIME AS OF HEIGHT $1"
+        for extreme in extremes:
+            await self.refuses(hasty.query(future, [extreme]), "", (TrothError.Invalid, TrothError.Timeout))
+
+    async def test_keys_ids_and_signed_transactions(self):
+        for text in ["", "é" * 32, "0" * 63]:
+            self.assertRaises(TrothError.Invalid, troth.import_key, text)
+        for text in ["", "é" * 40, "0" * 79]:
+            await self.refuses(self.phone.settle(text), "80 hex digits")
+        signed = await self.phone.sign(self.key, "DELETE FROM samples WHERE id = 30")
+        for at in range(len(signed.bytes)):
+            flipped = signed.bytes[:at] + bytes([signed.bytes[at] ^ 1]) + signed.bytes[at + 1 :]
+            for damaged in [flipped, signed.bytes[:at]]:
+                await self.refuses(self.phone.submit(troth.Signed(id=signed.id, bytes=damaged)), "damaged")
+        self.assertEqual(await self.phone.outstanding(), [])
