@@ -41,13 +41,32 @@ pub struct Args {
 enum Line {
     Query {
         sql: String,
-        parameters: Vec<Option<String>>,
+        parameters: Vec<Parameter>,
         /// The height that its transaction read.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pinned_at: Option<Height>,
     },
     Reply(#[serde(with = "hex")] Vec<u8>),
     Fork(#[serde(with = "hex")] Vec<u8>),
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum Parameter {
+    Null,
+    Text(String),
+    /// See [`Datum::spelt`].
+    Typed(String, String),
+}
+
+impl Parameter {
+    fn datum(&self) -> Option<Datum> {
+        match self {
+            Self::Null => Some(Datum::Null),
+            Self::Text(text) => Some(Datum::Text(text.clone())),
+            Self::Typed(kind, text) => Datum::spelt(kind, text),
+        }
+    }
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
@@ -75,7 +94,8 @@ fn check(lines: &mut Lines, trust: &Trust, format: Format) -> Result<Report> {
     let mut reply = lines.next_reply()?;
     // The first reply proves the catalogue that gives the SQL its meaning.
     let catalogue = catalogue(&Reply::decode(&reply)?, trust)?;
-    let values: Vec<_> = parameters.iter().cloned().map(|text| text.map_or(Datum::Null, Datum::Text)).collect();
+    let values: Vec<_> =
+        parameters.iter().map(Parameter::datum).collect::<Option<_>>().context("a parameter is not of its type")?;
     let Action::Read(reading) = Session::default().read(&sql, &values, &catalogue)? else {
         bail!("the query is not a SELECT")
     };
@@ -90,8 +110,12 @@ fn check(lines: &mut Lines, trust: &Trust, format: Format) -> Result<Report> {
     let warrant = reading.finish();
 
     sql.lines().for_each(show::note);
-    for (value, n) in parameters.iter().zip(1..) {
-        show::note(&value.as_ref().map_or(format!("${n} = NULL"), |value| format!("${n} = {value:?}")));
+    for (value, n) in values.iter().zip(1..) {
+        show::note(&match value {
+            Datum::Null => format!("${n} = NULL"),
+            Datum::Text(text) => format!("${n} = {text:?}"),
+            _ => format!("${n} = {value}"),
+        });
     }
     show::note(&format!("Proven under a header of {}:", time::format(warrant.header.header().time.int() / 1000)));
     Ok(Report::Verified { sheet, warrant })
@@ -166,7 +190,7 @@ impl Archive {
 
     pub fn draft(&self, sql: &str, parameters: &[String], pinned_at: Option<Height>) -> Result<Draft> {
         let mut draft = Draft { spool: SpooledTempFile::new(1 << 20), first_catalogue: self.first_catalogue };
-        let parameters = parameters.iter().cloned().map(Some).collect();
+        let parameters = parameters.iter().cloned().map(Parameter::Text).collect();
         draft.write(&Line::Query { sql: sql.into(), parameters, pinned_at })?;
         Ok(draft)
     }

@@ -36,6 +36,13 @@ pub(crate) struct Clock {
     drawn: u64,
 }
 
+impl Now {
+    /// By whichever clock has gone further.
+    pub(crate) fn since(self, earlier: Self) -> Duration {
+        self.steady.saturating_sub(earlier.steady).max(self.wall.since(earlier.wall))
+    }
+}
+
 impl Fix {
     /// From the reading of a nonce that was `sent` then.
     pub fn new(sent: Now, time: Timestamp) -> Self {

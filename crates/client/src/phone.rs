@@ -142,13 +142,18 @@ impl<D: Device> PhoneOn<D> {
         let (mut calls, mut event) = (FuturesUnordered::new(), Event::Wake);
         loop {
             errand.hear(heard.swap(0, Ordering::Relaxed));
-            let step = self.device.at_home(&self.client, |client| errand.step(client, self.now(), event));
-            let (call, until) = match step.await? {
-                Step::Done(result) => {
+            let step = |client: &mut Client| {
+                let now = self.now();
+                (errand.step(client, now, event), now)
+            };
+            let (call, until) = match self.device.at_home(&self.client, step).await? {
+                (Step::Done(mut result), then) => {
                     self.device.keep_experience(|| self.client().experience(self.now()));
+                    // Storing the header took time, and the device may have slept in it.
+                    result.iter_mut().for_each(|accepted| accepted.warrant.age += self.now().since(then));
                     return result;
                 }
-                Step::Wait { call, until } => (call, until),
+                (Step::Wait { call, until }, _) => (call, until),
             };
             if let Some(call) = call {
                 calls.push(async {

@@ -5,7 +5,7 @@
 //! fails after it has begun is started over, each time with one server for all its pages.
 
 use crate::{Accepted, Error, Fault, Warrant};
-use troth_model::{Catalogue, Datum, Height, Query, Reads, Statement};
+use troth_model::{Catalogue, Datum, Height, Query, Reads, Statement, Timestamp};
 use troth_sql::{Heading, Plan};
 use troth_verify::{Answer, AnswerBudget, AnswerError, Findings, Verified};
 
@@ -17,6 +17,8 @@ pub struct Reading {
     /// The answer as it was before its first page, and the server that sent that page.
     beginning: Option<(Answer, usize)>,
     fresh_starts: usize,
+    /// The date of the first page's header. Later pages show the same height, however new their own.
+    dated: Option<Timestamp>,
 }
 
 impl Reading {
@@ -30,7 +32,7 @@ impl Reading {
     }
 
     fn of(answer: Answer) -> Self {
-        Self { answer, warrant: None, beginning: None, fresh_starts: 0 }
+        Self { answer, warrant: None, beginning: None, fresh_starts: 0, dated: None }
     }
 
     /// Makes it one of a transaction's, which reads `height` if it has read before.
@@ -69,9 +71,11 @@ impl Reading {
     }
 
     /// Returns the rows that have become final. They are not the whole answer while there is a next query.
-    pub fn accept(&mut self, page: Accepted<Verified<Findings>>) -> Result<Vec<Vec<Datum>>, AnswerError> {
+    pub fn accept(&mut self, mut page: Accepted<Verified<Findings>>) -> Result<Vec<Vec<Datum>>, AnswerError> {
         self.beginning.get_or_insert_with(|| (self.answer.clone(), page.warrant.server));
         self.answer.accept(page.value)?;
+        let time = page.warrant.header.header().time;
+        page.warrant.age += time.since(*self.dated.get_or_insert(time));
         self.warrant = Some(match self.warrant.take() {
             Some(earlier) => earlier.followed_by(page.warrant),
             None => page.warrant,

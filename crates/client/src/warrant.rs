@@ -31,7 +31,7 @@ pub struct Warrant {
     pub as_of: Height,
     /// The header that proved the answer, or its last page.
     pub header: Certified,
-    /// The most that this header's age can have been when it was accepted.
+    /// The most that the answer's age can have been when it was handed over: that of its first page's header.
     pub age: Duration,
     /// The accepted replies in full, HTTP's own lines included.
     pub wire_bytes: u64,

@@ -32,6 +32,17 @@ impl Datum {
             (_, Cell::Bytes(bytes)) => Self::Bytes(bytes.to_vec()),
         }
     }
+
+    /// A parameter that was written with the name of its type, as programs without our types write it.
+    pub fn spelt(kind: &str, text: &str) -> Option<Self> {
+        match kind {
+            "integer" => text.parse().ok().map(Self::Integer),
+            "boolean" => text.parse().ok().map(Self::Boolean),
+            "time" => time::parse(text).map(Self::Time),
+            "bytes" => hex::decode(text).ok().map(Self::Bytes),
+            _ => None,
+        }
+    }
 }
 
 /// NULL shows as nothing, as in psql. A mean shows up to 16 decimal places, cut short.

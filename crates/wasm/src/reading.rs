@@ -21,7 +21,7 @@ pub struct Reading {
 #[wasm_bindgen]
 impl Core {
     pub fn read(&self, sql: &str, parameters: Vec<JsValue>) -> Result<Reading, Thrown> {
-        match Session::default().read(sql, &values::parameters(parameters), &self.phone.catalogue()) {
+        match Session::default().read(sql, &values::parameters(parameters)?, &self.phone.catalogue()) {
             Ok(Action::Read(reading)) => Ok(Reading::new(self, *reading, None)),
             Ok(_) => Err(invalid("this is not a query; use `write` or `transact`")),
             Err(error) => Err(invalid(error)),

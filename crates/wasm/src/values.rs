@@ -23,9 +23,14 @@ pub fn field(object: &JsValue, name: &str) -> JsValue {
     Reflect::get(object, &name.into()).unwrap_or_default()
 }
 
-/// Each is text or NULL, as in PostgreSQL's protocol, and takes the type of what it meets.
-pub fn parameters(values: Vec<JsValue>) -> Vec<Datum> {
-    values.iter().map(|value| value.as_string().map_or(Datum::Null, Datum::Text)).collect()
+/// Each is NULL, text, or a type's name and a value of it as text.
+pub fn parameters(values: Vec<JsValue>) -> Result<Vec<Datum>, Thrown> {
+    let datum = |value: &JsValue| match value.as_string() {
+        Some(text) => Some(Datum::Text(text)),
+        None if value.is_null() => Some(Datum::Null),
+        None => Datum::spelt(&field(value, "0").as_string()?, &field(value, "1").as_string()?),
+    };
+    values.iter().map(|value| datum(value).ok_or_else(|| invalid("a parameter is out of range"))).collect()
 }
 
 pub fn column(Heading { name, kind }: &Heading) -> JsValue {

@@ -48,9 +48,13 @@ impl Draft {
     /// Takes a write, or starts on a query. After an error the transaction cannot commit.
     pub fn run(&self, sql: &str, parameters: Vec<JsValue>) -> Result<Option<Reading>, Thrown> {
         let (catalogue, mut draft) = (self.core.phone.catalogue(), self.draft.borrow_mut());
-        let command = troth_sql::parse(sql, &values::parameters(parameters), &catalogue).inspect_err(|_| draft.spoil());
-        let reading = draft.run(command.map_err(invalid)?, &catalogue).inspect_err(|_| draft.spoil());
-        Ok(reading.map_err(invalid)?.map(|reading| Reading::new(&self.core, reading, Some(self.draft.clone()))))
+        let run = || {
+            let command = troth_sql::parse(sql, &values::parameters(parameters)?, &catalogue).map_err(invalid)?;
+            draft.run(command, &catalogue).map_err(invalid)
+        };
+        Ok(run()
+            .inspect_err(|_| draft.spoil())?
+            .map(|reading| Reading::new(&self.core, reading, Some(self.draft.clone()))))
     }
 
     /// `sign` is given a message, and promises its signature.

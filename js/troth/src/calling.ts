@@ -29,3 +29,8 @@ export async function callUnless<T>(
     cancel();
   }
 }
+
+/** Stops waiting for work that cannot itself be stopped. */
+export function unless<T>(signal: AbortSignal | undefined, work: () => Promise<T>): Promise<T> {
+  return callUnless(signal, (cancelled) => Promise.race([work(), cancelled.then(() => Promise.reject())]));
+}

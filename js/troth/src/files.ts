@@ -1,10 +1,11 @@
-import { mkdir, open, readdir, readFile, rename, rm } from "node:fs/promises";
+import { randomUUID } from "node:crypto";
+import { mkdir, open, readdir, readFile, rename, rm, rmdir, unlink, writeFile } from "node:fs/promises";
 import { join } from "node:path";
-import { lock } from "proper-lockfile";
+import { setTimeout as sleep } from "node:timers/promises";
 import type { Change, Storage } from "./storage.js";
 
-/** Long enough to outwait the lock of a process that died, which is broken after 10 s. */
-const WAITING = { retries: 500, minTimeout: 2, maxTimeout: 50, factor: 1.3, randomize: true };
+/** A process that holds a lock for this long is taken to have died. If it was only paused, its update fails. */
+const HOLD_MS_MAX = 5000;
 
 /** A folder with a file for each name. Several processes may share it. */
 export function fileStorage(dir: string): Storage {
@@ -12,7 +13,10 @@ export function fileStorage(dir: string): Storage {
   return {
     update(name, change, options) {
       // Within a process a queue is quicker than the lock, and fair.
-      const done = (queues.get(name) ?? Promise.resolve()).then(() => update(dir, name, change, !options?.advice));
+      const done = (queues.get(name) ?? Promise.resolve()).then(async () => {
+        if (await mkdir(dir, { recursive: true })) await sync(join(dir, ".."));
+        await (options?.advice ? advise : update)(dir, name, change);
+      });
       const last: Promise<unknown> = done.catch(() => {}).then(() => queues.get(name) === last && queues.delete(name));
       queues.set(name, last);
       return done;
@@ -22,29 +26,55 @@ export function fileStorage(dir: string): Storage {
 }
 
 /** A crash at any point leaves the old file or the new one, whole. */
-async function update(dir: string, name: string, change: Change, isDurable: boolean) {
-  const [file, draft] = [join(dir, name), join(dir, `${name}.${process.pid}.draft`)];
-  if (await mkdir(dir, { recursive: true })) await sync(join(dir, ".."));
-  let lost: Error | undefined;
-  const onCompromised = (error: Error) => {
-    lost = error;
-  };
-  const unlock = await lock(file, { realpath: false, retries: WAITING, onCompromised });
+async function update(dir: string, name: string, change: Change) {
+  const file = join(dir, name);
+  const draft = await lock(`${file}.lock`);
   try {
     const changed = change(await readFile(file).catch(ifAbsent));
     if (changed === null) await rm(file, { force: true });
-    if (!changed) return;
-    const handle = await open(draft, "w");
-    await handle
-      .writeFile(changed)
-      .then(() => (isDurable ? handle.sync() : undefined))
-      .finally(() => handle.close());
-    if (lost) throw lost;
+    // Each of these fails if the lock was lost.
+    if (!changed) return await unlink(draft);
+    await writeFile(draft, changed, { flag: "r+", flush: true });
     await rename(draft, file);
-    if (isDurable) await sync(dir);
+    await sync(dir);
   } finally {
-    if (!lost) await unlock();
+    await rm(draft, { force: true });
+    await rmdir(`${file}.lock`).catch(() => {});
   }
+}
+
+/**
+ * Node has no file locks, and the usual libraries let a paused holder overwrite its successor. Here the lock is a folder
+ * with its holder's draft in it, whose path is returned. Breaking the lock deletes that draft, so it can never be stored.
+ */
+async function lock(folder: string): Promise<string> {
+  const id = randomUUID();
+  const prepared = `${folder}.${id}.draft`;
+  await mkdir(prepared);
+  try {
+    await writeFile(join(prepared, id), "");
+    for (let holder: string | undefined, since = performance.now(); ; await sleep(1 + 4 * Math.random())) {
+      // A folder can be put in the place of another only if that is empty.
+      const refusal = await rename(prepared, folder).catch((error: Error) => error);
+      if (!refusal) return join(folder, id);
+      const [found] = (await readdir(folder).catch(ifAbsent)) ?? [];
+      if (found !== holder) [holder, since] = [found, performance.now()];
+      if (!found) await rmdir(folder).catch(() => {});
+      if (performance.now() - since < HOLD_MS_MAX) continue;
+      if (!found) throw refusal;
+      await rm(join(folder, found), { force: true });
+    }
+  } finally {
+    await rm(prepared, { recursive: true, force: true });
+  }
+}
+
+/** It takes no lock, which a process that is just ending might leave behind. */
+async function advise(dir: string, name: string, change: Change) {
+  const file = join(dir, name);
+  const changed = change(await readFile(file).catch(ifAbsent));
+  if (changed === null) await rm(file, { force: true });
+  if (changed) await writeFile(file, changed);
 }
 
 async function sync(dir: string) {

@@ -15,11 +15,15 @@ export class Host {
   /** The network's id, which begins every name that is stored, so that one storage serves many. */
   network = "";
 
+  readonly storage: Storage;
+
   constructor(
     readonly servers: readonly string[],
-    readonly storage: Storage,
+    storage: Storage,
     readonly fetch: typeof globalThis.fetch,
   ) {
+    // It may only reject. What is thrown would pass through the core, and leave it broken.
+    this.storage = { update: async (...given) => storage.update(...given), names: async () => storage.names() };
     this.#heading = new TextEncoder().encode(`${servers.join(" ")}\n`);
   }
 
@@ -78,7 +82,7 @@ export class Host {
   /** Once it is cancelled, `change` no longer exists. */
   update(change: Change): Task {
     let isCancelled = false;
-    const update = async () =>
+    const update = () =>
       this.storage.update(`${this.network}.seen`, (stored) => (isCancelled ? undefined : change(stored)));
     return {
       next: () => update().catch(asText),

@@ -1,5 +1,5 @@
 import { Core } from "../core/core.js";
-import { call, callUnless } from "./calling.js";
+import { call, callUnless, unless } from "./calling.js";
 import { cause, fromCore, TrothError } from "./error.js";
 import { Host } from "./host.js";
 import type { Key } from "./key.js";
@@ -76,7 +76,7 @@ export class Phone {
 
   /**
    * Stores the transaction from before it is sent until its outcome is proven.
-   * Once it may have been sent, cancelling cannot take it back, and so ends in `unknown` and not in an error.
+   * Cancelling cannot take it back, and so ends in `unknown` and not in an error.
    */
   async submit(signed: Signed, { signal }: Cancellable = {}): Promise<Outcome> {
     return (await this.#submit(this.#signed(signed.bytes), signal)).outcome;
@@ -93,7 +93,7 @@ export class Phone {
       const { outcome, retryAfterMs } = await this.#submit(this.#signed(bytes), signal);
       if (retryAfterMs === undefined || tries >= triesMax) return { value, outcome, tries };
       const pause = this.#host.sleep(retryAfterMs);
-      await callUnless(signal, (cancelled) => Promise.race([pause.next(), cancelled])).finally(pause.cancel);
+      await unless(signal, pause.next).finally(pause.cancel);
     }
   }
 
@@ -102,7 +102,9 @@ export class Phone {
     const { storage } = this.#host;
     const names = (await storage.names()).filter((name) => name.startsWith(this.#outbox(""))).sort();
     const kept = await Promise.all(names.map((name) => read(storage, name)));
-    return kept.flatMap((bytes) => (bytes ? [this.#signed(bytes)] : []));
+    // One that is damaged cannot be sent again, and must not hide the others.
+    const readable = await Promise.allSettled(kept.map(async (bytes) => this.#signed(bytes ?? new Uint8Array())));
+    return readable.flatMap((one) => (one.status === "fulfilled" ? [one.value] : []));
   }
 
   /** Asks this server first, for as long as it serves well, and forgets what was held against it. */
@@ -117,8 +119,8 @@ export class Phone {
   }
 
   #read(statement: Sql) {
-    if (!(statement instanceof Sql)) throw new TrothError("invalid", "write a statement as sql`SELECT ...`");
-    return call(() => this.#core.read(statement.text, statement.parameters));
+    const { text, parameters } = Sql.spell(statement);
+    return call(() => this.#core.read(text, parameters));
   }
 
   #signed(bytes: Uint8Array): Signed {
@@ -129,21 +131,21 @@ export class Phone {
     return `${this.network}.outbox.${id}`;
   }
 
+  /** It never throws, since the transaction may have been sent before, or be found later in the outbox. */
   async #submit({ id, bytes }: Signed, signal?: AbortSignal): Promise<{ outcome: Outcome; retryAfterMs?: number }> {
-    const { storage } = this.#host;
-    signal?.throwIfAborted();
-    await storage
-      .update(this.#outbox(id), () => bytes)
-      .catch((error) => Promise.reject(new TrothError("storage", `cannot keep the transaction: ${cause(error)}`)));
     const unknown = (error: unknown) => ({ outcome: { status: "unknown", id, error } as Outcome });
+    const keep = (kept: Uint8Array | null) =>
+      unless(signal, () => this.#host.storage.update(this.#outbox(id), () => kept, { advice: !kept }));
     try {
+      await keep(bytes);
       const sent = await callUnless(signal, (cancelled) => this.#core.send(bytes, cancelled));
       if (sent.outcome.status === "unknown") return unknown(fromCore(sent.outcome.error));
       // If this fails, the transaction is merely submitted once more.
-      await storage.update(this.#outbox(id), () => null, { advice: true }).catch(() => {});
+      await keep(null).catch(() => {});
       return sent;
     } catch (error) {
-      return unknown(new TrothError("timeout", `it was cancelled after it may have been sent: ${cause(error)}`));
+      if (signal?.aborted) return unknown(new TrothError("timeout", `it was cancelled: ${cause(error)}`));
+      return unknown(new TrothError("storage", `cannot keep the transaction: ${cause(error)}`));
     }
   }
 }

@@ -2,7 +2,7 @@ import type { Reading } from "../core/core.js";
 import { callUnless } from "./calling.js";
 import { TrothError } from "./error.js";
 import { toHex } from "./hex.js";
-import type { Sql } from "./sql.js";
+import { Sql } from "./sql.js";
 import type { Answer, Cancellable, Column, Page, Value, Warrant } from "./types.js";
 
 export interface QueryOptions extends Cancellable {
@@ -71,7 +71,8 @@ function namer<Row>(names: string[]): (values: Value[]) => Row {
 }
 
 /** It holds no rows. `troth verify` works them out again from the replies. */
-function proof({ text, parameters }: Sql, taken: Step<unknown>[]): string {
+function proof(statement: Sql, taken: Step<unknown>[]): string {
+  const { text, parameters } = Sql.spell(statement);
   const replies = taken.flatMap(({ reply }) => (reply ? [{ reply: toHex(reply) }] : []));
   return [{ query: { sql: text, parameters } }, ...replies].map((line) => `${JSON.stringify(line)}\n`).join("");
 }

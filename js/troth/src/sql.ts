@@ -2,70 +2,82 @@ import { TrothError } from "./error.js";
 import { toHex } from "./hex.js";
 import type { Value } from "./types.js";
 
-export type Parameter = Value | number | Sql | readonly Parameter[];
+export type Parameter = Value | number | Sql;
+
+/** As the core and `troth verify` read it. Bare text takes the type of what it meets, as a quoted literal does. */
+type Spelt = null | string | [type: "integer" | "boolean" | "time" | "bytes", text: string];
+
+const QUOTES_AND_COMMENTS = /'[^']*'|"[^"]*"|--.*|\/\*[\s\S]*?\*\//g;
 
 /** A statement, or a part of one, with its values kept apart from its text. */
 export class Sql {
   /** Text, and between each two pieces of it a value. */
   readonly #pieces = [""];
-  /** Each takes the type of what it meets, as a quoted literal does. */
-  readonly parameters: (string | null)[] = [];
+  readonly #parameters: Spelt[] = [];
 
   constructor(strings: readonly string[], values: readonly Parameter[]) {
     strings.forEach((text, n) => {
       this.#write(text);
-      if (n < values.length) this.#add(values[n] as Parameter);
+      if (n < values.length) this.#add(values[n]);
     });
   }
 
-  get text(): string {
+  /** A whole statement, with `$1` for its first parameter. Anything that only looks like an `Sql` is refused. */
+  static spell(statement: Sql): { text: string; parameters: Spelt[] } {
+    if (!(statement instanceof Sql)) throw new TrothError("invalid", "write a statement as sql`SELECT ...`");
     // Without the space, a digit that follows would become part of the number.
     const after = (piece: string) => (/^\w/.test(piece) ? ` ${piece}` : piece);
-    return this.#pieces.reduce((text, piece, n) => `${text}$${n}${after(piece)}`);
+    const text = statement.#pieces.reduce((text, piece, n) => `${text}$${n}${after(piece)}`);
+    if (text.replace(QUOTES_AND_COMMENTS, "").split("$").length !== statement.#pieces.length) {
+      throw new TrothError("invalid", "a value stands inside quotes or a comment, or a $ outside them");
+    }
+    return { text, parameters: statement.#parameters };
   }
 
   #write(text: string) {
     this.#pieces[this.#pieces.length - 1] += text;
   }
 
-  #add(value: Parameter) {
-    if (value instanceof Sql) {
-      value.#pieces.forEach((text, n) => {
-        this.#write(text);
-        if (n < value.parameters.length) this.#add(value.parameters[n] ?? null);
-      });
-    } else if (Array.isArray(value)) {
-      value.forEach((item, n) => {
-        if (n > 0) this.#write(", ");
-        this.#add(item);
-      });
-    } else {
-      this.parameters.push(spell(value));
-      this.#pieces.push("");
-    }
+  #add(value: unknown) {
+    const isPart = value instanceof Sql;
+    const [pieces, parameters] = isPart ? [value.#pieces, value.#parameters] : [["", ""], [spell(value)]];
+    pieces.forEach((text, n) => {
+      if (n > 0) this.#pieces.push("");
+      this.#write(text);
+    });
+    for (const parameter of parameters) this.#parameters.push(parameter);
   }
 }
 
 /**
- * Values never become text, so they cannot change the statement. An `Sql` nests, and an array is a list with commas.
+ * Values never become text, so they cannot change the statement. An `Sql` nests. A backslash is SQL's, not JavaScript's.
  *
- *     sql`SELECT * FROM entries WHERE fund IN (${[7, 8]}) ${large ? sql`AND amount > ${100_000n}` : sql``}`
+ *     sql`SELECT * FROM entries WHERE fund IN (${sql.list([7, 8])}) ${large ? sql`AND amount > ${100_000n}` : sql``}`
  */
 export function sql(strings: TemplateStringsArray, ...values: Parameter[]): Sql {
-  return new Sql(strings, values);
+  return new Sql(strings.raw, values);
 }
+
+/** The items, with commas between. A bare array is refused, since it may have come where one value was expected. */
+sql.list = (items: readonly Parameter[]): Sql => {
+  if (items.length === 0) throw new TrothError("invalid", "SQL has no empty list");
+  return new Sql(["", ...items.slice(1).map(() => ", "), ""], items);
+};
 
 /** SQL that the program did not write itself, such as what a user typed. */
 sql.raw = (text: string): Sql => new Sql([text], []);
 
-function spell(value: unknown): string | null {
-  if (value === null || typeof value === "string") return value;
-  if (typeof value === "bigint" || typeof value === "boolean" || Number.isSafeInteger(value)) return String(value);
-  if (value instanceof Uint8Array) return `\\x${toHex(value)}`;
+function spell(value: unknown): Spelt {
+  // Half of a surrogate pair has no UTF-8, and would be stored as another letter.
+  if (value === null || (typeof value === "string" && !/\p{Surrogate}/u.test(value))) return value;
+  if (typeof value === "bigint" || Number.isSafeInteger(value)) return ["integer", String(value)];
+  if (typeof value === "boolean") return ["boolean", String(value)];
+  if (value instanceof Uint8Array) return ["bytes", toHex(value)];
   // Dropping a fraction of a second would change what a comparison means.
-  if (value instanceof Date && value.getMilliseconds() === 0) return value.toISOString().replace(".000Z", "Z");
+  if (value instanceof Date && value.getUTCMilliseconds() === 0) return ["time", String(value.getTime() / 1000)];
   let mend = "it has no type in SQL";
   if (typeof value === "number") mend = "a number must be whole and exact; use a bigint";
   if (value instanceof Date) mend = "a time must be a whole second; call setMilliseconds(0)";
+  if (Array.isArray(value)) mend = "for a list, use sql.list";
   throw new TrothError("invalid", `${String(value)} cannot be a parameter: ${mend}`);
 }

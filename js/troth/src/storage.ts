@@ -5,7 +5,7 @@ export type Change = (stored: Uint8Array | undefined) => Uint8Array | null | und
 export interface Storage {
   /**
    * Calls `change` once. No other update of that name, by any tab or process, may come between its read and its write.
-   * The write must outlast a loss of power by the time this resolves, unless it is only `advice`.
+   * The write must outlast a loss of power by the time this resolves. Neither holds if it is only `advice`.
    */
   update(name: string, change: Change, options?: { advice: boolean }): Promise<void>;
   names(): Promise<string[]>;
@@ -26,9 +26,10 @@ export function memoryStorage(): Storage {
 
 export async function read(storage: Storage, name: string): Promise<Uint8Array | undefined> {
   let found: Uint8Array | undefined;
-  await storage.update(name, (stored) => {
+  const look: Change = (stored) => {
     found = stored;
     return undefined;
-  });
+  };
+  await storage.update(name, look, { advice: true });
   return found;
 }

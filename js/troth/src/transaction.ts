@@ -3,7 +3,7 @@ import { call, callUnless } from "./calling.js";
 import { TrothError } from "./error.js";
 import { type Key, signWith } from "./key.js";
 import { whole } from "./reading.js";
-import type { Sql } from "./sql.js";
+import { Sql } from "./sql.js";
 import type { AnyRow } from "./types.js";
 
 /** Its queries all show one height, together with its own writes. No server hears of those before it is whole. */
@@ -19,18 +19,25 @@ export async function drafted<T>(
   body: (transaction: Transaction) => T | Promise<T>,
   signal: AbortSignal | undefined,
 ): Promise<{ value: T; bytes: Uint8Array }> {
-  // Statements run one after another, also those that the body does not wait for. The first error ends them all.
+  // Statements run one after another. The first error ends them all.
   let last: Promise<unknown> = Promise.resolve();
-  let isOpen = true;
+  let [isOpen, unfinished] = [true, 0];
+  // Work that the body left running may have more to say, and half of a transfer must not commit.
+  const checkWhole = () => {
+    if (unfinished > 0) throw new TrothError("invalid", "a transaction must await each of its statements");
+  };
   const transaction: Transaction = {
     run<Row>(statement: Sql) {
+      unfinished++;
       if (!isOpen) return Promise.reject(new TrothError("invalid", "this transaction has ended"));
       const rows = last.then(async () => {
-        const reading = call(() => draft.run(statement.text, statement.parameters));
+        const { text, parameters } = Sql.spell(statement);
+        const reading = call(() => draft.run(text, parameters));
         return reading ? (await whole<Row>(reading, statement, { signal })).rows : [];
       });
       last = rows;
-      rows.catch(() => {});
+      const finish = () => unfinished--;
+      rows.then(finish, finish);
       return rows;
     },
   };
@@ -38,9 +45,12 @@ export async function drafted<T>(
   try {
     const value = await body(transaction);
     isOpen = false;
+    checkWhole();
     await last;
     const sign = (message: Uint8Array<ArrayBuffer>) => signWith(key, message);
-    return { value, bytes: await callUnless(signal, (cancelled) => draft.sign(key.publicKey, sign, cancelled)) };
+    const bytes = await callUnless(signal, (cancelled) => draft.sign(key.publicKey, sign, cancelled));
+    checkWhole();
+    return { value, bytes };
   } finally {
     isOpen = false;
     await last.catch(() => {});

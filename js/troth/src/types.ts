@@ -33,7 +33,7 @@ export interface Warrant {
   height: bigint;
   header: string;
   time: Date;
-  /** The most that this header's age can have been when it was accepted. It does not rest on this device's clock. */
+  /** The most that the answer's age can have been when it was handed over. It does not rest on this device's clock. */
   ageMs: number;
   signers: number[];
   wireBytes: number;

@@ -27,8 +27,10 @@ test("every type comes back exactly as it was written, and so do sums beyond 64 
     { id: 2n, n: most - 1n, at: null, yes: null, words: null, raw: null },
     { id: 3n, n: -most - 1n, at: new Date("2026-03-01T12:00:01Z"), yes: false, words: "", raw: new Uint8Array() },
   ];
-  const values = rows.map((row) => sql`(${Object.values(row)})`);
-  expect((await mine.write(await charity(), sql`INSERT INTO things VALUES ${values}`)).status).toBe("committed");
+  const values = rows.map((row) => sql`(${sql.list(Object.values(row))})`);
+  expect((await mine.write(await charity(), sql`INSERT INTO things VALUES ${sql.list(values)}`)).status).toBe(
+    "committed",
+  );
 
   const answer = await mine.query(sql`SELECT * FROM things WHERE id <= 3 ORDER BY id`);
   expect(answer.rows).toEqual(rows);
@@ -36,6 +38,10 @@ test("every type comes back exactly as it was written, and so do sums beyond 64 
   expect((await mine.query(sql`SELECT sum(n), avg(n) FROM things WHERE id <= 2`)).rows).toEqual([
     { sum: 2n * most - 1n, avg: "9223372036854775806.5" },
   ]);
+});
+
+test("two numbers compare as numbers", async () => {
+  expect((await (await phone()).query(sql`SELECT id FROM lines WHERE id = 1 AND ${9} < ${10}`)).rows).toHaveLength(1);
 });
 
 test("a new phone's first answer takes one call, and comes with its warrant", async () => {
@@ -49,13 +55,15 @@ test("a new phone's first answer takes one call, and comes with its warrant", as
   expect(warrant.signers.length).toBeGreaterThanOrEqual(3);
 });
 
-test("pages show one height while others write, and only the last has the warrant", async () => {
+test("pages show one height while others write, and grow older, and only the last has the warrant", async () => {
   const [reader, writer, key] = [await phone(), await phone(), await charity()];
   const [ids, warrants] = [[] as bigint[], [] as boolean[]];
   for await (const page of reader.pages<{ id: bigint }>(sql`SELECT * FROM lines ORDER BY id`)) {
     for (const { id } of page.rows) ids.push(id);
+    if (page.warrant) expect(page.warrant.ageMs).toBeGreaterThanOrEqual(2000);
     if (warrants.push(page.warrant !== undefined) > 1) continue;
     expect((await writer.write(key, sql`DELETE FROM lines WHERE id = ${LINES - 1}`)).status).toBe("committed");
+    await new Promise((wake) => setTimeout(wake, 2100));
   }
   expect(ids).toEqual(Array.from({ length: LINES }, (_, id) => BigInt(id)));
   expect(warrants.length).toBeGreaterThan(1);

@@ -1,4 +1,4 @@
-import { execFile } from "node:child_process";
+import { execFile, execFileSync } from "node:child_process";
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { promisify } from "node:util";
@@ -35,6 +35,19 @@ test("an answer whose header cannot be stored is withheld", async () => {
   await expect((await phone({ storage: full })).query(ROW)).rejects.toMatchObject({ kind: "storage", message });
 });
 
+test("a storage that is slow adds to the age, and one that throws over advice costs nothing", async () => {
+  const memory = memoryStorage();
+  const awkward: Storage = {
+    update(name, change, options) {
+      if (options?.advice) throw new Error("no room");
+      return memory.update(name, change).then(() => new Promise((wake) => setTimeout(wake, 2100)));
+    },
+    names: memory.names,
+  };
+  const mine = await phone({ storage: awkward, servers: HONEST.slice(0, 1), timeoutMs: 60_000 });
+  expect((await mine.query(ROW)).warrant.ageMs).toBeGreaterThanOrEqual(2000);
+});
+
 test("a damaged home is not taken for an empty one", async () => {
   const home = folder();
   writeFileSync(join(home, `${JSON.parse(NETWORK).id}.seen`), "");
@@ -69,3 +82,19 @@ test("processes that share a folder take turns", async () => {
   await Promise.all([run(), run(), run(), run()]);
   expect([...readFileSync(join(home, "count"))]).toEqual([200]);
 });
+
+test.each([Uint8Array.of(1), undefined])(
+  "a process that was paused until its lock was broken fails: %#",
+  async (late) => {
+    const home = folder();
+    const overtake = `
+    import { fileStorage } from "troth";
+    await fileStorage(process.argv[1]).update("floor", () => Uint8Array.of(2));`;
+    const paused = fileStorage(home).update("floor", () => {
+      execFileSync(process.execPath, ["--input-type=module", "--eval", overtake, home]);
+      return late;
+    });
+    await expect(paused).rejects.toThrow();
+    expect([...readFileSync(join(home, "floor"))]).toEqual([2]);
+  },
+);

@@ -1,18 +1,36 @@
-import { sql } from "troth";
+import { Sql, sql } from "troth";
 import { expect, test } from "vitest";
 
 test("values stay apart from the text, also in nested parts and lists", () => {
   const large = sql`n > ${10n ** 20n} AND words <> ${"'; DELETE FROM things --"}`;
-  const { text, parameters } = sql`SELECT * FROM things WHERE id IN (${[1, 2n]}) AND ${large} AND ${null} IS NULL`;
+  const whole = sql`SELECT * FROM things WHERE id IN (${sql.list([1, "2"])}) AND ${large} AND ${null} IS NULL`;
+  const { text, parameters } = Sql.spell(whole);
   expect(text).toBe("SELECT * FROM things WHERE id IN ($1, $2) AND n > $3 AND words <> $4 AND $5 IS NULL");
-  expect(parameters).toEqual(["1", "2", "100000000000000000000", "'; DELETE FROM things --", null]);
+  expect(parameters).toEqual([
+    ["integer", "1"],
+    "2",
+    ["integer", "100000000000000000000"],
+    "'; DELETE FROM things --",
+    null,
+  ]);
 });
 
 test("a digit after a value does not name another", () => {
-  expect(sql`${1}0`.text).toBe("$1 0");
+  expect(Sql.spell(sql`${1}0`).text).toBe("$1 0");
 });
 
-test.each([0.5, 2 ** 53, Number.NaN, new Date(1500), new Date(Number.NaN), undefined, {}])(
+test("a backslash stays as it was written", () => {
+  expect(Sql.spell(sql`'C:\users' '\x41'`).text).toBe("'C:\\users' '\\x41'");
+});
+
+test.each([sql`SELECT '${1}'`, sql`SELECT 1 --${1}`, sql`SELECT $1, ${1}`, { text: "SELECT 1", parameters: [] }])(
+  "a statement that would not mean what it seems to is refused: %#",
+  (statement) => {
+    expect(() => Sql.spell(statement as Sql)).toThrow(expect.objectContaining({ kind: "invalid" }));
+  },
+);
+
+test.each([0.5, 2 ** 53, Number.NaN, new Date(1500), new Date(Number.NaN), undefined, {}, [[]], [[1, 2]], "\ud800"])(
   "%s is refused, and not rounded",
   (value) => {
     expect(() => sql`SELECT ${value as number}`).toThrow("cannot be a parameter");

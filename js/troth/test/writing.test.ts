@@ -1,3 +1,5 @@
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { fileStorage, generateKey, sql, type Transaction } from "troth";
 import { expect, test } from "vitest";
 import { charity, folder, phone } from "./phones.js";
@@ -46,14 +48,25 @@ test("transactions that fight over one row lose no update", async () => {
 test("a statement that fails keeps the rest from committing, even if nobody looks at its error", async () => {
   const [mine, key] = [await phone(), await charity()];
   let kept: Transaction | undefined;
-  const careless = (transaction: Transaction) => {
+  const careless = async (transaction: Transaction) => {
     kept = transaction;
-    transaction.run(jar(6, 1));
-    transaction.run(sql`UPDATE nowhere SET n = 1`);
+    await transaction.run(jar(6, 1));
+    await transaction.run(sql`UPDATE nowhere SET n = 1`).catch(() => {});
   };
   await expect(mine.transact(key, careless)).rejects.toMatchObject({ kind: "invalid" });
   await expect(kept?.run(jar(6, 1))).rejects.toThrow("has ended");
   expect(await coins(6)).toEqual([]);
+});
+
+test("half of a transfer does not commit because its body did not wait for the rest", async () => {
+  const hasty = (transaction: Transaction) => {
+    transaction
+      .run(jar(8, 1))
+      .then(() => transaction.run(jar(9, 1)))
+      .catch(() => {});
+  };
+  await expect((await phone()).transact(await charity(), hasty)).rejects.toThrow("must await");
+  expect(await coins(8)).toEqual([]);
 });
 
 test("a write whose reply was lost is found after a restart, and applies once", async () => {
@@ -69,6 +82,7 @@ test("a write whose reply was lost is found after a restart, and applies once", 
   const lost = await before.write(key, sql`UPDATE jars SET coins = coins + 1 WHERE id = 7`, { signal: cancel.signal });
   expect(lost.status).toBe("unknown");
 
+  writeFileSync(join(home, `${before.network}.outbox.0`), "damaged");
   const after = await phone({ storage: fileStorage(home) });
   const outstanding = await after.outstanding();
   expect(outstanding.map(({ id }) => id)).toEqual([lost.id]);
