@@ -64,7 +64,7 @@ export const fundsOf = (ask: Ask, charity: bigint) =>
   ask<Fund>(sql`SELECT id, charity, name FROM funds WHERE charity = ${charity} ORDER BY id`);
 
 export const fundsNumbered = async (ask: Ask, ids: bigint[]) =>
-  ids.length ? ask<Fund>(sql`SELECT id, charity, name FROM funds WHERE id IN (${[...new Set(ids)]})`) : [];
+  ids.length ? ask<Fund>(sql`SELECT id, charity, name FROM funds WHERE id IN (${sql.list([...new Set(ids)])})`) : [];
 
 export const charities = (ask: Ask) =>
   ask<{ charity: bigint; funds: bigint }>(
@@ -80,7 +80,9 @@ export const totals = (ask: Ask, where: Sql) =>
 
 export const totalsByFund = async (ask: Ask, ids: bigint[]) =>
   ids.length
-    ? ask<Total & { fund: bigint }>(sql`SELECT fund, ${TOTAL} FROM entries WHERE fund IN (${ids}) GROUP BY fund, kind`)
+    ? ask<Total & { fund: bigint }>(
+        sql`SELECT fund, ${TOTAL} FROM entries WHERE fund IN (${sql.list(ids)}) GROUP BY fund, kind`,
+      )
     : [];
 
 export const totalsByMonth = (ask: Ask, fund: bigint) =>
@@ -111,4 +113,4 @@ export async function grantOf(ask: Ask, publicKey: string): Promise<Grant | unde
 
 export const insertion = ({ id, charity, fund, kind, amount, at, party, memo }: Entry) =>
   sql`INSERT INTO entries (id, charity, fund, kind, amount, at, party, memo)
-      VALUES (${[id, charity, fund, kind, amount, at, party, memo]})`;
+      VALUES (${sql.list([id, charity, fund, kind, amount, at, party, memo])})`;

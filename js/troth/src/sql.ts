@@ -34,6 +34,11 @@ export class Sql {
     return { text, parameters: statement.#parameters };
   }
 
+  /** The same for two statements only if they are the same, so it can be the key of a cache. */
+  toJSON() {
+    return Sql.spell(this);
+  }
+
   #write(text: string) {
     this.#pieces[this.#pieces.length - 1] += text;
   }

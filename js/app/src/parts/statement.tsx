@@ -22,7 +22,7 @@ export function useStatement(scope: Sql, name: string, of: "fund" | "donor") {
   const filter = parseFilter(useCell(route).query);
   const isRead = !(filter instanceof Error);
   const [where, order] = isRead ? [condition(scope, filter), ordering(filter)] : [];
-  const subject = JSON.stringify([where?.text, where?.parameters]);
+  const subject = JSON.stringify([where]);
 
   // A longer list is asked for whole, so that it is one answer at one height, with no gap between its pages.
   const [longer, setLonger] = useState({ subject, limit: PAGE_ROWS });
@@ -34,7 +34,7 @@ export function useStatement(scope: Sql, name: string, of: "fund" | "donor") {
       const funds = await ledger.fundsNumbered(ask, of === "donor" ? rows.map(({ fund }) => fund) : []);
       return { rows: rows.slice(0, limit), hasMore: rows.length > limit, funds };
     },
-    subject + order?.text,
+    JSON.stringify([where, order]),
     limit,
   );
 
