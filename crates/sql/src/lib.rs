@@ -50,6 +50,21 @@ pub fn parse(text: &str, parameters: &[Datum], catalogue: &Catalogue) -> Result<
     command.map_err(|mistake| mistake.within(text))
 }
 
+/// What a statement takes and gives, which a driver asks before it has any values.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Description {
+    /// From `$1` to the last that is declared or used.
+    pub parameters: Vec<Kind>,
+    /// As if every parameter were NULL. It is good for its headings, and must not be run.
+    pub command: Command,
+}
+
+/// Reads one statement without values for its parameters. One that is not `declared` takes the type of what it meets.
+pub fn describe(text: &str, declared: &[Option<Kind>], catalogue: &Catalogue) -> Result<Description, SqlError> {
+    let description = grammar::statement(text).and_then(|statement| bind::describe(&statement, declared, catalogue));
+    description.map_err(|mistake| mistake.within(text))
+}
+
 /// Reads the `key` of one of the table's indexes.
 pub fn index_key(text: &str, table: &Table) -> Result<Key, SqlError> {
     let written = if text.is_empty() { Ok(Vec::new()) } else { grammar::expressions(text) };

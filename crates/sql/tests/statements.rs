@@ -7,7 +7,7 @@ use troth_model::{
     Catalogue, ColumnId, Comparison, Condition, Datum, Expression, Measure, Operator, Sort, Statement, Value, time,
     wire,
 };
-use troth_sql::{Command, Formula, Plan, Schema, Splitter, TEXT_BYTES_MAX, parse};
+use troth_sql::{Command, Formula, Kind, Plan, Schema, Splitter, TEXT_BYTES_MAX, describe, parse};
 
 static CATALOGUE: LazyLock<Catalogue> = LazyLock::new(|| {
     let mut schema = Schema::new();
@@ -262,4 +262,40 @@ proptest! {
             prop_assert!(text.get(error.span.clone()).is_some());
         }
     }
+}
+
+#[test]
+fn a_parameter_without_a_value_is_described_by_what_it_meets() {
+    let described = |text: &str, declared: &[Option<Kind>]| {
+        let description = describe(text, declared, &CATALOGUE).unwrap_or_else(|error| panic!("{text}: {error}"));
+        description.parameters.iter().map(Kind::to_string).collect::<Vec<_>>().join(" ")
+    };
+    let cases = [
+        (
+            "SELECT * FROM entries WHERE $1 = kind AND ($2 IS NULL OR at > $2) LIMIT $4",
+            "entry_kind TIMESTAMPTZ TEXT BIGINT",
+        ),
+        ("SELECT date_trunc($1, at), round(avg(id), $2) FROM entries AS OF $3 GROUP BY 1", "TEXT BIGINT TIMESTAMPTZ"),
+        ("INSERT INTO funds VALUES ($1, $2::int8, $3)", "BIGINT BIGINT TEXT"),
+        ("UPDATE funds SET name = $1, budget = budget + $2 WHERE id IN ($3)", "TEXT BIGINT BIGINT"),
+        ("ASSERT EXISTS (SELECT * FROM entries WHERE at = $1)", "TIMESTAMPTZ"),
+        ("GRANT KEY $1 TO $2", "TEXT TEXT"),
+    ];
+    for (text, kinds) in cases {
+        assert_eq!(described(text, &[]), kinds, "{text}");
+    }
+    assert_eq!(described("SELECT $2 FROM funds WHERE $1 = $2", &[None, Some(Kind::Mean)]), "NUMERIC NUMERIC");
+    assert!(describe("SELECT $0 FROM funds", &[], &CATALOGUE).is_err());
+    assert!(describe("SELECT $99999999999 FROM funds", &[], &CATALOGUE).is_err());
+}
+
+#[test]
+fn what_drivers_write_means_the_same_as_plain_sql() {
+    assert_eq!(
+        command(
+            r"SELECT public.entries.id FROM public.entries WHERE kind = 'payment'::entry_kind AND memo = E'a\\b''c'"
+        ),
+        command(r"SELECT id FROM entries WHERE kind = 'payment' AND memo = 'a\b''c'")
+    );
+    assert!(parse(r"SELECT id FROM entries WHERE memo = E'a\\\n'", &[], &CATALOGUE).is_err());
 }

@@ -52,7 +52,7 @@ impl Binder<'_> {
             ("date_trunc", [unit, time], _) => {
                 let named = Kind::TEXT.show(self.constant(unit, &Kind::TEXT)?).to_string();
                 let unknown = || unit.span.mistake("this is not a period", one_of(PERIODS.map(|(name, _)| name)));
-                self.start_of(period(&named).ok_or_else(unknown)?, time)
+                self.start_of(period(&named).or(self.unbound.and(Some(Period::Day))).ok_or_else(unknown)?, time)
             }
             ("height", [version], _) => {
                 let versions_per_block = Formula::Constant(Operand::Int(1 << Version::POSITION_BITS));
@@ -80,8 +80,10 @@ impl Binder<'_> {
     }
 
     fn round_to(&mut self, number: &Expr, places: &Expr) -> Checked<Typed> {
-        let Operand::Int(places @ 0..=16) = self.constant(places, &Kind::INTEGER)? else {
-            return Err(places.span.mistake("this is not a number of decimal places", "write 0 to 16"));
+        let places = match self.constant(places, &Kind::INTEGER)? {
+            Operand::Int(places @ 0..=16) => places,
+            Operand::Null if self.unbound.is_some() => 0,
+            _ => return Err(places.span.mistake("this is not a number of decimal places", "write 0 to 16")),
         };
         let scale = 10u64.pow(places as u32);
         let scaled = Formula::Rounded(Box::new(times(self.number(number)?.0, Operand::Int(scale.into()))));

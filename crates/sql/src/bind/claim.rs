@@ -109,7 +109,7 @@ impl<'a> Binder<'a> {
             return Err(select.span.mistake(problem, "write only SELECT value FROM table WHERE condition"));
         }
         let (id, table) = find_table(catalogue.tables(), &from.table)?;
-        let mut inner = Binder { depth: self.depth, work: self.work, ..Binder::new(self.parameters) };
+        let mut inner = Binder { depth: self.depth, work: self.work, ..self.blank() };
         inner.see(&from.alias.as_ref().unwrap_or(&from.table).text, table);
         let condition = inner.filter(filter.as_ref())?;
         Ok((inner, (id, table), condition))

@@ -3,6 +3,7 @@
 mod call;
 mod claim;
 mod group;
+mod parameter;
 mod select;
 mod value;
 mod write;
@@ -16,9 +17,13 @@ use crate::syntax::{Name, Statement};
 use crate::{Aggregate, Command};
 
 pub use call::{period, period_name};
+pub use parameter::describe;
 
 pub fn command(statement: &Statement, parameters: &[Datum], catalogue: &Catalogue) -> Checked<Command> {
-    let binder = Binder::new(parameters);
+    bind(Binder::new(parameters), statement, catalogue)
+}
+
+fn bind<'a>(binder: Binder<'a>, statement: &'a Statement, catalogue: &'a Catalogue) -> Checked<Command> {
     Ok(match statement {
         Statement::Select(select) => Command::Select(binder.select(select, catalogue)?),
         Statement::Explain(select) => Command::Explain(binder.select(select, catalogue)?),
@@ -26,6 +31,9 @@ pub fn command(statement: &Statement, parameters: &[Datum], catalogue: &Catalogu
         Statement::Update(update) => Command::Write(vec![binder.update(update, catalogue)?]),
         Statement::Delete(delete) => Command::Write(vec![binder.delete(delete, catalogue)?]),
         Statement::Assert(condition) => Command::Write(binder.assert(condition, catalogue)?),
+        Statement::Grant { .. } | Statement::Revoke { .. } if binder.unbound.is_some() => {
+            binder.sketch_key(statement)?
+        }
         Statement::Grant { key, name } => Command::Write(vec![binder.grant(key, name)?]),
         Statement::Revoke { key } => Command::Write(vec![binder.revoke(key)?]),
         Statement::Begin => Command::Begin,
@@ -37,6 +45,8 @@ pub fn command(statement: &Statement, parameters: &[Datum], catalogue: &Catalogu
 /// What the names in an expression can mean.
 pub struct Binder<'a> {
     parameters: &'a [Datum],
+    /// Present if the statement is only being described.
+    unbound: Option<&'a parameter::Unbound<'a>>,
     tables: Vec<Named<'a>>,
     /// Those met so far, or `None` where none is allowed. Each has a slot after the tables' own.
     aggregates: Option<Vec<Aggregate>>,
@@ -58,7 +68,12 @@ struct Named<'a> {
 
 impl<'a> Binder<'a> {
     pub fn new(parameters: &'a [Datum]) -> Binder<'a> {
-        Binder { parameters, tables: Vec::new(), aggregates: None, subqueries: None, depth: 0, work: 0 }
+        Binder { parameters, unbound: None, tables: Vec::new(), aggregates: None, subqueries: None, depth: 0, work: 0 }
+    }
+
+    /// One that has the same parameters, and sees no table.
+    fn blank(&self) -> Binder<'a> {
+        Binder { unbound: self.unbound, ..Binder::new(self.parameters) }
     }
 
     /// Makes the table's columns visible, and returns their slots.

@@ -67,7 +67,7 @@ impl<'a> Binder<'a> {
 
     fn count(&mut self, expr: Option<&Expr>) -> Checked<Option<u64>> {
         let Some(expr) = expr else { return Ok(None) };
-        match Binder::new(self.parameters).constant(expr, &Kind::INTEGER)? {
+        match self.blank().constant(expr, &Kind::INTEGER)? {
             Operand::Null => Ok(None),
             Operand::Int(n @ 0..) => Ok(Some(n.try_into().unwrap_or(u64::MAX))),
             _ => Err(expr.span.mistake("this is negative", "write 0 or more")),
@@ -97,12 +97,12 @@ impl<'a> Binder<'a> {
             Some(SystemTime::All) => scan.versions = Versions::All,
             Some(SystemTime::AsOfHeight(height)) => {
                 let moment = self.count(Some(height))?.map(|height| Moment::Height(Height(height)));
-                set_moment(plan, moment, height.span)?;
+                self.set_moment(plan, moment, height.span)?;
             }
             Some(SystemTime::AsOfTime(time)) => {
-                let seconds = Binder::new(self.parameters).constant(time, &Kind::TIME)?.to_value();
+                let seconds = self.blank().constant(time, &Kind::TIME)?.to_value();
                 let seconds = seconds.and_then(|seconds| u64::try_from(seconds.cell().int()?).ok());
-                set_moment(
+                self.set_moment(
                     plan,
                     seconds.map(|seconds| Moment::Time(Timestamp(seconds.saturating_mul(1000)))),
                     time.span,
@@ -165,10 +165,11 @@ impl<'a> Binder<'a> {
                 for named in self.tables_called(table.as_ref())? {
                     plan.outputs.extend(named.slots.clone().skip(ColumnId::HIDDEN).map(Formula::Slot));
                     let declared = named.table.declared().iter();
-                    plan.headings.extend(
-                        declared
-                            .map(|column| Heading { name: column.name.clone(), kind: Kind::Of(column.kind.clone()) }),
-                    );
+                    plan.headings.extend(declared.map(|column| Heading {
+                        name: column.name.clone(),
+                        kind: Kind::Of(column.kind.clone()),
+                        is_sum: false,
+                    }));
                 }
                 return Ok(*span);
             }
@@ -188,7 +189,7 @@ impl<'a> Binder<'a> {
             _ => "?column?",
         };
         plan.outputs.push(formula);
-        plan.headings.push(Heading { name: name.to_owned(), kind });
+        plan.headings.push(Heading { name: name.to_owned(), kind, is_sum: is_sum(value) });
         Ok(value.span)
     }
 
@@ -202,17 +203,29 @@ impl<'a> Binder<'a> {
             None => Ok(self.value(key, &Kind::TEXT)?.0),
         }
     }
+
+    /// A query shows one height, so an AS OF on any table is the whole query's.
+    fn set_moment(&self, plan: &mut Plan, moment: Option<Moment>, span: Span) -> Checked<()> {
+        let moment = moment.or(self.unbound.and(Some(plan.as_of))).ok_or_else(|| {
+            span.mistake("the network has no such moment", "write a height, or a time since it began")
+        })?;
+        if ![Moment::Now, moment].contains(&plan.as_of) {
+            return Err(span.mistake("all the tables of a query are read at one height", "give AS OF once"));
+        }
+        plan.as_of = moment;
+        Ok(())
+    }
 }
 
-/// A query shows one height, so an AS OF on any table is the whole query's.
-fn set_moment(plan: &mut Plan, moment: Option<Moment>, span: Span) -> Checked<()> {
-    let moment = moment
-        .ok_or_else(|| span.mistake("the network has no such moment", "write a height, or a time since it began"))?;
-    if ![Moment::Now, moment].contains(&plan.as_of) {
-        return Err(span.mistake("all the tables of a query are read at one height", "give AS OF once"));
+fn is_sum(expr: &Expr) -> bool {
+    match &expr.form {
+        Form::Call(call) => call.function.text == "sum" || call.arguments.iter().flatten().any(is_sum),
+        Form::Arithmetic(_, sides) => sides.iter().any(is_sum),
+        Form::Case { branches, otherwise } => {
+            branches.iter().map(|(_, then)| then).chain(otherwise.as_deref()).any(is_sum)
+        }
+        _ => false,
     }
-    plan.as_of = moment;
-    Ok(())
 }
 
 /// The output that `expr` means, if it is a number or a bare name from the select list.

@@ -4,7 +4,7 @@ use troth_model::{Comparison, Datum, Operator, Period, Type, like};
 
 use super::Binder;
 use crate::error::{Checked, Mistake, Span, excerpt};
-use crate::syntax::{Expr, Form};
+use crate::syntax::{Expr, Form, TypeName};
 use crate::{Formula, Kind, Operand, TEXT_BYTES_MAX, schema};
 
 pub type Typed = (Formula, Kind);
@@ -49,7 +49,12 @@ impl Binder<'_> {
             Form::Integer(n) => return literal(&Datum::Integer(*n), hint, *span),
             Form::Bytes(bytes) => return literal(&Datum::Bytes(bytes.clone()), hint, *span),
             Form::Text(text) => return quoted(text, hint, *span),
-            Form::Parameter(number) => return literal(self.parameter(*number, *span)?, hint, *span),
+            Form::Parameter(number) => {
+                return match self.unbound {
+                    Some(unbound) => literal(&Datum::Null, &unbound.meets(*number, hint, *span)?, *span),
+                    None => literal(self.parameter(*number, *span)?, hint, *span),
+                };
+            }
             Form::Column { table, name } => {
                 let (slot, column) = self.column(table.as_ref(), name)?;
                 self.tables.iter_mut().for_each(|named| named.is_dated |= named.slots.start == slot);
@@ -61,7 +66,7 @@ impl Binder<'_> {
             Form::Subquery(select) => return self.subquery(select, hint),
             Form::Exists(select) => self.exists(select)?,
             Form::Cast(value, to) => {
-                let kind = Kind::Of(if to.name.text == "date" { Type::Time } else { schema::built_in_type(to)? });
+                let kind = self.cast_to(to, hint)?;
                 let cast = self.of_kind(value, &kind)?;
                 let day = |time| Formula::StartOf(Period::Day, Box::new(time));
                 return Ok((if to.name.text == "date" { day(cast) } else { cast }, kind));
@@ -81,6 +86,18 @@ impl Binder<'_> {
         Ok((condition, Kind::BOOLEAN))
     }
 
+    /// An enumeration is known by the column that it is meant for, or by one in sight.
+    fn cast_to(&self, to: &TypeName, hint: &Kind) -> Checked<Kind> {
+        let meant = if let Kind::Of(kind) = hint { Some(kind) } else { None };
+        let in_sight = self.tables.iter().flat_map(|named| &named.table.columns).map(|column| &column.kind);
+        let is_named = |kind: &&Type| matches!(kind, Type::Enum { name, .. } if *name == to.name.text);
+        Ok(Kind::Of(match meant.into_iter().chain(in_sight).find(is_named) {
+            Some(enumeration) => enumeration.clone(),
+            None if to.name.text == "date" => Type::Time,
+            None => schema::built_in_type(to)?,
+        }))
+    }
+
     fn parameter(&self, number: usize, span: Span) -> Checked<&Datum> {
         let problem = || format!("${number} has no value: {} were given", self.parameters.len());
         self.parameters.get(number.wrapping_sub(1)).ok_or_else(|| span.mistake(problem(), "give one for each, from $1"))
@@ -89,6 +106,7 @@ impl Binder<'_> {
     fn has_own_type(&self, expr: &Expr) -> bool {
         match expr.form {
             Form::Null | Form::Text(_) => false,
+            Form::Parameter(number) if let Some(unbound) = self.unbound => unbound.declared(number).is_some(),
             Form::Parameter(number) => !matches!(self.parameter(number, expr.span), Ok(Datum::Null | Datum::Text(_))),
             _ => true,
         }

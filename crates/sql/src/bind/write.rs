@@ -85,7 +85,8 @@ impl<'a> Binder<'a> {
 
     /// A constant that `column` can hold.
     pub fn stored(&mut self, expr: &Expr, column: &Column) -> Checked<Value> {
-        fitting(&self.constant(expr, &Kind::Of(column.kind.clone()))?, column, expr.span)
+        let constant = self.constant(expr, &Kind::Of(column.kind.clone()))?;
+        self.fitting(&constant, column, expr.span)
     }
 
     fn assigned(&mut self, assigned: &Assigned, column: &Column) -> Checked<Expression> {
@@ -94,9 +95,23 @@ impl<'a> Binder<'a> {
             Assigned::Value(expr) => expr,
         };
         match self.of_kind(expr, &Kind::Of(column.kind.clone()))? {
-            Formula::Constant(constant) => fitting(&constant, column, expr.span).map(Expression::Value),
+            Formula::Constant(constant) => self.fitting(&constant, column, expr.span).map(Expression::Value),
             formula => Lowering(0..self.width()).expression(&formula).ok_or_else(|| beyond_servers(expr.span)),
         }
+    }
+
+    fn fitting(&self, constant: &Operand, Column { name, kind, nullable, .. }: &Column, span: Span) -> Checked<Value> {
+        if constant.is_null() && !nullable && self.unbound.is_none() {
+            return Err(span.mistake(format!("`{name}` may not be NULL"), "give it a value"));
+        }
+        constant.to_value().filter(|value| kind.admits(value.cell())).ok_or_else(|| {
+            let mend = match kind {
+                Type::Text { .. } => "shorten it",
+                Type::Time => "write a time between the years 1 and 9998",
+                _ => "write a number that fits in 64 bits",
+            };
+            span.mistake(format!("this does not fit `{name}`, which is of type {kind}"), mend)
+        })
     }
 }
 
@@ -113,20 +128,6 @@ fn default_of(column: &Column, span: Span) -> Checked<Value> {
         return Err(span.mistake(format!("`{}` has no default and may not be NULL", column.name), "give it a value"));
     }
     Ok(column.default.clone())
-}
-
-fn fitting(constant: &Operand, Column { name, kind, nullable, .. }: &Column, span: Span) -> Checked<Value> {
-    if constant.is_null() && !nullable {
-        return Err(span.mistake(format!("`{name}` may not be NULL"), "give it a value"));
-    }
-    constant.to_value().filter(|value| kind.admits(value.cell())).ok_or_else(|| {
-        let mend = match kind {
-            Type::Text { .. } => "shorten it",
-            Type::Time => "write a time between the years 1 and 9998",
-            _ => "write a number that fits in 64 bits",
-        };
-        span.mistake(format!("this does not fit `{name}`, which is of type {kind}"), mend)
-    })
 }
 
 fn beyond_servers(span: Span) -> Mistake {

@@ -2,7 +2,7 @@
 
 use troth_model::{Comparison, Operator};
 use winnow::Parser;
-use winnow::combinator::{alt, opt, preceded, repeat};
+use winnow::combinator::{alt, opt, peek, preceded, repeat, terminated};
 use winnow::stream::Stream;
 
 use super::statement::select;
@@ -135,6 +135,9 @@ fn atom(input: &mut Input) -> Parsed<Form> {
     let wrong = |what: &str, mend: &str| token.span.mistake(format!("{} is not {what}", excerpt(token.text)), mend);
     let literal = match token.kind {
         Kind::Text => Form::Text(token.unquoted()),
+        Kind::Escaped => Form::Text(
+            token.unescaped().ok_or_else(|| wrong("understood", r"escape nothing but \\, or leave out the E"))?,
+        ),
         Kind::Number => Form::Integer(
             token
                 .text
@@ -189,7 +192,8 @@ fn typed_text(input: &mut Input) -> Parsed<Form> {
 
 /// A column or a call.
 fn named(input: &mut Input) -> Parsed<Form> {
-    let first = name(input)?;
+    let in_schema = preceded(("public", "."), terminated(name, peek(".")));
+    let first = alt((in_schema, name)).parse_next(input)?;
     if eat(input, ".") {
         return Ok(Form::Column { table: Some(first), name: column_name(input)? });
     }

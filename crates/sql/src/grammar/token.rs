@@ -21,6 +21,8 @@ pub enum Kind {
     Word,
     QuotedName,
     Text,
+    /// `E'...'`, which drivers write for text with a backslash in it.
+    Escaped,
     Hex,
     Number,
     Parameter,
@@ -41,6 +43,12 @@ impl Token<'_> {
     pub fn unquoted(&self) -> String {
         let quote = &self.text[..1];
         self.text[1..self.text.len() - 1].replace(&quote.repeat(2), quote)
+    }
+
+    /// The same for [`Kind::Escaped`], if each of its backslashes is doubled.
+    pub fn unescaped(&self) -> Option<String> {
+        let text = Token { text: &self.text[1..], ..*self }.unquoted();
+        (!text.replace(r"\\", "").contains('\\')).then(|| text.replace(r"\\", r"\"))
     }
 }
 
@@ -80,7 +88,8 @@ fn token(first: char, letters: &mut Letters) -> Matched<Kind> {
         '0'..='9' => take_while(1.., (in_word, '.')).value(Kind::Number).parse_next(letters),
         _ if in_word(first) => {
             let hex = (one_of(['x', 'X']), quoted('\'')).value(Kind::Hex);
-            alt((hex, take_while(1.., in_word).value(Kind::Word))).parse_next(letters)
+            let escaped = (one_of(['e', 'E']), quoted('\'')).value(Kind::Escaped);
+            alt((hex, escaped, take_while(1.., in_word).value(Kind::Word))).parse_next(letters)
         }
         _ => {
             let single = one_of(|letter| "(),;.*/%+-=<>".contains(letter)).take();
