@@ -21,6 +21,7 @@ numbers, what failed, and the limits of what was measured.
 | [compaction.md](compaction.md) | fjall's tree without fjall: every save goes into files, and hot pages die in a level of their own |
 | [memory.md](memory.md) | Where a server's memory goes, and what it gives up when there is little |
 | [sql.md](sql.md) | A small grammar, totals as weighted rows, and order in bounded memory |
+| [proxy.md](proxy.md) | PostgreSQL's protocol: its catalogues, its default isolation, and counts of rows |
 | [client.md](client.md) | One server at a time and another when it is late; a floor on disk; answers shown whole or not at all |
 | [current.md](current.md) | The time from signed readings, never from the phone; catching up by one lookup; forks |
 | [mirrors.md](mirrors.md) | Mirrors pull runs of blocks from whoever is first, and relay batches of nonces; caches keep GETs |

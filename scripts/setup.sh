@@ -64,6 +64,14 @@ need_kotlin() {
   [ -d "$KOTLIN_HOME" ] || die "npm gave no Kotlin. Set KOTLIN_HOME to a Kotlin 2 compiler, then run this again."
 }
 
+# The tests of `troth proxy` drive it with these.
+need_postgres_clients() {
+  have psql && { /usr/bin/python3 -c 'import psycopg' || python3 -c 'import psycopg'; } 2>/dev/null && return
+  say "Installing psql and psycopg"
+  apt_install postgresql-client python3-psycopg ||
+    die "The checks need psql, and psycopg 3 for python3. Install them, then run this again."
+}
+
 rust_is_at_least() {
   local found
   found=$(RUSTUP_AUTO_INSTALL=0 rustc --version 2>/dev/null) && have cargo &&

@@ -14,6 +14,7 @@ mod key;
 mod measure;
 mod mirror;
 mod outcome;
+mod proxy;
 mod serve;
 mod show;
 mod sql;
@@ -37,6 +38,8 @@ enum Command {
     Demo(demo::Args),
     /// Ask and write in SQL, believing only what is proven
     Sql(sql::Args),
+    /// Let psql and PostgreSQL's drivers ask, and pass on only what is proven
+    Proxy(proxy::Args),
     /// Find out how a write ended, if that was unknown or its client died
     Outcome(outcome::Args),
     /// Make or show a key to sign writes with
@@ -69,6 +72,7 @@ fn main() -> ExitCode {
     let result = match Command::parse() {
         Command::Demo(args) => demo::run(args),
         Command::Sql(args) => sql::run(args),
+        Command::Proxy(args) => proxy::run(args),
         Command::Outcome(args) => outcome::run(args),
         Command::Key(args) => key::run(args),
         Command::Header(args) => header::run(args),

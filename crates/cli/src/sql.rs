@@ -5,7 +5,7 @@ mod describe;
 mod runner;
 mod script;
 mod shell;
-mod spell;
+pub mod spell;
 
 pub use runner::Runner;
 

@@ -19,6 +19,7 @@ mod mending;
 mod mirrors;
 mod origins;
 mod overload;
+mod proxy;
 mod rejoining;
 mod relay;
 mod sandbox;

@@ -1,0 +1,252 @@
+//! One client's messages, in the simple protocol and the extended one.
+
+use super::{
+    Proxy,
+    ledger::Ledger,
+    opening, peer,
+    problem::{Checked, Problem},
+    session::{Portal, Progress, Session},
+    settings::Settings,
+    types::{self, Field, Row, binary},
+    wire::Wire,
+};
+use bytes::{BufMut, BytesMut};
+use pgwire::messages::{
+    PgWireFrontendMessage as Request,
+    data::{DataRow, FieldDescription, NoData, ParameterDescription, RowDescription},
+    extendedquery::{Bind, BindComplete, CloseComplete, ParseComplete, PortalSuspended, TARGET_TYPE_BYTE_STATEMENT},
+    response::{CommandComplete, EmptyQueryResponse, ErrorResponse, NoticeResponse, ReadyForQuery},
+    startup::{Authentication, BackendKeyData, ParameterStatus, SecretKey},
+};
+use std::{net::TcpStream, rc::Rc};
+use troth_sql::Splitter;
+
+struct Connection<'a> {
+    wire: &'a mut Wire,
+    session: Session<'a>,
+}
+
+pub fn serve(socket: TcpStream, proxy: &Proxy) {
+    let mut wire = Wire::new(socket);
+    if let Err(problem) = converse(&mut wire, proxy) {
+        wire.send(ErrorResponse::new(problem.fields("FATAL")));
+        let _ = wire.flush();
+    }
+}
+
+fn converse(wire: &mut Wire, proxy: &Proxy) -> Checked<()> {
+    let Some(parameters) = opening::open(wire, &proxy.clients)? else { return Ok(()) };
+    let (seat, settings) = (proxy.clients.admit()?, Settings::new(&parameters)?);
+    let may_sign = proxy.key.is_some() && (!peer::IS_KNOWN || peer::is_own_user(wire.socket()));
+
+    wire.send(Authentication::Ok);
+    settings.reported().for_each(|(name, value)| wire.send(ParameterStatus::new(name.into(), value)));
+    wire.send(BackendKeyData::new(seat.key.0, SecretKey::I32(seat.key.1)));
+    let ledger = Ledger::new(proxy, may_sign, seat.is_cancelled.clone());
+    Connection { wire, session: Session::new(ledger, settings) }.listen()
+}
+
+impl Connection<'_> {
+    fn listen(mut self) -> Checked<()> {
+        self.ready()?;
+        // After an error, the extended protocol drops all that was sent on the strength of what failed.
+        let mut is_skipping = false;
+        loop {
+            match self.wire.receive()? {
+                Request::Terminate(_) => return Ok(()),
+                Request::Sync(_) => {
+                    is_skipping = false;
+                    self.ready()?;
+                }
+                Request::Flush(_) => self.wire.flush()?,
+                _ if is_skipping => {}
+                Request::Query(query) => {
+                    let result = self.simple(&query.query);
+                    self.report(result);
+                    self.ready()?;
+                }
+                request => {
+                    let result = self.extended(request);
+                    is_skipping = result.is_err();
+                    self.report(result);
+                }
+            }
+        }
+    }
+
+    fn ready(&mut self) -> Checked<()> {
+        let result = self.session.sync();
+        self.report(result);
+        self.wire.send(ReadyForQuery::new(self.session.status()));
+        self.wire.flush()?;
+        self.session.ledger.forget_settled();
+        Ok(())
+    }
+
+    fn report(&mut self, result: Checked<()>) {
+        self.pass_on_notices();
+        if let Err(problem) = result {
+            self.session.fail();
+            self.wire.send(ErrorResponse::new(problem.fields("ERROR")));
+            let _ = self.wire.flush();
+        }
+    }
+
+    fn pass_on_notices(&mut self) {
+        for notice in self.session.ledger.notices.drain(..) {
+            self.wire.send(NoticeResponse::new(notice.fields("NOTICE")));
+        }
+    }
+
+    fn simple(&mut self, text: &str) -> Checked<()> {
+        let statements = statements(text);
+        if statements.is_empty() {
+            self.wire.send(EmptyQueryResponse::new());
+        }
+        for (n, (before, sql)) in statements.iter().enumerate() {
+            let statement = self.session.prepare(sql, &[]).map_err(|problem| problem.after(before))?;
+            let mut portal = Portal::new(Rc::new(statement), Vec::new());
+            self.session.start(&mut portal, n + 1 == statements.len()).map_err(|problem| problem.after(before))?;
+            portal.statement.fields.iter().for_each(|fields| self.describe(Some(fields), &[]));
+            self.deliver(&mut portal, u64::MAX)?;
+        }
+        Ok(())
+    }
+
+    fn extended(&mut self, request: Request) -> Checked<()> {
+        match request {
+            Request::Parse(parse) => {
+                let (before, sql) = match &mut statements(&parse.query)[..] {
+                    [] => Default::default(),
+                    [only] => std::mem::take(only),
+                    _ => return Err(Problem::new("42601", "a prepared statement cannot hold several commands")),
+                };
+                let statement =
+                    self.session.prepare(&sql, &parse.type_oids).map_err(|problem| problem.after(before))?;
+                self.session.statements.insert(parse.name.unwrap_or_default(), statement)?;
+                self.wire.send(ParseComplete::new());
+            }
+            Request::Bind(bind) => {
+                self.bind(bind)?;
+                self.wire.send(BindComplete::new());
+            }
+            Request::Describe(target) if target.target_type == TARGET_TYPE_BYTE_STATEMENT => {
+                let statement = self.session.statements.get(&target.name.unwrap_or_default())?;
+                self.wire.send(ParameterDescription::new(statement.parameters.clone()));
+                self.describe(statement.fields.as_ref(), &[]);
+            }
+            Request::Describe(target) => {
+                let portal = self.session.portal(&target.name.unwrap_or_default())?;
+                let (statement, formats) = (portal.statement.clone(), portal.formats.clone());
+                self.describe(statement.fields.as_ref(), &formats);
+            }
+            Request::Execute(execute) => {
+                let name = execute.name.unwrap_or_default();
+                let mut portal = self.session.take_portal(&name)?;
+                self.session.start(&mut portal, self.wire.is_at_sync())?;
+                self.deliver(&mut portal, u64::try_from(execute.max_rows).ok().filter(|&n| n > 0).unwrap_or(u64::MAX))?;
+                self.session.keep_portal(name, portal)?;
+            }
+            Request::Close(target) => {
+                let name = target.name.unwrap_or_default();
+                match target.target_type {
+                    TARGET_TYPE_BYTE_STATEMENT => drop(self.session.statements.remove(&name)),
+                    _ => drop(self.session.take_portal(&name)),
+                }
+                self.wire.send(CloseComplete::new());
+            }
+            _ => return Err(Problem::protocol("this message has no place here")),
+        }
+        Ok(())
+    }
+
+    fn bind(&mut self, bind: Bind) -> Checked<()> {
+        let statement = self.session.statements.get(&bind.statement_name.unwrap_or_default())?;
+        statement.check_count(bind.parameters.len())?;
+        check_formats(&bind.parameter_format_codes, bind.parameters.len())?;
+        statement.fields.iter().try_for_each(|fields| check_formats(&bind.result_column_format_codes, fields.len()))?;
+        let values = bind.parameters.iter().zip(&statement.parameters).enumerate().map(|(n, (bytes, &oid))| {
+            let Some(bytes) = bytes else { return types::datum(oid, None) };
+            let read_as = if is_binary(&bind.parameter_format_codes, n) { oid } else { types::TEXT };
+            let unreadable = || Problem::new("22P03", format!("${} cannot be read as the type with OID {oid}", n + 1));
+            types::datum(oid, Some(binary::read(read_as, bytes).ok_or_else(unreadable)?))
+        });
+        let values = values.collect::<Checked<_>>()?;
+        let portal = Portal { formats: bind.result_column_format_codes, ..Portal::new(statement, values) };
+        self.session.keep_portal(bind.portal_name.unwrap_or_default(), portal)
+    }
+
+    fn describe(&mut self, fields: Option<&Vec<Field>>, formats: &[i16]) {
+        let Some(fields) = fields else { return self.wire.send(NoData::new()) };
+        let fields = fields.iter().enumerate().map(|(n, Field { name, oid })| {
+            let size = types::find(*oid).map_or(-1, |known| known.size);
+            FieldDescription::new(name.clone(), 0, 0, *oid, size, -1, is_binary(formats, n).into())
+        });
+        self.wire.send(RowDescription::new(fields.collect()));
+    }
+
+    fn deliver(&mut self, portal: &mut Portal, rows_max: u64) -> Checked<()> {
+        self.pass_on_notices();
+        let mut count = 0;
+        if let (Progress::Rows(_, rows), Some(fields)) = (&mut portal.progress, &portal.statement.fields) {
+            count = rows.left.min(rows_max);
+            for row in rows.take(count as usize) {
+                self.session.ledger.check_cancelled()?;
+                self.wire.send(data_row(row?, fields, &portal.formats)?);
+            }
+        }
+        match &portal.progress {
+            Progress::Rows(_, rows) if rows.left > 0 => self.wire.send(PortalSuspended::new()),
+            Progress::Rows(verb @ ("SELECT" | "FETCH"), _) => {
+                self.wire.send(CommandComplete::new(format!("{verb} {count}")))
+            }
+            Progress::Rows(verb, _) => self.wire.send(CommandComplete::new(verb.to_string())),
+            Progress::Done(tag) if tag.is_empty() => self.wire.send(EmptyQueryResponse::new()),
+            Progress::Done(tag) => self.wire.send(CommandComplete::new(tag.clone())),
+            Progress::Waiting => unreachable!("a portal is started first"),
+        }
+        Ok(())
+    }
+}
+
+/// Each statement of a message, with all the text that came before it.
+fn statements(text: &str) -> Vec<(&str, String)> {
+    let (mut splitter, mut end) = (Splitter::new(), 0);
+    splitter.push(text);
+    splitter.finish();
+    let placed = std::iter::from_fn(|| splitter.next_statement()).map(|sql| {
+        let start = text[end..].find(&sql).map_or(end, |found| end + found);
+        end = text.floor_char_boundary(start + sql.len());
+        (&text[..start], sql)
+    });
+    placed.collect()
+}
+
+fn check_formats(formats: &[i16], count: usize) -> Checked<()> {
+    let fits = (formats.len() <= 1 || formats.len() == count) && formats.iter().all(|format| matches!(format, 0 | 1));
+    fits.then_some(()).ok_or_else(|| Problem::protocol("give text or binary as the format, once or for each value"))
+}
+
+fn is_binary(formats: &[i16], n: usize) -> bool {
+    formats.get(n).or(formats.first()) == Some(&1)
+}
+
+fn data_row(row: Row, fields: &[Field], formats: &[i16]) -> Checked<DataRow> {
+    let mut data = BytesMut::new();
+    for (n, (text, Field { name, oid })) in row.into_iter().zip(fields).enumerate() {
+        let Some(text) = text else {
+            data.put_i32(-1);
+            continue;
+        };
+        let bytes = match oid {
+            _ if is_binary(formats, n) => binary::write(*oid, &text),
+            // Arithmetic is done in 128 bits, and a driver may cut short what does not fit.
+            &types::INT8 if text.parse::<i64>().is_err() => None,
+            _ => Some(text.into_bytes()),
+        };
+        let bytes = bytes.ok_or_else(|| Problem::new("22003", format!("a value of `{name}` is out of range")))?;
+        data.put_i32(bytes.len() as i32);
+        data.put_slice(&bytes);
+    }
+    Ok(DataRow::new(data, fields.len() as i16))
+}

@@ -1,0 +1,209 @@
+//! Statements that steer a session. They are read by their words alone, since some hold SQL that only Troth reads.
+
+use super::problem::{Checked, Problem};
+use sqlparser::{
+    dialect::PostgreSqlDialect,
+    tokenizer::{Location, Token, TokenWithSpan, Tokenizer},
+};
+
+#[derive(Clone)]
+pub enum Control {
+    /// With the settings that its modes stand for.
+    Begin(Vec<Assignment>),
+    Commit,
+    Rollback,
+    Savepoint(String),
+    Release(String),
+    RollbackTo(String),
+    Set {
+        assignments: Vec<Assignment>,
+        is_local: bool,
+        tag: &'static str,
+    },
+    ResetAll,
+    Show(String),
+    DiscardAll,
+    /// Here and below, `None` is all.
+    Deallocate(Option<String>),
+    Close(Option<String>),
+    Fetch {
+        cursor: String,
+        rows: u64,
+    },
+    /// It undoes what cannot be done here.
+    Nothing(&'static str),
+    /// `body` is where the statement starts in the text.
+    Prepare {
+        name: String,
+        types: Vec<String>,
+        body: usize,
+    },
+    Declare {
+        name: String,
+        is_held: bool,
+        body: usize,
+    },
+    Execute {
+        name: String,
+        arguments: String,
+    },
+}
+
+/// A setting's name, and its value unless that is the default.
+pub type Assignment = (String, Option<String>);
+
+/// The tokens of a statement, without space, comments or the last `;`.
+pub struct Words<'a> {
+    text: &'a str,
+    tokens: Vec<TokenWithSpan>,
+    /// Each token as it is meant: a word in lower case unless it was quoted, and text without its quotes.
+    words: Vec<String>,
+}
+
+impl<'a> Words<'a> {
+    /// Text that cannot be cut into tokens has no words, and is left for `troth_sql` to refuse.
+    pub fn new(text: &'a str) -> Self {
+        let mut tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location().unwrap_or_default();
+        tokens.retain(|token| !matches!(token.token, Token::Whitespace(_) | Token::SemiColon));
+        let words = tokens.iter().map(|token| match &token.token {
+            Token::Word(word) if word.quote_style.is_none() => word.value.to_ascii_lowercase(),
+            Token::Word(word) => word.value.clone(),
+            Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text) => text.clone(),
+            other => other.to_string(),
+        });
+        Self { text, words: words.collect(), tokens }
+    }
+
+    pub fn first(&self) -> &str {
+        self.words.first().map_or("", String::as_str)
+    }
+
+    pub fn into_tokens(self) -> Vec<TokenWithSpan> {
+        self.tokens
+    }
+
+    /// `None` if it is another kind of statement.
+    pub fn control(&self) -> Checked<Option<Control>> {
+        let all: Vec<&str> = self.words.iter().map(String::as_str).collect();
+        let words = match all[..] {
+            [first @ ("begin" | "commit" | "end" | "rollback" | "abort"), "work" | "transaction", ..] => {
+                &[&[first], &all[2..]].concat()
+            }
+            _ => &all,
+        };
+        let one = |name: &str| Some(name.to_owned()).filter(|name| name != "all");
+        Ok(Some(match words[..] {
+            ["begin", ref rest @ ..] | ["start", "transaction", ref rest @ ..] => Control::Begin(modes(rest, "")?),
+            ["commit" | "end"] => Control::Commit,
+            ["rollback" | "abort"] => Control::Rollback,
+            ["savepoint", name] => Control::Savepoint(name.into()),
+            ["release", name] | ["release", "savepoint", name] => Control::Release(name.into()),
+            ["rollback", "to", name] | ["rollback", "to", "savepoint", name] => Control::RollbackTo(name.into()),
+            ["set", ref rest @ ..] => self.set(rest)?,
+            ["reset", "all"] => Control::ResetAll,
+            ["reset", ref name @ ..] => {
+                Control::Set { assignments: vec![(setting(name), None)], is_local: false, tag: "RESET" }
+            }
+            ["show", ref name @ ..] => Control::Show(setting(name)),
+            ["discard", "all"] => Control::DiscardAll,
+            ["discard", _] => Control::Nothing("DISCARD"),
+            ["unlisten", _] => Control::Nothing("UNLISTEN"),
+            ["deallocate", name] | ["deallocate", "prepare", name] => Control::Deallocate(one(name)),
+            ["close", name] => Control::Close(one(name)),
+            ["fetch", ref how @ .., cursor] => Control::Fetch { cursor: cursor.into(), rows: fetched(how)? },
+            ["execute", name] => Control::Execute { name: name.into(), arguments: String::new() },
+            ["execute", name, "(", .., ")"] => {
+                let arguments = self.text.get(self.start_of(3)..self.start_of(words.len() - 1)).unwrap_or_default();
+                Control::Execute { name: name.into(), arguments: arguments.into() }
+            }
+            ["prepare", name, ref rest @ ..] if let Some(n) = rest.iter().position(|word| *word == "as") => {
+                let types = rest[..n].get(1..n.saturating_sub(1)).unwrap_or_default().split(|word| *word == ",");
+                let types = types.map(|words| words.join(" ")).filter(|name| !name.is_empty()).collect();
+                Control::Prepare { name: name.into(), types, body: self.start_of(n + 3) }
+            }
+            ["declare", name, ref rest @ ..] if let Some(n) = rest.iter().position(|word| *word == "for") => {
+                let is_held = match rest[..n].strip_prefix(&["no", "scroll"]).unwrap_or(&rest[..n]) {
+                    ["cursor"] | ["cursor", "without", "hold"] => false,
+                    ["cursor", "with", "hold"] => true,
+                    _ => return Err(Problem::unsupported("this kind of cursor")),
+                };
+                Control::Declare { name: name.into(), is_held, body: self.start_of(n + 3) }
+            }
+            ["create" | "alter" | "drop" | "truncate", ..] => {
+                return Err(Problem::new("0A000", "a network's tables are fixed at its founding"));
+            }
+            ["copy", ..] => return Err(Problem::unsupported("COPY").hint("use psql --csv, or troth import")),
+            _ => return Ok(None),
+        }))
+    }
+
+    fn set(&self, words: &[&str]) -> Checked<Control> {
+        let is_local = words.first() == Some(&"local");
+        let assignments = match words.strip_prefix(&["session"]).or(words.strip_prefix(&["local"])).unwrap_or(words) {
+            ["characteristics", "as", "transaction", rest @ ..] => modes(rest, "default_")?,
+            ["transaction", rest @ ..] => modes(rest, "")?,
+            ["time", "zone", value @ ..] => vec![assignment(&["timezone"], value)],
+            ["names", value @ ..] => vec![assignment(&["client_encoding"], value)],
+            ["schema", value @ ..] => vec![assignment(&["search_path"], value)],
+            rest => match rest.iter().position(|word| ["to", "="].contains(word)) {
+                Some(n @ 1..) if n + 1 < rest.len() => vec![assignment(&rest[..n], &rest[n + 1..])],
+                _ => return Err(Problem::new("42601", "this SET is not understood").hint("write SET name TO value")),
+            },
+        };
+        Ok(Control::Set { assignments, is_local, tag: "SET" })
+    }
+
+    /// In bytes. A token knows only its line and its column.
+    fn start_of(&self, token: usize) -> usize {
+        let Some(Location { line, column }) = self.tokens.get(token).map(|token| token.span.start) else {
+            return self.text.len();
+        };
+        let line: usize = self.text.split_inclusive('\n').take(line as usize - 1).map(str::len).sum();
+        line + self.text[line..].chars().take(column as usize - 1).map(char::len_utf8).sum::<usize>()
+    }
+}
+
+fn setting(name: &[&str]) -> String {
+    match name {
+        ["time", "zone"] => "timezone".into(),
+        ["transaction", "isolation", "level"] => "transaction_isolation".into(),
+        ["session", "authorization"] => "session_authorization".into(),
+        _ => name.concat().to_lowercase(),
+    }
+}
+
+fn assignment(name: &[&str], value: &[&str]) -> Assignment {
+    let parts: Vec<_> = value.split(|word| *word == ",").map(<[_]>::concat).collect();
+    (setting(name), (value != ["default"]).then(|| parts.join(", ")))
+}
+
+fn modes(mut words: &[&str], prefix: &str) -> Checked<Vec<Assignment>> {
+    let mut assignments = Vec::new();
+    let mut assign = |name, value: &str| assignments.push((format!("{prefix}transaction_{name}"), Some(value.into())));
+    loop {
+        words = match words {
+            [] => return Ok(assignments),
+            [",", rest @ ..] | ["deferrable", rest @ ..] | ["not", "deferrable", rest @ ..] => rest,
+            ["read", access @ ("only" | "write"), rest @ ..] => {
+                assign("read_only", if *access == "only" { "on" } else { "off" });
+                rest
+            }
+            ["isolation", "level", level @ ..] if !level.is_empty() => {
+                let (level, rest) = level.split_at(if level[0] == "serializable" { 1 } else { level.len().min(2) });
+                assign("isolation", &level.join(" "));
+                rest
+            }
+            [word, ..] => return Err(Problem::new("42601", format!("`{word:.48}` is not a mode of a transaction"))),
+        }
+    }
+}
+
+fn fetched(how: &[&str]) -> Checked<u64> {
+    let how = how.strip_suffix(&["from"]).or(how.strip_suffix(&["in"])).unwrap_or(how);
+    match how.strip_prefix(&["forward"]).unwrap_or(how) {
+        [] | ["next"] => Ok(1),
+        ["all"] => Ok(u64::MAX),
+        [count] if let Ok(count @ 1..) = count.parse() => Ok(count),
+        _ => Err(Problem::unsupported("a FETCH that does not go forward")),
+    }
+}

@@ -1,0 +1,142 @@
+//! One client's use of the phone. Every row of the ledger that the proxy passes on comes out of [`Ledger::read`].
+
+use super::{
+    Proxy,
+    problem::{Checked, Problem},
+    spool::{Rows, Spool},
+    types,
+};
+use crate::show;
+use futures_util::future::OptionFuture;
+use std::{sync::Arc, time::Duration};
+use tokio::{sync::watch, time::Instant};
+use troth_client::{Intent, Outcome, Reading, Warrant};
+use troth_model::{Catalogue, Ending, SecretKey, TransactionId, Version};
+
+pub struct Ledger<'a> {
+    /// For the client, before whatever it is told next.
+    pub notices: Vec<Problem>,
+    /// Why to believe the last answer or ending, in the words of `troth sql`.
+    pub warrant: String,
+    proxy: &'a Proxy,
+    may_sign: bool,
+    is_cancelled: watch::Sender<bool>,
+    deadline: Option<Instant>,
+    /// They stay outstanding in the home until the client has been told, so that no crash can lose their endings.
+    settled: Vec<TransactionId>,
+}
+
+impl<'a> Ledger<'a> {
+    pub fn new(proxy: &'a Proxy, may_sign: bool, is_cancelled: watch::Sender<bool>) -> Self {
+        let (notices, warrant, deadline, settled) = Default::default();
+        Self { notices, warrant, proxy, may_sign, is_cancelled, deadline, settled }
+    }
+
+    pub fn catalogue(&self) -> Arc<Catalogue> {
+        self.proxy.phone.catalogue()
+    }
+
+    pub fn key(&self) -> Checked<&'a SecretKey> {
+        match &self.proxy.key {
+            Some(key) if self.may_sign => Ok(key),
+            Some(_) => Err(Problem::new("42501", "the proxy signs only for programs of the user that runs it")),
+            None => Err(Problem::new("25006", "a write must be signed").hint("start the proxy with --key FILE")),
+        }
+    }
+
+    /// A cancellation that came before this is forgotten.
+    pub fn begin_statement(&mut self, timeout: Option<Duration>) {
+        self.is_cancelled.send_replace(false);
+        self.deadline = timeout.map(|timeout| Instant::now() + timeout);
+    }
+
+    pub fn check_cancelled(&self) -> Checked<()> {
+        if *self.is_cancelled.borrow() { Err(cancelled()) } else { Ok(()) }
+    }
+
+    /// All the rows, or none. `finish` takes the complete reading.
+    pub fn read(&mut self, mut reading: Reading, finish: impl FnOnce(Reading) -> Warrant) -> Checked<Rows> {
+        let (phone, mut spool) = (&self.proxy.phone, Spool::new());
+        while let Some(query) = phone.next_page(&reading) {
+            match self.wait(phone.ask(&query))?.and_then(|page| Ok(reading.accept(page)?)) {
+                Ok(rows) => {
+                    rows.into_iter().try_for_each(|row| spool.push(&row.into_iter().map(types::text).collect()))?
+                }
+                Err(error) if phone.start_over(&mut reading, &error) => spool = Spool::new(),
+                Err(error) => return Err(error.into()),
+            }
+        }
+        let own = if reading.shows_own_writes() { " · with writes that have not committed" } else { "" };
+        let (rows, warrant) = (spool.finish()?, finish(reading));
+        self.tell_of_lies(&warrant);
+        self.warrant = show::warrant(rows.left, &warrant) + own;
+        Ok(rows)
+    }
+
+    /// Succeeds only with the proof that it committed.
+    pub fn commit(&mut self, intent: Intent) -> Checked<Version> {
+        let phone = &self.proxy.phone;
+        let signed = self.wait(phone.sign(self.key()?, intent))??;
+        let id = signed.id();
+        phone.keep(&signed)?;
+        // Not 40003, since many programs try again after any error of class 40.
+        let unknown = |reason: &str| {
+            Problem::new("08007", format!("the outcome of transaction {id} is unknown: {reason}"))
+                .hint(format!("It may yet commit. Before you redo it, ask: troth outcome {id}"))
+        };
+        let (receipt, warrant) = match self.wait(phone.send(&signed)) {
+            Err(_) => return Err(unknown("it was cancelled after it was sent")),
+            Ok(Outcome::Unknown(error)) => return Err(unknown(&error.to_string())),
+            Ok(Outcome::Expired(_)) => {
+                self.settled.push(id);
+                let expired = format!("expired: no block includes transaction {id}, and none ever can");
+                return Err(Problem::new("40000", expired).hint("it is safe to redo"));
+            }
+            Ok(Outcome::Included { receipt, warrant }) => (receipt, warrant),
+        };
+        self.settled.push(id);
+        self.tell_of_lies(&warrant);
+        let (ending, result) = match receipt.ending {
+            Ending::Committed => ("committed", Ok(receipt.version)),
+            Ending::Aborted(reason) => {
+                ("aborted", Err(Problem::new("40001", format!("aborted: {reason}")).hint("begin again")))
+            }
+            Ending::Rejected(reason) => ("rejected", Err(Problem::rejected(&reason))),
+        };
+        let signers = show::count(warrant.header.signers().len() as u64, "signer");
+        self.warrant =
+            format!("{ending} · height {} · {signers} · transaction {id}", show::number(receipt.version.height().0));
+        result
+    }
+
+    pub fn forget_settled(&mut self) {
+        self.settled.drain(..).for_each(|id| self.proxy.phone.forget(id));
+    }
+
+    /// Most drivers hide notices, so the proxy says it aloud as well.
+    fn tell_of_lies(&mut self, warrant: &Warrant) {
+        for lie in warrant.failures.iter().filter(|failure| failure.fault.is_lie()) {
+            let caught = format!("Caught: {lie}. Server {} answered instead.", warrant.server);
+            show::note(&caught);
+            self.notices.push(Problem::new("01000", caught));
+        }
+    }
+
+    fn wait<T>(&self, work: impl Future<Output = T>) -> Checked<T> {
+        let mut is_cancelled = self.is_cancelled.subscribe();
+        self.proxy.runtime.block_on(async {
+            tokio::select! {
+                done = work => Ok(done),
+                _ = is_cancelled.wait_for(|is_cancelled| *is_cancelled) => Err(cancelled()),
+                Some(()) = OptionFuture::from(self.deadline.map(tokio::time::sleep_until)) => {
+                    Err(Problem::new("57014", "canceling statement due to statement timeout"))
+                }
+            }
+        })
+    }
+}
+
+/// In PostgreSQL's words, which some drivers look for.
+fn cancelled() -> Problem {
+    Problem::new("57014", "canceling statement due to user request")
+}

@@ -1,0 +1,162 @@
+//! Queries that need no server: those on PostgreSQL's own catalogues, and those on no table, such as `SELECT 1`.
+//!
+//! Tools ask for the list of tables in SQL far richer than any that can be proven. So this is a small, slow interpreter
+//! of it, over tables made from the proven catalogue. It is never given a phone, and knows no table of the ledger's by
+//! name, so nothing that it says can pass for a ledger's row. It refuses what it does not know only on coming to work it
+//! out: most of the odd things that tools write are about tables that are empty here.
+
+mod expression;
+mod functions;
+mod join;
+mod objects;
+mod select;
+mod tables;
+mod value;
+
+use super::{
+    problem::{Checked, Problem},
+    settings::Settings,
+    types::{self, Field, Oid, Row},
+};
+use sqlparser::{
+    ast,
+    dialect::PostgreSqlDialect,
+    parser::Parser,
+    tokenizer::{Token, TokenWithSpan},
+};
+use std::{
+    cell::{Cell, RefCell},
+    collections::HashMap,
+    rc::Rc,
+};
+use troth_model::{Catalogue, Datum};
+use value::{Table, Value};
+
+/// They bound the depth of a query, and its time and memory.
+const TOKENS_MAX: usize = 8192;
+const STEPS_MAX: usize = 10_000_000;
+
+/// All that one such query can see.
+pub struct Sight<'a> {
+    pub catalogue: &'a Catalogue,
+    pub settings: &'a Settings,
+}
+
+/// One run of a query, and what has been made for it so far.
+struct Local<'a> {
+    catalogue: &'a Catalogue,
+    settings: &'a Settings,
+    objects: objects::Objects<'a>,
+    tables: RefCell<HashMap<String, Rc<Table>>>,
+    steps: Cell<usize>,
+}
+
+pub struct Query {
+    pub parameters: Vec<Oid>,
+    pub fields: Vec<Field>,
+    tree: Box<ast::Query>,
+}
+
+/// Where an expression stands.
+#[derive(Clone, Copy)]
+struct Scope<'a> {
+    local: &'a Local<'a>,
+    parameters: &'a [(Oid, Value)],
+    /// Whether only names and types are wanted, and no rows.
+    is_sketch: bool,
+    /// What WITH has named.
+    named: &'a [(String, Rc<Table>)],
+    sources: &'a [join::Source<'a>],
+    row: &'a join::Joined,
+    group: Option<&'a [Vec<Option<usize>>]>,
+    /// Present in a select list: which item of a function such as `unnest` is wanted, and the most that any has.
+    expansion: Option<(usize, &'a Cell<Option<usize>>)>,
+    outer: Option<&'a Scope<'a>>,
+}
+
+impl<'a> Local<'a> {
+    fn new(&Sight { catalogue, settings }: &Sight<'a>) -> Self {
+        let (tables, steps) = Default::default();
+        Self { catalogue, settings, objects: objects::Objects::new(catalogue), tables, steps }
+    }
+
+    fn charge(&self, steps: usize) -> Checked<()> {
+        self.steps.set(self.steps.get().saturating_add(steps));
+        if self.steps.get() > STEPS_MAX {
+            Err(Problem::new("54000", "this query is too much work for the proxy"))
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl Query {
+    /// `None` if it is no query, or reads a table that is not one of PostgreSQL's own.
+    pub fn read(tokens: Vec<TokenWithSpan>, declared: &[Oid], sight: &Sight) -> Option<Checked<Self>> {
+        let parameters = parameters(&tokens, declared).filter(|_| tokens.len() <= TOKENS_MAX)?;
+        let mut parser = Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokens);
+        let tree = parser.parse_query().ok().filter(|_| parser.peek_token() == Token::EOF)?;
+        let query = Self { parameters, fields: Vec::new(), tree };
+        match query.table(None, sight) {
+            Err(problem) if problem.code == tables::NOT_OURS => None,
+            sketch => Some(sketch.map(|Table { fields, .. }| Self { fields, ..query })),
+        }
+    }
+
+    pub fn run(&self, values: &[Datum], sight: &Sight) -> Checked<Vec<Row>> {
+        Ok(self.table(Some(values), sight)?.rows.iter().map(|row| row.iter().map(Value::text).collect()).collect())
+    }
+
+    fn table(&self, values: Option<&[Datum]>, sight: &Sight) -> Checked<Table> {
+        let parameters = self.parameters.iter().enumerate().map(|(n, &oid)| {
+            let text = values.and_then(|values| types::text(values.get(n)?.clone()));
+            Ok((oid, Value::from(text).cast(oid)?))
+        });
+        let parameters = &parameters.collect::<Checked<Vec<_>>>()?;
+        let local = &Local::new(sight);
+        let (named, sources, row, group, expansion, outer) = Default::default();
+        Scope { local, parameters, is_sketch: values.is_none(), named, sources, row, group, expansion, outer }
+            .query(&self.tree)
+    }
+}
+
+/// The values of expressions with commas between them.
+pub fn constants(list: &str, sight: &Sight) -> Checked<Row> {
+    if list.is_empty() {
+        return Ok(Vec::new());
+    }
+    let tokens = super::control::Words::new(&format!("SELECT {list}")).into_tokens();
+    let query =
+        Query::read(tokens, &[], sight).unwrap_or_else(|| Err(Problem::new("42601", "these are not constants")))?;
+    Ok(query.run(&[], sight)?.pop().unwrap_or_default())
+}
+
+/// Each is of its declared type, or else of that to which it is cast, or else text.
+fn parameters(tokens: &[TokenWithSpan], declared: &[Oid]) -> Option<Vec<Oid>> {
+    let mut met = vec![None; declared.len()];
+    for (place, token) in tokens.iter().enumerate() {
+        let Token::Placeholder(name) = &token.token else { continue };
+        let n = usize::from(name.strip_prefix('$')?.parse::<u16>().ok()?.checked_sub(1)?);
+        met.resize(met.len().max(n + 1), None);
+        if tokens.get(place + 1).is_some_and(|next| next.token == Token::DoubleColon) {
+            let after = tokens[place + 2..].iter().take(8).cloned().collect();
+            let kind = Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(after).parse_data_type();
+            met[n] = met[n].or(kind.ok().and_then(|kind| types::named(&kind.to_string())));
+        }
+    }
+    Some(
+        met.iter().enumerate().map(|(n, cast)| types::declared(declared, n).or(*cast).unwrap_or(types::TEXT)).collect(),
+    )
+}
+
+/// As SQL folds it.
+fn name(ident: &ast::Ident) -> String {
+    if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_ascii_lowercase() }
+}
+
+/// The schema, if one is written, and the name.
+fn qualified(written: &ast::ObjectName) -> (Option<String>, String) {
+    let mut parts = written.0.iter().rev().filter_map(|part| part.as_ident()).map(name);
+    let last = parts.next().unwrap_or_default();
+    (parts.next(), last)
+}

@@ -1,0 +1,235 @@
+//! The catalogue as PostgreSQL would have it: tables, indexes, constraints and types, each with an OID.
+
+use super::value::Value;
+use crate::{proxy::types, sql::spell};
+use troth_model::{Catalogue, Column, ColumnId, RuleKind, Table, Type};
+use troth_sql::Kind;
+
+pub const SCHEMAS: [(i64, &str); 3] = [(PG_CATALOG, "pg_catalog"), (PUBLIC, "public"), (13_000, "information_schema")];
+pub const PG_CATALOG: i64 = 11;
+pub const PUBLIC: i64 = 2200;
+/// Where PostgreSQL's own objects end.
+const FIRST_OID: i64 = 16_384;
+/// PostgreSQL adds the length of a header to that of a VARCHAR.
+const HEADER_BYTES: i64 = 4;
+
+#[derive(Default)]
+pub struct Objects<'a> {
+    pub tables: Vec<(i64, &'a Table)>,
+    pub indexes: Vec<Index<'a>>,
+    pub constraints: Vec<Constraint<'a>>,
+    pub enumerations: Vec<(i64, &'a str, &'a [String])>,
+    count: i64,
+}
+
+pub struct Index<'a> {
+    pub oid: i64,
+    pub name: &'a str,
+    pub table: (i64, &'a Table),
+    /// Each as it is written, with its column's number, or 0 if it is not a plain column.
+    pub parts: Vec<(String, i64)>,
+    pub is_primary: bool,
+    pub is_unique: bool,
+}
+
+pub struct Constraint<'a> {
+    pub oid: i64,
+    pub name: &'a str,
+    pub table: (i64, &'a Table),
+    /// `p`, `u`, `f` or `c`: a primary, unique or foreign key, or a check.
+    pub kind: &'static str,
+    pub columns: &'a [ColumnId],
+    pub index: i64,
+    pub parent: Option<((i64, &'a Table), &'a [ColumnId])>,
+    pub definition: String,
+}
+
+impl<'a> Objects<'a> {
+    pub fn new(catalogue: &'a Catalogue) -> Self {
+        let mut objects = Self::default();
+        objects.tables = catalogue.tables().iter().map(|table| (objects.next_oid(), table)).collect();
+        for table in objects.tables.clone() {
+            objects.add_indexes(table);
+            objects.add_constraints(table);
+            for column in table.1.declared() {
+                if let Type::Enum { name, labels } = &column.kind
+                    && objects.enumerations.iter().all(|(_, known, _)| known != name)
+                {
+                    let oid = objects.next_oid();
+                    objects.enumerations.push((oid, name, labels));
+                }
+            }
+        }
+        objects
+    }
+
+    fn next_oid(&mut self) -> i64 {
+        self.count += 1;
+        FIRST_OID + self.count
+    }
+
+    fn add_indexes(&mut self, owner @ (_, table): (i64, &'a Table)) {
+        for (n, index) in table.indexes.iter().enumerate() {
+            let key = if n == 0 { names(table, &table.primary_key) } else { index.key.clone() };
+            let part = |text: &str| {
+                let column = table.column(&text.trim_matches('"').replace("\"\"", "\""));
+                column
+                    .filter(|column| column.index() >= ColumnId::HIDDEN)
+                    .map_or((text.into(), 0), |column| (names(table, &[column]), number(column)))
+            };
+            let (oid, parts) = (self.next_oid(), parts(&key).map(part).collect());
+            self.indexes.push(Index {
+                oid,
+                name: &index.name,
+                table: owner,
+                parts,
+                is_primary: n == 0,
+                is_unique: n == 0,
+            });
+        }
+    }
+
+    fn add_constraints(&mut self, owner @ (_, table): (i64, &'a Table)) {
+        let primary = format!("PRIMARY KEY ({})", names(table, &table.primary_key));
+        self.add_constraint(owner, &table.indexes[0].name, "p", &table.primary_key, None, primary);
+        for rule in &table.rules {
+            let check = |text: String| ("c", &[][..], None, format!("CHECK ({text})"));
+            let (kind, columns, parent, definition) = match &rule.kind {
+                RuleKind::System => continue,
+                RuleKind::Check(condition) => check(spell::condition(table, condition)),
+                RuleKind::Balance(balance) => check(spell::balance(table, balance)),
+                RuleKind::OwnedBy(column) => check(format!("OWNED BY ({})", names(table, &[*column]))),
+                RuleKind::Unique(columns) => ("u", &columns[..], None, format!("UNIQUE ({})", names(table, columns))),
+                RuleKind::References { columns, parent, parent_columns } => {
+                    let parent = self.tables[usize::from(parent.0)];
+                    let referred = format!("{}({})", quoted(&parent.1.name), names(parent.1, parent_columns));
+                    let definition = format!("FOREIGN KEY ({}) REFERENCES {referred}", names(table, columns));
+                    ("f", &columns[..], Some((parent, &parent_columns[..])), definition)
+                }
+            };
+            self.add_constraint(owner, &rule.name, kind, columns, parent, definition);
+        }
+    }
+
+    fn add_constraint(
+        &mut self,
+        table: (i64, &'a Table),
+        name: &'a str,
+        kind: &'static str,
+        columns: &'a [ColumnId],
+        parent: Option<((i64, &'a Table), &'a [ColumnId])>,
+        definition: String,
+    ) {
+        // A foreign key may refer to more columns than a key has, and then goes by the primary key.
+        let ((indexed, _), key) = parent.unwrap_or((table, columns));
+        let is_key =
+            |index: &Index| index.parts.iter().map(|part| part.1).eq(numbers(key)) || kind == "f" && index.is_primary;
+        let index =
+            self.indexes.iter_mut().find(|index| index.table.0 == indexed && is_key(index)).map_or(0, |index| {
+                index.is_unique |= kind == "u";
+                index.oid
+            });
+        let oid = self.next_oid();
+        self.constraints.push(Constraint { oid, name, table, kind, columns, index, parent, definition });
+    }
+
+    /// A column's type, and its modifier.
+    pub fn type_of(&self, Column { kind, .. }: &Column) -> (i64, i64) {
+        match kind {
+            Type::Enum { name, .. } => {
+                (self.enumerations.iter().find(|known| known.1 == name).map_or(0, |known| known.0), -1)
+            }
+            Type::Text { chars_max: Some(max) } => (types::VARCHAR.into(), i64::from(*max) + HEADER_BYTES),
+            _ => (types::of_kind(&Kind::Of(kind.clone())).into(), -1),
+        }
+    }
+
+    pub fn spell_type(&self, oid: Option<i64>, modifier: Option<i64>) -> Option<String> {
+        let name = self.find("regtype", &oid.into())?.text()?;
+        Some(
+            modifier
+                .filter(|&modifier| modifier > HEADER_BYTES)
+                .map_or(name.clone(), |modifier| format!("{name}({})", modifier - HEADER_BYTES)),
+        )
+    }
+
+    /// The `regclass`, `regtype` or `regnamespace` with this name or OID.
+    pub fn find(&self, class: &str, sought: &Value) -> Option<Value> {
+        let mut known: Vec<(i64, String)> = match class {
+            "regclass" => {
+                let tables = self.tables.iter().map(|(oid, table)| (*oid, quoted(&table.name)));
+                let own = (1..).zip(super::tables::names().map(String::from));
+                tables.chain(self.indexes.iter().map(|index| (index.oid, quoted(index.name)))).chain(own).collect()
+            }
+            "regtype" => {
+                let own = types::BUILT_IN.iter().map(|known| (known.oid.into(), known.spelling.into()));
+                own.chain(self.enumerations.iter().map(|(oid, name, _)| (*oid, quoted(name)))).collect()
+            }
+            _ => SCHEMAS.map(|(oid, name)| (oid, name.into())).into(),
+        };
+        let text = sought.text()?;
+        let name =
+            text.trim_start_matches("pg_catalog.").trim_start_matches("public.").trim_start_matches("\"public\".");
+        let oid = sought.int().ok().flatten().or(types::named(name).filter(|_| class == "regtype").map(i64::from));
+        let name = if name.starts_with('"') { name.into() } else { name.to_lowercase() };
+        known.retain(|(known, spelling)| {
+            oid.map_or(spelling.trim_matches('"') == name.trim_matches('"'), |oid| oid == *known)
+        });
+        known.pop().map(|(oid, name)| Value::Object(oid, name)).or(oid.map(|oid| Value::Object(oid, oid.to_string())))
+    }
+
+    pub fn constraint_definition(&self, oid: Option<i64>) -> Option<&str> {
+        self.constraints.iter().find(|constraint| Some(constraint.oid) == oid).map(|constraint| &*constraint.definition)
+    }
+
+    /// Of the whole, or of one part, counted from 1.
+    pub fn index_definition(&self, oid: Option<i64>, part: Option<i64>) -> Option<String> {
+        let Index { name, table: (_, table), parts, is_unique, .. } =
+            self.indexes.iter().find(|index| Some(index.oid) == oid)?;
+        let parts: Vec<_> = parts.iter().map(|(text, _)| text.as_str()).collect();
+        if let Some(part @ 1..) = part {
+            return parts.get(part as usize - 1).map(|&text| text.into());
+        }
+        let unique = if *is_unique { "UNIQUE " } else { "" };
+        Some(format!(
+            "CREATE {unique}INDEX {} ON public.{} USING trie ({})",
+            quoted(name),
+            quoted(&table.name),
+            parts.join(", ")
+        ))
+    }
+}
+
+/// Declared columns are counted from 1.
+pub fn number(column: ColumnId) -> i64 {
+    column.index() as i64 + 1 - ColumnId::HIDDEN as i64
+}
+
+pub fn numbers(columns: &[ColumnId]) -> Vec<i64> {
+    columns.iter().copied().map(number).collect()
+}
+
+pub fn quoted(name: &str) -> String {
+    let is_plain = name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'))
+        && !name.starts_with(char::is_numeric);
+    if is_plain { name.into() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
+}
+
+fn names(table: &Table, columns: &[ColumnId]) -> String {
+    columns.iter().map(|column| quoted(&table.columns[column.index()].name)).collect::<Vec<_>>().join(", ")
+}
+
+/// Cuts an index's key at the commas outside brackets and quotes.
+fn parts(key: &str) -> impl Iterator<Item = &str> {
+    let (mut depth, mut in_quotes) = (0, false);
+    let is_cut = move |letter| {
+        match letter {
+            '"' => in_quotes = !in_quotes,
+            '(' if !in_quotes => depth += 1,
+            ')' if !in_quotes => depth -= 1,
+            _ => {}
+        }
+        letter == ',' && depth == 0 && !in_quotes
+    };
+    key.split(is_cut).map(str::trim)
+}

@@ -1,0 +1,237 @@
+//! The rows of `pg_catalog` and `information_schema`. Their columns are in `tables.txt`.
+
+use super::{
+    Local,
+    objects::{Constraint, Index, PG_CATALOG, PUBLIC, SCHEMAS, numbers},
+    value::{Table, Value},
+};
+use crate::{
+    proxy::{
+        problem::{Checked, Problem},
+        types::{self, Field},
+    },
+    sql::spell,
+};
+use std::{rc::Rc, sync::LazyLock};
+use troth_model::{Column, RuleKind, Type};
+
+/// The code for a table that is not one of PostgreSQL's own, and so may be the ledger's.
+pub const NOT_OURS: &str = "42P01";
+pub const OWNER: &str = "troth";
+const TRIE: i64 = 2;
+
+/// Each is a name, and then columns.
+static LAYOUTS: LazyLock<Vec<Vec<&str>>> = LazyLock::new(|| {
+    let mut layouts: Vec<Vec<&str>> = Vec::new();
+    for line in include_str!("tables.txt").lines().filter(|line| !line.is_empty() && !line.starts_with('#')) {
+        match layouts.last_mut() {
+            Some(layout) if line.starts_with(' ') => layout.extend(line.split_whitespace()),
+            _ => layouts.push(line.split_whitespace().collect()),
+        }
+    }
+    layouts
+});
+
+macro_rules! row {
+    ($($value:expr),*) => { vec![$(Value::from($value)),*] };
+}
+
+pub fn names() -> impl Iterator<Item = &'static str> {
+    LAYOUTS.iter().map(|layout| layout[0])
+}
+
+impl Local<'_> {
+    pub(super) fn table(&self, schema: Option<&str>, name: &str) -> Checked<Rc<Table>> {
+        let is_ours = match schema {
+            Some("information_schema") => !name.starts_with("pg_"),
+            Some("pg_catalog") => name.starts_with("pg_"),
+            None => name.starts_with("pg_") && self.catalogue.find(name).is_none(),
+            Some(_) => false,
+        };
+        if !is_ours {
+            return Err(Problem::new(NOT_OURS, format!("`{name:.63}` cannot be read by a query of this kind")));
+        } else if let Some(table) = self.tables.borrow().get(name) {
+            return Ok(table.clone());
+        }
+        let layout = LAYOUTS.iter().find(|layout| layout[0] == name).ok_or_else(|| Problem::unsupported(name))?;
+        let (mut fields, mut constants) = (Vec::new(), Vec::new());
+        for column in &layout[1..] {
+            let (column, constant) =
+                column.split_once('=').map_or((*column, None), |(column, text)| (column, Some(text)));
+            let (name, oid) = column.split_once(':').map_or((column, None), |(name, kind)| (name, types::named(kind)));
+            fields.push(Field { name: name.into(), oid: oid.unwrap_or(types::TEXT) });
+            constants.push(Value::from(constant.map(|text| text.replace('+', " "))).cast(oid.unwrap_or(types::TEXT))?);
+        }
+        let mut rows = self.rows(name);
+        rows.iter_mut().for_each(|row| row.extend_from_slice(&constants[row.len()..]));
+        let table = Rc::new(Table { is_vacant: fields.is_empty(), fields, rows });
+        self.tables.borrow_mut().insert(name.into(), table.clone());
+        Ok(table)
+    }
+
+    fn rows(&self, name: &str) -> Vec<Vec<Value>> {
+        let (objects, database) = (&self.objects, self.settings.database.as_str());
+        let (tables, indexes, constraints) =
+            (objects.tables.iter(), objects.indexes.iter(), objects.constraints.iter());
+        let columns = tables.clone().flat_map(|&(oid, table)| {
+            table.declared().iter().zip(1i64..).map(move |(column, n)| (oid, table, column, n))
+        });
+        let yes = |truth| if truth { "YES" } else { "NO" };
+        let standard = |Constraint { name, table: (_, table), .. }: &Constraint| {
+            row![database, "public", *name, database, "public", &*table.name]
+        };
+        match name {
+            "pg_namespace" => SCHEMAS.iter().map(|&(oid, name)| row![oid, name]).collect(),
+            "schemata" => SCHEMAS.iter().map(|&(_, name)| row![database, name, OWNER]).collect(),
+            "pg_database" => vec![row![database]],
+            "pg_tablespace" => vec![row![]],
+            "pg_roles" | "pg_user" => vec![row![OWNER]],
+            "pg_am" => vec![row![TRIE, "trie"], row![403i64, "btree"]],
+            "pg_settings" => self.settings.all().map(|(name, value)| row![name, value]).collect(),
+            "pg_class" => {
+                let tables = tables.map(|&(oid, table)| {
+                    let checks = constraints.clone().filter(|each| each.table.0 == oid && each.kind == "c").count();
+                    // psql looks for foreign keys only where there are triggers.
+                    row![oid, &*table.name, "r", table.declared().len(), checks, true, true, 0i64]
+                });
+                tables
+                    .chain(
+                        indexes
+                            .map(|index| row![index.oid, index.name, "i", index.parts.len(), 0i64, false, false, TRIE]),
+                    )
+                    .collect()
+            }
+            "pg_tables" => tables.map(|(_, table)| row![&*table.name, OWNER]).collect(),
+            "tables" => {
+                let is_writable =
+                    |table: &troth_model::Table| table.rules.iter().all(|rule| rule.kind != RuleKind::System);
+                tables.map(|(_, table)| row![database, "public", &*table.name, yes(is_writable(table))]).collect()
+            }
+            "pg_attribute" => {
+                let attribute = |owner: i64, name: &str, n: i64, column: Option<&Column>| {
+                    let (oid, modifier) = column.map_or((types::INT8.into(), -1), |column| objects.type_of(column));
+                    let size = i64::from(types::find(oid as u32).map_or(4, |known| known.size));
+                    row![
+                        owner,
+                        name,
+                        n,
+                        oid,
+                        modifier,
+                        size,
+                        column.is_some_and(|column| !column.nullable),
+                        column.and_then(default).is_some()
+                    ]
+                };
+                let indexed = indexes.flat_map(|Index { oid, table: (_, table), parts, .. }| {
+                    parts.iter().zip(1..).map(move |((text, number), n)| {
+                        match table.declared().get((*number as usize).wrapping_sub(1)) {
+                            Some(column) => attribute(*oid, &column.name, n, Some(column)),
+                            None => attribute(*oid, text, n, None),
+                        }
+                    })
+                });
+                columns
+                    .map(|(oid, _, column, n)| attribute(oid, &column.name, n, Some(column)))
+                    .chain(indexed)
+                    .collect()
+            }
+            "pg_attrdef" => columns.filter_map(|(oid, _, column, n)| Some(row![oid, n, default(column)?])).collect(),
+            "columns" => {
+                let described = columns.map(|(_, table, column, n)| {
+                    let (schema, name, spelling) = match (&column.kind, types::find(objects.type_of(column).0 as u32)) {
+                        (_, Some(known)) => ("pg_catalog", known.name.into(), known.spelling),
+                        (kind, None) => ("public", kind.to_string(), "USER-DEFINED"),
+                    };
+                    let length =
+                        if let Type::Text { chars_max } = column.kind { chars_max.map(i64::from) } else { None };
+                    let of = |kind, figure: i64| (column.kind == kind).then_some(figure);
+                    let place =
+                        row![database, "public", &*table.name, &*column.name, n, default(column), yes(column.nullable)];
+                    [
+                        place,
+                        row![
+                            spelling,
+                            length,
+                            of(Type::Integer, 64),
+                            of(Type::Integer, 0),
+                            of(Type::Time, 0),
+                            schema,
+                            name
+                        ],
+                    ]
+                    .concat()
+                });
+                described.collect()
+            }
+            "pg_index" => {
+                let described = indexes.map(|Index { oid, table, parts, is_primary, is_unique, .. }| {
+                    let [key, zeros] =
+                        [parts.iter().map(|part| part.1).collect(), vec![0; parts.len()]].map(Value::Vector);
+                    row![*oid, table.0, parts.len(), parts.len(), *is_unique, *is_primary, key, zeros.clone(), zeros]
+                });
+                described.collect()
+            }
+            "pg_indexes" => indexes
+                .map(|index| row![&*index.table.1.name, index.name, objects.index_definition(Some(index.oid), None)])
+                .collect(),
+            "pg_constraint" => {
+                let described =
+                    constraints.map(|&Constraint { oid, name, table, kind, columns, index, parent, .. }| {
+                        let (parent, referred) =
+                            parent.map_or((0, None), |(parent, columns)| (parent.0, Some(numbers(columns))));
+                        row![oid, name, kind, table.0, index, numbers(columns), parent, referred]
+                    });
+                described.collect()
+            }
+            "table_constraints" => {
+                let kind = |each: &Constraint| each.definition.split(" (").next().map(String::from);
+                constraints.map(|each| [standard(each), row![kind(each)]].concat()).collect()
+            }
+            "key_column_usage" => {
+                let used = constraints
+                    .flat_map(|each| each.columns.iter().zip(1i64..).map(move |(column, n)| (each, column, n)));
+                used.map(|(each, column, n)| {
+                    [standard(each), row![&*each.table.1.columns[column.index()].name, n]].concat()
+                })
+                .collect()
+            }
+            "pg_type" => {
+                let own = types::BUILT_IN.iter().flat_map(|known| {
+                    let (oid, array) = (i64::from(known.oid), i64::from(known.array));
+                    [
+                        row![
+                            oid,
+                            known.name,
+                            PG_CATALOG,
+                            i64::from(known.size),
+                            "b",
+                            "U",
+                            0i64,
+                            array,
+                            format!("{}in", known.name)
+                        ],
+                        row![array, format!("_{}", known.name), PG_CATALOG, -1i64, "b", "A", oid, 0i64, "array_in"],
+                    ]
+                });
+                own.chain(
+                    objects
+                        .enumerations
+                        .iter()
+                        .map(|&(oid, name, _)| row![oid, name, PUBLIC, 4i64, "e", "E", 0i64, 0i64, "enum_in"]),
+                )
+                .collect()
+            }
+            "pg_enum" => {
+                let labels = objects.enumerations.iter().flat_map(|&(oid, _, labels)| {
+                    labels.iter().zip(1i64..).map(move |(label, n)| row![oid, n, &**label])
+                });
+                labels.collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+}
+
+fn default(column: &Column) -> Option<String> {
+    (column.default != troth_model::Value::Null).then(|| spell::constant(&column.kind, &column.default))
+}

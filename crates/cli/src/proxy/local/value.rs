@@ -1,0 +1,157 @@
+//! Values, and tables of them.
+
+use crate::proxy::{
+    problem::{Checked, Problem},
+    types::{self, Field, Oid, array},
+};
+use std::cmp::Ordering;
+use troth_model::Type;
+use troth_sql::Kind;
+
+/// The order of the kinds puts NULL last, as ORDER BY does.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Value {
+    Bool(bool),
+    Int(i64),
+    /// Also a value of any type that is only passed through.
+    Text(String),
+    /// An OID that shows as its object's name, as a `regclass` does.
+    Object(i64, String),
+    Array(Vec<Value>),
+    /// The numbers of an index's columns. They are counted from 0, and shown with spaces between.
+    Vector(Vec<i64>),
+    Null,
+}
+
+#[derive(Clone, Default)]
+pub struct Table {
+    pub fields: Vec<Field>,
+    pub rows: Vec<Vec<Value>>,
+    /// A catalogue of things that Troth lacks has no rows, and any column that it is asked for.
+    pub is_vacant: bool,
+}
+
+impl Value {
+    pub fn text(&self) -> Option<String> {
+        Some(match self {
+            Self::Null => return None,
+            Self::Bool(truth) => if *truth { "t" } else { "f" }.into(),
+            Self::Int(n) => n.to_string(),
+            Self::Text(text) | Self::Object(_, text) => text.clone(),
+            Self::Array(items) => array::write(items.iter().map(Self::text)),
+            Self::Vector(items) => items.iter().map(i64::to_string).collect::<Vec<_>>().join(" "),
+        })
+    }
+
+    pub fn int(&self) -> Checked<Option<i64>> {
+        Ok(if let Self::Int(n) = self.clone().cast(types::INT8)? { Some(n) } else { None })
+    }
+
+    pub fn truth(self) -> Checked<Option<bool>> {
+        Ok(if let Self::Bool(truth) = self.cast(types::BOOL)? { Some(truth) } else { None })
+    }
+
+    pub fn items(self) -> Checked<Option<Vec<Self>>> {
+        match self {
+            Self::Null => Ok(None),
+            Self::Array(items) => Ok(Some(items)),
+            Self::Vector(items) => Self::from(items).items(),
+            other => {
+                let items = other.text().as_deref().and_then(array::read);
+                Ok(Some(
+                    items
+                        .ok_or_else(|| Problem::new("22P02", "this is not an array"))?
+                        .into_iter()
+                        .map(Self::from)
+                        .collect(),
+                ))
+            }
+        }
+    }
+
+    pub fn first_subscript(&self) -> i64 {
+        (!matches!(self, Self::Vector(_))).into()
+    }
+
+    pub fn cast(self, oid: Oid) -> Checked<Self> {
+        Ok(match (self, types::kind_of(oid)) {
+            (Self::Null, _) => Self::Null,
+            (Self::Int(n) | Self::Object(n, _), Some(Kind::Of(Type::Integer))) => Self::Int(n),
+            (Self::Bool(truth), Some(Kind::Of(Type::Integer))) => Self::Int(truth.into()),
+            (Self::Bool(truth), Some(Kind::Of(Type::Boolean))) => Self::Bool(truth),
+            (Self::Bool(truth), None) => Self::Text(truth.to_string()),
+            (value, _) if let Some(element) = array::element(oid) => Self::Array(
+                value.items()?.into_iter().flatten().map(|item| item.cast(element)).collect::<Checked<_>>()?,
+            ),
+            (value, _) => match types::datum(oid, value.text())? {
+                troth_model::Datum::Boolean(truth) => Self::Bool(truth),
+                troth_model::Datum::Integer(n) if let Ok(n) = n.try_into() => Self::Int(n),
+                other => types::text(other).map(|text| types::without_zone(oid, text)).into(),
+            },
+        })
+    }
+
+    /// Text takes the type of what it meets. `None` is SQL's unknown.
+    pub fn compare(&self, other: &Self) -> Checked<Option<Ordering>> {
+        Ok(Some(match (self, other) {
+            (Self::Null, _) | (_, Self::Null) => return Ok(None),
+            (Self::Int(_) | Self::Object(..), _) | (_, Self::Int(_) | Self::Object(..)) => {
+                self.int()?.cmp(&other.int()?)
+            }
+            (Self::Bool(_), _) | (_, Self::Bool(_)) => self.clone().truth()?.cmp(&other.clone().truth()?),
+            (Self::Array(_), Self::Text(_)) | (Self::Text(_), Self::Array(_)) => self.text().cmp(&other.text()),
+            _ => self.cmp(other),
+        }))
+    }
+
+    /// Roughly, in steps.
+    pub fn size(&self) -> usize {
+        match self {
+            Self::Text(text) => 1 + text.len() / size_of::<Self>(),
+            Self::Array(items) => 1 + items.iter().map(Self::size).sum::<usize>(),
+            _ => 1,
+        }
+    }
+}
+
+impl From<bool> for Value {
+    fn from(truth: bool) -> Self {
+        Self::Bool(truth)
+    }
+}
+
+impl From<i64> for Value {
+    fn from(n: i64) -> Self {
+        Self::Int(n)
+    }
+}
+
+impl From<usize> for Value {
+    fn from(n: usize) -> Self {
+        Self::Int(n as i64)
+    }
+}
+
+impl From<&str> for Value {
+    fn from(text: &str) -> Self {
+        Self::Text(text.into())
+    }
+}
+
+impl From<String> for Value {
+    fn from(text: String) -> Self {
+        Self::Text(text)
+    }
+}
+
+impl<T: Into<Value>> From<Vec<T>> for Value {
+    fn from(items: Vec<T>) -> Self {
+        Self::Array(items.into_iter().map(T::into).collect())
+    }
+}
+
+impl<T: Into<Value>> From<Option<T>> for Value {
+    fn from(value: Option<T>) -> Self {
+        value.map_or(Self::Null, T::into)
+    }
+}

@@ -1,0 +1,135 @@
+//! A statement that has been read and described, and who is to answer it.
+
+use super::{
+    control::Control,
+    local::{self, Sight},
+    problem::{Checked, Problem},
+    types::{self, Field, Oid},
+};
+use sqlparser::tokenizer::TokenWithSpan;
+use std::{collections::HashMap, rc::Rc};
+use troth_client::Reading;
+use troth_model::{Catalogue, Datum};
+use troth_sql::{Command, Description};
+
+/// For all of one client's named statements. Each counts as a kibibyte at least.
+const TEXT_BYTES_MAX: usize = 16 << 20;
+
+pub struct Prepared {
+    pub text: String,
+    pub parameters: Vec<Oid>,
+    /// `None` unless it gives rows.
+    pub fields: Option<Vec<Field>>,
+    pub body: Body,
+}
+
+pub enum Body {
+    Empty,
+    /// `troth_sql` reads its text again with each set of values. This is its first word.
+    Ledger(String),
+    Local(local::Query),
+    Control(Control),
+    Prepare {
+        name: String,
+        statement: Rc<Prepared>,
+    },
+    Declare {
+        name: String,
+        is_held: bool,
+        query: Rc<Prepared>,
+    },
+    Execute {
+        statement: Rc<Prepared>,
+        values: Vec<Datum>,
+    },
+}
+
+/// By name. The unnamed one has the empty name.
+#[derive(Default)]
+pub struct Statements {
+    by_name: HashMap<String, Rc<Prepared>>,
+    bytes: usize,
+}
+
+impl Prepared {
+    pub fn new(text: &str, body: Body) -> Self {
+        Self { text: text.into(), parameters: Vec::new(), fields: None, body }
+    }
+
+    /// The ledger is tried first, so nothing can stand in for one of its tables.
+    pub fn of_sql(
+        text: &str,
+        verb: String,
+        tokens: Vec<TokenWithSpan>,
+        declared: &[Oid],
+        sight: &Sight,
+    ) -> Checked<Self> {
+        let refusal = match Self::of_ledger(text, verb, declared, sight.catalogue) {
+            Ok(prepared) => return Ok(prepared),
+            Err(refusal) => refusal,
+        };
+        let query = local::Query::read(tokens, declared, sight).ok_or(refusal)??;
+        let (parameters, fields) = (query.parameters.clone(), Some(query.fields.clone()));
+        Ok(Self { parameters, fields, ..Self::new(text, Body::Local(query)) })
+    }
+
+    fn of_ledger(text: &str, verb: String, declared: &[Oid], catalogue: &Catalogue) -> Checked<Self> {
+        let kinds: Vec<_> = declared.iter().map(|&oid| types::kind_of(oid)).collect();
+        let Description { parameters, command } =
+            troth_sql::describe(text, &kinds, catalogue).map_err(|error| Problem::in_sql(text, error))?;
+        let parameters =
+            parameters.iter().enumerate().map(|(n, kind)| types::declared(declared, n).unwrap_or(types::of_kind(kind)));
+        let fields = match command {
+            Command::Select(plan) => Some(plan.headings.iter().map(Field::from).collect()),
+            Command::Explain(plan) => {
+                Some(Reading::explaining(plan, catalogue).columns().iter().map(Field::from).collect())
+            }
+            _ => None,
+        };
+        Ok(Self { parameters: parameters.collect(), fields, ..Self::new(text, Body::Ledger(verb)) })
+    }
+
+    pub fn check_count(&self, given: usize) -> Checked<()> {
+        let wanted = self.parameters.len();
+        if given == wanted {
+            Ok(())
+        } else {
+            Err(Problem::protocol(format!("the statement takes {wanted} parameters, and was given {given}")))
+        }
+    }
+}
+
+impl Statements {
+    pub fn get(&self, name: &str) -> Checked<Rc<Prepared>> {
+        self.by_name.get(name).cloned().ok_or_else(|| missing(name))
+    }
+
+    pub fn insert(&mut self, name: String, statement: impl Into<Rc<Prepared>>) -> Checked<()> {
+        if name.is_empty() {
+            let _ = self.remove("");
+        } else if self.by_name.contains_key(&name) {
+            return Err(Problem::new("42P05", format!("prepared statement \"{name:.63}\" already exists")));
+        } else if self.bytes > TEXT_BYTES_MAX {
+            return Err(Problem::new("54000", "there are too many prepared statements").hint("DEALLOCATE some"));
+        }
+        let statement = statement.into();
+        self.bytes += size(&name, &statement);
+        self.by_name.insert(name, statement);
+        Ok(())
+    }
+
+    pub fn remove(&mut self, name: &str) -> Checked<()> {
+        let statement = self.by_name.remove(name).ok_or_else(|| missing(name))?;
+        self.bytes -= size(name, &statement);
+        Ok(())
+    }
+}
+
+fn size(name: &str, statement: &Prepared) -> usize {
+    let described = size_of_val(&statement.parameters[..]) + 128 * statement.fields.as_ref().map_or(0, Vec::len);
+    1024 + name.len() + statement.text.len() + described
+}
+
+fn missing(name: &str) -> Problem {
+    Problem::new("26000", format!("prepared statement \"{name:.63}\" does not exist"))
+}

@@ -1,0 +1,136 @@
+//! Errors as PostgreSQL's clients know them. Programs go by the SQLSTATE, so each says whether to try again.
+
+use crate::show::inert;
+use std::{fmt::Display, io};
+use troth_client::{Error, Invalid, Unsent};
+use troth_sql::SqlError;
+use troth_verify::AnswerError;
+
+pub type Checked<T> = Result<T, Problem>;
+
+#[derive(Clone, Debug)]
+pub struct Problem {
+    pub code: &'static str,
+    message: String,
+    hint: Option<String>,
+    /// In characters, counted from 1.
+    position: Option<usize>,
+}
+
+/// By words of the message. Any other mistake is one of syntax.
+const MISTAKES: [(&str, &str); 13] = [
+    ("is not of type", "22P02"),
+    ("there is no table", "42P01"),
+    ("no table is called", "42P01"),
+    ("no column", "42703"),
+    ("more than one table has a column", "42702"),
+    ("there is no function", "42883"),
+    ("this is of type", "42804"),
+    ("no single value in a group", "42803"),
+    ("has no value", "42P02"),
+    ("may not be NULL", "23502"),
+    ("which is of type VARCHAR", "22001"),
+    ("does not fit", "22003"),
+    ("only the network writes", "42501"),
+];
+
+/// By words of the receipt's reason.
+const REJECTIONS: [(&str, &str); 10] = [
+    ("a guard failed", "P0004"),
+    (": another row has", "23505"),
+    (": no row of", "23503"),
+    (": rows of", "23503"),
+    (": the row with", "23514"),
+    (": for the rows with", "23514"),
+    (": member", "42501"),
+    ("only the member's own key", "42501"),
+    ("may not be NULL", "23502"),
+    ("too much work", "54000"),
+];
+
+impl Problem {
+    pub fn new(code: &'static str, message: impl Display) -> Self {
+        Self { code, message: message.to_string(), hint: None, position: None }
+    }
+
+    pub fn unsupported(what: impl Display) -> Self {
+        Self::new("0A000", format!("the proxy does not support {what:.100}", what = what.to_string()))
+    }
+
+    pub fn protocol(message: impl Display) -> Self {
+        Self::new("08P01", message)
+    }
+
+    pub fn in_sql(sql: &str, SqlError { span, problem, mend, .. }: SqlError) -> Self {
+        let position = sql.get(..span.start).map(|before| before.chars().count() + 1);
+        Self { position, ..Self::new(first_found(&MISTAKES, &problem).unwrap_or("42601"), problem).hint(mend) }
+    }
+
+    pub fn rejected(reason: &str) -> Self {
+        Self::new(first_found(&REJECTIONS, reason).unwrap_or("23000"), format!("rejected: {reason}"))
+    }
+
+    pub fn hint(self, hint: impl Display) -> Self {
+        Self { hint: Some(hint.to_string()), ..self }
+    }
+
+    /// For a statement that came after `text` in one message.
+    pub fn after(self, text: &str) -> Self {
+        Self { position: self.position.map(|position| position + text.chars().count()), ..self }
+    }
+
+    /// A message may quote a stranger's text, in which a zero byte would end the field and begin another.
+    pub fn fields(&self, severity: &str) -> Vec<(u8, String)> {
+        let fields = [(b'S', severity), (b'V', severity), (b'C', self.code), (b'M', &self.message)];
+        let fields = fields.into_iter().chain(self.hint.as_deref().map(|hint| (b'H', hint)));
+        let position = self.position.map(|position| (b'P', position.to_string()));
+        fields.map(|(name, text)| (name, inert(text).into_owned())).chain(position).collect()
+    }
+}
+
+/// The earliest wins, since what follows it may be a row's own text.
+fn first_found(codes: &[(&str, &'static str)], text: &str) -> Option<&'static str> {
+    codes.iter().filter_map(|(words, code)| Some((text.find(words)?, *code))).min().map(|(_, code)| code)
+}
+
+impl From<Error> for Problem {
+    fn from(error: Error) -> Self {
+        let code = match &error {
+            Error::Timeout(_) => "58000",
+            Error::Busy(_) => "53000",
+            Error::Refused(_) | Error::Fork(_) => "XX001",
+            Error::Answer(AnswerError::Undefined(_)) => "22012",
+            Error::Answer(AnswerError::Unforeseen(_)) => "0A000",
+            Error::Answer(_) => "54000",
+            Error::UnknownKey { .. } => "42501",
+            Error::Home(_) => "58030",
+        };
+        Self::new(code, error)
+    }
+}
+
+impl From<Invalid> for Problem {
+    fn from(invalid: Invalid) -> Self {
+        match invalid {
+            Invalid::Answer(error) => Error::Answer(error).into(),
+            other => Self::new("25000", other),
+        }
+    }
+}
+
+impl From<Unsent> for Problem {
+    fn from(unsent: Unsent) -> Self {
+        let problem = match unsent {
+            Unsent::Invalid(invalid) => invalid.into(),
+            Unsent::Unanswered(error) => error.into(),
+            Unsent::TooLarge(error) => Self::new("54000", error),
+        };
+        problem.hint("nothing was sent")
+    }
+}
+
+impl From<io::Error> for Problem {
+    fn from(error: io::Error) -> Self {
+        Self::new("58030", format!("the proxy cannot hold or send the rows: {error}"))
+    }
+}

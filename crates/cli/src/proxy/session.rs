@@ -1,0 +1,210 @@
+//! What one client has open, and what each of its statements does.
+
+mod preparing;
+mod steering;
+
+use super::{
+    control::Control,
+    ledger::Ledger,
+    local::Sight,
+    prepared::{Body, Prepared, Statements},
+    problem::{Checked, Problem},
+    settings::Settings,
+    spool::Rows,
+    transaction::Transaction,
+};
+use pgwire::messages::response::TransactionStatus;
+use std::{collections::HashMap, mem, rc::Rc};
+use troth_model::{Datum, Statement};
+use troth_sql::Command;
+
+const PORTALS_MAX: usize = 64;
+const NO_WARRANT: &str = "none: the last statement asked no server, or failed";
+
+pub struct Session<'a> {
+    pub ledger: Ledger<'a>,
+    pub statements: Statements,
+    portals: HashMap<String, Portal>,
+    settings: Settings,
+    transaction: Transaction,
+}
+
+/// A statement with its values. A cursor is one too.
+pub struct Portal {
+    pub statement: Rc<Prepared>,
+    pub values: Vec<Datum>,
+    pub formats: Vec<i16>,
+    pub progress: Progress,
+    /// Whether it outlives its transaction.
+    pub is_held: bool,
+}
+
+/// Each but the first has the client's tag, or the start of it.
+pub enum Progress {
+    Waiting,
+    Rows(&'static str, Rows),
+    Done(String),
+}
+
+impl Portal {
+    pub fn new(statement: Rc<Prepared>, values: Vec<Datum>) -> Self {
+        Self { statement, values, formats: Vec::new(), progress: Progress::Waiting, is_held: false }
+    }
+}
+
+impl<'a> Session<'a> {
+    pub fn new(mut ledger: Ledger<'a>, settings: Settings) -> Self {
+        ledger.warrant = NO_WARRANT.into();
+        let (statements, portals, transaction) = Default::default();
+        Self { ledger, statements, portals, settings, transaction }
+    }
+
+    pub fn status(&self) -> TransactionStatus {
+        match self.transaction {
+            Transaction { has_failed: true, .. } => TransactionStatus::Error,
+            Transaction { is_block: true, .. } => TransactionStatus::Transaction,
+            _ => TransactionStatus::Idle,
+        }
+    }
+
+    /// Outside BEGIN, the statements since the last Sync are one transaction, which ends here.
+    pub fn sync(&mut self) -> Checked<()> {
+        self.ledger.begin_statement(self.settings.statement_timeout());
+        if self.transaction.is_block { Ok(()) } else { self.end().commit(&mut self.ledger) }
+    }
+
+    /// After any error, nothing that the transaction wrote may commit.
+    pub fn fail(&mut self) {
+        self.transaction.has_failed = true;
+        if !self.transaction.is_block {
+            self.end();
+        }
+    }
+
+    fn end(&mut self) -> Transaction {
+        self.settings.end_transaction();
+        self.portals.retain(|_, portal| portal.is_held);
+        mem::take(&mut self.transaction)
+    }
+
+    pub fn portal(&mut self, name: &str) -> Checked<&mut Portal> {
+        self.portals.get_mut(name).ok_or_else(|| no_portal(name))
+    }
+
+    pub fn take_portal(&mut self, name: &str) -> Checked<Portal> {
+        self.portals.remove(name).ok_or_else(|| no_portal(name))
+    }
+
+    pub fn keep_portal(&mut self, name: String, portal: Portal) -> Checked<()> {
+        if !name.is_empty() && self.portals.contains_key(&name) {
+            return Err(Problem::new("42P03", format!("cursor \"{name:.63}\" already exists")));
+        } else if !name.is_empty() && self.portals.len() >= PORTALS_MAX {
+            return Err(Problem::new("54000", format!("at most {PORTALS_MAX} portals and cursors can be open")));
+        }
+        self.portals.insert(name, portal);
+        Ok(())
+    }
+
+    fn look<T>(&self, act: impl FnOnce(&Sight) -> T) -> T {
+        act(&Sight { catalogue: &self.ledger.catalogue(), settings: &self.settings })
+    }
+
+    fn check_not_failed(&self) -> Checked<()> {
+        let failed = "current transaction is aborted, commands ignored until end of transaction block";
+        if self.transaction.has_failed { Err(Problem::new("25P02", failed)) } else { Ok(()) }
+    }
+
+    /// Runs the portal unless it has run. If it `is_last` of a transaction without BEGIN, that commits before the client
+    /// hears of either.
+    pub fn start(&mut self, portal: &mut Portal, is_last: bool) -> Checked<()> {
+        self.ledger.begin_statement(self.settings.statement_timeout());
+        if !matches!(
+            portal.statement.body,
+            Body::Empty | Body::Control(Control::Commit | Control::Rollback | Control::RollbackTo(_))
+        ) {
+            self.check_not_failed()?;
+        }
+        if let Progress::Waiting = portal.progress {
+            let is_last = is_last && !self.transaction.is_block;
+            portal.progress = self.run(&portal.statement, &portal.values, is_last)?;
+            if is_last && !self.transaction.is_block && self.transaction.has_written() {
+                self.end().commit(&mut self.ledger)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn run(&mut self, statement: &Prepared, values: &[Datum], is_last: bool) -> Checked<Progress> {
+        let done = |tag: &str| Progress::Done(tag.into());
+        match &statement.body {
+            Body::Empty => Ok(done("")),
+            Body::Ledger(verb) => {
+                self.ledger.warrant = NO_WARRANT.into();
+                let progress = self.on_ledger(&statement.text, verb, values, is_last)?;
+                self.show_warrant();
+                Ok(progress)
+            }
+            Body::Local(query) => {
+                self.ledger.warrant = NO_WARRANT.into();
+                Ok(Progress::Rows("SELECT", Rows::of(self.look(|sight| query.run(values, sight))?)?))
+            }
+            Body::Control(control) => self.control(control, statement),
+            Body::Prepare { name, statement } => {
+                self.statements.insert(name.clone(), statement.clone()).map(|()| done("PREPARE"))
+            }
+            Body::Execute { statement, values } => self.run(statement, values, is_last),
+            Body::Declare { name, is_held, query } => {
+                let progress = self.run(query, values, false)?;
+                self.keep_portal(
+                    name.clone(),
+                    Portal { progress, is_held: *is_held, ..Portal::new(query.clone(), Vec::new()) },
+                )?;
+                Ok(done("DECLARE CURSOR"))
+            }
+        }
+    }
+
+    fn on_ledger(&mut self, sql: &str, verb: &str, values: &[Datum], is_last: bool) -> Checked<Progress> {
+        let command =
+            troth_sql::parse(sql, values, &self.ledger.catalogue()).map_err(|error| Problem::in_sql(sql, error))?;
+        let verb = match command {
+            Command::Write(statements) => return self.write(verb, statements, is_last).map(Progress::Done),
+            Command::Select(_) => "SELECT",
+            Command::Explain(_) => "EXPLAIN",
+            Command::Begin | Command::Commit | Command::Rollback => {
+                return Err(Problem::unsupported(format!("this {verb}")));
+            }
+        };
+        Ok(Progress::Rows(verb, self.transaction.query(&mut self.ledger, command, self.settings.is_repeatable())?))
+    }
+
+    /// Returns its tag.
+    fn write(&mut self, verb: &str, statements: Vec<Statement>, is_last: bool) -> Checked<String> {
+        if self.settings.is_on("transaction_read_only") {
+            return Err(Problem::new("25006", format!("cannot execute {verb} in a read-only transaction")));
+        }
+        self.ledger.key()?;
+        let count = if is_last && !self.transaction.has_written() {
+            self.end().commit_alone(&mut self.ledger, statements)?
+        } else {
+            let count = self.transaction.write(&mut self.ledger, statements, self.settings.is_repeatable())?;
+            self.ledger.warrant = "none yet: nothing is sent until the transaction commits".into();
+            count
+        };
+        Ok(match (verb, count) {
+            ("INSERT", Some(count)) => format!("INSERT 0 {count}"),
+            ("UPDATE" | "DELETE", Some(count)) => format!("{verb} {count}"),
+            _ => verb.into(),
+        })
+    }
+
+    fn show_warrant(&mut self) {
+        if self.settings.is_on("troth.show_warrant") {
+            self.ledger.notices.push(Problem::new("00000", &self.ledger.warrant));
+        }
+    }
+}
+
+fn no_portal(name: &str) -> Problem {
+    Problem::new("34000", format!("cursor \"{name:.63}\" does not exist"))
+}

@@ -1,0 +1,86 @@
+//! What each [`Control`] statement does.
+
+use super::{NO_WARRANT, Progress, Session};
+use crate::proxy::{
+    control::Control,
+    prepared::{Prepared, Statements},
+    problem::{Checked, Problem},
+    spool::{Rows, Spool},
+};
+
+impl Session<'_> {
+    pub(super) fn control(&mut self, control: &Control, statement: &Prepared) -> Checked<Progress> {
+        let tag = match control {
+            Control::Begin(modes) => {
+                modes.iter().try_for_each(|(name, value)| self.settings.set(name, value.as_deref(), true))?;
+                self.transaction.is_block = true;
+                "BEGIN"
+            }
+            Control::Commit if !self.transaction.has_failed => {
+                let transaction = self.end();
+                if transaction.has_written() {
+                    self.ledger.warrant = NO_WARRANT.into();
+                    transaction.commit(&mut self.ledger)?;
+                    self.show_warrant();
+                }
+                "COMMIT"
+            }
+            Control::Commit | Control::Rollback => {
+                self.end();
+                "ROLLBACK"
+            }
+            Control::Savepoint(name) => self.transaction.save(name).and(Ok("SAVEPOINT"))?,
+            Control::Release(name) => self.transaction.release(name).and(Ok("RELEASE"))?,
+            Control::RollbackTo(name) => self.transaction.roll_back_to(name).and(Ok("ROLLBACK"))?,
+            Control::Set { assignments, is_local, tag } => {
+                assignments
+                    .iter()
+                    .try_for_each(|(name, value)| self.settings.set(name, value.as_deref(), *is_local))?;
+                tag
+            }
+            Control::ResetAll => {
+                self.settings.reset_all();
+                "RESET"
+            }
+            Control::Show(name) => {
+                let value = if name == "troth.warrant" { &self.ledger.warrant } else { self.settings.get(name)? };
+                return Ok(Progress::Rows("SHOW", Rows::of([vec![Some(value.into())]])?));
+            }
+            Control::DiscardAll => {
+                self.settings.reset_all();
+                (self.statements, self.portals) = Default::default();
+                "DISCARD ALL"
+            }
+            Control::Deallocate(Some(name)) => self.statements.remove(name).and(Ok("DEALLOCATE"))?,
+            Control::Deallocate(None) => {
+                self.statements = Statements::default();
+                "DEALLOCATE ALL"
+            }
+            Control::Close(Some(name)) => self.take_portal(name).and(Ok("CLOSE CURSOR"))?,
+            Control::Close(None) => {
+                self.portals.clear();
+                "CLOSE CURSOR ALL"
+            }
+            Control::Fetch { cursor, rows } => return self.fetch(cursor, *rows, statement),
+            Control::Nothing(tag) => tag,
+            Control::Prepare { .. } | Control::Declare { .. } | Control::Execute { .. } => {
+                unreachable!("each has its own body")
+            }
+        };
+        Ok(Progress::Done(tag.into()))
+    }
+
+    fn fetch(&mut self, cursor: &str, count: u64, fetch: &Prepared) -> Checked<Progress> {
+        let (portal, mut spool) = (self.portal(cursor)?, Spool::new());
+        match &mut portal.progress {
+            Progress::Rows(_, rows) if portal.statement.fields == fetch.fields => {
+                rows.take(count.try_into().unwrap_or(usize::MAX)).try_for_each(|row| spool.push(&row?))?;
+                Ok(Progress::Rows("FETCH", spool.finish()?))
+            }
+            _ => Err(Problem::new(
+                "24000",
+                format!("\"{cursor:.63}\" is not the cursor that this FETCH was prepared for"),
+            )),
+        }
+    }
+}

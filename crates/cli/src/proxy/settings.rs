@@ -1,0 +1,167 @@
+//! SET and SHOW. A setting that would change what an answer means is fixed, and to set it otherwise is an error.
+
+use super::problem::{Checked, Problem};
+use std::{collections::BTreeMap, time::Duration};
+
+/// Clients choose their catalogue queries by this, and `local` has the catalogues of this version.
+pub const VERSION: &str = concat!("15.0 (Troth ", env!("CARGO_PKG_VERSION"), ")");
+
+const SETTINGS_MAX: usize = 256;
+const SETTING_BYTES_MAX: usize = 1024;
+const LEVELS: [&str; 4] = ["read uncommitted", "read committed", "repeatable read", "serializable"];
+
+/// Each with the other spellings of its value. All are told to a client as it connects.
+const FIXED: [(&str, &str, &[&str]); 9] = [
+    ("server_version", VERSION, &[]),
+    ("server_encoding", "UTF8", &[]),
+    ("client_encoding", "UTF8", &["utf-8", "unicode"]),
+    ("DateStyle", "ISO, MDY", &["iso", "iso, ymd", "iso, dmy"]),
+    ("IntervalStyle", "postgres", &["iso_8601"]),
+    ("TimeZone", "UTC", &["etc/utc", "gmt", "z", "0", "+00", "+00:00", "local"]),
+    ("integer_datetimes", "on", &[]),
+    ("standard_conforming_strings", "on", &["true"]),
+    ("is_superuser", "off", &[]),
+];
+
+const USUAL: [(&str, &str); 12] = [
+    ("application_name", ""),
+    ("bytea_output", "hex"),
+    ("client_min_messages", "notice"),
+    ("default_transaction_isolation", "read committed"),
+    ("default_transaction_read_only", "off"),
+    ("extra_float_digits", "1"),
+    ("max_identifier_length", "63"),
+    ("max_index_keys", "32"),
+    ("search_path", "\"$user\", public"),
+    ("server_version_num", "150000"),
+    ("statement_timeout", "0"),
+    ("troth.show_warrant", "off"),
+];
+
+type Values = BTreeMap<String, String>;
+
+/// Names are in lower case.
+#[derive(Default)]
+pub struct Settings {
+    pub user: String,
+    pub database: String,
+    /// What the client connected with, to which RESET goes back.
+    first: Values,
+    session: Values,
+    /// They end with the transaction.
+    local: Values,
+}
+
+impl Settings {
+    /// Drivers send their machine's time zone and encoding unasked, and then go by what they are told.
+    pub fn new(parameters: &Values) -> Checked<Self> {
+        let given = |name| parameters.get(name).map(String::as_str);
+        let user = given("user").unwrap_or("troth");
+        let mut settings =
+            Self { user: user.into(), database: given("database").unwrap_or(user).into(), ..Self::default() };
+        let options = given("options").unwrap_or_default().replace("\\ ", "\0");
+        let options = options
+            .split_whitespace()
+            .filter_map(|option| option.trim_start_matches("-c").trim_start_matches("--").split_once('='));
+        for (name, value) in parameters.iter().map(|(name, value)| (&name[..], &value[..])).chain(options) {
+            if fixed(name).is_none() && !["user", "database", "options"].contains(&name) {
+                settings.set(&name.to_lowercase(), Some(&value.replace('\0', " ")), false)?;
+            }
+        }
+        Ok(Self { first: settings.session.clone(), ..settings })
+    }
+
+    pub fn reported(&self) -> impl Iterator<Item = (&str, String)> {
+        self.all().filter(|(name, _)| fixed(name).is_some() || *name == "application_name")
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = (&str, String)> {
+        let names = FIXED.iter().map(|(name, ..)| *name).chain(USUAL.map(|(name, _)| name));
+        names.filter_map(|name| Some((name, self.get(&name.to_lowercase()).ok()?.into())))
+    }
+
+    pub fn get(&self, name: &str) -> Checked<&str> {
+        let usual = || USUAL.iter().find(|(known, _)| *known == name).map(|(_, value)| *value);
+        match self.local.get(name).or(self.session.get(name)) {
+            _ if let Some((value, _)) = fixed(name) => Ok(value),
+            Some(value) => Ok(value),
+            None if name == "session_authorization" => Ok(&self.user),
+            None if matches!(name, "transaction_isolation" | "transaction_read_only") => {
+                self.get(&format!("default_{name}"))
+            }
+            None => usual().ok_or_else(|| Problem::new("42704", format!("there is no setting `{name}`"))),
+        }
+    }
+
+    /// `None` resets it. A setting that means nothing here is only kept.
+    pub fn set(&mut self, name: &str, value: Option<&str>, is_local: bool) -> Checked<()> {
+        let value = value.map(|value| checked(name, value)).transpose()?.or_else(|| self.first.get(name).cloned());
+        self.local.remove(name);
+        let Some(value) = value else {
+            self.session.remove(name);
+            return Ok(());
+        };
+        let values = if is_local || name.starts_with("transaction_") { &mut self.local } else { &mut self.session };
+        if values.len() >= SETTINGS_MAX || name.len() + value.len() > SETTING_BYTES_MAX {
+            return Err(Problem::new("54000", "there are too many settings, or this one is too long"));
+        }
+        values.insert(name.into(), value);
+        Ok(())
+    }
+
+    pub fn reset_all(&mut self) {
+        self.session = self.first.clone();
+    }
+
+    pub fn end_transaction(&mut self) {
+        self.local.clear();
+    }
+
+    pub fn is_on(&self, name: &str) -> bool {
+        self.get(name).is_ok_and(|value| value == "on")
+    }
+
+    pub fn is_repeatable(&self) -> bool {
+        self.get("transaction_isolation").is_ok_and(|level| LEVELS[2..].contains(&level))
+    }
+
+    pub fn statement_timeout(&self) -> Option<Duration> {
+        duration(self.get("statement_timeout").ok()?).filter(|timeout| !timeout.is_zero())
+    }
+}
+
+fn fixed(name: &str) -> Option<(&'static str, &'static [&'static str])> {
+    FIXED.iter().find(|(known, ..)| known.eq_ignore_ascii_case(name)).map(|&(_, value, others)| (value, others))
+}
+
+/// The value as SHOW will give it.
+fn checked(name: &str, value: &str) -> Checked<String> {
+    let word = value.to_lowercase();
+    let shown = match name {
+        _ if let Some((fixed, others)) = fixed(name) => {
+            let is_same = fixed.eq_ignore_ascii_case(value) || others.contains(&word.as_str());
+            return if is_same {
+                Ok(fixed.into())
+            } else {
+                Err(Problem::new("0A000", format!("{name} is always {fixed}")))
+            };
+        }
+        "troth.warrant" => None,
+        "transaction_isolation" | "default_transaction_isolation" => {
+            LEVELS.contains(&word.as_str()).then_some(&word[..])
+        }
+        "transaction_read_only" | "default_transaction_read_only" | "troth.show_warrant" => {
+            troth_model::Type::Boolean.parse(value).ok().map(|truth| if truth == 1.into() { "on" } else { "off" })
+        }
+        "statement_timeout" => duration(&word).and(Some(&word[..])),
+        _ => Some(value),
+    };
+    shown.map(String::from).ok_or_else(|| Problem::new("22023", format!("{name} cannot be set to that")))
+}
+
+fn duration(text: &str) -> Option<Duration> {
+    let (number, unit) = text.split_at(text.find(|letter: char| !letter.is_ascii_digit()).unwrap_or(text.len()));
+    let units = [("", 1), ("ms", 1), ("s", 1000), ("min", 60_000), ("h", 3_600_000)];
+    let (_, millis) = units.iter().find(|(known, _)| *known == unit.trim())?;
+    Some(Duration::from_millis(u64::from(number.parse::<u32>().ok()?) * millis))
+}

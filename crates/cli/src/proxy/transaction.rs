@@ -1,0 +1,199 @@
+//! What a client has read and written since it last committed.
+//!
+//! Drivers open transactions unasked and leave them open, and their users expect each query to be current. So unless
+//! they ask for more than READ COMMITTED, queries are not held to one height. Servers are still told the height of the
+//! first, with the ranges of all. If no row in those has changed since then, every query saw what it would have seen at
+//! the commit. So a transaction that writes is serializable at any level.
+
+use super::{
+    ledger::Ledger,
+    problem::{Checked, Problem},
+    spool::Rows,
+};
+use troth_client::{Draft, Intent, Reading};
+use troth_model::{
+    Claim, ColumnId, Comparison, Condition, Expression, Figure, Guard, Reads, SignedTransaction, Statement, TableId,
+    Value, Versions, wire,
+};
+use troth_sql::{Command, Plan};
+
+const SAVEPOINTS_MAX: usize = 1000;
+const NAME_BYTES_MAX: usize = 63;
+
+#[derive(Default)]
+pub struct Transaction {
+    /// Whether it began with BEGIN. If not, it ends with the client's message or at its next Sync.
+    pub is_block: bool,
+    pub has_failed: bool,
+    intent: Intent,
+    /// Once this is more than a transaction can hold, no more ranges are kept, and it cannot commit a write.
+    read_bytes: usize,
+    has_assertion: bool,
+    /// Each with the number of statements before it. What was read after one still counts, as the client has seen it.
+    savepoints: Vec<(String, usize)>,
+}
+
+impl Transaction {
+    /// `is_repeatable` holds it to the height of the first query.
+    pub fn query(&mut self, ledger: &mut Ledger, command: Command, is_repeatable: bool) -> Checked<Rows> {
+        let (rows, reads) = self.look(ledger, command, is_repeatable)?;
+        if let Some(Reads { height, ranges }) = reads {
+            let known = &mut self.intent.reads.get_or_insert(Reads { height, ranges: Vec::new() }).ranges;
+            for range in ranges {
+                if self.read_bytes <= SignedTransaction::BYTES_MAX && !known.contains(&range) {
+                    self.read_bytes += wire::encode(&range).len();
+                    known.push(range);
+                }
+            }
+        }
+        Ok(rows)
+    }
+
+    fn look(&self, ledger: &mut Ledger, command: Command, is_repeatable: bool) -> Checked<(Rows, Option<Reads>)> {
+        let (catalogue, mut draft) = (ledger.catalogue(), Draft::default());
+        draft.run(Command::Write(self.intent.statements.clone()), &catalogue)?;
+        let reading = draft.run(command, &catalogue)?.expect("a query has a reading");
+        let pin = self.intent.reads.as_ref().filter(|_| is_repeatable).map(|reads| reads.height);
+        let rows = ledger.read(pin.into_iter().fold(reading, Reading::pinned_at), |reading| draft.finish(reading))?;
+        Ok((rows, draft.close()?.reads))
+    }
+
+    /// Returns how many rows it writes, if the transaction commits and that can be known.
+    ///
+    /// A receipt holds no count. So the rows that it replaces are counted now, with proof, and a guard rejects the
+    /// transaction if there are more or fewer at the commit. Unlike a read, that lets others write to the same rows.
+    pub fn write(
+        &mut self,
+        ledger: &mut Ledger,
+        statements: Vec<Statement>,
+        is_repeatable: bool,
+    ) -> Checked<Option<u64>> {
+        self.has_assertion |= matches!(statements[..], [Statement::Guard(_), ..]);
+        let count = match replaced(&statements) {
+            None => Some(inserted(&statements)),
+            Some((table, condition)) => {
+                let plan = counting(ledger, table, Versions::Live, condition.clone())?;
+                let count = match self.look(ledger, Command::Select(plan), is_repeatable) {
+                    // The transaction's earlier writes cannot be read back: they are too many, or have no versions yet.
+                    Err(problem) if problem.code == "0A000" => None,
+                    looked => Some(only_number(looked?.0)?),
+                };
+                self.intent.statements.extend(count.map(|count| guard(table, condition.clone(), count)));
+                count
+            }
+        };
+        self.intent.statements.extend(statements);
+        self.check_size().map(|()| count)
+    }
+
+    pub fn has_written(&self) -> bool {
+        !self.intent.statements.is_empty()
+    }
+
+    /// Commits a transaction's only write. The rows that it replaced are counted afterwards, in the table's history.
+    /// If that fails it has committed all the same, and there is no count.
+    pub fn commit_alone(mut self, ledger: &mut Ledger, statements: Vec<Statement>) -> Checked<Option<u64>> {
+        let (table, inserted) = (replaced(&statements).map(|(table, _)| table), inserted(&statements));
+        self.intent.statements = statements;
+        self.check_size()?;
+        let version = ledger.commit(self.intent)?;
+        let Some(table) = table else { return Ok(Some(inserted)) };
+
+        let warrant = ledger.warrant.clone();
+        let plan = counting(ledger, table, Versions::All, Condition::equal(ColumnId::UNTIL, version.0.into()));
+        let count = plan.and_then(|plan| only_number(ledger.read(Reading::new(plan), Reading::finish)?));
+        ledger.warrant = warrant;
+        ledger
+            .notices
+            .extend(count.is_err().then(|| Problem::new("01000", "it committed, but its rows could not be counted")));
+        Ok(count.ok())
+    }
+
+    /// One that only read asks no server.
+    pub fn commit(self, ledger: &mut Ledger) -> Checked<()> {
+        if !self.has_written() {
+            return Ok(());
+        }
+        self.check_size()?;
+        match ledger.commit(self.intent) {
+            // A receipt does not say which guard failed.
+            Err(problem) if problem.code == "P0004" && !self.has_assertion => {
+                let changed = "rejected: another write has changed how many rows an UPDATE or DELETE touches";
+                Err(Problem::new("40001", changed).hint("begin again"))
+            }
+            ended => ended.map(drop),
+        }
+    }
+
+    pub fn save(&mut self, name: &str) -> Checked<()> {
+        if !self.is_block {
+            return Err(Problem::new("25P01", "a savepoint needs BEGIN"));
+        } else if self.savepoints.len() == SAVEPOINTS_MAX || name.len() > NAME_BYTES_MAX {
+            return Err(Problem::new("54000", "there are too many savepoints, or this one's name is too long"));
+        }
+        self.savepoints.push((name.into(), self.intent.statements.len()));
+        Ok(())
+    }
+
+    pub fn release(&mut self, name: &str) -> Checked<()> {
+        self.savepoint(name).map(|place| self.savepoints.truncate(place))
+    }
+
+    pub fn roll_back_to(&mut self, name: &str) -> Checked<()> {
+        let place = self.savepoint(name)?;
+        self.intent.statements.truncate(self.savepoints[place].1);
+        self.savepoints.truncate(place + 1);
+        self.has_failed = false;
+        Ok(())
+    }
+
+    fn savepoint(&self, name: &str) -> Checked<usize> {
+        let place = self.savepoints.iter().rposition(|(known, _)| known == name);
+        place.ok_or_else(|| Problem::new("3B001", format!("there is no savepoint `{name}`")))
+    }
+
+    fn check_size(&self) -> Checked<()> {
+        if self.read_bytes + wire::encode(&self.intent.statements).len() > SignedTransaction::BYTES_MAX {
+            let too_large = "a transaction's writes, with the conditions that it read, take at most 512 KiB";
+            return Err(Problem::new("54000", too_large).hint("commit more often"));
+        }
+        Ok(())
+    }
+}
+
+fn inserted(statements: &[Statement]) -> u64 {
+    if let [Statement::Insert { rows, .. }] = statements { rows.len() as u64 } else { 0 }
+}
+
+fn replaced(statements: &[Statement]) -> Option<(TableId, &Condition)> {
+    match statements {
+        [Statement::Update { table, condition, .. } | Statement::Delete { table, condition }] => {
+            Some((*table, condition))
+        }
+        _ => None,
+    }
+}
+
+fn counting(ledger: &Ledger, table: TableId, versions: Versions, condition: Condition) -> Checked<Plan> {
+    let catalogue = ledger.catalogue();
+    let sql =
+        format!("SELECT count(*) FROM \"{}\"", catalogue.tables()[usize::from(table.0)].name.replace('"', "\"\""));
+    let Ok(Command::Select(mut plan)) = troth_sql::parse(&sql, &[], &catalogue) else {
+        return Err(Problem::new("XX000", "the table's rows cannot be counted"));
+    };
+    let source = &mut plan.sources[0];
+    source.reads_versions = condition.mentions(ColumnId::SINCE);
+    (source.scan.versions, source.scan.condition) = (versions, condition);
+    Ok(plan)
+}
+
+fn only_number(mut rows: Rows) -> Checked<u64> {
+    let number = rows.next().transpose()?.and_then(|row| row.first()?.as_ref()?.parse().ok());
+    Ok(number.expect("a count is one number"))
+}
+
+fn guard(table: TableId, condition: Condition, count: u64) -> Statement {
+    let (left, right) = (Expression::Column(ColumnId(0)), Expression::Value(Value::Int(count as i64)));
+    let claim = Claim { left, comparison: Comparison::Equal, right };
+    Statement::Guard(Guard { figures: vec![(table, Figure { condition, measure: None })], claim })
+}

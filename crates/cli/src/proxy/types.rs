@@ -1,0 +1,172 @@
+//! PostgreSQL's types, and their text. A value passes through the proxy as that text; `binary` turns it at the edge.
+
+pub mod array;
+pub mod binary;
+
+use super::problem::{Checked, Problem};
+use troth_model::{Datum, Type, time};
+use troth_sql::{Heading, Kind};
+
+pub type Oid = u32;
+
+pub const UNSPECIFIED: Oid = 0;
+pub const BOOL: Oid = 16;
+pub const BYTEA: Oid = 17;
+pub const INT8: Oid = 20;
+pub const INT2: Oid = 21;
+pub const INT4: Oid = 23;
+pub const TEXT: Oid = 25;
+pub const OID: Oid = 26;
+pub const FLOAT4: Oid = 700;
+pub const FLOAT8: Oid = 701;
+pub const UNKNOWN: Oid = 705;
+pub const VARCHAR: Oid = 1043;
+pub const DATE: Oid = 1082;
+pub const TIMESTAMP: Oid = 1114;
+pub const TIMESTAMPTZ: Oid = 1184;
+pub const NUMERIC: Oid = 1700;
+
+pub struct BuiltIn {
+    pub oid: Oid,
+    pub name: &'static str,
+    /// What SQL calls it.
+    pub spelling: &'static str,
+    /// In bytes, or -1 if it varies.
+    pub size: i16,
+    pub array: Oid,
+}
+
+const fn built_in(oid: Oid, name: &'static str, spelling: &'static str, size: i16, array: Oid) -> BuiltIn {
+    BuiltIn { oid, name, spelling, size, array }
+}
+
+pub const BUILT_IN: [BuiltIn; 17] = [
+    built_in(BOOL, "bool", "boolean", 1, 1000),
+    built_in(BYTEA, "bytea", "bytea", -1, 1001),
+    built_in(18, "char", "\"char\"", 1, 1002),
+    built_in(19, "name", "name", 64, 1003),
+    built_in(INT8, "int8", "bigint", 8, 1016),
+    built_in(INT2, "int2", "smallint", 2, 1005),
+    built_in(INT4, "int4", "integer", 4, 1007),
+    built_in(TEXT, "text", "text", -1, 1009),
+    built_in(OID, "oid", "oid", 4, 1028),
+    built_in(FLOAT4, "float4", "real", 4, 1021),
+    built_in(FLOAT8, "float8", "double precision", 8, 1022),
+    built_in(1042, "bpchar", "character", -1, 1014),
+    built_in(VARCHAR, "varchar", "character varying", -1, 1015),
+    built_in(DATE, "date", "date", 4, 1182),
+    built_in(TIMESTAMP, "timestamp", "timestamp without time zone", 8, 1115),
+    built_in(TIMESTAMPTZ, "timestamptz", "timestamp with time zone", 8, 1185),
+    built_in(NUMERIC, "numeric", "numeric", -1, 1231),
+];
+
+/// One column of a result.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Field {
+    pub name: String,
+    pub oid: Oid,
+}
+
+pub type Row = Vec<Option<String>>;
+
+impl From<&Heading> for Field {
+    fn from(Heading { name, kind, is_sum }: &Heading) -> Self {
+        let oid = of_kind(kind);
+        Self { name: name.clone(), oid: if *is_sum && oid == INT8 { NUMERIC } else { oid } }
+    }
+}
+
+pub fn find(oid: Oid) -> Option<&'static BuiltIn> {
+    BUILT_IN.iter().find(|known| known.oid == oid)
+}
+
+/// By any of its names, with or without a schema or a length.
+pub fn named(name: &str) -> Option<Oid> {
+    if let Some(element) = name.strip_suffix("[]") {
+        return Some(array::of(named(element)?));
+    }
+    let name = name.to_lowercase();
+    let name = name.trim_start_matches("pg_catalog.").split('(').next()?.trim();
+    let name = match name {
+        "int" => "int4",
+        "decimal" => "numeric",
+        name => name,
+    };
+    BUILT_IN.iter().find(|known| known.name == name || known.spelling == name).map(|known| known.oid)
+}
+
+/// A label goes as text, which every driver reads without asking what type that is.
+pub fn of_kind(kind: &Kind) -> Oid {
+    match kind {
+        Kind::Of(Type::Integer) => INT8,
+        Kind::Of(Type::Boolean) => BOOL,
+        Kind::Of(Type::Time) => TIMESTAMPTZ,
+        Kind::Of(Type::Text { .. } | Type::Enum { .. }) => TEXT,
+        Kind::Of(Type::Bytes) => BYTEA,
+        Kind::Mean => NUMERIC,
+    }
+}
+
+/// `None` for what takes the type that it meets. So does a decimal number, since it may well be whole.
+pub fn kind_of(oid: Oid) -> Option<Kind> {
+    Some(Kind::Of(match oid {
+        INT2 | INT4 | INT8 | OID => Type::Integer,
+        BOOL => Type::Boolean,
+        DATE | TIMESTAMP | TIMESTAMPTZ => Type::Time,
+        BYTEA => Type::Bytes,
+        _ => return None,
+    }))
+}
+
+pub fn text(datum: Datum) -> Option<String> {
+    Some(match datum {
+        Datum::Null => return None,
+        Datum::Text(text) => text,
+        Datum::Boolean(truth) => if truth { "t" } else { "f" }.into(),
+        Datum::Time(seconds) => time::format(seconds).replace('T', " ").replace('Z', "+00"),
+        other => other.to_string(),
+    })
+}
+
+/// A parameter's value, from its text.
+pub fn datum(oid: Oid, text: Option<String>) -> Checked<Datum> {
+    let Some(text) = text else { return Ok(Datum::Null) };
+    let wrong = |kind: &str| Problem::new("22P02", format!("'{text:.48}' is not of type {kind}"));
+    match (oid, kind_of(oid)) {
+        (NUMERIC | FLOAT4 | FLOAT8, _) => decimal(text.trim()).ok_or_else(|| wrong("NUMERIC")),
+        (_, Some(Kind::Of(kind))) => match kind.parse(&text) {
+            Ok(value) => Ok(Datum::new(&kind, value.cell())),
+            Err(_) => Err(wrong(&kind.to_string()).hint(format!("write {}", kind.spelling()))),
+        },
+        _ => Ok(Datum::Text(text)),
+    }
+}
+
+/// Exact, as an average is.
+fn decimal(text: &str) -> Option<Datum> {
+    let (digits, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
+    let (whole, places) = digits.split_once('.').unwrap_or((digits, ""));
+    let places = places.trim_end_matches('0');
+    let sum: i128 = format!("{whole}{places}").parse().ok()?;
+    let shift = i64::from(exponent.parse::<i32>().ok()?) - places.len() as i64;
+    let power = shift.unsigned_abs().try_into().ok()?;
+    Some(match shift {
+        0.. => Datum::Integer(sum.checked_mul(10i128.checked_pow(power)?)?),
+        _ => Datum::Mean { sum, count: 10u64.checked_pow(power)? },
+    })
+}
+
+/// The type that a client gave for its `n`th parameter, if it gave one.
+pub fn declared(oids: &[Oid], n: usize) -> Option<Oid> {
+    oids.get(n).copied().filter(|oid| ![UNSPECIFIED, UNKNOWN].contains(oid))
+}
+
+/// The text of a time, as a type without a zone shows it. Any other text stays as it is.
+pub fn without_zone(oid: Oid, mut text: String) -> String {
+    match oid {
+        DATE => text.truncate("2026-03-01".len()),
+        TIMESTAMP => text.truncate("2026-03-01 12:00:00".len()),
+        _ => {}
+    }
+    text
+}

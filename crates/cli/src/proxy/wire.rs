@@ -1,0 +1,87 @@
+//! Messages on a socket. `pgwire` reads and writes each; this bounds them first.
+
+use super::problem::{Checked, Problem};
+use bytes::BytesMut;
+use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage as Request};
+use std::{
+    io::{self, BufReader, Read, Write},
+    net::TcpStream,
+};
+
+/// Room for a script of several statements of the greatest length.
+const MESSAGE_BYTES_MAX: usize = 4 * troth_sql::TEXT_BYTES_MAX;
+/// PostgreSQL's limit. The first four letters of an HTTP request, read as a length, are far beyond it.
+const OPENING_BYTES_MAX: usize = 10_000;
+const UNSENT_BYTES_MAX: usize = 64 << 10;
+
+pub struct Wire {
+    socket: BufReader<TcpStream>,
+    unsent: BytesMut,
+    is_broken: bool,
+}
+
+impl Wire {
+    pub fn new(socket: TcpStream) -> Self {
+        Self { socket: BufReader::new(socket), unsent: BytesMut::new(), is_broken: false }
+    }
+
+    pub fn socket(&self) -> &TcpStream {
+        self.socket.get_ref()
+    }
+
+    /// A message from before the session has started, which has no letter to name its kind.
+    pub fn opening(&mut self) -> Checked<BytesMut> {
+        self.frame(0, OPENING_BYTES_MAX)
+    }
+
+    /// After an error, the connection is of no more use.
+    pub fn receive(&mut self) -> Checked<Request> {
+        let mut frame = self.frame(1, MESSAGE_BYTES_MAX)?;
+        // `pgwire` would replace what is not UTF-8, and a write would keep that for good.
+        let texts = match frame[0] {
+            b'Q' => 1,
+            b'P' => 2,
+            _ => 0,
+        };
+        let mut parts = frame[5..].split_inclusive(|&byte| byte == 0);
+        if !(0..texts).all(|_| parts.next().is_some_and(|text| text.ends_with(&[0]) && str::from_utf8(text).is_ok())) {
+            return Err(Problem::new("22021", "the statement is not text in UTF-8"));
+        }
+        let mut context = DecodeContext::default();
+        (context.awaiting_frontend_ssl, context.awaiting_frontend_startup) = (false, false);
+        Request::decode(&mut frame, &context).map_err(Problem::protocol)?.ok_or_else(|| Problem::protocol("too short"))
+    }
+
+    /// Whether Sync comes next. A client must send that or Flush before it waits, so it is safe to wait for either.
+    pub fn is_at_sync(&mut self) -> bool {
+        io::BufRead::fill_buf(&mut self.socket).is_ok_and(|next| next.first() == Some(&b'S'))
+    }
+
+    fn frame(&mut self, letters: usize, bytes_max: usize) -> Checked<BytesMut> {
+        let gone = |error| Problem::protocol(format!("no whole message came: {error}"));
+        let mut frame = BytesMut::zeroed(letters + 4);
+        self.socket.read_exact(&mut frame).map_err(gone)?;
+        let length = frame[letters..].iter().fold(0, |length, &byte| length << 8 | usize::from(byte));
+        if !(4..=bytes_max).contains(&length) {
+            return Err(Problem::protocol(format!("a message takes 4 to {bytes_max} bytes, and not {length}")));
+        }
+        frame.resize(letters + length, 0);
+        self.socket.read_exact(&mut frame[letters + 4..]).map_err(gone)?;
+        Ok(frame)
+    }
+
+    /// A failure shows at the next [`Self::flush`].
+    pub fn send(&mut self, message: impl Message) {
+        self.is_broken |= message.encode(&mut self.unsent).is_err();
+        if self.unsent.len() > UNSENT_BYTES_MAX {
+            let _ = self.flush();
+        }
+    }
+
+    /// Once a message is lost nothing more is sent, so a short result never ends in a tag that calls it whole.
+    pub fn flush(&mut self) -> Checked<()> {
+        self.is_broken = self.is_broken || self.socket.get_mut().write_all(&self.unsent).is_err();
+        self.unsent.clear();
+        if self.is_broken { Err(Problem::protocol("the client has gone")) } else { Ok(()) }
+    }
+}

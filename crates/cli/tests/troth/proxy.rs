@@ -1,0 +1,281 @@
+//! `troth proxy`, with the real psql and psycopg. `./check` installs both.
+
+mod by_hand;
+
+use crate::harness::Site;
+use serde_json::Value;
+use std::{
+    io::{self, BufRead, BufReader, Read},
+    net::{Shutdown, TcpListener, TcpStream},
+    process::{Child, Command, Stdio},
+    sync::atomic::{AtomicUsize, Ordering},
+    thread,
+};
+use troth_model::{Network, time};
+
+const AUDIT: &str = "SELECT id, at, amount, memo FROM entries WHERE fund = 7 AND kind = 'payment' AND amount > 100000 \
+                     AND at >= '2026-03-01' AND at < '2026-04-01' ORDER BY id";
+const ENTRIES: usize = 30_000;
+const KEY: [&str; 2] = ["--key", "net/keys/charity-1.key"];
+
+const ODD_TABLES: &str = r#"
+    CREATE TYPE mood AS ENUM ('low', 'so so');
+    CREATE TABLE "Odd things" (
+        id BIGINT PRIMARY KEY, "Name" VARCHAR(20) UNIQUE, done BOOLEAN, at TIMESTAMPTZ, photo BYTEA, mood mood, n BIGINT
+    );
+    CREATE TABLE pg_am (id BIGINT PRIMARY KEY);"#;
+
+/// Four servers. `net/liars.json` leads to liars in front of the first two.
+fn site() -> Site {
+    let mut site = Site::new();
+    let entry = |n: usize| {
+        let (kind, amount, at) = (["payment", "donation"][n / 2 % 2], n * 7919 % 101_000, 1_767_225_600 + n * 500);
+        format!("{n},{},{},{kind},{amount},{at},memo {n}\n", 1 + n % 2, 7 + n % 2)
+    };
+    site.write(
+        "entries.csv",
+        format!("id,charity,fund,kind,amount,at,memo\n{}", String::from_iter((0..ENTRIES).map(entry))),
+    );
+    site.write("funds.csv", "id,charity,name\n7,1,Wells\n8,2,Schools\n");
+    site.write("schema.sql", [include_str!("../../../../examples/openhand/schema.sql"), ODD_TABLES].concat());
+    let options = "--servers 4 --schema schema.sql --load funds=funds.csv --load entries=entries.csv \
+                   --liar 0=omitting --liar 1=altering";
+    site.up(&Vec::from_iter(options.split_whitespace()));
+    site
+}
+
+struct Proxy {
+    process: Child,
+    port: u16,
+}
+
+/// What a client printed, and whether it ended well.
+struct Said {
+    is_ok: bool,
+    out: String,
+    err: String,
+}
+
+impl Proxy {
+    /// Each has a new home, and so knows nothing of who has lied.
+    fn start(site: &Site, options: &[&str]) -> Self {
+        static HOMES: AtomicUsize = AtomicUsize::new(0);
+        let home = format!("proxy-{}", HOMES.fetch_add(1, Ordering::Relaxed));
+        let mut command =
+            site.troth(&["proxy", "--network", "net/network.json", "--home", &home, "--listen", "127.0.0.1:0"]);
+        let mut process = command.args(options).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        let ready = BufReader::new(process.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+        let port =
+            ready.strip_prefix("ready: psql postgresql://127.0.0.1:").and_then(|rest| rest.strip_suffix("/troth"));
+        Self { process, port: port.unwrap().parse().unwrap() }
+    }
+
+    /// Returns all that it said on stderr.
+    fn stop(mut self) -> String {
+        self.process.kill().unwrap();
+        io::read_to_string(self.process.stderr.take().unwrap()).unwrap()
+    }
+
+    fn url(&self) -> String {
+        format!("postgresql://anyone@127.0.0.1:{}/anything", self.port)
+    }
+
+    fn psql(&self, sql: &str) -> Said {
+        said(Command::new("psql").args(["-XAt", "--set=VERBOSITY=verbose", &self.url(), "-c", sql]))
+    }
+
+    /// Runs one function of `with_psycopg.py`.
+    fn psycopg(&self, story: &str) -> Said {
+        let has_psycopg = |python: &&str| {
+            Command::new(python).args(["-c", "import psycopg"]).output().is_ok_and(|output| output.status.success())
+        };
+        let python = ["/usr/bin/python3", "python3"].into_iter().find(has_psycopg).expect("psycopg 3 is installed");
+        said(Command::new(python).args(["-c", include_str!("proxy/with_psycopg.py"), &self.url(), story]))
+    }
+}
+
+impl Drop for Proxy {
+    fn drop(&mut self) {
+        let _ = (self.process.kill(), self.process.wait());
+    }
+}
+
+fn said(command: &mut Command) -> Said {
+    let output = command.env("LC_ALL", "C").output().unwrap_or_else(|error| panic!("cannot run {command:?}: {error}"));
+    let text = |bytes| String::from_utf8(bytes).unwrap();
+    Said { is_ok: output.status.success(), out: text(output.stdout), err: text(output.stderr) }
+}
+
+impl Said {
+    #[track_caller]
+    fn ok(&self) -> &str {
+        assert!(self.is_ok, "{}{}", self.out, self.err);
+        &self.out
+    }
+
+    /// It printed no row, and said all of these.
+    #[track_caller]
+    fn fails_with(&self, words: &[&str]) {
+        assert!(!self.is_ok && self.out.is_empty(), "{:.500}", self.out);
+        assert!(words.iter().all(|word| self.err.contains(word)), "wanted {words:?} in {}", self.err);
+    }
+}
+
+/// What `troth sql` gets for the audit, as `psql -At` would print it.
+fn audit(site: &Site) -> String {
+    let line = |row: &Value| {
+        let at = time::format(row[1].as_i64().unwrap()).replace('T', " ").replace('Z', "+00");
+        format!("{}|{at}|{}|{}\n", row[0], row[2], row[3].as_str().unwrap())
+    };
+    let lines: Vec<_> = site.rows(AUDIT).as_array().unwrap().iter().map(line).collect();
+    assert!(lines.len() > 5);
+    lines.concat()
+}
+
+#[test]
+fn psql_and_psycopg_get_the_rows_that_are_proven_and_no_others() {
+    let site = site();
+    let (truth, honest) = (audit(&site), site.network().servers[2].url.clone());
+    let liars: Network = serde_json::from_str(&site.read("net/liars.json")).unwrap();
+    let clients: [fn(&Proxy) -> Said; 2] = [|proxy| proxy.psql(AUDIT), |proxy| proxy.psycopg("audit")];
+    for ask in clients {
+        assert_eq!(ask(&Proxy::start(&site, &[])).ok(), truth);
+        for liar in &liars.servers[..2] {
+            // A phone draws the server that it asks first, so it may take a few to meet the liar.
+            let is_caught = (0..40).any(|_| {
+                let said = ask(&Proxy::start(&site, &["--server", &liar.url, "--server", &honest]));
+                assert_eq!(said.ok(), truth);
+                said.err.contains("Caught: server 0 lied")
+            });
+            assert!(is_caught);
+        }
+        let only_liars = ["--server", &liars.servers[0].url, "--server", &liars.servers[1].url];
+        ask(&Proxy::start(&site, &only_liars)).fails_with(&["XX001", "no server gave an acceptable reply", "lied"]);
+    }
+}
+
+#[test]
+fn an_answer_that_fails_after_its_first_page_shows_no_row() {
+    let site = site();
+    let all = "SELECT * FROM entries; SHOW troth.warrant";
+    let whole = Proxy::start(&site, &[]).psql(all);
+    let (rows, warrant) = whole.ok().trim_end().rsplit_once('\n').unwrap();
+    assert_eq!(rows.lines().count(), ENTRIES);
+    assert!(
+        warrant.starts_with("30,000 rows · complete · ")
+            && warrant.contains(" · height ")
+            && warrant.ends_with(" pages"),
+        "{warrant}"
+    );
+
+    // `stream` hands over each row as it comes, and psql would hide them behind the error.
+    let bytes = site.sql("SELECT * FROM entries").expect("verified")["wire_bytes"].as_u64().unwrap();
+    let url = dies_after(bytes - 1000, site.ports.first());
+    let proxy = Proxy::start(&site, &["--server", &url, "--timeout", "5"]);
+    proxy.psycopg("stream").fails_with(&["58000", "no acceptable reply came in time"]);
+}
+
+/// The URL of a server that is the one at `port` until it has sent this many bytes.
+fn dies_after(mut bytes: u64, port: u16) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    thread::spawn(move || {
+        while bytes > 0 {
+            let (client, server) = (listener.accept().unwrap().0, TcpStream::connect(("127.0.0.1", port)).unwrap());
+            let (mut from, mut to) = (client.try_clone().unwrap(), server.try_clone().unwrap());
+            thread::spawn(move || (io::copy(&mut from, &mut to), to.shutdown(Shutdown::Both)));
+            let mut rest = server.take(bytes);
+            let _ = (io::copy(&mut rest, &mut &client), client.shutdown(Shutdown::Both));
+            bytes = rest.limit();
+        }
+    });
+    url
+}
+
+#[test]
+fn psql_lists_and_describes_tables() {
+    let site = site();
+    let proxy = Proxy::start(&site, &[]);
+    let shows = |command: &str, lines: &[&str]| {
+        let said = said(Command::new("psql").args(["-XA", &proxy.url(), "-c", command]));
+        assert!(lines.iter().all(|line| said.ok().contains(line)), "wanted {lines:?} in {}", said.out);
+    };
+    shows(r"\dt", &["public|Odd things|table", "public|entries|table", "public|funds|table", "(7 rows)"]);
+    shows(r"\d+", &["public|troth_receipts|table"]);
+    shows(
+        r"\d entries",
+        &[
+            "kind|entry_kind||not null|",
+            "at|timestamp with time zone||not null|",
+            "party|bigint||not null|0",
+            r#""entries_pkey" PRIMARY KEY, trie (id)"#,
+            "trie (fund, kind, month(at), interleave(magnitude(amount), at))",
+            "FOREIGN KEY (fund, charity) REFERENCES funds(id, charity)",
+        ],
+    );
+    shows(r"\d+ public.funds", &["CHECK (budget >= 0)", "CHECK (OWNED BY (charity))", r#"TABLE "entries" CONSTRAINT"#]);
+    shows(r#"\d "Odd things""#, &["Name|character varying(20)|||", r#"UNIQUE CONSTRAINT, trie ("Name")"#]);
+    shows(r"\di", &["public|entries_by_party|index|troth|entries"]);
+    shows(r"\dT+ mood", &["low\nso so"]);
+    shows(r"\l", &["anything|troth|UTF8"]);
+    shows(r"\dn", &["public|troth\n(1 row)"]);
+
+    let columns = "SELECT column_name, data_type, is_nullable FROM information_schema.columns \
+                   WHERE table_schema = current_schema() AND table_name = 'funds' ORDER BY ordinal_position LIMIT 3";
+    assert_eq!(proxy.psql(columns).ok(), "id|bigint|NO\ncharity|bigint|NO\nname|text|NO\n");
+    assert_eq!(
+        proxy.psql("SELECT tablename FROM pg_tables WHERE tablename LIKE '%s' AND tablename < 'g' ORDER BY 1").ok(),
+        "Odd things\nentries\nfunds\n"
+    );
+
+    // Nothing that the proxy answers itself stands in for the ledger, nor takes the warrant of what came before.
+    assert_eq!(proxy.psql("SELECT count(*) FROM pg_am").ok(), "0\n");
+    for sql in [
+        "SELECT (SELECT count(*) FROM entries)",
+        "WITH e AS (SELECT * FROM entries) SELECT * FROM e",
+        "SELECT 1 FROM pg_class, funds",
+        "SELECT * FROM pg_am UNION SELECT 1",
+    ] {
+        proxy.psql(sql).fails_with(&["ERROR"]);
+    }
+    assert!(
+        proxy
+            .psql("SELECT name FROM funds WHERE id = 7; SELECT 1; SHOW troth.warrant")
+            .ok()
+            .starts_with("Wells\n1\nnone")
+    );
+    proxy.psql("SELECT count(*) FROM generate_series(1, 100000000000)").fails_with(&["54000"]);
+    proxy.psql(&format!("SELECT {}", ["1"; 4000].join("+"))).ok();
+
+    proxy.psql("DELETE FROM funds").fails_with(&["25006", "--key"]);
+}
+
+#[test]
+fn psycopg_prepares_writes_and_transacts() {
+    let site = site();
+    let proxy = Proxy::start(&site, &KEY);
+    for story in ["types", "counts", "errors", "isolation", "session"] {
+        proxy.psycopg(story).ok();
+    }
+    assert_eq!(site.rows("SELECT name FROM funds WHERE id = 7"), serde_json::json!([["second"]]));
+}
+
+#[test]
+fn without_a_quorum_a_write_is_unknown_and_a_query_can_be_cancelled() {
+    let site = site();
+    let proxy = Proxy::start(&site, &[&KEY[..], &["--timeout", "4", "--max-age", "600"]].concat());
+    proxy.psql(AUDIT).ok();
+    site.kill([2, 3]);
+    proxy.psql("UPDATE funds SET budget = 1 WHERE id = 7").fails_with(&["08007", "is unknown", "troth outcome "]);
+
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", silent.local_addr().unwrap());
+    Proxy::start(&site, &["--server", &url, "--timeout", "55"]).psycopg("cancel").ok();
+}
+
+#[test]
+fn it_listens_only_on_loopback() {
+    for address in ["0.0.0.0:5433", "[::]:5433", "192.0.2.1:5433"] {
+        Site::new().run(&["proxy", "--network", "none", "--listen", address]).expect_complaint(&["only on loopback"]);
+    }
+}

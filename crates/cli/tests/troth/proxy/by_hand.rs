@@ -1,0 +1,118 @@
+//! The protocol byte by byte: what no driver sends on request, and garbage.
+
+use super::{KEY, Proxy, site};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use std::{
+    io::{Read, Write},
+    net::{Shutdown, TcpStream},
+};
+
+const STARTUP: &[u8] = b"\0\0\0\x10\0\x03\0\0user\0a\0\0";
+
+fn message(kind: u8, parts: &[&[u8]]) -> Vec<u8> {
+    let body = parts.concat();
+    [&[kind][..], &(body.len() as u32 + 4).to_be_bytes(), &body].concat()
+}
+
+fn query(sql: &str) -> Vec<u8> {
+    message(b'Q', &[sql.as_bytes(), b"\0"])
+}
+
+fn parse(name: &str, sql: &str) -> Vec<u8> {
+    message(b'P', &[name.as_bytes(), b"\0", sql.as_bytes(), b"\0\0\0"])
+}
+
+fn bind(portal: &str, statement: &str) -> Vec<u8> {
+    message(b'B', &[portal.as_bytes(), b"\0", statement.as_bytes(), &[0; 7]])
+}
+
+fn execute(portal: &str, rows: u32) -> Vec<u8> {
+    message(b'E', &[portal.as_bytes(), b"\0", &rows.to_be_bytes()])
+}
+
+fn sync() -> Vec<u8> {
+    message(b'S', &[])
+}
+
+/// All that the proxy says before it closes the connection.
+fn exchange(proxy: &Proxy, bytes: &[u8]) -> Vec<u8> {
+    let (mut socket, mut reply) = (TcpStream::connect(("127.0.0.1", proxy.port)).unwrap(), Vec::new());
+    let _ = (socket.write_all(bytes), socket.shutdown(Shutdown::Write), socket.read_to_end(&mut reply));
+    reply
+}
+
+/// The replies to `messages`, each as its letter, and with what matters of a tag, an error or a status.
+fn story(proxy: &Proxy, messages: &[Vec<u8>]) -> String {
+    let mut socket = TcpStream::connect(("127.0.0.1", proxy.port)).unwrap();
+    socket.write_all(&[STARTUP, &messages.concat(), &message(b'X', &[])].concat()).unwrap();
+    let (mut told, mut head) = (Vec::new(), [0; 5]);
+    while socket.read_exact(&mut head).is_ok() {
+        let mut body = vec![0; u32::from_be_bytes(head[1..].try_into().unwrap()) as usize - 4];
+        socket.read_exact(&mut body).unwrap();
+        let text = String::from_utf8_lossy(&body);
+        let fields = text.split('\0').filter(|field| field.starts_with(['C', 'P'])).map(|field| &field[1..]);
+        told.push(match head[0] {
+            b'C' | b'Z' => format!("{}({})", head[0] as char, text.trim_end_matches('\0')),
+            b'E' => format!("E({})", Vec::from_iter(fields).join(" at ")),
+            letter => (letter as char).to_string(),
+        });
+    }
+    told.join(" ").split_once("Z(I) ").unwrap().1.into()
+}
+
+#[test]
+fn messages_are_answered_as_postgresql_would_and_garbage_harms_nothing() {
+    let site = site();
+    let proxy = Proxy::start(&site, &KEY);
+    let five = || [parse("s", "SELECT id FROM entries WHERE id < 5"), bind("p", "s")].concat();
+    let run = |sql: &str| [parse("", sql), bind("", ""), execute("", 0)].concat();
+    let insert = |id| format!("INSERT INTO funds (id, charity) VALUES ({id}, 1)");
+    let stories = [
+        (vec![query(" ; -- nothing"), run(""), sync()], "I Z(I) 1 2 I Z(I)"),
+        (
+            vec![five(), execute("p", 2), execute("p", 9), sync(), execute("p", 1), sync()],
+            "1 2 D D s D D D C(SELECT 3) Z(I) E(34000) Z(I)",
+        ),
+        (
+            vec![query("BEGIN"), five(), execute("p", 4), sync(), execute("p", 0), sync()],
+            "C(BEGIN) Z(T) 1 2 D D D D s Z(T) D C(SELECT 1) Z(T)",
+        ),
+        (
+            vec![five(), five(), run("SELECT 1"), sync(), message(b'D', &[b"Ss\0"]), sync()],
+            "1 2 E(42P05) Z(I) t T Z(I)",
+        ),
+        (vec![query("SELECT 'é'; SELECT nam FROM funds; SELECT 2")], "T D C(SELECT 1) E(42703 at 20) Z(I)"),
+        (
+            vec![query("BEGIN; SELEKT"), query("SELECT 1"), query("COMMIT")],
+            "C(BEGIN) E(42601 at 8) Z(E) E(25P02) Z(E) C(ROLLBACK) Z(I)",
+        ),
+        (vec![parse("", "SELECT 1; SELECT 2"), sync()], "E(42601) Z(I)"),
+        // The last write gets no tag unless all have committed, and none commits without a Sync.
+        (vec![run(&insert(20)), run(&insert(7)), sync()], "1 2 C(INSERT 0 1) 1 2 E(23505) Z(I)"),
+        (vec![query(&format!("{}; {}", insert(20), insert(7)))], "C(INSERT 0 1) E(23505) Z(I)"),
+        (vec![run(&insert(20)), message(b'H', &[])], "1 2 C(INSERT 0 1)"),
+        (vec![run(&insert(21)), message(b'H', &[]), sync()], "1 2 C(INSERT 0 1) Z(I)"),
+        (vec![query("SELECT id FROM funds WHERE id >= 20")], "T D C(SELECT 1) Z(I)"),
+        (vec![message(b'Q', &[b"UPDATE funds SET name = '\xff'\0"])], "E(22021)"),
+        (vec![b"Q\x7f\xff\xff\xff".into()], "E(08P01)"),
+    ];
+    for (messages, told) in &stories {
+        assert_eq!(story(&proxy, messages), *told);
+    }
+
+    assert!(exchange(&proxy, &[b"\0\0\0\x08\x04\xd2\x16\x2f", STARTUP].concat()).starts_with(b"NR"), "SSL is declined");
+    let from_a_page = [b"POST / HTTP/1.1\r\n\r\n", STARTUP, &query("SELECT 1")].concat();
+    assert!(!exchange(&proxy, &from_a_page).starts_with(b"R"));
+
+    let (mut random, reader) = (StdRng::seed_from_u64(1), Proxy::start(&site, &[]));
+    for (messages, _) in stories.iter().cycle().take(1500) {
+        let mut bytes = [STARTUP, &messages.concat()].concat();
+        for _ in 0..random.random_range(1..4) {
+            let place = random.random_range(0..bytes.len());
+            bytes[place] = [0, 0xff, random.random()][random.random_range(0..3)];
+        }
+        exchange(&reader, &bytes);
+    }
+    assert_eq!(reader.psql("SELECT name FROM funds WHERE id = 7").ok(), "Wells\n");
+    assert!(!reader.stop().contains("panicked"));
+}

@@ -1,0 +1,196 @@
+"""Stories for `proxy.rs`. The arguments are the proxy's URL, and the name of one."""
+
+import sys
+import threading
+from datetime import date, datetime, timedelta, timezone
+from decimal import Decimal
+
+import psycopg
+
+URL, STORY = sys.argv[1:]
+MARCH = datetime(2026, 3, 1, tzinfo=timezone.utc)
+
+
+def connect(**options):
+    connection = psycopg.connect(URL, **options)
+    connection.add_notice_handler(lambda notice: print(notice.message_primary, file=sys.stderr))
+    return connection
+
+
+def same(found, wanted):
+    assert repr(found) == repr(wanted), f"{found!r} is not {wanted!r}"
+
+
+def fails(code, act, *arguments):
+    try:
+        act(*arguments)
+    except psycopg.Error as error:
+        assert error.sqlstate == code, f"{error.sqlstate} is not {code}: {error}"
+    else:
+        raise AssertionError(f"{arguments} did not fail with {code}")
+
+
+def one(connection, sql, values=None):
+    return connection.execute(sql, values).fetchone()[0]
+
+
+def audit():
+    sql = """SELECT id, at, amount, memo FROM entries
+             WHERE fund = %s AND kind = %s AND amount > %s AND at >= %s AND at < %s ORDER BY id"""
+    values, connection = (7, "payment", 100000, MARCH, date(2026, 4, 1)), connect()
+    rows = connection.execute(sql, values).fetchall()
+    for _ in range(2):
+        same(connection.execute(sql, values, prepare=True, binary=True).fetchall(), rows)
+    same(psycopg.ClientCursor(connection).execute(sql, values).fetchall(), rows)
+    for id, at, amount, memo in rows:
+        print(f"{id}|{at:%Y-%m-%d %H:%M:%S}+00|{amount}|{memo}")
+
+
+def stream():
+    for row in connect().cursor().stream("SELECT * FROM entries"):
+        print(row)
+
+
+def types():
+    connection = connect(autocommit=True)
+    full = ("it's \\ 米", True, MARCH - timedelta(days=20000, seconds=1), b"\0\xff", "so so", 2**63 - 1)
+    rows = [(1, *full), (2, "", False, MARCH, b"", "low", 2**63 - 2), (3, *[None] * 6)]
+    for cursor, mark in [(connection.cursor(), "%t"), (connection.cursor(), "%b"), (psycopg.ClientCursor(connection), "%s")]:
+        cursor.executemany(f'INSERT INTO public."Odd things" VALUES ({", ".join([mark] * 7)})', rows)
+        for binary in False, True:
+            found = connection.execute('SELECT * FROM "Odd things" ORDER BY id', binary=binary)
+            same([column.type_code for column in found.description], [20, 25, 16, 1184, 17, 25, 20])
+            assert found.fetchall() == rows
+            totals = connection.execute('SELECT sum(n), avg(-n), count(n), sum(id)::bigint FROM "Odd things"', binary=binary)
+            same(totals.fetchone(), (Decimal(2**64 - 3), Decimal("-9223372036854775806.5"), 2, 6))
+        fails("22003", connection.execute, 'SELECT n + n FROM "Odd things"')
+        same(connection.execute('DELETE FROM "Odd things"').rowcount, 3)
+
+    for bound in Decimal("7.5"), 7.5, Decimal("7E+0"):
+        same(one(connection, "SELECT count(*) FROM funds WHERE id > %b", [bound]), 1)
+    fails("22P02", connection.execute, "SELECT id FROM entries WHERE at = %b", [MARCH + timedelta(microseconds=1)])
+
+    sql = b"SELECT date_trunc($1, at) FROM entries FOR SYSTEM_TIME AS OF HEIGHT $2 WHERE $3 IS NULL OR at > $3 LIMIT $4"
+    connection.pgconn.prepare(b"early", sql)
+    described = connection.pgconn.describe_prepared(b"early")
+    same([described.param_type(n) for n in range(described.nparams)] + [described.ftype(0)], [25, 20, 1184, 20, 1184])
+
+
+def counts():
+    alone, connection = connect(autocommit=True), connect()
+    same(alone.execute("INSERT INTO funds (id, charity) VALUES (10, 1), (11, 1), (12, 1)").statusmessage, "INSERT 0 3")
+    same(alone.execute("UPDATE funds SET budget = budget WHERE id > %s", [10]).statusmessage, "UPDATE 2")
+    assert one(alone, "SHOW troth.warrant").startswith("committed · height ")
+    same(alone.execute("DELETE FROM funds WHERE id = 99").statusmessage, "DELETE 0")
+
+    # Another write to the same rows is no conflict, so long as the count stays true.
+    connection.execute("INSERT INTO funds (id, charity) VALUES (13, 1)")
+    same(connection.execute("UPDATE funds SET budget = budget + 1 WHERE id >= 10").rowcount, 4)
+    alone.execute("UPDATE funds SET budget = 10 WHERE id = 10")
+    connection.commit()
+    same(one(alone, "SELECT budget FROM funds WHERE id = 10"), 11)
+
+    same(connection.execute("DELETE FROM funds WHERE id >= 10").rowcount, 4)
+    alone.execute("INSERT INTO funds (id, charity) VALUES (14, 1)")
+    fails("40001", connection.commit)
+    same(alone.execute("DELETE FROM funds WHERE id >= 10").rowcount, 5)
+
+    # Its own row has no version yet, so a count could only be a guess.
+    connection.execute("INSERT INTO funds (id, charity) VALUES (15, 1)")
+    same(connection.execute("DELETE FROM funds WHERE _since > 0").statusmessage, "DELETE")
+    connection.rollback()
+
+
+def errors():
+    connection = connect(autocommit=True)
+    for code, sql in [
+        ("42601", "SELECT FROM WHERE"),
+        ("42P01", "SELECT * FROM nothing"),
+        ("42703", "SELECT nothing FROM funds"),
+        ("42883", "SELECT nothing(id) FROM funds"),
+        ("22P02", "SELECT * FROM entries WHERE kind = 'gift'"),
+        ("22012", "SELECT id / budget FROM funds"),
+        ("23502", "INSERT INTO funds VALUES (30, NULL)"),
+        ("23505", "INSERT INTO funds VALUES (7, 1)"),
+        ("23503", "DELETE FROM funds WHERE id = 7"),
+        ("23503", "INSERT INTO entries VALUES (-1, 1, 99, 'payment', 1, 0)"),
+        ("23514", "UPDATE funds SET budget = -1 WHERE id = 7"),
+        ("42501", "UPDATE funds SET budget = 1 WHERE id = 8"),
+        ("P0004", "ASSERT (SELECT count(*) FROM funds) = 0"),
+        ("0A000", "CREATE TABLE t (id INT)"),
+        ("0A000", "SET TIME ZONE 'Europe/Paris'"),
+    ]:
+        fails(code, connection.execute, sql)
+
+
+def isolation():
+    name = "SELECT name FROM funds WHERE id = 7"
+    other, usual, repeatable = connect(autocommit=True), connect(), connect()
+    repeatable.isolation_level = psycopg.IsolationLevel.REPEATABLE_READ
+    same([one(usual, name), one(repeatable, name)], ["Wells", "Wells"])
+    other.execute("UPDATE funds SET name = 'first' WHERE id = 7")
+    same([one(usual, name), one(repeatable, name)], ["first", "Wells"])
+    assert " · as of " in one(repeatable, "SHOW troth.warrant")
+
+    # It has seen two states of the row, so it may not write anything.
+    usual.execute("INSERT INTO funds (id, charity) VALUES (40, 1)")
+    fails("40001", usual.commit)
+    repeatable.commit()
+
+    # What only a later query read counts too.
+    one(usual, "SELECT name FROM funds WHERE id = 8")
+    one(usual, name)
+    other.execute("UPDATE funds SET name = 'second' WHERE id = 7")
+    usual.execute("INSERT INTO funds (id, charity) VALUES (40, 1)")
+    fails("40001", usual.commit)
+
+    with usual.transaction():
+        usual.execute("INSERT INTO funds (id, charity) VALUES (41, 1)")
+        with usual.transaction():
+            usual.execute("INSERT INTO funds (id, charity) VALUES (42, 1)")
+            same([one(each, "SELECT count(*) FROM funds WHERE id >= 40") for each in (usual, other)], [2, 0])
+            fails("42703", usual.execute, "SELECT nothing FROM funds")
+            raise psycopg.Rollback()
+    same(other.execute("SELECT id FROM funds WHERE id >= 40").fetchall(), [(41,)])
+
+    usual.read_only = True
+    fails("25006", usual.execute, "DELETE FROM funds WHERE id = 41")
+
+
+def session():
+    connection = connect(autocommit=True, application_name="audit")
+    assert one(connection, "SELECT version()").startswith("PostgreSQL 15.0 (Troth ")
+    same(connection.execute("SELECT 1, %s, current_schema()", [True], binary=True).fetchall(), [(1, True, "public")])
+    connection.execute("SET application_name TO 'other'; PREPARE fund (bigint) AS\nSELECT name FROM funds WHERE id = $1")
+    same([one(connection, "EXECUTE fund (4 + 4)"), one(connection, "SHOW application_name")], ["Schools", "other"])
+    connection.execute("DISCARD ALL")
+    same(one(connection, "SHOW application_name"), "audit")
+    fails("26000", connection.execute, "EXECUTE fund (8)")
+    with connection.transaction(), connection.cursor("pages") as cursor:
+        cursor.execute("SELECT id FROM entries WHERE id < %s ORDER BY id", [250])
+        same([id for id, in cursor], list(range(250)))
+
+
+def cancel():
+    connection, is_over = connect(autocommit=True), threading.Event()
+
+    def keep_cancelling():
+        while not is_over.wait(0.2):
+            connection.cancel()
+
+    connection.execute("SET statement_timeout = '50ms'")
+    fails("57014", connection.execute, "SELECT * FROM funds")
+    connection.execute("RESET statement_timeout")
+    canceller = threading.Thread(target=keep_cancelling, daemon=True)
+    canceller.start()
+    fails("57014", connection.execute, "SELECT * FROM funds")
+    is_over.set()
+    canceller.join()
+    same(one(connection, "SELECT 1"), 1)
+
+
+try:
+    globals()[STORY]()
+except psycopg.Error as error:
+    print(error.sqlstate, file=sys.stderr)
+    raise
