@@ -72,6 +72,27 @@ need_postgres_clients() {
     die "The checks need psql, and psycopg 3 for python3. Install them, then run this again."
 }
 
+# Uses the machine's Node if it is new enough. Debian 12's is not, so its npm fetches a newer one into a cache folder.
+need_node() {
+  local own=${XDG_CACHE_HOME:-$HOME/.cache}/troth/node
+  node_is_new_enough && return
+  export PATH=$own/node_modules/.bin:$PATH
+  hash -r
+  node_is_new_enough && return
+  say "Installing Node 22 into $own"
+  [ "$(uname)" = Linux ] && { have npm || apt_install npm ca-certificates; } && mkdir -p "$own" &&
+    npm install --prefix "$own" --ignore-scripts --no-audit --no-fund "node-linux-$(node -p process.arch)@22" npm@11 >&2 &&
+    hash -r && node_is_new_enough ||
+    die "This needs Node 22.13 or newer and npm, and could not install them. Follow https://nodejs.org, then run this again."
+}
+
+# The versions that every tool in js/package-lock.json supports.
+node_is_new_enough() {
+  have npm && node -e '
+    const [major, minor] = process.versions.node.split(".").map(Number);
+    process.exit(major >= 24 || (major === 22 && minor >= 13) || (major === 20 && minor >= 19) ? 0 : 1)' 2>/dev/null
+}
+
 rust_is_at_least() {
   local found
   found=$(RUSTUP_AUTO_INSTALL=0 rustc --version 2>/dev/null) && have cargo &&

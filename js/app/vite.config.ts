@@ -1,12 +1,13 @@
 import { createHash } from "node:crypto";
 import { readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
+import { brotliCompressSync } from "node:zlib";
 import { defineConfig, type Plugin } from "vite";
 
 export default defineConfig({
   base: "./",
   build: { target: "es2022", assetsInlineLimit: 0, modulePreload: { polyfill: false } },
-  plugins: [preloadWasm(), serviceWorker()],
+  plugins: [preloadWasm(), serviceWorker(), compressWasm()],
 });
 
 /** The wasm is most of a first visit, so it must not wait for the script that names it. */
@@ -35,6 +36,18 @@ function serviceWorker(): Plugin {
       const build = JSON.stringify({ version: hash.digest("hex").slice(0, 16), files });
       const worker = readFileSync(new URL("src/worker.js", import.meta.url));
       writeFileSync(join(dir, "worker.js"), `const BUILD = ${build};\n${worker}`);
+    },
+  };
+}
+
+/** Brotli at its best saves a sixth more than a host can as it serves, but takes over a second. */
+function compressWasm(): Plugin {
+  return {
+    name: "compress-wasm",
+    writeBundle({ dir = "" }, bundle) {
+      for (const file of Object.keys(bundle).filter((file) => file.endsWith(".wasm"))) {
+        writeFileSync(join(dir, `${file}.br`), brotliCompressSync(readFileSync(join(dir, file))));
+      }
     },
   };
 }

@@ -29,9 +29,9 @@ const WRITES_PER_S: u32 = 5;
 #[derive(clap::Args)]
 pub struct Args {
     /// Serve the phone app from this folder, which scripts/build-app makes as js/app/dist
-    #[arg(long, value_name = "DIR")]
+    #[arg(long, value_name = "DIR", overrides_with = "app")]
     app: Option<PathBuf>,
-    #[arg(long, value_name = "PORT", requires = "app")]
+    #[arg(long, value_name = "PORT")]
     #[arg(help = format!("The app's port on 127.0.0.1 [default: {}, or any if that is taken]", app::USUAL_PORT))]
     app_port: Option<u16>,
 }

@@ -62,7 +62,7 @@ impl App {
         let routes = Router::new()
             .route("/network.json", network)
             .nest("/demo", levers.routes())
-            .fallback_service(ServeDir::new(self.dir))
+            .fallback_service(ServeDir::new(self.dir).precompressed_br())
             .layer(middleware::from_fn(say_how_long_to_keep))
             .layer(CompressionLayer::new());
         tokio::spawn(axum::serve(tokio::net::TcpListener::from_std(self.listener)?, routes).into_future());

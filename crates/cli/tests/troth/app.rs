@@ -48,7 +48,9 @@ async fn json_of(response: Response) -> Value {
 async fn the_demo_serves_the_app_and_its_levers() {
     let site = Site::new();
     fs::create_dir_all(site.path("app/assets")).unwrap();
-    for name in ["app/index.html", "app/app.webmanifest", "app/assets/client-1f.wasm", "secret"] {
+    for name in
+        ["app/index.html", "app/app.webmanifest", "app/assets/client-1f.wasm", "app/assets/client-1f.wasm.br", "secret"]
+    {
         site.write(name, name.repeat(100));
     }
     let mut demo = Run::start(&format!("demo --app {} --app-port 0", site.path("app").display()));
@@ -87,6 +89,8 @@ async fn files_have_their_types_and_are_compressed_and_kept(browser: &Browser) {
             assert_eq!(said, [kind, keeping, encoding], "{path}");
         }
     }
+    let packed = browser.get("assets/client-1f.wasm", &[("accept-encoding", "gzip, br")]).await;
+    assert!(packed.text().await.unwrap().ends_with(".br"), "what the build compressed is sent as it is");
     let page = browser.get("", &[]).await;
     assert_eq!(browser.get("", &[("if-none-match", page.headers()["etag"].to_str().unwrap())]).await.status(), 304);
     for path in ["assets/absent.js", "..%2fsecret"] {
