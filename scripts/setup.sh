@@ -81,7 +81,8 @@ need_node() {
   node_is_new_enough && return
   say "Installing Node 22 into $own"
   [ "$(uname)" = Linux ] && { have npm || apt_install npm ca-certificates; } && mkdir -p "$own" &&
-    npm install --prefix "$own" --ignore-scripts --no-audit --no-fund "node-linux-$(node -p process.arch)@22" npm@11 >&2 &&
+    npm install --prefix "$own" --ignore-scripts --no-audit --no-fund --loglevel error \
+      "node-linux-$(node -p process.arch)@22" npm@11 >&2 &&
     hash -r && node_is_new_enough ||
     die "This needs Node 22.13 or newer and npm, and could not install them. Follow https://nodejs.org, then run this again."
 }
