@@ -43,6 +43,7 @@ numbers, what failed, and the limits of what was measured.
 | [chaos.md](chaos.md) | An independent checker of the five promises, planted bugs, and faults on 12 machines |
 | [checks.md](checks.md) | What `./check` enforces, and how |
 | [bindings.md](bindings.md) | Kotlin, Swift and Python: threads, cancelled calls, and what they add to a build |
+| [web.md](web.md) | One CORS header; an OpenAPI description from the routes; how the demo serves the app |
 | [attacks.md](attacks.md) | What an independent review, forgeries, fuzzing and mutation found; an answer that liars spoil is started over |
 | [benchmark.md](benchmark.md) | Open-loop load from a seed, with a sample of answers checked by plain loops |
 | [peers.md](peers.md) | Queries a core beside PostgreSQL and GroveDB, on the same rows and queries |
