@@ -33,7 +33,7 @@ pub fn parameters(values: Vec<JsValue>) -> Result<Vec<Datum>, Thrown> {
     values.iter().map(|value| datum(value).ok_or_else(|| invalid("a parameter is out of range"))).collect()
 }
 
-pub fn column(Heading { name, kind }: &Heading) -> JsValue {
+pub fn column(Heading { name, kind, .. }: &Heading) -> JsValue {
     let kind = match kind {
         Kind::Of(Type::Integer) => "integer",
         Kind::Of(Type::Boolean) => "boolean",
