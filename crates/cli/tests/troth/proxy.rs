@@ -5,7 +5,7 @@ mod by_hand;
 use crate::harness::Site;
 use serde_json::Value;
 use std::{
-    io::{self, BufRead, BufReader, Read},
+    io::{self, BufRead, BufReader, Read, Write},
     net::{Shutdown, TcpListener, TcpStream},
     process::{Child, Command, Stdio},
     sync::atomic::{AtomicUsize, Ordering},
@@ -176,18 +176,47 @@ fn an_answer_that_fails_after_its_first_page_shows_no_row() {
 }
 
 /// The URL of a server that is the one at `port` until it has sent this many bytes.
-fn dies_after(mut bytes: u64, port: u16) -> String {
+fn dies_after(bytes: u64, port: u16) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    thread::spawn(move || relay(&listener, bytes, port));
+    url
+}
+
+fn relay(listener: &TcpListener, mut bytes: u64, port: u16) {
+    while bytes > 0 {
+        let (client, server) = (listener.accept().unwrap().0, TcpStream::connect(("127.0.0.1", port)).unwrap());
+        let (mut from, mut to) = (client.try_clone().unwrap(), server.try_clone().unwrap());
+        thread::spawn(move || (io::copy(&mut from, &mut to), to.shutdown(Shutdown::Both)));
+        let mut rest = server.take(bytes);
+        let _ = (io::copy(&mut rest, &mut &client), client.shutdown(Shutdown::Both));
+        bytes = rest.limit();
+    }
+}
+
+#[test]
+fn an_answer_that_starts_over_shows_each_row_once() {
+    let site = site();
+    let all = "SELECT * FROM entries ORDER BY id";
+    let bytes = site.sql(all).expect("verified")["wire_bytes"].as_u64().unwrap();
+    let url = falters_after(bytes - 1000, site.ports.first());
+    let again = Proxy::start(&site, &["--server", &url]).psql(all);
+    assert_eq!(again.ok().lines().count(), ENTRIES);
+    assert!(again.ok() == Proxy::start(&site, &[]).psql(all).ok());
+}
+
+/// The URL of a server that breaks off after this many bytes, refuses the next request for good, and then serves well.
+/// That leaves a phone nothing to do but begin its answer again.
+fn falters_after(bytes: u64, port: u16) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     thread::spawn(move || {
-        while bytes > 0 {
-            let (client, server) = (listener.accept().unwrap().0, TcpStream::connect(("127.0.0.1", port)).unwrap());
-            let (mut from, mut to) = (client.try_clone().unwrap(), server.try_clone().unwrap());
-            thread::spawn(move || (io::copy(&mut from, &mut to), to.shutdown(Shutdown::Both)));
-            let mut rest = server.take(bytes);
-            let _ = (io::copy(&mut rest, &mut &client), client.shutdown(Shutdown::Both));
-            bytes = rest.limit();
-        }
+        relay(&listener, bytes, port);
+        let mut client = listener.accept().unwrap().0;
+        client.read_exact(&mut [0]).unwrap();
+        client.write_all(b"HTTP/1.1 400 Bad Request\r\nconnection: close\r\ncontent-length: 0\r\n\r\n").unwrap();
+        let _ = client.read_to_end(&mut Vec::new());
+        relay(&listener, u64::MAX, port);
     });
     url
 }

@@ -189,6 +189,7 @@ impl Scope<'_> {
         match (to.trim_start_matches("pg_catalog."), types::named(&to)) {
             _ if value == Value::Null => Ok(value),
             (_, Some(oid)) => value.cast(oid),
+            ("regproc", _) => value.cast(TEXT),
             (class @ ("regclass" | "regtype" | "regnamespace"), _) => {
                 let missing =
                     || Problem::new("42P01", format!("there is no {class} `{:.63}`", value.text().unwrap_or_default()));
