@@ -101,7 +101,7 @@ impl From<Datum> for Value {
 }
 
 impl From<&Heading> for Column {
-    fn from(Heading { name, kind }: &Heading) -> Self {
+    fn from(Heading { name, kind, .. }: &Heading) -> Self {
         let kind = match kind {
             Kind::Of(Type::Integer) => ColumnKind::Integer,
             Kind::Of(Type::Boolean) => ColumnKind::Boolean,
