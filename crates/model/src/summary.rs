@@ -232,7 +232,7 @@ impl Slot {
         }
         if self.bytes_kept.is_some() {
             let least = reader.bytes()?;
-            let greatest = match usize::try_from(reader.varint()?).map_err(|_| IMPOSSIBLE)? {
+            let greatest = match usize::try_from(reader.varint()?).unwrap_or(usize::MAX) {
                 0 => least,
                 row::BYTES_MAX => &TOP,
                 length => reader.take(length)?,

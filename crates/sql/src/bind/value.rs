@@ -38,6 +38,10 @@ impl Binder<'_> {
             return Err(expr.span.mistake("the statement is too intricate", "nest BETWEEN and IN less"));
         }
         let (formula, kind) = self.form(expr, hint)?;
+        // A text is copied each time that it is bound, and wasm traps once it is out of addresses.
+        if let Formula::Constant(Operand::Bytes(bytes)) = &formula {
+            self.work += bytes.len() / 16;
+        }
         self.depth -= 1;
         Ok((folded(formula, expr.span)?, kind))
     }

@@ -133,36 +133,39 @@ fn cast(input: &mut Input) -> Parsed<Expr> {
 fn atom(input: &mut Input) -> Parsed<Form> {
     let token = next(input);
     let wrong = |what: &str, mend: &str| token.span.mistake(format!("{} is not {what}", excerpt(token.text)), mend);
-    let literal = match token.kind {
-        Kind::Text => Form::Text(token.unquoted()),
-        Kind::Escaped => Form::Text(
-            token.unescaped().ok_or_else(|| wrong("understood", r"escape nothing but \\, or leave out the E"))?,
-        ),
-        Kind::Number => Form::Integer(
-            token
-                .text
-                .parse()
-                .map_err(|_| wrong("a whole number that fits", "write digits alone, and money in its smallest unit"))?,
-        ),
-        Kind::Hex => Form::Bytes(
-            hex::decode(&token.text[2..token.text.len() - 1])
-                .map_err(|_| wrong("hex", "write two digits for each byte"))?,
-        ),
-        Kind::Parameter => Form::Parameter(token.text[1..].parse().map_err(|_| wrong("a parameter", "count from $1"))?),
-        Kind::Word if *token == "null" => Form::Null,
-        Kind::Word if *token == "true" => Form::Boolean(true),
-        Kind::Word if *token == "false" => Form::Boolean(false),
-        _ => {
-            let forms = (subquery, bracketed(value).map(|inner| inner.form), case, cast_call, typed_text, named);
-            return need(alt(forms), "a value or a column").parse_next(input);
-        }
-    };
+    let literal =
+        match token.kind {
+            Kind::Text => Form::Text(token.unquoted()),
+            Kind::Escaped => Form::Text(
+                token.unescaped().ok_or_else(|| wrong("understood", r"escape nothing but \\, or leave out the E"))?,
+            ),
+            Kind::Number => Form::Integer(token.text.parse().map_err(|_| {
+                wrong("a whole number that fits", "write digits alone, and money in its smallest unit")
+            })?),
+            Kind::Hex => Form::Bytes(
+                hex::decode(&token.text[2..token.text.len() - 1])
+                    .map_err(|_| wrong("hex", "write two digits for each byte"))?,
+            ),
+            Kind::Parameter => {
+                let number = token.text[1..].parse::<u32>().map_err(|_| wrong("a parameter", "count from $1"))?;
+                Form::Parameter(number as usize)
+            }
+            Kind::Word if *token == "null" => Form::Null,
+            Kind::Word if *token == "true" => Form::Boolean(true),
+            Kind::Word if *token == "false" => Form::Boolean(false),
+            _ => {
+                let forms = (subquery, bracketed(value).map(|inner| inner.form), case, cast_call, typed_text, named);
+                return need(alt(forms), "a value or a column").parse_next(input);
+            }
+        };
     input.next_token();
     Ok(literal)
 }
 
 fn subquery(input: &mut Input) -> Parsed<Form> {
     let form = if eat(input, "exists") { Form::Exists } else { Form::Subquery };
+    // Its LIMIT may be a subquery too, which nothing else would count.
+    let select = |input: &mut Input| if *next(input) == "select" { nested(input, select) } else { Err(Stop::Miss) };
     bracketed(select).map(Box::new).map(form).parse_next(input)
 }
 
@@ -233,7 +236,7 @@ fn negated_if(negated: bool, inner: Expr) -> Expr {
     if negated { Expr { span: inner.span, form: Form::Not(Box::new(inner)) } } else { inner }
 }
 
-fn nested(input: &mut Input, rule: fn(&mut Input) -> Parsed<Expr>) -> Parsed<Expr> {
+fn nested<T>(input: &mut Input, rule: fn(&mut Input) -> Parsed<T>) -> Parsed<T> {
     deepen(input)?;
     let inner = rule(input)?;
     input.state -= 1;

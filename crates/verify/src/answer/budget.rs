@@ -3,6 +3,10 @@
 use super::AnswerError;
 use crate::Piece;
 
+/// The most that the rows of one reply may come to. A select list can copy each value 1,600 times, and wasm traps once it
+/// is out of addresses. This is twice what the widest reply takes if each column is named once.
+const MADE_BYTES_MAX: usize = 512 << 20;
+
 /// Neither bound limits the size of a result, as long as its rows can be handed over as they come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct AnswerBudget {
@@ -26,6 +30,10 @@ impl AnswerBudget {
     pub(super) fn allow_proof(self, bytes: u64) -> Result<(), AnswerError> {
         if bytes > self.proof_bytes { Err(AnswerError::TooCostly(self.proof_bytes)) } else { Ok(()) }
     }
+}
+
+pub(super) fn allow_made(bytes: usize) -> Result<(), AnswerError> {
+    if bytes > MADE_BYTES_MAX { Err(AnswerError::TooLarge(MADE_BYTES_MAX)) } else { Ok(()) }
 }
 
 /// What a reply counts for: its proofs, and about a header and a certificate.

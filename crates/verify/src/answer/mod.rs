@@ -228,8 +228,8 @@ impl Answer {
     }
 
     /// Filters, groups, sorts and shows joined rows.
-    fn conclude(&mut self, rows: Vec<Row>) -> Result<(), Undefined> {
-        let plan = &self.plan;
+    fn conclude(&mut self, rows: Vec<Row>) -> Result<(), AnswerError> {
+        let (plan, mut made) = (&self.plan, 0);
         if let Some(totals) = self.reader.take_page_totals() {
             self.output.add_totals(plan, &totals)?;
         }
@@ -238,7 +238,8 @@ impl Answer {
                 Some(aggregation) => self.groups.add(aggregation, row)?,
                 None => {
                     let place = self.footprint.as_ref().and_then(|footprint| footprint.place(plan, row));
-                    self.output.add(plan, &row.values, place)?;
+                    made += self.output.add(plan, &row.values, place)?;
+                    budget::allow_made(made)?;
                 }
             }
         }
@@ -248,14 +249,15 @@ impl Answer {
             for group in std::mem::take(&mut self.groups).finish(aggregation) {
                 let group = group?;
                 if aggregation.having.holds(&group) {
-                    self.output.add(plan, &group, None)?;
+                    made += self.output.add(plan, &group, None)?;
+                    budget::allow_made(made)?;
                 }
             }
         }
         let nothing_sorts_earlier = plan.order.is_empty() || (plan.read_in_order && self.waiting.is_empty());
         let totals_known = plan.windows.is_empty() || (plan.totals_come_with_rows() && !self.reader.is_totalling());
         self.output.trim(plan);
-        if all_read || (nothing_sorts_earlier && totals_known) { self.output.release(plan) } else { Ok(()) }
+        if all_read || (nothing_sorts_earlier && totals_known) { Ok(self.output.release(plan)?) } else { Ok(()) }
     }
 
     fn ask_with_own_writes(&mut self) -> Result<Option<Query>, Unforeseen> {

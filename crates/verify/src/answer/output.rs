@@ -73,26 +73,26 @@ impl Output {
         self.count(plan, &[] as &[Operand], Some(all))
     }
 
+    /// Returns roughly the memory that the row takes.
     pub fn add(
         &mut self,
         plan: &Plan,
         row: &[impl Clone + Into<Operand>],
         place: Option<Cursor>,
-    ) -> Result<(), Undefined> {
+    ) -> Result<usize, Undefined> {
         if !plan.totals_come_with_rows() {
             self.count(plan, row, None)?;
         }
         let values = plan.outputs.iter().map(|output| output.evaluate(row));
         if plan.distinct && !self.seen.insert(values.clone().collect::<Result<_, _>>()?) {
-            return Ok(());
+            return Ok(0);
         }
         let mut shown = Vec::with_capacity(plan.headings.len());
         for (value, heading) in values.zip(&plan.headings) {
             shown.push(heading.kind.show(value?));
         }
         let sort_keys = plan.order.iter().map(|key| key.by.evaluate(row)).collect::<Result<_, _>>()?;
-        self.held.push(Held { sort_keys, row: shown, place });
-        Ok(())
+        Ok(self.held.push_mut(Held { sort_keys, row: shown, place }).bytes())
     }
 
     /// Sorts the rows held, and forgets those that can no longer come within the limit.
@@ -120,19 +120,8 @@ impl Output {
 
     /// Roughly the memory taken by all that is not yet final.
     pub fn bytes(&self) -> usize {
-        let text = |datum: &Datum| match datum {
-            Datum::Text(text) => text.len(),
-            Datum::Bytes(bytes) => bytes.len(),
-            _ => 0,
-        };
-        let held = |Held { sort_keys, row, .. }: &Held| {
-            mem::size_of::<Held>()
-                + bytes_of(sort_keys)
-                + mem::size_of_val(&**row)
-                + row.iter().map(text).sum::<usize>()
-        };
         let (seen, totals) = (self.seen.iter().map(bytes_of), self.totals.iter().map(Total::bytes));
-        self.held.iter().map(held).chain(seen).chain(totals).sum()
+        self.held.iter().map(Held::bytes).chain(seen).chain(totals).sum()
     }
 
     fn count(
@@ -145,6 +134,18 @@ impl Output {
             .iter_mut()
             .zip(&plan.windows)
             .try_for_each(|(total, window)| total.add(&window.aggregate, row, group))
+    }
+}
+
+impl Held {
+    fn bytes(&self) -> usize {
+        let text = |datum: &Datum| match datum {
+            Datum::Text(text) => text.len(),
+            Datum::Bytes(bytes) => bytes.len(),
+            _ => 0,
+        };
+        let texts: usize = self.row.iter().map(text).sum();
+        mem::size_of::<Held>() + bytes_of(&self.sort_keys) + mem::size_of_val(&*self.row) + texts
     }
 }
 
