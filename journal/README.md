@@ -41,6 +41,7 @@ numbers, what failed, and the limits of what was measured.
 | [fair-shares.md](fair-shares.md) | What a unit of work takes; each member's share of the queue and the block; a flood |
 | [hot-fund.md](hot-fund.md) | One fund takes 80% of the writes: rules and guards against reading first |
 | [chaos.md](chaos.md) | An independent checker of the five promises, planted bugs, and faults on 12 machines |
+| [twin.md](twin.md) | How the wasm build is held to the native verdict on every forgery, and what that found |
 | [checks.md](checks.md) | What `./check` enforces, and how |
 | [bindings.md](bindings.md) | Kotlin, Swift and Python: threads, cancelled calls, and what they add to a build |
 | [web.md](web.md) | One CORS header; an OpenAPI description from the routes; how the demo serves the app |

@@ -11,6 +11,7 @@
 //! - [`throttle`]: client processes with a phone's CPU, memory and link.
 //! - [`Solo`]: one database with real proofs, and no consensus.
 //! - [`forgery`]: replies that lie, and [`liar`]: a proxy that tells them to real clients.
+//! - [`twin`]: the wasm build, held to every verdict of the native one.
 
 pub mod bench;
 pub mod chaos;
@@ -24,6 +25,7 @@ mod sandbox;
 pub mod simulation;
 mod solo;
 pub mod throttle;
+pub mod twin;
 pub mod workload;
 
 pub use interrupt::Interrupt;

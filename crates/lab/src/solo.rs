@@ -7,6 +7,7 @@ mod session;
 pub use handset::Handset;
 pub use session::Ran;
 
+use crate::twin::{self, Verifier};
 use rayon::prelude::*;
 use std::{path::Path, sync::Arc, time::Duration};
 use troth_client::Intent;
@@ -26,6 +27,7 @@ pub struct Solo {
     pub budget: Budget,
     pub network: Network,
     pub trust: Trust,
+    pub verifier: Verifier,
     pub database: Database,
     state: State,
     header: Header,
@@ -85,10 +87,10 @@ impl Solo {
         let header = founding.header();
         let network =
             Network { id: founding.id(), servers: Vec::new(), founding, catalogue: catalogue.bytes().to_vec() };
-        let trust = Trust::new(&network).expect("the founding is sound");
-        let (budget, head) = (Budget::DEFAULT, Vec::new());
+        let verifier = Verifier::new(&network).expect("the founding is sound");
+        let (budget, trust, head) = (Budget::DEFAULT, verifier.trust().clone(), Vec::new());
         let mut solo =
-            Self { budget, network, trust, database, state, header, certified: None, head, servers, salt: 0 };
+            Self { budget, network, trust, verifier, database, state, header, certified: None, head, servers, salt: 0 };
         solo.commit(&[]);
         Ok(solo)
     }
@@ -200,7 +202,7 @@ impl Solo {
         let bytes = self.reply_within(Budget::DEFAULT, &Receipt::query(id)).expect("a lookup is answerable");
         let reply = Reply::decode(&bytes).expect("an honest reply");
         let header = self.certified.as_ref().expect("there is a block");
-        troth_verify::receipt(id, header, self.catalogue(), reply.proofs).expect("an honest proof").into_inner()
+        self.verifier.check_receipt(id, header, reply.proofs).expect("an honest proof")
     }
 
     /// The engine's encoding of the votes of one `kind` by `signers`, who may be too few.
@@ -251,11 +253,7 @@ impl Solo {
 
     /// What a phone would make of `reply`, whoever made it. The newest certificate is not checked again.
     pub fn check(&self, query: &Query, reply: &[u8]) -> Result<Verified<Findings>, Rejection> {
-        let Reply { header, certificate, catalogue, proofs, .. } = Reply::decode(reply)?;
-        let known = self.certified.clone().filter(|_| reply.starts_with(&self.head));
-        let header = known.map_or_else(|| self.trust.certify(header, certificate), Ok)?;
-        let sent = (!catalogue.is_empty()).then(|| Catalogue::decode(catalogue)).transpose()?;
-        troth_verify::verify(query, &header, sent.as_ref().unwrap_or(self.catalogue()), proofs)
+        self.verifier.check_reply(query, reply, self.certified.as_ref().filter(|_| reply.starts_with(&self.head)))
     }
 
     /// One honest reply, verified.
@@ -282,7 +280,9 @@ impl Solo {
             bytes += self.head.len() + findings.pieces.iter().map(|piece| piece.cost.bytes).sum::<usize>();
             answer.accept(findings).unwrap_or_else(|error| panic!("{sql}: {error}"));
         }
-        Selected { rows: answer.take_rows(), replies, bytes }
+        let rows = answer.take_rows();
+        twin::assert_selects(self, sql, Ok(&rows), |request| self.serve(request, self.header.time).ok());
+        Selected { rows, replies, bytes }
     }
 }
 

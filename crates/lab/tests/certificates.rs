@@ -3,15 +3,15 @@
 
 use commonware_codec::Decode;
 use commonware_consensus::simplex::{scheme::ed25519::Scheme, types::Finalization};
-use commonware_cryptography::{blake3::Digest, certificate::Verifier};
+use commonware_cryptography::{blake3::Digest, certificate::Verifier as _};
 use commonware_parallel::Sequential;
 use curve25519_dalek::{
     EdwardsPoint, Scalar, constants::EIGHT_TORSION, edwards::CompressedEdwardsY, scalar::clamp_integer,
 };
 use sha2::{Digest as _, Sha512};
-use troth_lab::simulation::Simulation;
+use troth_lab::{simulation::Simulation, twin::Verifier};
 use troth_model::{Height, Network, SecretKey, wire};
-use troth_verify::{Certified, Trust};
+use troth_verify::Certified;
 
 const SIGNATURE: usize = 64;
 
@@ -39,7 +39,7 @@ impl Sample {
         let engine =
             Finalization::<Scheme, Digest>::decode_cfg(certificate.to_vec(), &scheme.certificate_codec_config())
                 .is_ok_and(|finalization| finalization.verify(&mut rand::rng(), &scheme, &Sequential));
-        (engine, Trust::new(&self.network).unwrap().certify(self.certified.header().clone(), certificate).is_ok())
+        (engine, Verifier::new(&self.network).unwrap().certify(self.certified.header().clone(), certificate).is_ok())
     }
 
     fn signed_message(&self) -> Vec<u8> {

@@ -1,7 +1,7 @@
 //! Rows, requests and transactions that are cheap to send, and meant to cost others dearly.
 
 use troth_database::{Budget, ProveError};
-use troth_lab::Solo;
+use troth_lab::{Solo, twin};
 use troth_model::{
     ColumnId, Condition, Datum, Ending, Grouping, Link, Moment, Order, Query, Rows, Scan, Sort, Statement, TableId,
     Totals, Value,
@@ -137,9 +137,24 @@ fn a_long_row_cannot_blow_up_a_join() {
         rows += more;
     }
     assert_eq!(rows, 2000);
+    assert_eq!(solo.select("SELECT body = '' FROM marks JOIN notes ON note = notes.id").rows.len(), 2000);
 
     // The copies of a single row cannot be made in parts.
-    let mut answer = solo.answer("SELECT * FROM notes LEFT JOIN marks ON note = notes.id", budget);
+    let sql = "SELECT * FROM notes LEFT JOIN marks ON note = notes.id";
+    let mut answer = solo.answer(sql, budget);
     let reply = solo.ask(answer.next_query().unwrap());
     assert_eq!(answer.accept(reply), Err(AnswerError::TooLarge(budget.memory_bytes)));
+
+    let too_large = AnswerError::TooLarge(budget.memory_bytes);
+    twin::assert_selects(&solo, sql, Err(&too_large), |request| solo.serve(request, solo.header().time).ok());
+}
+
+/// One reply of 2 MB would be 3 GB.
+#[test]
+fn a_select_list_cannot_blow_up_a_reply() {
+    let (solo, sql) = (long_notes(30), format!("SELECT {} FROM notes", ["body"; 1600].join(", ")));
+    let mut answer = solo.answer(&sql, AnswerBudget::default());
+    let error = answer.accept(solo.ask(answer.next_query().unwrap())).unwrap_err();
+    assert_eq!(error, AnswerError::TooLarge(512 << 20));
+    twin::assert_selects(&solo, &sql, Err(&error), |request| solo.serve(request, solo.header().time).ok());
 }

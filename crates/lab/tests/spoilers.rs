@@ -11,11 +11,12 @@ use std::{
 use tokio::net::TcpListener;
 use troth_client::{Error, Limits, Phone, Servers};
 use troth_database::Budget;
-use troth_lab::{Solo, forgery::Forgery};
+use troth_lab::{Solo, forgery::Forgery, twin};
 use troth_model::{ColumnId, Cursor, Datum, Network, Order, Request, ServerAddress, Sort, TableId, Value};
 use troth_sql::Command;
 
 const ROWS: i64 = 2000;
+const SQL: &str = "SELECT id FROM t";
 
 /// Its table takes about 20 pages of 40 KB.
 static SOLO: LazyLock<Solo> = LazyLock::new(|| {
@@ -40,15 +41,28 @@ fn entangled(mut request: Request) -> Option<Vec<u8>> {
     Some(forgery.encode())
 }
 
+/// Counts the answers that are begun.
+fn serve(is_spoiler: bool, request: Request, begun: &AtomicUsize) -> Option<Vec<u8>> {
+    begun.fetch_add(request.query.scans[0].after.is_empty().into(), Ordering::Relaxed);
+    if is_spoiler && request.query.scans[0].is_within_bounds() { entangled(request) } else { truth(request) }
+}
+
+/// What [`select`] does, by the wasm phone if there is one.
+fn select_on_wasm(spoilers: usize, honest: usize) -> Option<(serde_json::Value, usize)> {
+    let limits = Limits { max_age: Duration::MAX, timeout: Duration::from_secs(600), ..Limits::default() };
+    let (phone, begun) = (twin::Phone::new(&SOLO.network, spoilers + honest, limits, rand::random())?, 0.into());
+    phone.prefer(0);
+    let ending = phone.select(SQL, |server, request| serve(server < spoilers, request.clone(), &begun));
+    Some((ending, begun.into_inner()))
+}
+
 /// Asks for the whole table, of `spoilers` and then `honest` servers. Also returns how many answers were begun.
 async fn select(spoilers: usize, honest: usize) -> (Result<Vec<Vec<Datum>>, Error>, usize) {
     let (mut servers, begun) = (Vec::new(), &*Box::leak(Box::new(AtomicUsize::new(0))));
     for server in 0..spoilers + honest {
         let answer = move |body: Bytes| async move {
             let request = Request::decode(&body).unwrap();
-            begun.fetch_add(request.query.scans[0].after.is_empty().into(), Ordering::Relaxed);
-            let spoils = server < spoilers && request.query.scans[0].is_within_bounds();
-            if spoils { entangled(request) } else { truth(request) }.ok_or(StatusCode::BAD_REQUEST)
+            serve(server < spoilers, request, begun).ok_or(StatusCode::BAD_REQUEST)
         };
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         servers.push(ServerAddress { url: format!("http://{}", listener.local_addr().unwrap()) });
@@ -60,7 +74,7 @@ async fn select(spoilers: usize, honest: usize) -> (Result<Vec<Vec<Datum>>, Erro
     let phone =
         Phone::new(&servers, Limits { max_age: Duration::MAX, patience: long, timeout: long, ..Limits::default() });
     phone.prefer(0);
-    let Ok(Command::Select(plan)) = troth_sql::parse("SELECT id FROM t", &[], SOLO.catalogue()) else { panic!() };
+    let Ok(Command::Select(plan)) = troth_sql::parse(SQL, &[], SOLO.catalogue()) else { panic!() };
     (phone.select(plan).await.map(|selected| selected.rows), begun.load(Ordering::Relaxed))
 }
 
@@ -69,6 +83,10 @@ fn an_answer_that_was_spoilt_is_started_over_until_an_honest_server_has_sent_all
     let runtime = tokio::runtime::Runtime::new().unwrap();
     for _ in 0..5 {
         let (rows, begun) = runtime.block_on(select(3, 1));
+        if let Some((ending, begun)) = select_on_wasm(3, 1) {
+            twin::assert_agrees(&twin::ending(rows.as_deref()), &ending, SQL);
+            assert!(begun > 1, "the spoilers had no effect on the wasm phone");
+        }
         assert_eq!(rows.unwrap(), (0..ROWS).map(|id| [Datum::Integer(id.into())]).collect::<Vec<_>>());
         assert!(begun > 1, "the spoilers had no effect");
     }
@@ -79,4 +97,11 @@ fn it_is_started_over_only_so_often() {
     let (rows, begun) = tokio::runtime::Runtime::new().unwrap().block_on(select(12, 0));
     assert!(matches!(rows, Err(Error::Refused(_))), "{rows:?}");
     assert_eq!(begun, 1 + SOLO.trust.committee().faults() + 1);
+    if let Some((ending, theirs)) = select_on_wasm(12, 0) {
+        assert!(
+            ending["error"].as_str().is_some_and(|why| why.starts_with("no server gave an acceptable")),
+            "{ending}"
+        );
+        assert_eq!(theirs, begun);
+    }
 }

@@ -9,13 +9,12 @@ use std::{env, fs};
 use troth_lab::{
     Solo,
     forgery::{Forgery, Insider, specimen},
+    twin::{Verifier, show},
 };
 use troth_model::{
-    Catalogue, Cell, ColumnId, Cursor, FORMAT, Group, Hash, Header, Height, Moment, Network, Nonce, Order, Query,
-    Receipt, Reply, Request, Scan, SignedTransaction, Sort, Tally, TimeReading, Timestamp, Value, proof::PieceHead,
-    row, system::receipts, wire,
+    Cell, ColumnId, Cursor, FORMAT, Hash, Header, Height, Moment, Network, Nonce, Order, Query, Receipt, Reply,
+    Request, Scan, SignedTransaction, Sort, TimeReading, Timestamp, proof::PieceHead, row, system::receipts, wire,
 };
-use troth_verify::{Findings, Fork, Piece, Rejection, Trust};
 
 const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/vectors.json");
 
@@ -28,7 +27,7 @@ fn the_format_is_as_pinned() {
     let bytes = |text: &Json| hex::decode(text.as_str().unwrap()).unwrap();
     assert_eq!(file["format"], FORMAT);
     let network: Network = serde_json::from_value(file["network"].clone()).unwrap();
-    let trust = Trust::new(&network).unwrap();
+    let verifier = Verifier::new(&network).unwrap();
 
     let transaction = SignedTransaction::decode(network.id, &bytes(&file["transaction"]["signed"])).unwrap();
     assert!(transaction.is_signed());
@@ -41,54 +40,26 @@ fn the_format_is_as_pinned() {
         let request = Request::decode(&bytes(&case["request"])).unwrap();
         assert_eq!(request.encode(), bytes(&case["request"]));
         let reply = [bytes(case.get("start").unwrap_or(&file["start"])), bytes(&case["rest"])].concat();
-        let verdict = verify(&trust, &request.query, &reply).map_or(json!("refused"), |findings| show(&findings));
+        let verdict =
+            verifier.check_reply(&request.query, &reply, None).map_or(json!("refused"), |findings| show(&findings));
         assert_eq!(verdict, case["expect"], "{}", case["name"]);
     }
     for case in file["readings"].as_array().unwrap() {
         let nonce = Nonce(bytes(&case["nonce"]).try_into().unwrap());
         let reading: TimeReading = wire::decode(&bytes(&case["reading"]), 1000, "reading").unwrap();
-        assert_eq!(judge_reading(&trust, nonce, &reading), case["expect"], "{}", case["name"]);
+        assert_eq!(judge_reading(&verifier, nonce, &reading), case["expect"], "{}", case["name"]);
     }
     for case in file["forks"].as_array().unwrap() {
-        assert_eq!(judge_fork(&trust, &bytes(&case["evidence"])), case["expect"], "{}", case["name"]);
+        assert_eq!(judge_fork(&verifier, &bytes(&case["evidence"])), case["expect"], "{}", case["name"]);
     }
 }
 
-fn judge_reading(trust: &Trust, nonce: Nonce, reading: &TimeReading) -> Json {
-    trust.check_time(nonce, reading).map_or(json!("refused"), |_| json!(reading.latest()))
+fn judge_reading(verifier: &Verifier, nonce: Nonce, reading: &TimeReading) -> Json {
+    verifier.check_time(nonce, reading).map_or(json!("refused"), |_| json!(reading.latest()))
 }
 
-fn judge_fork(trust: &Trust, evidence: &[u8]) -> Json {
-    json!(Fork::decode(evidence, trust).map_or("refused", |_| "fork"))
-}
-
-fn verify(trust: &Trust, query: &Query, reply: &[u8]) -> Result<Findings, Rejection> {
-    let Reply { header, certificate, catalogue, proofs, .. } = Reply::decode(reply)?;
-    let sent = (!catalogue.is_empty()).then(|| Catalogue::decode(catalogue)).transpose()?;
-    let header = trust.certify(header, certificate)?;
-    Ok(troth_verify::verify(query, &header, sent.as_ref().unwrap_or(trust.catalogue()), proofs)?.into_inner())
-}
-
-fn show(findings: &Findings) -> Json {
-    let value = |value: &Value| match value {
-        Value::Null => Json::Null,
-        Value::Int(n) => json!(n.to_string()),
-        Value::Bytes(bytes) => json!(format!("x{}", hex::encode(bytes))),
-    };
-    let values = |values: &Vec<Value>| values.iter().map(value).collect::<Json>();
-    let tally = |tally: &Tally| match tally {
-        Tally::Count(count) => json!(count.to_string()),
-        Tally::Sum(sum) => json!(sum.map(|sum| sum.to_string())),
-        Tally::Min(extreme) | Tally::Max(extreme) => value(extreme),
-    };
-    let group = |(key, Group { rows, tallies }): (&Vec<Value>, &Group)| {
-        json!([values(key), rows, tallies.iter().map(tally).collect::<Json>()])
-    };
-    let piece = |Piece { rows, groups, end, .. }: &Piece| {
-        let (rows, groups): (Json, Json) = (rows.iter().map(values).collect(), groups.iter().map(group).collect());
-        json!({ "rows": rows, "groups": groups, "end": end.as_ref().map(|end| hex::encode(wire::encode(end))) })
-    };
-    json!({ "as_of": findings.as_of, "pieces": findings.pieces.iter().map(piece).collect::<Json>() })
+fn judge_fork(verifier: &Verifier, evidence: &[u8]) -> Json {
+    json!(verifier.check_fork(evidence).map_or("refused", |_| "fork"))
 }
 
 /// With one case on each line. What a case expects is first held to a plain scan.
@@ -137,7 +108,7 @@ fn readings(solo: &Solo) -> Vec<String> {
         ("another nonce", of(Nonce([8; 32]), &[(0, 0), (1, 0), (2, 0), (3, 0)])),
     ];
     let case = |(name, reading): (&str, TimeReading)| {
-        let (expect, reading) = (judge_reading(&solo.trust, nonce, &reading), hex::encode(wire::encode(&reading)));
+        let (expect, reading) = (judge_reading(&solo.verifier, nonce, &reading), hex::encode(wire::encode(&reading)));
         json!({ "name": name, "nonce": hex::encode(nonce.0), "reading": reading, "expect": expect }).to_string()
     };
     cases.map(case).into()
@@ -160,7 +131,7 @@ fn forks() -> Vec<String> {
             for part in [certificate, if lineage.is_empty() { &[] } else { catalogue }, lineage] {
                 wire::put_bytes(&mut evidence, part);
             }
-            let (name, expect) = (format!("{gap} higher in {history} history"), judge_fork(&solo.trust, &evidence));
+            let (name, expect) = (format!("{gap} higher in {history} history"), judge_fork(&solo.verifier, &evidence));
             assert_eq!(expect == "fork", history == "another");
             cases.push(json!({ "name": name, "evidence": hex::encode(evidence), "expect": expect }).to_string());
             solo.commit(&[]);

@@ -1,11 +1,12 @@
 //! The client for JavaScript. All that is believed is decided in `troth_client`; this only carries values across.
 //!
-//! The package in `js/troth` gives it a [`device::Host`], and wraps it in an API that is pleasant to use.
+//! The package in `js/troth` gives it a `Host`, and wraps it in an API that is pleasant to use.
 
 mod device;
 mod network;
 mod reading;
 mod values;
+mod verdict;
 mod writing;
 
 use device::{Host, Script};
@@ -22,6 +23,7 @@ use wasm_bindgen_futures::JsFuture;
 #[derive(Clone)]
 pub struct Core {
     phone: Rc<PhoneOn<Script>>,
+    certifier: Arc<Certifier>,
     first_catalogue: Hash,
 }
 
@@ -42,8 +44,8 @@ impl Core {
         let (usual, millis) = (Limits::default(), |ms: u32| Duration::from_millis(ms.into()));
         let (timeout, max_age) = (timeout_ms.map_or(usual.timeout, millis), max_age_ms.map_or(usual.max_age, millis));
         let device = Script { host, certifier: certifier.clone() };
-        let phone = PhoneOn::on(device, certifier, servers, Limits { timeout, max_age, strict, ..usual });
-        Ok(Self { phone: phone.into(), first_catalogue: network.founding.catalogue })
+        let phone = PhoneOn::on(device, certifier.clone(), servers, Limits { timeout, max_age, strict, ..usual });
+        Ok(Self { phone: phone.into(), certifier, first_catalogue: network.founding.catalogue })
     }
 
     #[wasm_bindgen(getter)]

@@ -1,11 +1,15 @@
 //! Queries, cuts and lies that follow from a string of bytes, so that a test can draw them and a fuzzer can steer them.
 
 use super::{Forgery, Insider, Node, specimen};
+use crate::twin;
 use troth_model::{
-    Cell, ColumnId, Comparison, Condition, Cursor, Grouping, Height, Link, Measure, Moment, Order, Period, Query, Rows,
-    Scan, Sort, TableId, Timestamp, Totals, Value, Versions, proof::PieceHead, row,
+    Cell, ColumnId, Comparison, Condition, Cursor, Grouping, Height, Link, Measure, Moment, Order, Period, Query,
+    Reply, Request, Rows, Scan, Sort, TableId, Timestamp, Totals, Value, Versions, proof::PieceHead, row,
 };
 use troth_verify::{AnswerBudget, AnswerError};
+
+/// More memory than any answer about the specimen takes.
+const AMPLE: usize = 1 << 20;
 
 /// Once its bytes run out, every choice is the plainest.
 pub struct Whim<'a, 'b> {
@@ -35,7 +39,8 @@ impl<'a, 'b> Whim<'a, 'b> {
     /// that changes the rows. Returns how many replies it took.
     pub fn try_an_answer(&mut self) -> usize {
         let (insider, sql) = (self.insider, self.pick(&specimen::QUESTIONS));
-        let budget = AnswerBudget { memory_bytes: self.pick(&[1 << 20, 4000, 2000]), ..AnswerBudget::default() };
+        let budget = AnswerBudget { memory_bytes: self.pick(&[AMPLE, 4000, 2000]), ..AnswerBudget::default() };
+        let mut same_whim = Self { ..*self };
         let (mut answer, mut replies) = (specimen::answer(insider.solo, sql, budget), 0);
         while let Some(query) = answer.next_query() {
             let odd = insider.check(query, &insider.prove(query, |scan| self.head(scan)).encode());
@@ -47,6 +52,12 @@ impl<'a, 'b> Whim<'a, 'b> {
             }
         }
         let (mut rows, mut truth) = (answer.take_rows(), insider.solo.select(&specimen::spelt_out(sql)).rows);
+        // A phone's budget cannot be set from JavaScript, and a smaller one leads to other queries.
+        if budget.memory_bytes == AMPLE {
+            twin::assert_selects(insider.solo, &specimen::spelt_out(sql), Ok(&rows), |request| {
+                same_whim.serve(request)
+            });
+        }
         if !sql.contains("ORDER BY") {
             for rows in [&mut rows, &mut truth] {
                 rows.sort_by_cached_key(|row| format!("{row:?}"));
@@ -54,6 +65,15 @@ impl<'a, 'b> Whim<'a, 'b> {
         }
         assert_eq!(rows, truth, "{sql}");
         replies
+    }
+
+    /// An odd reply if that is believed, and otherwise the honest one.
+    fn serve(&mut self, request: &Request) -> Option<Vec<u8>> {
+        let (insider, solo, query) = (self.insider, self.insider.solo, &request.query);
+        let honest = solo.serve(request, solo.header().time).ok()?;
+        let reading = Reply::decode(&honest).ok()?.reading;
+        let odd = Forgery { reading, ..insider.prove(query, |scan| self.head(scan)) }.encode();
+        Some(if insider.check(query, &odd).is_ok() { odd } else { honest })
     }
 
     /// Any that a phone may send, not only those that SQL gives rise to.

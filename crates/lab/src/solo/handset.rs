@@ -1,9 +1,12 @@
 //! The real client with clocks that a test sets, and servers that are plain functions.
 
 use super::Solo;
+use crate::twin::{self, Phone};
 use std::{sync::Arc, time::Duration};
-use troth_client::{Accepted, Certifier, Client, Delivery, Errand, Error, Event, Limits, Memory, Now, Question, Step};
-use troth_model::{Request, Timestamp};
+use troth_client::{
+    Accepted, Action, Certifier, Client, Delivery, Errand, Error, Event, Limits, Memory, Now, Question, Session, Step,
+};
+use troth_model::{Datum, Request, Timestamp};
 use troth_verify::Verified;
 
 pub struct Handset {
@@ -15,6 +18,7 @@ pub struct Handset {
     /// Those of its latest errand.
     pub requests: Vec<Request>,
     certifier: Arc<Certifier>,
+    twin: Option<Phone>,
 }
 
 impl Handset {
@@ -23,8 +27,10 @@ impl Handset {
     /// A new phone at the time of the newest header, with its clocks right. It knows the addresses of `servers` servers.
     pub fn new(solo: &Solo, servers: usize, limits: Limits) -> Self {
         let certifier = Arc::new(Certifier::new(&solo.network).expect("the network is sound"));
-        let (client, time) = (Client::new(certifier.clone(), servers, limits, rand::random()), solo.header().time);
-        Self { client, now: Now { wall: time, steady: Duration::ZERO }, time, requests: Vec::new(), certifier }
+        let (seed, time) = (rand::random(), solo.header().time);
+        let client = Client::new(certifier.clone(), servers, limits, seed);
+        let twin = Phone::new(&solo.network, servers, limits, seed);
+        Self { client, now: Now { wall: time, steady: Duration::ZERO }, time, requests: Vec::new(), certifier, twin }
     }
 
     /// What it would have on disk.
@@ -71,6 +77,52 @@ impl Handset {
                 }
             };
         }
+    }
+
+    /// The whole of a SELECT. Its twin has the same seed, clocks and memory, so it must send the very same bytes. Given the
+    /// same replies, it must then end the same way and remember the same.
+    pub fn select(
+        &mut self,
+        sql: &str,
+        mut servers: impl FnMut(usize, &Request, Timestamp) -> Vec<u8>,
+    ) -> Result<Vec<Vec<Datum>>, Error> {
+        let (now, stored, mut calls) = (self.now, self.stored(), Vec::new());
+        let ending = self.read(sql, |server, request, time| {
+            let reply = servers(server, request, time);
+            calls.push((server, request.clone(), reply.clone()));
+            reply
+        });
+        if let Some(phone) = &self.twin {
+            let mut calls = calls.into_iter();
+            phone.set(now, &stored);
+            let theirs = phone.select(sql, |server, request| {
+                let ours = calls.next().expect("the wasm phone made a call too many");
+                assert_eq!((server, request), (ours.0, &ours.1), "the wasm phone made another call");
+                Some(ours.2)
+            });
+            assert_eq!(calls.len(), 0, "the wasm phone made too few calls");
+            twin::assert_agrees(&twin::ending(ending.as_deref()), &theirs, sql);
+            assert!(phone.stored() == self.stored(), "the wasm phone remembers something else");
+        }
+        ending
+    }
+
+    fn read(
+        &mut self,
+        sql: &str,
+        mut servers: impl FnMut(usize, &Request, Timestamp) -> Vec<u8>,
+    ) -> Result<Vec<Vec<Datum>>, Error> {
+        let action = Session::default().read(sql, &[], self.client.memory().catalogue());
+        let Ok(Action::Read(mut reading)) = action else { panic!("{sql} is not a query") };
+        let mut rows = Vec::new();
+        while let Some(query) = self.client.next_page(&reading, self.now) {
+            match self.ask(query, &mut servers).and_then(|page| Ok(reading.accept(page)?)) {
+                Ok(mut more) => rows.append(&mut more),
+                Err(error) if self.client.start_over(&mut reading, &error, self.now) => rows.clear(),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(rows)
     }
 
     /// Every server answers truthfully from `solo`.

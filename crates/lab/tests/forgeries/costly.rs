@@ -7,11 +7,6 @@ use troth_model::{Era, Layout, Malformed, Reply, Slot, Table, Value, proof::NODE
 
 const TOO_MUCH: Malformed = Malformed("proof: it has too many nodes");
 
-/// `leaves` under branches that each have one of them on the right, so that the first lies at the bottom.
-fn chain(leaves: Vec<Node>) -> Vec<Node> {
-    repeat_n(Node::Branch, leaves.len() - 1).chain(leaves).collect()
-}
-
 #[test]
 fn a_proof_may_have_only_so_many_nodes() {
     let with_nodes = |count: usize| {

@@ -5,13 +5,14 @@ mod every;
 mod evidence;
 mod exact;
 mod named;
+mod narrow;
 mod plain;
 mod timely;
 
-use std::sync::LazyLock;
+use std::{iter::repeat_n, sync::LazyLock};
 use troth_lab::{
     Solo,
-    forgery::{Forgery, Insider, specimen},
+    forgery::{Forgery, Insider, Node, specimen},
 };
 use troth_model::{Cell, ColumnId, Query};
 use troth_verify::Rejection;
@@ -41,6 +42,11 @@ fn refusal_of(sql: &str, edit: impl FnOnce(&mut Forgery<'static>)) -> Rejection 
     let (query, mut forgery) = asked(sql);
     edit(&mut forgery);
     refusal(&query, &forgery)
+}
+
+/// `leaves` under branches that each have one of them on the right, so that the first lies at the bottom.
+fn chain(leaves: Vec<Node>) -> Vec<Node> {
+    repeat_n(Node::Branch, leaves.len() - 1).chain(leaves).collect()
 }
 
 /// Where the first trie shows the row with this id.

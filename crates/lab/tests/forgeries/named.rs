@@ -1,12 +1,14 @@
 //! The twenty forgeries of journal/prior-art.md, by number. Those that need a whole phone go on in `timely`.
 
 use crate::*;
-use troth_lab::forgery::{Node, specimen::AUDIT};
+use troth_lab::{
+    forgery::{Node, specimen::AUDIT},
+    twin::Verifier,
+};
 use troth_model::{
     Committee, Cursor, Founding, Hash, Header, Height, Malformed, Moment, Network, Order, PublicKey, Receipt, Reply,
     Sort, Timestamp, TransactionId, Value, proof::PieceHead, row, seal, system::receipts, wire,
 };
-use troth_verify::Trust;
 
 const TOTAL: &str = "SELECT COUNT(*), SUM(amount) FROM entries WHERE fund IN (7, 9)";
 const LARGEST: &str = "SELECT * FROM entries WHERE fund = 7 AND amount > 0 ORDER BY amount DESC LIMIT 2";
@@ -241,9 +243,8 @@ fn no_12_a_true_proof_whose_root_is_not_the_signed_one_above_all_of_a_receipt() 
     let transaction = later.sign(&Solo::key(0), later.statements("DELETE FROM entries WHERE id = 3"));
     later.commit(std::slice::from_ref(&transaction));
     let signed = SOLO.ask(&asked(AUDIT).0).header().clone();
-    let receipt_in = |reply: &[u8], id| {
-        troth_verify::receipt(id, &signed, SOLO.catalogue(), Reply::decode(reply).unwrap().proofs).map(drop)
-    };
+    let receipt_in =
+        |reply: &[u8], id| SOLO.verifier.check_receipt(id, &signed, Reply::decode(reply).unwrap().proofs).map(drop);
     let (id, lookup) = (transaction.id(), Receipt::query(transaction.id()));
     assert_eq!(receipt_in(&SOLO.reply(&lookup).unwrap(), id), Ok(()));
     assert_eq!(receipt_in(&later.reply(&lookup).unwrap(), id), Err(Rejection::WrongRoot));
@@ -301,7 +302,7 @@ fn no_15_another_identity() {
     let refused = INSIDER.check(&query, &other.reply(&query).unwrap()).unwrap_err();
     assert_eq!(refused, Rejection::OtherNetwork(other.network.id));
 
-    let is_bad = |network: Network| matches!(Trust::new(&network), Err(Rejection::BadNetwork(_)));
+    let is_bad = |network: Network| matches!(Verifier::new(&network), Err(Rejection::BadNetwork(_)));
     assert!(is_bad(Network { founding: other.network.founding.clone(), ..SOLO.network.clone() }));
     assert!(is_bad(Network { id: other.network.id, ..SOLO.network.clone() }));
     assert!(is_bad(Network { catalogue: other.network.catalogue.clone(), ..SOLO.network.clone() }));
@@ -335,7 +336,7 @@ fn no_16_trailing_bytes_deep_nesting_huge_lengths_and_counts_that_wrap() {
 #[test]
 fn no_17_a_wrong_epoch_chain_or_vote_a_stranger_and_a_key_that_anyone_can_sign_for() {
     let certify = |solo: &Solo, header: &Header, kind| {
-        SOLO.trust.certify(header.clone(), &solo.certificate(header, kind, &Solo::QUORUM)).map(drop)
+        SOLO.verifier.certify(header.clone(), &solo.certificate(header, kind, &Solo::QUORUM)).map(drop)
     };
     let header = SOLO.header();
     assert_eq!(certify(&SOLO, header, "_FINALIZE"), Ok(()));
@@ -347,13 +348,13 @@ fn no_17_a_wrong_epoch_chain_or_vote_a_stranger_and_a_key_that_anyone_can_sign_f
     let mut stranger = SOLO.certificate(header, "_FINALIZE", &Solo::QUORUM);
     let second_byte_of_signers = stranger.len() - 9 * 64 - 2;
     stranger[second_byte_of_signers] = 1 << (12 - 8);
-    let refused = SOLO.trust.certify(header.clone(), &stranger).unwrap_err();
+    let refused = SOLO.verifier.certify(header.clone(), &stranger).unwrap_err();
     assert_eq!(refused, Malformed("certificate: its list of signers").into());
 
     let keys = &SOLO.network.founding.committee.0;
     for committee in [vec![], vec![keys[0]; 2], vec![keys[1], keys[0]], vec![PublicKey([0; 32]), keys[0]]] {
         let founding = Founding { committee: Committee(committee), ..SOLO.network.founding.clone() };
-        assert!(Trust::new(&Network { id: founding.id(), founding, ..SOLO.network.clone() }).is_err());
+        assert!(Verifier::new(&Network { id: founding.id(), founding, ..SOLO.network.clone() }).is_err());
     }
 }
 

@@ -23,7 +23,7 @@ fn the_truth_is_believed() {
 fn any_nine_or_more_may_sign() {
     for signers in [Vec::from_iter(3..12), Vec::from_iter(0..12)] {
         let certificate = SOLO.certificate(SOLO.header(), "_FINALIZE", &signers);
-        assert_eq!(SOLO.trust.certify(SOLO.header().clone(), &certificate).unwrap().signers(), signers);
+        assert_eq!(SOLO.verifier.certify(SOLO.header().clone(), &certificate).unwrap().signers(), signers);
     }
 }
 

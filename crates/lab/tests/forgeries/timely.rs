@@ -2,14 +2,18 @@
 
 use std::time::Duration;
 use troth_client::{Error, Fault, Limits};
-use troth_lab::{Handset, Solo, forgery::specimen};
-use troth_model::{Header, Height, Nonce, Query, Reply, Request, TimeReading, Timestamp, wire};
-use troth_verify::{Fork, Rejection};
+use troth_lab::{
+    Handset, Solo,
+    forgery::specimen::{self, AUDIT},
+};
+use troth_model::{Header, Height, Nonce, Reply, Request, TimeReading, Timestamp, wire};
+use troth_verify::Rejection;
 
 const WEEK: Duration = Duration::from_secs(7 * 24 * 3600);
 
-fn audit(solo: &Solo) -> Query {
-    specimen::query(solo, specimen::AUDIT)
+/// The servers answer truthfully from `solo`.
+fn audit(phone: &mut Handset, solo: &Solo) -> Result<(), Error> {
+    phone.select(AUDIT, |_, request, time| solo.serve(request, time).unwrap()).map(drop)
 }
 
 /// The specimen, some blocks later.
@@ -22,13 +26,13 @@ fn later(blocks: u64) -> Solo {
 /// A phone that saw `seen`, and is started again at the time of `now`.
 fn restarted(seen: &Solo, now: &Solo) -> Handset {
     let (mut before, mut after) = (Handset::new(seen, 1, Limits::default()), Handset::new(now, 1, Limits::default()));
-    before.ask_of(audit(seen), seen).unwrap();
+    audit(&mut before, seen).unwrap();
     after.recall(&before.stored());
     after
 }
 
-fn refusal(phone: &mut Handset, query: Query, reply: impl Fn(&Request, Timestamp) -> Vec<u8>) -> Fault {
-    let error = phone.ask(query, |_, request, time| reply(request, time)).expect_err("the forgery was accepted");
+fn refusal(phone: &mut Handset, sql: &str, reply: impl Fn(&Request, Timestamp) -> Vec<u8>) -> Fault {
+    let error = phone.select(sql, |_, request, time| reply(request, time)).expect_err("the forgery was accepted");
     error.failures()[0].fault.clone()
 }
 
@@ -38,7 +42,7 @@ fn no_14_history_rewritten_behind_a_lineage_that_is_missing_borrowed_or_of_anoth
     rewritten.write(0, "DELETE FROM funds");
     rewritten.idle(9);
     let with_lineage = |source: &Solo, floor: Option<Height>| {
-        refusal(&mut restarted(&seen, &truth), audit(&seen), |request, time| {
+        refusal(&mut restarted(&seen, &truth), AUDIT, |request, time| {
             let other = Request { catching_up: floor.is_some(), floor: floor.unwrap_or_default(), ..request.clone() };
             let (reply, other) = (rewritten.serve(request, time).unwrap(), source.serve(&other, time).unwrap());
             Reply { lineage: Reply::decode(&other).unwrap().lineage, ..Reply::decode(&reply).unwrap() }.encode()
@@ -47,14 +51,16 @@ fn no_14_history_rewritten_behind_a_lineage_that_is_missing_borrowed_or_of_anoth
     assert!(matches!(with_lineage(&rewritten, None), Fault::Rejected(Rejection::Malformed(_))));
     assert_eq!(with_lineage(&truth, Some(seen.header().height)), Rejection::WrongRoot.into());
     assert!(matches!(with_lineage(&rewritten, Some(Height(0))), Fault::Rejected(Rejection::Incomplete { .. })));
-    assert!(matches!(restarted(&seen, &truth).ask_of(audit(&seen), &rewritten), Err(Error::Fork(_))));
+    assert!(matches!(audit(&mut restarted(&seen, &truth), &rewritten), Err(Error::Fork(_))));
 }
 
 #[test]
 fn no_14_a_fork_made_of_one_true_history() {
     let (earlier, solo) = (later(0), later(5));
-    let request =
-        Request { catching_up: true, ..Request::new(earlier.header().height, Default::default(), audit(&solo)) };
+    let request = Request {
+        catching_up: true,
+        ..Request::new(earlier.header().height, Default::default(), specimen::query(&solo, AUDIT))
+    };
     let bytes = solo.serve(&request, Solo::FOUNDED).unwrap();
     let reply = Reply::decode(&bytes).unwrap();
     let evidence = |headers: [&Header; 2], parts: [&[u8]; 2]| {
@@ -64,7 +70,7 @@ fn no_14_a_fork_made_of_one_true_history() {
             wire::put_bytes(&mut evidence, &solo.certificate(header, "_FINALIZE", &Solo::QUORUM));
         }
         parts.into_iter().for_each(|part| wire::put_bytes(&mut evidence, part));
-        Fork::decode(&evidence, &solo.trust).unwrap_err()
+        solo.verifier.check_fork(&evidence).unwrap_err()
     };
     let (first, second, proof) = (earlier.header(), solo.header(), [reply.catalogue, reply.lineage]);
     assert_eq!(evidence([first, second], proof), Rejection::NoFork);
@@ -77,16 +83,16 @@ fn no_14_a_fork_made_of_one_true_history() {
 #[test]
 fn no_15_another_identity_does_not_make_a_phone_forget_or_tell_it_the_time() {
     let (seen, other) = (later(3), Solo::new("CREATE TABLE t (id BIGINT PRIMARY KEY)"));
-    let (mut phone, query) = (restarted(&seen, &seen), specimen::query(&seen, "SELECT * FROM troth_keys"));
+    let mut phone = restarted(&seen, &seen);
     let stored = phone.stored();
-    let refused = refusal(&mut phone, query, |request, time| other.serve(request, time).unwrap());
+    let refused = refusal(&mut phone, "SELECT * FROM troth_keys", |request, time| other.serve(request, time).unwrap());
     assert_eq!((refused, phone.stored()), (Rejection::OtherNetwork(other.network.id).into(), stored));
 
     // The same keys, stamping for another network.
     let (nonce, stamps) = (Nonce([1; 32]), [0, 1, 2, 3].map(|server| (server, Solo::FOUNDED)));
-    let trust = &seen.trust;
-    assert!(trust.check_time(nonce, &seen.reading(nonce, &stamps)).is_ok());
-    assert_eq!(trust.check_time(nonce, &other.reading(nonce, &stamps)).unwrap_err(), Rejection::BadStamp(0));
+    let verifier = &seen.verifier;
+    assert!(verifier.check_time(nonce, &seen.reading(nonce, &stamps)).is_ok());
+    assert_eq!(verifier.check_time(nonce, &other.reading(nonce, &stamps)).unwrap_err(), Rejection::BadStamp(0));
 }
 
 #[test]
@@ -96,7 +102,7 @@ fn no_18_a_true_stamp_under_another_name_or_twice_and_any_bit_of_a_reading() {
     let refusal = |edit: fn(&mut TimeReading)| {
         let mut reading = honest.clone();
         edit(&mut reading);
-        solo.trust.check_time(nonce, &reading).unwrap_err()
+        solo.verifier.check_time(nonce, &reading).unwrap_err()
     };
     assert_eq!(refusal(|reading| reading.stamps[3].server = 4), Rejection::BadStamp(4));
     assert_eq!(refusal(|reading| reading.stamps[3].server = 12), Rejection::BadStamp(12));
@@ -104,12 +110,12 @@ fn no_18_a_true_stamp_under_another_name_or_twice_and_any_bit_of_a_reading() {
     assert_eq!(refusal(|reading| reading.stamps.clear()), Rejection::TooFewStamps { needed: 4 });
     assert_eq!(refusal(|reading| reading.stamps[0].time.0 += 1_001), Rejection::StampsDisagree);
 
-    let (bytes, stamped) = (wire::encode(&honest), solo.trust.check_time(nonce, &honest).unwrap());
+    let (bytes, stamped) = (wire::encode(&honest), solo.verifier.check_time(nonce, &honest).unwrap());
     for bit in 0..8 * bytes.len() {
         let mut forged = bytes.clone();
         forged[bit / 8] ^= 1 << (bit % 8);
         let Ok(forged) = wire::decode(&forged, bytes.len(), "reading") else { continue };
-        assert!(solo.trust.check_time(nonce, &forged).is_err() && !stamped.covers(nonce, &forged), "bit {bit}");
+        assert!(solo.verifier.check_time(nonce, &forged).is_err() && !stamped.covers(nonce, &forged), "bit {bit}");
     }
 }
 
@@ -117,8 +123,7 @@ fn no_18_a_true_stamp_under_another_name_or_twice_and_any_bit_of_a_reading() {
 fn no_19_an_old_header_on_first_run_and_after_a_restart_and_one_dated_in_the_future() {
     let (old, seen, mut now) = (later(0), later(3), later(3));
     now.commit_at(seen.header().time.after(WEEK), &[]);
-    let from =
-        |solo: &Solo, mut phone| refusal(&mut phone, audit(solo), |request, time| solo.serve(request, time).unwrap());
+    let from = |solo: &Solo, mut phone| refusal(&mut phone, AUDIT, |request, time| solo.serve(request, time).unwrap());
     assert!(matches!(from(&old, Handset::new(&now, 1, Limits::default())), Fault::TooOld { .. }));
     assert!(matches!(from(&old, restarted(&seen, &seen)), Fault::Stale { .. }));
     assert!(matches!(from(&seen, restarted(&seen, &now)), Fault::TooOld { .. }));
@@ -134,7 +139,7 @@ fn no_19_the_whole_reply_that_the_same_phone_was_given_last_week() {
         recorded = solo.serve(request, time).unwrap();
         recorded.clone()
     };
-    phone.ask(audit(&solo), record).unwrap();
+    phone.select(AUDIT, record).unwrap();
     phone.sleep(WEEK);
-    assert_eq!(refusal(&mut phone, audit(&solo), |_, _| recorded.clone()), Rejection::BadStamp(0).into());
+    assert_eq!(refusal(&mut phone, AUDIT, |_, _| recorded.clone()), Rejection::BadStamp(0).into());
 }

@@ -1,0 +1,124 @@
+// The very module that ships, on a host whose clocks, chance and servers are a test's. src/host.ts is the real one.
+
+import { readFileSync } from "node:fs";
+import { Core, initSync } from "../../core/core.js";
+import { fromHex, shown, toHex } from "./shown.js";
+
+const { memory } = initSync({ module: readFileSync(new URL("../../core/core_bg.wasm", import.meta.url)) });
+
+/** `select` and `reply` each run it until it calls a server or ends, and say which. */
+export class Phone {
+  static memory = memory;
+  #core;
+  #wall = 0;
+  #steady = 0;
+  #stored;
+  /** Calls that the test has yet to answer. */
+  #calls = [];
+  #sleeps = new Set();
+  #ending;
+
+  constructor(network, servers, timeoutMs, maxAgeMs, strict, seed) {
+    const host = {
+      wall: () => this.#wall,
+      steady: () => this.#steady,
+      random: (bytes) => bytes.set(seed),
+      sleep: (ms) => this.#sleep(ms),
+      call: (server, _target, body) => this.#call(server, body),
+      update: (change) => ({ next: async () => this.#store(change(this.#stored)), cancel() {} }),
+      keepExperience() {},
+    };
+    this.#core = new Core(network, host, servers, timeoutMs, maxAgeMs, strict);
+  }
+
+  prefer(server) {
+    this.#core.prefer(server);
+  }
+
+  set(wall, steady, stored) {
+    [this.#wall, this.#steady, this.#stored] = [wall, steady, fromHex(stored)];
+  }
+
+  stored() {
+    return toHex(this.#stored);
+  }
+
+  select(sql) {
+    this.#ending = undefined;
+    this.#read(sql).then((ending) => {
+      this.#ending = ending;
+    });
+    return this.#run();
+  }
+
+  reply(afterMs, body) {
+    this.#pass(afterMs);
+    this.#calls.shift().answer(body === null ? [400] : [200, fromHex(body)]);
+    return this.#run();
+  }
+
+  async #read(sql) {
+    let [reading, rows] = [undefined, []];
+    try {
+      reading = this.#core.read(sql, []);
+      for (;;) {
+        const page = await reading.next(false, new Promise(() => {}));
+        rows = page.rows ? rows.concat(shown(page.rows)) : [];
+        if (page.warrant) return rows;
+      }
+    } catch (thrown) {
+      if (thrown instanceof Error) throw thrown;
+      return thrown.evidence ? JSON.parse(thrown.evidence) : { error: thrown.message };
+    } finally {
+      reading?.free();
+    }
+  }
+
+  /** Time passes only when the phone has nothing to do but sleep. */
+  async #run() {
+    for (;;) {
+      await new Promise(setImmediate);
+      if (this.#ending) return this.#ending;
+      if (this.#calls.length > 0) return this.#calls[0].said;
+      const [first] = [...this.#sleeps].sort((a, b) => a.until - b.until);
+      this.#pass(Math.max(0, first.until - this.#steady));
+      first.cancel();
+    }
+  }
+
+  #pass(ms) {
+    this.#wall += ms;
+    this.#steady += ms;
+  }
+
+  #sleep(ms) {
+    const [woken, wake] = promised();
+    const cancel = () => wake(this.#sleeps.delete(sleep));
+    const sleep = { until: this.#steady + Math.ceil(ms), next: () => woken, cancel };
+    this.#sleeps.add(sleep);
+    return sleep;
+  }
+
+  #call(server, body) {
+    const [parts, answer] = promised();
+    const call = { said: { call: server, body: toHex(body) }, answer };
+    this.#calls.push(call);
+    const cancel = () => {
+      this.#calls = this.#calls.filter((other) => other !== call);
+      answer([]);
+    };
+    return { next: async () => (await parts).shift(), cancel };
+  }
+
+  #store(changed) {
+    this.#stored = changed ?? this.#stored;
+  }
+}
+
+function promised() {
+  let resolve;
+  const promise = new Promise((settle) => {
+    resolve = settle;
+  });
+  return [promise, resolve];
+}
