@@ -29,7 +29,8 @@ test("the first verified answer", async ({ launchOptions, viewport }) => {
     // Let the browser itself finish starting.
     await page.waitForTimeout(1000);
     const [before, seen] = [link.counted.down, {} as Record<string, number>];
-    await new Promise((resolve) => {
+    await new Promise((resolve, reject) => {
+setTimeout(() => reject(new Error(`no whole view in 30 s: ${JSON.stringify(seen)}`)), 30_000).unref();
       page.on("console", (line) => {
         const [, name, ms] = /^seen (\w+) (\d+)/.exec(line.text()) ?? [];
         if (name) Object.assign(seen, { [name]: Number(ms) });

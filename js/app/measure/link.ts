@@ -10,7 +10,8 @@ export function slowLink(roundTripMs: number, bitsPerSecond: number) {
   const counted = { up: 0, down: 0 };
 
   function carry(from: Socket, to: Socket, way: "up" | "down", notBefore: number) {
-    let queue = Promise.resolve();
+    // Two chains of promises, since bare timers may fire out of order.
+let [queue, arrivals] = [Promise.resolve(), Promise.resolve()];
     let last = notBefore;
     const deliver = (bytes: number, act: () => void) => {
       // Only what is already leaving takes the link's time, so that a handshake holds up no other connection.
@@ -19,7 +20,8 @@ export function slowLink(roundTripMs: number, bitsPerSecond: number) {
         freeAt[way] = Math.max(freeAt[way], performance.now() - 2) + (bytes * 8000) / bitsPerSecond;
         last = freeAt[way];
         counted[way] += bytes;
-        setTimeout(act, last + roundTripMs / 2 - performance.now());
+        const arrival = last + roundTripMs / 2;
+arrivals = arrivals.then(() => until(arrival)).then(act);
       };
       queue = queue.then(leaves);
     };

@@ -13,7 +13,7 @@ export const monthAndYear = (month: number) => `${monthName(month)} ${Math.floor
 /** `2026-03-14T09:30:00Z`. A writer may choose a time that no Date can hold. */
 export const iso = (date: Date) => (Number.isNaN(+date) ? "" : date.toISOString().replace(".000", ""));
 export const day = (date: Date) => (iso(date) ? `${date.getUTCDate()} ${monthAndYear(monthOf(date))}` : "No real date");
-export const moment = (date: Date) => `${day(date)}, ${iso(date).slice(-9, -4)} UTC`;
+export const moment = (date: Date) => `${day(date)}, ${/T(\d\d:\d\d)/.exec(iso(date))?.[1] ?? "?"} UTC`;
 
 export function count(number: number | bigint, one: string, many = `${one}s`): string {
   return `${grouped(String(number))} ${Number(number) === 1 ? one : many}`;
@@ -34,6 +34,7 @@ export function trouble(error: unknown): string {
   if (error instanceof TrothError && error.kind === "timeout") {
     return navigator.onLine ? "No server proved an answer in time." : "This phone is offline.";
   }
+  if (error instanceof TrothError && error.kind === "refused") return "No server gave an answer that held up.";
   if (error instanceof TrothError && error.kind === "busy") return "The servers are too busy to answer.";
   const message = error instanceof Error ? error.message : String(error);
   return message.replace(/^./, (first) => first.toUpperCase()).replace(/\.?$/, ".");

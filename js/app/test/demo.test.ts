@@ -8,7 +8,7 @@ test("in `troth demo` a visitor makes a server lie, sees it caught, and records 
     await page.goto(/http:\S+#\/\?network=\w+/.exec(demo.output)?.[0] ?? "");
     await expectChecked(page);
     for (const lie of ["Answer another question", "Alter a row", "Hide a row"]) {
-      await press(page, /^Demo: /);
+      await press(page, /^Make a server lie|is lying$/);
       if (lie === "Hide a row") await look(page, "demo-panel");
       await press(page, lie);
       await expect(page.getByRole("dialog")).toHaveCount(0);
@@ -17,7 +17,7 @@ test("in `troth demo` a visitor makes a server lie, sees it caught, and records 
       await expectChecked(page);
     }
     await look(page, "demo-lie");
-    await press(page, "Demo: server 3 is lying");
+    await press(page, "Server 3 is lying");
     await press(page, "Let it tell the truth");
     await expect(page.getByText("Server 3 lied")).toHaveCount(0);
     await expectChecked(page);

@@ -32,7 +32,7 @@ test("a donor browses to a fund, and asks for its payments over 1,000 last March
   await expect(page.locator(".balance")).toContainText(balance);
   await look(page, "fund");
   await stamp(page).locator("summary").click();
-  await expect(stamp(page)).toContainText("signed by 3 servers");
+  await expect(stamp(page)).toContainText(/\d{4}, \d\d:\d\d UTC.*signed by 3 servers/);
   await look(page, "grounds");
   await stamp(page).locator("summary").click();
 
@@ -41,6 +41,10 @@ test("a donor browses to a fund, and asks for its payments over 1,000 last March
   await press(page, "Later months");
   const [received, paid] = ["donation", "payment"].map((kind) => shown(sum(ofFund(7, kind).filter(inMarch))));
   await page.getByRole("link", { name: `March 2026: ${received} in, ${paid} out` }).click();
+  await expect(page.locator(".legend")).toHaveText(`In ${received} Out ${paid}`);
+  await page.getByText("These months as a table").click();
+  await expect(page.getByRole("row", { name: `March 2026 ${received} ${paid}` })).toBeVisible();
+  await look(page, "month");
   await press(page, "Filter");
   await page.getByLabel("Payments").check();
   await page.getByLabel("More than").fill("a lot");

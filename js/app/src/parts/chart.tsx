@@ -20,9 +20,12 @@ export function Chart({ totals, now, view }: { totals: (Total & { month: Date })
 
   const months = Array.from({ length: MONTHS }, (_, n) => {
     const own = totals.filter(({ month }) => monthOf(month) === first + n);
-    return { month: first + n, received: sumOf(own, "donation"), paid: sumOf(own, "payment") };
+    const fields = monthFields(first + n);
+    const isChosen = view.query.get("since") === fields.since && view.query.get("until") === fields.until;
+    return { month: first + n, fields, isChosen, received: sumOf(own, "donation"), paid: sumOf(own, "payment") };
   });
   const top = scale(months.flatMap(({ received, paid }) => [received, paid]));
+  const chosen = months.find(({ isChosen }) => isChosen);
   const isCut = months.some(({ received, paid }) => received > top || paid > top);
 
   return (
@@ -64,30 +67,27 @@ export function Chart({ totals, now, view }: { totals: (Total & { month: Date })
             </g>
           ))}
         </g>
-        {months.map(({ month, received, paid }, n) => {
-          const fields = monthFields(month);
-          const isChosen = view.query.get("since") === fields.since && view.query.get("until") === fields.until;
-          return (
-            <g key={month} transform={`translate(${GUTTER + n * COLUMN} 0)`}>
-              <a
-                href={href(view, isChosen ? { since: "", until: "" } : fields)}
-                aria-current={isChosen}
-                aria-label={`${monthAndYear(month)}: ${money(received)} in, ${money(paid)} out`}
-              >
-                <rect class="column" width={COLUMN} height={FLOOR + 20} rx={4} />
-                <Bar x={3} side="in" cents={received} top={top} />
-                <Bar x={13} side="out" cents={paid} top={top} />
-              </a>
-              <text x={COLUMN / 2} y={FLOOR + 14} text-anchor="middle">
-                {monthName(month).slice(0, 3)}
-              </text>
-            </g>
-          );
-        })}
+        {months.map(({ month, fields, isChosen, received, paid }, n) => (
+          <g key={month} transform={`translate(${GUTTER + n * COLUMN} 0)`}>
+            <a
+              href={href(view, isChosen ? { since: "", until: "" } : fields)}
+              aria-current={isChosen}
+              aria-label={`${monthAndYear(month)}: ${money(received)} in, ${money(paid)} out`}
+            >
+              <rect class="column" width={COLUMN} height={FLOOR + 20} rx={4} />
+              <Bar x={3} side="in" cents={received} top={top} />
+              <Bar x={13} side="out" cents={paid} top={top} />
+            </a>
+            <text x={COLUMN / 2} y={FLOOR + 14} text-anchor="middle">
+              {monthName(month).slice(0, 3)}
+            </text>
+          </g>
+        ))}
       </svg>
       <p class="legend small quiet">
-        <span class="key in">In</span> <span class="key out">Out</span>
-        <span>{isCut ? "A broken bar runs off the scale" : "Choose a month to list it"}</span>
+        <span class="key in">In {chosen && <b>{money(chosen.received)}</b>}</span>{" "}
+        <span class="key out">Out {chosen && <b>{money(chosen.paid)}</b>}</span>
+        {!chosen && <span class="hint">{isCut ? "A broken bar runs off the scale" : "Choose a month to list it"}</span>}
       </p>
       <details>
         <summary>These months as a table</summary>

@@ -24,13 +24,14 @@ export function DemoPanel() {
   return (
     <>
       <button type="button" class={now.lie ? "pill demo lying" : "pill demo"} onClick={() => setOpen(true)}>
-        {now.lie ? `Demo: server ${now.server} is lying` : "Demo: make a server lie"}
+        {now.lie ? `Server ${now.server} is lying` : "Make a server lie"}
       </button>
       {open && (
         <Sheet title={`Make server ${now.server} lie`} onClose={() => setOpen(false)}>
           <div class="stack">
             <p class="quiet">
-              Choose a lie. This phone then asks that server first, and checks its reply like any other.
+              This is a demo, so you may choose a lie. This phone then asks that server first, and checks its reply like
+              any other.
             </p>
             {Object.entries(LIES)
               .filter(([lie]) => now.lies.includes(lie))

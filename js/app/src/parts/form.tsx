@@ -21,15 +21,16 @@ export function useAction() {
       {trouble(state.error)}
     </p>
   );
-  return { run, busy: !!state.busy, problem };
+  return { run, busy: !!state.busy, problem, forget: () => setState({}) };
 }
 
 /** What `onSubmit` throws is shown under the fields. */
 export function Form(props: { class?: string; onSubmit(fields: Fields): unknown; children: ComponentChildren }) {
-  const { run, problem } = useAction();
+  const { run, problem, forget } = useAction();
   return (
     <form
       class={props.class}
+      onInput={() => problem && forget()}
       onSubmit={(event) => {
         event.preventDefault();
         const fields = [...new FormData(event.currentTarget)].map(([name, value]) => [name, String(value).trim()]);

@@ -36,7 +36,7 @@ export function Stamp({ of, children }: { of: Checked<unknown>[]; children: Comp
           <summary>
             <Icon name="checked" />
             <span>
-              <b>Checked on this phone</b> {ago(ageMs)}
+              <b>Checked on this phone</b> <span class="age">{ago(ageMs)}</span>
             </span>
           </summary>
           <Grounds warrants={warrants} />
@@ -45,16 +45,22 @@ export function Stamp({ of, children }: { of: Checked<unknown>[]; children: Comp
         <div class={`stamp ${status === "waiting" && why ? "failed" : status}`}>
           <Icon name={status === "waiting" && !why ? "clock" : "warning"} />
           <span>
-            {status === "waiting" && (why || "Asking a server, and checking its answer…")}
-            {status === "failed" && <b>Nothing could be checked. </b>}
-            {status === "old" && <b>Not current. </b>}
-            {status !== "waiting" && why} {status === "old" && `This was checked ${ago(ageMs)}.`}
+            {status === "waiting" ? (
+              why ? (
+                `${why} Nothing can be checked until it is back.`
+              ) : (
+                "Asking a server for proof…"
+              )
+            ) : (
+              <>
+                <b>{status === "old" ? "Not current." : "Nothing could be checked."}</b> {why}{" "}
+                {status === "old" && `This was checked ${ago(ageMs)}. `}
+                <button type="button" class="link" onClick={checkAgain}>
+                  Check again
+                </button>
+              </>
+            )}
           </span>
-          {status !== "waiting" && (
-            <button type="button" class="link" onClick={checkAgain}>
-              Check again
-            </button>
-          )}
         </div>
       )}
       <div class={status === "old" ? "answer old" : "answer"}>{children}</div>

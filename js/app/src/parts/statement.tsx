@@ -98,20 +98,24 @@ function Entries({ rows, funds }: { rows: ledger.Entry[]; funds: ledger.Fund[] }
     if (days.at(-1)?.date !== day(entry.at)) days.push({ date: day(entry.at), entries: [] });
     days.at(-1)?.entries.push(entry);
   }
-  return days.map(({ date, entries }, n) => (
-    <div key={n}>
-      <h3 class="day">{date}</h3>
-      <ul class="card rows entries">
-        {entries.map((entry) => (
-          <li key={`${entry.id}`}>
-            <a href={`#/entry/${entry.id}`}>
-              <EntryLine entry={entry} fund={funds.find(({ id }) => id === entry.fund)} />
-            </a>
-          </li>
-        ))}
-      </ul>
+  return (
+    <div class="card days">
+      {days.map(({ date, entries }, n) => (
+        <div key={n}>
+          <h3 class="day">{date}</h3>
+          <ul class="rows entries">
+            {entries.map((entry) => (
+              <li key={`${entry.id}`}>
+                <a href={`#/entry/${entry.id}`}>
+                  <EntryLine entry={entry} fund={funds.find(({ id }) => id === entry.fund)} />
+                </a>
+              </li>
+            ))}
+          </ul>
+        </div>
+      ))}
     </div>
-  ));
+  );
 }
 
 export function EntryLine({ entry: { kind, amount, party, memo }, fund }: { entry: ledger.Entry; fund?: ledger.Fund }) {

@@ -61,7 +61,7 @@ function Command({ text }: { text: string }) {
   return (
     <>
       <p>Open the shell with your charity's own key:</p>
-      <pre>troth sql --network network.json --key charity.key</pre>
+      <pre>{"troth sql --network network.json \\\n  --key charity.key"}</pre>
       <p>Then run:</p>
       <pre>{text}</pre>
       <Copy label="Copy the command" text={text} />

@@ -56,7 +56,7 @@ export function FundHistory({ id }: { id: bigint }) {
   const facts = (row: Row): Facts => ({ Name: row.name, Charity: `${row.charity}`, Budget: money(row.budget) });
   const rows = history.answer?.value;
   return (
-    <Page title={`History of fund ${id}`} back={[`#/fund/${id}`, `Fund ${id}`]} share={useCell(route)}>
+    <Page title={`Fund ${id}`} back={[`#/fund/${id}`, "Statement"]} share={useCell(route)}>
       <Stamp of={[history]}>
         {rows && <Versions rows={rows} facts={facts} name={`fund-${id}`} statement={statement} />}
       </Stamp>

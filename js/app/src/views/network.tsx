@@ -88,7 +88,7 @@ function Offer({ network, view, decline }: { network: Network; view: string; dec
         <Identity network={network} />
       </div>
       <button type="button" class={trusted ? "" : "primary"} onClick={() => run(() => trust(network, view))}>
-        {isSame ? "Use these addresses" : trusted ? "Replace my network with this one" : "Trust this network"}
+        {isSame ? "Use these addresses" : trusted ? "Replace my network" : "Trust this network"}
       </button>
       {decline}
       {problem}

@@ -83,7 +83,7 @@ function Desk({ staff }: { staff: Staff }) {
   return (
     <>
       <Stamp of={[checked]}>
-        <p class="standing" role="status">
+        <p role="status">
           {!grant && "No charity has authorised this phone yet. Send yours this link, or let it scan the code."}
           {grant?.revoked && `Charity ${grant.charity} has revoked this phone's key.`}
           {grant?.revoked === false && (
@@ -92,6 +92,7 @@ function Desk({ staff }: { staff: Staff }) {
               <bdi>{grant.staff}</bdi>.
             </>
           )}
+          {grant && !checked.answer && <span class="quiet"> That is as last checked.</span>}
         </p>
       </Stamp>
       {!grant && <DemoGrant publicKey={key.publicKey} />}
