@@ -30,7 +30,7 @@ test("the first verified answer", async ({ launchOptions, viewport }) => {
     await page.waitForTimeout(1000);
     const [before, seen] = [link.counted.down, {} as Record<string, number>];
     await new Promise((resolve, reject) => {
-setTimeout(() => reject(new Error(`no whole view in 30 s: ${JSON.stringify(seen)}`)), 30_000).unref();
+      setTimeout(() => reject(new Error(`no whole view in 30 s: ${JSON.stringify(seen)}`)), 30_000).unref();
       page.on("console", (line) => {
         const [, name, ms] = /^seen (\w+) (\d+)/.exec(line.text()) ?? [];
         if (name) Object.assign(seen, { [name]: Number(ms) });

@@ -11,7 +11,7 @@ export function slowLink(roundTripMs: number, bitsPerSecond: number) {
 
   function carry(from: Socket, to: Socket, way: "up" | "down", notBefore: number) {
     // Two chains of promises, since bare timers may fire out of order.
-let [queue, arrivals] = [Promise.resolve(), Promise.resolve()];
+    let [queue, arrivals] = [Promise.resolve(), Promise.resolve()];
     let last = notBefore;
     const deliver = (bytes: number, act: () => void) => {
       // Only what is already leaving takes the link's time, so that a handshake holds up no other connection.
@@ -21,7 +21,7 @@ let [queue, arrivals] = [Promise.resolve(), Promise.resolve()];
         last = freeAt[way];
         counted[way] += bytes;
         const arrival = last + roundTripMs / 2;
-arrivals = arrivals.then(() => until(arrival)).then(act);
+        arrivals = arrivals.then(() => until(arrival)).then(act);
       };
       queue = queue.then(leaves);
     };

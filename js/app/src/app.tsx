@@ -53,6 +53,14 @@ export function App({ problem }: { problem?: unknown }) {
   );
 }
 
+export function Loading() {
+  return (
+    <p class="loading" role="status">
+      <b>Openhand</b> Loading the checker…
+    </p>
+  );
+}
+
 function pick({ path }: Route) {
   const [, name, argument = ""] = path.split("/");
   const id = parseNumber(argument);

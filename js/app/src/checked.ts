@@ -4,6 +4,7 @@ import { useLayoutEffect, useState } from "preact/hooks";
 import type { Sql, Warrant } from "troth";
 import { Cell, useCell } from "./cell";
 import { elapsedMs } from "./clock";
+import { rememberServer } from "./head-start";
 import { witness } from "./lies";
 import { trusted } from "./trust";
 
@@ -55,6 +56,7 @@ export function useChecked<T>(question: (ask: Ask) => Promise<T>, subject: strin
         const value = await question(async <Row>(statement: Sql) => {
           const answer = await witness(trusted.phone.query<Row>(statement, { signal: stop.signal }));
           warrants.push(answer.warrant);
+          rememberServer(trusted.phone.servers[answer.warrant.server]);
           return answer.rows;
         });
         if (!stop.signal.aborted) setState({ subject, answer: { value, warrants, askedMs, epoch: now } });

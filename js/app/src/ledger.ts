@@ -85,10 +85,13 @@ export const totalsByFund = async (ask: Ask, ids: bigint[]) =>
       )
     : [];
 
-export const totalsByMonth = (ask: Ask, fund: bigint) =>
-  ask<Total & { month: Date }>(
-    sql`SELECT month(at) AS month, ${TOTAL} FROM entries WHERE fund = ${fund} GROUP BY month(at), kind`,
-  );
+/** A fund and its totals by month. As a join they take one round trip, on one connection. */
+export async function overview(ask: Ask, id: bigint) {
+  const rows = await ask<Fund & Total & { month: Date }>(sql`
+    SELECT f.id, f.charity, f.name, month(at) AS month, ${TOTAL} FROM funds f LEFT JOIN entries e ON e.fund = f.id
+    WHERE f.id = ${id} GROUP BY f.id, f.charity, f.name, month(at), kind`);
+  return { fund: rows[0], totals: rows.filter(({ kind }) => kind !== null) };
+}
 
 export const everyEntry = (where: Sql, order: Sql) => sql`SELECT * FROM entries WHERE ${where} ORDER BY ${order}`;
 

@@ -2,6 +2,7 @@
 
 import { connect, type Phone } from "troth";
 import { Cell } from "./cell";
+import { connectWithHeadStart } from "./head-start";
 import { href, type Route } from "./route";
 
 const STORED = "openhand.network";
@@ -35,12 +36,12 @@ export async function start(invitation?: Invitation): Promise<void> {
   const stored = localStorage.getItem(STORED);
   if (stored) {
     const { text, from } = JSON.parse(stored);
-    trusted = await open(text, from);
+    trusted = { text, from, phone: await connectWithHeadStart(text) };
   } else if (!invitation || invitation.from === BESIDE) {
     const text = await download(BESIDE).catch(() => undefined);
     // Some hosts answer every unknown path with a page.
     if (!text?.trimStart().startsWith("{")) return;
-    const network = await open(text, BESIDE);
+    const network = { text, from: BESIDE, phone: await connectWithHeadStart(text) };
     if (invitation && invitation.id !== network.phone.network) return;
     store(network);
     trusted = network;

@@ -1,4 +1,4 @@
-import { useState } from "preact/hooks";
+import { useEffect, useState } from "preact/hooks";
 import { useCell } from "../cell";
 import { type Checked, useChecked } from "../checked";
 import * as ledger from "../ledger";
@@ -95,7 +95,9 @@ interface ListProps {
 /** The names come first, and the balances a round trip later. */
 function FundList({ funds, subject, limit, setLimit }: ListProps) {
   const all = funds.answer?.value;
-  const ids = all?.slice(0, limit).map(({ id }) => id) ?? [];
+  const [ids, setIds] = useState<bigint[]>([]);
+  // An effect runs only once the names are painted.
+  useEffect(() => setIds(all?.slice(0, limit).map(({ id }) => id) ?? []), [all, limit]);
   const balances = useChecked(
     async (ask) => {
       const totals = await ledger.totalsByFund(ask, ids);

@@ -11,12 +11,9 @@ import { monthOf } from "../words";
 
 export function FundView({ id }: { id: bigint }) {
   const here = useCell(route);
-  const overview = useChecked(
-    (ask) => Promise.all([ledger.fundsNumbered(ask, [id]), ledger.totalsByMonth(ask, id)]),
-    "",
-  );
+  const overview = useChecked((ask) => ledger.overview(ask, id), "");
   const statement = useStatement(ledger.ofFund(id), `fund-${id}`, "fund");
-  const [[fund] = [], totals = []] = overview.answer?.value ?? [];
+  const { fund, totals = [] } = overview.answer?.value ?? {};
   const time = overview.answer?.warrants[0]?.time;
 
   return (

@@ -1,0 +1,41 @@
+// Connecting to a server takes a round trip, which can pass while the verifier is still loading.
+
+import { connect, type Phone } from "troth";
+
+const STORED = "openhand.server";
+
+let left = () => {};
+/** Settles once the first request to a server has left. */
+export const firstRequest = new Promise<void>((resolve) => (left = resolve));
+
+/** The phone asks first the server that last proved it an answer, or one at random, and then chooses as it always does. */
+export async function connectWithHeadStart(network: string): Promise<Phone> {
+  const connecting = connect(network, {
+    fetch: (...request) => {
+      left();
+      return fetch(...request);
+    },
+  });
+  const server = preconnect(network);
+  const phone = await connecting;
+  if (server !== undefined) phone.prefer(server);
+  return phone;
+}
+
+export function rememberServer(url = "") {
+  if (url !== localStorage.getItem(STORED)) localStorage.setItem(STORED, url);
+}
+
+function preconnect(network: string): number | undefined {
+  try {
+    const urls: string[] = JSON.parse(network).servers.map(({ url }: { url: string }) => url.replace(/\/+$/, ""));
+    const last = urls.indexOf(localStorage.getItem(STORED) ?? "");
+    const server = last < 0 ? Math.floor(Math.random() * urls.length) : last;
+    const hint = { rel: "preconnect", href: urls[server], crossOrigin: "anonymous" };
+    document.head.append(Object.assign(document.createElement("link"), hint));
+    return server;
+  } catch {
+    // `connect` will say what is wrong with the file.
+    return undefined;
+  }
+}
