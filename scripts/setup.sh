@@ -30,6 +30,13 @@ need_rust() {
     die "Troth needs Rust $wanted or newer, and could not install it. Follow https://rustup.rs, then run this again."
 }
 
+# Playwright's own download is not used: the tests drive whichever Chromium the machine has.
+need_chromium() {
+  if [ -n "${CHROMIUM:-}" ] || have chromium || have chromium-browser || have google-chrome; then return; fi
+  say "Installing Chromium"
+  apt_install chromium || die "The app's tests need Chromium or Chrome. Put one on PATH, or name it in CHROMIUM, then run this again."
+}
+
 need_linters() {
   cargo fmt --version >/dev/null 2>&1 && cargo clippy --version >/dev/null 2>&1 && return
   say "Installing rustfmt and clippy"

@@ -6,9 +6,13 @@ import { defineConfig, type Plugin } from "vite";
 
 export default defineConfig({
   base: "./",
-  build: { target: "es2022", assetsInlineLimit: 0, modulePreload: { polyfill: false },
-// Has Chromium compile the script as it arrives, and keep the result, in place of one function at a time.
-rolldownOptions: { output: { postBanner: "//# allFunctionsCalledOnLoad" } } },
+  build: {
+    target: "es2022",
+    assetsInlineLimit: 0,
+    modulePreload: { polyfill: false },
+    // Has Chromium compile the script as it arrives, and keep the result, in place of one function at a time.
+    rolldownOptions: { output: { postBanner: "//# allFunctionsCalledOnLoad" } },
+  },
   plugins: [preloadWasm(), serviceWorker(), compressWasm()],
 });
 

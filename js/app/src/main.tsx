@@ -23,8 +23,8 @@ async function main() {
   }
 
   // Laying out the page takes a slow phone about as long as a round trip, so the first question leaves before it.
-  root.hidden = true;
   render(<App problem={problem} />, root);
+  root.hidden = !!root.querySelector(".stamp");
   await Promise.race([firstRequest, pause(200)]);
   root.hidden = false;
 

@@ -144,6 +144,26 @@ test("what is recorded offline is applied once and in order, across reloads and 
   expect(await receipts(key)).toEqual(["committed", "committed"]);
 });
 
+test("a discarded draft is never sent, even if the page closes in the same instant", async ({ page, context }) => {
+  const key = await enrol(page, 25);
+  await installed(page);
+  await context.setOffline(true);
+  await record(page, "payment", "1", "A mistake");
+  await record(page, "payment", "2", "Meant");
+  // From here on this page can store nothing in IndexedDB, as if it had gone.
+  await page.evaluate(() => {
+    IDBObjectStore.prototype.get = () => {
+      throw new Error("gone");
+    };
+  });
+  await slip(page, "A mistake").getByRole("button", { name: "Discard" }).click();
+  await page.reload();
+  await context.setOffline(false);
+  await expect(page.locator(".slips .tag")).toHaveText(["Saved"]);
+  expect(await recorded(25)).toEqual(["payment,200,Meant"]);
+  expect(await receipts(key)).toEqual(["committed"]);
+});
+
 test("a payment whose reply is lost stays pending, and after a reload is found to be saved", async ({
   page,
   context,

@@ -3,7 +3,7 @@ import { useCell } from "../cell";
 import { type Fund, fundName } from "../ledger";
 import { grouped } from "../money";
 import { hindrance, isPending } from "../staff/outbox";
-import { changeSlip, kept, type Slip } from "../staff/store";
+import { discardSlip, kept, type Slip } from "../staff/store";
 import { day, trouble } from "../words";
 import { useAction } from "./form";
 import { EntryLine } from "./statement";
@@ -43,7 +43,7 @@ export function Slips({ funds }: { funds: Fund[] }) {
 function Status({ slip }: { slip: Slip }) {
   const [{ progress }, stuck, { run, problem }] = [slip, useCell(hindrance), useAction()];
   const forget = (label: string) => (
-    <button type="button" class="link" onClick={() => run(() => changeSlip(slip))}>
+    <button type="button" class="link" onClick={() => run(() => discardSlip(slip))}>
       {label}
     </button>
   );

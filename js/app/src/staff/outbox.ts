@@ -11,7 +11,7 @@ import { Cell } from "../cell";
 import { grantOf, insertion } from "../ledger";
 import { witness } from "../lies";
 import { trusted } from "../trust";
-import { changeSlip, kept, type Progress, read, type Slip } from "./store";
+import { kept, moveSlip, type Progress, read, type Slip } from "./store";
 
 const RETRY_MS = 5_000;
 
@@ -35,7 +35,7 @@ export async function send() {
     for (;;) {
       const slip = (await read()).slips.find(isPending);
       if (!slip) break;
-      await changeSlip(slip, await advance(slip));
+      await moveSlip(slip, await advance(slip));
       hindrance.set(undefined);
     }
   } catch (error) {

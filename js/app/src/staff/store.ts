@@ -66,8 +66,9 @@ export async function read() {
     transaction.objectStore("staff").get(network),
     transaction.objectStore("slips").index("network").getAll(network),
   ]);
-  kept.set({ staff, slips });
-  return { staff, slips };
+  const now = { staff, slips: slips.filter((slip) => !localStorage.getItem(discardNote(slip))) };
+  kept.set(now);
+  return now;
 }
 
 /** `change` is given what is stored now, which another tab may have written, and may decline. */
@@ -91,13 +92,25 @@ export async function addSlip(key: Key, entry: Entry) {
   await announce((await store.index("row").count(slip.row)) || store.add(slip as Slip), done);
 }
 
-/** Moves a slip on, or with no `progress` forgets it, unless it has changed since it was read. On disk when it returns. */
-export async function changeSlip(slip: Slip, progress?: Progress) {
+/** Moves a slip on, unless it has been changed or discarded since it was read. It is on disk when this returns. */
+export async function moveSlip(slip: Slip, progress: Progress) {
   const { store, done } = (await open()).transaction("slips", "readwrite", { durability: "strict" });
-  const isUnchanged = (await store.get(slip.number))?.step === slip.step;
-  const write = () => (progress ? store.put({ ...slip, progress, step: slip.step + 1 }) : store.delete(slip.number));
-  await announce(isUnchanged && write(), done);
+  const isUnchanged = (await store.get(slip.number))?.step === slip.step && !localStorage.getItem(discardNote(slip));
+  await announce(isUnchanged && store.put({ ...slip, progress, step: slip.step + 1 }), done);
 }
+
+/**
+ * Forgets a slip, unless it has moved on since it was read. The wish is noted before anything is awaited: a page that
+ * closes takes its IndexedDB transaction with it, and the payment would then be sent after all.
+ */
+export async function discardSlip(slip: Slip) {
+  localStorage.setItem(discardNote(slip), "yes");
+  const { store, done } = (await open()).transaction("slips", "readwrite", { durability: "strict" });
+  await announce((await store.get(slip.number))?.step === slip.step && store.delete(slip.number), done);
+  localStorage.removeItem(discardNote(slip));
+}
+
+const discardNote = ({ row, step }: Slip) => `openhand.discarded.${row}.${step}`;
 
 async function announce(write: unknown, done: Promise<void>) {
   await Promise.all([write, done]);
