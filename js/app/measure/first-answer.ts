@@ -1,5 +1,6 @@
 // How long from opening a link until a checked answer is on the screen, with the CPU slowed 6 times, over 150 ms and
 // 1.6 Mbit/s. It asserts no speed. A return is a new browser process on the same profile, so nothing is warm but the disk.
+// The wasm is served as brotli, or with GZIP_ONLY=1 as gzip like the rest.
 
 import { mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
@@ -18,7 +19,8 @@ test("the first verified answer", async ({ launchOptions, viewport }) => {
   const network = await (await fetch(`${/http:\S+?(?=#)/.exec(demo.output)}network.json`)).json();
   const link = slowLink(150, 1_600_000);
   for (const server of network.servers) server.url = await link.through(server.url);
-  const site = await host({ ...appFiles("/"), "/network.json": JSON.stringify(network) });
+  const files = Object.entries(appFiles("/")).filter(([path]) => !(process.env.GZIP_ONLY && path.endsWith(".br")));
+  const site = await host({ ...Object.fromEntries(files), "/network.json": JSON.stringify(network) });
   const app = await link.through(site.url);
 
   async function visit(profile: string, view: string, whole: string) {

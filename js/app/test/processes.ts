@@ -73,18 +73,19 @@ export function appFiles(folder: string): Record<string, Buffer> {
   );
 }
 
-/** Serves these files gzipped, as an ordinary static host does. */
+/** Serves these files gzipped, as an ordinary static host does, or as brotli where it is given a `.br` too. */
 export async function host(files: Record<string, Buffer | string>) {
   const zipped = new Map(Object.entries(files).map(([path, bytes]) => [path, gzipSync(bytes, { level: 9 })]));
   const server = createServer(({ url = "" }, response) => {
     if (!zipped.has(url)) return response.writeHead(404).end();
+    const brotli = files[`${url}.br`];
     response.writeHead(200, {
       "content-type": TYPES[url.endsWith("/") ? "" : extname(url)],
-      "content-encoding": "gzip",
+      "content-encoding": brotli ? "br" : "gzip",
       "cache-control": url.includes("/assets/") ? "max-age=31536000, immutable" : "no-cache",
       "access-control-allow-origin": "*",
     });
-    response.end(zipped.get(url));
+    response.end(brotli ?? zipped.get(url));
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
   return {

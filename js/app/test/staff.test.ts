@@ -144,6 +144,24 @@ test("what is recorded offline is applied once and in order, across reloads and 
   expect(await receipts(key)).toEqual(["committed", "committed"]);
 });
 
+test("a tab that is overtaken while it signs sends nothing of its own", async ({ page, context }) => {
+  const key = await enrol(page, 26);
+  let release = () => {};
+  const held = new Promise<void>((resolve) => (release = resolve));
+  await page.route("**/v1/**", (route) => held.then(() => route.continue()).catch(() => {}));
+  await record(page, "payment", "3", "Raced");
+  const quick = await context.newPage();
+  await quick.goto(`${site}/app/#/staff`);
+  await expect(slip(quick, "Raced")).toContainText("Saved");
+  await quick.close();
+
+  release();
+  // Slips go in order, so once this one is saved the slow tab has finished with the first.
+  await record(page, "payment", "4", "Next");
+  await expect(page.locator(".slips .tag")).toHaveText(["Saved", "Saved"]);
+  expect(await receipts(key)).toEqual(["committed", "committed"]);
+});
+
 test("a discarded draft is never sent, even if the page closes in the same instant", async ({ page, context }) => {
   const key = await enrol(page, 25);
   await installed(page);
