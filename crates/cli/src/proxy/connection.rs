@@ -233,18 +233,13 @@ fn is_binary(formats: &[i16], n: usize) -> bool {
 
 fn data_row(row: Row, fields: &[Field], formats: &[i16]) -> Checked<DataRow> {
     let mut data = BytesMut::new();
-    for (n, (text, Field { name, oid })) in row.into_iter().zip(fields).enumerate() {
+    for (n, (text, field)) in row.into_iter().zip(fields).enumerate() {
         let Some(text) = text else {
             data.put_i32(-1);
             continue;
         };
-        let bytes = match oid {
-            _ if is_binary(formats, n) => binary::write(*oid, &text),
-            // Arithmetic is done in 128 bits, and a driver may cut short what does not fit.
-            &types::INT8 if text.parse::<i64>().is_err() => None,
-            _ => Some(text.into_bytes()),
-        };
-        let bytes = bytes.ok_or_else(|| Problem::new("22003", format!("a value of `{name}` is out of range")))?;
+        let bytes = if is_binary(formats, n) { binary::write(field.oid, &text) } else { Some(text.into_bytes()) };
+        let bytes = bytes.ok_or_else(|| field.out_of_range())?;
         data.put_i32(bytes.len() as i32);
         data.put_slice(&bytes);
     }

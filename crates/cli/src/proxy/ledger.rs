@@ -4,7 +4,7 @@ use super::{
     Proxy,
     problem::{Checked, Problem},
     spool::{Rows, Spool},
-    types,
+    types::Field,
 };
 use crate::show;
 use futures_util::future::OptionFuture;
@@ -50,17 +50,23 @@ impl<'a> Ledger<'a> {
         self.deadline = timeout.map(|timeout| Instant::now() + timeout);
     }
 
+    /// It is too late once something has committed, since an error would say that it had not.
     pub fn check_cancelled(&self) -> Checked<()> {
-        if *self.is_cancelled.borrow() { Err(cancelled()) } else { Ok(()) }
+        if *self.is_cancelled.borrow() && self.settled.is_empty() { Err(cancelled()) } else { Ok(()) }
     }
 
     /// All the rows, or none. `finish` takes the complete reading.
     pub fn read(&mut self, mut reading: Reading, finish: impl FnOnce(Reading) -> Warrant) -> Checked<Rows> {
         let (phone, mut spool) = (&self.proxy.phone, Spool::new());
+        let fields = Vec::from_iter(reading.columns().iter().map(Field::from));
         while let Some(query) = phone.next_page(&reading) {
             match self.wait(phone.ask(&query))?.and_then(|page| Ok(reading.accept(page)?)) {
                 Ok(rows) => {
-                    rows.into_iter().try_for_each(|row| spool.push(&row.into_iter().map(types::text).collect()))?
+                    for row in rows {
+                        spool.push(
+                            &fields.iter().zip(row).map(|(field, datum)| field.text(datum)).collect::<Checked<_>>()?,
+                        )?;
+                    }
                 }
                 Err(error) if phone.start_over(&mut reading, &error) => spool = Spool::new(),
                 Err(error) => return Err(error.into()),

@@ -6,11 +6,11 @@ use super::{
     problem::{Checked, Problem},
     types::{self, Field, Oid},
 };
-use sqlparser::tokenizer::TokenWithSpan;
+use sqlparser::tokenizer::{Token, TokenWithSpan};
 use std::{collections::HashMap, rc::Rc};
 use troth_client::Reading;
 use troth_model::{Catalogue, Datum};
-use troth_sql::{Command, Description};
+use troth_sql::{Command, Description, Kind};
 
 /// For all of one client's named statements. Each counts as a kibibyte at least.
 const TEXT_BYTES_MAX: usize = 16 << 20;
@@ -25,8 +25,12 @@ pub struct Prepared {
 
 pub enum Body {
     Empty,
-    /// `troth_sql` reads its text again with each set of values. This is its first word.
-    Ledger(String),
+    /// `troth_sql` reads its text again with each set of values.
+    Ledger {
+        verb: String,
+        /// If so, a decimal parameter is a fraction even if it is whole, since 7 / 2.0 is not 3.
+        divides: bool,
+    },
     Local(local::Query),
     Control(Control),
     Prepare {
@@ -64,7 +68,8 @@ impl Prepared {
         declared: &[Oid],
         sight: &Sight,
     ) -> Checked<Self> {
-        let refusal = match Self::of_ledger(text, verb, declared, sight.catalogue) {
+        let divides = tokens.iter().any(|token| token.token == Token::Div);
+        let refusal = match Self::of_ledger(text, verb, divides, declared, sight.catalogue) {
             Ok(prepared) => return Ok(prepared),
             Err(refusal) => refusal,
         };
@@ -73,10 +78,17 @@ impl Prepared {
         Ok(Self { parameters, fields, ..Self::new(text, Body::Local(query)) })
     }
 
-    fn of_ledger(text: &str, verb: String, declared: &[Oid], catalogue: &Catalogue) -> Checked<Self> {
-        let kinds: Vec<_> = declared.iter().map(|&oid| types::kind_of(oid)).collect();
-        let Description { parameters, command } =
-            troth_sql::describe(text, &kinds, catalogue).map_err(|error| Problem::in_sql(text, error))?;
+    fn of_ledger(text: &str, verb: String, divides: bool, declared: &[Oid], catalogue: &Catalogue) -> Checked<Self> {
+        let describe = |decimal: Option<Kind>| {
+            let kind = |&oid| if types::is_decimal(oid) { decimal.clone() } else { types::kind_of(oid) };
+            troth_sql::describe(text, &Vec::from_iter(declared.iter().map(kind)), catalogue)
+        };
+        let described = match describe(Some(Kind::Mean)) {
+            // Where only an integer will do, a decimal may yet be whole.
+            Err(_) if !divides && declared.iter().copied().any(types::is_decimal) => describe(None),
+            described => described,
+        };
+        let Description { parameters, command } = described.map_err(|error| Problem::in_sql(text, error))?;
         let parameters =
             parameters.iter().enumerate().map(|(n, kind)| types::declared(declared, n).unwrap_or(types::of_kind(kind)));
         let fields = match command {
@@ -86,7 +98,17 @@ impl Prepared {
             }
             _ => None,
         };
-        Ok(Self { parameters: parameters.collect(), fields, ..Self::new(text, Body::Ledger(verb)) })
+        Ok(Self { parameters: parameters.collect(), fields, ..Self::new(text, Body::Ledger { verb, divides }) })
+    }
+
+    /// The values as `troth_sql` is to take them.
+    pub fn arguments(&self, values: &[Datum]) -> Vec<Datum> {
+        let divides = matches!(self.body, Body::Ledger { divides: true, .. });
+        let arguments = values.iter().zip(&self.parameters).map(|(value, &oid)| match *value {
+            Datum::Integer(sum) if divides && types::is_decimal(oid) => Datum::Mean { sum, count: 1 },
+            _ => value.clone(),
+        });
+        arguments.collect()
     }
 
     pub fn check_count(&self, given: usize) -> Checked<()> {

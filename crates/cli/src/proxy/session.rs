@@ -37,6 +37,8 @@ pub struct Portal {
     pub progress: Progress,
     /// Whether it outlives its transaction.
     pub is_held: bool,
+    /// How many of the transaction's statements its rows show. It closes if any of those is rolled back.
+    pub writes: usize,
 }
 
 /// Each but the first has the client's tag, or the start of it.
@@ -48,7 +50,7 @@ pub enum Progress {
 
 impl Portal {
     pub fn new(statement: Rc<Prepared>, values: Vec<Datum>) -> Self {
-        Self { statement, values, formats: Vec::new(), progress: Progress::Waiting, is_held: false }
+        Self { statement, values, formats: Vec::new(), progress: Progress::Waiting, is_held: false, writes: 0 }
     }
 }
 
@@ -126,6 +128,7 @@ impl<'a> Session<'a> {
         }
         if let Progress::Waiting = portal.progress {
             let is_last = is_last && !self.transaction.is_block;
+            portal.writes = self.transaction.writes();
             portal.progress = self.run(&portal.statement, &portal.values, is_last)?;
             if is_last && !self.transaction.is_block && self.transaction.has_written() {
                 self.end().commit(&mut self.ledger)?;
@@ -138,9 +141,9 @@ impl<'a> Session<'a> {
         let done = |tag: &str| Progress::Done(tag.into());
         match &statement.body {
             Body::Empty => Ok(done("")),
-            Body::Ledger(verb) => {
+            Body::Ledger { verb, .. } => {
                 self.ledger.warrant = NO_WARRANT.into();
-                let progress = self.on_ledger(&statement.text, verb, values, is_last)?;
+                let progress = self.on_ledger(&statement.text, verb, &statement.arguments(values), is_last)?;
                 self.show_warrant();
                 Ok(progress)
             }
@@ -154,10 +157,16 @@ impl<'a> Session<'a> {
             }
             Body::Execute { statement, values } => self.run(statement, values, is_last),
             Body::Declare { name, is_held, query } => {
+                let writes = self.transaction.writes();
+                if *is_held && writes > 0 {
+                    return Err(
+                        Problem::unsupported("WITH HOLD over writes that may never commit").hint("commit first")
+                    );
+                }
                 let progress = self.run(query, values, false)?;
                 self.keep_portal(
                     name.clone(),
-                    Portal { progress, is_held: *is_held, ..Portal::new(query.clone(), Vec::new()) },
+                    Portal { progress, is_held: *is_held, writes, ..Portal::new(query.clone(), Vec::new()) },
                 )?;
                 Ok(done("DECLARE CURSOR"))
             }

@@ -25,6 +25,8 @@ pub struct Transaction {
     /// Whether it began with BEGIN. If not, it ends with the client's message or at its next Sync.
     pub is_block: bool,
     pub has_failed: bool,
+    /// It is settled by the first query, or a later one could go back in time.
+    pub is_repeatable: Option<bool>,
     intent: Intent,
     /// Once this is more than a transaction can hold, no more ranges are kept, and it cannot commit a write.
     read_bytes: usize,
@@ -49,7 +51,8 @@ impl Transaction {
         Ok(rows)
     }
 
-    fn look(&self, ledger: &mut Ledger, command: Command, is_repeatable: bool) -> Checked<(Rows, Option<Reads>)> {
+    fn look(&mut self, ledger: &mut Ledger, command: Command, is_repeatable: bool) -> Checked<(Rows, Option<Reads>)> {
+        let is_repeatable = *self.is_repeatable.get_or_insert(is_repeatable);
         let (catalogue, mut draft) = (ledger.catalogue(), Draft::default());
         draft.run(Command::Write(self.intent.statements.clone()), &catalogue)?;
         let reading = draft.run(command, &catalogue)?.expect("a query has a reading");
@@ -73,10 +76,16 @@ impl Transaction {
             None => Some(inserted(&statements)),
             Some((table, condition)) => {
                 let plan = counting(ledger, table, Versions::Live, condition.clone())?;
-                let count = match self.look(ledger, Command::Select(plan), is_repeatable) {
+                // A guard neither fixes the height, nor outlives a ROLLBACK TO as the client's knowledge does.
+                let counted = if self.is_repeatable.unwrap_or(is_repeatable) || !self.savepoints.is_empty() {
+                    self.query(ledger, Command::Select(plan), is_repeatable)
+                } else {
+                    self.look(ledger, Command::Select(plan), is_repeatable).map(|(rows, _)| rows)
+                };
+                let count = match counted {
                     // The transaction's earlier writes cannot be read back: they are too many, or have no versions yet.
                     Err(problem) if problem.code == "0A000" => None,
-                    looked => Some(only_number(looked?.0)?),
+                    counted => Some(only_number(counted?)?),
                 };
                 self.intent.statements.extend(count.map(|count| guard(table, condition.clone(), count)));
                 count
@@ -86,8 +95,12 @@ impl Transaction {
         self.check_size().map(|()| count)
     }
 
+    pub fn writes(&self) -> usize {
+        self.intent.statements.len()
+    }
+
     pub fn has_written(&self) -> bool {
-        !self.intent.statements.is_empty()
+        self.writes() > 0
     }
 
     /// Commits a transaction's only write. The rows that it replaced are counted afterwards, in the table's history.

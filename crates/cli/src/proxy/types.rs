@@ -76,6 +76,29 @@ impl From<&Heading> for Field {
     }
 }
 
+impl Field {
+    /// Refuses what a client would cut short. That must be known before any row is sent, or any write commits.
+    pub fn text(&self, datum: Datum) -> Checked<Option<String>> {
+        match datum {
+            // Arithmetic is done in 128 bits.
+            Datum::Integer(n) if self.oid == INT8 && i64::try_from(n).is_err() => Err(self.out_of_range()),
+            Datum::Text(text) if text.contains('\0') => {
+                let zero = format!("a value of `{}` holds a zero byte, at which psql would end it", self.name);
+                Err(Problem::new("22021", zero).hint("read it with troth sql, or leave that row out"))
+            }
+            _ => Ok(text(datum)),
+        }
+    }
+
+    pub fn out_of_range(&self) -> Problem {
+        Problem::new("22003", format!("a value of `{}` is out of range", self.name))
+    }
+}
+
+pub fn is_decimal(oid: Oid) -> bool {
+    matches!(oid, NUMERIC | FLOAT4 | FLOAT8)
+}
+
 pub fn find(oid: Oid) -> Option<&'static BuiltIn> {
     BUILT_IN.iter().find(|known| known.oid == oid)
 }
@@ -133,7 +156,8 @@ pub fn datum(oid: Oid, text: Option<String>) -> Checked<Datum> {
     let Some(text) = text else { return Ok(Datum::Null) };
     let wrong = |kind: &str| Problem::new("22P02", format!("'{text:.48}' is not of type {kind}"));
     match (oid, kind_of(oid)) {
-        (NUMERIC | FLOAT4 | FLOAT8, _) => decimal(text.trim()).ok_or_else(|| wrong("NUMERIC")),
+        _ if text.contains('\0') => Err(Problem::new("22021", "text cannot hold a zero byte")),
+        _ if is_decimal(oid) => decimal(text.trim()).ok_or_else(|| wrong("NUMERIC")),
         (_, Some(Kind::Of(kind))) => match kind.parse(&text) {
             Ok(value) => Ok(Datum::new(&kind, value.cell())),
             Err(_) => Err(wrong(&kind.to_string()).hint(format!("write {}", kind.spelling()))),

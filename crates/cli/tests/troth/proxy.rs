@@ -274,6 +274,13 @@ fn psql_lists_and_describes_tables() {
             .starts_with("Wells\n1\nnone")
     );
     proxy.psql("SELECT count(*) FROM generate_series(1, 100000000000)").fails_with(&["54000"]);
+    let (long, nested) = ("a".repeat(50_000), "ARRAY[".repeat(24) + "'\"'" + &"]".repeat(24));
+    for costly in
+        [format!("length({nested}::text)"), format!("'{long}' LIKE '%{long}'"), format!("trim('{long}' FROM '{long}')")]
+    {
+        proxy.psql(&format!("SELECT {costly}")).fails_with(&["54000"]);
+    }
+    proxy.psql(r"SELECT 'a' ~ '\w{200}'").fails_with(&["2201B"]);
     proxy.psql(&format!("SELECT {}", ["1"; 4000].join("+"))).ok();
 
     proxy.psql("DELETE FROM funds").fails_with(&["25006", "--key"]);
@@ -283,10 +290,15 @@ fn psql_lists_and_describes_tables() {
 fn psycopg_prepares_writes_and_transacts() {
     let site = site();
     let proxy = Proxy::start(&site, &KEY);
-    for story in ["types", "counts", "errors", "isolation", "session"] {
+    for story in ["types", "counts", "errors", "isolation", "session", "undone", "exact"] {
         proxy.psycopg(story).ok();
     }
     assert_eq!(site.rows("SELECT name FROM funds WHERE id = 7"), serde_json::json!([["second"]]));
+
+    // psql would show only "paid".
+    site.write("zero.sql", "UPDATE funds SET name = 'paid\0 nothing' WHERE id = 7;");
+    site.run(&Site::sql_args(&["-f", "zero.sql"])).expect("committed");
+    proxy.psql("SELECT name FROM funds").fails_with(&["22021"]);
 }
 
 #[test]

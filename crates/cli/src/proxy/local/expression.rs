@@ -15,6 +15,7 @@ use troth_model::like;
 
 /// What it costs to compile one.
 const REGEX_STEPS: usize = 100;
+const REGEX_BYTES_MAX: usize = 128 << 10;
 
 impl Scope<'_> {
     pub fn holds(&self, condition: &Expr) -> Checked<bool> {
@@ -47,6 +48,11 @@ impl Scope<'_> {
             Expr::UnaryOp { op: UnaryOperator::Minus, expr } => self.apply(&Value::Int(0), "-", &self.value(expr)?)?,
             Expr::BinaryOp { left, op: op @ (BinaryOperator::And | BinaryOperator::Or), right } => {
                 decided_by(*op == BinaryOperator::Or, [left, right].into_iter().map(|side| self.value(side)))?.into()
+            }
+            Expr::BinaryOp { left, right, .. } if self.is_decimal(left) || self.is_decimal(right) => {
+                return Err(Problem::unsupported(
+                    "operators on decimal numbers, in a query on no table of the ledger's",
+                ));
             }
             Expr::BinaryOp { left, op, right } => self.apply(&self.value(left)?, &sign(op), &self.value(right)?)?,
             Expr::Between { expr, negated, low, high } => {
@@ -83,12 +89,9 @@ impl Scope<'_> {
                     .value(pattern)?
                     .text()
                     .map(|pattern| with_backslashes(&fold(pattern), escape.as_deref().unwrap_or("\\")));
-                unless(
-                    negated,
-                    pattern
-                        .zip(self.value(text)?.text())
-                        .map(|(pattern, text)| like::matches(&pattern, fold(text).as_bytes())),
-                )
+                let both = pattern.zip(self.value(text)?.text());
+                both.iter().try_for_each(|(pattern, text)| self.charge_search(pattern, text))?;
+                unless(negated, both.map(|(pattern, text)| like::matches(&pattern, fold(text).as_bytes())))
             }
             Expr::Case { operand, conditions, else_result, .. } => {
                 for branch in conditions {
@@ -118,15 +121,24 @@ impl Scope<'_> {
                     .transpose()?
                     .and_then(|what| what.text())
                     .unwrap_or(" ".into());
-                self.value(expr)?
-                    .text()
-                    .as_deref()
-                    .map(|text| text.trim_matches(|letter| letters.contains(letter)))
-                    .into()
+                let text = self.value(expr)?.text();
+                text.iter().try_for_each(|text| self.charge_search(&letters, text))?;
+                text.as_deref().map(|text| text.trim_matches(|letter| letters.contains(letter))).into()
             }
             _ => return Err(Problem::unsupported(expr)),
         };
         self.local.charge(value.size()).and(Ok(value))
+    }
+
+    /// Such a number is only passed through, as text or as an integer, so an operator would get it wrong.
+    fn is_decimal(&self, expr: &Expr) -> bool {
+        matches!(expr, Expr::Value(_) | Expr::Cast { .. } | Expr::UnaryOp { .. } | Expr::Nested(_))
+            && types::is_decimal(self.type_of(expr))
+    }
+
+    /// At worst, all of the pattern is tried at each place in the text.
+    fn charge_search(&self, pattern: &str, text: &str) -> Checked<()> {
+        self.local.charge(pattern.len().saturating_mul(text.len()) / 64)
     }
 
     pub fn first_column(&self, query: &Query) -> Checked<Vec<Value>> {
@@ -233,7 +245,11 @@ impl Scope<'_> {
             ("||", ..) => [left, right].into_iter().filter_map(Value::text).collect::<String>().into(),
             ("~" | "!~" | "~*" | "!~*", Value::Text(text), Value::Text(pattern)) => {
                 self.local.charge(REGEX_STEPS)?;
-                let pattern = RegexBuilder::new(pattern).case_insensitive(sign.ends_with('*')).build();
+                self.charge_search(pattern, text)?;
+                let pattern = RegexBuilder::new(pattern)
+                    .case_insensitive(sign.ends_with('*'))
+                    .size_limit(REGEX_BYTES_MAX)
+                    .build();
                 let pattern =
                     pattern.map_err(|_| Problem::new("2201B", "this regular expression is not understood"))?;
                 (pattern.is_match(text) != sign.starts_with('!')).into()

@@ -108,7 +108,10 @@ impl Value {
     pub fn size(&self) -> usize {
         match self {
             Self::Text(text) => 1 + text.len() / size_of::<Self>(),
-            Self::Array(items) => 1 + items.iter().map(Self::size).sum::<usize>(),
+            // As text, each array around another doubles its backslashes.
+            Self::Array(items) => {
+                1 + items.iter().map(|item| item.size() << u8::from(matches!(item, Self::Array(_)))).sum::<usize>()
+            }
             _ => 1,
         }
     }

@@ -2,7 +2,7 @@
 
 use super::{NO_WARRANT, Progress, Session};
 use crate::proxy::{
-    control::Control,
+    control::{Assignment, Control},
     prepared::{Prepared, Statements},
     problem::{Checked, Problem},
     spool::{Rows, Spool},
@@ -12,7 +12,7 @@ impl Session<'_> {
     pub(super) fn control(&mut self, control: &Control, statement: &Prepared) -> Checked<Progress> {
         let tag = match control {
             Control::Begin(modes) => {
-                modes.iter().try_for_each(|(name, value)| self.settings.set(name, value.as_deref(), true))?;
+                self.assign(modes, true)?;
                 self.transaction.is_block = true;
                 "BEGIN"
             }
@@ -31,11 +31,13 @@ impl Session<'_> {
             }
             Control::Savepoint(name) => self.transaction.save(name).and(Ok("SAVEPOINT"))?,
             Control::Release(name) => self.transaction.release(name).and(Ok("RELEASE"))?,
-            Control::RollbackTo(name) => self.transaction.roll_back_to(name).and(Ok("ROLLBACK"))?,
+            Control::RollbackTo(name) => {
+                self.transaction.roll_back_to(name)?;
+                self.portals.retain(|_, portal| portal.writes <= self.transaction.writes());
+                "ROLLBACK"
+            }
             Control::Set { assignments, is_local, tag } => {
-                assignments
-                    .iter()
-                    .try_for_each(|(name, value)| self.settings.set(name, value.as_deref(), *is_local))?;
+                self.assign(assignments, *is_local)?;
                 tag
             }
             Control::ResetAll => {
@@ -68,6 +70,17 @@ impl Session<'_> {
             }
         };
         Ok(Progress::Done(tag.into()))
+    }
+
+    fn assign(&mut self, assignments: &[Assignment], is_local: bool) -> Checked<()> {
+        for (name, value) in assignments {
+            let is_change = name == "transaction_isolation" && value.as_deref() != self.settings.get(name).ok();
+            if is_change && self.transaction.is_repeatable.is_some() {
+                return Err(Problem::new("25001", "the isolation level must be set before any query"));
+            }
+            self.settings.set(name, value.as_deref(), is_local)?;
+        }
+        Ok(())
     }
 
     fn fetch(&mut self, cursor: &str, count: u64, fetch: &Prepared) -> Checked<Progress> {

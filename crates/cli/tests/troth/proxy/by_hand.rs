@@ -93,6 +93,14 @@ fn messages_are_answered_as_postgresql_would_and_garbage_harms_nothing() {
         (vec![run(&insert(20)), message(b'H', &[])], "1 2 C(INSERT 0 1)"),
         (vec![run(&insert(21)), message(b'H', &[]), sync()], "1 2 C(INSERT 0 1) Z(I)"),
         (vec![query("SELECT id FROM funds WHERE id >= 20")], "T D C(SELECT 1) Z(I)"),
+        // A value that does not fit is found before the first row is sent, and before the write commits.
+        (
+            vec![
+                query(&format!("{}; SELECT id + 9223372036854775800 FROM funds ORDER BY id", insert(22))),
+                query("SELECT id FROM funds WHERE id = 22"),
+            ],
+            "C(INSERT 0 1) E(22003) Z(I) T C(SELECT 0) Z(I)",
+        ),
         (vec![message(b'Q', &[b"UPDATE funds SET name = '\xff'\0"])], "E(22021)"),
         (vec![b"Q\x7f\xff\xff\xff".into()], "E(08P01)"),
     ];

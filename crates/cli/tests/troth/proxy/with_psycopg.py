@@ -171,6 +171,55 @@ def session():
         same([id for id, in cursor], list(range(250)))
 
 
+def undone():
+    other, connection = connect(autocommit=True), connect()
+    insert, touch = "INSERT INTO funds (id, charity) VALUES (%s, 1)", "UPDATE funds SET budget = 1 WHERE id >= 50"
+
+    # A count that the client has seen must stay true, though its write is rolled back.
+    connection.execute("SAVEPOINT a")
+    same(connection.execute(touch).rowcount, 0)
+    connection.execute("ROLLBACK TO a")
+    other.execute(insert, [50])
+    connection.execute(insert, [45])
+    fails("40001", connection.commit)
+
+    # No cursor shows a write that was rolled back.
+    connection.execute("SAVEPOINT a; DECLARE early CURSOR FOR SELECT id FROM funds WHERE id >= 50")
+    connection.execute(insert, [51])
+    connection.execute("DECLARE late CURSOR FOR SELECT id FROM funds WHERE id >= 50")
+    fails("0A000", connection.execute, "DECLARE held CURSOR WITH HOLD FOR SELECT id FROM funds")
+    connection.execute("ROLLBACK TO a")
+    same(connection.execute("FETCH ALL early").fetchall(), [(50,)])
+    fails("34000", connection.execute, "FETCH ALL late")
+    connection.rollback()
+
+    # No query goes back before one that it follows.
+    count = "SELECT count(*) FROM funds WHERE id >= 50"
+    one(connection, count)
+    other.execute(insert, [52])
+    connection.execute("SET default_transaction_isolation = serializable")
+    same(one(connection, count), 2)
+    fails("25001", connection.execute, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
+    connection.rollback()
+
+    # A count fixes the height, as a query does.
+    connection.isolation_level = psycopg.IsolationLevel.REPEATABLE_READ
+    same(connection.execute(touch).rowcount, 2)
+    other.execute(insert, [53])
+    same(one(connection, count), 2)
+
+
+def exact():
+    connection = connect(autocommit=True)
+    for two in Decimal(2), 2.0:
+        same(one(connection, "SELECT id / %s FROM funds WHERE id = 7", [two]), Decimal("3.5"))
+        same(one(connection, "SELECT count(*) FROM funds WHERE id / %s = 3", [two]), 0)
+        same(connection.execute("UPDATE funds SET budget = %s WHERE id = 7", [two]).rowcount, 1)
+    same(one(connection, "SELECT id * %s FROM funds WHERE id = 7", [1.5]), Decimal("10.5"))
+    for sql in "SELECT 7 / 2.0", "SELECT 9.5 > 10.5":
+        fails("0A000", connection.execute, sql)
+
+
 def cancel():
     connection, is_over = connect(autocommit=True), threading.Event()
 
