@@ -8,6 +8,7 @@
 mod connection;
 mod control;
 mod ledger;
+mod lists;
 mod local;
 mod opening;
 mod peer;

@@ -78,6 +78,10 @@ impl<'a> Words<'a> {
         self.words.first().map_or("", String::as_str)
     }
 
+    pub fn tokens(&self) -> &[TokenWithSpan] {
+        &self.tokens
+    }
+
     pub fn into_tokens(self) -> Vec<TokenWithSpan> {
         self.tokens
     }
@@ -154,7 +158,7 @@ impl<'a> Words<'a> {
     }
 
     /// In bytes. A token knows only its line and its column.
-    fn start_of(&self, token: usize) -> usize {
+    pub fn start_of(&self, token: usize) -> usize {
         let Some(Location { line, column }) = self.tokens.get(token).map(|token| token.span.start) else {
             return self.text.len();
         };

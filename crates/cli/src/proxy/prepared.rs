@@ -1,12 +1,13 @@
 //! A statement that has been read and described, and who is to answer it.
 
 use super::{
-    control::Control,
+    control::{Control, Words},
+    lists::{self, List},
     local::{self, Sight},
     problem::{Checked, Problem},
     types::{self, Field, Oid},
 };
-use sqlparser::tokenizer::{Token, TokenWithSpan};
+use sqlparser::tokenizer::Token;
 use std::{collections::HashMap, rc::Rc};
 use troth_client::Reading;
 use troth_model::{Catalogue, Datum};
@@ -30,6 +31,7 @@ pub enum Body {
         verb: String,
         /// If so, a decimal parameter is a fraction even if it is whole, since 7 / 2.0 is not 3.
         divides: bool,
+        lists: Vec<List>,
     },
     Local(local::Query),
     Control(Control),
@@ -61,54 +63,66 @@ impl Prepared {
     }
 
     /// The ledger is tried first, so nothing can stand in for one of its tables.
-    pub fn of_sql(
-        text: &str,
-        verb: String,
-        tokens: Vec<TokenWithSpan>,
-        declared: &[Oid],
-        sight: &Sight,
-    ) -> Checked<Self> {
-        let divides = tokens.iter().any(|token| token.token == Token::Div);
-        let refusal = match Self::of_ledger(text, verb, divides, declared, sight.catalogue) {
+    pub fn of_sql(text: &str, words: Words, declared: &[Oid], sight: &Sight) -> Checked<Self> {
+        let refusal = match Self::of_ledger(text, &words, declared, sight.catalogue) {
             Ok(prepared) => return Ok(prepared),
             Err(refusal) => refusal,
         };
-        let query = local::Query::read(tokens, declared, sight).ok_or(refusal)??;
+        let query = local::Query::read(words.into_tokens(), declared, sight).ok_or(refusal)??;
         let (parameters, fields) = (query.parameters.clone(), Some(query.fields.clone()));
         Ok(Self { parameters, fields, ..Self::new(text, Body::Local(query)) })
     }
 
-    fn of_ledger(text: &str, verb: String, divides: bool, declared: &[Oid], catalogue: &Catalogue) -> Checked<Self> {
+    fn of_ledger(text: &str, words: &Words, declared: &[Oid], catalogue: &Catalogue) -> Checked<Self> {
+        let (text, lists) = lists::find(text, words);
+        let divides = words.tokens().iter().any(|each| each.token == Token::Div);
         let describe = |decimal: Option<Kind>| {
-            let kind = |&oid| if types::is_decimal(oid) { decimal.clone() } else { types::kind_of(oid) };
-            troth_sql::describe(text, &Vec::from_iter(declared.iter().map(kind)), catalogue)
+            let kind = |oid| if types::is_decimal(oid) { decimal.clone() } else { types::kind_of(oid) };
+            troth_sql::describe(&text, &Vec::from_iter(declared.iter().copied().map(kind)), catalogue)
         };
         let described = match describe(Some(Kind::Mean)) {
             // Where only an integer will do, a decimal may yet be whole.
             Err(_) if !divides && declared.iter().copied().any(types::is_decimal) => describe(None),
             described => described,
         };
-        let Description { parameters, command } = described.map_err(|error| Problem::in_sql(text, error))?;
-        let parameters =
-            parameters.iter().enumerate().map(|(n, kind)| types::declared(declared, n).unwrap_or(types::of_kind(kind)));
-        let fields = match command {
-            Command::Select(plan) => Some(plan.headings.iter().map(Field::from).collect()),
-            Command::Explain(plan) => {
-                Some(Reading::explaining(plan, catalogue).columns().iter().map(Field::from).collect())
-            }
-            _ => None,
-        };
-        Ok(Self { parameters: parameters.collect(), fields, ..Self::new(text, Body::Ledger { verb, divides }) })
+        let Description { parameters, command } = described.map_err(|error| Problem::in_sql(&text, error))?;
+        if lists.iter().any(|list| list.parameter >= parameters.len()) {
+            return Err(Problem::unsupported("ANY here"));
+        }
+        let parameters = parameters.iter().enumerate().map(|(n, kind)| match types::declared(declared, n) {
+            Some(oid) => oid,
+            None if lists.iter().any(|list| list.parameter == n) => types::array::of(types::of_kind(kind)),
+            None => types::of_kind(kind),
+        });
+        let (parameters, fields) = (parameters.collect(), fields(command, catalogue));
+        Ok(Self {
+            parameters,
+            fields,
+            ..Self::new(&text, Body::Ledger { verb: words.first().to_uppercase(), divides, lists })
+        })
     }
 
-    /// The values as `troth_sql` is to take them.
-    pub fn arguments(&self, values: &[Datum]) -> Vec<Datum> {
-        let divides = matches!(self.body, Body::Ledger { divides: true, .. });
-        let arguments = values.iter().zip(&self.parameters).map(|(value, &oid)| match *value {
-            Datum::Integer(sum) if divides && types::is_decimal(oid) => Datum::Mean { sum, count: 1 },
-            _ => value.clone(),
-        });
-        arguments.collect()
+    /// What a statement on the ledger asks for, given these values.
+    pub fn command(&self, values: &[Datum], catalogue: &Catalogue) -> Checked<Command> {
+        let (mut text, mut values, mut oids) = (self.text.clone(), values.to_vec(), self.parameters.clone());
+        if let Body::Ledger { divides, lists, .. } = &self.body {
+            lists::spread(lists, &mut text, &mut values, &mut oids)?;
+            for (value, _) in values.iter_mut().zip(oids).filter(|&(_, oid)| *divides && types::is_decimal(oid)) {
+                if let Datum::Integer(sum) = *value {
+                    *value = Datum::Mean { sum, count: 1 };
+                }
+            }
+        }
+        let command = troth_sql::parse(&text, &values, catalogue).map_err(|error| Problem::in_sql(&text, error))?;
+        if let (Command::Select(plan), Some(promised)) = (&command, &self.fields) {
+            let mut both = plan.headings.iter().zip(promised);
+            if let Some((_, field)) =
+                both.find(|(heading, field)| heading.kind == Kind::Mean && field.oid == types::INT8)
+            {
+                return Err(field.out_of_range());
+            }
+        }
+        Ok(command)
     }
 
     pub fn check_count(&self, given: usize) -> Checked<()> {
@@ -144,6 +158,16 @@ impl Statements {
         let statement = self.by_name.remove(name).ok_or_else(|| missing(name))?;
         self.bytes -= size(name, &statement);
         Ok(())
+    }
+}
+
+fn fields(command: Command, catalogue: &Catalogue) -> Option<Vec<Field>> {
+    match command {
+        Command::Select(plan) => Some(plan.headings.iter().map(Field::from).collect()),
+        Command::Explain(plan) => {
+            Some(Reading::explaining(plan, catalogue).columns().iter().map(Field::from).collect())
+        }
+        _ => None,
     }
 }
 

@@ -143,7 +143,7 @@ impl<'a> Session<'a> {
             Body::Empty => Ok(done("")),
             Body::Ledger { verb, .. } => {
                 self.ledger.warrant = NO_WARRANT.into();
-                let progress = self.on_ledger(&statement.text, verb, &statement.arguments(values), is_last)?;
+                let progress = self.on_ledger(statement, verb, values, is_last)?;
                 self.show_warrant();
                 Ok(progress)
             }
@@ -173,9 +173,8 @@ impl<'a> Session<'a> {
         }
     }
 
-    fn on_ledger(&mut self, sql: &str, verb: &str, values: &[Datum], is_last: bool) -> Checked<Progress> {
-        let command =
-            troth_sql::parse(sql, values, &self.ledger.catalogue()).map_err(|error| Problem::in_sql(sql, error))?;
+    fn on_ledger(&mut self, statement: &Prepared, verb: &str, values: &[Datum], is_last: bool) -> Checked<Progress> {
+        let command = statement.command(values, &self.ledger.catalogue())?;
         let verb = match command {
             Command::Write(statements) => return self.write(verb, statements, is_last).map(Progress::Done),
             Command::Select(_) => "SELECT",

@@ -290,7 +290,7 @@ fn psql_lists_and_describes_tables() {
 fn psycopg_prepares_writes_and_transacts() {
     let site = site();
     let proxy = Proxy::start(&site, &KEY);
-    for story in ["types", "counts", "errors", "isolation", "session", "undone", "exact"] {
+    for story in ["types", "counts", "errors", "isolation", "session", "undone", "exact", "lists"] {
         proxy.psycopg(story).ok();
     }
     assert_eq!(site.rows("SELECT name FROM funds WHERE id = 7"), serde_json::json!([["second"]]));

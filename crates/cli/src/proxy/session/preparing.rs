@@ -56,6 +56,6 @@ impl Session<'_> {
             return Ok(Prepared::new(text, Body::Empty));
         }
         self.check_not_failed()?;
-        self.look(|sight| Prepared::of_sql(text, words.first().to_uppercase(), words.into_tokens(), declared, sight))
+        self.look(|sight| Prepared::of_sql(text, words, declared, sight))
     }
 }

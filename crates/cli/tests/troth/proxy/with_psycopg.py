@@ -216,8 +216,22 @@ def exact():
         same(one(connection, "SELECT count(*) FROM funds WHERE id / %s = 3", [two]), 0)
         same(connection.execute("UPDATE funds SET budget = %s WHERE id = 7", [two]).rowcount, 1)
     same(one(connection, "SELECT id * %s FROM funds WHERE id = 7", [1.5]), Decimal("10.5"))
+    fails("22003", connection.execute, "SELECT id * %s FROM funds LIMIT %s", [1.5, Decimal(1)])
     for sql in "SELECT 7 / 2.0", "SELECT 9.5 > 10.5":
         fails("0A000", connection.execute, sql)
+
+
+def lists():
+    connection = connect(autocommit=True)
+    for mark in "%t", "%b":
+        sql = f"SELECT 'é', id FROM entries WHERE id=any({mark}) AND\nmemo = /* é */ ANY ({mark}) AND id < {mark} ORDER BY id"
+        for ids, found in ([1, 2, 3, None, 9], [2, 3]), ([3], [3]), (list(range(5000)), [2, 3]), (None, []):
+            rows = connection.execute(sql, [ids, ["memo 3", 'a","memo 1', "memo 2", "memo 9"], 9], prepare=True)
+            same([id for _, id in rows], found)
+    same(connection.execute("UPDATE funds SET budget = 3 WHERE id = ANY(%s)", [[7, 99]]).rowcount, 1)
+    fails("0A000", connection.execute, "SELECT id FROM funds WHERE NOT id = ANY(%s)", [[]])
+    fails("22P02", connection.execute, "SELECT id FROM funds WHERE name = ANY(%s)", ["Wells"])
+    fails("42883", connection.execute, "SELECT %(a)s FROM funds WHERE name = ANY(%(a)s)", {"a": ["Wells"]})
 
 
 def cancel():
