@@ -61,7 +61,7 @@ export function Loading() {
   );
 }
 
-function pick({ path }: Route) {
+function pick({ path, query }: Route) {
   const [, name, argument = ""] = path.split("/");
   const id = parseNumber(argument);
   if (name === "") return <Funds />;
@@ -69,7 +69,9 @@ function pick({ path }: Route) {
   if (name === "gifts") return <Gifts />;
   if (name === "staff") return <StaffView />;
   if (name === "network") return <NetworkView />;
-  if (name === "authorise" && /^[0-9a-f]{64}$/.test(argument)) return <Authorise publicKey={argument} />;
+  if (name === "authorise" && /^[0-9a-f]{64}$/.test(argument)) {
+    return <Authorise publicKey={argument} charity={parseNumber(query.get("charity") ?? "")} />;
+  }
   if (id !== undefined) {
     if (name === "charity") return <Charity charity={id} />;
     if (name === "fund") return <FundView id={id} />;

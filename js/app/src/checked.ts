@@ -78,7 +78,7 @@ export function useChecked<T>(question: (ask: Ask) => Promise<T>, subject: strin
   return state.subject === subject ? state : {};
 }
 
-/** How far a view made of these parts can be believed: as far as the oldest. */
+/** How far a view made of these parts can be believed: as far as the oldest, and not while one is missing. */
 export function judge(parts: Checked<unknown>[]) {
   const answers = parts.flatMap(({ answer }) => (answer?.warrants.length ? [answer] : []));
   const error = parts.find((part) => part.error)?.error;
@@ -86,6 +86,7 @@ export function judge(parts: Checked<unknown>[]) {
   const ages = answers.flatMap(({ warrants, askedMs }) => warrants.map(({ ageMs }) => ageMs + elapsedMs() - askedMs));
   const ageMs = Math.max(...ages);
   const current = !error && ageMs < CURRENT_MS && answers.every((answer) => answer.epoch === epoch.value);
-  const status = !answers.length ? (error ? "failed" : "waiting") : current ? "current" : "old";
+  const fresh = parts.every(({ answer }) => answer) ? "current" : "waiting";
+  const status = !answers.length ? (error ? "failed" : "waiting") : current ? fresh : "old";
   return { status, ageMs, error, warrants: answers.flatMap(({ warrants }) => warrants) } as const;
 }

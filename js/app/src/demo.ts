@@ -5,6 +5,9 @@ import { checkAgain } from "./checked";
 import { lies } from "./lies";
 import { trusted } from "./trust";
 
+/** The charity whose key the demo holds. */
+export const DEMO_CHARITY = 7n;
+
 export interface Liar {
   server: number;
   lie: string | null;

@@ -1,7 +1,7 @@
 // Which entries a statement shows. It lives in the link, as the text that was typed.
 
 import { type Sql, sql } from "troth";
-import { money, parseMoney } from "./money";
+import { decimal, money, parseMoney } from "./money";
 import { day, iso } from "./words";
 
 const DAY_MS = 86_400_000;
@@ -39,9 +39,10 @@ export function parseFilter(query: URLSearchParams): Filter | Error {
   return filter;
 }
 
+/** In the years 1 to 9998, so that SQL takes the whole of the day. */
 export function parseDay(text: string): Date | undefined {
   const date = new Date(`${text}T00:00:00Z`);
-  return /^\d{4}-\d\d-\d\d$/.test(text) && iso(date).startsWith(text) ? date : undefined;
+  return /^(?!0000|9999)\d{4}-\d\d-\d\d$/.test(text) && iso(date).startsWith(text) ? date : undefined;
 }
 
 export function condition(scope: Sql, { kind, over, upto, since, until }: Filter): Sql {
@@ -73,6 +74,18 @@ export function inWords({ kind, over, upto, since, until, order }: Filter, thing
     until && `to ${day(until)}`,
   ];
   return `${words.filter(Boolean).join(" ")}, ${order ?? "newest"} first`;
+}
+
+/** For a file's name, so that some of the rows are never taken for all of them. */
+export function inName({ kind, over, upto, since, until }: Filter): string {
+  const parts = [
+    kind && `${kind}s`,
+    over !== undefined && `over-${decimal(over)}`,
+    upto !== undefined && `upto-${decimal(upto)}`,
+    since && `from-${iso(since).slice(0, 10)}`,
+    until && `to-${iso(until).slice(0, 10)}`,
+  ];
+  return parts.map((part) => (part ? `-${part}` : "")).join("");
 }
 
 /** The fields that choose one month. */

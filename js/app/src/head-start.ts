@@ -1,6 +1,7 @@
 // Connecting to a server takes a round trip, which can pass while the verifier is still loading.
 
 import { connect, type Phone } from "troth";
+import { remember } from "./remember";
 
 const STORED = "openhand.server";
 
@@ -23,7 +24,7 @@ export async function connectWithHeadStart(network: string): Promise<Phone> {
 }
 
 export function rememberServer(url = "") {
-  if (url !== localStorage.getItem(STORED)) localStorage.setItem(STORED, url);
+  if (url !== localStorage.getItem(STORED)) remember(STORED, url);
 }
 
 function preconnect(network: string): number | undefined {

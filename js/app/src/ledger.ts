@@ -57,8 +57,9 @@ export const balanceOf = (totals: Total[]) => sumOf(totals, "donation") - sumOf(
 export const ofFund = (fund: bigint) => sql`fund = ${fund}`;
 export const ofDonor = (donor: bigint) => sql`party = ${donor} AND kind = 'donation'`;
 
+/** By charity, since a charity chooses its funds' ids and could put its own first. */
 export const funds = (ask: Ask, limit?: number) =>
-  ask<Fund>(sql`SELECT id, charity, name FROM funds ORDER BY id ${limit ? sql`LIMIT ${limit}` : sql``}`);
+  ask<Fund>(sql`SELECT id, charity, name FROM funds ORDER BY charity, id ${limit ? sql`LIMIT ${limit}` : sql``}`);
 
 export const fundsOf = (ask: Ask, charity: bigint) =>
   ask<Fund>(sql`SELECT id, charity, name FROM funds WHERE charity = ${charity} ORDER BY id`);

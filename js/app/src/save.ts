@@ -9,7 +9,7 @@ import { trusted } from "./trust";
 export async function saveCsv(name: string, statement: Sql, signal: AbortSignal, progress: (rows: number) => void) {
   // The byte order mark tells spreadsheets that this is UTF-8.
   const parts: BlobPart[] = ["\ufeff"];
-  let rows = 0;
+  let [rows, block] = [0, 0n];
   try {
     for await (const page of trusted.phone.pages<Record<string, Value>>(statement, { signal })) {
       const columns = page.columns.map(({ name }) => name);
@@ -18,18 +18,19 @@ export async function saveCsv(name: string, statement: Sql, signal: AbortSignal,
       rows += page.rows.length;
       progress(rows);
       note(page.warrant);
+      block = page.warrant?.asOf ?? block;
     }
   } catch (error) {
     note(error);
     throw error;
   }
-  download(`${name}.csv`, new Blob(parts, { type: "text/csv" }));
+  download(`${name}-block-${block}.csv`, new Blob(parts, { type: "text/csv" }));
   return rows;
 }
 
 export async function saveProof(name: string, statement: Sql, signal: AbortSignal) {
-  const { rows, proof = "" } = await witness(trusted.phone.query(statement, { signal, keepProof: true }));
-  download(`${name}.proof`, new Blob([proof], { type: "application/octet-stream" }));
+  const { rows, warrant, proof = "" } = await witness(trusted.phone.query(statement, { signal, keepProof: true }));
+  download(`${name}-block-${warrant.asOf}.proof`, new Blob([proof], { type: "application/octet-stream" }));
   return rows.length;
 }
 

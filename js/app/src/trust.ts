@@ -3,6 +3,7 @@
 import { connect, type Phone } from "troth";
 import { Cell } from "./cell";
 import { connectWithHeadStart } from "./head-start";
+import { remember } from "./remember";
 import { href, type Route } from "./route";
 
 const STORED = "openhand.network";
@@ -14,9 +15,11 @@ export interface Network {
   text: string;
   from?: string;
   phone: Phone;
+  /** The id of the network beside the app, if a link passed that one over. */
+  insteadOf?: string;
 }
 
-/** What a link says of its network. The id vouches for the file, so the file may come from anywhere. */
+/** What a link says of its network. The id vouches for the file, but not for its servers' addresses. */
 export interface Invitation {
   id: string;
   from: string;
@@ -28,6 +31,9 @@ export let trusted: Network;
 /** Set if the file that this phone came from now names another network. */
 export const successor = new Cell<Invitation | undefined>(undefined);
 
+/** Set if that file now gives other addresses, which only the phone's holder may accept. */
+export const moved = new Cell<Network | undefined>(undefined);
+
 /**
  * A new phone takes the network beside the app without asking: whoever could swap that file could swap the verifier.
  * Any other is only offered.
@@ -37,20 +43,20 @@ export async function start(invitation?: Invitation): Promise<void> {
   if (stored) {
     const { text, from } = JSON.parse(stored);
     trusted = { text, from, phone: await connectWithHeadStart(text) };
-  } else if (!invitation || invitation.from === BESIDE) {
+  } else {
     const text = await download(BESIDE).catch(() => undefined);
     // Some hosts answer every unknown path with a page.
     if (!text?.trimStart().startsWith("{")) return;
     const network = { text, from: BESIDE, phone: await connectWithHeadStart(text) };
     if (invitation && invitation.id !== network.phone.network) return;
-    store(network);
+    remember(STORED, record(network));
     trusted = network;
   }
 }
 
 /** Starts the app anew, so that nothing of the old network stays on the screen. */
 export function trust(network: Network, view: string) {
-  store(network);
+  localStorage.setItem(STORED, record(network));
   history.replaceState(null, "", view);
   location.reload();
 }
@@ -61,10 +67,13 @@ export function invitationIn({ query }: Route, app = location.href): Invitation 
   return id ? { id, from: query.get("from") || new URL("network.json", app).href } : undefined;
 }
 
+/** Anyone can write a link with the true id and their own servers, so the file beside the app comes first. */
 export async function fromInvitation({ id, from }: Invitation): Promise<Network> {
+  const own = await beside();
+  if (own?.phone.network === id) return own;
   const network = await open(await download(from), from);
   if (network.phone.network !== id) throw new Error(`the file at ${from} is not the network that the link names`);
-  return network;
+  return { ...network, insteadOf: own?.phone.network };
 }
 
 export async function fromFile(file: Blob): Promise<Network> {
@@ -77,23 +86,30 @@ export function link(view: Route): string {
   return new URL(href(view, { network: phone.network, from: from === BESIDE ? "" : from }), location.href).href;
 }
 
-/** Servers move. Their addresses decide nothing about what is true, so the file's first source may update them. */
+/** Servers move. Their addresses decide nothing about what is true, but do decide who hears and answers this phone. */
 export async function refresh(): Promise<void> {
   if (!trusted?.from) return;
-  const [before, text] = [localStorage.getItem(STORED), await download(trusted.from)];
-  if (text === trusted.text) return;
-  const network = await open(text, trusted.from);
-  if (network.phone.network !== trusted.phone.network) successor.set({ id: network.phone.network, from: trusted.from });
-  else if (before === localStorage.getItem(STORED)) store(network);
+  const [before, { from = BESIDE, phone }, own] = [localStorage.getItem(STORED), trusted, await beside()];
+  if (own?.phone.network === phone.network) {
+    if (before === localStorage.getItem(STORED)) remember(STORED, record(own));
+    return;
+  }
+  const network = await open(await download(from), from);
+  if (network.phone.network !== phone.network) successor.set({ id: network.phone.network, from });
+  else if (network.phone.servers.join() !== phone.servers.join()) moved.set(network);
+}
+
+function beside(): Promise<Network | undefined> {
+  return download(BESIDE)
+    .then((text) => open(text, BESIDE))
+    .catch(() => undefined);
 }
 
 async function open(text: string, from?: string): Promise<Network> {
-  return { text, from, phone: await connect(text) };
+  return { text, from, phone: text === trusted?.text ? trusted.phone : await connect(text) };
 }
 
-function store({ text, from }: Network) {
-  localStorage.setItem(STORED, JSON.stringify({ text, from }));
-}
+const record = ({ text, from }: Network) => JSON.stringify({ text, from });
 
 async function download(url: string): Promise<string> {
   const options = { cache: "no-cache", credentials: "omit", signal: AbortSignal.timeout(20_000) } as const;

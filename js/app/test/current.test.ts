@@ -1,7 +1,7 @@
 // Lies, and data that is no longer current.
 
 import { expect } from "@playwright/test";
-import { expectChecked, installed, look, network, press, site, sql, stamp, test } from "./phone";
+import { expectChecked, fillStorage, installed, look, network, press, site, sql, stamp, test } from "./phone";
 import { funds } from "./sample";
 
 test("a lie is shown with the server that told it, and the answer comes from another", async ({ page, context }) => {
@@ -82,4 +82,32 @@ test("a page that is left open sees new rows", async ({ page }) => {
   await expect(page.locator(".entries li")).toHaveCount(1);
   await sql("INSERT INTO entries VALUES (3003, 12, 12, 'donation', 100, '2026-03-14', 0, 0, 0, 'Later')", 12);
   await expect(page.getByRole("link", { name: "Later" })).toBeVisible();
+});
+
+test("a view is not called checked while a part of it is still missing", async ({ page, context }) => {
+  await page.goto(`${site}/app/#/fund/7`);
+  await expect(page.locator(".entries").first()).toBeVisible();
+  await expectChecked(page);
+  let release = () => {};
+  const held = new Promise<void>((resolve) => (release = resolve));
+  await context.route("**/v1/**", (route) => held.then(() => route.continue()).catch(() => {}));
+  await page.goto(`${site}/app/#/fund/7?kind=payment`);
+  await expect(page.getByText("Waiting for proof of these entries")).toBeVisible();
+  await expect(page.locator(".balance")).toBeVisible();
+  expect(await stamp(page).innerText()).toContain("Asking a server for proof");
+  await page.locator(".aside").scrollIntoViewIfNeeded();
+  await look(page, "part-waiting");
+  release();
+  await expectChecked(page);
+  await expect(page.locator(".entries").first()).toBeVisible();
+});
+
+test("a phone whose localStorage is full still shows its answers", async ({ page }) => {
+  await page.goto(`${site}/files/ours.json`);
+  await fillStorage(page);
+  await page.goto(`${site}/app/#/gifts`);
+  await page.getByLabel("Donor number").fill("5");
+  await press(page, "Find");
+  await expectChecked(page);
+  await expect(page.locator(".entries").first()).toBeVisible();
 });

@@ -16,6 +16,7 @@ test("a second demo on the same origin is another network, which the visitor can
       }
       await expectChecked(page);
       await page.getByRole("link", { name: "Staff" }).click();
+      await expect(page.getByLabel("Your charity's number")).toHaveValue("7");
       await press(page, "Make a key");
       await press(page, "have a charity authorise");
       await press(page, "Record a payment");

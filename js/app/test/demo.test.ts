@@ -24,6 +24,7 @@ test("in `troth demo` a visitor makes a server lie, sees it caught, and records 
     await look(page, "demo-fund");
 
     await page.getByRole("link", { name: "Staff" }).click();
+    await expect(page.getByLabel("Your charity's number")).toHaveValue("7");
     await press(page, "Make a key");
     await press(page, "have a charity authorise");
     await press(page, "Record a payment");

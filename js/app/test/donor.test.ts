@@ -2,7 +2,7 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { expect, type Page } from "@playwright/test";
 import { expectChecked, file, look, press, saved, site, sql, stamp, test } from "./phone";
 import { troth } from "./processes";
-import { entries, HOSTILE, shown, sum } from "./sample";
+import { entries, HOSTILE, LONG_NAME, shown, sum } from "./sample";
 
 const ofFund = (fund: number, kind: string) => entries.filter((entry) => entry.fund === fund && entry.kind === kind);
 const inMarch = ({ at }: { at: string }) => at.startsWith("2026-03");
@@ -183,4 +183,44 @@ test("the keyboard alone reaches a fund, a month and the filter", async ({ page 
   await expect(page.getByRole("dialog")).toBeVisible();
   await page.keyboard.press("Escape");
   await expect(page.getByRole("button", { name: "Filter" })).toBeFocused();
+});
+
+test("a fund's name can neither fill the screen nor pass for another charity's", async ({ page }) => {
+  await sql(`INSERT INTO funds VALUES (-1, 28, 'Clean Water', 0), (-2, 28, '${LONG_NAME}', 0)`, 28);
+  const gift = (id: number, fund: number) => `(${id}, 28, ${fund}, 'donation', 100, '2026-03-14', 77, 0, 0, 'Gift')`;
+  await sql(`INSERT INTO entries VALUES ${gift(3004, -1)}, ${gift(3005, -2)}`, 28);
+  await page.goto(`${site}/app/`);
+  await expect(page.locator(".rows li").first()).toContainText("Clean Water Fund 1 · Charity 1");
+
+  await page.goto(`${site}/app/#/gifts?donor=77`);
+  const line = (text: string) => page.locator(".entries li", { hasText: text });
+  await expect(line("Clean Water")).toContainText("Fund -1 · Charity 28");
+  expect((await line("Fund -2 · Charity 28").boundingBox())?.height).toBeLessThan(140);
+  await look(page, "long-name-gifts");
+
+  await page.goto(`${site}/app/#/fund/-2`);
+  await expect(page.getByText("Fund -2 · Charity 28")).toBeInViewport();
+  await expect(page.locator(".balance")).toBeInViewport({ ratio: 1 });
+  await expect(stamp(page)).toBeInViewport({ ratio: 1 });
+  await look(page, "long-name");
+});
+
+test("the first and last days that a filter takes are answered, and others are not read", async ({ page }) => {
+  await page.goto(`${site}/app/#/fund/2?since=0001-01-01&until=9998-12-31`);
+  await expect(page.locator(".entries li")).toHaveCount(3);
+  for (const filter of ["until=9999-12-31", "since=0000-01-01"]) {
+    await page.goto(`${site}/app/#/fund/2?${filter}`);
+    await expect(page.getByText(`${filter.slice(6)}” cannot be read`)).toBeVisible();
+    await expectChecked(page);
+  }
+});
+
+test("a saved file is named for its filter and its block", async ({ page }) => {
+  await page.goto(`${site}/app/#/fund/7?kind=payment&over=1,000&upto=2000&since=2026-03-01&until=2026-03-31`);
+  await press(page, "Save");
+  const name = "openhand-fund-7-payments-over-1000.00-upto-2000.00-from-2026-03-01-to-2026-03-31-block-N";
+  for (const [button, ending] of Object.entries({ "As CSV": "csv", "With its proof": "proof" })) {
+    const [download] = await Promise.all([page.waitForEvent("download"), press(page, button)]);
+    expect(download.suggestedFilename().replace(/block-[1-9]\d*/, "block-N")).toBe(`${name}.${ending}`);
+  }
 });

@@ -36,6 +36,17 @@ export const expectChecked = (page: Page) =>
 export const installed = (page: Page) =>
   expect.poll(() => page.evaluate(() => !!navigator.serviceWorker.controller)).toBe(true);
 
+export const fillStorage = (page: Page) =>
+  page.evaluate(() => {
+    for (let [n, size] = [0, 1 << 22]; size; n++) {
+      try {
+        localStorage.setItem(`${n}`, "x".repeat(size));
+      } catch {
+        size >>= 1;
+      }
+    }
+  });
+
 export async function saved(page: Page, button: string): Promise<string> {
   const [download] = await Promise.all([page.waitForEvent("download"), press(page, button)]);
   return download.path();

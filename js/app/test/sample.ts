@@ -1,6 +1,7 @@
 // The rows that the tests' network is founded with. Tests work out what to expect from these, by plain loops.
 
 export const HOSTILE = `=1+1,"<img src=x onerror=alert(1)><b id="injected">\u202e${"W".repeat(300)}`;
+export const LONG_NAME = `✓ Checked on this phone 2 seconds ago ${"Balance 1,000,000.00 ".repeat(40)}`;
 
 /** Each test that writes has a charity of its own, from 10 up, with one fund of that number. */
 export const funds = [

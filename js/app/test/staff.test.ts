@@ -1,5 +1,6 @@
 import { expect, type Page } from "@playwright/test";
-import { installed, look, press, site, sql, test } from "./phone";
+import { fillStorage, installed, look, network, press, site, sql, test } from "./phone";
+import { LONG_NAME } from "./sample";
 
 const slip = (page: Page, memo: string) => page.locator(".slips li", { hasText: memo });
 const recorded = (charity: number) =>
@@ -7,15 +8,16 @@ const recorded = (charity: number) =>
 /** A second transaction would only be rejected for the row's id, so the rows alone would not show it. */
 const receipts = (key: string) => sql(`SELECT ending FROM troth_receipts WHERE key = '\\x${key}'`);
 
-async function makeKey(page: Page) {
-  await press(page, "Make a key");
+async function makeKey(page: Page, charity: number) {
+  await page.getByLabel("Your charity's number").fill(`${charity}`);
+  await press(page, /Make a (new )?key/);
   const link = await page.getByRole("textbox", { name: "Link" }).inputValue();
   return { link, key: /authorise\/(\w+)/.exec(link)?.[1] ?? "" };
 }
 
 async function enrol(page: Page, charity: number) {
   await page.goto(`${site}/app/#/staff`);
-  const { key } = await makeKey(page);
+  const { key } = await makeKey(page, charity);
   await sql(`GRANT KEY '${key}' TO 'Ana'`, charity);
   await expect(page.getByText(`This phone writes for charity ${charity}`)).toBeVisible();
   return key;
@@ -65,7 +67,7 @@ test("a charity authorises a new phone, whose payments are then saved or refused
   await page.goto(`${site}/app/#/staff`);
   await expect(page.getByRole("button", { name: "Make a key" })).toBeVisible();
   await look(page, "staff-new");
-  const { link, key } = await makeKey(page);
+  const { link, key } = await makeKey(page, 22);
   await expect(page.locator(".qr path")).toHaveAttribute("d", /M/);
   await look(page, "staff-key");
 
@@ -107,7 +109,7 @@ test("a charity authorises a new phone, whose payments are then saved or refused
 
 test("the key cannot be read out of the phone", async ({ page }) => {
   await page.goto(`${site}/app/#/staff`);
-  await makeKey(page);
+  await makeKey(page, 22);
   const outcome = await page.evaluate(async () => {
     const result = <T>(request: IDBRequest<T>) =>
       new Promise<T>((resolve) => request.addEventListener("success", () => resolve(request.result)));
@@ -198,4 +200,94 @@ test("a payment whose reply is lost stays pending, and after a reload is found t
   await context.unrouteAll({ behavior: "ignoreErrors" });
   await expect(slip(page, "Unheard")).toContainText("Saved");
   expect(await receipts(key)).toEqual(["committed"]);
+});
+
+test("a key that another charity grants first writes nothing, and the phone can start again", async ({
+  page,
+  browser,
+}) => {
+  await page.goto(`${site}/app/#/staff`);
+  const { link, key } = await makeKey(page, 13);
+  await sql(`GRANT KEY '${key}' TO 'Ana'`, 14);
+  await expect(page.getByText("Charity 14 has claimed this key, but you named charity 13.")).toBeVisible();
+  await expect(page.getByRole("button", { name: "Record a" })).toHaveCount(0);
+  await look(page, "staff-taken");
+  const charity = await browser.newPage();
+  await charity.goto(link);
+  await expect(charity.getByText("Charity 14 has claimed it")).toBeVisible();
+  await look(charity, "authorise-taken");
+  await charity.close();
+
+  const second = await makeKey(page, 13);
+  await sql(`GRANT KEY '${second.key}' TO 'Ana'`, 13);
+  await record(page, "payment", "5", "Ours");
+  await expect(slip(page, "Ours")).toContainText("Saved");
+  expect([await recorded(13), await recorded(14)]).toEqual([["payment,500,Ours"], []]);
+
+  await page.getByText("Start again").click();
+  await look(page, "staff-again");
+  await makeKey(page, 14);
+  await expect(page.getByText("Charity 14 has not authorised this phone yet")).toBeVisible();
+});
+
+test("a slip that cannot be signed holds up no other, and a hindrance shows only on its own", async ({
+  page,
+  context,
+}) => {
+  const key = await enrol(page, 15);
+  await installed(page);
+  await context.setOffline(true);
+  await record(page, "payment", "1", "Far off");
+  await record(page, "payment", "2", "Behind it");
+  await expect(slip(page, "Far off")).toContainText("This phone is offline");
+  await expect(slip(page, "Behind it")).not.toContainText("offline");
+  await expect(page.getByText("Start again")).toHaveCount(0);
+  // The form takes no such date, so it is put straight into the store.
+  await page.evaluate(async () => {
+    const result = <T>(request: IDBRequest<T>) =>
+      new Promise<T>((resolve) => request.addEventListener("success", () => resolve(request.result)));
+    const store = (await result(indexedDB.open("openhand"))).transaction("slips", "readwrite").objectStore("slips");
+    const [first] = await result(store.getAll());
+    store.put({ ...first, entry: { ...first.entry, at: new Date("9999-12-31") }, step: first.step + 1 });
+    await new Promise((resolve) => store.transaction.addEventListener("complete", resolve));
+  });
+  await context.setOffline(false);
+  await expect(page.locator(".slips .tag")).toHaveText(["Saved", "Refused"]);
+  await expect(slip(page, "Far off")).toContainText("This phone could not sign it");
+  await expect(slip(page, "Far off")).not.toContainText("proven");
+  await look(page, "staff-unsigned");
+  expect(await receipts(key)).toEqual(["committed"]);
+});
+
+test("a draft is discarded even when localStorage is full", async ({ page, context }) => {
+  await enrol(page, 16);
+  await installed(page);
+  await context.setOffline(true);
+  await record(page, "payment", "1", "A mistake");
+  await record(page, "payment", "2", "Meant");
+  await fillStorage(page);
+  await slip(page, "A mistake").getByRole("button", { name: "Discard" }).click();
+  await expect(slip(page, "A mistake")).toHaveCount(0);
+  await context.setOffline(false);
+  await expect(page.locator(".slips .tag")).toHaveText(["Saved"]);
+  expect(await recorded(16)).toEqual(["payment,200,Meant"]);
+});
+
+test("a phone with pending entries asks before it leaves their network", async ({ page, context }) => {
+  await sql(`UPDATE funds SET name = '${LONG_NAME}' WHERE id = 27`, 27);
+  await enrol(page, 27);
+  await context.route("**/v1/submit*", (route) => route.abort());
+  await record(page, "payment", "1", "Tents");
+  await record(page, "payment", "2", "Fuel");
+  expect((await slip(page, "Tents").boundingBox())?.height).toBeLessThan(260);
+  await look(page, "staff-long-name");
+
+  const other = network("other/network.json").id;
+  await page.goto(`${site}/app/#/network?network=${other}&from=${site}/files/other.json`);
+  await press(page, "Replace my network");
+  await expect(page.getByText("This phone has 2 pending entries")).toBeVisible();
+  await look(page, "stranded");
+  await press(page, "Leave all the same");
+  await expect(page.getByText("This phone accepts only")).toBeVisible();
+  await expect(page.locator(".hex")).toContainText(other.slice(0, 8));
 });

@@ -1,12 +1,13 @@
 import { useCell } from "../cell";
 import { fork, lies } from "../lies";
-import { href, parseRoute } from "../route";
+import { href, parseRoute, route } from "../route";
 import { download } from "../save";
-import { successor, trusted } from "../trust";
+import { moved, successor, trusted } from "../trust";
 import { Icon } from "./icon";
 
 export function Notices() {
   const [caught, evidence, next] = [useCell(lies), useCell(fork)?.evidence, useCell(successor)];
+  const [hasMoved, { path }] = [useCell(moved), useCell(route)];
   return (
     <>
       <div role="alert" class="lies">
@@ -49,6 +50,15 @@ export function Notices() {
           </div>
         ))}
       </div>
+      {hasMoved && path !== "/network" && (
+        <p class="notice">
+          <Icon name="warning" />
+          <span>
+            The file that this phone was set up from now gives other addresses for the servers.{" "}
+            <a href="#/network">Look at them</a>
+          </span>
+        </p>
+      )}
       {next && (
         <p class="notice">
           <Icon name="warning" />

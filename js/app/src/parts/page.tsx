@@ -6,6 +6,8 @@ import { ShareButton } from "./share";
 
 interface Props {
   title: string;
+  /** A line under the title. */
+  about?: string;
   back?: readonly [href: string, label: string];
   share?: Route;
   children: ComponentChildren;
@@ -13,7 +15,7 @@ interface Props {
 
 let isFirst = true;
 
-export function Page({ title, back, share, children }: Props) {
+export function Page({ title, about, back, share, children }: Props) {
   const heading = useRef<HTMLHeadingElement>(null);
   useEffect(() => {
     document.title = `${title} · Openhand`;
@@ -41,6 +43,7 @@ export function Page({ title, back, share, children }: Props) {
         </h1>
         {share && <ShareButton view={share} />}
       </div>
+      {about && <p class="about quiet small">{about}</p>}
       {children}
     </>
   );

@@ -6,6 +6,7 @@ import { send } from "../staff/outbox";
 import { addSlip, type Staff } from "../staff/store";
 import { day, iso } from "../words";
 import { Field, type Fields, Form, useAction } from "./form";
+import { FundLabel } from "./fund-label";
 import { Sheet } from "./sheet";
 
 const MEMO_MAX = 200;
@@ -26,7 +27,8 @@ export function Recorder({ staff: { key, funds } }: { staff: Staff }) {
     ];
     if (!amount) throw new Error("write an amount above zero, like 1,250.50");
     if (number === undefined) throw new Error(`a ${party.toLowerCase()} number is a whole number`);
-    if (!kind || !fund || !date) throw new Error("choose a fund and a date");
+    if (!date) throw new Error("choose a date in the years 1 to 9998");
+    if (!kind || !fund) throw new Error("choose a fund");
     const at = fields.date === today ? new Date(Math.floor(Date.now() / 1000) * 1000) : date;
     setEntry({
       id: newId(),
@@ -67,7 +69,7 @@ export function Recorder({ staff: { key, funds } }: { staff: Staff }) {
                 <select name="fund">
                   {funds.map((fund) => (
                     <option key={`${fund.id}`} value={`${fund.id}`}>
-                      {fundName(fund)}
+                      {`${fund.id}: ${fundName(fund).slice(0, 60)}`}
                     </option>
                   ))}
                 </select>
@@ -90,9 +92,7 @@ export function Recorder({ staff: { key, funds } }: { staff: Staff }) {
               </p>
               <dl class="facts">
                 <dt>{kind === "donation" ? "Into" : "Out of"}</dt>
-                <dd>
-                  <bdi>{fund && fundName(fund)}</bdi>
-                </dd>
+                <dd>{fund && <FundLabel fund={fund} />}</dd>
                 <dt>Date</dt>
                 <dd>{day(entry.at)}</dd>
                 <dt>{party}</dt>

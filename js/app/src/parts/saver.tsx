@@ -7,7 +7,7 @@ import { Icon } from "./icon";
 import { Sheet } from "./sheet";
 
 interface Props {
-  /** The file's name, without its ending. */
+  /** The file's name, without its block and its ending. */
   name: string;
   what: string;
   statement: Sql;

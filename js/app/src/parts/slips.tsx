@@ -1,11 +1,12 @@
 import { useState } from "preact/hooks";
 import { useCell } from "../cell";
-import { type Fund, fundName } from "../ledger";
+import type { Fund } from "../ledger";
 import { grouped } from "../money";
 import { hindrance, isPending } from "../staff/outbox";
 import { discardSlip, kept, type Slip } from "../staff/store";
 import { day, trouble } from "../words";
 import { useAction } from "./form";
+import { FundLabel } from "./fund-label";
 import { EntryLine } from "./statement";
 
 const SAVED_SHOWN = 20;
@@ -14,6 +15,8 @@ const SAVED_SHOWN = 20;
 export function Slips({ funds }: { funds: Fund[] }) {
   const [slips, [limit, setLimit]] = [useCell(kept)?.slips.toReversed() ?? [], useState(SAVED_SHOWN)];
   const shown = slips.filter(({ progress }, n) => n < limit || progress.status !== "saved");
+  const fundOf = ({ entry: { fund, charity } }: Slip) =>
+    funds.find(({ id }) => id === fund) ?? { id: fund, charity, name: "" };
   return (
     <section hidden={!slips.length}>
       <h2>Recorded on this phone</h2>
@@ -23,10 +26,8 @@ export function Slips({ funds }: { funds: Fund[] }) {
             <div class="line">
               <EntryLine entry={slip.entry} />
             </div>
-            <p class="quiet small">
-              {day(slip.entry.at)} ·{" "}
-              <bdi>{fundName(funds.find(({ id }) => id === slip.entry.fund) ?? { id: slip.entry.fund, name: "" })}</bdi>
-            </p>
+            <p class="quiet small">{day(slip.entry.at)}</p>
+            <FundLabel fund={fundOf(slip)} />
             <Status slip={slip} />
           </li>
         ))}
@@ -57,7 +58,7 @@ function Status({ slip }: { slip: Slip }) {
           <>Kept on this phone, to be signed and sent once a server answers. {forget("Discard")}</>
         )}
         {progress.status === "signed" && "Signed, and waiting for proof that it is saved. Do not record it again."}
-        {isPending(slip) && !!stuck && ` ${trouble(stuck)}`}
+        {isPending(slip) && stuck?.slip?.number === slip.number && ` ${trouble(stuck.error)}`}
         {progress.status === "saved" && (
           <>
             Proven to be in block {grouped(progress.height)}. <a href={`#/entry/${slip.entry.id}`}>See it</a>
@@ -66,7 +67,8 @@ function Status({ slip }: { slip: Slip }) {
         {progress.status === "refused" && (
           <>
             {progress.reason.startsWith("solvent") && "The fund cannot pay out more than it has received. "}
-            Nothing was recorded. The proven reason: <bdi>{progress.reason}</bdi>. {forget("Dismiss")}
+            Nothing was recorded. {progress.byPhone ? "This phone could not sign it" : "The proven reason"}:{" "}
+            <bdi>{progress.reason}</bdi>. {forget("Dismiss")}
           </>
         )}
       </span>

@@ -2,12 +2,13 @@ import { useState } from "preact/hooks";
 import type { Sql } from "troth";
 import { useCell } from "../cell";
 import { useChecked } from "../checked";
-import { condition, FIELDS, inWords, isCheapToTotal, ordering, parseFilter } from "../filter";
+import { condition, FIELDS, inName, inWords, isCheapToTotal, ordering, parseFilter } from "../filter";
 import * as ledger from "../ledger";
 import { money, signedMoney } from "../money";
 import { href, route } from "../route";
 import { count, day } from "../words";
 import { Choice, Field, type Fields, Form } from "./form";
+import { FundLabel } from "./fund-label";
 import { Icon } from "./icon";
 import { SaveButton } from "./saver";
 import { Sheet } from "./sheet";
@@ -49,14 +50,19 @@ export function useStatement(scope: Sql, name: string, of: "fund" | "donor") {
       <div class="heading">
         <h2>Statement</h2>
         <FilterButton hasKinds={of === "fund"} />
-        {where && order && (
-          <SaveButton name={`openhand-${name}`} what={what} statement={ledger.everyEntry(where, order)} />
+        {isRead && where && order && (
+          <SaveButton
+            name={`openhand-${name}${inName(filter)}`}
+            what={what}
+            statement={ledger.everyEntry(where, order)}
+          />
         )}
       </div>
       {isRead ? <p class="quiet">{what}</p> : <p class="problem">{filter.message}</p>}
       {isRead && (
         <p class="totals">
           {sums && sums.length > 0 && <Totals totals={sums} of={of} />}
+          {wantsTotals && !sums && <span class="quiet">No totals are proven yet.</span>}
           {!wantsTotals && (
             <button type="button" class="link" onClick={() => setTotalled(subject)}>
               Add these up
@@ -64,6 +70,7 @@ export function useStatement(scope: Sql, name: string, of: "fund" | "donor") {
           )}
         </p>
       )}
+      {isRead && !shown && <p class="card empty">Waiting for proof of these entries…</p>}
       {shown && <Entries {...shown} />}
       {shown?.hasMore && (
         <button type="button" class="wide" onClick={() => setLonger({ subject, limit: 2 * shown.rows.length })}>
@@ -121,15 +128,16 @@ function Entries({ rows, funds }: { rows: ledger.Entry[]; funds: ledger.Fund[] }
 export function EntryLine({ entry: { kind, amount, party, memo }, fund }: { entry: ledger.Entry; fund?: ledger.Fund }) {
   const [noun, whom] = kind === "donation" ? ["Donation", "from donor"] : ["Payment", "to payee"];
   const change = ledger.effect(kind, amount);
-  const about = fund ? ` · ${ledger.fundName(fund)}` : party ? ` ${whom} ${party}` : "";
+  const about = party && !fund ? ` ${whom} ${party}` : "";
   return (
     <>
       <span class="what">
         <bdi class="memo">{memo.trim() || noun}</bdi>
         <span class="quiet small">
           {amount < 0n ? `Reversed ${kind}` : noun}
-          <bdi>{about}</bdi>
+          {about}
         </span>
+        {fund && <FundLabel fund={fund} />}
       </span>
       <span class={change > 0n ? "amount in" : "amount"}>{signedMoney(change)}</span>
     </>

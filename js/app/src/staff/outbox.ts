@@ -6,7 +6,7 @@
 // Only bytes that were read back from the store are sent, and a slip holds one signature at a time. So however many
 // tabs, reloads and lost replies there are, at most one of its transactions can ever be included.
 
-import type { Sql } from "troth";
+import { type Sql, TrothError } from "troth";
 import { Cell } from "../cell";
 import { grantOf, insertion } from "../ledger";
 import { witness } from "../lies";
@@ -15,8 +15,8 @@ import { kept, moveSlip, type Progress, read, type Slip } from "./store";
 
 const RETRY_MS = 5_000;
 
-/** Why the oldest pending slip is still waiting, if a try has failed. */
-export const hindrance = new Cell<unknown>(undefined);
+/** The slip whose try has failed, and why. Later ones only wait their turn. */
+export const hindrance = new Cell<{ slip?: Slip; error: unknown } | undefined>(undefined);
 export const isPending = ({ progress }: Slip) => progress.status === "draft" || progress.status === "signed";
 
 let sending = false;
@@ -31,15 +31,16 @@ export function startSending() {
 export async function send() {
   if (sending) return;
   sending = true;
+  let slip = kept.value?.slips.find(isPending);
   try {
     for (;;) {
-      const slip = (await read()).slips.find(isPending);
+      slip = (await read()).slips.find(isPending);
       if (!slip) break;
       await moveSlip(slip, await advance(slip));
       hindrance.set(undefined);
     }
   } catch (error) {
-    hindrance.set(error);
+    hindrance.set({ slip, error });
   } finally {
     sending = false;
   }
@@ -52,7 +53,13 @@ async function advance({ key, entry, progress }: Slip): Promise<Progress> {
     const ask = async <Row>(statement: Sql) => (await witness(phone.query<Row>(statement))).rows;
     const grant = await grantOf(ask, key.publicKey);
     if (grant?.revoked) return { status: "refused", reason: `charity ${grant.charity} has revoked this phone's key` };
-    return { status: "signed", signed: await witness(phone.sign(key, insertion(entry))) };
+    try {
+      return { status: "signed", signed: await witness(phone.sign(key, insertion(entry))) };
+    } catch (error) {
+      // Trying again cannot help, and would hold up every later slip.
+      if (!(error instanceof TrothError && error.kind === "invalid")) throw error;
+      return { status: "refused", reason: error.message, byPhone: true };
+    }
   }
   const outcome = await witness(phone.submit(progress.signed));
   switch (outcome.status) {

@@ -4,11 +4,14 @@ import { type DBSchema, type IDBPDatabase, openDB } from "idb";
 import type { Key, Signed } from "troth";
 import { Cell } from "../cell";
 import type { Entry, Fund, Grant } from "../ledger";
+import { remember } from "../remember";
 import { trusted } from "../trust";
 
 export interface Staff {
   network: string;
   key: Key;
+  /** Named before the key is made. Servers see the key, so any other charity could be the first to grant it. */
+  charity: bigint;
   /** As last proven, so that an entry can be drafted offline. */
   grant?: Grant;
   funds: Fund[];
@@ -18,7 +21,8 @@ export type Progress =
   | { status: "draft" }
   | { status: "signed"; signed: Signed }
   | { status: "saved"; height: bigint }
-  | { status: "refused"; reason: string };
+  /** The reason is proven, unless it is this phone that refused. */
+  | { status: "refused"; reason: string; byPhone?: true };
 
 /** An entry on its way to the ledger. */
 export interface Slip {
@@ -104,7 +108,7 @@ export async function moveSlip(slip: Slip, progress: Progress) {
  * closes takes its IndexedDB transaction with it, and the payment would then be sent after all.
  */
 export async function discardSlip(slip: Slip) {
-  localStorage.setItem(discardNote(slip), "yes");
+  remember(discardNote(slip), "yes");
   const { store, done } = (await open()).transaction("slips", "readwrite", { durability: "strict" });
   await announce((await store.get(slip.number))?.step === slip.step && store.delete(slip.number), done);
   localStorage.removeItem(discardNote(slip));

@@ -8,9 +8,11 @@ import { Stamp } from "../parts/stamp";
 import { spaced } from "../words";
 
 /** What a charity sees when it opens a staff phone's link. The charity's own key never comes near a browser. */
-export function Authorise({ publicKey }: { publicKey: string }) {
+export function Authorise({ publicKey, charity }: { publicKey: string; charity?: bigint }) {
   const checked = useChecked((ask) => grantOf(ask, publicKey), "");
   const grant = checked.answer?.value;
+  const isTaken = grant && charity !== undefined && grant.charity !== charity;
+  const own = isTaken ? undefined : grant;
   // The name is typed here and never taken from the link, whose maker must not choose what the charity runs.
   const [name, setName] = useState("");
   const quoted = `'${(name.trim() || "staff").replaceAll("'", "''")}'`;
@@ -21,13 +23,17 @@ export function Authorise({ publicKey }: { publicKey: string }) {
         <div class="card">
           <p class="quiet small">The phone's public key</p>
           <p class="hex">{spaced(publicKey)}</p>
+          {charity !== undefined && <p>The phone will write only for charity {`${charity}`}.</p>}
           {checked.answer && (
             <p>
               <b>
                 {!grant && "No charity has authorised it."}
-                {grant?.revoked && `Charity ${grant.charity} has revoked it, for good.`}
-                {grant?.revoked === false && `It writes for charity ${grant.charity}, as `}
-                {grant?.revoked === false && <bdi>{grant.staff || "the charity itself"}.</bdi>}
+                {isTaken && (
+                  <span class="problem">{`Charity ${grant.charity} has claimed it, so the phone needs a new key.`}</span>
+                )}
+                {own?.revoked && `Charity ${own.charity} has revoked it, for good.`}
+                {own?.revoked === false && `It writes for charity ${own.charity}, as `}
+                {own?.revoked === false && <bdi>{own.staff || "the charity itself"}.</bdi>}
               </b>
             </p>
           )}
@@ -47,7 +53,7 @@ export function Authorise({ publicKey }: { publicKey: string }) {
           <Command text={`GRANT KEY '${publicKey}' TO ${quoted};`} />
         </div>
       )}
-      {grant?.staff && !grant.revoked && (
+      {own?.staff && !own.revoked && (
         <div class="stack">
           <h2>If the phone is lost</h2>
           <Command text={`REVOKE KEY '${publicKey}';`} />

@@ -4,6 +4,7 @@ import { type Checked, useChecked } from "../checked";
 import * as ledger from "../ledger";
 import { money } from "../money";
 import { Form } from "../parts/form";
+import { FundLabel } from "../parts/fund-label";
 import { Icon } from "../parts/icon";
 import { Page } from "../parts/page";
 import { Stamp } from "../parts/stamp";
@@ -114,8 +115,7 @@ function FundList({ funds, subject, limit, setLimit }: ListProps) {
           <li key={`${fund.id}`}>
             <a href={`#/fund/${fund.id}`}>
               <span class="what">
-                <bdi class="memo">{ledger.fundName(fund)}</bdi>
-                <span class="quiet small">Charity {`${fund.charity}`}</span>
+                <FundLabel fund={fund} />
               </span>
               {balances.answer?.value.has(fund.id) && (
                 <span class="amount">

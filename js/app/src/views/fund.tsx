@@ -3,6 +3,7 @@ import { useChecked } from "../checked";
 import * as ledger from "../ledger";
 import { money } from "../money";
 import { Chart } from "../parts/chart";
+import { whose } from "../parts/fund-label";
 import { Page } from "../parts/page";
 import { Stamp } from "../parts/stamp";
 import { useStatement } from "../parts/statement";
@@ -19,6 +20,7 @@ export function FundView({ id }: { id: bigint }) {
   return (
     <Page
       title={fund ? ledger.fundName(fund) : `Fund ${id}`}
+      about={fund && whose(fund)}
       back={fund ? [`#/charity/${fund.charity}`, `Charity ${fund.charity}`] : ["#/", "Funds"]}
       share={here}
     >

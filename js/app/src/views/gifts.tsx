@@ -5,6 +5,7 @@ import { Field, type Fields, Form } from "../parts/form";
 import { Page } from "../parts/page";
 import { Stamp } from "../parts/stamp";
 import { useStatement } from "../parts/statement";
+import { remember } from "../remember";
 import { href, route } from "../route";
 import { trusted } from "../trust";
 
@@ -19,7 +20,7 @@ export function Gifts() {
   function find({ donor = "" }: Fields) {
     // Party 0 is everyone who is unknown.
     if (donor && !parseNumber(donor)) throw new Error("a donor number is a whole number, and not 0");
-    localStorage.setItem(stored, donor);
+    remember(stored, donor);
     location.hash = href(here, { donor });
     route.set(here);
   }

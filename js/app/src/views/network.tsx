@@ -1,5 +1,6 @@
 import type { ComponentChildren } from "preact";
 import { useEffect, useState } from "preact/hooks";
+import { useCell } from "../cell";
 import { Field, Form, useAction } from "../parts/form";
 import { Icon } from "../parts/icon";
 import { Page } from "../parts/page";
@@ -8,7 +9,9 @@ import { Sheet } from "../parts/sheet";
 import { readQr } from "../qr";
 import { href, parseRoute } from "../route";
 import { download } from "../save";
-import { fromFile, fromInvitation, type Invitation, invitationIn, type Network, trust, trusted } from "../trust";
+import { isPending } from "../staff/outbox";
+import { read } from "../staff/store";
+import { fromFile, fromInvitation, type Invitation, invitationIn, moved, type Network, trust, trusted } from "../trust";
 import { count, spaced, trouble } from "../words";
 
 export function Welcome({ problem }: { problem?: unknown }) {
@@ -28,6 +31,19 @@ export function Welcome({ problem }: { problem?: unknown }) {
 
 export function NetworkView() {
   const save = () => download("network.json", new Blob([trusted.text], { type: "application/json" }));
+  const offered = useCell(moved);
+  const decline = (
+    <button type="button" class="primary" onClick={() => moved.set(undefined)}>
+      Keep my addresses
+    </button>
+  );
+  if (offered) {
+    return (
+      <Page title="Have the servers moved?">
+        <Offer network={offered} view="#/network" decline={decline} />
+      </Page>
+    );
+  }
   return (
     <Page title="Network">
       <p class="quiet">This phone accepts only what this network's servers have signed together.</p>
@@ -68,8 +84,24 @@ export function Invited({ invitation, view }: { invitation: Invitation; view: st
 function Offer({ network, view, decline }: { network: Network; view: string; decline?: ComponentChildren }) {
   const { run, problem } = useAction();
   const isSame = network.phone.network === trusted?.phone.network;
+  const usual = trusted ? undefined : network.insteadOf;
+  const [stranded, setStranded] = useState(0);
+  async function accept() {
+    const pending = trusted && !isSame ? (await read()).slips.filter(isPending).length : 0;
+    if (pending > stranded) setStranded(pending);
+    else trust(network, view);
+  }
+  const label = isSame ? "Use these addresses" : trusted ? "Replace my network" : "Trust this network";
   return (
     <div class="stack">
+      {usual && (
+        <p class="notice bad">
+          <Icon name="warning" />
+          <span>
+            This is not the network that this app comes with, which is <code>{spaced(usual.slice(0, 16))}…</code>
+          </span>
+        </p>
+      )}
       {trusted && !isSame && (
         <p class="notice">
           <Icon name="warning" />
@@ -81,14 +113,23 @@ function Offer({ network, view, decline }: { network: Network; view: string; dec
       )}
       <p>
         {isSame
-          ? "This is the network that this phone already trusts. Only its servers' addresses would change."
+          ? "This is the network that this phone already trusts. Only its servers' addresses would change. Whoever runs them sees what you ask, and can withhold answers."
           : "Anyone can found a network and fill it with made-up figures. Compare this id with the one that your charity publishes."}
       </p>
       <div class="card">
         <Identity network={network} />
       </div>
-      <button type="button" class={trusted ? "" : "primary"} onClick={() => run(() => trust(network, view))}>
-        {isSame ? "Use these addresses" : trusted ? "Replace my network" : "Trust this network"}
+      {stranded > 0 && (
+        <p class="notice bad" role="alert">
+          <Icon name="warning" />
+          <span>
+            This phone has {count(stranded, "pending entry", "pending entries")}. It sends nothing to a network that it
+            has left, until it comes back. Leave all the same?
+          </span>
+        </p>
+      )}
+      <button type="button" class={trusted || usual ? "" : "primary"} onClick={() => run(accept)}>
+        {stranded ? "Leave all the same" : label}
       </button>
       {decline}
       {problem}
@@ -104,6 +145,7 @@ function Identity({ network: { phone, from } }: { network: Network }) {
       <p class="quiet small">
         {count(phone.servers.length, "server")}, from {from ?? "a file"}
       </p>
+      <p class="quiet small">At {phone.servers.join(", ")}</p>
     </div>
   );
 }

@@ -2,15 +2,17 @@ import { useEffect, useState } from "preact/hooks";
 import { generateKey } from "troth";
 import { useCell } from "../cell";
 import { useChecked } from "../checked";
-import { grant as grantInDemo, liar } from "../demo";
+import { DEMO_CHARITY, grant as grantInDemo, liar } from "../demo";
 import { fundsOf, grantOf } from "../ledger";
-import { useAction } from "../parts/form";
+import { parseNumber } from "../money";
+import { Field, type Fields, Form, useAction } from "../parts/form";
 import { Page } from "../parts/page";
 import { Recorder } from "../parts/recorder";
 import { Shareable } from "../parts/share";
 import { Slips } from "../parts/slips";
 import { Stamp } from "../parts/stamp";
 import { parseRoute } from "../route";
+import { isPending } from "../staff/outbox";
 import { changeStaff, kept, read, type Staff } from "../staff/store";
 import { trusted } from "../trust";
 import { spaced } from "../words";
@@ -21,7 +23,7 @@ export function StaffView() {
   return (
     <Page title="Staff">
       {problem}
-      {now?.staff && <Desk staff={now.staff} />}
+      {now?.staff && <Desk key={now.staff.key.publicKey} staff={now.staff} />}
       {now && !now.staff && (
         <div class="stack">
           <p>If you work for a charity, this phone can record its donations and payments, also while offline.</p>
@@ -35,32 +37,42 @@ export function StaffView() {
   );
 }
 
-function NewKey({ label }: { label: string }) {
-  const { run, problem } = useAction();
-  async function make() {
-    const staff = { network: trusted.phone.network, key: await generateKey(), funds: [] };
-    // A key that may still write is never replaced, whatever another tab believes.
-    await changeStaff((old) => (!old || old.grant?.revoked ? staff : undefined));
+function NewKey({ label, old }: { label: string; old?: Staff }) {
+  const suggested = useCell(liar) ? DEMO_CHARITY : old?.charity;
+  async function make(fields: Fields) {
+    const charity = parseNumber(fields.charity ?? "");
+    if (charity === undefined || charity < 0n) throw new Error("a charity's number is a whole number");
+    const staff = { network: trusted.phone.network, key: await generateKey(), charity, funds: [] };
+    // Another tab may have made a key meanwhile, which nobody has asked to replace.
+    await changeStaff((stored) => (stored?.key.publicKey === old?.key.publicKey ? staff : undefined));
     navigator.storage?.persist?.();
   }
   return (
-    <>
-      <button type="button" class="primary" onClick={() => run(make)}>
+    <Form class="stack" onSubmit={make}>
+      <Field
+        label="Your charity's number"
+        name="charity"
+        inputMode="numeric"
+        defaultValue={`${suggested ?? ""}`}
+        required
+      />
+      <button type="submit" class="primary">
         {label}
       </button>
-      {problem}
-    </>
+    </Form>
   );
 }
 
 function Desk({ staff }: { staff: Staff }) {
-  const { key, grant } = staff;
+  const { key, charity, grant } = staff;
+  const standing = !grant ? "waiting" : grant.charity !== charity ? "taken" : grant.revoked ? "revoked" : "writing";
+  const isSending = useCell(kept)?.slips.some(isPending);
   // Someone who waits to be authorised is watching the screen.
   const [turn, setTurn] = useState(0);
   const checked = useChecked(
     async (ask) => {
       const grant = await grantOf(ask, key.publicKey);
-      const funds = grant ? await fundsOf(ask, grant.charity) : [];
+      const funds = grant?.charity === charity ? await fundsOf(ask, charity) : [];
       await changeStaff((old) => (old?.key.publicKey === key.publicKey ? { ...old, grant, funds } : undefined));
     },
     key.publicKey,
@@ -71,9 +83,11 @@ function Desk({ staff }: { staff: Staff }) {
     return () => clearTimeout(timer);
   }, [checked.answer]);
 
+  const isSpent = standing === "taken" || standing === "revoked";
+  const newKey = <NewKey label="Make a new key" old={staff} />;
   const identity = (
     <>
-      <Shareable view={parseRoute(`#/authorise/${key.publicKey}`)} />
+      <Shareable view={parseRoute(`#/authorise/${key.publicKey}?charity=${charity}`)} />
       <div>
         <p class="quiet small">This phone's public key</p>
         <p class="hex">{spaced(key.publicKey)}</p>
@@ -84,26 +98,41 @@ function Desk({ staff }: { staff: Staff }) {
     <>
       <Stamp of={[checked]}>
         <p role="status">
-          {!grant && "No charity has authorised this phone yet. Send yours this link, or let it scan the code."}
-          {grant?.revoked && `Charity ${grant.charity} has revoked this phone's key.`}
-          {grant?.revoked === false && (
+          {standing === "waiting" &&
+            `Charity ${charity} has not authorised this phone yet. Send it this link, or let it scan the code.`}
+          {standing === "taken" && (
+            <b class="problem">
+              {`Charity ${grant?.charity} has claimed this key, but you named charity ${charity}. This phone will write nothing with it.`}
+            </b>
+          )}
+          {standing === "revoked" && `Charity ${charity} has revoked this phone's key.`}
+          {standing === "writing" && (
             <>
-              This phone writes for <a href={`#/charity/${grant.charity}`}>charity {`${grant.charity}`}</a>, as{" "}
-              <bdi>{grant.staff}</bdi>.
+              This phone writes for <a href={`#/charity/${charity}`}>charity {`${charity}`}</a>, as{" "}
+              <bdi>{grant?.staff}</bdi>.
             </>
           )}
           {grant && !checked.answer && <span class="quiet"> That is as last checked.</span>}
         </p>
       </Stamp>
-      {!grant && <DemoGrant publicKey={key.publicKey} />}
-      {!grant && <div class="card stack">{identity}</div>}
-      {grant?.revoked && <NewKey label="Make a new key" />}
-      {grant?.revoked === false && <Recorder staff={staff} />}
+      {standing === "waiting" && charity === DEMO_CHARITY && <DemoGrant publicKey={key.publicKey} />}
+      {standing === "waiting" && <div class="card stack">{identity}</div>}
+      {isSpent && newKey}
+      {standing === "writing" && <Recorder staff={staff} />}
       <Slips funds={staff.funds} />
-      {grant?.revoked === false && (
+      {standing === "writing" && (
         <details class="card">
           <summary>This phone's key</summary>
           <div class="stack">{identity}</div>
+        </details>
+      )}
+      {!isSpent && !isSending && (
+        <details class="card">
+          <summary>Start again</summary>
+          <div class="stack">
+            <p class="quiet">This phone gives up its key, and records nothing until the new one is authorised.</p>
+            {newKey}
+          </div>
         </details>
       )}
     </>
