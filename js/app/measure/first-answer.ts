@@ -1,11 +1,11 @@
 // How long from opening a link until a checked answer is on the screen, with the CPU slowed 6 times, over 150 ms and
-// 1.6 Mbit/s. It asserts no speed. A return is a new browser process on the same profile, so nothing is warm but the disk.
+// 1.6 Mbit/s. It asserts no speed. Each visit is a new tab with no open connection.
 // The wasm is served as brotli, or with GZIP_ONLY=1 as gzip like the rest.
 
 import { mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { chromium, test } from "@playwright/test";
+import { type BrowserContext, chromium, test } from "@playwright/test";
 import { installed } from "../test/phone";
 import { appFiles, DIST, host, startTroth } from "../test/processes";
 import { slowLink } from "./link";
@@ -23,8 +23,8 @@ test("the first verified answer", async ({ launchOptions, viewport }) => {
   const site = await host({ ...Object.fromEntries(files), "/network.json": JSON.stringify(network) });
   const app = await link.through(site.url);
 
-  async function visit(profile: string, view: string, whole: string) {
-    const context = await chromium.launchPersistentContext(profile, { ...launchOptions, viewport });
+  async function visit(context: BrowserContext, view: string, whole: string) {
+    link.hangUp();
     const page = await context.newPage();
     await (await context.newCDPSession(page)).send("Emulation.setCPUThrottlingRate", { rate: 6 });
     await page.addInitScript(watch, { first: ".stamp.current", whole });
@@ -42,15 +42,22 @@ test("the first verified answer", async ({ launchOptions, viewport }) => {
       page.goto(`${app}/#${view}?network=${network.id}`, { waitUntil: "commit" });
     });
     await installed(page);
-    await context.close();
+    await page.close();
     return seen;
   }
 
   for (const [view, whole] of Object.entries(VIEWS)) {
-    const visits: Record<string, Record<string, number>[]> = { "first visit": [], return: [] };
+    const visits: Record<string, Record<string, number>[]> = {};
     for (let run = 0; run < RUNS; run++) {
       const profile = mkdtempSync(join(tmpdir(), "openhand-"));
-      for (const seen of Object.values(visits)) seen.push(await visit(profile, view, whole));
+      for (const names of [
+        ["first visit"],
+        ["return, in a browser that has just started", "return, in a running browser"],
+      ]) {
+        const context = await chromium.launchPersistentContext(profile, { ...launchOptions, viewport });
+        for (const name of names) visits[name] = [...(visits[name] ?? []), await visit(context, view, whole)];
+        await context.close();
+      }
       rmSync(profile, { recursive: true });
     }
     for (const [name, seen] of Object.entries(visits)) {

@@ -7,6 +7,7 @@ const PACKET_BYTES = 1460;
 
 export function slowLink(roundTripMs: number, bitsPerSecond: number) {
   const freeAt = { up: 0, down: 0 };
+  const sockets: Socket[] = [];
   const counted = { up: 0, down: 0 };
 
   function carry(from: Socket, to: Socket, way: "up" | "down", notBefore: number) {
@@ -39,13 +40,17 @@ export function slowLink(roundTripMs: number, bitsPerSecond: number) {
   async function through(url: string): Promise<string> {
     const proxy = createServer({ noDelay: true, allowHalfOpen: true }, (near) => {
       const far = connect({ host: "127.0.0.1", port: Number(new URL(url).port), noDelay: true, allowHalfOpen: true });
+      sockets.push(near, far);
       carry(near, far, "up", performance.now() + roundTripMs);
       carry(far, near, "down", 0);
     });
     await once(proxy.listen(0, "127.0.0.1").unref(), "listening");
     return `http://127.0.0.1:${(proxy.address() as AddressInfo).port}`;
   }
-  return { through, counted };
+  function hangUp() {
+    for (const socket of sockets.splice(0)) socket.destroy();
+  }
+  return { through, hangUp, counted };
 }
 
 async function until(time: number) {
