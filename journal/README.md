@@ -45,6 +45,7 @@ numbers, what failed, and the limits of what was measured.
 | [checks.md](checks.md) | What `./check` enforces, and how |
 | [bindings.md](bindings.md) | Kotlin, Swift and Python: threads, cancelled calls, and what they add to a build |
 | [web.md](web.md) | One CORS header; an OpenAPI description from the routes; how the demo serves the app |
+| [app.md](app.md) | The phone app: when a view is current, how a payment is sent once, and the time to the first answer |
 | [attacks.md](attacks.md) | What an independent review, forgeries, fuzzing and mutation found; an answer that liars spoil is started over |
 | [benchmark.md](benchmark.md) | Open-loop load from a seed, with a sample of answers checked by plain loops |
 | [peers.md](peers.md) | Queries a core beside PostgreSQL and GroveDB, on the same rows and queries |

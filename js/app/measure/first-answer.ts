@@ -11,8 +11,8 @@ import { appFiles, DIST, host, startTroth } from "../test/processes";
 import { slowLink } from "./link";
 
 const RUNS = Number(process.env.RUNS ?? 7);
-/** Each view, and what is on the screen once all of it has come. */
-const VIEWS = { "/": ".rows .amount", "/fund/7": ".answer:has(.chart):has(.entries) .totals b" };
+/** Each view, and what shows its first answer. Its stamp turns green once all have come. */
+const VIEWS = { "/": ".rows .memo", "/fund/7": ".balance" };
 
 test("the first verified answer", async ({ launchOptions, viewport }) => {
   const demo = await startTroth(["demo", "--app", DIST, "--app-port", "0"], /Ctrl-C/);
@@ -23,11 +23,11 @@ test("the first verified answer", async ({ launchOptions, viewport }) => {
   const site = await host({ ...Object.fromEntries(files), "/network.json": JSON.stringify(network) });
   const app = await link.through(site.url);
 
-  async function visit(context: BrowserContext, view: string, whole: string) {
+  async function visit(context: BrowserContext, view: string, first: string) {
     link.hangUp();
     const page = await context.newPage();
     await (await context.newCDPSession(page)).send("Emulation.setCPUThrottlingRate", { rate: 6 });
-    await page.addInitScript(watch, { first: ".stamp.current", whole });
+    await page.addInitScript(watch, { first, whole: `main:has(${first}):has(.amount) .stamp.current` });
     // Let the browser itself finish starting.
     await page.waitForTimeout(1000);
     const [before, seen] = [link.counted.down, {} as Record<string, number>];
@@ -46,7 +46,7 @@ test("the first verified answer", async ({ launchOptions, viewport }) => {
     return seen;
   }
 
-  for (const [view, whole] of Object.entries(VIEWS)) {
+  for (const [view, first] of Object.entries(VIEWS)) {
     const visits: Record<string, Record<string, number>[]> = {};
     for (let run = 0; run < RUNS; run++) {
       const profile = mkdtempSync(join(tmpdir(), "openhand-"));
@@ -55,7 +55,7 @@ test("the first verified answer", async ({ launchOptions, viewport }) => {
         ["return, in a browser that has just started", "return, in a running browser"],
       ]) {
         const context = await chromium.launchPersistentContext(profile, { ...launchOptions, viewport });
-        for (const name of names) visits[name] = [...(visits[name] ?? []), await visit(context, view, whole)];
+        for (const name of names) visits[name] = [...(visits[name] ?? []), await visit(context, view, first)];
         await context.close();
       }
       rmSync(profile, { recursive: true });
