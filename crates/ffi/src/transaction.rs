@@ -8,7 +8,10 @@ use crate::{
     value::{self, Cell},
     writing::{Outcome, Signed},
 };
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering},
+};
 use tokio::sync::Mutex;
 use troth_client::Draft;
 
@@ -21,24 +24,29 @@ pub struct Transaction {
     phone: Arc<Phone>,
     /// Each call takes the draft out, and only a statement that succeeds puts it back.
     draft: Mutex<Option<Draft>>,
+    /// Statements that have begun and not succeeded. One may be cancelled while it still waits for the draft.
+    unfinished: AtomicUsize,
 }
 
 #[uniffi::export]
 impl Phone {
     pub fn begin(self: Arc<Self>) -> Transaction {
-        Transaction { phone: self, draft: Some(Draft::default()).into() }
+        Transaction { phone: self, draft: Some(Draft::default()).into(), unfinished: 0.into() }
     }
 }
 
 #[uniffi::export]
 impl Transaction {
-    /// Gives the statement's rows: none, if it is a write. After an error the transaction cannot commit.
+    /// Gives the statement's rows: none, if it is a write. After a `TrothError` or a cancellation the transaction
+    /// cannot commit.
     #[uniffi::method(default(parameters = []))]
     pub async fn run(&self, sql: String, parameters: Vec<Cell>) -> Result<Vec<Vec<Cell>>> {
+        self.unfinished.fetch_add(1, Ordering::Relaxed);
         let mut place = self.draft.lock().await;
         let draft = place.take().ok_or_else(|| invalid(ENDED))?;
         let (draft, rows) = background::run(statement(self.phone.clone(), draft, sql, parameters)).await?;
         *place = Some(draft);
+        self.unfinished.fetch_sub(1, Ordering::Relaxed);
         Ok(rows)
     }
 
@@ -49,7 +57,8 @@ impl Transaction {
 
     /// Ends it, and sends nothing.
     pub async fn sign(&self, key: Arc<Key>) -> Result<Signed> {
-        let intent = self.draft.lock().await.take().ok_or_else(|| invalid(ENDED))?.close()?;
+        let draft = self.draft.lock().await.take().filter(|_| self.unfinished.load(Ordering::Relaxed) == 0);
+        let intent = draft.ok_or_else(|| invalid(ENDED))?.close()?;
         let phone = self.phone.clone();
         background::run(async move { phone.signed(&key, intent).await }).await
     }

@@ -207,6 +207,16 @@ class Cancelling(WithPhone):
         await self.cancel_once_sent(transaction.run("SELECT * FROM funds"))
         await self.refuses(transaction.commit(self.key), "has ended")
 
+    async def test_so_does_one_that_was_still_waiting_for_another(self):
+        # A strict query takes over a second.
+        transaction = (await connect(strict=True)).begin()
+        first = asyncio.create_task(transaction.run("SELECT * FROM funds"))
+        second = asyncio.create_task(transaction.run("INSERT INTO samples (id) VALUES (21)"))
+        await asyncio.sleep(0)
+        second.cancel()
+        await first
+        await self.refuses(transaction.commit(self.key), "has ended")
+
     async def test_a_cancelled_write_stays_outstanding(self):
         signed = await self.phone.sign(self.key, "INSERT INTO samples (id) VALUES (20)")
         await self.cancel_once_sent(self.waiting.submit(signed))
