@@ -34,30 +34,6 @@ impl PublicKey {
         CompressedEdwardsY(self.0).decompress().is_none_or(|point| point.is_small_order() || !point.is_torsion_free())
     }
 
-    /// The same as [`Self::all_signed`], with its randomness drawn from all that it checks.
-    pub fn all_signed_one(message: &[u8], items: &[(Self, Signature)]) -> bool {
-        struct Drawn(blake3::OutputReader);
-        impl rand_core::TryRng for Drawn {
-            type Error = std::convert::Infallible;
-            fn try_next_u32(&mut self) -> Result<u32, Self::Error> {
-                Ok(self.try_next_u64()? as u32)
-            }
-            fn try_next_u64(&mut self) -> Result<u64, Self::Error> {
-                let mut b = [0; 8];
-                self.0.fill(&mut b);
-                Ok(u64::from_le_bytes(b))
-            }
-            fn try_fill_bytes(&mut self, b: &mut [u8]) -> Result<(), Self::Error> {
-                self.0.fill(b);
-                Ok(())
-            }
-        }
-        impl rand_core::TryCryptoRng for Drawn {}
-        let mut hasher = blake3::Hasher::new_derive_key("troth batch");
-        hasher.update(&crate::wire::encode(&(message, items)));
-        Self::all_signed(items.iter().map(|&(key, signature)| (key, message, signature)), Drawn(hasher.finalize_xof()))
-    }
-
     /// Whether every one is good. About twice as fast as checking each, and faster still when keys repeat.
     pub fn all_signed<M: AsRef<[u8]>>(
         items: impl IntoIterator<Item = (Self, M, Signature)>,

@@ -78,13 +78,10 @@ impl Trust {
             return Err(Rejection::TooFewSigners { got: signers.len(), quorum: self.committee.quorum() });
         }
         let vote = [&self.vote_prefix, proposal].concat();
-        let mut signed = Vec::new();
         for &signer in &signers {
-            signed.push((self.committee.0[signer], reader.get("certificate")?));
-        }
-        if !troth_model::PublicKey::all_signed_one(&vote, &signed) {
-            let bad = signed.iter().position(|(key, signature)| !key.signed(&vote, signature));
-            return Err(Rejection::BadSignature(signers[bad.unwrap_or(0)]));
+            if !self.committee.0[signer].signed(&vote, &reader.get("certificate")?) {
+                return Err(Rejection::BadSignature(signer));
+            }
         }
         reader.finish()?;
         Ok(Certified(Arc::new(Evidence { header, hash, certificate: certificate.to_vec(), signers })))
