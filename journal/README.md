@@ -42,6 +42,7 @@ numbers, what failed, and the limits of what was measured.
 | [hot-fund.md](hot-fund.md) | One fund takes 80% of the writes: rules and guards against reading first |
 | [chaos.md](chaos.md) | An independent checker of the five promises, planted bugs, and faults on 12 machines |
 | [twin.md](twin.md) | How the wasm build is held to the native verdict on every forgery, and what that found |
+| [javascript.md](javascript.md) | One loop for the native client and the wasm one; the size of the package, and the time for a page |
 | [checks.md](checks.md) | What `./check` enforces, and how |
 | [bindings.md](bindings.md) | Kotlin, Swift and Python: threads, cancelled calls, and what they add to a build |
 | [web.md](web.md) | One CORS header; an OpenAPI description from the routes; how the demo serves the app |

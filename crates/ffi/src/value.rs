@@ -90,8 +90,6 @@ impl From<Datum> for Value {
             Datum::Null => Self::Null,
             Datum::Integer(n) => Self::Integer { value: whole(n) },
             Datum::Boolean(value) => Self::Boolean { value },
-            // Arithmetic can leave the calendar, and then no language's type for a time could hold the result.
-            Datum::Time(seconds) if !time::SECONDS.contains(&seconds) => Self::Integer { value: whole(seconds.into()) },
             Datum::Time(seconds) => Self::Time { value: moment(seconds) },
             Datum::Text(value) => Self::Text { value },
             Datum::Bytes(value) => Self::Bytes { value },

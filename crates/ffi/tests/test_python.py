@@ -68,9 +68,9 @@ class Reading(WithPhone):
         self.assertEqual(await self.rows(same, total, Fraction(total, 3)), [[9]])
         self.assertEqual(await self.rows(same, total - 1, Fraction(total, 3)), [])
 
-    async def test_a_time_beyond_the_calendar_comes_as_its_seconds(self):
-        far = await self.rows("SELECT at - 1767225600 + $1 FROM entries WHERE id = 1000", -LARGEST - 1)
-        self.assertEqual(far, [[-LARGEST - 1]])
+    async def test_a_time_beyond_the_calendar_is_refused(self):
+        for value in ["at + $1", "month(at + $1)", "max(at + $1) OVER ()"]:
+            await self.refuses(self.rows(f"SELECT {value} FROM entries WHERE id = 1000", 10**15), "overflows")
 
     async def test_the_warrant_says_why_to_believe_the_answer(self):
         self.phone.resume()
@@ -290,7 +290,8 @@ class BadInput(WithPhone):
         # A height that has not come yet is waited for.
         hasty, future = await connect(timeout=0.5), "SELECT id FROM funds FOR SYSTEM_TIME AS OF HEIGHT $1"
         for extreme in extremes:
-            await self.refuses(hasty.query(future, [extreme]), "", (TrothError.Invalid, TrothError.Timeout))
+            error = TrothError.Timeout if extreme == 2**127 - 1 else TrothError.Invalid
+            await self.refuses(hasty.query(future, [extreme]), "", error)
 
     async def test_keys_ids_and_signed_transactions(self):
         for text in ["", "é" * 32, "0" * 63]:

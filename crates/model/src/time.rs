@@ -115,6 +115,11 @@ pub fn parse(text: &str) -> Option<i64> {
     SECONDS.contains(&seconds).then_some(seconds)
 }
 
+/// `None` if it is outside [`SECONDS`].
+pub fn checked(seconds: i128) -> Option<i64> {
+    seconds.try_into().ok().filter(|seconds| SECONDS.contains(seconds))
+}
+
 /// RFC 3339.
 pub fn format(seconds: i64) -> String {
     instant(seconds).to_string()

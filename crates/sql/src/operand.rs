@@ -26,7 +26,7 @@ pub enum Operand {
 impl Kind {
     pub(crate) const INTEGER: Kind = Kind::Of(Type::Integer);
     pub(crate) const BOOLEAN: Kind = Kind::Of(Type::Boolean);
-    pub(crate) const TIME: Kind = Kind::Of(Type::Time);
+    pub const TIME: Kind = Kind::Of(Type::Time);
     pub(crate) const TEXT: Kind = Kind::Of(Type::Text { chars_max: None });
 
     /// Times count, because a time may be written as unix seconds.

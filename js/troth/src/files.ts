@@ -37,6 +37,11 @@ async function update(dir: string, name: string, change: Change) {
     await writeFile(draft, changed, { flag: "r+", flush: true });
     await rename(draft, file);
     await sync(dir);
+  } catch (error) {
+    const { code, path } = error as NodeJS.ErrnoException;
+    throw code === "ENOENT" && path === draft
+      ? new Error("this process stood still until it lost its lock; try again")
+      : error;
   } finally {
     await rm(draft, { force: true });
     await rmdir(`${file}.lock`).catch(() => {});

@@ -94,7 +94,7 @@ test.each([Uint8Array.of(1), undefined])(
       execFileSync(process.execPath, ["--input-type=module", "--eval", overtake, home]);
       return late;
     });
-    await expect(paused).rejects.toThrow();
+    await expect(paused).rejects.toThrow("lost its lock");
     expect([...readFileSync(join(home, "floor"))]).toEqual([2]);
   },
 );

@@ -4,8 +4,8 @@ use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::mem;
 
-use troth_model::{Cursor, Datum, Group, Undefined};
-use troth_sql::{Operand, Plan, SortKey};
+use troth_model::{Cursor, Datum, Group, Undefined, time};
+use troth_sql::{Heading, Kind, Operand, Plan, SortKey};
 
 use super::groups::{Total, bytes_of};
 
@@ -89,7 +89,7 @@ impl Output {
         }
         let mut shown = Vec::with_capacity(plan.headings.len());
         for (value, heading) in values.zip(&plan.headings) {
-            shown.push(heading.kind.show(value?));
+            shown.push(show(heading, value?)?);
         }
         let sort_keys = plan.order.iter().map(|key| key.by.evaluate(row)).collect::<Result<_, _>>()?;
         Ok(self.held.push_mut(Held { sort_keys, row: shown, place }).bytes())
@@ -104,7 +104,7 @@ impl Output {
     /// Makes the trimmed rows final. The caller knows that the totals are whole, and that no later row sorts earlier.
     pub fn release(&mut self, plan: &Plan) -> Result<(), Undefined> {
         let totals = plan.windows.iter().zip(&self.totals).map(|(window, total)| {
-            Ok((window.output, plan.headings[window.output].kind.show(total.result(&window.aggregate)?)))
+            Ok((window.output, show(&plan.headings[window.output], total.result(&window.aggregate)?)?))
         });
         let totals: Vec<_> = totals.collect::<Result<_, _>>()?;
         for Held { mut row, place, .. } in self.held.drain(..) {
@@ -146,6 +146,14 @@ impl Held {
         };
         let texts: usize = self.row.iter().map(text).sum();
         mem::size_of::<Held>() + bytes_of(&self.sort_keys) + mem::size_of_val(&*self.row) + texts
+    }
+}
+
+/// Arithmetic can leave the calendar, and such a time would be printed as the calendar's last second.
+fn show(heading: &Heading, value: Operand) -> Result<Datum, Undefined> {
+    match value {
+        Operand::Int(seconds) if heading.kind == Kind::TIME && time::checked(seconds).is_none() => Err(Undefined),
+        value => Ok(heading.kind.show(value)),
     }
 }
 
