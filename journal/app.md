@@ -40,8 +40,12 @@ draft was still there to be sent. The wish is now noted in `localStorage` before
 | *Not used:* 25 entries with `sum(...) FILTER (...) OVER ()` | 1,900 |
 
 So the filter says "more than", and a total with an amount in it waits for a tap unless it spans three months at most.
-No index orders funds by charity or name, so each list of them proves every fund: about 55 KB for 2,000 (*computed*), which would add
-275 ms to the times below. An index on `funds (charity)` should mend that; it was not tried.
+A list of funds by charity proved all 2,000 of them, in 47 KB. With the index `funds_by_charity` it takes 2 KB, and every other reply 32 bytes more.
+
+## What a review found
+Ten faults, none in what is verified, and each now has a test. Most came from trusting what a rival can choose: who grants a new key first, the addresses
+in a link, a fund's name and id, a memo. So staff name their charity before the key is made, the file beside the app comes before a link's, and a name
+never stands without its numbers. **A rival who sees each new key can still claim it first,** which keeps that phone from being enrolled.
 
 ## The first answer
 `npm run measure` opens the demo's link in Chromium slowed 6 times. Its link of 150 ms and 1.6 Mbit/s is made of TCP proxies, so a new

@@ -33,3 +33,6 @@ CREATE INDEX entries_audit ON entries (fund, kind, month(at), interleave(magnitu
 
 -- "My gifts, newest first".
 CREATE INDEX entries_by_party ON entries (party, at);
+
+-- The phone app's list of funds, by charity.
+CREATE INDEX funds_by_charity ON funds (charity);

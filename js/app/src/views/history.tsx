@@ -21,7 +21,7 @@ export function EntryHistory({ id }: { id: bigint }) {
     Amount: money(row.amount),
     Date: moment(row.at),
     Memo: row.memo,
-    "Donor or payee": row.party ? `${row.party}` : "Unknown",
+    "From or to": row.party ? `${row.kind === "donation" ? "Donor" : "Payee"} ${row.party}` : "Unknown",
     Fund: `${row.fund}`,
     Charity: `${row.charity}`,
     Category: `${row.category}`,
