@@ -38,6 +38,16 @@ The hard part was to lose the data, and four earlier tries did not show the bug.
 unsynced data: of 720 KB appended to a file between such syncs, 612 KB outlived a power loss. The engine syncs each new file, and
 starts one for each round's votes. So a power cut can easily hide a missing sync.
 
+## Through Node, Python and the proxy (measured)
+
+Commit `3e68f3a`, with 12 servers on one machine, by a reviewer who wrote none of it. `troth chaos` kept all five promises, over 87,880 answers and 20,074 commits.
+A harness of the reviewer's own then drove the TypeScript package, the Python bindings and psycopg through the proxy, all at once, for 283 s. Servers were killed,
+paused, emptied, rolled back and made to lie, three at a time and then more. Clients were killed 504 times. **All five promises held,** over 146,908 answers
+and 27,615 commits, held against a replay in SQLite. With at most three faulty, none of 134,787 requests failed. Eight doctored records were each caught.
+
+It found a period of a far-off time that a server and a phone worked out differently, and a needless error from a paused Node process. Both are mended.
+With 3 of its 4 listed servers paused, the proxy took 3 to 6 s a read, and why is not traced. Browsers, Kotlin and power loss were not part of it.
+
 ## On 12 machines, a third time (measured)
 
 Commit `2e36715`, with [equal shares](shares.md), short time slices and early previews, run once by a reviewer who wrote none of it.

@@ -69,8 +69,14 @@ class Reading(WithPhone):
         self.assertEqual(await self.rows(same, total - 1, Fraction(total, 3)), [])
 
     async def test_a_time_beyond_the_calendar_is_refused(self):
-        for value in ["at + $1", "month(at + $1)", "max(at + $1) OVER ()"]:
+        for value in ["at + $1", "at - $1", "max(at + $1) OVER ()"]:
             await self.refuses(self.rows(f"SELECT {value} FROM entries WHERE id = 1000", 10**15), "overflows")
+
+    async def test_its_period_is_the_same_for_a_server_and_for_the_phone(self):
+        # No server can work out `abs`.
+        for time in ["at + $1", "at + $1 + abs(id - id)"]:
+            last = f"SELECT id FROM entries WHERE id = 1000 AND month({time}) = '9998-12-01'"
+            self.assertEqual(await self.rows(last, 10**15), [[1000]])
 
     async def test_the_warrant_says_why_to_believe_the_answer(self):
         self.phone.resume()

@@ -2,7 +2,7 @@
 
 use std::slice;
 
-use troth_model::{Comparison, Operator, Period, Undefined, like, time};
+use troth_model::{Comparison, Operator, Period, Undefined, like};
 
 use crate::Operand;
 
@@ -44,7 +44,7 @@ impl Formula {
                 sides[0].evaluate(row)?.apply(*operator, &sides[1].evaluate(row)?)?
             }
             Formula::StartOf(period, time) => match time.evaluate(row)? {
-                Operand::Int(seconds) => Operand::Int(period.start(time::checked(seconds).ok_or(Undefined)?).into()),
+                Operand::Int(seconds) => Operand::Int(period.start(seconds.try_into().map_err(|_| Undefined)?).into()),
                 _ => Operand::Null,
             },
             Formula::Absolute(number) => number.evaluate(row)?.absolute()?,

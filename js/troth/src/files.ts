@@ -60,14 +60,14 @@ async function lock(folder: string): Promise<string> {
     await writeFile(join(prepared, id), "");
     for (let holder: string | undefined, since = performance.now(); ; await sleep(1 + 4 * Math.random())) {
       // A folder can be put in the place of another only if that is empty.
-      const refusal = await rename(prepared, folder).catch((error: Error) => error);
+      const refusal = await rename(prepared, folder).catch((error: NodeJS.ErrnoException) => error);
       if (!refusal) return join(folder, id);
       const [found] = (await readdir(folder).catch(ifAbsent)) ?? [];
       if (found !== holder) [holder, since] = [found, performance.now()];
       if (!found) await rmdir(folder).catch(() => {});
       if (performance.now() - since < HOLD_MS_MAX) continue;
-      if (!found) throw refusal;
-      await rm(join(folder, found), { force: true });
+      if (found) await rm(join(folder, found), { force: true });
+      else if (refusal.code !== "ENOTEMPTY" && refusal.code !== "EEXIST") throw refusal;
     }
   } finally {
     await rm(prepared, { recursive: true, force: true });
