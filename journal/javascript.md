@@ -44,9 +44,11 @@ in turn, on a quiet machine (*measured*):
 |---|---|---|---|--:|
 | **Each signature by itself** | 21, 26, 23 | 35, 34, 34 | 207 to 256 | 248 |
 | One batch (`2195e44`) | 19, 19, 17 | 31, 28, 30 | 189 to 235 | **258** |
+| The first again, on another machine | 20, 20, 20 | 30, 28, 31 | 202 to 245 | 248 |
+| All optimised for speed (`564c096`), on that one | 18, 19, 20 | 30, 36, 38 | 268 to 427 | **326** |
 
-These are times by the clock, so IndexedDB's include waiting for the disk. One page in ten took 27 to 35 ms in memory. The first also compiles the code.
+These are times by the clock, so IndexedDB's include waiting for the disk. One page in ten took over 25 to 35 ms in memory. The first also compiles the code.
 
 A profile at full speed gave 2.6 ms: 0.9 for the signatures, 0.4 for the proof, 0.3 for the SQL, and 1.0 for all the rest, such as making
 1,200 JavaScript values. The research's 6 ms for a certificate holds. **The wrong guess** was that little else would count.
-The batch misses both budgets, so it is not kept.
+Each of the other two builds misses both budgets, so neither is kept.
