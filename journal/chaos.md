@@ -48,6 +48,10 @@ and 27,615 commits, held against a replay in SQLite. With at most three faulty, 
 It found a period of a far-off time that a server and a phone worked out differently, and a needless error from a paused Node process. Both are mended.
 With 3 of its 4 listed servers paused, the proxy took 3 to 6 s a read, and why is not traced. Browsers, Kotlin and power loss were not part of it.
 
+The harness was run once more after those mends, at `6b87b21`, over 136,651 answers and 25,281 commits. **It flagged one write,** for never being listed as outstanding.
+That write was proven committed 18 ms after it was unknown, before any listing, so the rule was wrong. A second reviewer checked its replacement, under which
+the same record passes. One write through Node took 23 s with at most three faulty, which is not traced.
+
 ## On 12 machines, a third time (measured)
 
 Commit `2e36715`, with [equal shares](shares.md), short time slices and early previews, run once by a reviewer who wrote none of it.
