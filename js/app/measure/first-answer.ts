@@ -6,8 +6,9 @@ import { mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { type BrowserContext, chromium, test } from "@playwright/test";
+import { startTroth } from "../../testing/troth";
+import { appFiles, DIST, host } from "../test/host";
 import { installed } from "../test/phone";
-import { appFiles, DIST, host, startTroth } from "../test/processes";
 import { slowLink } from "./link";
 
 const RUNS = Number(process.env.RUNS ?? 7);

@@ -1,7 +1,7 @@
 import { expect } from "@playwright/test";
 import { freePorts, startTroth } from "../../testing/troth";
+import { DIST } from "./host";
 import { expectChecked, look, press, test } from "./phone";
-import { DIST } from "./processes";
 
 test("a second demo on the same origin is another network, which the visitor can take up", async ({ page }) => {
   const port = String(await freePorts());

@@ -1,6 +1,7 @@
 import { expect } from "@playwright/test";
+import { startTroth } from "../../testing/troth";
+import { DIST } from "./host";
 import { expectChecked, look, press, test } from "./phone";
-import { DIST, startTroth } from "./processes";
 
 test("in `troth demo` a visitor makes a server lie, sees it caught, and records a payment", async ({ page }) => {
   const demo = await startTroth(["demo", "--app", DIST, "--app-port", "0"], /Ctrl-C/);

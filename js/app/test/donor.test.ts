@@ -1,7 +1,7 @@
 import { readFileSync, writeFileSync } from "node:fs";
 import { expect, type Page } from "@playwright/test";
+import { troth } from "../../testing/troth";
 import { expectChecked, file, look, press, saved, site, sql, stamp, test } from "./phone";
-import { troth } from "./processes";
 import { entries, HOSTILE, LONG_NAME, shown, sum } from "./sample";
 
 const ofFund = (fund: number, kind: string) => entries.filter((entry) => entry.fund === fund && entry.kind === kind);

@@ -4,7 +4,8 @@ import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test as base, expect, type Page } from "@playwright/test";
 import axe from "axe-core";
-import { DIST, troth } from "./processes";
+import { troth } from "../../testing/troth";
+import { DIST } from "./host";
 
 export const site = process.env.WORLD_SITE ?? "";
 export const file = (path: string) => join(process.env.WORLD_DIR ?? "", path);

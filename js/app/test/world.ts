@@ -6,7 +6,8 @@
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { appFiles, freePorts, host, ROOT, startTroth, troth } from "./processes";
+import { freePorts, ROOT, startTroth, troth } from "../../testing/troth";
+import { appFiles, host } from "./host";
 import { asCsv, entries, funds } from "./sample";
 
 export default async function start() {

@@ -1,55 +1,15 @@
-// The real `troth`, and a plain host of static files.
+// A plain host of static files.
 
-import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { readdirSync, readFileSync, statSync } from "node:fs";
 import { createServer } from "node:http";
-import { type AddressInfo, createServer as createTcpServer } from "node:net";
+import type { AddressInfo } from "node:net";
 import { extname, join } from "node:path";
 import { fileURLToPath } from "node:url";
-import { promisify } from "node:util";
 import { gzipSync } from "node:zlib";
 
 const beside = (path: string) => fileURLToPath(new URL(path, import.meta.url));
-export const ROOT = beside("../../..");
 export const DIST = beside("../dist");
-const TROTH = process.env.TROTH ?? join(ROOT, "target/debug/troth");
-
-export async function troth(...args: string[]): Promise<string> {
-  return (await promisify(execFile)(TROTH, args, { maxBuffer: 1 << 26 })).stdout;
-}
-
-/** Resolves once it has printed `ready`. */
-export async function startTroth(args: string[], ready: RegExp) {
-  const child = spawn(TROTH, args, { stdio: ["ignore", "pipe", "pipe"] });
-  process.once("exit", () => child.kill("SIGINT"));
-  const ended = once(child, "exit");
-  let output = "";
-  await new Promise((resolve, reject) => {
-    for (const stream of [child.stdout, child.stderr]) {
-      stream.on("data", (text) => {
-        output += text;
-        if (ready.test(output)) resolve(undefined);
-      });
-    }
-    ended.then(() => reject(new Error(`troth ${args[0]} stopped:\n${output}`)), reject);
-  });
-  return { output, stop: () => child.kill("SIGINT") && ended };
-}
-
-/** The first of 100 free ports, below those that the system hands out. */
-export async function freePorts(): Promise<number> {
-  const isFree = (port: number) =>
-    new Promise<boolean>((resolve) => {
-      const probe = createTcpServer().once("error", () => resolve(false));
-      probe.listen(port, "127.0.0.1", () => probe.close(() => resolve(true)));
-    });
-  for (;;) {
-    const first = 10_000 + 100 * Math.floor(Math.random() * 200);
-    const free = await Promise.all(Array.from({ length: 100 }, (_, n) => isFree(first + n)));
-    if (free.every(Boolean)) return first;
-  }
-}
 
 const TYPES: Record<string, string> = {
   "": "text/html",
