@@ -104,7 +104,7 @@ for 8 s, and then 700. The two kinds of phone took turns, for 36 runs each (mean
 | Never hedge | 2,380 ± 45 | 15,474 ± 375 | 1,227 ± 61 | 819 | 1.05 |
 | Hedge | 2,479 ± 62 | 17,739 ± 486 | 1,313 ± 43 | 1,143 | 2.18 |
 
-So the servers answer as many with hedging as without. A few more phones are refused, where the others wait for their one server. In four of the hedging runs
+So the servers answer as many with hedging as without, **but 34% of requests fail against 30%, and waits stay longer afterwards.** That still counts as deepening an overload. In four of the hedging runs
 the load itself ran late. The runs on slow machines above also reached the limit on sockets, and were not taken again.
 
 **The wrong guess** was that the order of serving would be enough. The third row shows that it is the connections that cost. These machines are

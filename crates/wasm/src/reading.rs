@@ -6,7 +6,7 @@ use crate::{
 };
 use js_sys::{Array, Promise, Uint8Array};
 use std::{cell::RefCell, rc::Rc};
-use troth_client::{Action, Draft, Session};
+use troth_client::{Action, Draft, Error, Session};
 use wasm_bindgen::prelude::*;
 
 #[wasm_bindgen]
@@ -41,13 +41,14 @@ impl Reading {
         self.reading.iter().flat_map(|reading| reading.columns()).map(values::column).collect()
     }
 
-    /// Gives `{rows, reply, warrant}`, of which only the last page has the warrant. Without `rows`, it has started over.
+    /// Gives `{rows, reply, failures, warrant}`, of which only the last page has the warrant. Without `rows`, it has started over.
     pub async fn next(&mut self, keeps_reply: bool, cancelled: Promise) -> Result<JsValue, Thrown> {
         let (phone, ended) = (&self.core.phone, || invalid("this answer has ended"));
         let mut reading = self.reading.take().ok_or_else(ended)?;
         let page = unless(cancelled, phone.ask(&phone.next_page(&reading).ok_or_else(ended)?)).await?;
         let reply = page.as_ref().ok().filter(|_| keeps_reply);
         let reply = reply.map(|page| Uint8Array::from(&*page.to_reply(&phone.catalogue(), self.core.first_catalogue)));
+        let failures = values::failures(page.as_ref().map_or_else(Error::failures, |page| &page.warrant.failures));
         let rows = match page.and_then(|page| Ok(reading.accept(page)?)) {
             Ok(rows) => values::rows(&rows).into(),
             Err(error) if phone.start_over(&mut reading, &error) => JsValue::UNDEFINED,
@@ -61,6 +62,6 @@ impl Reading {
             Some(draft) => values::warrant(&draft.borrow_mut().finish(reading)),
             None => values::warrant(&reading.finish()),
         };
-        Ok(object(&[("rows", rows), ("reply", reply.into()), ("warrant", warrant)]))
+        Ok(object(&[("rows", rows), ("reply", reply.into()), ("failures", failures), ("warrant", warrant)]))
     }
 }

@@ -80,7 +80,7 @@ pub fn warrant(warrant: &Warrant) -> JsValue {
     ])
 }
 
-fn failures(failures: &[Failure]) -> JsValue {
+pub fn failures(failures: &[Failure]) -> JsValue {
     let failure = |Failure { server, fault }: &Failure| {
         object(&[("server", (*server).into()), ("lied", fault.is_lie().into()), ("reason", fault.to_string().into())])
     };

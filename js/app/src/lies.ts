@@ -25,7 +25,7 @@ export async function witness<T extends object>(call: Promise<T>): Promise<T> {
   }
 }
 
-/** Takes a warrant, or whatever was thrown. */
+/** Takes a warrant, a page, or whatever was thrown. */
 export function note(ending: unknown) {
   if (ending instanceof TrothError && ending.kind === "fork") fork.set(ending);
   const { failures = [], server: truthful } = (ending ?? {}) as Partial<Warrant>;

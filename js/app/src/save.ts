@@ -17,7 +17,7 @@ export async function saveCsv(name: string, statement: Sql, signal: AbortSignal,
       parts.push(new Blob(page.rows.map((row) => csvLine(columns.map((column) => csvCell(column, row[column]))))));
       rows += page.rows.length;
       progress(rows);
-      note(page.warrant);
+      note(page.warrant ?? page);
       block = page.warrant?.asOf ?? block;
     }
   } catch (error) {

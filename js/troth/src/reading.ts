@@ -3,7 +3,7 @@ import { callUnless } from "./calling.js";
 import { TrothError } from "./error.js";
 import { toHex } from "./hex.js";
 import { Sql } from "./sql.js";
-import type { Answer, Cancellable, Column, Page, Value, Warrant } from "./types.js";
+import type { Answer, Cancellable, Column, Failure, Page, Value, Warrant } from "./types.js";
 
 export interface QueryOptions extends Cancellable {
   keepProof?: boolean;
@@ -12,6 +12,7 @@ export interface QueryOptions extends Cancellable {
 /** Without `rows` it says that the answer has started over, so that all before it is void. */
 interface Step<Row> extends Partial<Page<Row>> {
   columns: Column[];
+  failures: Failure[];
   reply?: Uint8Array;
 }
 
@@ -29,12 +30,15 @@ export async function whole<Row>(reading: Reading, statement: Sql, options: Quer
 
 export async function* inPages<Row>(reading: Reading, { signal }: Cancellable): AsyncGenerator<Page<Row>> {
   let hasYielded = false;
-  for await (const { columns, rows, warrant } of steps<Row>(reading, { signal })) {
+  const untold: Failure[] = [];
+  for await (const { columns, rows, failures, warrant } of steps<Row>(reading, { signal })) {
+    untold.push(...failures);
     // Going on would give those rows again, and perhaps as of another height.
-    if (!rows && hasYielded) throw new TrothError("refused", "a server spoilt this answer partway; ask it again");
+    if (!rows && hasYielded)
+      throw new TrothError("refused", "a server spoilt this answer partway; ask it again", untold);
     if (!rows || (rows.length === 0 && !warrant)) continue;
     hasYielded = true;
-    yield warrant ? { columns, rows, warrant } : { columns, rows };
+    yield { columns, rows, failures: untold.splice(0), ...(warrant && { warrant }) };
   }
 }
 
@@ -47,8 +51,9 @@ async function* steps<Row>(reading: Reading, { signal, keepProof = false }: Quer
     const named = namer<Row>(names);
 
     for (let isWhole = false; !isWhole; ) {
-      const step: { rows?: Value[][]; reply?: Uint8Array; warrant?: Warrant } = await callUnless(signal, (cancelled) =>
-        reading.next(keepProof, cancelled),
+      const step: { rows?: Value[][]; reply?: Uint8Array; failures: Failure[]; warrant?: Warrant } = await callUnless(
+        signal,
+        (cancelled) => reading.next(keepProof, cancelled),
       );
       isWhole = step.warrant !== undefined;
       yield { ...step, columns, rows: step.rows?.map(named) };

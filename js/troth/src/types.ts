@@ -22,6 +22,8 @@ export interface Answer<Row = AnyRow> {
 export interface Page<Row = AnyRow> {
   columns: Column[];
   rows: Row[];
+  /** The servers that lied or failed since the page before. */
+  failures: Failure[];
   warrant?: Warrant;
 }
 

@@ -84,6 +84,17 @@ test.each([
   });
 });
 
+test("a lie is told with the page on which it was caught, in case no other comes", async () => {
+  const lying: typeof fetch = async (url, init) =>
+    String(url).startsWith("http://liar") ? new Response("nonsense") : fetch(url, init);
+  const mine = await phone({ servers: ["http://liar", ...HONEST.slice(0, 1)], fetch: lying });
+  mine.prefer(0);
+  const pages = mine.pages(sql`SELECT * FROM lines ORDER BY id`);
+  const { value: first } = await pages.next();
+  await pages.return(undefined);
+  expect([first.warrant, first.failures]).toMatchObject([undefined, [{ server: 0, lied: true }]]);
+});
+
 test("one honest server among liars is enough", async () => {
   const mine = await phone({ servers: [OMITTING, ALTERING, ENDLESS, SILENT, ...HONEST.slice(3)] });
   mine.prefer(0);
