@@ -17,6 +17,7 @@ mod problem;
 mod session;
 mod settings;
 mod spool;
+mod sqlstate;
 mod transaction;
 mod types;
 mod wire;

@@ -31,9 +31,17 @@ pub enum Scalar<'a> {
     Bytes(&'a [u8]),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the arithmetic overflows or divides by zero")]
-pub struct Undefined;
+/// Why an expression has no value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+pub enum Undefined {
+    #[error("the arithmetic overflows")]
+    Overflow,
+    #[error("the arithmetic divides by zero")]
+    DivisionByZero,
+    /// SQL is checked for types, so only an expression that was made by hand can end in this.
+    #[error("the arithmetic is on something that is not a number")]
+    WrongType,
+}
 
 impl Expression {
     pub fn evaluate<'a>(&'a self, row: &[Cell<'a>]) -> Result<Scalar<'a>, Undefined> {
@@ -53,7 +61,7 @@ impl Expression {
             Self::StartOf(period, time) => match time.evaluate_with(columns)?.cell()? {
                 Cell::Null => Ok(Scalar::Null),
                 Cell::Int(seconds) => Ok(Scalar::Int(period.start(seconds).into())),
-                Cell::Bytes(_) => Err(Undefined),
+                Cell::Bytes(_) => Err(Undefined::WrongType),
             },
         }
     }
@@ -103,16 +111,17 @@ impl Operator {
         let (left, right) = match (left, right) {
             (Scalar::Null, _) | (_, Scalar::Null) => return Ok(Scalar::Null),
             (Scalar::Int(left), Scalar::Int(right)) => (left, right),
-            _ => return Err(Undefined),
+            _ => return Err(Undefined::WrongType),
         };
         let result = match self {
             Self::Add => left.checked_add(right),
             Self::Subtract => left.checked_sub(right),
             Self::Multiply => left.checked_mul(right),
+            Self::Divide | Self::Remainder if right == 0 => return Err(Undefined::DivisionByZero),
             Self::Divide => left.checked_div(right),
             Self::Remainder => left.checked_rem(right),
         };
-        result.map(Scalar::Int).ok_or(Undefined)
+        result.map(Scalar::Int).ok_or(Undefined::Overflow)
     }
 }
 
@@ -121,7 +130,7 @@ impl<'a> Scalar<'a> {
     pub fn cell(self) -> Result<Cell<'a>, Undefined> {
         match self {
             Self::Null => Ok(Cell::Null),
-            Self::Int(n) => n.try_into().map(Cell::Int).map_err(|_| Undefined),
+            Self::Int(n) => n.try_into().map(Cell::Int).map_err(|_| Undefined::Overflow),
             Self::Bytes(bytes) => Ok(Cell::Bytes(bytes)),
         }
     }

@@ -2,10 +2,13 @@
 
 use std::ops::Range;
 
+use troth_model::Undefined;
+
 /// SQL that was refused. Nothing of it has been sent or applied.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("line {line}, column {column}: {problem}; {mend}")]
 pub struct SqlError {
+    pub kind: ErrorKind,
     /// The bytes of the text that are at fault. Empty when something is missing at the end.
     pub span: Range<usize>,
     /// Where the span starts, counted from 1.
@@ -14,6 +17,39 @@ pub struct SqlError {
     pub column: usize,
     pub problem: String,
     pub mend: String,
+}
+
+/// What is wrong, for programs to act on. The wording of an error may change, so nothing may depend on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ErrorKind {
+    /// The text is not SQL, or no other kind describes what is wrong with it.
+    Syntax,
+    /// The statement is valid SQL that Troth does not run.
+    Unsupported,
+    TooComplex,
+    UnknownTable,
+    UnknownColumn,
+    UnknownFunction,
+    UnknownParameter,
+    AmbiguousColumn,
+    DuplicateColumn,
+    DuplicateAlias,
+    /// An ORDER BY or GROUP BY names something that the query does not select.
+    InvalidColumnReference,
+    /// An aggregate is where none may be, or a column is outside both GROUP BY and the aggregates.
+    Grouping,
+    TypeMismatch,
+    /// Quoted text does not spell a value of the type that is needed.
+    InvalidText,
+    InvalidEscape,
+    InvalidArgument,
+    NotNull,
+    TextTooLong,
+    NumberOutOfRange,
+    TimeOutOfRange,
+    Arithmetic(Undefined),
+    /// The statement writes to one of the network's own tables.
+    Forbidden,
 }
 
 /// A stretch of the text, in bytes.
@@ -28,8 +64,9 @@ impl Span {
         Span { start: self.start, end: last.end }
     }
 
+    /// A syntax error, unless [`Mistake::of`] gives it another kind.
     pub fn mistake(self, problem: impl Into<String>, mend: impl Into<String>) -> Mistake {
-        Mistake { span: self, problem: problem.into(), mend: mend.into() }
+        Mistake { kind: ErrorKind::Syntax, span: self, problem: problem.into(), mend: mend.into() }
     }
 
     /// Expressions are walked by recursion on a phone's small stack, and a server decodes none much deeper than this.
@@ -37,7 +74,7 @@ impl Span {
         const DEPTH_MAX: usize = troth_model::wire::NESTING_MAX - 16;
         if depth > DEPTH_MAX {
             let problem = format!("this expression is nested more than {DEPTH_MAX} deep");
-            return Err(self.mistake(problem, "drop brackets, or use IN for a long list"));
+            return Err(self.mistake(problem, "drop brackets, or use IN for a long list").of(ErrorKind::TooComplex));
         }
         Ok(())
     }
@@ -52,6 +89,7 @@ impl From<Range<usize>> for Span {
 /// An [`SqlError`] whose lines have not been counted yet.
 #[derive(Debug)]
 pub(crate) struct Mistake {
+    kind: ErrorKind,
     span: Span,
     problem: String,
     mend: String,
@@ -60,9 +98,14 @@ pub(crate) struct Mistake {
 pub(crate) type Checked<T> = Result<T, Mistake>;
 
 impl Mistake {
+    pub fn of(self, kind: ErrorKind) -> Mistake {
+        Mistake { kind, ..self }
+    }
+
     pub fn within(self, text: &str) -> SqlError {
         let before = text.get(..self.span.start).unwrap_or(text);
         SqlError {
+            kind: self.kind,
             span: self.span.start..self.span.end,
             line: before.matches('\n').count() + 1,
             column: before.chars().rev().take_while(|&letter| letter != '\n').count() + 1,

@@ -44,7 +44,9 @@ impl Formula {
                 sides[0].evaluate(row)?.apply(*operator, &sides[1].evaluate(row)?)?
             }
             Formula::StartOf(period, time) => match time.evaluate(row)? {
-                Operand::Int(seconds) => Operand::Int(period.start(seconds.try_into().map_err(|_| Undefined)?).into()),
+                Operand::Int(seconds) => {
+                    Operand::Int(period.start(seconds.try_into().map_err(|_| Undefined::Overflow)?).into())
+                }
                 _ => Operand::Null,
             },
             Formula::Absolute(number) => number.evaluate(row)?.absolute()?,

@@ -21,7 +21,7 @@ mod syntax;
 
 use troth_model::{Catalogue, Datum, Key, Statement, Table};
 
-pub use error::SqlError;
+pub use error::{ErrorKind, SqlError};
 pub use formula::Formula;
 pub use operand::{Kind, Operand};
 pub use plan::{Aggregate, Aggregation, Function, Heading, Join, Plan, SortKey, Source, Window};

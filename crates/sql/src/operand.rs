@@ -97,10 +97,17 @@ impl Operand {
             (Operand::Int(left), Operand::Int(right)) => {
                 match operator.apply(Scalar::Int(*left), Scalar::Int(*right))? {
                     Scalar::Int(n) => Ok(Operand::Int(n)),
-                    _ => Err(Undefined),
+                    _ => Err(Undefined::WrongType),
                 }
             }
-            _ => self.fraction().zip(right.fraction()).and_then(|(a, b)| fractions(operator, a, b)).ok_or(Undefined),
+            _ if matches!(operator, Operator::Divide | Operator::Remainder) && *right == Operand::Int(0) => {
+                Err(Undefined::DivisionByZero)
+            }
+            _ => self
+                .fraction()
+                .zip(right.fraction())
+                .and_then(|(a, b)| fractions(operator, a, b))
+                .ok_or(Undefined::Overflow),
         }
     }
 
@@ -203,8 +210,8 @@ mod tests {
         assert_eq!(Fraction(7, 2).apply(Divide, &Int(-3)), Ok(Fraction(-7, 6)));
         assert_eq!(Int(1).apply(Subtract, &Fraction(1, 3)), Ok(Fraction(2, 3)));
         assert_eq!(Fraction(7, 2).apply(Remainder, &Int(2)), Ok(Fraction(3, 2)));
-        assert_eq!(Fraction(7, 2).apply(Divide, &Int(0)), Err(Undefined));
-        assert_eq!(Fraction(i128::MAX, 2).apply(Add, &Int(1)), Err(Undefined));
+        assert_eq!(Fraction(7, 2).apply(Divide, &Int(0)), Err(Undefined::DivisionByZero));
+        assert_eq!(Fraction(i128::MAX, 2).apply(Add, &Int(1)), Err(Undefined::Overflow));
         let rounded = [Fraction(5, 2), Fraction(-5, 2), Fraction(7, 3), Fraction(-1, 3)].map(Operand::rounded);
         assert_eq!(rounded, [Int(3), Int(-3), Int(2), Int(0)]);
     }

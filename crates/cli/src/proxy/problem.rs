@@ -1,5 +1,6 @@
 //! Errors as PostgreSQL's clients know them. Programs go by the SQLSTATE, so each says whether to try again.
 
+use super::sqlstate;
 use crate::show::inert;
 use std::{fmt::Display, io};
 use troth_client::{Error, Invalid, Unsent};
@@ -16,23 +17,6 @@ pub struct Problem {
     /// In characters, counted from 1.
     position: Option<usize>,
 }
-
-/// By words of the message. Any other mistake is one of syntax.
-const MISTAKES: [(&str, &str); 13] = [
-    ("is not of type", "22P02"),
-    ("there is no table", "42P01"),
-    ("no table is called", "42P01"),
-    ("no column", "42703"),
-    ("more than one table has a column", "42702"),
-    ("there is no function", "42883"),
-    ("this is of type", "42804"),
-    ("no single value in a group", "42803"),
-    ("has no value", "42P02"),
-    ("may not be NULL", "23502"),
-    ("which is of type VARCHAR", "22001"),
-    ("does not fit", "22003"),
-    ("only the network writes", "42501"),
-];
 
 /// By words of the receipt's reason.
 const REJECTIONS: [(&str, &str); 10] = [
@@ -61,9 +45,9 @@ impl Problem {
         Self::new("08P01", message)
     }
 
-    pub fn in_sql(sql: &str, SqlError { span, problem, mend, .. }: SqlError) -> Self {
+    pub fn in_sql(sql: &str, SqlError { kind, span, problem, mend, .. }: SqlError) -> Self {
         let position = sql.get(..span.start).map(|before| before.chars().count() + 1);
-        Self { position, ..Self::new(first_found(&MISTAKES, &problem).unwrap_or("42601"), problem).hint(mend) }
+        Self { position, ..Self::new(sqlstate::of_error(kind), problem).hint(mend) }
     }
 
     pub fn rejected(reason: &str) -> Self {
@@ -99,7 +83,7 @@ impl From<Error> for Problem {
             Error::Timeout(_) => "58000",
             Error::Busy(_) => "53000",
             Error::Refused(_) | Error::Fork(_) => "XX001",
-            Error::Answer(AnswerError::Undefined(_)) => "22012",
+            Error::Answer(AnswerError::Undefined(undefined)) => sqlstate::of_arithmetic(*undefined),
             Error::Answer(AnswerError::Unforeseen(_)) => "0A000",
             Error::Answer(_) => "54000",
             Error::UnknownKey { .. } => "42501",

@@ -202,7 +202,7 @@ fn an_answer_that_cannot_be_computed_is_never_complete() {
     let mut answer = begin(&solo, "SELECT amount / (pot - 1) FROM gifts");
     for _ in 0..2 {
         let findings = solo.ask(answer.next_query().expect("it is not complete"));
-        assert_eq!(answer.accept(findings), Err(AnswerError::Undefined(Undefined)));
+        assert_eq!(answer.accept(findings), Err(AnswerError::Undefined(Undefined::DivisionByZero)));
         assert_eq!(answer.take_rows(), Vec::<Vec<_>>::new());
     }
 }

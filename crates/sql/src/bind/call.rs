@@ -4,7 +4,7 @@ use troth_model::{Operator, Period, Version};
 
 use super::Binder;
 use super::value::{Typed, times};
-use crate::error::{Checked, Span, one_of};
+use crate::error::{Checked, ErrorKind, Span, one_of};
 use crate::syntax::{Call, Expr};
 use crate::{Aggregate, Formula, Function, Kind, Operand};
 
@@ -40,7 +40,9 @@ impl Binder<'_> {
     pub(super) fn call(&mut self, call: &Call, hint: &Kind, span: Span) -> Checked<Typed> {
         let name = call.function.text.as_str();
         if call.over_all {
-            return Err(span.mistake("OVER () cannot be used here", "select the aggregate as a column by itself"));
+            return Err(span
+                .mistake("OVER () cannot be used here", "select the aggregate as a column by itself")
+                .of(ErrorKind::Unsupported));
         }
         if AGGREGATES.iter().any(|(known, _)| *known == name) {
             return self.aggregate_slot(call, span);
@@ -51,7 +53,11 @@ impl Binder<'_> {
             (_, [time], Some(period)) => self.start_of(period, time),
             ("date_trunc", [unit, time], _) => {
                 let named = Kind::TEXT.show(self.constant(unit, &Kind::TEXT)?).to_string();
-                let unknown = || unit.span.mistake("this is not a period", one_of(PERIODS.map(|(name, _)| name)));
+                let unknown = || {
+                    unit.span
+                        .mistake("this is not a period", one_of(PERIODS.map(|(name, _)| name)))
+                        .of(ErrorKind::InvalidArgument)
+                };
                 self.start_of(period(&named).or(self.unbound.and(Some(Period::Day))).ok_or_else(unknown)?, time)
             }
             ("height", [version], _) => {
@@ -70,7 +76,9 @@ impl Binder<'_> {
             ("round", [number, places], _) => self.round_to(number, places),
             _ => {
                 let mend = format!("use count, sum, min, max, avg, {OTHERS}");
-                Err(span.mistake(format!("there is no function `{name}` that takes this"), mend))
+                Err(span
+                    .mistake(format!("there is no function `{name}` that takes this"), mend)
+                    .of(ErrorKind::UnknownFunction))
             }
         }
     }
@@ -83,7 +91,12 @@ impl Binder<'_> {
         let places = match self.constant(places, &Kind::INTEGER)? {
             Operand::Int(places @ 0..=16) => places,
             Operand::Null if self.unbound.is_some() => 0,
-            _ => return Err(places.span.mistake("this is not a number of decimal places", "write 0 to 16")),
+            _ => {
+                return Err(places
+                    .span
+                    .mistake("this is not a number of decimal places", "write 0 to 16")
+                    .of(ErrorKind::InvalidArgument));
+            }
         };
         let scale = 10u64.pow(places as u32);
         let scaled = Formula::Rounded(Box::new(times(self.number(number)?.0, Operand::Int(scale.into()))));
@@ -94,7 +107,7 @@ impl Binder<'_> {
         // Taking the list forbids an aggregate within the argument.
         let Some(mut aggregates) = self.aggregates.take() else {
             let mend = "use it in a select list, HAVING, ORDER BY or FOR EACH (...) CHECK, and not inside another";
-            return Err(span.mistake("an aggregate cannot be used here", mend));
+            return Err(span.mistake("an aggregate cannot be used here", mend).of(ErrorKind::Grouping));
         };
         let (aggregate, kind) = self.aggregate(call, span)?;
         let slot = self.width() + super::group::place_of(aggregate, &mut aggregates);

@@ -11,7 +11,7 @@ use troth_model::{
 use super::group::place_of;
 use super::value::Typed;
 use super::{Binder, find_table};
-use crate::error::{Checked, Mistake, Span};
+use crate::error::{Checked, ErrorKind, Mistake, Span};
 use crate::pushdown::Lowering;
 use crate::syntax::{Expr, Item, Select};
 use crate::{Aggregate, Formula, Function, Kind, Operand};
@@ -43,6 +43,7 @@ impl<'a> Binder<'a> {
         each_slot(&mut formula, &mut |slot| {
             let figure = binder.figure_at(slot, span)?.filter(is_zero_of_no_rows).ok_or_else(|| {
                 span.mistake("a rule over groups can keep only counts and sums", "use columns inside count() or sum()")
+                    .of(ErrorKind::Unsupported)
             })?;
             Ok(place_of(figure, &mut figures))
         })?;
@@ -59,7 +60,10 @@ impl<'a> Binder<'a> {
         inner.aggregates = Some(Vec::new());
         let (mut formula, kind) = inner.value(value, hint)?;
         if formula.reads_only(&|_| false) {
-            return Err(value.span.mistake("this value does not depend on the rows", "use EXISTS, or count(*)"));
+            return Err(value
+                .span
+                .mistake("this value does not depend on the rows", "use EXISTS, or count(*)")
+                .of(ErrorKind::Unsupported));
         }
         each_slot(&mut formula, &mut |slot| {
             let Figure { condition, measure } = match inner.figure_at(slot, value.span)? {
@@ -70,7 +74,10 @@ impl<'a> Binder<'a> {
                 }
                 None => {
                     let mend = "give the whole primary key in WHERE, or use count, sum, min or max";
-                    return Err(value.span.mistake("this may be the value of more than one row", mend));
+                    return Err(value
+                        .span
+                        .mistake("this may be the value of more than one row", mend)
+                        .of(ErrorKind::Unsupported));
                 }
             };
             self.slot_of(id, Figure { condition: Condition::And(vec![rows.clone(), condition]), measure }, value.span)
@@ -100,13 +107,19 @@ impl<'a> Binder<'a> {
     {
         let Some(Subqueries { catalogue, .. }) = self.subqueries else {
             let mend = "use a join, or two statements";
-            return Err(select.span.mistake("there are no subqueries, except directly in ASSERT", mend));
+            return Err(select
+                .span
+                .mistake("there are no subqueries, except directly in ASSERT", mend)
+                .of(ErrorKind::Unsupported));
         };
         let Select { distinct, from, joins, filter, group_by, having, order_by, limit, offset, .. } = select;
         let is_plain = joins.is_empty() && group_by.is_empty() && order_by.is_empty() && from.time.is_none();
         if !is_plain || *distinct || having.is_some() || limit.is_some() || offset.is_some() {
             let problem = "servers check a guard on one table at a time, as it stands at the commit";
-            return Err(select.span.mistake(problem, "write only SELECT value FROM table WHERE condition"));
+            return Err(select
+                .span
+                .mistake(problem, "write only SELECT value FROM table WHERE condition")
+                .of(ErrorKind::Unsupported));
         }
         let (id, table) = find_table(catalogue.tables(), &from.table)?;
         let mut inner = Binder { depth: self.depth, work: self.work, ..self.blank() };
@@ -126,7 +139,7 @@ impl<'a> Binder<'a> {
         let figure = aggregate.map(|aggregate| {
             figure(aggregate, &Lowering(0..self.width())).ok_or_else(|| {
                 let mend = "use count(*), or count, sum, min or max of a plain column, and choose rows with FILTER";
-                span.mistake("servers cannot work this aggregate out", mend)
+                span.mistake("servers cannot work this aggregate out", mend).of(ErrorKind::Unsupported)
             })
         });
         figure.transpose()
@@ -178,7 +191,7 @@ fn claims<F: Clone + PartialEq>(
             Lowering(0..FIGURES_MAX).expression(side).ok_or_else(|| {
                 let mend = "compare counts, sums, extremes and constants, with arithmetic, and join the comparisons \
                             by AND";
-                span.mistake("servers cannot check this", mend)
+                span.mistake("servers cannot check this", mend).of(ErrorKind::Unsupported)
             })
         };
         let (left, right) = (lower(&mut sides[0])?, lower(&mut sides[1])?);
@@ -231,5 +244,5 @@ fn each_slot(formula: &mut Formula, moved: &mut impl FnMut(usize) -> Checked<usi
 }
 
 fn too_many(span: Span) -> Mistake {
-    span.mistake(format!("this asks for more than {FIGURES_MAX} figures"), "split it in two")
+    span.mistake(format!("this asks for more than {FIGURES_MAX} figures"), "split it in two").of(ErrorKind::TooComplex)
 }

@@ -3,7 +3,7 @@
 use troth_model::{ColumnId, Versions};
 
 use super::Binder;
-use crate::error::{Checked, Span};
+use crate::error::{Checked, ErrorKind, Span};
 use crate::{Aggregation, Formula, Source};
 
 impl Binder<'_> {
@@ -36,7 +36,9 @@ impl Binder<'_> {
         if !named.table.primary_key.iter().chain(version).all(is_key) {
             let column = &named.table.columns[*slot - named.slots.start].name;
             let problem = format!("`{column}` has no single value in a group");
-            return Err(span.mistake(problem, "add it to GROUP BY, or put it inside an aggregate such as min()"));
+            return Err(span
+                .mistake(problem, "add it to GROUP BY, or put it inside an aggregate such as min()")
+                .of(ErrorKind::Grouping));
         }
         *slot = first_key + place_of(Formula::Slot(*slot), &mut groups.keys);
         Ok(())

@@ -12,7 +12,7 @@ use std::ops::Range;
 
 use troth_model::{Catalogue, Column, ColumnId, Datum, Table, TableId};
 
-use crate::error::{Checked, one_of};
+use crate::error::{Checked, ErrorKind, one_of};
 use crate::syntax::{Name, Statement};
 use crate::{Aggregate, Command};
 
@@ -92,7 +92,9 @@ impl<'a> Binder<'a> {
         let Some(Name { text, span }) = qualifier else { return Ok(&self.tables) };
         let found = self.tables.iter().find(|named| named.name == text).map(std::slice::from_ref);
         let known = self.tables.iter().map(|named| named.name);
-        found.ok_or_else(|| span.mistake(format!("no table is called `{text}` here"), one_of(known)))
+        found.ok_or_else(|| {
+            span.mistake(format!("no table is called `{text}` here"), one_of(known)).of(ErrorKind::UnknownTable)
+        })
     }
 
     fn column(&self, qualifier: Option<&Name>, Name { text, span }: &Name) -> Checked<(usize, &'a Column)> {
@@ -102,14 +104,16 @@ impl<'a> Binder<'a> {
             (Some((named, index)), None) => Ok((named.slots.start + index, &named.table.columns[index])),
             (Some((one, _)), Some((other, _))) => {
                 let mend = format!("write {}.{text} or {}.{text}", one.name, other.name);
-                Err(span.mistake(format!("more than one table has a column `{text}`"), mend))
+                Err(span
+                    .mistake(format!("more than one table has a column `{text}`"), mend)
+                    .of(ErrorKind::AmbiguousColumn))
             }
-            (None, _) if tables.is_empty() => {
-                Err(span.mistake(format!("`{text}` is not a constant"), "put text in single quotes"))
-            }
+            (None, _) if tables.is_empty() => Err(span
+                .mistake(format!("`{text}` is not a constant"), "put text in single quotes")
+                .of(ErrorKind::UnknownColumn)),
             (None, _) => {
                 let known = tables.iter().flat_map(|named| named.table.declared()).map(|column| column.name.as_str());
-                Err(span.mistake(format!("there is no column `{text}`"), one_of(known)))
+                Err(span.mistake(format!("there is no column `{text}`"), one_of(known)).of(ErrorKind::UnknownColumn))
             }
         }
     }
@@ -118,14 +122,16 @@ impl<'a> Binder<'a> {
 pub fn find_table<'a>(tables: &'a [Table], Name { text, span }: &Name) -> Checked<(TableId, &'a Table)> {
     let found = (0..).map(TableId).zip(tables).find(|(_, table)| table.name == *text);
     let known = tables.iter().rev().map(|table| table.name.as_str());
-    found.ok_or_else(|| span.mistake(format!("there is no table `{text}`"), one_of(known)))
+    found.ok_or_else(|| span.mistake(format!("there is no table `{text}`"), one_of(known)).of(ErrorKind::UnknownTable))
 }
 
 /// A declared column: the hidden ones are the network's to write.
 pub fn find_column(table: &Table, Name { text, span }: &Name) -> Checked<ColumnId> {
     let known = table.declared().iter().map(|column| column.name.as_str());
     let found = table.column(text).filter(|column| column.index() >= ColumnId::HIDDEN);
-    found.ok_or_else(|| span.mistake(format!("{} declares no column `{text}`", table.name), one_of(known)))
+    found.ok_or_else(|| {
+        span.mistake(format!("{} declares no column `{text}`", table.name), one_of(known)).of(ErrorKind::UnknownColumn)
+    })
 }
 
 /// Several declared columns, none twice.
@@ -134,7 +140,10 @@ pub fn find_columns<'n>(table: &Table, names: impl IntoIterator<Item = &'n Name>
     for name in names {
         let column = find_column(table, name)?;
         if columns.contains(&column) {
-            return Err(name.span.mistake(format!("`{}` is named twice", name.text), "name it once"));
+            return Err(name
+                .span
+                .mistake(format!("`{}` is named twice", name.text), "name it once")
+                .of(ErrorKind::DuplicateColumn));
         }
         columns.push(column);
     }

@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use troth_model::Catalogue;
 
 use super::{Binder, bind};
-use crate::error::{Checked, Span};
+use crate::error::{Checked, ErrorKind, Span};
 use crate::syntax::Statement;
 use crate::{Command, Description, Kind};
 
@@ -33,7 +33,9 @@ impl Unbound<'_> {
     /// Returns the parameter's type in this place. Text is only what it is for want of better, as in `$1 IS NULL`.
     pub fn meets(&self, number: usize, hint: &Kind, span: Span) -> Checked<Kind> {
         if !(1..=PARAMETERS_MAX).contains(&number) {
-            return Err(span.mistake("there is no such parameter", format!("count from $1 to ${PARAMETERS_MAX}")));
+            return Err(span
+                .mistake("there is no such parameter", format!("count from $1 to ${PARAMETERS_MAX}"))
+                .of(ErrorKind::UnknownParameter));
         }
         let (kind, mut met) = (self.declared(number).unwrap_or(hint), self.met.borrow_mut());
         if met.len() < number {

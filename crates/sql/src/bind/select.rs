@@ -3,7 +3,7 @@
 use troth_model::{Catalogue, ColumnId, Condition, Height, Moment, Query, Scan, Timestamp, Versions, wire};
 
 use super::{Binder, find_table};
-use crate::error::{Checked, Span};
+use crate::error::{Checked, ErrorKind, Span};
 use crate::syntax::{self, Expr, Form, Item, Select, SystemTime};
 use crate::{Aggregation, Formula, Heading, Join, Kind, Operand, Plan, SortKey, Source, Window, pushdown};
 
@@ -48,15 +48,19 @@ impl<'a> Binder<'a> {
             let join = &select.joins[source - 1];
             let span = join.on.as_ref().map_or(join.source.table.span, |on| on.span);
             span.mistake("this table is not joined to an earlier one on equal columns", "write JOIN b ON b.x = a.y")
+                .of(ErrorKind::Unsupported)
         })?;
         let scans = plan.sources.iter().map(|source| &source.scan);
         if scans.clone().any(|scan| scan.size() > SCAN_SIZE_MAX)
             || scans.map(|scan| wire::encode(scan).len()).sum::<usize>() > SCANS_BYTES_MAX
         {
-            return Err(select.span.mistake(
-                "the conditions are too long to send",
-                "use IN for a list of values, or ask in several queries",
-            ));
+            return Err(select
+                .span
+                .mistake(
+                    "the conditions are too long to send",
+                    "use IN for a list of values, or ask in several queries",
+                )
+                .of(ErrorKind::TooComplex));
         }
         Ok(plan)
     }
@@ -70,7 +74,7 @@ impl<'a> Binder<'a> {
         match self.blank().constant(expr, &Kind::INTEGER)? {
             Operand::Null => Ok(None),
             Operand::Int(n @ 0..) => Ok(Some(n.try_into().unwrap_or(u64::MAX))),
-            _ => Err(expr.span.mistake("this is negative", "write 0 or more")),
+            _ => Err(expr.span.mistake("this is negative", "write 0 or more").of(ErrorKind::InvalidArgument)),
         }
     }
 
@@ -86,10 +90,14 @@ impl<'a> Binder<'a> {
         if self.tables_called(Some(name)).is_ok() {
             return Err(name
                 .span
-                .mistake(format!("two tables are called `{}`", name.text), "give one an alias with AS"));
+                .mistake(format!("two tables are called `{}`", name.text), "give one an alias with AS")
+                .of(ErrorKind::DuplicateAlias));
         }
         if plan.sources.len() == TABLES_MAX {
-            return Err(name.span.mistake(format!("a query reads at most {TABLES_MAX} tables"), "join fewer"));
+            return Err(name
+                .span
+                .mistake(format!("a query reads at most {TABLES_MAX} tables"), "join fewer")
+                .of(ErrorKind::TooComplex));
         }
         let mut scan = Scan::new(id, Condition::TRUE);
         match &written.time {
@@ -124,7 +132,10 @@ impl<'a> Binder<'a> {
             let span = self.item(item, plan)?;
             spans.resize(plan.outputs.len(), span);
             if plan.outputs.len().max(select.group_by.len()).max(select.order_by.len()) > LIST_MAX {
-                return Err(select.span.mistake(format!("a list has more than {LIST_MAX} entries"), "shorten it"));
+                return Err(select
+                    .span
+                    .mistake(format!("a list has more than {LIST_MAX} entries"), "shorten it")
+                    .of(ErrorKind::TooComplex));
             }
         }
         for order in &select.order_by {
@@ -133,7 +144,11 @@ impl<'a> Binder<'a> {
                 None => self.value(&order.by, &Kind::TEXT)?.0,
             };
             if select.distinct && !plan.outputs.contains(&by) {
-                return Err(order.by.span.mistake("DISTINCT rows have no such value to sort by", "select it too"));
+                return Err(order
+                    .by
+                    .span
+                    .mistake("DISTINCT rows have no such value to sort by", "select it too")
+                    .of(ErrorKind::InvalidColumnReference));
             }
             let nulls_first = order.nulls_first.unwrap_or(order.descending);
             plan.order.push(SortKey { by, descending: order.descending, nulls_first });
@@ -199,7 +214,10 @@ impl<'a> Binder<'a> {
         let output = if is_column { None } else { output_named(key, plan)? };
         match output {
             Some(output) if output.reads_only(&|slot| slot < self.width()) => Ok(output),
-            Some(_) => Err(key.span.mistake("rows cannot be grouped by an aggregate", "group by columns or periods")),
+            Some(_) => Err(key
+                .span
+                .mistake("rows cannot be grouped by an aggregate", "group by columns or periods")
+                .of(ErrorKind::Grouping)),
             None => Ok(self.value(key, &Kind::TEXT)?.0),
         }
     }
@@ -208,9 +226,12 @@ impl<'a> Binder<'a> {
     fn set_moment(&self, plan: &mut Plan, moment: Option<Moment>, span: Span) -> Checked<()> {
         let moment = moment.or(self.unbound.and(Some(plan.as_of))).ok_or_else(|| {
             span.mistake("the network has no such moment", "write a height, or a time since it began")
+                .of(ErrorKind::InvalidArgument)
         })?;
         if ![Moment::Now, moment].contains(&plan.as_of) {
-            return Err(span.mistake("all the tables of a query are read at one height", "give AS OF once"));
+            return Err(span
+                .mistake("all the tables of a query are read at one height", "give AS OF once")
+                .of(ErrorKind::Unsupported));
         }
         plan.as_of = moment;
         Ok(())
@@ -234,7 +255,9 @@ fn output_named(expr: &Expr, plan: &Plan) -> Checked<Option<Formula>> {
         Form::Integer(number) => {
             let output = usize::try_from(*number).ok().and_then(|number| plan.outputs.get(number.checked_sub(1)?));
             let mend = || format!("count from 1 to {}", plan.outputs.len());
-            output.cloned().map(Some).ok_or_else(|| expr.span.mistake(format!("there is no column {number}"), mend()))
+            output.cloned().map(Some).ok_or_else(|| {
+                expr.span.mistake(format!("there is no column {number}"), mend()).of(ErrorKind::InvalidColumnReference)
+            })
         }
         Form::Column { table: None, name } => {
             let named = plan.headings.iter().zip(&plan.outputs).filter(|(heading, _)| heading.name == name.text);
@@ -242,7 +265,10 @@ fn output_named(expr: &Expr, plan: &Plan) -> Checked<Option<Formula>> {
             let first = outputs.next();
             if outputs.any(|other| Some(other) != first) {
                 let problem = format!("more than one selected column is called `{}`", name.text);
-                return Err(name.span.mistake(problem, "use its number, or its table's name"));
+                return Err(name
+                    .span
+                    .mistake(problem, "use its number, or its table's name")
+                    .of(ErrorKind::AmbiguousColumn));
             }
             Ok(first.cloned())
         }

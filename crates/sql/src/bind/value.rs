@@ -3,7 +3,7 @@
 use troth_model::{Comparison, Datum, Operator, Period, Type, like};
 
 use super::Binder;
-use crate::error::{Checked, Mistake, Span, excerpt};
+use crate::error::{Checked, ErrorKind, Mistake, Span, excerpt};
 use crate::syntax::{Expr, Form, TypeName};
 use crate::{Formula, Kind, Operand, TEXT_BYTES_MAX, schema};
 
@@ -26,7 +26,10 @@ impl Binder<'_> {
     pub fn constant(&mut self, expr: &Expr, wanted: &Kind) -> Checked<Operand> {
         match self.of_kind(expr, wanted)? {
             Formula::Constant(constant) => Ok(constant),
-            _ => Err(expr.span.mistake("this may differ from row to row", "write a constant or a parameter")),
+            _ => Err(expr
+                .span
+                .mistake("this may differ from row to row", "write a constant or a parameter")
+                .of(ErrorKind::Unsupported)),
         }
     }
 
@@ -35,7 +38,10 @@ impl Binder<'_> {
         (self.depth, self.work) = (self.depth + 1, self.work + 1);
         expr.span.check_depth(self.depth)?;
         if self.work > TEXT_BYTES_MAX {
-            return Err(expr.span.mistake("the statement is too intricate", "nest BETWEEN and IN less"));
+            return Err(expr
+                .span
+                .mistake("the statement is too intricate", "nest BETWEEN and IN less")
+                .of(ErrorKind::TooComplex));
         }
         let (formula, kind) = self.form(expr, hint)?;
         // A text is copied each time that it is bound, and wasm traps once it is out of addresses.
@@ -104,7 +110,9 @@ impl Binder<'_> {
 
     fn parameter(&self, number: usize, span: Span) -> Checked<&Datum> {
         let problem = || format!("${number} has no value: {} were given", self.parameters.len());
-        self.parameters.get(number.wrapping_sub(1)).ok_or_else(|| span.mistake(problem(), "give one for each, from $1"))
+        self.parameters
+            .get(number.wrapping_sub(1))
+            .ok_or_else(|| span.mistake(problem(), "give one for each, from $1").of(ErrorKind::UnknownParameter))
     }
 
     fn has_own_type(&self, expr: &Expr) -> bool {
@@ -205,6 +213,7 @@ impl Binder<'_> {
             pattern
                 .span
                 .mistake("this pattern's escape is wrong", "an escape is one character, and another must follow it")
+                .of(ErrorKind::InvalidEscape)
         })?;
         match kind {
             Kind::Of(Type::Text { .. }) => Ok(Formula::Like(Box::new(text), pattern)),
@@ -242,6 +251,7 @@ fn quoted(text: &str, hint: &Kind, span: Span) -> Checked<Typed> {
     let kind = if let Kind::Of(kind) = hint { kind } else { &Type::Integer };
     let value = kind.parse(text).map_err(|_| {
         span.mistake(format!("'{}' is not of type {kind}", excerpt(text)), format!("write {}", kind.spelling()))
+            .of(ErrorKind::InvalidText)
     })?;
     Ok((Formula::Constant(value.into()), Kind::Of(kind.clone())))
 }
@@ -252,7 +262,9 @@ fn folded(formula: Formula, span: Span) -> Checked<Formula> {
         return Ok(formula);
     }
     let value = formula.evaluate(&[] as &[Operand]);
-    value.map(Formula::Constant).map_err(|undefined| span.mistake(undefined.to_string(), "change the numbers"))
+    value.map(Formula::Constant).map_err(|undefined| {
+        span.mistake(undefined.to_string(), "change the numbers").of(ErrorKind::Arithmetic(undefined))
+    })
 }
 
 /// `year(at) = 2026` is well typed, since 2026 is a unix time, but its empty answer would mislead.
@@ -260,7 +272,7 @@ fn refuse_period_number(time: &Formula, number: &Formula, span: Span) -> Checked
     match (time, number) {
         (Formula::StartOf(..), Formula::Constant(Operand::Int(n @ 1..3600))) => {
             let problem = format!("a period is known by the time at which it starts, not by a number such as {n}");
-            Err(span.mistake(problem, "write its first day, as '2026-03-01'"))
+            Err(span.mistake(problem, "write its first day, as '2026-03-01'").of(ErrorKind::InvalidArgument))
         }
         _ => Ok(()),
     }
@@ -287,5 +299,5 @@ fn mismatch(span: Span, found: &Kind, wanted: &Kind) -> Mistake {
         Kind::Of(Type::Text { .. } | Type::Enum { .. }) => "write text, in single quotes",
         _ => "use a value or a column of that type",
     };
-    span.mistake(format!("this is of type {found}, where {wanted} is needed"), mend)
+    span.mistake(format!("this is of type {found}, where {wanted} is needed"), mend).of(ErrorKind::TypeMismatch)
 }

@@ -5,7 +5,7 @@ use troth_model::{
 };
 
 use super::{Binder, find_columns, find_table};
-use crate::error::{Checked, Mistake, Span};
+use crate::error::{Checked, ErrorKind, Mistake, Span};
 use crate::pushdown::Lowering;
 use crate::syntax::{Assigned, Delete, Expr, Insert, Name, Update};
 use crate::{Formula, Kind, Operand};
@@ -60,7 +60,9 @@ impl<'a> Binder<'a> {
     pub(super) fn grant(mut self, key: &Expr, name: &Expr) -> Checked<Statement> {
         let key = self.key(key)?;
         match self.constant(name, &Kind::TEXT)? {
-            Operand::Null => Err(name.span.mistake("a key needs a name", "say whose it is, in single quotes")),
+            Operand::Null => {
+                Err(name.span.mistake("a key needs a name", "say whose it is, in single quotes").of(ErrorKind::NotNull))
+            }
             name => Ok(Statement::Authorise { key, name: Kind::TEXT.show(name).to_string() }),
         }
     }
@@ -74,7 +76,7 @@ impl<'a> Binder<'a> {
         let text = Kind::TEXT.show(self.constant(expr, &Kind::TEXT)?).to_string();
         let bytes = hex::FromHex::from_hex(text.strip_prefix("\\x").unwrap_or(&text));
         let mend = "write the 64 hex digits that `troth key show` prints, in single quotes";
-        bytes.map(PublicKey).map_err(|_| expr.span.mistake("this is not a public key", mend))
+        bytes.map(PublicKey).map_err(|_| expr.span.mistake("this is not a public key", mend).of(ErrorKind::InvalidText))
     }
 
     /// A condition on the one table in sight, which servers are to judge.
@@ -102,15 +104,15 @@ impl<'a> Binder<'a> {
 
     fn fitting(&self, constant: &Operand, Column { name, kind, nullable, .. }: &Column, span: Span) -> Checked<Value> {
         if constant.is_null() && !nullable && self.unbound.is_none() {
-            return Err(span.mistake(format!("`{name}` may not be NULL"), "give it a value"));
+            return Err(span.mistake(format!("`{name}` may not be NULL"), "give it a value").of(ErrorKind::NotNull));
         }
         constant.to_value().filter(|value| kind.admits(value.cell())).ok_or_else(|| {
-            let mend = match kind {
-                Type::Text { .. } => "shorten it",
-                Type::Time => "write a time between the years 1 and 9998",
-                _ => "write a number that fits in 64 bits",
+            let (error, mend) = match kind {
+                Type::Text { .. } => (ErrorKind::TextTooLong, "shorten it"),
+                Type::Time => (ErrorKind::TimeOutOfRange, "write a time between the years 1 and 9998"),
+                _ => (ErrorKind::NumberOutOfRange, "write a number that fits in 64 bits"),
             };
-            span.mistake(format!("this does not fit `{name}`, which is of type {kind}"), mend)
+            span.mistake(format!("this does not fit `{name}`, which is of type {kind}"), mend).of(error)
         })
     }
 }
@@ -118,14 +120,19 @@ impl<'a> Binder<'a> {
 fn writable<'a>(catalogue: &'a Catalogue, name: &Name) -> Checked<(TableId, &'a Table)> {
     let (id, table) = find_table(catalogue.tables(), name)?;
     if table.rules.iter().any(|rule| rule.kind == RuleKind::System) {
-        return Err(name.span.mistake(format!("only the network writes to {}", table.name), "read it with SELECT"));
+        return Err(name
+            .span
+            .mistake(format!("only the network writes to {}", table.name), "read it with SELECT")
+            .of(ErrorKind::Forbidden));
     }
     Ok((id, table))
 }
 
 fn default_of(column: &Column, span: Span) -> Checked<Value> {
     if column.default == Value::Null && !column.nullable {
-        return Err(span.mistake(format!("`{}` has no default and may not be NULL", column.name), "give it a value"));
+        return Err(span
+            .mistake(format!("`{}` has no default and may not be NULL", column.name), "give it a value")
+            .of(ErrorKind::NotNull));
     }
     Ok(column.default.clone())
 }
@@ -135,4 +142,5 @@ fn beyond_servers(span: Span) -> Mistake {
         "servers cannot work this out",
         "use columns, constants and arithmetic, without CASE, coalesce, abs or round",
     )
+    .of(ErrorKind::Unsupported)
 }

@@ -96,7 +96,7 @@ impl Total {
     }
 
     fn count_in(&mut self, rows: u64) -> Result<(), Undefined> {
-        self.count = self.count.checked_add(rows).ok_or(Undefined)?;
+        self.count = self.count.checked_add(rows).ok_or(Undefined::Overflow)?;
         Ok(())
     }
 

@@ -152,7 +152,9 @@ impl Held {
 /// Arithmetic can leave the calendar, and such a time would be printed as the calendar's last second.
 fn show(heading: &Heading, value: Operand) -> Result<Datum, Undefined> {
     match value {
-        Operand::Int(seconds) if heading.kind == Kind::TIME && time::checked(seconds).is_none() => Err(Undefined),
+        Operand::Int(seconds) if heading.kind == Kind::TIME && time::checked(seconds).is_none() => {
+            Err(Undefined::Overflow)
+        }
         value => Ok(heading.kind.show(value)),
     }
 }
