@@ -10,6 +10,7 @@ pub enum Feature {
     SomeRows,
     HundredsOfRows,
     SeveralPages,
+    HostilePages,
     WritesBetweenPages,
     SmallMemory,
     RefusedInSmallMemory,
