@@ -19,20 +19,26 @@ pub struct Draft {
     is_spoiled: bool,
     /// A [`Reading`] is out. Unless it comes back complete, its rows may have been used with no range reported.
     is_reading: bool,
+    is_read_only: bool,
 }
 
 impl Draft {
+    pub(crate) fn new(is_read_only: bool) -> Self {
+        Self { is_read_only, ..Self::default() }
+    }
+
     /// Takes a write, or starts on a query. Hand the reading to [`Self::finish`], or the transaction cannot commit.
     pub fn run(&mut self, command: Command, catalogue: &Catalogue) -> Result<Option<Reading>, Invalid> {
         self.is_spoiled |= std::mem::take(&mut self.is_reading);
         let reading = match command {
+            Command::Write(_) if self.is_read_only => Err(Invalid::ReadOnly),
             Command::Write(statements) => {
                 self.intent.statements.extend(statements);
                 return Ok(None);
             }
             Command::Select(plan) => Ok(Reading::new(plan)),
             Command::Explain(plan) => Ok(Reading::explaining(plan, catalogue)),
-            Command::Begin => Err(Invalid::Nested),
+            Command::Begin { .. } => Err(Invalid::Nested),
             Command::Commit | Command::Rollback => Err(Invalid::NotAStatement),
         };
         // If this fails, no reading comes back.

@@ -1,14 +1,19 @@
 //! `BEGIN`, `COMMIT` and `ROLLBACK`.
+//!
+//! Statements keep coming after an error. So a `BEGIN` that is refused still opens a transaction, one that cannot commit.
+//! Otherwise the writes after it would commit one by one.
 
 use crate::{Draft, Intent, Reading, Warrant};
 use troth_model::{Catalogue, Datum, Height};
-use troth_sql::{Command, SqlError};
+use troth_sql::{Boundary, Command, SqlError};
 use troth_verify::AnswerError;
 
 /// A sequence of statements from one user.
 #[derive(Debug, Default)]
 pub struct Session {
     open: Option<Draft>,
+    /// How many refused `BEGIN`s inside the open transaction still await their `COMMIT`.
+    nested: usize,
 }
 
 /// What a statement leaves to be done.
@@ -30,6 +35,10 @@ pub enum Invalid {
     Answer(#[from] AnswerError),
     #[error("a transaction is already open; ROLLBACK and begin again")]
     Nested,
+    #[error("this COMMIT matches a nested BEGIN; the outer transaction is still open and cannot commit, so ROLLBACK")]
+    NestedCommit,
+    #[error("this transaction is READ ONLY")]
+    ReadOnly,
     #[error("there is no transaction to commit; start one with BEGIN")]
     NotBegun,
     #[error("an earlier statement of this transaction failed, so nothing was committed; begin again")]
@@ -50,19 +59,28 @@ impl Session {
 
     /// Takes the next statement.
     pub fn read(&mut self, text: &str, parameters: &[Datum], catalogue: &Catalogue) -> Result<Action, Invalid> {
-        let command = troth_sql::parse(text, parameters, catalogue).inspect_err(|_| self.spoil())?;
+        let command = troth_sql::parse(text, parameters, catalogue).inspect_err(|_| self.refuse(text))?;
         let read = |reading| Action::Read(Box::new(reading));
         Ok(match (command, &mut self.open) {
+            // If this ended the outer transaction, the rest of its writes would commit one by one.
+            (Command::Commit, _) if self.nested > 0 => {
+                self.nested -= 1;
+                return Err(Invalid::NestedCommit);
+            }
             (Command::Commit, open) => Action::Commit(open.take().ok_or(Invalid::NotBegun)?.close()?),
-            (Command::Rollback, open) => {
-                *open = None;
+            (Command::Rollback, _) => {
+                *self = Self::default();
                 Action::Nothing
+            }
+            (Command::Begin { is_read_only }, open @ None) => {
+                *open = Some(Draft::new(is_read_only));
+                Action::Nothing
+            }
+            (Command::Begin { .. }, Some(_)) => {
+                self.refuse(text);
+                return Err(Invalid::Nested);
             }
             (command, Some(draft)) => draft.run(command, catalogue)?.map_or(Action::Nothing, read),
-            (Command::Begin, open) => {
-                *open = Some(Draft::default());
-                Action::Nothing
-            }
             (Command::Select(plan), None) => read(Reading::new(plan)),
             (Command::Explain(plan), None) => read(Reading::explaining(plan, catalogue)),
             (Command::Write(statements), None) => Action::Commit(statements.into()),
@@ -77,8 +95,14 @@ impl Session {
         }
     }
 
-    /// Keeps the open transaction, if there is one, from committing: a statement of it was lost before it got here.
-    pub fn spoil(&mut self) {
+    /// Takes a statement that will not be run, and keeps its transaction from committing. If the statement was meant to
+    /// begin one, that transaction opens all the same.
+    pub fn refuse(&mut self, text: &str) {
+        match (troth_sql::boundary(text), &mut self.open) {
+            (Some(Boundary::Begin), Some(_)) => self.nested += 1,
+            (Some(Boundary::Begin | Boundary::Savepoint), open @ None) => *open = Some(Draft::default()),
+            _ => {}
+        }
         self.open.iter_mut().for_each(Draft::spoil);
     }
 }

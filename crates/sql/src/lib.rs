@@ -23,6 +23,7 @@ use troth_model::{Catalogue, Datum, Key, Statement, Table};
 
 pub use error::{ErrorKind, SqlError};
 pub use formula::Formula;
+pub use grammar::{Boundary, boundary};
 pub use operand::{Kind, Operand};
 pub use plan::{Aggregate, Aggregation, Function, Heading, Join, Plan, SortKey, Source, Window};
 pub use schema::Schema;
@@ -38,7 +39,9 @@ pub enum Command {
     Explain(Plan),
     /// One statement, except that an ASSERT makes a guard of each of its comparisons.
     Write(Vec<Statement>),
-    Begin,
+    Begin {
+        is_read_only: bool,
+    },
     Commit,
     Rollback,
 }

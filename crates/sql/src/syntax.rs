@@ -21,7 +21,7 @@ pub enum Statement {
     Assert(Expr),
     Grant { key: Expr, name: Expr },
     Revoke { key: Expr },
-    Begin,
+    Begin { is_read_only: bool },
     Commit,
     Rollback,
 }

@@ -64,7 +64,8 @@ fn an_update_is_worked_out_by_servers() {
 #[test]
 fn transactions_begin_and_end() {
     let commands = ["begin", "START TRANSACTION;", "COMMIT WORK", "rollback;"].map(command);
-    assert_eq!(commands, [Command::Begin, Command::Begin, Command::Commit, Command::Rollback]);
+    let begin = Command::Begin { is_read_only: false };
+    assert_eq!(commands, [begin.clone(), begin, Command::Commit, Command::Rollback]);
 }
 
 #[test]

@@ -104,13 +104,18 @@ impl Connection<'_> {
             self.wire.send(EmptyQueryResponse::new());
         }
         for (n, (before, sql)) in statements.iter().enumerate() {
-            let statement = self.session.prepare(sql, &[]).map_err(|problem| problem.after(before))?;
-            let mut portal = Portal::new(Rc::new(statement), Vec::new());
-            self.session.start(&mut portal, n + 1 == statements.len()).map_err(|problem| problem.after(before))?;
-            portal.statement.fields.iter().for_each(|fields| self.describe(Some(fields), &[]));
-            self.deliver(&mut portal, u64::MAX)?;
+            let result = self.simple_statement(before, sql, n + 1 == statements.len());
+            result.inspect_err(|_| self.session.abandon(statements[n..].iter().map(|(_, sql)| sql.as_str())))?;
         }
         Ok(())
+    }
+
+    fn simple_statement(&mut self, before: &str, sql: &str, is_last: bool) -> Checked<()> {
+        let statement = self.session.prepare(sql, &[]).map_err(|problem| problem.after(before))?;
+        let mut portal = Portal::new(Rc::new(statement), Vec::new());
+        self.session.start(&mut portal, is_last).map_err(|problem| problem.after(before))?;
+        portal.statement.fields.iter().for_each(|fields| self.describe(Some(fields), &[]));
+        self.deliver(&mut portal, u64::MAX)
     }
 
     fn extended(&mut self, request: Request) -> Checked<()> {
@@ -119,10 +124,15 @@ impl Connection<'_> {
                 let (before, sql) = match &mut statements(&parse.query)[..] {
                     [] => Default::default(),
                     [only] => std::mem::take(only),
-                    _ => return Err(Problem::new("42601", "a prepared statement cannot hold several commands")),
+                    several => {
+                        self.session.abandon(several.iter().map(|(_, sql)| sql.as_str()));
+                        return Err(Problem::new("42601", "a prepared statement cannot hold several commands"));
+                    }
                 };
-                let statement =
-                    self.session.prepare(&sql, &parse.type_oids).map_err(|problem| problem.after(before))?;
+                let statement = self.session.prepare(&sql, &parse.type_oids).map_err(|problem| {
+                    self.session.abandon([sql.as_str()]);
+                    problem.after(before)
+                })?;
                 self.session.statements.insert(parse.name.unwrap_or_default(), statement)?;
                 self.wire.send(ParseComplete::new());
             }

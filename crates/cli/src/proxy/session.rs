@@ -16,7 +16,7 @@ use super::{
 use pgwire::messages::response::TransactionStatus;
 use std::{collections::HashMap, mem, rc::Rc};
 use troth_model::{Datum, Statement};
-use troth_sql::Command;
+use troth_sql::{Boundary, Command};
 
 const PORTALS_MAX: usize = 64;
 const NO_WARRANT: &str = "none: the last statement asked no server, or failed";
@@ -81,6 +81,13 @@ impl<'a> Session<'a> {
         if !self.transaction.is_block {
             self.end();
         }
+    }
+
+    /// Takes the statements that an error kept from running. If they would have left a transaction open, one opens, and
+    /// that error fails it. PostgreSQL would stay idle, and commit the client's next writes one by one.
+    pub fn abandon<'s>(&mut self, statements: impl IntoIterator<Item = &'s str>) {
+        let last = statements.into_iter().filter_map(troth_sql::boundary).last();
+        self.transaction.is_block |= matches!(last, Some(Boundary::Begin | Boundary::Savepoint));
     }
 
     fn end(&mut self) -> Transaction {
@@ -179,7 +186,7 @@ impl<'a> Session<'a> {
             Command::Write(statements) => return self.write(verb, statements, is_last).map(Progress::Done),
             Command::Select(_) => "SELECT",
             Command::Explain(_) => "EXPLAIN",
-            Command::Begin | Command::Commit | Command::Rollback => {
+            Command::Begin { .. } | Command::Commit | Command::Rollback => {
                 return Err(Problem::unsupported(format!("this {verb}")));
             }
         };

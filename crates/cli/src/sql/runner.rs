@@ -54,7 +54,14 @@ impl Runner {
     /// An error is this machine's, such as a full disk. All else is in the report.
     pub fn run(&mut self, sql: &str) -> Result<Report> {
         let parameters: Vec<_> = self.parameters.iter().cloned().map(Datum::Text).collect();
-        match self.session.read(sql, &parameters, &self.phone.catalogue()) {
+        let was_in_transaction = self.is_in_transaction();
+        let action = self.session.read(sql, &parameters, &self.phone.catalogue());
+        match (was_in_transaction, &action, self.is_in_transaction()) {
+            (false, Err(_), true) => show::note("Taken for a BEGIN: nothing commits until this transaction is ended."),
+            (false, Ok(Action::Nothing), false) => show::note("No transaction is open, so nothing was rolled back."),
+            _ => {}
+        }
+        match action {
             Ok(Action::Nothing) => Ok(Report::Ok),
             Ok(Action::Read(reading)) => self.read(sql, *reading),
             Ok(Action::Commit(intent)) => Ok(self.commit(intent)),
@@ -76,8 +83,8 @@ impl Runner {
     }
 
     /// Stands in for a statement that could not be read.
-    pub fn refuse(&mut self, reason: &str) -> Report {
-        self.session.spoil();
+    pub fn refuse(&mut self, sql: &str, reason: &str) -> Report {
+        self.session.refuse(sql);
         Report::invalid(reason)
     }
 

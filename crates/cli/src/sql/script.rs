@@ -27,7 +27,7 @@ pub fn run(mut runner: Runner, mut input: impl BufRead) -> Result<ExitCode> {
 
         while let Some(statement) = splitter.next_statement() {
             let mut report = if std::mem::take(&mut is_garbled) {
-                runner.refuse("the statement is not UTF-8; save it as UTF-8")
+                runner.refuse(&statement, "the statement is not UTF-8; save it as UTF-8")
             } else {
                 runner.run(&statement)?
             };

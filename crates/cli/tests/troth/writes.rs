@@ -56,6 +56,49 @@ fn a_transaction_is_all_or_nothing() {
     assert_eq!(site.rows("SELECT id FROM entries ORDER BY id"), json!([[1], [2]]));
 }
 
+#[test]
+fn a_transaction_whose_begin_was_refused_commits_nothing() {
+    let site = Site::openhand(1);
+    let write = payment(1, 1, 7, 10);
+    let run = |script: &str| site.sql(&script.replace("WRITE;", &write)).statuses().join(" ");
+
+    let refused = [
+        "BEGN",
+        "bgein work",
+        "STRAT TRANSACTION",
+        "BEGIN IMMEDIATE",
+        "BEGIN ISOLATION LEVEL SNAPSHOT",
+        "START TRANSACTION WITH CONSISTENT SNAPSHOT",
+        "/* a transfer */ BEGIN @",
+        "BEGIN\nDELETE FROM funds",
+        "\\set ON_ERROR_STOP on\nBEGIN",
+        "# a comment of MySQL\nSTART TRANSACTION",
+        "SAVEPOINT a",
+    ];
+    for begin in refused {
+        assert_eq!(
+            run(&format!("{begin}; WRITE; COMMIT; {begin}; WRITE; ROLLBACK")),
+            "invalid ok invalid invalid ok ok"
+        );
+    }
+    site.write("latin-1.sql", [b"-- caf\xe9\nBEGIN;", write.as_bytes(), b"COMMIT;"].concat());
+    assert_eq!(site.run(&Site::sql_args(&["-f", "latin-1.sql"])).statuses(), ["invalid", "ok", "invalid"]);
+
+    assert_eq!(run("BEGIN ISOLATION LEVEL REPEATABLE READ; WRITE; ROLLBACK"), "ok ok ok");
+    assert_eq!(run("START TRANSACTION READ ONLY, NOT DEFERRABLE; WRITE; COMMIT"), "ok invalid invalid");
+    assert_eq!(run("BEGIN; BEGIN; COMMIT; WRITE; COMMIT"), "ok invalid invalid ok invalid");
+    assert_eq!(run("BEGIN; SAVEPOINT a; WRITE; ROLLBACK TO a; WRITE; COMMIT"), "ok invalid ok invalid ok invalid");
+    assert_eq!(run("BEGIN; COMMIT AND CHAIN; WRITE; ROLBACK; WRITE; ROLLBACK"), "ok invalid ok invalid ok ok");
+    assert_eq!(site.rows("SELECT id FROM entries"), json!([]));
+
+    // Other errors open no transaction, and a failed one does not outlast its end.
+    let others = "SELEKT 1; SELECT begin FROM funds; INSERT INTO funds VALUES ('begin') RETURNING id; WRITE;";
+    assert_eq!(run(others), "invalid invalid invalid committed");
+    assert_eq!(run("BEGN; BEGIN; ROLLBACK; DELETE FROM entries"), "invalid invalid ok committed");
+    assert_eq!(run("BEGIN; SAVEPOINT a; COMMIT; WRITE;"), "ok invalid invalid committed");
+    assert_eq!(run("BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE ; DELETE FROM entries; END"), "ok ok committed");
+}
+
 #[tokio::test]
 async fn a_signed_transaction_applies_once_however_often_it_is_sent() {
     let site = Site::openhand(4);

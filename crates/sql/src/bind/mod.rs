@@ -36,7 +36,7 @@ fn bind<'a>(binder: Binder<'a>, statement: &'a Statement, catalogue: &'a Catalog
         }
         Statement::Grant { key, name } => Command::Write(vec![binder.grant(key, name)?]),
         Statement::Revoke { key } => Command::Write(vec![binder.revoke(key)?]),
-        Statement::Begin => Command::Begin,
+        Statement::Begin { is_read_only } => Command::Begin { is_read_only: *is_read_only },
         Statement::Commit => Command::Commit,
         Statement::Rollback => Command::Rollback,
     })

@@ -3,6 +3,7 @@
 //! A rule that does not apply *misses*, and the next alternative is tried. Once a keyword has settled which rule
 //! applies, the rest is wrapped in [`need`], and a miss there becomes the error that the writer sees.
 
+mod boundary;
 mod definition;
 mod expression;
 mod statement;
@@ -14,6 +15,7 @@ use winnow::error::ParserError;
 use winnow::stream::{Stateful, Stream, TokenSlice};
 use winnow::token::any;
 
+pub use self::boundary::{Boundary, boundary};
 use self::token::{Kind, Token};
 use crate::TEXT_BYTES_MAX;
 use crate::error::{Checked, Mistake, Span, excerpt};

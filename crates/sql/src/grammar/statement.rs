@@ -13,8 +13,6 @@ use crate::syntax::{
 
 pub fn statement(input: &mut Input) -> Parsed<Statement> {
     let noise = || opt(alt(("transaction", "work")));
-    // Every transaction is serializable, so to ask for that changes nothing.
-    let serializable = opt(("isolation", "level", "serializable"));
     alt((
         select.map(Statement::Select),
         preceded("explain", need(select, "SELECT")).map(Statement::Explain),
@@ -22,11 +20,27 @@ pub fn statement(input: &mut Input) -> Parsed<Statement> {
         update.map(Statement::Update),
         delete.map(Statement::Delete),
         alt((preceded("assert", value).map(Statement::Assert), grant, revoke)),
-        (alt(("begin", "start")), noise(), serializable).map(|_| Statement::Begin),
+        preceded((alt(("begin", "start")), noise()), transaction_modes),
         (alt(("commit", "end")), noise()).map(|_| Statement::Commit),
         (alt(("rollback", "abort")), noise()).map(|_| Statement::Rollback),
     ))
     .parse_next(input)
+}
+
+/// Every transaction is serializable, which satisfies any isolation level. So only the access mode matters.
+fn transaction_modes(input: &mut Input) -> Parsed<Statement> {
+    let mut is_read_only = false;
+    loop {
+        let level =
+            alt(("serializable", preceded("repeatable", "read"), preceded("read", alt(("committed", "uncommitted")))));
+        let isolation = ("isolation", symbol("LEVEL"), need(level, "an isolation level, such as SERIALIZABLE"));
+        let access = preceded("read", need(alt(("only".value(true), "write".value(false))), "ONLY or WRITE"));
+        let ignored = alt((isolation.void(), (opt("not"), "deferrable").void())).value(is_read_only);
+        match opt(preceded(opt(","), alt((access, ignored)))).parse_next(input)? {
+            Some(mode) => is_read_only = mode,
+            None => return Ok(Statement::Begin { is_read_only }),
+        }
+    }
 }
 
 pub fn select(input: &mut Input) -> Parsed<Select> {

@@ -86,6 +86,12 @@ fn messages_are_answered_as_postgresql_would_and_garbage_harms_nothing() {
             vec![query("BEGIN; SELEKT"), query("SELECT 1"), query("COMMIT")],
             "C(BEGIN) E(42601 at 8) Z(E) E(25P02) Z(E) C(ROLLBACK) Z(I)",
         ),
+        // A BEGIN that is refused or skipped leaves a failed transaction, so the write after it does not commit.
+        (vec![query("BEGN"), query(&insert(20)), query("COMMIT")], "E(42601 at 1) Z(E) E(25P02) Z(E) C(ROLLBACK) Z(I)"),
+        (vec![run("BEGIN IMMEDIATE"), sync(), run(&insert(20)), sync()], "E(42601) Z(E) E(25P02) Z(E)"),
+        (vec![run("BEGIN ISOLATION LEVEL SNAPSHOT"), sync(), query(&insert(20))], "1 2 E(22023) Z(E) E(25P02) Z(E)"),
+        (vec![query("SELEKT; BEGIN"), query(&insert(20))], "E(42601 at 1) Z(E) E(25P02) Z(E)"),
+        (vec![query(&format!("BEGN; {}; COMMIT", insert(20)))], "E(42601 at 1) Z(I)"),
         (vec![parse("", "SELECT 1; SELECT 2"), sync()], "E(42601) Z(I)"),
         // The last write gets no tag unless all have committed, and none commits without a Sync.
         (vec![run(&insert(20)), run(&insert(7)), sync()], "1 2 C(INSERT 0 1) 1 2 E(23505) Z(I)"),
