@@ -63,7 +63,7 @@ impl<D: Device> PhoneOn<D> {
             Err(refusals @ Error::Refused(_)) => refusals,
             ended => return ended.into(),
         };
-        match self.prove_unknown(transaction.transaction().signer).await {
+        match self.prove_unknown(transaction.signer()).await {
             Ok(Some(unknown)) => return Outcome::Unknown(unknown),
             Ok(None) => {}
             Err(_) => return Outcome::Unknown(refusals),

@@ -44,7 +44,7 @@ fn main() {
     let table = solo.catalogue().find("entries").expect("it is declared").0;
     let range = Range { table, condition: Condition::equal(ColumnId(2), Value::Int(-1)), last: None };
     let reads = Some(Reads { height: Height(0), ranges: vec![range; 20_000] });
-    let reader = Transaction { reads, ..sign(&mut solo, 0, "").transaction().clone() };
+    let reader = Transaction { reads, ..sign(&mut solo, 0, "").transaction() };
     time(&solo, "20,000 conflict checks", &[reader.sign(solo.network.id, &Solo::key(0))]);
 }
 

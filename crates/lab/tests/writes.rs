@@ -134,7 +134,7 @@ fn a_transaction_applies_once_and_only_in_its_time() {
     let pay = solo.statements("UPDATE accounts SET balance = balance + 1 WHERE id = 1");
     let (first, alike) = (solo.sign(&Solo::key(1), pay.clone()), solo.sign(&Solo::key(1), pay.clone()));
     let stranger = solo.sign(&SecretKey::from_seed([99; 32]), pay);
-    let expiring = |expiry| Transaction { expiry, ..first.transaction().clone() }.sign(solo.network.id, &Solo::key(1));
+    let expiring = |expiry| Transaction { expiry, ..first.transaction() }.sign(solo.network.id, &Solo::key(1));
     let (early, late) = (expiring(solo.header().time), expiring(solo.header().time.after(Duration::from_secs(3601))));
 
     use Inadmissible::*;

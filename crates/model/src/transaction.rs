@@ -58,12 +58,15 @@ pub struct TransactionId {
 }
 
 /// A transaction with a signature that may not have been checked yet. Cloning one is cheap.
+///
+/// It keeps only its bytes, because a hostile transaction is up to 70 times larger once decoded. So whatever holds
+/// transactions (the mempool, gossip, blocks) bounds its memory by counting their bytes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SignedTransaction(Arc<Signed>);
 
 #[derive(Debug, PartialEq, Eq)]
 struct Signed {
-    transaction: Transaction,
+    signer: PublicKey,
     signature: Signature,
     id: TransactionId,
     bytes: Vec<u8>,
@@ -87,7 +90,7 @@ impl Transaction {
         let id = self.id(network, &bytes);
         let signature = sign(&id.message());
         wire::put(&mut bytes, &signature);
-        SignedTransaction(Arc::new(Signed { transaction: self, signature, id, bytes }))
+        SignedTransaction(Arc::new(Signed { signer: self.signer, signature, id, bytes }))
     }
 
     fn id(&self, network: Hash, bytes: &[u8]) -> TransactionId {
@@ -107,7 +110,7 @@ impl SignedTransaction {
         let signature = reader.get("signature")?;
         reader.finish()?;
         let id = transaction.id(network, signed_bytes);
-        Ok(Self(Arc::new(Signed { transaction, signature, id, bytes: bytes.to_vec() })))
+        Ok(Self(Arc::new(Signed { signer: transaction.signer, signature, id, bytes: bytes.to_vec() })))
     }
 
     pub fn bytes(&self) -> &[u8] {
@@ -118,8 +121,15 @@ impl SignedTransaction {
         self.0.id
     }
 
-    pub fn transaction(&self) -> &Transaction {
-        &self.0.transaction
+    pub fn signer(&self) -> PublicKey {
+        self.0.signer
+    }
+
+    /// Decodes the bytes again. Drop the result before waiting for anything.
+    ///
+    /// It panics only for a transaction that was signed in this process and nests deeper than any server would read.
+    pub fn transaction(&self) -> Transaction {
+        Reader(self.bytes()).get("transaction").expect("the bytes were decoded, or encoded, when this was made")
     }
 
     pub fn signature(&self) -> &Signature {
@@ -127,12 +137,12 @@ impl SignedTransaction {
     }
 
     pub fn is_signed(&self) -> bool {
-        self.transaction().signer.signed(&self.id().message(), &self.0.signature)
+        self.signer().signed(&self.id().message(), &self.0.signature)
     }
 
     /// Checks many at once. If the answer is no, [`Self::is_signed`] tells which.
     pub fn all_signed<'a>(all: impl IntoIterator<Item = &'a Self>, random: impl rand_core::CryptoRng) -> bool {
-        let items = all.into_iter().map(|Self(one)| (one.transaction.signer, one.id.message(), one.signature));
+        let items = all.into_iter().map(|Self(one)| (one.signer, one.id.message(), one.signature));
         PublicKey::all_signed(items, random)
     }
 

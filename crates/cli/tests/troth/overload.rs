@@ -39,7 +39,7 @@ fn submission(network: &Network, transaction: &SignedTransaction) -> Submission 
 
 /// It costs a server the check of a signature, and never joins its queue.
 fn forged(network: &Network, transaction: &SignedTransaction) -> Vec<u8> {
-    submission(network, &transaction.transaction().clone().sign(network.id, &stranger())).encode()
+    submission(network, &transaction.transaction().sign(network.id, &stranger())).encode()
 }
 
 fn url(site: &Site, n: u16) -> String {

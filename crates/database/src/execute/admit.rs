@@ -64,7 +64,7 @@ impl Lookups<'_> {
         } else if self.has_receipt(id)? {
             Err(Inadmissible::AlreadyIncluded)
         } else {
-            self.signer(&transaction.transaction().signer)?.ok_or(Inadmissible::UnknownKey)
+            self.signer(&transaction.signer())?.ok_or(Inadmissible::UnknownKey)
         })
     }
 

@@ -11,7 +11,7 @@ use crate::State;
 use rayon::prelude::*;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use troth_model::{
-    Cell, Era, SignedTransaction, Statement, TableId,
+    Cell, Era, SignedTransaction, Statement, TableId, Transaction,
     row::{self, Cells},
 };
 use troth_trie::StoreError;
@@ -25,11 +25,11 @@ impl State {
     /// Reads the places in every index that `transactions` plainly will change. Call it while they wait.
     pub fn read_ahead(&self, transactions: &[SignedTransaction]) -> Result<(), StoreError> {
         let mut lookups = Lookups::new(self);
-        for transaction in transactions {
-            for (table, row) in inserted(self, transaction).take(WAITING_ROWS_MAX) {
+        for transaction in transactions.iter().map(SignedTransaction::transaction) {
+            for (table, row) in inserted(self, &transaction).take(WAITING_ROWS_MAX) {
                 lookups.reach_places(table, &row)?;
             }
-            for (table, like) in replaced(self, transaction).take(WAITING_ROWS_MAX) {
+            for (table, like) in replaced(self, &transaction).take(WAITING_ROWS_MAX) {
                 lookups.row(table, &like, |lookups, old| Some(lookups.reach_places(table, old)))?.transpose()?;
             }
         }
@@ -38,7 +38,7 @@ impl State {
 }
 
 /// Does `work`, which takes one thread. Until it ends, the others read the places that `transactions` will add rows to.
-pub fn read_beside<T>(state: &State, transactions: &[SignedTransaction], work: impl FnOnce() -> T) -> T {
+pub fn read_beside<T>(state: &State, transactions: &[Transaction], work: impl FnOnce() -> T) -> T {
     let is_over = AtomicBool::new(false);
     // A page that cannot be read is left for the block to meet.
     let read = |lookups: &mut Lookups, transaction| {
@@ -57,7 +57,7 @@ pub fn read_beside<T>(state: &State, transactions: &[SignedTransaction], work: i
 
 impl Lookups<'_> {
     /// Reads only what the statements themselves look at. They run one at a time, whereas indexes change side by side.
-    pub fn reach_primary_keys(&mut self, transaction: &SignedTransaction) -> Result<(), StoreError> {
+    pub fn reach_primary_keys(&mut self, transaction: &Transaction) -> Result<(), StoreError> {
         let state = self.state;
         let mut rows = inserted(state, transaction).chain(replaced(state, transaction));
         rows.try_for_each(|(table, row)| self.reach(state.0.schema.primary(table), &row))
@@ -68,20 +68,24 @@ impl Lookups<'_> {
     }
 }
 
-/// The first of `candidates`, as far as a block could pay for reading ahead. A lying leader may offer many more.
-pub fn affordable<'a>(state: &State, candidates: &'a [SignedTransaction]) -> &'a [SignedTransaction] {
+/// The first of the `decoded` `candidates`, as far as a block could pay for reading ahead. A lying leader may offer many more.
+pub fn affordable<'a>(
+    state: &State,
+    candidates: &[SignedTransaction],
+    decoded: &'a [Transaction],
+) -> &'a [Transaction] {
     let mut all = 0;
-    let fits = |candidate: &&SignedTransaction| {
-        let rows = inserted(state, candidate).chain(replaced(state, candidate)).count() as u64;
+    let fits = |&(candidate, transaction): &(&SignedTransaction, &Transaction)| {
+        let rows = inserted(state, transaction).chain(replaced(state, transaction)).count() as u64;
         all += work::least(candidate) + rows * Work::LOOK_UP;
         all <= work::BLOCK_MAX
     };
-    &candidates[..candidates.iter().take_while(fits).count()]
+    &decoded[..candidates.iter().zip(decoded).take_while(fits).count()]
 }
 
 /// The first rows that it inserts into tables that exist. Nothing else about them has been checked.
-pub fn inserted<'a>(state: &State, transaction: &'a SignedTransaction) -> impl Iterator<Item = (TableId, Cells<'a>)> {
-    let inserts = transaction.transaction().statements.iter().filter_map(|statement| match statement {
+pub fn inserted<'a>(state: &State, transaction: &'a Transaction) -> impl Iterator<Item = (TableId, Cells<'a>)> {
+    let inserts = transaction.statements.iter().filter_map(|statement| match statement {
         Statement::Insert { table, rows } if state.catalogue().table(*table).is_some() => Some((*table, rows)),
         _ => None,
     });
@@ -90,8 +94,8 @@ pub fn inserted<'a>(state: &State, transaction: &'a SignedTransaction) -> impl I
 }
 
 /// The primary keys that its first updates and deletes name.
-fn replaced<'a>(state: &State, transaction: &'a SignedTransaction) -> impl Iterator<Item = (TableId, Cells<'a>)> {
-    transaction.transaction().statements.iter().take(ROWS_MAX).filter_map(|statement| match statement {
+fn replaced<'a>(state: &State, transaction: &'a Transaction) -> impl Iterator<Item = (TableId, Cells<'a>)> {
+    transaction.statements.iter().take(ROWS_MAX).filter_map(|statement| match statement {
         Statement::Update { table, condition, .. } | Statement::Delete { table, condition } => {
             Some((*table, pinned_primary_key(state.catalogue().table(*table)?, condition)?))
         }
@@ -104,7 +108,7 @@ mod tests {
     use super::*;
     use crate::Genesis;
     use std::sync::Arc;
-    use troth_model::{Catalogue, Hash, SecretKey, Timestamp, Transaction, Value, system};
+    use troth_model::{Catalogue, Hash, SecretKey, Timestamp, Value, system};
     use troth_trie::MemoryStore;
 
     #[test]
@@ -112,16 +116,16 @@ mod tests {
         let (catalogue, scratch) = (Catalogue::new(system::tables()), tempfile::tempdir().unwrap());
         let state =
             Genesis::new(Arc::new(MemoryStore::default()), catalogue, scratch.path()).unwrap().finish().unwrap();
-        let candidates = |rows: usize| {
+        let affordable_of_5000 = |rows: usize| {
             let key = SecretKey::from_seed([1; 32]);
             let statements =
                 vec![Statement::Insert { table: system::keys::TABLE, rows: vec![vec![Value::Int(1)]; rows] }];
             let one =
                 Transaction { signer: key.public(), salt: [0; 16], expiry: Timestamp(0), reads: None, statements };
-            vec![one.sign(Hash::default(), &key); 5000]
+            affordable(&state, &vec![one.clone().sign(Hash::default(), &key); 5000], &vec![one; 5000]).len()
         };
-        assert_eq!(affordable(&state, &candidates(1)).len(), 5000);
-        let look_ups = affordable(&state, &candidates(ROWS_MAX)).len() * ROWS_MAX;
+        assert_eq!(affordable_of_5000(1), 5000);
+        let look_ups = affordable_of_5000(ROWS_MAX) * ROWS_MAX;
         assert!((1..=work::BLOCK_MAX / Work::LOOK_UP).contains(&(look_ups as u64)), "{look_ups}");
     }
 }

@@ -13,8 +13,8 @@ use crate::{
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 use troth_model::{
-    Balance, Cell, Claim, ColumnId, Condition, Era, Figure, Guard, Measure, RuleKind, Scalar, SignedTransaction, Table,
-    TableId, Tally, Value, row,
+    Balance, Cell, Claim, ColumnId, Condition, Era, Figure, Guard, Measure, RuleKind, Scalar, Table, TableId, Tally,
+    Transaction, Value, row,
 };
 
 pub fn check_guard(tables: &mut Tables, Guard { figures, claim }: &Guard) -> Result<(), Failure> {
@@ -56,7 +56,7 @@ type GroupName = (TableId, usize, Vec<Value>);
 
 impl Balances {
     /// Adds up the groups that `candidates` insert into. What fails here is left for the transaction to meet.
-    pub fn foresee(parent: &State, candidates: &[SignedTransaction]) -> Self {
+    pub fn foresee(parent: &State, candidates: &[Transaction]) -> Self {
         let (tables, mut touched) = (parent.catalogue().tables(), BTreeSet::new());
         for (id, row) in candidates.iter().flat_map(|one| ahead::inserted(parent, one).take(ROWS_FORESEEN)) {
             touched.extend(groups_of(id, &tables[usize::from(id.0)], &row).map(|(name, _)| name));

@@ -22,7 +22,8 @@ use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use tables::Tables;
 use troth_model::{
-    Cell, Ending, Header, Height, Malformed, PublicKey, Receipt, SignedTransaction, Statement, Timestamp, Version,
+    Cell, Ending, Header, Height, Malformed, PublicKey, Receipt, SignedTransaction, Statement, Timestamp, Transaction,
+    Version,
     system::{headers, receipts},
     wire,
 };
@@ -53,10 +54,11 @@ pub fn block(
     is_read_ahead: bool,
 ) -> Result<Executed, StoreError> {
     let height = parent.height().next();
-    let likely = ahead::affordable(parent, candidates);
+    let decoded: Vec<_> = candidates.par_iter().with_min_len(16).map(SignedTransaction::transaction).collect();
+    let likely = ahead::affordable(parent, candidates, &decoded);
     let admit = |lookups: &mut Lookups, (n, candidate)| {
-        if n < likely.len() {
-            lookups.reach_primary_keys(candidate)?;
+        if let Some(transaction) = likely.get::<usize>(n) {
+            lookups.reach_primary_keys(transaction)?;
         }
         lookups.admits(candidate, time)
     };
@@ -68,7 +70,7 @@ pub fn block(
 
     let (mut tables, mut spending, signers) = (Tables::new(parent), Spending::within(allowance), signers?);
     tables.balances = balances;
-    let run = || run_in_turn(&mut tables, &mut spending, height, time, candidates, signers);
+    let run = || run_in_turn(&mut tables, &mut spending, height, time, candidates, &decoded, signers);
     let left_out = if is_read_ahead { run() } else { ahead::read_beside(parent, likely, run) }?;
 
     // A header cannot be in the state that it commits to, so each block adds its parent's.
@@ -85,12 +87,13 @@ fn run_in_turn(
     height: Height,
     time: Timestamp,
     candidates: &[SignedTransaction],
+    decoded: &[Transaction],
     signers: Vec<Result<Signer, Inadmissible>>,
 ) -> Result<Vec<(usize, Inadmissible)>, StoreError> {
     let (mut included, mut revoked, mut left_out) =
         (HashSet::with_capacity(candidates.len()), BTreeSet::new(), Vec::new());
     for (n, (candidate, signer)) in candidates.iter().zip(signers).enumerate() {
-        let transaction = candidate.transaction();
+        let transaction = &decoded[n];
         let admitted = match (signer, u16::try_from(included.len())) {
             (Err(why), _) => Err(why),
             _ if revoked.contains(&transaction.signer) => Err(Inadmissible::UnknownKey),

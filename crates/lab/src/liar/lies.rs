@@ -38,7 +38,7 @@ pub fn with_one_row(edit: Edit, query: &Query, catalogue: &Catalogue, truth: &[u
 pub fn with_receipt(transaction: &[u8], catalogue: &Catalogue, absent: &[u8]) -> Option<Vec<u8>> {
     let header = Reply::decode(absent).ok()?.header;
     let signed = SignedTransaction::decode(header.network, transaction).ok()?;
-    let (id, key, version) = (signed.id(), signed.transaction().signer, Version::new(header.height, 0));
+    let (id, key, version) = (signed.id(), signed.signer(), Version::new(header.height, 0));
     let receipt = Receipt { id, version, member: 0, key, ending: Ending::Committed };
 
     let mut forgery = Forgery::read(&Receipt::query(id), catalogue, absent).ok()?;

@@ -24,7 +24,7 @@ pub fn preview(view: u64, candidates: &[SignedTransaction]) -> Preview {
 pub fn large(expiry: u64) -> SignedTransaction {
     let key = SecretKey::from_seed([8; 32]);
     let statements = vec![Statement::Authorise { key: key.public(), name: "x".repeat(500_000) }];
-    Transaction { statements, ..transaction(expiry).transaction().clone() }.sign(Hash::default(), &key)
+    Transaction { statements, ..transaction(expiry).transaction() }.sign(Hash::default(), &key)
 }
 
 /// A channel on which these messages wait, and which then closes.

@@ -51,7 +51,7 @@ impl Fixture {
         let (disk, scratch) = (Arc::new(Disk::default()), tempfile::tempdir().unwrap());
         let mut genesis =
             Genesis::new(disk.clone(), Catalogue::new(system::tables().to_vec()), scratch.path()).unwrap();
-        genesis.add_key(0, transaction(0).transaction().signer).unwrap();
+        genesis.add_key(0, transaction(0).signer()).unwrap();
         (1..2000).for_each(|member| genesis.add_key(member, SecretKey::from_seed(rand::random()).public()).unwrap());
         genesis.finish().unwrap();
         let threads = Threads::start(1).unwrap();
