@@ -158,6 +158,7 @@ impl Server {
         let (blocks_kept, patience) = (limits.blocks_kept, millis(timing.catch_up_timeout_ms));
         let worker = Worker {
             server: seat.number,
+            chain: seat.chain.clone(),
             executor,
             witness: seat.witness.clone(),
             log,

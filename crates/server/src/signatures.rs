@@ -18,6 +18,12 @@ pub fn check_new(transactions: &[&SignedTransaction], pending: &Pending, random:
     verdicts
 }
 
+/// Whether every signature is good. It stops at the first batch with a forgery, so forgeries cost no more than good ones.
+pub fn all_good(transactions: &[SignedTransaction], random: &mut impl CryptoRng) -> bool {
+    let batches: Vec<_> = transactions.chunks(BATCH).map(|batch| (batch, StdRng::from_rng(random))).collect();
+    batches.into_par_iter().all(|(batch, random)| SignedTransaction::all_signed(batch, random))
+}
+
 fn check_each(transactions: &[&SignedTransaction], random: &mut impl CryptoRng) -> Vec<bool> {
     let batches: Vec<_> = transactions.chunks(BATCH).map(|batch| (batch, StdRng::from_rng(random))).collect();
     let check = |(batch, random): (&[&SignedTransaction], StdRng)| {
@@ -51,5 +57,8 @@ mod tests {
         let all: Vec<_> = (0..257).map(|n| if is_good(n) { transaction(n) } else { forged(&transaction(n)) }).collect();
         let verdicts = check_each(&all.iter().collect::<Vec<_>>(), &mut rand::rng());
         assert_eq!(verdicts, (0..257).map(is_good).collect::<Vec<_>>());
+        for (range, expected) in [(0..0, true), (128..256, true), (128..257, false), (6..200, false)] {
+            assert_eq!(all_good(&all[range], &mut rand::rng()), expected);
+        }
     }
 }

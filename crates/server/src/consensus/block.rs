@@ -42,7 +42,11 @@ impl Chain {
     }
 
     pub fn leader(&self, view: u64) -> &PeerKey {
-        &self.servers[(view % self.servers.len() as u64) as usize]
+        &self.servers[self.leader_number(view)]
+    }
+
+    pub fn leader_number(&self, view: u64) -> usize {
+        (view % self.servers.len() as u64) as usize
     }
 }
 

@@ -112,8 +112,8 @@ impl Executor {
                 let parent_is_final = header.height <= self.final_height.next();
                 return Ok(if parent_is_final { Verdict::NotYet } else { Verdict::NeedsParent });
             }
-            let flaw =
-                if self.is_signed(block, runtime) { self.execute(block, runtime)? } else { Some(Flaw::Signature) };
+            let is_signed = self.are_signed(block.transactions(), runtime);
+            let flaw = if is_signed { self.execute(block, runtime)? } else { Some(Flaw::Signature) };
             if let Some(flaw) = flaw {
                 tracing::warn!(leader = header.leader, view = header.view, "refused a block: {flaw}");
                 return Ok(Verdict::Invalid);
@@ -122,13 +122,15 @@ impl Executor {
         Ok(Verdict::Valid)
     }
 
-    fn is_signed(&self, block: &Block, runtime: &mut impl Runtime) -> bool {
-        let unheld: Vec<_> = block.transactions().iter().filter(|&one| !self.pending.holds(one)).collect();
-        let is_signed = !signatures::check_new(&unheld, &self.pending, runtime).contains(&false);
-        if is_signed {
-            self.pending.vouch(unheld.into_iter().cloned().collect());
+    /// Checks each signature at most once, whether it comes first by gossip, in a preview or in a block.
+    fn are_signed(&self, transactions: &[SignedTransaction], runtime: &mut impl Runtime) -> bool {
+        let is_new = |one: &&SignedTransaction| !self.pending.holds(one) && !self.pending.is_vouched(one);
+        let new: Vec<_> = transactions.iter().filter(is_new).cloned().collect();
+        let are_signed = signatures::all_good(&new, runtime);
+        if are_signed && !new.is_empty() {
+            self.pending.vouch(new);
         }
-        is_signed
+        are_signed
     }
 
     /// Chooses a block to follow a parent that was judged valid, unless the chain has moved past it since.
@@ -197,12 +199,17 @@ impl Executor {
     }
 
     /// Executes what a leader says that it is executing, unless its block is here already.
-    pub fn foresee(&mut self, preview: Preview, clock: &impl Clock) -> Result<(), Error> {
-        let is_wanted = self.states.newest_view() < preview.view && preview.time.since(now(clock)) <= CLOCK_SKEW_MAX;
-        if let Some(parent) = self.states.get(preview.parent).filter(|_| is_wanted) {
-            self.foreseen = Some(self.try_out(parent, &preview, clock)?.1);
+    ///
+    /// Signatures come first. Otherwise a leader with no member's key could make every voter run transactions of its own
+    /// invention, in any member's name, and leave no receipt.
+    pub fn foresee(&mut self, preview: Preview, runtime: &mut impl Runtime) -> Result<Option<Flaw>, Error> {
+        let is_wanted = self.states.newest_view() < preview.view && preview.time.since(now(runtime)) <= CLOCK_SKEW_MAX;
+        let Some(parent) = self.states.get(preview.parent).filter(|_| is_wanted) else { return Ok(None) };
+        if !self.are_signed(&preview.candidates, runtime) {
+            return Ok(Some(Flaw::Signature));
         }
-        Ok(())
+        self.foreseen = Some(self.try_out(parent, &preview, runtime)?.1);
+        Ok(None)
     }
 
     /// Also returns the candidates that were not left out.

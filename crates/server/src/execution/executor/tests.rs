@@ -21,8 +21,7 @@ const SOON: u64 = 60_000;
 fn costly(n: u64) -> SignedTransaction {
     let key = SecretKey::from_seed([8; 32]);
     let statements = vec![Statement::Authorise { key: key.public(), name: "x".repeat(400_000) }];
-    Transaction { signer: key.public(), statements, ..transaction(SOON + n).transaction().clone() }
-        .sign(Hash::default(), &key)
+    Transaction { signer: key.public(), statements, ..transaction(SOON + n).transaction() }.sign(Hash::default(), &key)
 }
 
 /// A server at height 0, whose member 0 signs every [`transaction`]. Its clock starts at 0.
@@ -42,8 +41,8 @@ impl Fixture {
         let (store, scratch) = (Arc::new(MemoryStore::default()), tempfile::tempdir().unwrap());
         let catalogue = Catalogue::new(system::tables().to_vec());
         let mut genesis = Genesis::new(store.clone(), catalogue.clone(), scratch.path()).unwrap();
-        genesis.add_key(0, transaction(0).transaction().signer).unwrap();
-        genesis.add_key(1, costly(0).transaction().signer).unwrap();
+        genesis.add_key(0, transaction(0).signer()).unwrap();
+        genesis.add_key(1, costly(0).signer()).unwrap();
         let tries = genesis.finish().unwrap().tries();
         let committee = Committee(vec![SecretKey::from_seed([1; 32]).public()]);
         let leader = peer_keys(&committee).unwrap()[0].clone();
@@ -91,7 +90,7 @@ fn a_block_with_any_flaw_gets_no_vote() {
         // The voter has had the true transaction by gossip, which must not excuse the forged one.
         voter.executor.pending.add(member(0), &good);
         let stranger = SecretKey::from_seed([9; 32]);
-        let by_stranger = Transaction { signer: stranger.public(), ..good.transaction().clone() };
+        let by_stranger = Transaction { signer: stranger.public(), ..good.transaction() };
 
         // No inadmissible transaction changes the state, so each of these blocks has the right root.
         let with = |extra| leader.altered(&block, &[good.clone(), extra], |_| {});
@@ -118,6 +117,23 @@ fn a_block_with_any_flaw_gets_no_vote() {
             voter.executor.foreseen = None;
         }
         assert_eq!(voter.judge(&[&block], runtime), Verdict::Valid);
+    });
+}
+
+#[test]
+fn a_preview_with_a_forged_transaction_is_not_executed() {
+    test(|runtime| {
+        let (mut leader, mut voter) = (Fixture::new(), Fixture::new());
+        let [gossiped, unheard] = [SOON, SOON + 1].map(transaction);
+        leader.lead(1, &voter.first, &[gossiped.clone(), unheard.clone()], runtime);
+        let plan = leader.last_plan.unwrap();
+        voter.executor.pending.add(member(0), &gossiped);
+        for candidates in [vec![gossiped.clone(), forged(&unheard)], vec![forged(&gossiped), unheard.clone()]] {
+            let flaw = voter.executor.foresee(Preview { candidates, ..plan.clone() }, runtime).unwrap();
+            assert!(matches!(flaw, Some(Flaw::Signature)) && voter.executor.foreseen.is_none());
+        }
+        assert!(voter.executor.foresee(plan, runtime).unwrap().is_none() && voter.executor.foreseen.is_some());
+        assert!(voter.executor.pending.is_vouched(&unheard), "the block need not check it again");
     });
 }
 
