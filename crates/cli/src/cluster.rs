@@ -169,7 +169,7 @@ fn found(dir: &Path, servers: Vec<Addresses>, contents: &Contents, interrupt: &I
     })
 }
 
-fn catalogue(schema_files: &[PathBuf]) -> Result<Catalogue> {
+pub fn catalogue(schema_files: &[PathBuf]) -> Result<Catalogue> {
     if schema_files.is_empty() {
         return Ok(openhand::catalogue(openhand::Rules::Plain));
     }

@@ -16,6 +16,7 @@ mod pacer;
 mod phones;
 mod plain;
 mod record;
+mod reply_sizes;
 mod report;
 mod run;
 mod schedule;
@@ -23,12 +24,13 @@ mod spread;
 mod tally;
 mod watch;
 
-pub use alone::{Alone, BLOCK_ROWS, Costs, Lap, Loaded, Soak};
+pub use alone::{Alone, AloneError, Costs, Deepened, Lap, LargeBlocks, Loaded, Soak, SqlCost, Started};
 pub use company::Stress;
 pub use figures::{CallReport, ClassReport, Figures, Requests, Waits};
 pub use flood::{FloodReport, Harm};
 pub use hot::{HotReport, Way};
 pub use phones::PhoneReport;
+pub use reply_sizes::ReplySizeReport;
 pub use report::{Report, SecondReport, StageReport, WarmUp};
 pub use run::{MergeError, Run};
 pub use schedule::{Schedule, Stage};
@@ -56,7 +58,7 @@ use std::{
 };
 use tokio::runtime::Runtime;
 use troth_client::{Limits, Outcome, Phone, Servers, SetupError};
-use troth_model::{Ending, Network, Receipt, SecretKey};
+use troth_model::{Datum, Ending, Network, Receipt, SecretKey};
 use watch::Watch;
 
 /// The load to offer.
@@ -165,9 +167,10 @@ pub fn remote(
 
 async fn check_untouched(phone: &Phone, ledger: &Ledger) -> Result<(), BenchError> {
     let rows = ledger.scale().rows;
-    let last = openhand::ask(phone, &Question::Row { id: rows as i64 - 1 }.sql()).await?;
-    let later = openhand::ask(phone, &format!("SELECT id FROM entries WHERE id >= {rows} LIMIT 1")).await?;
-    match (last.rows == [ledger.entry(rows - 1).shown()], later.rows.is_empty()) {
+    let expected = ledger.entry(rows - 1);
+    let last = openhand::ask(phone, &Question::Row { id: expected.id }.sql()).await?;
+    let count = openhand::ask(phone, "SELECT COUNT(*) FROM entries").await?;
+    match (last.rows == [expected.shown()], count.rows == [[Datum::Integer(rows.into())]]) {
         (true, true) => Ok(()),
         (true, false) => Err(BenchError::Written),
         (false, _) => Err(BenchError::OtherLedger),

@@ -9,7 +9,7 @@ use std::{
 };
 use troth_client::{Outcome, Phone, Selected, Unsent};
 use troth_database::{Genesis, GenesisError};
-use troth_model::{Catalogue, Network, SecretKey};
+use troth_model::{Catalogue, Network, SecretKey, Version};
 use troth_server::{Addresses, Plan};
 use troth_sql::{Command, Schema, SqlError};
 
@@ -42,6 +42,8 @@ pub enum OpenhandError {
     Key { path: PathBuf, why: String },
     #[error(transparent)]
     Sql(#[from] SqlError),
+    #[error("the schema must declare Openhand's table `{0}`")]
+    NoTable(&'static str),
     #[error("the statement is not a {0}")]
     NotA(&'static str),
     #[error(transparent)]
@@ -70,12 +72,20 @@ pub fn found(
     interrupt: &Interrupt,
 ) -> Result<Network, OpenhandError> {
     let plan = Plan { catalogue: catalogue(rules), members: MEMBERS, member_name: MEMBER_NAME.into(), servers };
-    troth_server::found(dir, plan, |genesis| fill(genesis, ledger, interrupt))
+    troth_server::found(dir, plan, |genesis| fill(genesis, ledger, |_| Version::default(), interrupt))
 }
 
-pub(crate) fn fill(genesis: &mut Genesis, ledger: &Ledger, interrupt: &Interrupt) -> Result<(), OpenhandError> {
+/// `version` gives the `_since` of the entry with each number.
+pub(crate) fn fill(
+    genesis: &mut Genesis,
+    ledger: &Ledger,
+    version: impl Fn(u64) -> Version,
+    interrupt: &Interrupt,
+) -> Result<(), OpenhandError> {
     const BATCH: u64 = 1 << 16;
-    let [funds, entries] = ["funds", "entries"].map(|name| genesis.catalogue().find(name).expect("it is declared").0);
+    let table = |name| genesis.catalogue().find(name).map(|(id, _)| id).ok_or(OpenhandError::NoTable(name));
+    let funds = table("funds")?;
+    let entries = table("entries")?;
     ledger.funds().try_for_each(|fund| genesis.insert(funds, fund.values()))?;
     let rows = ledger.scale().rows;
     for first in (0..rows).step_by(BATCH as usize) {
@@ -83,7 +93,9 @@ pub(crate) fn fill(genesis: &mut Genesis, ledger: &Ledger, interrupt: &Interrupt
             return Err(OpenhandError::Interrupted);
         }
         let batch = (first..rows.min(first + BATCH)).into_par_iter().map(|id| ledger.entry(id).values());
-        batch.collect::<Vec<_>>().iter().try_for_each(|values| genesis.insert(entries, values))?;
+        for (n, values) in (first..).zip(&batch.collect::<Vec<_>>()) {
+            genesis.insert_at(entries, version(n), values)?;
+        }
     }
     Ok(())
 }

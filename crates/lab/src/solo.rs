@@ -68,14 +68,25 @@ impl Solo {
         cache_bytes: u64,
         rows: impl FnOnce(&mut Genesis) -> Result<(), E>,
     ) -> Result<Self, E> {
-        let mut genesis = Genesis::new(store.clone(), catalogue, scratch)?;
-        (0..Self::MEMBERS).try_for_each(|member| genesis.add_key(member.into(), Self::key(member).public()))?;
-        rows(&mut genesis)?;
-        genesis.finish()?;
+        Self::load(catalogue, store.clone(), scratch, rows)?;
         Ok(Self::open(store, cache_bytes).map_err(GenesisError::from)?)
     }
 
-    /// Starts from a store that [`Self::found`] filled, and to which nothing was saved since.
+    /// Fills an empty store with the members' keys and `rows`.
+    pub fn load<E: From<GenesisError>>(
+        catalogue: Catalogue,
+        store: Arc<dyn Store>,
+        scratch: &Path,
+        rows: impl FnOnce(&mut Genesis) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let mut genesis = Genesis::new(store, catalogue, scratch)?;
+        (0..Self::MEMBERS).try_for_each(|member| genesis.add_key(member.into(), Self::key(member).public()))?;
+        rows(&mut genesis)?;
+        genesis.finish()?;
+        Ok(())
+    }
+
+    /// Starts from a store that [`Self::load`] filled. If its state is above height 0, a header is made up for it.
     pub fn open(store: Arc<dyn Store>, cache_bytes: u64) -> Result<Self, StoreError> {
         let (database, state) = Database::open(store, cache_bytes)?;
         let catalogue = state.catalogue();
@@ -84,7 +95,9 @@ impl Solo {
         servers.sort_by_key(SecretKey::public);
         let committee = Committee(servers.iter().map(SecretKey::public).collect());
         let founding = Founding { time: Self::FOUNDED, committee, catalogue: catalogue.hash(), tries: state.tries() };
-        let header = founding.header();
+        let height = state.height();
+        let time = Timestamp(Self::FOUNDED.0 + Self::BLOCK_INTERVAL.as_millis() as u64 * height.0);
+        let header = Header { height, time, view: height.0, ..founding.header() };
         let network =
             Network { id: founding.id(), servers: Vec::new(), founding, catalogue: catalogue.bytes().to_vec() };
         let verifier = Verifier::new(&network).expect("the founding is sound");

@@ -8,12 +8,14 @@
 mod calendar;
 mod dice;
 mod entry;
+mod ids;
 mod ledger;
 mod question;
 #[cfg(test)]
 mod tests;
 
 pub use entry::{Entry, Fund, Kind, Memo};
+pub use ids::Ids;
 pub use ledger::{Ledger, Scale, Write};
 pub use question::{Class, PAGE_ROWS, Question, READING_BYTES_ALLOWED, result_bytes};
 

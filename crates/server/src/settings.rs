@@ -150,7 +150,7 @@ impl Timing {
 
 impl Limits {
     /// Most memory is left to the system, whose cache of the files holds more pages in the same room.
-    pub(crate) fn cache_size(&self) -> u64 {
+    pub fn cache_size(&self) -> u64 {
         const FOR_ALL_ELSE: u64 = 1 << 30;
         match self.cache_bytes {
             CacheBytes::Auto => (self.memory_bytes.saturating_sub(FOR_ALL_ELSE) / 4).max(64 << 20),

@@ -43,7 +43,7 @@ pub fn print_classes(Report { figures, phones, .. }: &Report, format: Format) ->
         [tenths(awake.wait_ms.p99), tenths(waking.wait_ms.p99), whole(share_of_wait_limit * 100.0)]
     };
     for class in &figures.classes {
-        let bytes = [class.bytes.p50, class.bytes.p99, class.share_of_byte_limit * 100.0].map(whole);
+        let bytes = [class.sizes.bytes.p50, class.sizes.bytes.p99, class.sizes.share_of_byte_limit * 100.0].map(whole);
         push(class.class.name(), class.waits.all, &[judged(class.waits), bytes].concat())?;
     }
     push("all but whole", figures.all_but_whole.all, &judged(figures.all_but_whole))?;

@@ -1,27 +1,68 @@
 //! `troth measure`: that it runs, and says what it did.
 
 use crate::sandbox::{Run, read_until};
+use serde_json::Value;
+use std::fs;
+use troth_lab::openhand;
+
+fn output(command: &str) -> String {
+    let mut run = Run::start(command);
+    let said = read_until("\0", &mut run.process.stdout).unwrap_err();
+    assert!(run.wait().success(), "{said}{}", run.complaint());
+    said
+}
+
+fn report(command: &str) -> Value {
+    serde_json::from_str(output(&format!("{command} --format json")).lines().last().unwrap()).unwrap()
+}
 
 #[test]
-fn a_load_is_soaked_and_measured_once() {
+fn a_load_has_real_versions_and_each_run_goes_on_from_the_last() {
     let temp = tempfile::tempdir().unwrap();
-    let folder = temp.path().join("load");
-    let mut load = Run::start(&format!("measure --rows 100000 --seed 1 --load-into {}", folder.display()));
-    assert!(load.wait().success(), "{}", load.complaint());
+    let dir = temp.path().display();
+    let schema = format!("{}\nCREATE TABLE notes (id BIGINT PRIMARY KEY);", openhand::SCHEMA);
+    fs::write(format!("{dir}/schema.sql"), schema).unwrap();
+    // Blocks of 1,250 rows would have written the last of these entries at height 80.
+    let queries = "SELECT * FROM notes; SELECT id FROM entries WHERE _since >= 80 * 65536 AND _since < 81 * 65536;";
+    fs::write(format!("{dir}/queries.sql"), queries).unwrap();
+    let load =
+        report(&format!("measure --rows 100000 --seed 1 --ids random --schema {dir}/schema.sql --load-into {dir}/db"));
+    assert!(load["load"]["disk_bytes_per_row"].as_f64() > Some(100.0), "{load}");
 
-    let soak = "--soak 1 --lap 8 --writes 200 --queries 50 --saves 0 --questions 5";
-    let mut run = Run::start(&format!("measure --from {} {soak}", folder.display()));
-    let said = read_until("once a writer has deepened", &mut run.process.stdout).unwrap();
-    assert!(run.wait().success(), "{said}");
-    let lap = said.lines().nth(2).unwrap().split_whitespace();
-    let lap: Vec<f64> = lap.map(|figure| figure.parse().unwrap()).collect();
-    let (rows_per_s, answers_per_s, bytes_a_row) = (lap[1], lap[6], lap[12]);
-    assert!(
-        (1.0..250.0).contains(&rows_per_s) && (1.0..60.0).contains(&answers_per_s) && bytes_a_row > 150.0,
-        "{said}"
-    );
+    let no_laps = format!("measure --from {dir}/db --warm-up 0 --paced 0 --flat-out 0");
+    let asked = report(&format!("{no_laps} --saves 0 --questions 0 --sql {dir}/queries.sql"));
+    assert_eq!([&asked["sql"][0]["rows"], &asked["sql"][1]["rows"]], [0, 1250]);
 
-    let mut again = Run::start(&format!("measure --from {}", folder.display()));
-    assert!(!again.wait().success());
-    assert!(again.complaint().contains("holds no unused load; make one with --load-into"));
+    let laps = "--lap 4 --warm-up 0 --paced 1 --flat-out 1 --rows-per-s 200 --queries-per-s 50 --updates 50";
+    let first = report(&format!("measure --from {dir}/db {laps} --saves 0 --questions 5"));
+    assert_eq!(first["start"]["earlier_writes"], 0);
+    assert_eq!(first["classes"].as_array().unwrap().len(), 6);
+    let figure = |part: &str, name: &str| first[part][name].as_f64().unwrap_or_else(|| panic!("{name} in {first}"));
+    assert!((1.0..250.0).contains(&figure("paced", "rows_per_s")), "{first}");
+    assert!((1.0..60.0).contains(&figure("paced", "queries_per_s")), "{first}");
+    assert!(figure("paced", "cpu_us_per_row") > 0.0, "{first}");
+    let written = ["paced", "flat_out"].map(|part| figure(part, "rows_per_s") * figure(part, "seconds"));
+
+    let second = report(&format!("{no_laps} --saves 0 --questions 0"));
+    assert!(second["start"]["earlier_writes"].as_f64() >= Some((written[0] + written[1]).round()), "{second}");
+    let table = output(&format!("{no_laps} --saves 1 --questions 1"));
+    assert!(table.contains("a block of 5000 rows") && table.contains("once a writer has deepened"), "{table}");
+}
+
+#[test]
+fn queries_are_not_charged_to_the_write_path() {
+    let laps = "--lap 4 --warm-up 0 --paced 1 --flat-out 0 --saves 0 --questions 0";
+    let report = report(&format!("measure --rows 100000 --seed 1 --rows-per-s 100 --queries-per-s 20000 {laps}"));
+    let figure = |name: &str| report["paced"][name].as_f64().unwrap_or_else(|| panic!("{name} in {report}"));
+    let write_path_cores = figure("cpu_us_per_row") * figure("rows_per_s") / 1e6;
+    let proving_cores = figure("cpu_us_per_query") * figure("queries_per_s") / 1e6;
+    assert!(write_path_cores + proving_cores < figure("cores"), "{report}");
+}
+
+#[test]
+fn a_folder_without_a_load_is_refused() {
+    let temp = tempfile::tempdir().unwrap();
+    let mut run = Run::start(&format!("measure --from {}", temp.path().display()));
+    assert!(!run.wait().success());
+    assert!(run.complaint().contains("holds no load; make one with --load-into"));
 }

@@ -53,6 +53,8 @@ pub struct Genesis {
     /// One for each of the schema's shapes.
     sorters: Vec<Sorter>,
     entries: u64,
+    /// The height of the state that [`Self::finish`] builds.
+    height: Height,
     report: Box<dyn Fn(u64, u64) + Send + Sync>,
 }
 
@@ -73,7 +75,7 @@ impl Genesis {
         let held = schema.catalogue.tables().iter().map(|_| Default::default()).collect();
         let sorters = schema.shapes.iter().map(|_| Sorter::default()).collect();
         let (schema, scratch, report) = (schema.into(), scratch.into(), Box::new(|_, _| ()));
-        Ok(Self { store, schema, scratch, held, held_bytes: 0, sorters, entries: 0, report })
+        Ok(Self { store, schema, scratch, held, held_bytes: 0, sorters, entries: 0, height: Height(0), report })
     }
 
     pub fn catalogue(&self) -> &Catalogue {
@@ -94,8 +96,15 @@ impl Genesis {
 
     /// `values` are the declared columns. Rules between rows are checked by [`Self::finish`].
     pub fn insert(&mut self, id: TableId, values: impl AsRef<[Value]>) -> Result<(), GenesisError> {
-        let (table, values) = (self.catalogue().table(id).expect("the caller found the table"), values.as_ref());
-        let row: Cells = [Cell::Int(0), Cell::Null].into_iter().chain(values.iter().map(Value::cell)).collect();
+        self.insert_at(id, Version::default(), values.as_ref())
+    }
+
+    /// Inserts a row as if a block had written it at `since`. The state then has the height of its newest row.
+    /// This is for benchmarks, because rows with real versions cost more. A network can only start at height 0.
+    pub fn insert_at(&mut self, id: TableId, since: Version, values: &[Value]) -> Result<(), GenesisError> {
+        self.height = self.height.max(since.height());
+        let table = self.catalogue().table(id).expect("the caller found the table");
+        let row: Cells = [Cell::Int(since.0), Cell::Null].into_iter().chain(values.iter().map(Value::cell)).collect();
         let checked = rules::is_writable(table).and_then(|()| rules::has_every_column(table, values));
         checked.and_then(|()| rules::is_sound(table, &row)).map_err(GenesisError::Rule)?;
         self.hold(id, &row)
@@ -133,7 +142,7 @@ impl Genesis {
     /// Builds and saves the state. The store holds no state unless this succeeds.
     /// It waits for rayon's threads, so it must not be called from one.
     pub fn finish(mut self) -> Result<State, GenesisError> {
-        let state = self.build_all(Height(0))?;
+        let state = self.build_all(self.height)?;
         self.check_between_rows(&state)?;
         self.store.commit(&[(CATALOGUE_KEY, Some(state.catalogue().bytes())), (HEAD_KEY, Some(&state.head()))])?;
         Ok(state)

@@ -1,7 +1,7 @@
 //! The figures of a stretch of a run: one stage, or all that was measured.
 
 use super::{
-    Run, ServerCosts,
+    ReplySizeReport, Run, ServerCosts,
     spread::{Percentiles, Spread},
     tally::{Calls, ClassTally, Tally},
 };
@@ -74,10 +74,8 @@ pub struct ClassReport {
     pub class: Class,
     #[serde(flatten)]
     pub waits: Waits,
-    /// Of whole HTTP replies.
-    pub bytes: Percentiles,
-    /// At most 1 if the class keeps within its limits on bytes, both at the median and at p99.
-    pub share_of_byte_limit: f64,
+    #[serde(flatten)]
+    pub sizes: ReplySizeReport,
 }
 
 /// Of HTTP requests.
@@ -175,9 +173,7 @@ impl Waits {
 
 impl ClassReport {
     fn of(class: Class, tally: &ClassTally) -> Self {
-        let (median, tail) = (tally.share_of_p50_limit.percentiles().p50, tally.share_of_p99_limit.percentiles().p99);
-        let bytes = tally.bytes.percentiles().rounded();
-        Self { class, waits: Waits::of(tally), bytes, share_of_byte_limit: median.max(tail) }
+        Self { class, waits: Waits::of(tally), sizes: tally.sizes.report() }
     }
 }
 

@@ -123,7 +123,7 @@ impl Crowd {
         if answer.as_ref().is_ok_and(|answer| answer.warrant.with_reading) {
             self.timekeeper.share_time(phone);
         }
-        self.log.record.lock().question(timing, question.class(), wakes, &answer);
+        self.log.record.lock().question(timing, question.class(), self.ledger.scale().ids, wakes, &answer);
         if let (true, Ok(answer)) = (dice.fraction() * self.questions.total() < SAMPLES, answer) {
             let sample = Sample::new(question, answer.warrant.as_of, answer.rows);
             self.log.record.lock().samples.push(sample);

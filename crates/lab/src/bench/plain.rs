@@ -61,7 +61,7 @@ pub fn judge<'a>(ledger: &Ledger, history: &History, samples: &'a [Sample]) -> V
     let about = |entry: Entry, n| asked(&entry).map(move |subject| (subject, n));
     let written = |n| about(*ledger.write(n).entry(), n);
 
-    let founding: Vec<_> = ledger.entries().flat_map_iter(|entry| about(entry, entry.id as u64)).collect();
+    let founding: Vec<_> = ledger.entries().enumerate().flat_map_iter(|(n, entry)| about(entry, n as u64)).collect();
     let committed = history.committed.par_iter();
     let committed: Vec<_> = committed.flat_map_iter(|&(version, n)| written(n).map(move |w| (version, w))).collect();
     let unknown: Vec<_> = history.unknown.par_iter().flat_map_iter(|&n| written(n)).collect();
@@ -111,7 +111,8 @@ impl<'a> Case<'a> {
     fn judge(mut self, ledger: &Ledger) -> Vec<(&'a Sample, Verdict)> {
         self.samples.sort_by_key(|sample| sample.as_of);
         self.committed.sort();
-        let mut rows: BTreeMap<_, _> = self.founding.iter().map(|&id| (id as i64, ledger.entry(id))).collect();
+        let mut rows: BTreeMap<_, _> =
+            self.founding.iter().map(|&n| ledger.entry(n)).map(|entry| (entry.id, entry)).collect();
         let mut writes = self.committed.iter().peekable();
         let judge = |sample: &'a Sample| {
             while let Some(&(_, n)) = writes.next_if(|(version, _)| version.height() <= sample.as_of) {

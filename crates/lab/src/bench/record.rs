@@ -7,7 +7,7 @@ use super::{
     spread::RoughSpread,
     tally::Tally,
 };
-use crate::workload::Class;
+use crate::workload::{Class, Ids};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use troth_client::{Outcome, Selected, Warrant};
@@ -55,11 +55,11 @@ impl Record {
         }
     }
 
-    pub fn question(&mut self, timing: Timing, class: Class, woke: bool, answer: &Result<Selected, String>) {
+    pub fn question(&mut self, timing: Timing, class: Class, ids: Ids, woke: bool, answer: &Result<Selected, String>) {
         let wait = self.note(timing, answer.as_ref().map(|answer| &answer.warrant));
         self.at(timing.finished).into_iter().for_each(|(second, _)| second.answered += u64::from(answer.is_ok()));
         let Some((second, tally)) = self.at(timing.due) else { return };
-        tally.classes.entry(class).or_default().add(class, woke, answer.as_ref().ok().zip(wait));
+        tally.classes.entry(class).or_default().add(class, ids, woke, answer.as_ref().ok().zip(wait));
         if class != Class::Whole {
             second.queries.add_wait(wait);
         }

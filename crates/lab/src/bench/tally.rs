@@ -1,7 +1,7 @@
 //! What the phones saw in one part of a run. The tallies of several machines, or of several stages, add up.
 
-use super::spread::Spread;
-use crate::workload::{Class, READING_BYTES_ALLOWED, result_bytes};
+use super::{reply_sizes::ReplySizes, spread::Spread};
+use crate::workload::{Class, Ids, READING_BYTES_ALLOWED, result_bytes};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, ops::AddAssign, time::Duration};
 use troth_client::{Fault, Selected, Sighting};
@@ -31,11 +31,8 @@ pub struct ClassTally {
     pub waking: Spread,
     pub awake: Spread,
     pub share_of_wait_limit: Spread,
-    pub bytes: Spread,
-    /// Each reply's bytes, as a share of what the class allows at p50 and at p99 for a result of its size.
     /// A lineage has an allowance of its own, and is left out.
-    pub share_of_p50_limit: Spread,
-    pub share_of_p99_limit: Spread,
+    pub sizes: ReplySizes,
 }
 
 /// HTTP requests. One query or write may take several.
@@ -51,18 +48,16 @@ pub struct Calls {
 
 impl ClassTally {
     /// `woke` is whether the phone was made to wake for this question.
-    pub fn add(&mut self, class: Class, woke: bool, answer: Option<(&Selected, Duration)>) {
+    pub fn add(&mut self, class: Class, ids: Ids, woke: bool, answer: Option<(&Selected, Duration)>) {
         let with_reading = answer.map_or(woke, |(answer, _)| answer.warrant.with_reading);
         if with_reading { &mut self.waking } else { &mut self.awake }.add_wait(answer.map(|(_, wait)| wait));
         let Some((Selected { rows, warrant, .. }, wait)) = answer else {
             return self.share_of_wait_limit.add(f64::INFINITY);
         };
-        let (bytes, result) = ((warrant.wire_bytes - warrant.lineage_bytes) as f64, result_bytes(rows));
+        let result = result_bytes(rows);
         let more = if with_reading { READING_BYTES_ALLOWED } else { 0 };
         self.share_of_wait_limit.add(wait.div_duration_f64(class.wait_allowed_at_p99(result, with_reading)));
-        self.bytes.add(warrant.wire_bytes as f64);
-        self.share_of_p50_limit.add(bytes / (class.bytes_allowed_at_p50(result) + more) as f64);
-        self.share_of_p99_limit.add(bytes / (class.bytes_allowed_at_p99(result) + more) as f64);
+        self.sizes.add(class, ids, warrant.wire_bytes - warrant.lineage_bytes, result, more);
     }
 }
 
@@ -103,9 +98,7 @@ impl AddAssign<&Self> for ClassTally {
         self.waking += &other.waking;
         self.awake += &other.awake;
         self.share_of_wait_limit += &other.share_of_wait_limit;
-        self.bytes += &other.bytes;
-        self.share_of_p50_limit += &other.share_of_p50_limit;
-        self.share_of_p99_limit += &other.share_of_p99_limit;
+        self.sizes += &other.sizes;
     }
 }
 

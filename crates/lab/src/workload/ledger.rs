@@ -1,9 +1,9 @@
 //! The rows that a network is founded with, and the writes that follow.
 //!
-//! Rows are numbered in the order of their writing, and that number is their id. The first ones open the funds.
+//! Rows are numbered in the order of their writing, and [`Ids`] turns that number into an id. The first ones open the funds.
 
 use super::{
-    Dice, Entry, Fund, Kind, Memo, Stream,
+    Dice, Entry, Fund, Ids, Kind, Memo, Stream,
     calendar::{Calendar, DAY},
     dice::Zipf,
 };
@@ -20,7 +20,7 @@ const PAYEES: u64 = 20_000;
 /// Nearly six sigmas above the median payment. With a greatest payment, a grant can be known to be enough.
 const AMOUNT_MAX: i64 = 100_000_000;
 
-/// How large a ledger is, and where it stands in time.
+/// How large a ledger is, where it stands in time, and how it is written to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Scale {
     /// The entries at the founding. There are never fewer than two for each fund.
@@ -29,21 +29,34 @@ pub struct Scale {
     pub funds: u64,
     /// The date, in unix seconds, that the calendar has reached at the founding.
     pub today: i64,
+    pub ids: Ids,
+    /// How many of every 100 writes correct a row of the founding. At most 99, since one is a reversal.
+    pub update_percent: u64,
 }
 
 impl Scale {
+    /// The share of updates in Openhand's own workload.
+    pub const UPDATE_PERCENT: u64 = 2;
+
     /// Openhand's own proportions: fewer rows make fewer months, not thinner ones.
     ///
     /// Whatever the size, the month being written holds 8M rows if there are that many. Were the calendar counted from
     /// the first row, 25M or 100M rows would end just inside a new month, and half of all questions would be easy.
     pub fn full(rows: u64) -> Self {
         const DECEMBER_30_2026_AT_22: i64 = 1_798_668_000;
-        Self { rows, rows_per_month: 8_300_000, funds: 2_000, today: DECEMBER_30_2026_AT_22 }
+        Self {
+            rows,
+            rows_per_month: 8_300_000,
+            funds: 2_000,
+            today: DECEMBER_30_2026_AT_22,
+            ids: Ids::Sequential,
+            update_percent: Self::UPDATE_PERCENT,
+        }
     }
 
     /// Thin months and one fund for each charity, for the demo and for tests.
     pub fn thin(months: u64, rows_per_month: u64, today: i64) -> Self {
-        Self { rows: months * rows_per_month, rows_per_month, funds: MEMBERS.into(), today }
+        Self { rows: months * rows_per_month, rows_per_month, funds: MEMBERS.into(), today, ..Self::full(0) }
     }
 }
 
@@ -103,7 +116,7 @@ impl Ledger {
         })
     }
 
-    /// The entries at the founding, in the order of their ids.
+    /// The entries at the founding, in the order of their writing.
     pub fn entries(&self) -> impl IndexedParallelIterator<Item = Entry> {
         (0..self.scale.rows as usize).into_par_iter().map(|id| self.entry(id as u64))
     }
@@ -119,7 +132,7 @@ impl Ledger {
         Write::Correct(Entry { amount: amount(old.kind, &mut dice), ..old })
     }
 
-    /// The row with this id, as it was first written.
+    /// The row with this number, as it was first written.
     pub fn entry(&self, id: u64) -> Entry {
         let mut dice = Dice::new(self.seed, Stream::Entry, id);
         match self.role(id) {
@@ -127,7 +140,7 @@ impl Ledger {
             Role::Reversal => {
                 let old = self.ordinary_before(id, &mut dice);
                 let (at, memo) = (self.date(id, &mut dice).max(old.at), Memo::Reversal { of: old.id });
-                Entry { id: id as i64, amount: -old.amount, at, memo, ..old }
+                Entry { id: self.scale.ids.of(id), amount: -old.amount, at, memo, ..old }
             }
             Role::Ordinary | Role::Correction => self.ordinary(id, &mut dice),
         }
@@ -138,7 +151,7 @@ impl Ledger {
             _ if id < self.scale.funds => Role::Grant,
             // The first row after the grants has nothing to reverse.
             0 if id > self.scale.funds => Role::Reversal,
-            1 | 2 if id >= self.scale.rows => Role::Correction,
+            draw if id >= self.scale.rows && (1..=self.scale.update_percent).contains(&draw) => Role::Correction,
             _ => Role::Ordinary,
         }
     }
@@ -164,7 +177,7 @@ impl Ledger {
             false => (Kind::Payment, (FIRST_PAYEE + dice.below(PAYEES)) as i64),
         };
         Entry {
-            id: id as i64,
+            id: self.scale.ids.of(id),
             charity: owner(fund),
             fund,
             kind,

@@ -1,7 +1,7 @@
 //! What donors ask, and how many bytes and how long each answer may take.
 
 use super::{
-    Dice, Ledger, Stream,
+    Dice, Ids, Ledger, Stream,
     calendar::{DAY, span},
     ledger::Role,
 };
@@ -72,20 +72,28 @@ impl Class {
         }
     }
 
-    /// How long 99 in 100 whole HTTP replies may be, given their [`result_bytes`].
-    pub fn bytes_allowed_at_p99(self, result: u64) -> u64 {
-        match self {
-            Self::Page => result * 11 / 10 + 4_500,
-            Self::Mine => result * 11 / 10 + 3_500,
-            Self::Free => 48_000,
-            Self::Total | Self::Row => 3_000,
-            Self::Whole => result * 11 / 10 + 3_000,
-        }
+    /// How long a whole HTTP reply may be at the median and at p99, given its [`result_bytes`].
+    pub fn bytes_allowed(self, result: u64, ids: Ids) -> [u64; 2] {
+        let for_ids = if ids == Ids::Random { 1_000 } else { 0 };
+        let for_cheaper_writes = match self {
+            Self::Page | Self::Whole => [300, 300],
+            Self::Free => [0, 8_000],
+            Self::Mine | Self::Total | Self::Row => [0, 0],
+        };
+        let original = self.bytes_allowed_originally(result);
+        [0, 1].map(|n| original[n] + for_cheaper_writes[n] + for_ids)
     }
 
-    /// How long half of them may be. Only `free` has a stricter limit here.
-    pub fn bytes_allowed_at_p50(self, result: u64) -> u64 {
-        if self == Self::Free { result * 11 / 10 + 6_000 } else { self.bytes_allowed_at_p99(result) }
+    /// The same limits before they were raised for random ids and for cheaper writes.
+    pub fn bytes_allowed_originally(self, result: u64) -> [u64; 2] {
+        let rows = result * 11 / 10;
+        match self {
+            Self::Page => [rows + 4_500; 2],
+            Self::Mine => [rows + 3_500; 2],
+            Self::Free => [rows + 6_000, 48_000],
+            Self::Total | Self::Row => [3_000; 2],
+            Self::Whole => [rows + 3_000; 2],
+        }
     }
 
     /// How long 99 in 100 may take while all servers are well. `whole` goes by the download of its bare rows over a
@@ -129,7 +137,7 @@ impl Ledger {
                 Question::Free { fund, over: dice.log_uniform(10_000, 1_000_000), days }
             }
             Class::Total => Question::Total { fund, year: span(Period::Year, time) },
-            Class::Row => Question::Row { id: id as i64 },
+            Class::Row => Question::Row { id: self.scale.ids.of(id) },
             Class::Whole => Question::Whole { fund, month: span(Period::Month, time) },
         }
     }

@@ -1,6 +1,6 @@
 use super::*;
 use rayon::prelude::*;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use troth_model::{Period, time, wire};
 
 fn share<T>(all: &[T], test: impl Fn(&T) -> bool) -> f64 {
@@ -132,4 +132,23 @@ fn a_whole_answer_averages_about_190_kb() {
     let large = ledger.entries().filter(|row| row.kind == Kind::Payment && row.amount > Question::LARGE);
     let mean = large.map(|row| result_bytes(&[row.shown()]) as f64 * ledger.popularity.share(row.fund as u64)).sum();
     assert_near(mean, 190_000.0, 0.08);
+}
+
+#[test]
+fn random_ids_are_distinct_and_scattered_and_writes_and_questions_name_them() {
+    let ledger = Ledger::new(8, Scale { ids: Ids::Random, update_percent: 50, ..Scale::full(100_000) });
+    let ids: Vec<_> = ledger.entries().map(|row| row.id).collect();
+    assert_near(share(&Vec::from_iter(ids.windows(2)), |pair| pair[0] < pair[1]), 0.5, 0.02);
+    assert_near(share(&ids, |&id| id >= 1 << 62), 0.5, 0.02);
+
+    let mut ids = BTreeSet::from_iter(ids);
+    assert_eq!(ids.len(), 100_000);
+    let writes = Vec::from_iter((0..50_000).map(|n| ledger.write(n)));
+    assert_near(share(&writes, |write| matches!(write, Write::Correct(_))), 0.5, 0.02);
+    for write in writes {
+        assert_eq!(ids.insert(write.entry().id), matches!(write, Write::Insert(_)), "{write:?}");
+    }
+    let finds_a_row =
+        |n| matches!(ledger.question(n, 50_000, &[Class::Row]), Question::Row { id } if ids.contains(&id));
+    assert!((0..1_000).all(finds_a_row));
 }

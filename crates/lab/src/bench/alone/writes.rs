@@ -1,0 +1,98 @@
+//! The ledger's writes as transactions, and blocks of them.
+
+use super::{Alone, AloneError, count, timed};
+use crate::{
+    Interrupt, Solo,
+    bench::{Percentiles, spread::Spread},
+    openhand::MEMBERS,
+    workload::{Ledger, Write},
+};
+use serde::Serialize;
+use std::{ops::Range, sync::LazyLock, time::Duration};
+use troth_model::{Ending, PublicKey, Signature, SignedTransaction, Statement, Timestamp, Transaction};
+
+/// Milliseconds for a block of [`Self::ROWS`] rows that nothing has read ahead for, with no queries beside it.
+#[derive(Serialize)]
+pub struct LargeBlocks {
+    pub executed_ms: Percentiles,
+    /// The block's share of a save.
+    pub saved_ms: Percentiles,
+    pub executed_and_saved_ms: Percentiles,
+}
+
+impl LargeBlocks {
+    /// A second's writes at peak.
+    pub const ROWS: u64 = 5_000;
+    /// A server at peak saves about this often.
+    const BLOCKS_PER_SAVE: u32 = 4;
+}
+
+impl Alone {
+    pub fn large_blocks(&mut self, saves: u32, interrupt: &Interrupt) -> Result<LargeBlocks, AloneError> {
+        let [mut executing, mut saving, mut both] = [(); 3].map(|()| Spread::default());
+        self.save()?;
+        for _ in 0..saves {
+            if interrupt.happened() {
+                return Err(AloneError::Interrupted);
+            }
+            let mut blocks = Vec::new();
+            for _ in 0..LargeBlocks::BLOCKS_PER_SAVE {
+                let numbers = self.writes..self.writes + LargeBlocks::ROWS;
+                blocks.push(self.commit(&transactions(&self.solo, &self.ledger, numbers, self.solo.header().time))?);
+            }
+            let share = self.save()? / LargeBlocks::BLOCKS_PER_SAVE;
+            saving.add_wait(Some(share));
+            for block in blocks {
+                executing.add_wait(Some(block));
+                both.add_wait(Some(block + share));
+            }
+        }
+        let [executed_ms, saved_ms, executed_and_saved_ms] = [executing, saving, both].map(|ms| ms.percentiles());
+        Ok(LargeBlocks { executed_ms, saved_ms, executed_and_saved_ms })
+    }
+
+    /// Executes the ledger's next writes, and returns how long that took. It checks the receipt of one.
+    pub(super) fn commit(&mut self, block: &[SignedTransaction]) -> Result<Duration, AloneError> {
+        let (left_out, took) = timed(|| self.solo.commit(block));
+        if let Some((_, why)) = left_out.first() {
+            return Err(AloneError::NotWritten(why.to_string()));
+        }
+        let ending = self.solo.receipt(block[0].id()).map(|receipt| receipt.ending);
+        if ending != Some(Ending::Committed) {
+            return Err(AloneError::NotWritten(format!("one ended as {ending:?}")));
+        }
+        let inserts = |one: &&SignedTransaction| matches!(one.transaction().statements[..], [Statement::Insert { .. }]);
+        self.entries += block.iter().filter(inserts).count() as u64;
+        self.writes += block.len() as u64;
+        Ok(took)
+    }
+
+    /// Returns how long the save took. A rejected write is cheap, so it also checks that every insert made its row.
+    fn save(&self) -> Result<Duration, AloneError> {
+        let (saved, took) = timed(|| self.solo.database.save());
+        saved?;
+        match count(&self.solo, "entries") {
+            found if found == self.entries => Ok(took),
+            found => Err(AloneError::NotWritten(format!("it holds {found} entries, and not {}", self.entries))),
+        }
+    }
+}
+
+/// The ledger's writes with these numbers, as if sent at `time`. Execution checks no signature, so none is made.
+pub fn transactions(solo: &Solo, ledger: &Ledger, numbers: Range<u64>, time: Timestamp) -> Vec<SignedTransaction> {
+    static KEYS: LazyLock<Vec<PublicKey>> =
+        LazyLock::new(|| (0..MEMBERS as u8).map(|member| Solo::key(member).public()).collect());
+    let table = solo.catalogue().find("entries").expect("the load filled it").0;
+    let transaction = |n| {
+        let write = ledger.write(n);
+        let statements = match write {
+            Write::Insert(entry) => vec![Statement::Insert { table, rows: vec![entry.values()] }],
+            Write::Correct(_) => solo.statements(&write.sql()),
+        };
+        let signer = KEYS[write.entry().charity as usize];
+        let expiry = time.after(Duration::from_secs(60));
+        Transaction { signer, salt: u128::from(n).to_be_bytes(), expiry, reads: None, statements }
+            .signed_with(solo.network.id, |_| Signature([0; 64]))
+    };
+    numbers.map(transaction).collect()
+}
