@@ -10,7 +10,7 @@ use troth_trie::{Draft, MemoryStore, Opened, Pages, Root, Shape, Store, Walk};
 static SHAPES: LazyLock<Vec<Shape>> = LazyLock::new(|| {
     let shape = |id: troth_model::TrieId| {
         let table = SOLO.catalogue().table(id.table).unwrap().clone();
-        Shape { id, key: troth_sql::index_key(&table.indexes[usize::from(id.index)].key, &table).unwrap(), table }
+        Shape { id, key: table.indexes[usize::from(id.index)].key(&table).unwrap(), table }
     };
     SOLO.catalogue().tries().filter(|id| id.era == Era::Live).map(shape).collect()
 });

@@ -23,6 +23,6 @@ libfuzzer_sys::fuzz_target!(init: seed("schema", SEEDS), |bytes: &[u8]| {
     let catalogue = schema.finish();
     assert_eq!(Catalogue::decode(catalogue.bytes()).as_ref(), Ok(&catalogue));
     for table in catalogue.tables() {
-        table.indexes.iter().for_each(|index| drop(troth_sql::index_key(&index.key, table).unwrap()));
+        table.indexes.iter().for_each(|index| drop(index.key(table).unwrap()));
     }
 });

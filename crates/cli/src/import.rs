@@ -141,7 +141,7 @@ impl Import {
         let fate = async |transaction| match self.phone.submit(transaction).await {
             Outcome::Included { receipt, .. } => Ok(match receipt.ending {
                 Ending::Committed => Fate::Committed(receipt.version),
-                Ending::Aborted(why) | Ending::Rejected(why) => Fate::Rejected(receipt.version, why),
+                Ending::Aborted(why) | Ending::Rejected(why) => Fate::Rejected(receipt.version, why.to_string()),
             }),
             Outcome::Expired(_) => Ok(Fate::Expired),
             Outcome::Unknown(error) => bail!("{error}; run this again to go on"),

@@ -14,10 +14,8 @@ impl Schema {
         let shape = |id: TrieId| {
             let table = catalogue.tables()[usize::from(id.table.0)].clone();
             let index = &table.indexes[usize::from(id.index)];
-            match troth_sql::index_key(&index.key, &table) {
-                Ok(key) => Ok(Shape { id, table, key }),
-                Err(error) => Err(StoreError::Unknown(format!("index {} ({error})", index.name))),
-            }
+            let key = index.key(&table).ok_or_else(|| StoreError::Unknown(format!("index {}", index.name)))?;
+            Ok::<_, StoreError>(Shape { id, table, key })
         };
         Ok(Self { shapes: catalogue.tries().map(shape).collect::<Result<_, _>>()?, catalogue })
     }

@@ -26,8 +26,8 @@ pub enum Outcome {
     Committed { id: String, height: u64, warrant: Warrant },
     /// Another write changed what it had read. Wait as long as this says, and begin again.
     Aborted { id: String, height: u64, reason: String, retry_after: Duration, warrant: Warrant },
-    /// It broke a rule, and changed nothing.
-    Rejected { id: String, height: u64, reason: String, warrant: Warrant },
+    /// It broke a rule, and changed nothing. `reason` is for people; programs go by `code` and `constraint`.
+    Rejected { id: String, height: u64, reason: String, code: String, constraint: Option<String>, warrant: Warrant },
     /// No block includes it, and none ever can. Sign it anew.
     Expired { id: String, warrant: Warrant },
     /// It may have committed, or may yet. Do not redo it: settle it later.
@@ -99,8 +99,17 @@ impl Phone {
                 let (height, warrant) = (receipt.version.height().0, warrant.into());
                 match receipt.ending {
                     Ending::Committed => Outcome::Committed { id, height, warrant },
-                    Ending::Aborted(reason) => Outcome::Aborted { id, height, reason, retry_after, warrant },
-                    Ending::Rejected(reason) => Outcome::Rejected { id, height, reason, warrant },
+                    Ending::Aborted(reason) => {
+                        Outcome::Aborted { id, height, reason: reason.to_string(), retry_after, warrant }
+                    }
+                    Ending::Rejected(reason) => Outcome::Rejected {
+                        id,
+                        height,
+                        reason: reason.to_string(),
+                        code: reason.code().into(),
+                        constraint: reason.constraint().map(ToString::to_string),
+                        warrant,
+                    },
                 }
             }
             troth_client::Outcome::Expired(warrant) => Outcome::Expired { id, warrant: warrant.into() },

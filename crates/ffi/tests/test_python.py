@@ -124,6 +124,7 @@ class Writing(WithPhone):
     async def test_a_broken_rule_is_a_proven_outcome(self):
         rejected = await self.write("UPDATE funds SET budget = -1 WHERE id = 7", ends=Outcome.REJECTED)
         self.assertIn("budget", rejected.reason)
+        self.assertEqual((rejected.code, rejected.constraint), ("check_violation", "funds_budget_check"))
         self.assertEqual(await self.phone.outstanding(), [])
 
     async def test_a_new_key_writes_once_it_is_granted(self):

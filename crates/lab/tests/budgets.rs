@@ -16,5 +16,5 @@ fn five_thousand_rows_fit_in_one_transaction_and_scanning_them_a_hundred_times_d
     assert_eq!(solo.write(1, &format!("INSERT INTO entries VALUES {rows}")), Ending::Committed);
 
     let ending = solo.write(1, &"DELETE FROM entries WHERE memo = '';".repeat(100));
-    assert!(matches!(&ending, Ending::Rejected(why) if why.contains("too much work")), "{ending:?}");
+    assert!(matches!(&ending, Ending::Rejected(why) if why.to_string().contains("too much work")), "{ending:?}");
 }

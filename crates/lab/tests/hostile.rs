@@ -83,7 +83,9 @@ fn a_slow_pattern_is_charged_for_in_a_transaction() {
         vec![delete(by_key(slow_pattern(30_000)))],
         vec![delete(by_key(slow_pattern(100))); 3000],
     ] {
-        assert!(matches!(ending(&mut solo, statements), Ending::Rejected(reason) if reason.contains("too much work")));
+        assert!(
+            matches!(ending(&mut solo, statements), Ending::Rejected(reason) if reason.to_string().contains("too much work"))
+        );
     }
 }
 

@@ -86,7 +86,7 @@ fn a_transaction_that_breaks_a_rule_changes_nothing() {
             "INSERT INTO accounts VALUES (9, 1, 9, NULL); UPDATE accounts SET balance = 5 WHERE owner = 1; {sql}"
         );
         let ending = solo.write(1, &sql);
-        assert!(matches!(&ending, Ending::Rejected(why) if why.contains(reason)), "{sql:.200}: {ending:?}");
+        assert!(matches!(&ending, Ending::Rejected(why) if why.to_string().contains(reason)), "{sql:.200}: {ending:?}");
         assert_eq!(scan(&solo, Moment::Now, Versions::All), before, "{sql:.200}");
     }
 }

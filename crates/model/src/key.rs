@@ -3,6 +3,7 @@
 //! No key is a prefix of another, and every key ends in the primary key, so no two rows share one.
 
 use crate::{Cell, ColumnId, Era, Period, Table, row};
+use borsh::{BorshDeserialize, BorshSerialize};
 
 /// A path in a trie is no longer than its key's bits, so this bounds how deep a writer can make one.
 pub const KEY_BYTES_MAX: usize = 512;
@@ -10,14 +11,14 @@ pub const KEY_BYTES_MAX: usize = 512;
 /// How much of a text orders an index and bounds a summary, outside the primary key.
 pub(crate) const TEXT_BYTES_KEPT: usize = 64;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum KeyPart {
     One(Term),
     /// Two numbers, a bit of each in turn. This makes the trie a quadtree, which serves a range on both.
     Interleave(Term, Term),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Term {
     Column(ColumnId),
     /// Which period a time falls in.

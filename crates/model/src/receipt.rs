@@ -1,8 +1,8 @@
 //! The row that every included transaction leaves. It stops replays, and proves how the transaction ended.
 
 use crate::{
-    Cell, ColumnId, Condition, Moment, Order, PublicKey, Query, Rows, Scan, Timestamp, TransactionId, Value, Version,
-    row, system::receipts,
+    Cell, ColumnId, Condition, Moment, Order, PublicKey, Query, Reason, Rows, Scan, Timestamp, TransactionId, Value,
+    Version, reason::Name, row, system::receipts, wire,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -19,9 +19,19 @@ pub struct Receipt {
 pub enum Ending {
     Committed,
     /// It lost a conflict, and changed nothing.
-    Aborted(String),
+    Aborted(Reason),
     /// It broke a rule, and changed nothing.
-    Rejected(String),
+    Rejected(Reason),
+}
+
+impl Ending {
+    /// Why the transaction did not commit.
+    pub fn reason(&self) -> Option<&Reason> {
+        match self {
+            Self::Committed => None,
+            Self::Aborted(reason) | Self::Rejected(reason) => Some(reason),
+        }
+    }
 }
 
 impl Receipt {
@@ -35,12 +45,18 @@ impl Receipt {
         Query { as_of: Moment::Now, scans: vec![Scan { rows, ..Scan::new(receipts::TABLE, condition) }] }
     }
 
-    pub fn to_row(&self, block_time: Timestamp) -> [Cell<'_>; 9] {
-        let (ending, reason) = match &self.ending {
-            Ending::Committed => (0, Cell::Null),
-            Ending::Aborted(reason) => (1, Cell::Bytes(reason.as_bytes())),
-            Ending::Rejected(reason) => (2, Cell::Bytes(reason.as_bytes())),
+    /// `detail` is a buffer for the encoded reason, which the row borrows.
+    pub fn to_row<'a>(&'a self, block_time: Timestamp, detail: &'a mut Vec<u8>) -> [Cell<'a>; 12] {
+        let ending = match self.ending {
+            Ending::Committed => 0,
+            Ending::Aborted(_) => 1,
+            Ending::Rejected(_) => 2,
         };
+        let reason = self.ending.reason();
+        if let Some(reason) = reason {
+            *detail = wire::encode(reason);
+        }
+        let text = |text: Option<&'a str>| text.map_or(Cell::Null, |text| Cell::Bytes(text.as_bytes()));
         [
             Cell::Int(self.version.0),
             Cell::Null,
@@ -50,14 +66,24 @@ impl Receipt {
             Cell::Bytes(&self.key.0),
             Cell::Int(block_time.int() / 1000),
             Cell::Int(ending),
-            reason,
+            text(reason.map(Reason::code)),
+            text(reason.and_then(Reason::table).map(Name::as_str)),
+            text(reason.and_then(Reason::constraint).map(|rule| rule.name.as_str())),
+            if reason.is_some() { Cell::Bytes(detail) } else { Cell::Null },
         ]
     }
 
     pub fn from_row(row: &[Cell]) -> Option<Self> {
         let int = |column| row::cell(row, column).int();
         let bytes = |column| row::cell(row, column).bytes();
-        let reason = || Some(String::from_utf8_lossy(bytes(receipts::REASON)?).into_owned());
+        let reason = || {
+            let code = str::from_utf8(bytes(receipts::REASON)?).ok()?;
+            // A client that refused a newer code would call honest servers liars, and never learn the ending.
+            if !Reason::CODES.contains(&code) {
+                return Some(Reason::Unrecognized { code: Name::new(code) });
+            }
+            wire::decode(bytes(receipts::DETAIL)?, Reason::BYTES_MAX, "reason").ok()
+        };
         let hash = crate::Hash(bytes(receipts::ID)?.try_into().ok()?);
         Some(Self {
             id: TransactionId { expiry: Timestamp(int(receipts::EXPIRY_MS)?.try_into().ok()?), hash },

@@ -1,6 +1,6 @@
 //! The tables that the network writes itself. Their rows are proven like any others.
 
-use crate::{Column, ColumnId, Rule, RuleKind, Table, Type};
+use crate::{Column, ColumnId, KeyPart, Rule, RuleKind, Table, Term, Type};
 
 /// No declared table's name starts with this.
 pub const PREFIX: &str = "troth_";
@@ -15,7 +15,10 @@ pub mod receipts {
     pub const KEY: ColumnId = ColumnId(5);
     pub const AT: ColumnId = ColumnId(6);
     pub const ENDING: ColumnId = ColumnId(7);
+    /// The code of a [`crate::Reason`]. This column and the later ones are NULL if the transaction committed.
     pub const REASON: ColumnId = ColumnId(8);
+    /// The whole reason, encoded. The two columns before it repeat what SQL is likely to ask for.
+    pub const DETAIL: ColumnId = ColumnId(11);
 }
 
 /// Every header but the newest.
@@ -40,6 +43,7 @@ pub mod keys {
 pub fn tables() -> Vec<Table> {
     let integer = |name| Column::required(name, Type::Integer);
     let bytes = |name| Column::required(name, Type::Bytes);
+    let text = |name| Column::optional(name, Type::Text { chars_max: None });
     let labels = ["committed", "aborted", "rejected"].map(String::from).to_vec();
 
     // The expiry comes first in the key so that new receipts land near one edge of the trie.
@@ -52,17 +56,19 @@ pub fn tables() -> Vec<Table> {
             bytes("key"),
             Column::required("at", Type::Time),
             Column::required("ending", Type::Enum { name: "troth_ending".into(), labels }),
-            Column::optional("reason", Type::Text { chars_max: None }),
+            text("reason"),
+            text("table_name"),
+            text("constraint_name"),
+            Column::optional("detail", Type::Bytes),
         ],
     );
     receipts.set_primary_key(&[receipts::EXPIRY_MS, receipts::ID], &[]);
-    receipts.add_index("troth_receipts_by_version", "_since", &[ColumnId::SINCE]);
+    receipts.add_index("troth_receipts_by_version", &[KeyPart::One(Term::Column(ColumnId::SINCE))], &[ColumnId::SINCE]);
 
     let mut headers = table("headers", [integer("height"), integer("time_ms"), bytes("header")]);
     headers.set_primary_key(&[headers::HEIGHT], &[headers::TIME_MS]);
 
-    let mut keys =
-        table("keys", [bytes("key"), integer("member"), Column::optional("staff", Type::Text { chars_max: None })]);
+    let mut keys = table("keys", [bytes("key"), integer("member"), text("staff")]);
     keys.set_primary_key(&[keys::KEY], &[]);
 
     vec![receipts, headers, keys]

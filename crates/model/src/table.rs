@@ -1,6 +1,6 @@
 //! A table: its columns, its indexes and the rules for writing to it.
 
-use crate::{Balance, Condition, Era, Layout, Slot, TableId, Type, Value};
+use crate::{Balance, Condition, Era, Key, KeyPart, Layout, Slot, TableId, Type, Value, wire};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// A column's place in a row. Every row starts with the two hidden columns that hold its version.
@@ -44,9 +44,9 @@ pub struct Column {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Index {
     pub name: String,
-    /// The key's expressions, without the primary key that follows them. Only servers read this.
-    /// It is kept as SQL so that a new kind of index needs no new phones.
-    pub key: String,
+    /// The encoded [`KeyPart`]s, without the primary key that follows them. A client need not understand them to
+    /// verify a proof, so a new kind of index needs no new clients.
+    key: Vec<u8>,
     live: Layout,
     history: Layout,
 }
@@ -105,11 +105,11 @@ impl Table {
         assert!(self.indexes.is_empty(), "the primary key comes before other indexes");
         self.primary_key = columns.to_vec();
         columns.iter().for_each(|column| self.columns[column.index()].nullable = false);
-        self.add_index(&format!("{}_pkey", self.name), "", included);
+        self.add_index(&format!("{}_pkey", self.name), &[], included);
     }
 
     /// `summarised` lists the columns that `key` mentions, and any others to keep bounds and sums of.
-    pub fn add_index(&mut self, name: &str, key: &str, summarised: &[ColumnId]) {
+    pub fn add_index(&mut self, name: &str, key: &[KeyPart], summarised: &[ColumnId]) {
         let layout = |era| {
             let mut columns = [summarised, &self.primary_key, &[ColumnId::SINCE]].concat();
             columns.retain(|&column| column != ColumnId::UNTIL);
@@ -119,7 +119,7 @@ impl Table {
             Layout { slots: columns.into_iter().map(|column| self.slot(column)).collect() }
         };
         let (live, history) = (layout(Era::Live), layout(Era::History));
-        self.indexes.push(Index { name: name.into(), key: key.into(), live, history });
+        self.indexes.push(Index { name: name.into(), key: wire::encode(&key), live, history });
     }
 
     fn slot(&self, id: ColumnId) -> Slot {
@@ -162,6 +162,18 @@ impl Table {
 }
 
 impl Index {
+    /// The declared parts of the key. `None` if this build does not understand them.
+    pub fn parts(&self, table: &Table) -> Option<Vec<KeyPart>> {
+        let parts: Vec<KeyPart> = wire::decode(&self.key, self.key.len(), "index key").ok()?;
+        let mut terms = parts.iter().flat_map(|part| part.terms());
+        terms.all(|term| term.column().index() < table.columns.len()).then_some(parts)
+    }
+
+    /// The order of the index's tries.
+    pub fn key(&self, table: &Table) -> Option<Key> {
+        Some(Key::new(table, self.parts(table)?))
+    }
+
     pub fn layout(&self, era: Era) -> &Layout {
         match era {
             Era::Live => &self.live,

@@ -19,7 +19,7 @@ mod schema;
 mod split;
 mod syntax;
 
-use troth_model::{Catalogue, Datum, Key, Statement, Table};
+use troth_model::{Catalogue, Datum, Index, Statement, Table};
 
 pub use error::{ErrorKind, SqlError};
 pub use formula::Formula;
@@ -68,9 +68,7 @@ pub fn describe(text: &str, declared: &[Option<Kind>], catalogue: &Catalogue) ->
     description.map_err(|mistake| mistake.within(text))
 }
 
-/// Reads the `key` of one of the table's indexes.
-pub fn index_key(text: &str, table: &Table) -> Result<Key, SqlError> {
-    let written = if text.is_empty() { Ok(Vec::new()) } else { grammar::expressions(text) };
-    let parts = written.and_then(|written| schema::key::parts(&written, table));
-    parts.map(|parts| Key::new(table, parts)).map_err(|mistake| mistake.within(text))
+/// The declared key of one of the table's indexes, as SQL. It is empty for the primary key's index.
+pub fn index_key_text(index: &Index, table: &Table) -> String {
+    index.parts(table).map_or("unknown".into(), |parts| schema::key::text(&parts, table))
 }

@@ -1,7 +1,7 @@
 //! Schema files as people write them, and the mistakes that they make.
 
 use troth_model::{Catalogue, KeyPart, Period, RuleKind, Table, TableId, Term, Type, Value};
-use troth_sql::{Schema, index_key};
+use troth_sql::{Schema, index_key_text};
 
 fn catalogue(files: &[&str]) -> Catalogue {
     let mut schema = Schema::new();
@@ -14,10 +14,10 @@ fn the_example_has_its_audit_index_and_its_rules() {
     let catalogue = catalogue(&[include_str!("../../../examples/openhand/schema.sql")]);
     let (_, entries) = catalogue.find("entries").unwrap();
     let column = |name| entries.column(name).unwrap();
-    let keys: Vec<&str> = entries.indexes.iter().map(|index| index.key.as_str()).collect();
+    let keys: Vec<_> = entries.indexes.iter().map(|index| index_key_text(index, entries)).collect();
     assert_eq!(keys, ["", "fund, kind, month(at), interleave(magnitude(amount), at)", "party, at"]);
     assert_eq!(
-        index_key(keys[1], entries).unwrap().parts().collect::<Vec<_>>(),
+        entries.indexes[1].key(entries).unwrap().parts().collect::<Vec<_>>(),
         [
             KeyPart::One(Term::Column(column("fund"))),
             KeyPart::One(Term::Column(column("kind"))),
@@ -58,15 +58,17 @@ fn postgresql_is_read_as_people_write_it() {
     let (shelves_id, shelves) = catalogue.find("Shelves").unwrap();
     assert_eq!(shelves.declared().iter().map(|column| column.nullable).collect::<Vec<_>>(), [false, false, true]);
     assert_eq!(shelves.declared()[2].kind, Type::Text { chars_max: Some(12) });
-    assert_eq!(shelves.indexes[1].key, r#""Label""#);
+    assert_eq!(index_key_text(&shelves.indexes[1], shelves), r#""Label""#);
 
     let (books_id, books) = catalogue.find("books").unwrap();
     let defaults: Vec<Value> = books.declared()[1..6].iter().map(|column| column.default.clone()).collect();
     assert_eq!(defaults, [0.into(), 1.into(), (-1).into(), 86_400.into(), Value::Bytes(vec![1, 255])]);
-    let indexes: Vec<_> = books.indexes.iter().map(|index| (index.name.as_str(), index.key.as_str())).collect();
+    let indexes: Vec<_> =
+        books.indexes.iter().map(|index| (index.name.as_str(), index_key_text(index, books))).collect();
     assert_eq!(
         indexes,
         [("books_pkey", ""), ("books_order_added_idx", r#""order", year(added)"#), ("one_cover", "cover")]
+            .map(|(name, key)| (name, key.to_owned()))
     );
     let ids = |table: &Table, names: &[&str]| names.iter().map(|name| table.column(name).unwrap()).collect();
     let references = |own: &[&str], parent: TableId, theirs: &[&str]| RuleKind::References {
@@ -78,7 +80,7 @@ fn postgresql_is_read_as_people_write_it() {
     assert_eq!(books.rules[1].kind, references(&["place", "room"], shelves_id, &["place", "room"]));
     assert_eq!(books.rules[3].kind, RuleKind::Unique(vec![books.column("cover").unwrap()]));
     for table in catalogue.tables() {
-        table.indexes.iter().for_each(|index| drop(index_key(&index.key, table).unwrap()));
+        table.indexes.iter().for_each(|index| drop(index.key(table).unwrap()));
     }
 }
 
@@ -104,7 +106,8 @@ fn alter_table_makes_the_same_catalogue_as_create_table() {
 fn a_rule_over_sums_gets_an_index_unless_one_suits() {
     let keys = |more| {
         let catalogue = catalogue(&[include_str!("../../../examples/openhand/schema.sql"), more]);
-        catalogue.find("entries").unwrap().1.indexes[3..].iter().map(|index| index.key.clone()).collect::<Vec<_>>()
+        let (_, entries) = catalogue.find("entries").unwrap();
+        entries.indexes[3..].iter().map(|index| index_key_text(index, entries)).collect::<Vec<_>>()
     };
     assert_eq!(keys(include_str!("../../../examples/openhand/solvency.sql")), [""; 0]);
     assert_eq!(keys("ALTER TABLE entries ADD FOR EACH (party) CHECK (count(*) < 9)"), [""; 0]);

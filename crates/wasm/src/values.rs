@@ -92,13 +92,15 @@ pub fn outcome(id: TransactionId, outcome: Outcome) -> JsValue {
     let status = match outcome {
         Outcome::Included { receipt, warrant: proven } => {
             fields.extend([("height", receipt.version.height().0.into()), ("warrant", warrant(&proven))]);
-            let (status, reason) = match receipt.ending {
-                Ending::Committed => ("committed", None),
-                Ending::Aborted(reason) => ("aborted", Some(reason)),
-                Ending::Rejected(reason) => ("rejected", Some(reason)),
-            };
-            fields.extend(reason.map(|reason| ("reason", reason.into())));
-            status
+            if let Some(reason) = receipt.ending.reason() {
+                fields.extend([("reason", reason.to_string().into()), ("code", reason.code().into())]);
+                fields.extend(reason.constraint().map(|rule| ("constraint", rule.name.as_str().into())));
+            }
+            match receipt.ending {
+                Ending::Committed => "committed",
+                Ending::Aborted(_) => "aborted",
+                Ending::Rejected(_) => "rejected",
+            }
         }
         Outcome::Expired(proven) => {
             fields.push(("warrant", warrant(&proven)));

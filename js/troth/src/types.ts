@@ -63,7 +63,18 @@ export interface Signed {
 export type Outcome =
   | { status: "committed"; id: string; height: bigint; warrant: Warrant }
   /** `aborted` is a conflict, and `rejected` a broken rule. */
-  | { status: "aborted" | "rejected"; id: string; height: bigint; reason: string; warrant: Warrant }
+  | {
+      status: "aborted" | "rejected";
+      id: string;
+      height: bigint;
+      /** A sentence for people. Its wording may change. */
+      reason: string;
+      /** What programs go by, such as `unique_violation`. */
+      code: string;
+      /** The name of the constraint that was broken, if one was. */
+      constraint?: string;
+      warrant: Warrant;
+    }
   /** No block includes it, and none ever can. */
   | { status: "expired"; id: string; warrant: Warrant }
   /** It may have committed, or may yet. Do not make it anew: submit the same again, from `phone.outstanding()`. */

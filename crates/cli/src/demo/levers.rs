@@ -101,7 +101,7 @@ async fn grant(State(levers): State<Arc<Levers>>, body: Bytes) -> Result<Json<Va
     if let Ending::Rejected(reason) | Ending::Aborted(reason) = ending {
         let held = format!("SELECT member FROM troth_keys WHERE key = '{key}' AND member = {OWNER}");
         if openhand::ask(phone, &held).await?.rows.is_empty() {
-            return Err(Problem(StatusCode::CONFLICT, reason));
+            return Err(Problem(StatusCode::CONFLICT, reason.to_string()));
         }
     }
     Ok(Json(json!({ "charity": OWNER })))

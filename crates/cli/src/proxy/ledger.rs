@@ -4,6 +4,7 @@ use super::{
     Proxy,
     problem::{Checked, Problem},
     spool::{Rows, Spool},
+    sqlstate,
     types::Field,
 };
 use crate::show;
@@ -104,9 +105,10 @@ impl<'a> Ledger<'a> {
         self.tell_of_lies(&warrant);
         let (ending, result) = match receipt.ending {
             Ending::Committed => ("committed", Ok(receipt.version)),
-            Ending::Aborted(reason) => {
-                ("aborted", Err(Problem::new("40001", format!("aborted: {reason}")).hint("begin again")))
-            }
+            Ending::Aborted(reason) => (
+                "aborted",
+                Err(Problem::new(sqlstate::of_reason(&reason), format!("aborted: {reason}")).hint("begin again")),
+            ),
             Ending::Rejected(reason) => ("rejected", Err(Problem::rejected(&reason))),
         };
         let signers = show::count(warrant.header.signers().len() as u64, "signer");

@@ -4,6 +4,7 @@ use super::sqlstate;
 use crate::show::inert;
 use std::{fmt::Display, io};
 use troth_client::{Error, Invalid, Unsent};
+use troth_model::Reason;
 use troth_sql::SqlError;
 use troth_verify::AnswerError;
 
@@ -17,20 +18,6 @@ pub struct Problem {
     /// In characters, counted from 1.
     position: Option<usize>,
 }
-
-/// By words of the receipt's reason.
-const REJECTIONS: [(&str, &str); 10] = [
-    ("a guard failed", "P0004"),
-    (": another row has", "23505"),
-    (": no row of", "23503"),
-    (": rows of", "23503"),
-    (": the row with", "23514"),
-    (": for the rows with", "23514"),
-    (": member", "42501"),
-    ("only the member's own key", "42501"),
-    ("may not be NULL", "23502"),
-    ("too much work", "54000"),
-];
 
 impl Problem {
     pub fn new(code: &'static str, message: impl Display) -> Self {
@@ -50,8 +37,8 @@ impl Problem {
         Self { position, ..Self::new(sqlstate::of_error(kind), problem).hint(mend) }
     }
 
-    pub fn rejected(reason: &str) -> Self {
-        Self::new(first_found(&REJECTIONS, reason).unwrap_or("23000"), format!("rejected: {reason}"))
+    pub fn rejected(reason: &Reason) -> Self {
+        Self::new(sqlstate::of_reason(reason), format!("rejected: {reason}"))
     }
 
     pub fn hint(self, hint: impl Display) -> Self {
@@ -70,11 +57,6 @@ impl Problem {
         let position = self.position.map(|position| (b'P', position.to_string()));
         fields.map(|(name, text)| (name, inert(text).into_owned())).chain(position).collect()
     }
-}
-
-/// The earliest wins, since what follows it may be a row's own text.
-fn first_found(codes: &[(&str, &'static str)], text: &str) -> Option<&'static str> {
-    codes.iter().filter_map(|(words, code)| Some((text.find(words)?, *code))).min().map(|(_, code)| code)
 }
 
 impl From<Error> for Problem {

@@ -1,6 +1,6 @@
 //! The SQLSTATE that PostgreSQL gives for each kind of error. No code depends on the wording of a message.
 
-use troth_model::Undefined;
+use troth_model::{Reason, Type, Undefined};
 use troth_sql::ErrorKind;
 
 pub fn of_error(kind: ErrorKind) -> &'static str {
@@ -27,6 +27,30 @@ pub fn of_error(kind: ErrorKind) -> &'static str {
         ErrorKind::TimeOutOfRange => "22008",
         ErrorKind::Forbidden => "42501",
         ErrorKind::Arithmetic(undefined) => of_arithmetic(undefined),
+    }
+}
+
+pub fn of_reason(reason: &Reason) -> &'static str {
+    match reason {
+        Reason::Unrecognized { .. } => "23000",
+        Reason::Conflict { .. } => "40001",
+        Reason::FutureRead { .. } | Reason::WeakKey { .. } | Reason::KeyRevoked { .. } => "22023",
+        Reason::TooMuchWork { .. } | Reason::RowTooLarge { .. } | Reason::IndexKeyTooLarge { .. } => "54000",
+        Reason::UnknownTable { .. } => "42P01",
+        Reason::WrongColumnCount { .. } => "42601",
+        Reason::UnsettableColumn { .. } => "42703",
+        Reason::NotNull { .. } => "23502",
+        // SQL is checked for types before it is sent, so only a time that was calculated can be out of its range.
+        Reason::WrongType { expected: Type::Time, .. } => "22008",
+        Reason::WrongType { .. } => "42804",
+        Reason::TextTooLong { .. } | Reason::KeyNameTooLong { .. } => "22001",
+        Reason::UndefinedValue { why, .. } => of_arithmetic(*why),
+        Reason::CheckViolation { .. } | Reason::GroupViolation { .. } => "23514",
+        Reason::UniqueViolation { .. } | Reason::KeyTaken { .. } => "23505",
+        Reason::MissingParent { .. } | Reason::StillReferenced { .. } => "23503",
+        Reason::GuardFailed { .. } => "P0004",
+        Reason::SystemTable { .. } | Reason::NotOwner { .. } | Reason::NotMemberKey => "42501",
+        Reason::NotStaffKey { .. } => "42704",
     }
 }
 

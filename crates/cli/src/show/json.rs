@@ -4,7 +4,7 @@ use super::{Report, Sheet, Style};
 use serde_json::{Value, json};
 use std::io::{self, Write};
 use troth_client::Warrant;
-use troth_model::{Datum, Ending};
+use troth_model::{Datum, Reason};
 
 pub fn print(report: Report) -> io::Result<()> {
     let status = report.status();
@@ -17,13 +17,8 @@ pub fn print(report: Report) -> io::Result<()> {
             ("position", json!(receipt.version.position())),
             ("header", json!(block)),
             ("proven_at", json!(warrant.as_of)),
-            (
-                "reason",
-                match receipt.ending {
-                    Ending::Committed => Value::Null,
-                    Ending::Aborted(reason) | Ending::Rejected(reason) => json!(reason),
-                },
-            ),
+            ("reason", json!(receipt.ending.reason().map(Reason::to_string))),
+            ("code", json!(receipt.ending.reason().map(Reason::code))),
         ],
         Report::Fork(fork) => vec![
             ("heights", json!([fork.earlier(), fork.later()].map(|header| header.header().height))),

@@ -129,7 +129,7 @@ Exit codes, of which the highest counts:
                 match receipt.ending {
                     Ending::Committed => return Ok(Some(format!("{status} · {proof}"))),
                     Ending::Aborted(reason) | Ending::Rejected(reason) => {
-                        format!("{}\nNothing was changed · {proof}", inert(&reason))
+                        format!("{}\nNothing was changed · {proof}", inert(&reason.to_string()))
                     }
                 }
             }

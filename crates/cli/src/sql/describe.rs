@@ -46,7 +46,8 @@ fn declared_first(catalogue: &Catalogue) -> impl Iterator<Item = &Table> {
 }
 
 fn key(table: &Table, index: &Index) -> String {
-    if index.key.is_empty() { names(table, &table.primary_key) } else { index.key.clone() }
+    let declared = troth_sql::index_key_text(index, table);
+    if declared.is_empty() { names(table, &table.primary_key) } else { declared }
 }
 
 fn rule(rule: &Rule, table: &Table, catalogue: &Catalogue) -> String {

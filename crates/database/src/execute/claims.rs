@@ -1,7 +1,7 @@
 //! Guards, and rules over sums.
 
 use super::{
-    Failure, ahead, rules,
+    Failure, ahead,
     search::Search,
     tables::Tables,
     work::{self, Work},
@@ -13,8 +13,10 @@ use crate::{
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 use troth_model::{
-    Balance, Cell, Claim, ColumnId, Condition, Era, Figure, Guard, Measure, RuleKind, Scalar, Table, TableId, Tally,
-    Transaction, Value, row,
+    Balance, Cell, Claim, ColumnId, Condition, Era, Figure, Guard, Measure, Reason, RuleKind, Scalar, Table, TableId,
+    Tally, Transaction, Value,
+    reason::{Columns, Comparands, Constraint},
+    row,
 };
 
 pub fn check_guard(tables: &mut Tables, Guard { figures, claim }: &Guard) -> Result<(), Failure> {
@@ -23,7 +25,7 @@ pub fn check_guard(tables: &mut Tables, Guard { figures, claim }: &Guard) -> Res
         |(table, figure): &(TableId, Figure)| tables.search(*table, Era::Live, Sought::Figure(figure))?.figure(figure);
     let tallies = figures.iter().map(tally).collect::<Result<Vec<_>, _>>()?;
     let figures: Vec<_> = tallies.iter().map(scalar).collect();
-    check(claim, &figures).map_err(|why| Failure::Rejected(format!("a guard failed: {why}")))
+    check(claim, &figures).map_err(|found| Failure::Rejected(Reason::GuardFailed { found }))
 }
 
 /// The figures of the groups that a block has touched.
@@ -105,13 +107,14 @@ impl Balances {
             *rows_added += before.rows_added;
             let mut add_up = |figure: &Figure| add_up(parent, *id, &balance.group_by, group, figure, work);
             // A group that has lost its last row is no group. Otherwise one whose shares must make 100 could never go.
-            if let Err(why) = check(&balance.claim, &Vec::from_iter(values.iter().copied().map(Scalar::Int)))
+            if let Err(found) = check(&balance.claim, &Vec::from_iter(values.iter().copied().map(Scalar::Int)))
                 && (*rows_added > 0 || add_up(&Figure { condition: Condition::TRUE, measure: None })? + *rows_added > 0)
             {
                 let mut like = row::Cells::from_elem(Cell::Null, table.columns.len());
                 balance.group_by.iter().zip(group).for_each(|(column, value)| like[column.index()] = value.cell());
-                let group = rules::describe(table, &balance.group_by, &like);
-                return Err(Failure::Rejected(format!("{}: for the rows with {group}, {why}", rule.name)));
+                let group = Columns::new(table, &balance.group_by, &like);
+                let rule = Constraint::new(table, &rule.name);
+                return Err(Failure::Rejected(Reason::GroupViolation { rule, group, found }));
             }
         }
         self.committed.extend(changed);
@@ -172,12 +175,9 @@ fn scalar(tally: &Tally) -> Scalar<'_> {
     }
 }
 
-fn check(claim: &Claim, figures: &[Scalar]) -> Result<(), String> {
-    let show = |side| match side {
-        Scalar::Null => "NULL".into(),
-        Scalar::Int(n) => n.to_string(),
-        Scalar::Bytes(bytes) => format!("'{:.40}'", String::from_utf8_lossy(bytes)),
-    };
-    let sign = claim.comparison;
-    claim.check(figures).map_err(|[left, right]| format!("{} {sign} {} is not true", show(left), show(right)))
+fn check(claim: &Claim, figures: &[Scalar]) -> Result<(), Box<Comparands>> {
+    let comparison = claim.comparison;
+    claim
+        .check(figures)
+        .map_err(|[left, right]| Comparands { left: left.into(), comparison, right: right.into() }.into())
 }

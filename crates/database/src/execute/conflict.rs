@@ -2,18 +2,18 @@
 //!
 //! The check runs on the tables as the block has left them so far, so it sees earlier transactions of the same block.
 
-use super::{Failure, rules, tables::Tables};
+use super::{Failure, tables::Tables};
 use crate::choose::Sought;
 use troth_model::{
-    Cell, ColumnId, Condition, Era, Height, Reads, Receipt, TableId, Version, row,
+    Cell, ColumnId, Condition, Era, Height, Reads, Reason, Receipt, TableId, Version,
+    reason::{Columns, Name},
+    row,
     system::{headers, receipts},
 };
 
 pub fn check(tables: &mut Tables, Reads { height, ranges }: &Reads) -> Result<(), Failure> {
     if *height >= tables.version().height() {
-        return Err(Failure::Rejected(format!(
-            "the transaction says that it read height {height}, which did not exist yet"
-        )));
+        return Err(Failure::Rejected(Reason::FutureRead { height: *height }));
     }
     for range in ranges {
         for era in [Era::Live, Era::History] {
@@ -43,13 +43,13 @@ fn lost_to(tables: &mut Tables, version: Version, table: TableId, row: &[Cell]) 
     let receipts = tables.table(receipts::TABLE)?;
     let receipt = found.first().and_then(|bytes| Receipt::from_row(&row::decode(receipts, bytes).ok()?));
     // A header is given the first version of its block, but no transaction wrote it.
-    let winner = receipt
-        .filter(|_| table != headers::TABLE)
-        .map_or("the network".into(), |receipt| format!("transaction {}", receipt.id));
-    let (table, height, position) = (tables.table(table)?, version.height(), version.position());
-    let key = rules::describe(table, &table.primary_key, row);
-    Ok(Failure::Aborted(format!(
-        "{winner}, at height {height} position {position}, changed the row of {} with {key}",
-        table.name
-    )))
+    let winner = receipt.filter(|_| table != headers::TABLE).map(|receipt| receipt.id);
+    let table = tables.table(table)?;
+    Ok(Failure::Aborted(Reason::Conflict {
+        winner,
+        height: version.height(),
+        position: version.position(),
+        table: Name::new(&table.name),
+        key: Columns::new(table, &table.primary_key, row),
+    }))
 }

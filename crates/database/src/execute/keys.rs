@@ -2,7 +2,7 @@
 
 use super::{Failure, Signer, tables::Tables};
 use crate::choose::Sought;
-use troth_model::{Cell, Condition, Era, PublicKey, Value, row, system::keys};
+use troth_model::{Cell, Condition, Era, PublicKey, Reason, Value, row, system::keys};
 
 const NAME_BYTES_MAX: usize = 256;
 /// Checking that a key is sound takes a multiplication on the curve.
@@ -14,13 +14,13 @@ pub fn authorise(tables: &mut Tables, signer: Signer, key: &PublicKey, name: &st
     let since = Cell::Int(tables.version().0);
     let row = [since, Cell::Null, Cell::Bytes(&key.0), Cell::Int(signer.member), Cell::Bytes(name.as_bytes())];
     if name.len() > NAME_BYTES_MAX {
-        Err(Failure::Rejected(format!("a key's name takes at most {NAME_BYTES_MAX} bytes")))
+        Err(Failure::Rejected(Reason::KeyNameTooLong { limit: NAME_BYTES_MAX as u32 }))
     } else if key.is_weak() {
-        Err(Failure::Rejected(format!("{key} is not a sound Ed25519 public key")))
+        Err(Failure::Rejected(Reason::WeakKey { key: *key }))
     } else if tables.get(keys::TABLE, &row)?.is_some() {
-        Err(Failure::Rejected(format!("{key} is already someone's key; make a new one")))
+        Err(Failure::Rejected(Reason::KeyTaken { key: *key }))
     } else if was_revoked(tables, key)? {
-        Err(Failure::Rejected(format!("{key} was revoked for good; make a new one")))
+        Err(Failure::Rejected(Reason::KeyRevoked { key: *key }))
     } else {
         tables.add(keys::TABLE, &row)
     }
@@ -34,7 +34,7 @@ pub fn revoke(tables: &mut Tables, signer: Signer, key: &PublicKey) -> Result<()
         Some(bytes) if Signer::from_row(&row::decode(table, &bytes)?) == Some(own_staff) => {
             tables.remove(keys::TABLE, &bytes)
         }
-        _ => Err(Failure::Rejected(format!("{key} is not a key of member {}'s staff", signer.member))),
+        _ => Err(Failure::Rejected(Reason::NotStaffKey { key: *key, member: signer.member })),
     }
 }
 
@@ -46,7 +46,7 @@ fn was_revoked(tables: &mut Tables, key: &PublicKey) -> Result<bool, Failure> {
 
 fn is_in_charge(signer: Signer) -> Result<(), Failure> {
     if signer.is_staff {
-        return Err(Failure::Rejected("only the member's own key may authorise or revoke keys".into()));
+        return Err(Failure::Rejected(Reason::NotMemberKey));
     }
     Ok(())
 }

@@ -22,8 +22,8 @@ use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use tables::Tables;
 use troth_model::{
-    Cell, Ending, Header, Height, Malformed, PublicKey, Receipt, SignedTransaction, Statement, Timestamp, Transaction,
-    Version,
+    Cell, Ending, Header, Height, Malformed, PublicKey, Reason, Receipt, SignedTransaction, Statement, Timestamp,
+    Transaction, Version,
     system::{headers, receipts},
     wire,
 };
@@ -40,8 +40,8 @@ pub struct Executed {
 
 /// Why a transaction stopped. A reason goes into its receipt, so it must be the same on every server.
 pub enum Failure {
-    Aborted(String),
-    Rejected(String),
+    Aborted(Reason),
+    Rejected(Reason),
     Store(StoreError),
 }
 
@@ -119,7 +119,7 @@ fn run_in_turn(
         included.insert(candidate.id());
         spending.add(signer.member, work::least(candidate) + tables.work.done());
         let receipt = Receipt { id: candidate.id(), version, member: signer.member, key: transaction.signer, ending };
-        tables.record(receipts::TABLE, &receipt.to_row(time));
+        tables.record(receipts::TABLE, &receipt.to_row(time, &mut Vec::new()));
     }
     Ok(left_out)
 }

@@ -3,7 +3,8 @@
 use super::{Failure, Signer, claims, conflict, keys, rules, tables::Tables};
 use std::sync::Arc;
 use troth_model::{
-    Cell, ColumnId, Expression, Height, Statement, Table, TableId, Transaction, Value,
+    Cell, ColumnId, Expression, Height, Reason, Statement, Table, TableId, Transaction, Value,
+    reason::Name,
     row::{self, Cells},
 };
 
@@ -82,7 +83,7 @@ impl<'a> Run<'_, 'a> {
     }
 }
 
-fn inserted<'a>(table: &Table, since: Cell<'a>, values: &'a [Value]) -> Result<Cells<'a>, String> {
+fn inserted<'a>(table: &Table, since: Cell<'a>, values: &'a [Value]) -> Result<Cells<'a>, Reason> {
     rules::has_every_column(table, values)?;
     Ok([since, Cell::Null].into_iter().chain(values.iter().map(Value::cell)).collect())
 }
@@ -98,11 +99,12 @@ fn updated<'a>(
     new[ColumnId::SINCE.index()] = since;
     for (id, value) in set {
         let Some(column) = table.columns.get(id.index()).filter(|_| id.index() >= ColumnId::HIDDEN) else {
-            return Err(Failure::Rejected(format!("column number {} of {} cannot be set", id.0, table.name)));
+            return Err(Failure::Rejected(Reason::UnsettableColumn { table: Name::new(&table.name), number: id.0 }));
         };
         let value = value.evaluate(&old).and_then(|value| value.cell());
-        new[id.index()] =
-            value.map_err(|error| Failure::Rejected(format!("{}.{}: {error}", table.name, column.name)))?;
+        let undefined =
+            |why| Reason::UndefinedValue { table: Name::new(&table.name), column: Name::new(&column.name), why };
+        new[id.index()] = value.map_err(undefined).map_err(Failure::Rejected)?;
     }
     Ok(new)
 }

@@ -9,7 +9,8 @@ use crate::{
 use rayon::prelude::*;
 use std::sync::Arc;
 use troth_model::{
-    Cell, ColumnId, Comparison, Condition, Era, KEY_BYTES_MAX, Table, TableId, Version,
+    Cell, ColumnId, Comparison, Condition, Era, KEY_BYTES_MAX, Reason, Table, TableId, Version,
+    reason::Name,
     row::{self, Cells},
 };
 use troth_trie::{Change, Draft, Layer, Shape, StoreError};
@@ -44,7 +45,7 @@ impl<'a> Tables<'a> {
     }
 
     pub fn table(&self, id: TableId) -> Result<&'a Table, Failure> {
-        self.schema().catalogue.table(id).ok_or_else(|| Failure::Rejected(format!("there is no table number {}", id.0)))
+        self.schema().catalogue.table(id).ok_or(Failure::Rejected(Reason::UnknownTable { number: id.0 }))
     }
 
     pub fn begin(&mut self, version: Version, work_max: u64) {
@@ -158,12 +159,16 @@ impl<'a> Tables<'a> {
 }
 
 /// A live row's key leaves room for the version that follows it in the history, so that the row can always be removed.
-pub fn key_within_bounds(shape: &Shape, row: &[Cell]) -> Result<Vec<u8>, String> {
+pub fn key_within_bounds(shape: &Shape, row: &[Cell]) -> Result<Vec<u8>, Reason> {
     let most = KEY_BYTES_MAX - if shape.id.era == Era::Live { size_of::<Version>() } else { 0 };
     let key = shape.key.of(row, shape.id.era);
     if key.len() > most {
-        let index = &shape.table.indexes[usize::from(shape.id.index)].name;
-        return Err(format!("the row's key in index {index} takes {} bytes, and the most is {most}", key.len()));
+        return Err(Reason::IndexKeyTooLarge {
+            table: Name::new(&shape.table.name),
+            index: Name::new(&shape.table.indexes[usize::from(shape.id.index)].name),
+            bytes: key.len() as u32,
+            limit: most as u32,
+        });
     }
     Ok(key)
 }

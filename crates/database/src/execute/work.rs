@@ -5,7 +5,7 @@
 use super::Failure;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
-use troth_model::SignedTransaction;
+use troth_model::{Reason, SignedTransaction};
 use troth_trie::Shape;
 
 /// A transaction that needs more is rejected.
@@ -93,7 +93,7 @@ impl Work {
         // Work is charged before it is done, so what is refused must not count against the block.
         self.done = asked.min(self.most);
         if asked > self.most {
-            return Err(Failure::Rejected("the transaction does too much work; split it, or use an index".into()));
+            return Err(Failure::Rejected(Reason::TooMuchWork { limit: self.most }));
         }
         Ok(())
     }

@@ -27,7 +27,7 @@ use std::{
     thread,
 };
 use troth_model::{
-    Catalogue, Cell, ColumnId, Era, Header, Height, PublicKey, RuleKind, TableId, Value, Version,
+    Catalogue, Cell, ColumnId, Era, Header, Height, PublicKey, Reason, RuleKind, TableId, Value, Version,
     row::{self, Cells},
     system::keys,
     wire,
@@ -68,6 +68,12 @@ pub enum GenesisError {
     Store(#[from] StoreError),
 }
 
+impl From<Reason> for GenesisError {
+    fn from(reason: Reason) -> Self {
+        Self::Rule(reason.to_string())
+    }
+}
+
 impl Genesis {
     /// `store` is empty. Large loads put nameless files in the folder `scratch`, about as large as the result.
     pub fn new(store: Arc<dyn Store>, catalogue: Catalogue, scratch: &Path) -> Result<Self, GenesisError> {
@@ -106,7 +112,7 @@ impl Genesis {
         let table = self.catalogue().table(id).expect("the caller found the table");
         let row: Cells = [Cell::Int(since.0), Cell::Null].into_iter().chain(values.iter().map(Value::cell)).collect();
         let checked = rules::is_writable(table).and_then(|()| rules::has_every_column(table, values));
-        checked.and_then(|()| rules::is_sound(table, &row)).map_err(GenesisError::Rule)?;
+        checked.and_then(|()| rules::is_sound(table, &row))?;
         self.hold(id, &row)
     }
 
@@ -130,7 +136,7 @@ impl Genesis {
         self.sorters.par_iter_mut().zip(&self.schema.shapes).try_for_each(|(sorter, shape)| {
             let key = |bytes: &[u8]| {
                 tables::key_within_bounds(shape, &row::decode(&shape.table, bytes).map_err(StoreError::from)?)
-                    .map_err(GenesisError::Rule)
+                    .map_err(GenesisError::from)
             };
             sorter.add_run(&self.held[usize::from(shape.id.table.0)][shape.id.era as usize], key, scratch)
         })?;
@@ -188,7 +194,7 @@ impl Genesis {
             let keys_before = [&last_key].into_iter().chain(chunk.iter().map(|(key, _)| key));
             if let Some((_, (_, Some(bytes)))) = keys_before.zip(&chunk).find(|(before, (key, _))| *before == key) {
                 let row = row::decode(&shape.table, bytes).map_err(StoreError::from)?;
-                return Err(GenesisError::Rule(rules::repeated_primary_key(&shape.table, &row)));
+                return Err(rules::repeated_primary_key(&shape.table, &row).into());
             }
             last_key = chunk.last().map(|(key, _)| key.clone()).unwrap_or_default();
 
@@ -229,7 +235,7 @@ impl Genesis {
                     rows.into_iter().filter_map(|(essence, row)| checked.insert(essence).then_some(row)).collect();
                 rows.par_iter().with_min_len(256).try_for_each_init(|| Tables::new(state), check).map_err(|failure| {
                     match failure {
-                        Failure::Rejected(reason) | Failure::Aborted(reason) => GenesisError::Rule(reason),
+                        Failure::Rejected(reason) | Failure::Aborted(reason) => reason.into(),
                         Failure::Store(error) => error.into(),
                     }
                 })

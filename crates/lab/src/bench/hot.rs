@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc, time::Instant};
 use troth_client::{Limits, Outcome, Phone, Servers, Transacted, Transaction, Unsent};
-use troth_model::{Datum, Ending, SecretKey};
+use troth_model::{Datum, Ending, Reason, SecretKey};
 
 const OWNER: i64 = 0;
 const FUND: u64 = 1 << 40;
@@ -211,8 +211,8 @@ fn end_of(transacted: Result<Transacted<bool>, Unsent>) -> (End, u32) {
         Outcome::Included { receipt, .. } => match receipt.ending {
             Ending::Committed if wrote => End::Committed,
             Ending::Committed => End::Declined,
-            Ending::Rejected(why) if why.starts_with("solvent:") || why.starts_with("a guard failed") => End::Declined,
-            Ending::Rejected(why) => End::Failed(why),
+            Ending::Rejected(Reason::GroupViolation { .. } | Reason::GuardFailed { .. }) => End::Declined,
+            Ending::Rejected(why) => End::Failed(why.to_string()),
             Ending::Aborted(_) => End::GivenUp,
         },
         Outcome::Expired(_) => End::Failed("a write expired".into()),

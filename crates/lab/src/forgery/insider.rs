@@ -36,7 +36,7 @@ impl<'a> Insider<'a> {
         let mut tries = Vec::new();
         for id in catalogue.tries() {
             let mut trie = Pruned::blank(catalogue, id).expect("the catalogue lists it");
-            let key = troth_sql::index_key(&trie.table.indexes[usize::from(id.index)].key, trie.table);
+            let key = trie.table.indexes[usize::from(id.index)].key(trie.table);
             let key = key.expect("the database has read it");
             let rows = rows[usize::from(id.table.0)].iter().map(|values| row::cells(values));
             let rows = rows.filter(|row| (row::cell(row, ColumnId::UNTIL) == Cell::Null) == (id.era == Era::Live));

@@ -43,8 +43,10 @@ pub fn with_receipt(transaction: &[u8], catalogue: &Catalogue, absent: &[u8]) ->
 
     let mut forgery = Forgery::read(&Receipt::query(id), catalogue, absent).ok()?;
     match forgery.trie() {
-        trie if trie.nodes == [Node::Empty] => trie.nodes = vec![Node::Row(row::encode(&receipt.to_row(header.time)))],
-        trie => trie.insert(0, &receipt.to_row(header.time)),
+        trie if trie.nodes == [Node::Empty] => {
+            trie.nodes = vec![Node::Row(row::encode(&receipt.to_row(header.time, &mut Vec::new())))]
+        }
+        trie => trie.insert(0, &receipt.to_row(header.time, &mut Vec::new())),
     }
     Some(forgery.encode())
 }

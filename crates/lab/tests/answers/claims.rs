@@ -45,7 +45,10 @@ fn a_guard_passes_only_if_it_is_true() {
     ] {
         commit(&mut solo, 3, &format!("ASSERT {start} {if_true}"));
         let ending = solo.write(3, &format!("ASSERT {start} {if_false}"));
-        assert!(matches!(&ending, Ending::Rejected(why) if why.contains("guard")), "{start} {if_false}: {ending:?}");
+        assert!(
+            matches!(&ending, Ending::Rejected(why) if why.to_string().contains("guard")),
+            "{start} {if_false}: {ending:?}"
+        );
     }
 }
 
@@ -62,7 +65,10 @@ fn no_statement_gets_around_the_solvency_rule() {
         "DELETE FROM entries WHERE id = 1; DELETE FROM entries WHERE id = 2",
     ] {
         let ending = solo.write(1, sql);
-        assert!(matches!(&ending, Ending::Rejected(why) if why.starts_with("solvent")), "{sql}: {ending:?}");
+        assert!(
+            matches!(&ending, Ending::Rejected(why) if why.to_string().starts_with("solvent")),
+            "{sql}: {ending:?}"
+        );
     }
     // The rule holds between transactions, so within one the payment may come first.
     commit(
@@ -83,7 +89,10 @@ fn a_charity_writes_only_into_its_own_funds() {
         "DELETE FROM funds WHERE id = 7",
     ] {
         let ending = solo.write(1, sql);
-        assert!(matches!(&ending, Ending::Rejected(why) if why.contains("fund_charity_fkey")), "{sql}: {ending:?}");
+        assert!(
+            matches!(&ending, Ending::Rejected(why) if why.to_string().contains("fund_charity_fkey")),
+            "{sql}: {ending:?}"
+        );
     }
 }
 

@@ -60,7 +60,7 @@ fn work_that_is_refused_does_not_fill_the_block() {
     let modest = solo.sign(&Solo::key(2), solo.statements("INSERT INTO funds (id, charity) VALUES (-1, 2)"));
     assert_eq!(solo.commit(&[greedy.clone(), modest]), []);
     assert!(
-        matches!(solo.receipt(greedy.id()).unwrap().ending, Ending::Rejected(why) if why.contains("too much work"))
+        matches!(solo.receipt(greedy.id()).unwrap().ending, Ending::Rejected(why) if why.to_string().contains("too much work"))
     );
 }
 

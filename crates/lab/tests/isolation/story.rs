@@ -92,11 +92,11 @@ impl<'a> Stage<'a> {
                 None => "left out".into(),
                 Some(Ending::Committed) => "committed".into(),
                 Some(Ending::Aborted(reason)) => {
-                    let winner = self.senders.iter().find(|(id, _)| reason.contains(&id.to_string()));
+                    let winner = self.senders.iter().find(|(id, _)| reason.to_string().contains(&id.to_string()));
                     format!("aborted by {}", winner.map_or("the network", |(_, who)| who))
                 }
                 Some(Ending::Rejected(reason)) => match line.expected.strip_prefix("rejected: ") {
-                    Some(words) if reason.contains(words) => line.expected.into(),
+                    Some(words) if reason.to_string().contains(words) => line.expected.into(),
                     _ => format!("rejected: {reason}"),
                 },
             };

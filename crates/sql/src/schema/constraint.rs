@@ -95,8 +95,7 @@ impl Schema {
         let (key, measures) = (plain_key(&choosing), figures.iter().filter_map(|figure| figure.measure));
         let measured: Vec<_> = measures.map(|measure| measure.column()).collect();
         let suits = |index: &troth_model::Index| {
-            let parts =
-                crate::index_key(&index.key, table).expect("its text was made here").parts().collect::<Vec<_>>();
+            let parts = index.key(table).expect("the index was made here").parts().collect::<Vec<_>>();
             parts.get(..key.len()).is_some_and(|leading| key.iter().all(|part| leading.contains(part)))
                 && measured.iter().all(|&column| index.layout(troth_model::Era::Live).slot(column).is_some())
         };

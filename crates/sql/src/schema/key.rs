@@ -1,4 +1,4 @@
-//! An index's key: from syntax to parts, and back to the text that the catalogue keeps.
+//! An index's key: from syntax to parts, and back to text for people to read.
 
 use troth_model::{KeyPart, Table, Term, Type};
 
@@ -22,7 +22,6 @@ pub fn parts(written: &[Expr], table: &Table) -> Checked<Vec<KeyPart>> {
     written.iter().map(part).collect()
 }
 
-/// Spelt one way, so that the catalogue's hash does not depend on how the file was laid out.
 pub fn text(parts: &[KeyPart], table: &Table) -> String {
     let spelt = |term: Term| {
         let column = quoted_if_needed(&table.columns[term.column().index()].name);

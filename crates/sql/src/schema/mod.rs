@@ -124,7 +124,7 @@ impl Schema {
             None => fresh_name(table, &columns, "idx", is_taken),
         };
         columns.extend(include);
-        table.add_index(&name, &key::text(parts, table), &columns);
+        table.add_index(&name, parts, &columns);
         Ok(name)
     }
 

@@ -66,7 +66,7 @@ function Status({ slip }: { slip: Slip }) {
         )}
         {progress.status === "refused" && (
           <>
-            {progress.reason.startsWith("solvent") && "The fund cannot pay out more than it has received. "}
+            {progress.constraint === "solvent" && "The fund cannot pay out more than it has received. "}
             Nothing was recorded. {progress.byPhone ? "This phone could not sign it" : "The proven reason"}:{" "}
             <bdi>{progress.reason}</bdi>. {forget("Dismiss")}
           </>

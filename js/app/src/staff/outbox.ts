@@ -67,7 +67,7 @@ async function advance({ key, entry, progress }: Slip): Promise<Progress> {
       return { status: "saved", height: outcome.height };
     case "aborted":
     case "rejected":
-      return { status: "refused", reason: outcome.reason };
+      return { status: "refused", reason: outcome.reason, constraint: outcome.constraint };
     case "expired":
       return { status: "draft" };
     case "unknown":

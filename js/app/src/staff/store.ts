@@ -22,7 +22,7 @@ export type Progress =
   | { status: "signed"; signed: Signed }
   | { status: "saved"; height: bigint }
   /** The reason is proven, unless it is this phone that refused. */
-  | { status: "refused"; reason: string; byPhone?: true };
+  | { status: "refused"; reason: string; constraint?: string | undefined; byPhone?: true };
 
 /** An entry on its way to the ledger. */
 export interface Slip {

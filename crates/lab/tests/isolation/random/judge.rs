@@ -123,9 +123,9 @@ impl Judge {
             |commit: &&Commit| record.height.is_some_and(|height| commit.receipt.version.height() > height);
         let rivals: Vec<_> = self.commits.iter().filter(since_read).collect();
         if let Ending::Aborted(reason) = &receipt.ending {
-            let winner = rivals.into_iter().find(|commit| reason.starts_with(&named(&commit.receipt)));
+            let winner = rivals.into_iter().find(|commit| reason.to_string().starts_with(&named(&commit.receipt)));
             let winner = winner.unwrap_or_else(|| panic!("no such commit came between: {reason}\n{record:#?}"));
-            let (cause, height) = (self.cause(record, winner, reason), winner.receipt.version.height());
+            let (cause, height) = (self.cause(record, winner, &reason.to_string()), winner.receipt.version.height());
             self.note(&format!("aborted: for a row that {cause}"), true);
             return self.note(
                 if height == receipt.version.height() {
@@ -144,7 +144,7 @@ impl Judge {
         assert!(!self.meets(&changes, &record.surely_read), "{receipt:?} despite {changes:?}\n{record:#?}");
         let broken = self.replay(record, receipt.version, receipt.ending == Ending::Committed);
         if let Ending::Rejected(reason) = &receipt.ending {
-            let rule = broken.iter().find(|rule| reason.starts_with(**rule));
+            let rule = broken.iter().find(|rule| reason.to_string().starts_with(**rule));
             let rule = rule.unwrap_or_else(|| panic!("{reason}, but SQLite finds {broken:?} broken\n{record:#?}"));
             return self.note(&format!("rejected: {rule}"), true);
         }

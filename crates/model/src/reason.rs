@@ -1,0 +1,138 @@
+//! Why a transaction was aborted or rejected: a code and typed fields.
+//!
+//! The code and the fields are under the state root, and `docs/protocol.md` lists them. The messages are not. Only
+//! clients make them, so two builds that word them differently still share a chain.
+//!
+//! To add a reason, append a variant, and give it a case in the test `endings`. A variant's position is its tag and its
+//! name is its code, so none may be moved or renamed.
+
+mod fields;
+
+pub use fields::{Columns, Comparands, Constraint, Name, Sample};
+
+use crate::{Height, PublicKey, TransactionId, Type, Undefined};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    thiserror::Error,
+    strum::IntoStaticStr,
+    strum::VariantNames,
+)]
+#[strum(serialize_all = "snake_case")]
+pub enum Reason {
+    /// No validator gives this reason. It stands for one that was added after this client was built.
+    #[error("the reason is {code}, which this client is too old to explain")]
+    Unrecognized { code: Name },
+
+    /// The only reason to abort. `winner` is `None` if the network itself wrote the row.
+    #[error(
+        "{}, at height {height} position {position}, changed the row of {table} with {key}",
+        .winner.map_or("the network".into(), |id| format!("transaction {id}"))
+    )]
+    Conflict { winner: Option<TransactionId>, height: Height, position: u16, table: Name, key: Columns },
+    #[error("the transaction says that it read height {height}, which did not exist yet")]
+    FutureRead { height: Height },
+    #[error(
+        "the transaction does too much work: the limit is {limit} units; split it into transactions that each change \
+         fewer rows, or choose its rows by the leading columns of an index"
+    )]
+    TooMuchWork { limit: u64 },
+
+    #[error("there is no table number {number}")]
+    UnknownTable { number: u16 },
+    #[error("{rule}: only the network itself writes to {}", .rule.table)]
+    SystemTable { rule: Constraint },
+    #[error("{table} has {expected} columns, and the row has {found}")]
+    WrongColumnCount { table: Name, expected: u32, found: u32 },
+    #[error("column number {number} of {table} cannot be set")]
+    UnsettableColumn { table: Name, number: u8 },
+    #[error("the row of {table} takes {bytes} bytes, and the most is {limit}")]
+    RowTooLarge { table: Name, bytes: u32, limit: u32 },
+    #[error("the row's key in index {index} takes {bytes} bytes, and the most is {limit}")]
+    IndexKeyTooLarge { table: Name, index: Name, bytes: u32, limit: u32 },
+    #[error("{table}.{column} may not be NULL")]
+    NotNull { table: Name, column: Name },
+    /// An enumeration's labels are left out of `expected`.
+    #[error("{table}.{column} must be a {expected}")]
+    WrongType { table: Name, column: Name, expected: Type },
+    #[error("{table}.{column} must be a VARCHAR({limit}), and this text is longer")]
+    TextTooLong { table: Name, column: Name, limit: u32 },
+    #[error("{table}.{column}: {why}")]
+    UndefinedValue { table: Name, column: Name, why: Undefined },
+
+    #[error("{rule}: the row with {key} fails this CHECK")]
+    CheckViolation { rule: Constraint, key: Columns },
+    #[error("{rule}: member {member} may write only its own rows, not one with {owner}")]
+    NotOwner { rule: Constraint, member: i64, owner: Columns },
+    #[error("{rule}: another row has {key}")]
+    UniqueViolation { rule: Constraint, key: Columns },
+    #[error("{rule}: no row of {parent} goes with {key}")]
+    MissingParent { rule: Constraint, parent: Name, key: Columns },
+    #[error("{rule}: rows of {} still refer to the row with {key}", .rule.table)]
+    StillReferenced { rule: Constraint, key: Columns },
+    #[error("{rule}: for the rows with {group}, {found} is not true")]
+    GroupViolation { rule: Constraint, group: Columns, found: Box<Comparands> },
+    #[error("a guard failed: {found} is not true")]
+    GuardFailed { found: Box<Comparands> },
+
+    #[error("only the member's own key may authorise or revoke keys")]
+    NotMemberKey,
+    #[error("a key's name takes at most {limit} bytes")]
+    KeyNameTooLong { limit: u32 },
+    #[error("{key} is not a sound Ed25519 public key")]
+    WeakKey { key: PublicKey },
+    #[error("{key} is already someone's key; make a new one")]
+    KeyTaken { key: PublicKey },
+    #[error("{key} was revoked for good; make a new one")]
+    KeyRevoked { key: PublicKey },
+    #[error("{key} is not a key of member {member}'s staff")]
+    NotStaffKey { key: PublicKey, member: i64 },
+}
+
+impl Reason {
+    /// No reason encodes to more, since each of its fields is cut. So a rejection cannot be used to store data.
+    pub const BYTES_MAX: usize = 4 << 10;
+    /// Every code, in the order of their tags.
+    pub const CODES: &[&str] = <Self as strum::VariantNames>::VARIANTS;
+
+    /// What programs and SQL go by, such as `unique_violation`.
+    pub fn code(&self) -> &str {
+        if let Self::Unrecognized { code } = self { code.as_str() } else { self.into() }
+    }
+
+    /// The constraint that was broken, if the reason names one.
+    pub fn constraint(&self) -> Option<&Constraint> {
+        match self {
+            Self::SystemTable { rule }
+            | Self::CheckViolation { rule, .. }
+            | Self::NotOwner { rule, .. }
+            | Self::UniqueViolation { rule, .. }
+            | Self::MissingParent { rule, .. }
+            | Self::StillReferenced { rule, .. }
+            | Self::GroupViolation { rule, .. } => Some(rule),
+            _ => None,
+        }
+    }
+
+    /// The table that the reason is about, if it names one.
+    pub fn table(&self) -> Option<&Name> {
+        match self {
+            Self::Conflict { table, .. }
+            | Self::WrongColumnCount { table, .. }
+            | Self::UnsettableColumn { table, .. }
+            | Self::RowTooLarge { table, .. }
+            | Self::IndexKeyTooLarge { table, .. }
+            | Self::NotNull { table, .. }
+            | Self::WrongType { table, .. }
+            | Self::TextTooLong { table, .. }
+            | Self::UndefinedValue { table, .. } => Some(table),
+            _ => self.constraint().map(|rule| &rule.table),
+        }
+    }
+}
