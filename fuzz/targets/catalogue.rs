@@ -1,4 +1,4 @@
-//! Any catalogue. SQL is read against one, and proofs by it, before the root shows whether it is true.
+//! Any catalogue. Only the true one may be believed, and none may make the SQL reader panic.
 
 #![no_main]
 
@@ -22,6 +22,6 @@ libfuzzer_sys::fuzz_target!(init: seed("catalogue", seeds()), |bytes: &[u8]| {
     if let Ok(Command::Select(plan)) = troth_sql::parse(QUESTIONS[question], &[], &catalogue) {
         Answer::explaining(plan, AnswerBudget::default(), &catalogue);
     }
-    let reply = Reply { catalogue: bytes, ..Reply::decode(&REPLIES[question]).unwrap() }.encode();
+    let reply = Reply { catalogue: &catalogue.with_proof(SOLO.state().tries()), ..Reply::decode(&REPLIES[question]).unwrap() }.encode();
     assert_eq!(SOLO.check(&QUERIES[question], &reply).is_ok(), catalogue == *SOLO.catalogue());
 });

@@ -145,7 +145,7 @@ fn catalogue(reply: &Reply, trust: &Trust) -> Result<Catalogue> {
     Ok(if reply.catalogue.is_empty() {
         Catalogue::clone(trust.catalogue())
     } else {
-        Catalogue::decode(reply.catalogue)?
+        troth_verify::catalogue(&trust.certify(reply.header.clone(), reply.certificate)?, reply.catalogue)?
     })
 }
 

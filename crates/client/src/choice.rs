@@ -44,6 +44,11 @@ struct Standing {
     open_until: Duration,
     /// An avoided server is still asked, but last.
     avoided_until: Duration,
+    /// How many errands that have called it have yet to end.
+    open_errands: u32,
+    /// An earlier run ended while it was asking this server, whose reply may be what hung that run. The server comes
+    /// after all others that are not avoided. It is not avoided itself, since another process may merely be at work.
+    suspected_until: Duration,
 }
 
 impl Choice {
@@ -65,11 +70,12 @@ impl Choice {
         let fast_enough = FAST_ENOUGH.max(best + best / 4);
 
         let ranked = self.standings.iter().enumerate().filter_map(|(server, standing)| {
-            let Standing { pace, avoided_until, .. } = *standing;
+            let Standing { pace, avoided_until, suspected_until, .. } = *standing;
             let (slowness, is_other) = (pace.unwrap_or_default().max(fast_enough), self.favourite != Some(server));
             Some((
                 tries(server)?,
                 avoided_until.max(now),
+                suspected_until > now,
                 slowness,
                 is_other,
                 avoided_until,
@@ -113,7 +119,24 @@ impl Choice {
 
     /// Forgets what was held against `server`.
     pub fn prefer(&mut self, server: usize) {
-        (self.favourite, self.standings[server]) = (Some(server), Standing::default());
+        let standing = &mut self.standings[server];
+        *standing = Standing { open_errands: standing.open_errands, ..Standing::default() };
+        self.suggest(server);
+    }
+
+    /// Asks `server` first, unless something is held against it.
+    pub fn suggest(&mut self, server: usize) {
+        self.favourite = Some(server);
+        self.standings[server].pace = None;
+    }
+
+    pub fn errand_called(&mut self, server: usize) {
+        self.standings[server].open_errands += 1;
+    }
+
+    /// Report this once for each [`Self::errand_called`].
+    pub fn errand_ended(&mut self, server: usize) {
+        self.standings[server].open_errands -= 1;
     }
 
     /// A short answer, asked for at `called_at`, came after `took`. Report this before [`Self::answered`].

@@ -69,6 +69,12 @@ impl Clock {
         Some(self.fix?.advanced(now)?.time)
     }
 
+    /// A copy of this process, made by a fork or from a snapshot, has the same secret and count. Unless each takes a new
+    /// secret, a server that saw one copy's nonce can answer the other with a reading from long ago.
+    pub fn reseed(&mut self, secret: [u8; 32]) {
+        self.secret = secret;
+    }
+
     pub fn draw(&mut self) -> Nonce {
         self.drawn += 1;
         Nonce(digest(Domain::Draw, &wire::encode(&(self.secret, self.drawn))).0)

@@ -76,7 +76,7 @@ impl Client {
         let header = self.certifier.certify(reply.header, reply.certificate)?;
         let catalogue = match reply.catalogue {
             [] => self.memory.catalogue.clone(),
-            bytes => Catalogue::decode(bytes).map_err(Rejection::from)?.into(),
+            bytes => troth_verify::catalogue(&header, bytes)?.into(),
         };
         self.check_history(&header, terms, &catalogue, reply.lineage)?;
         let answer = question.check(&header, &catalogue, reply.proofs)?;

@@ -8,7 +8,8 @@ use std::{sync::atomic::AtomicUsize, time::Duration};
 pub trait Device {
     fn now(&self) -> Now;
 
-    /// Secret, and never the same twice.
+    /// Secret, and never the same twice, even in a copy of this process. So it must come from the operating system
+    /// each time, and not from a generator in memory.
     fn random(&self) -> [u8; 32];
 
     async fn sleep_until(&self, steady: Duration);
@@ -21,6 +22,7 @@ pub trait Device {
     async fn at_home<T>(&self, client: &SharedClient, act: impl FnOnce(&mut Client) -> T) -> Result<T, Error>;
 
     /// Keeps [`Client::experience`], if it has anywhere to. Failing to is no error.
+    /// It must be written before the next [`Self::at_home`] acts, since checking a reply may be the last thing a run does.
     fn keep_experience(&self, experience: impl FnOnce() -> Vec<u8>);
 }
 

@@ -63,6 +63,11 @@ impl<D: Device> PhoneOn<D> {
         self.client().prefer(server);
     }
 
+    /// Asks this server first, unless it has lied, failed or hung an earlier run.
+    pub fn suggest(&self, server: usize) {
+        self.client().choice.suggest(server);
+    }
+
     /// See [`Client::resume`].
     pub fn resume(&self) {
         self.client().resume();
@@ -139,16 +144,17 @@ impl<D: Device> PhoneOn<D> {
 
     pub(crate) async fn run<Q: Question>(&self, mut errand: Errand<Q>) -> Result<Accepted<Verified<Q::Answer>>, Error> {
         let heard = AtomicUsize::new(0);
+        let mut called = Called { phone: self, servers: Vec::new() };
         let (mut calls, mut event) = (FuturesUnordered::new(), Event::Wake);
         loop {
             errand.hear(heard.swap(0, Ordering::Relaxed));
             let step = |client: &mut Client| {
                 let now = self.now();
+                client.clock.reseed(self.device.random());
                 (errand.step(client, now, event), now)
             };
             let (call, until) = match self.device.at_home(&self.client, step).await? {
                 (Step::Done(mut result), then) => {
-                    self.device.keep_experience(|| self.client().experience(self.now()));
                     // Storing the header took time, and the device may have slept in it.
                     result.iter_mut().for_each(|accepted| accepted.warrant.age += self.now().since(then));
                     return result;
@@ -156,6 +162,7 @@ impl<D: Device> PhoneOn<D> {
                 (Step::Wait { call, until }, _) => (call, until),
             };
             if let Some(call) = call {
+                called.add(call.server);
                 calls.push(async {
                     Event::Returned { server: call.server, result: self.device.call(call, &heard).await }
                 });
@@ -180,7 +187,35 @@ impl<D: Device> PhoneOn<D> {
         self.backoff.lock().expect("the client panicked")
     }
 
+    fn keep_experience(&self) {
+        self.device.keep_experience(|| self.client().experience(self.now()));
+    }
+
     fn now(&self) -> Now {
         self.device.now()
+    }
+}
+
+/// The servers that one errand has called. They are on record from before any reply is checked until the errand ends or
+/// is dropped. So if a reply hangs or crashes this client, the next run starts with another server.
+struct Called<'a, D: Device> {
+    phone: &'a PhoneOn<D>,
+    servers: Vec<usize>,
+}
+
+impl<D: Device> Called<'_, D> {
+    fn add(&mut self, server: usize) {
+        self.servers.push(server);
+        self.phone.client().choice.errand_called(server);
+        self.phone.keep_experience();
+    }
+}
+
+impl<D: Device> Drop for Called<'_, D> {
+    fn drop(&mut self) {
+        if !self.phone.client.0.is_poisoned() {
+            self.servers.iter().for_each(|&server| self.phone.client().choice.errand_ended(server));
+            self.phone.keep_experience();
+        }
     }
 }

@@ -4,7 +4,7 @@ use crate::Failure;
 use bytes::Bytes;
 use std::time::Duration;
 use troth_model::{Catalogue, Hash, Height, Reply};
-use troth_verify::Certified;
+use troth_verify::{Certified, Verified};
 
 /// What one acceptable reply showed.
 #[derive(Debug)]
@@ -15,13 +15,14 @@ pub struct Accepted<T> {
     pub proofs: Bytes,
 }
 
-impl<T> Accepted<T> {
+impl<T> Accepted<Verified<T>> {
     /// The reply written anew, to be checked again by anyone who has the network's file. The server's own may lean on
     /// a certificate or a catalogue that this phone held.
     pub fn to_reply(&self, catalogue: &Catalogue, first_catalogue: Hash) -> Vec<u8> {
         let (header, certificate) = (self.warrant.header.header().clone(), self.warrant.header.certificate());
-        let catalogue = if catalogue.hash() == first_catalogue { &[] } else { catalogue.bytes() };
-        Reply::new(header, certificate, catalogue, &self.proofs).encode()
+        let catalogue =
+            if catalogue.hash() == first_catalogue { Vec::new() } else { catalogue.with_proof(self.value.tries()) };
+        Reply::new(header, certificate, &catalogue, &self.proofs).encode()
     }
 }
 

@@ -10,7 +10,10 @@ pub struct Key(pub(crate) SecretKey);
 /// Makes a key. It can write once a member has run GRANT KEY with its public key.
 #[uniffi::export]
 pub fn generate_key() -> Key {
-    Key(SecretKey::from_seed(rand::random()))
+    // A generator in memory would give both sides of a fork the same key.
+    let mut seed = [0; 32];
+    getrandom::fill(&mut seed).expect("the operating system has no randomness");
+    Key(SecretKey::from_seed(seed))
 }
 
 /// Reads the text of a key file.

@@ -160,7 +160,7 @@ fn truths<'a>(insider: &Insider<'a>) -> Cases<'a> {
     cases.push((
         "with its catalogue",
         query.clone(),
-        Forgery { catalogue: insider.solo.catalogue().bytes().into(), ..reply.clone() },
+        Forgery { catalogue: insider.solo.catalogue().with_proof(insider.solo.state().tries()), ..reply.clone() },
     ));
     cases.push(("with nothing sealed", query.clone(), insider.opened(&reply)));
     cases.push(("a first piece", query.clone(), insider.prove(&query, ending(cut(2, 2)))));

@@ -39,7 +39,7 @@ impl Catalogue {
         Self { hash: digest(Domain::Catalogue, &bytes), tables, bytes }
     }
 
-    /// Believe the result only once its hash is tied to a trusted state root. It is safe to read proofs by before that.
+    /// For bytes that are trusted. A catalogue from a server goes through `troth_verify::catalogue`.
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
         let tables: Vec<Table> = wire::decode(bytes, Self::BYTES_MAX, "catalogue")?;
         if !tables.iter().all(Table::is_within_bounds) {
@@ -50,6 +50,11 @@ impl Catalogue {
 
     pub fn bytes(&self) -> &[u8] {
         &self.bytes
+    }
+
+    /// The catalogue as a reply carries it: after the hash of all `tries`, with which it makes up the state root.
+    pub fn with_proof(&self, tries: Hash) -> Vec<u8> {
+        [&tries.0, self.bytes()].concat()
     }
 
     pub fn hash(&self) -> Hash {

@@ -35,7 +35,7 @@ pub struct Reply<'a> {
     pub reading: Option<TimeReading>,
     pub header: Header,
     pub certificate: &'a [u8],
-    /// Empty unless it differs from the request's.
+    /// A [`crate::Catalogue::with_proof`]. Empty unless it differs from the request's.
     pub catalogue: &'a [u8],
     /// The proof of [`Header::query`] for the request's floor. Empty unless the phone is catching up, and
     /// [`Header::needs_lineage_to`] that height.

@@ -13,7 +13,7 @@
 //! A greatest value of [`TOP`] is written as its length alone.
 
 use crate::{
-    Cell, ColumnId, Malformed, row,
+    Cell, ColumnId, KEY_BYTES_MAX, Malformed, row,
     wire::{self, Reader},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -83,10 +83,13 @@ impl Layout {
         self.slots.iter().find(|slot| slot.column == column)
     }
 
+    /// No true summary is longer than this.
     #[inline]
-    pub(crate) fn summary_bytes_max(&self) -> usize {
+    pub fn summary_bytes_max(&self) -> usize {
         // A number takes up to 10 bytes and a sum 19. A bound has its length, and may be 8 bytes longer than is kept.
-        let bounds = |slot: &Slot| slot.bytes_kept.map_or(10 + 10 + 19, |kept| 2 * (3 + usize::from(kept) + 8));
+        // Only a primary key is kept whole, and that is no longer than an index key.
+        let bound = |kept: u16| 3 + usize::from(kept).min(KEY_BYTES_MAX) + 8;
+        let bounds = |slot: &Slot| slot.bytes_kept.map_or(10 + 10 + 19, |kept| 2 * bound(kept));
         10 + self.slots.iter().map(|slot| 10 + bounds(slot)).sum::<usize>()
     }
 
@@ -274,6 +277,8 @@ impl Bounds<'_> {
         let (least, greatest) = match (self.least, self.greatest, other.least, other.greatest) {
             (Cell::Int(a), Cell::Int(b), Cell::Int(c), Cell::Int(d)) => (Cell::Int(a.min(c)), Cell::Int(b.max(d))),
             (Cell::Null, _, least, greatest) | (least, greatest, Cell::Null, _) => (least, greatest),
+            // Comparing TOP with itself would read all 64 KiB of it, for three bytes of a reply.
+            (a, top @ Cell::Bytes(bytes), c, _) if bytes.len() == TOP.len() => (a.min(c), top),
             (a, b, c, d) => (a.min(c), b.max(d)),
         };
         Self { nulls: self.nulls + other.nulls, least, greatest, sum: self.sum.wrapping_add(other.sum) }

@@ -19,7 +19,7 @@ pub struct Findings {
 
 /// Checks `proofs` as the answer to `asked`, which must be what *we* asked, never a server's echo of it.
 ///
-/// `catalogue` need not be trusted beforehand: success proves it too, since the state root commits to it.
+/// `catalogue` must have been proven, under this header or an earlier one. Success proves that it is this header's.
 pub fn verify(
     asked: &Query,
     header: &Certified,
@@ -45,8 +45,8 @@ pub fn verify(
         let linked = scan.linked(|source| earlier.get(source).map_or(&[], |rows| rows));
         pieces.push(proofs.next_piece(Demand::new(scan, linked, (as_of < height).then_some(as_of)))?);
     }
-    proofs.finish()?;
-    Ok(Verified::new(Findings { asked: asked.clone(), as_of, pieces }, header.clone()))
+    let tries = proofs.finish()?;
+    Ok(Verified::new(Findings { asked: asked.clone(), as_of, pieces }, header.clone(), tries))
 }
 
 /// Checks the answer to [`Receipt::query`]. `None` proves that no block up to this header includes the transaction.
@@ -58,7 +58,7 @@ pub fn receipt(
 ) -> Result<Verified<Option<Receipt>>, Rejection> {
     let findings = verify(&Receipt::query(id), header, catalogue, proofs)?;
     let found = only_row(&findings.pieces[0])?.map(|row| Receipt::from_row(&row).ok_or(Malformed("receipt")));
-    Ok(Verified::new(found.transpose()?, header.clone()))
+    Ok(findings.implies(found.transpose()?))
 }
 
 /// Checks the answer to [`Header::query`]. `None` proves that the history of `header` has no block at `height`.
@@ -75,7 +75,7 @@ pub fn past_header(
         Some(Cell::Bytes(bytes)) => Some(wire::decode(bytes, bytes.len(), "header")?),
         _ => None,
     };
-    Ok(Verified::new(found, header.clone()))
+    Ok(findings.implies(found))
 }
 
 fn rows_to_link<'a>(piece: &'a Piece, scan: &Scan) -> Cow<'a, [Vec<Value>]> {

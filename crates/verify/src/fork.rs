@@ -48,8 +48,9 @@ impl Fork {
         if !later.header().needs_lineage_to(height) {
             return Ok(Self::between(earlier, later));
         }
-        let found = past_header(height, later, catalogue, lineage)?.into_inner();
-        Ok((found.as_ref() != Some(earlier.header())).then(|| Self::new(earlier, later, catalogue.bytes(), lineage)))
+        let found = past_header(height, later, catalogue, lineage)?;
+        let evidence = || Self::new(earlier, later, &catalogue.with_proof(found.tries()), lineage);
+        Ok((found.as_ref() != Some(earlier.header())).then(evidence))
     }
 
     fn new(earlier: &Certified, later: &Certified, catalogue: &[u8], lineage: &[u8]) -> Self {
@@ -92,7 +93,7 @@ impl Fork {
         reader.finish()?;
         let fork = match (catalogue, lineage) {
             ([], []) => Self::between(&earlier, &later),
-            _ => Self::by_lineage(&earlier, &later, &Catalogue::decode(catalogue)?, lineage)?,
+            _ => Self::by_lineage(&earlier, &later, &crate::catalogue(&later, catalogue)?, lineage)?,
         };
         fork.ok_or(Rejection::NoFork)
     }

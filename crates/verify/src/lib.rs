@@ -2,8 +2,9 @@
 //!
 //! Read it in this order.
 //! 1. [`Trust`] checks that a quorum signed a header, which makes it [`Certified`].
-//! 2. [`verify`] checks a reply's proofs against that header, and finds what they show.
-//! 3. `piece` does so for one scan: it rebuilds a trie's root and holds every sealed subtree to the one rule,
+//! 2. [`verify`] checks a reply's proofs against that header, and finds what they show. If the reply brings a new
+//!    catalogue, [`catalogue()`] checks that first.
+//! 3. `piece` does so for one scan: it rebuilds a trie's root, and then holds every sealed subtree to the one rule,
 //!    [`troth_model::Demand::need`].
 //! 4. An [`Answer`] puts the pieces of many replies together into the rows of one SELECT.
 //! 5. [`Trust::check_time`] bounds the network's time, by which a header's age is judged.
@@ -12,6 +13,7 @@
 //! It knows hashes and summaries, never keys. It does no I/O, and no input makes it panic.
 
 mod answer;
+mod catalogue;
 mod certificate;
 mod findings;
 mod fork;
@@ -21,6 +23,7 @@ mod time;
 mod verified;
 
 pub use answer::{Answer, AnswerBudget, AnswerError, Unforeseen};
+pub use catalogue::catalogue;
 pub use certificate::{Certified, Trust};
 pub use findings::{Findings, past_header, receipt, verify};
 pub use fork::Fork;

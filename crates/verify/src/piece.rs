@@ -2,6 +2,9 @@
 //!
 //! The proof is the trie with most subtrees replaced by their seals. Rebuilding the root shows that the rows and the
 //! seals are real. Holding each seal to the one rule shows that no wanted row hides behind one.
+//!
+//! The root comes first. Until it has checked out, the proof is only decoded and hashed, so a liar cannot have the
+//! query evaluated on rows that it made up to be slow.
 
 use crate::Rejection;
 use std::collections::BTreeMap;
@@ -41,12 +44,22 @@ pub(crate) struct Proofs<'a> {
     reader: Reader<'a>,
     catalogue: &'a Catalogue,
     state_root: Hash,
+    /// The hash of all tries, once a proof has led to the state root.
+    tries: Hash,
     nodes_left: usize,
+}
+
+/// The leaves of a pruned trie.
+#[derive(Default)]
+struct Leaves<'a> {
+    rows: Vec<&'a [u8]>,
+    /// The summaries of the sealed subtrees, end to end.
+    summaries: Vec<u8>,
 }
 
 impl<'a> Proofs<'a> {
     pub fn new(bytes: &'a [u8], catalogue: &'a Catalogue, state_root: Hash) -> Self {
-        Self { reader: Reader(bytes), catalogue, state_root, nodes_left: NODES_MAX }
+        Self { reader: Reader(bytes), catalogue, state_root, tries: Hash::default(), nodes_left: NODES_MAX }
     }
 
     pub fn next_piece(&mut self, mut demand: Demand) -> Result<Piece, Rejection> {
@@ -55,19 +68,23 @@ impl<'a> Proofs<'a> {
         let table = self.catalogue.table(scan.table).ok_or(Malformed("query: it names no table"))?;
         let layouts = table.indexes.get(usize::from(index)).ok_or(Malformed("proof: it names no index"))?;
 
-        let mut found = Found { demand: &demand, shown: Vec::new(), piece: Piece::default() };
+        let mut found = Found { demand: &demand, piece: Piece::default() };
         for &era in demand.eras() {
-            let root = self.rebuild(table, layouts.layout(era), era, &mut found)?;
+            let layout = layouts.layout(era);
+            let (root, leaves) = self.rebuild(table, layout)?;
             self.check_root(TrieId { table: scan.table, index, era }, &root)?;
+            found.seals(layout, era, &leaves.summaries)?;
+            found.rows(table, &leaves.rows)?;
         }
 
-        let mut piece = found.into_piece(table)?;
+        let mut piece = found.into_piece()?;
         piece.cost = Cost { index, bytes: bytes_before - self.reader.0.len(), ..piece.cost };
         Ok(Piece { end: demand.end, ..piece })
     }
 
-    pub fn finish(self) -> Result<(), Malformed> {
-        self.reader.finish()
+    /// Returns the hash of all tries.
+    pub fn finish(self) -> Result<Hash, Malformed> {
+        self.reader.finish().map(|()| self.tries)
     }
 
     /// Takes the server's word on where the piece and the page end. The rule then holds it to that word.
@@ -93,15 +110,10 @@ impl<'a> Proofs<'a> {
         Ok(index)
     }
 
-    /// Reads a pruned trie, hands its rows and seals to `found`, and returns its root's seal.
-    fn rebuild(
-        &mut self,
-        table: &Table,
-        layout: &Layout,
-        era: Era,
-        found: &mut Found<'a, '_>,
-    ) -> Result<Vec<u8>, Rejection> {
+    /// Reads a pruned trie, and returns its root's seal and its leaves.
+    fn rebuild(&mut self, table: &Table, layout: &Layout) -> Result<(Vec<u8>, Leaves<'a>), Malformed> {
         let mut nodes = ProofReader::new(table, layout, &mut self.reader);
+        let mut leaves = Leaves::default();
         let (mut row, mut parent) = (Cells::new(), Vec::new());
         // The seals that await a sibling, end to end; and for each open branch, where its children's seals start.
         let mut seals = Vec::with_capacity(2048);
@@ -109,6 +121,11 @@ impl<'a> Proofs<'a> {
         let mut spend = |nodes: usize| {
             let left = self.nodes_left.checked_sub(nodes).ok_or(Malformed("proof: it has too many nodes"));
             left.map(|left| self.nodes_left = left)
+        };
+        // A forged bound is hashed again at every branch above it, so one that no true seal could hold is refused.
+        let seal_bytes_max = seal::HASH_BYTES + layout.summary_bytes_max();
+        let weigh = |seal: &[u8]| {
+            (seal.len() <= seal_bytes_max).then(|| proof::weight(seal)).ok_or(Malformed("proof: a summary is too long"))
         };
         loop {
             let start = seals.len();
@@ -121,17 +138,17 @@ impl<'a> Proofs<'a> {
                 }
                 Node::Row(bytes) => {
                     seal::leaf(layout, bytes, &row, &mut seals);
-                    found.row(bytes, &mut row);
+                    leaves.rows.push(bytes);
                 }
                 Node::Sealed(seal) => {
                     seals.extend_from_slice(seal);
-                    found.seal(layout, era, seal)?;
+                    leaves.summaries.extend_from_slice(seal::summary(seal));
                 }
             }
-            spend(proof::weight(&seals[start..]))?;
+            spend(weigh(&seals[start..])?)?;
             while let Some(&(left, Some(right))) = branches.last() {
                 seal::branch(layout, &seals[left..], right - left, &mut parent)?;
-                spend(proof::weight(&parent) - 1)?;
+                spend(weigh(&parent)? - 1)?;
                 seals.truncate(left);
                 seals.append(&mut parent);
                 branches.pop();
@@ -140,7 +157,7 @@ impl<'a> Proofs<'a> {
             *right = Some(seals.len());
         }
         nodes.finish()?;
-        Ok(seals)
+        Ok((seals, leaves))
     }
 
     /// Ties the trie to the signed header, as this very index of this very table.
@@ -148,43 +165,49 @@ impl<'a> Proofs<'a> {
         let path =
             (0..state::path_length(self.catalogue.trie_count())).map(|_| self.reader.get("path to the state root"));
         let path = path.collect::<Result<Vec<Hash>, _>>()?;
-        let tries = state::climb(state::trie_hash(root), self.catalogue.position(trie), &path);
-        if state::root(self.catalogue.hash(), tries) == self.state_root { Ok(()) } else { Err(Rejection::WrongRoot) }
+        self.tries = state::climb(state::trie_hash(root), self.catalogue.position(trie), &path);
+        let root = state::root(self.catalogue.hash(), self.tries);
+        if root == self.state_root { Ok(()) } else { Err(Rejection::WrongRoot) }
     }
 }
 
-/// What a piece's proof has shown so far. None of it is believed until the roots check out.
-struct Found<'a, 'd> {
+/// What the proven leaves of a piece's tries have shown so far.
+struct Found<'d> {
     demand: &'d Demand<'d>,
-    /// Still as bytes: a forged row should cost no memory.
-    shown: Vec<&'a [u8]>,
     piece: Piece,
 }
 
-impl<'a> Found<'a, '_> {
-    fn row(&mut self, bytes: &'a [u8], row: &mut Cells) {
-        self.piece.cost.rows += 1;
-        self.demand.view_row(row);
-        match self.demand.place(row) {
-            Place::Outside => return,
-            Place::Counted => {}
-            Place::Shown => self.shown.push(bytes),
+impl Found<'_> {
+    fn seals(&mut self, layout: &Layout, era: Era, summaries: &[u8]) -> Result<(), Rejection> {
+        let totals = self.demand.scan.totals.as_ref();
+        let mut summaries = Reader(summaries);
+        let mut summary = Summary::default();
+        while !summaries.0.is_empty() {
+            self.piece.cost.seals += 1;
+            layout.read(&mut summaries, &mut summary)?;
+            self.demand.view_summary(era, &mut summary);
+            match self.demand.need(layout, &summary) {
+                Need::Nothing => {}
+                Need::Summary => self.count(totals.and_then(|totals| totals.of_summary(layout, &summary))),
+                // Otherwise a server could drop one payment, and the root would still match.
+                Need::Open | Need::Everything => return Err(Rejection::Incomplete { hidden: summary.count }),
+            }
         }
-        self.count(self.demand.scan.totals.as_ref().map(|totals| totals.of_row(row)));
+        Ok(())
     }
 
-    fn seal(&mut self, layout: &Layout, era: Era, seal: &[u8]) -> Result<(), Rejection> {
-        self.piece.cost.seals += 1;
-        let mut summary = Summary::default();
-        layout.read(&mut Reader(seal::summary(seal)), &mut summary)?;
-        self.demand.view_summary(era, &mut summary);
-        match self.demand.need(layout, &summary) {
-            Need::Nothing => {}
-            Need::Summary => {
-                self.count(self.demand.scan.totals.as_ref().and_then(|totals| totals.of_summary(layout, &summary)))
+    fn rows(&mut self, table: &Table, rows: &[&[u8]]) -> Result<(), Malformed> {
+        self.piece.cost.rows += rows.len();
+        let mut row = Cells::new();
+        for bytes in rows {
+            row::read(table, &mut Reader(bytes), &mut row)?;
+            self.demand.view_row(&mut row);
+            match self.demand.place(&row) {
+                Place::Outside => continue,
+                Place::Counted => {}
+                Place::Shown => self.piece.rows.push(row::values(&row)),
             }
-            // Otherwise a server could drop one payment, and the root would still match.
-            Need::Open | Need::Everything => return Err(Rejection::Incomplete { hidden: summary.count }),
+            self.count(self.demand.scan.totals.as_ref().map(|totals| totals.of_row(&row)));
         }
         Ok(())
     }
@@ -197,18 +220,13 @@ impl<'a> Found<'a, '_> {
         }
     }
 
-    fn into_piece(mut self, table: &Table) -> Result<Piece, Rejection> {
+    fn into_piece(mut self) -> Result<Piece, Rejection> {
         let Some(wanted) = &self.demand.scan.rows else { return Ok(self.piece) };
         // Rows after `last` were left sealed, which is fair only if the page is already full.
         if let (Some(_), Some(limit)) = (&self.demand.last, wanted.limit)
-            && (self.shown.len() as u64) < limit
+            && (self.piece.rows.len() as u64) < limit
         {
-            return Err(Rejection::ShortPage { got: self.shown.len(), limit });
-        }
-        for bytes in self.shown {
-            let mut row = row::decode(table, bytes)?;
-            self.demand.view_row(&mut row);
-            self.piece.rows.push(row::values(&row));
+            return Err(Rejection::ShortPage { got: self.piece.rows.len(), limit });
         }
         wanted.arrange(&mut self.piece.rows);
         Ok(self.piece)

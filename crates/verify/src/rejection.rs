@@ -34,6 +34,8 @@ pub enum Rejection {
     #[error("the two headers may well be in one history")]
     NoFork,
 
+    #[error("the catalogue is not the one that the signed header commits to")]
+    WrongCatalogue,
     #[error("the rows are not those that the signed header commits to")]
     WrongRoot,
     #[error("the proof hides {hidden} row(s) that may belong in the answer")]

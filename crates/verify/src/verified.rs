@@ -2,17 +2,29 @@
 
 use crate::Certified;
 use std::ops::Deref;
+use troth_model::Hash;
 
 /// A value that was proven under a certified header. Only this crate can make one.
 #[derive(Clone, Debug)]
 pub struct Verified<T> {
     value: T,
     header: Certified,
+    tries: Hash,
 }
 
 impl<T> Verified<T> {
-    pub(crate) fn new(value: T, header: Certified) -> Self {
-        Self { value, header }
+    pub(crate) fn new(value: T, header: Certified, tries: Hash) -> Self {
+        Self { value, header, tries }
+    }
+
+    /// Something that follows from this value, and so is proven under the same header.
+    pub(crate) fn implies<U>(&self, value: U) -> Verified<U> {
+        Verified::new(value, self.header.clone(), self.tries)
+    }
+
+    /// The hash of all tries under that header, which [`troth_model::Catalogue::with_proof`] needs.
+    pub fn tries(&self) -> Hash {
+        self.tries
     }
 
     /// The header that proved it.

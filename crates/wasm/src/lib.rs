@@ -63,6 +63,10 @@ impl Core {
         self.phone.prefer(server);
     }
 
+    pub fn suggest(&self, server: usize) {
+        self.phone.suggest(server);
+    }
+
     pub fn resume(&self) {
         self.phone.resume();
     }

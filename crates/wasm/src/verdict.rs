@@ -7,7 +7,7 @@ use crate::{
     values::{Thrown, invalid},
 };
 use js_sys::{Array, Uint8Array};
-use troth_model::{Catalogue, Cell, Nonce, Reply, Request, SignedTransaction, Tally, TimeReading, Value, wire};
+use troth_model::{Cell, Nonce, Reply, Request, SignedTransaction, Tally, TimeReading, Value, wire};
 use troth_verify::{Certified, Findings, Fork, Rejection};
 use wasm_bindgen::prelude::*;
 
@@ -40,7 +40,9 @@ impl Core {
             _ => {
                 let reply = Reply::decode(given)?;
                 let header = self.certified(&reply)?;
-                let sent = (!reply.catalogue.is_empty()).then(|| Catalogue::decode(reply.catalogue)).transpose()?;
+                let sent = (!reply.catalogue.is_empty())
+                    .then(|| troth_verify::catalogue(&header, reply.catalogue))
+                    .transpose()?;
                 let (catalogue, proofs) = (sent.as_ref().unwrap_or(trust.catalogue()), reply.proofs);
                 match kind {
                     "header" => header.signers().iter().for_each(|&signer| put(out, signer)),

@@ -19,7 +19,8 @@ export async function connectWithHeadStart(network: string): Promise<Phone> {
   });
   const server = preconnect(network);
   const phone = await connecting;
-  if (server !== undefined) phone.prefer(server);
+  // This is only a suggestion. A liar can answer truly once, and then hang the page at every later visit.
+  if (server !== undefined) phone.suggest(server);
   return phone;
 }
 

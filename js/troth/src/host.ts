@@ -16,6 +16,10 @@ export class Host {
   network = "";
 
   readonly storage: Storage;
+  /** The latest experience, until its write begins. Requests that overlap share one write. */
+  #unwrittenExperience: Uint8Array | undefined;
+  /** Settles once the latest experience is written. */
+  #experienceKept: Promise<void> = Promise.resolve();
 
   constructor(
     readonly servers: readonly string[],
@@ -85,7 +89,8 @@ export class Host {
     const update = () =>
       this.storage.update(`${this.network}.seen`, (stored) => (isCancelled ? undefined : change(stored)));
     return {
-      next: () => update().catch(asText),
+      // The record of whom the phone is asking must be written before a reply has the chance to hang it.
+      next: () => this.#experienceKept.then(update).catch(asText),
       cancel() {
         isCancelled = true;
       },
@@ -96,7 +101,13 @@ export class Host {
     const kept = new Uint8Array(this.#heading.length + experience.length);
     kept.set(this.#heading);
     kept.set(experience, this.#heading.length);
-    this.storage.update(`${this.network}.servers`, () => kept, { advice: true }).catch(() => {});
+    const keep = () => {
+      const latest = this.#unwrittenExperience;
+      this.#unwrittenExperience = undefined;
+      return latest && this.storage.update(`${this.network}.servers`, () => latest, { advice: true });
+    };
+    this.#unwrittenExperience = kept;
+    this.#experienceKept = this.#experienceKept.then(keep).catch(() => {});
   }
 
   async experience(): Promise<Uint8Array> {

@@ -109,13 +109,22 @@ export class Phone {
 
   /** Asks this server first, for as long as it serves well, and forgets what was held against it. */
   prefer(server: number) {
-    if (this.servers[server] === undefined) throw new TrothError("invalid", `there is no server ${server}`);
-    this.#core.prefer(server);
+    this.#core.prefer(this.#known(server));
+  }
+
+  /** Asks this server first, unless it has lately lied or failed, or an earlier run ended while asking it. */
+  suggest(server: number) {
+    this.#core.suggest(this.#known(server));
   }
 
   /** Says that the device has woken, so that it reads the network's time anew. In a browser that is done for you. */
   resume() {
     this.#core.resume();
+  }
+
+  #known(server: number): number {
+    if (this.servers[server] === undefined) throw new TrothError("invalid", `there is no server ${server}`);
+    return server;
   }
 
   #read(statement: Sql) {

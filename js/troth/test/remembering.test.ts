@@ -71,6 +71,40 @@ test("a server that failed is still avoided after a restart", async () => {
   }
 });
 
+test("a server whose reply hung the phone is not asked first after a restart, even if it is suggested", async () => {
+  const home = folder();
+  const servers = HONEST.slice(0, 2);
+  // It dies as a hung tab does: at the moment that it would check the second reply, with no chance to write more.
+  const hang = `
+    import { connect, fileStorage, sql } from "troth";
+    const [network, home, ...servers] = process.argv.slice(1);
+    const files = fileStorage(home);
+    let replies = 0;
+    const fetch = (...request) => globalThis.fetch(...request).finally(() => replies++);
+    const check = (change) => (stored) => (replies > 1 ? process.exit(0) : change(stored));
+    const update = (name, change, options) => files.update(name, options?.advice ? change : check(change), options);
+    // With clocks that stand still it never hedges, which would make the other server a suspect too.
+    performance.now = Date.now = () => 0;
+    const phone = await connect(network, { servers, fetch, storage: { ...files, update } });
+    phone.prefer(0);
+    for (;;) await phone.query(sql\`SELECT id FROM lines WHERE id = 1\`);`;
+  await promisify(execFile)(process.execPath, ["--input-type=module", "--eval", hang, NETWORK, home, ...servers]);
+
+  // Its files alone are copied, since the lock that it died with would take seconds to break.
+  const name = `${JSON.parse(NETWORK).id}.servers`;
+  const storage = memoryStorage();
+  await storage.update(name, () => readFileSync(join(home, name)));
+  const asked: string[] = [];
+  const watched: typeof fetch = (url, init) => {
+    asked.push(String(url));
+    return fetch(url, init);
+  };
+  const restarted = await phone({ storage, servers, fetch: watched });
+  restarted.suggest(0);
+  await restarted.query(ROW);
+  expect(asked[0]).toContain(servers[1]);
+});
+
 test("processes that share a folder take turns", async () => {
   const home = folder();
   const count = `

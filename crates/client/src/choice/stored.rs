@@ -20,6 +20,7 @@ struct Stored {
 struct Server {
     pace_ms: Option<u16>,
     avoided_until: Timestamp,
+    suspected_until: Timestamp,
 }
 
 impl Choice {
@@ -28,6 +29,12 @@ impl Choice {
         let server = |standing: &Standing| Server {
             pace_ms: standing.pace.map(|pace| pace.as_millis().try_into().unwrap_or(u16::MAX)),
             avoided_until: dated(standing.avoided_until),
+            // If this record is the last, the run ended while asking. That still counts however late the next one starts.
+            suspected_until: if standing.open_errands > 0 {
+                Timestamp(u64::MAX)
+            } else {
+                dated(standing.suspected_until)
+            },
         };
         wire::encode(&Stored {
             favourite: self.favourite.map(|server| server as u16),
@@ -46,13 +53,12 @@ impl Choice {
             Duration::ZERO => Duration::ZERO,
             left => now.steady + left.min(longest),
         };
-        let standing = |server: &Server| Standing {
-            pace: server.pace_ms.map(|millis| Duration::from_millis(millis.into())),
-            open_until: Duration::ZERO,
-            avoided_until: steady(server.avoided_until, AVOID_AFTER_LIE),
-        };
+        for (standing, server) in self.standings.iter_mut().zip(&stored.servers) {
+            standing.pace = server.pace_ms.map(|millis| Duration::from_millis(millis.into()));
+            standing.avoided_until = steady(server.avoided_until, AVOID_AFTER_LIE);
+            standing.suspected_until = steady(server.suspected_until, AVOID_AFTER_LIE);
+        }
         self.favourite = stored.favourite.map(usize::from);
         self.in_debt_until = steady(stored.in_debt_until, OVERLOAD);
-        self.standings = stored.servers.iter().map(standing).collect();
     }
 }

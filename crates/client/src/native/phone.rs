@@ -47,7 +47,9 @@ impl Device for Native {
     }
 
     fn random(&self) -> [u8; 32] {
-        rand::random()
+        let mut bytes = [0; 32];
+        getrandom::fill(&mut bytes).expect("the operating system has no randomness");
+        bytes
     }
 
     async fn sleep_until(&self, steady: Duration) {

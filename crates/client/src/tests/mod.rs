@@ -6,5 +6,6 @@ mod asking;
 mod native;
 mod overlapping;
 mod overloaded;
+mod restarts;
 mod stage;
 mod waits;

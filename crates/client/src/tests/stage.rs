@@ -73,8 +73,9 @@ impl Stage {
         proofs.extend(tries.path(position).flat_map(|hash| hash.0));
 
         let certificate = self.certificate(header.hash(), signers);
-        let catalogue = if catalogue.hash() == founding.catalogue { &[] } else { catalogue.bytes() };
-        Reply::new(header, &certificate, catalogue, &proofs).encode()
+        let catalogue =
+            if catalogue.hash() == founding.catalogue { Vec::new() } else { catalogue.with_proof(tries.hash()) };
+        Reply::new(header, &certificate, &catalogue, &proofs).encode()
     }
 
     /// Gives `reply` the reading that the request in `body` asks for, unless it has one already.

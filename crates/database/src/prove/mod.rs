@@ -63,7 +63,7 @@ impl State {
     pub fn begin_reply(&self, request: &Request, head: &[u8], out: &mut Vec<u8>) -> Result<(), ProveError> {
         out.extend_from_slice(head);
         let is_known = request.catalogue == self.catalogue().hash();
-        wire::put_bytes(out, if is_known { &[] } else { self.catalogue().bytes() });
+        wire::put_bytes(out, &if is_known { Vec::new() } else { self.catalogue().with_proof(self.tries()) });
         wire::put_bytes(out, &if request.catching_up { self.prove_lineage(request.floor, head)? } else { Vec::new() });
         Ok(())
     }

@@ -4,8 +4,8 @@ use super::{assert_agrees, node::Core};
 use serde_json::{Value as Json, json};
 use troth_client::Limits;
 use troth_model::{
-    Catalogue, Group, Hash, Header, Height, Network, Nonce, Query, Receipt, Reply, Request, Tally, TimeReading,
-    TransactionId, Value, wire,
+    Group, Hash, Header, Height, Network, Nonce, Query, Receipt, Reply, Request, Tally, TimeReading, TransactionId,
+    Value, wire,
 };
 use troth_verify::{Certified, Findings, Fork, Piece, Rejection, Stamped, Trust, Verified};
 
@@ -41,7 +41,7 @@ impl Verifier {
         let verdict = || {
             let Reply { header, certificate, catalogue, proofs, .. } = Reply::decode(reply)?;
             let header = known.cloned().map_or_else(|| self.trust.certify(header, certificate), Ok)?;
-            let sent = (!catalogue.is_empty()).then(|| Catalogue::decode(catalogue)).transpose()?;
+            let sent = (!catalogue.is_empty()).then(|| troth_verify::catalogue(&header, catalogue)).transpose()?;
             troth_verify::verify(query, &header, sent.as_ref().unwrap_or(self.trust.catalogue()), proofs)
         };
         let case = || [Request::new(Height(0), Hash::default(), query.clone()).encode(), reply.to_vec()];

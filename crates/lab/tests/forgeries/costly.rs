@@ -3,7 +3,11 @@
 use crate::*;
 use std::iter::repeat_n;
 use troth_lab::forgery::{Node, specimen::AUDIT};
-use troth_model::{Era, Layout, Malformed, Reply, Slot, Table, Value, proof::NODES_MAX, row, seal, wire};
+use troth_model::{
+    Catalogue, Column, Era, Layout, Malformed, Reply, Slot, Table, Type, Value,
+    proof::{self, NODES_MAX, PieceHead, ProofWriter},
+    row, seal, wire,
+};
 
 const TOO_MUCH: Malformed = Malformed("proof: it has too many nodes");
 
@@ -31,7 +35,7 @@ fn one_long_bound_cannot_be_merged_again_and_again() {
         let rows = repeat_n(Node::Row(row::encode(&key)), 60_000);
         forgery.trie().nodes = chain([Node::Sealed(long)].into_iter().chain(rows).collect());
     });
-    assert_eq!(refused, TOO_MUCH.into());
+    assert_eq!(refused, Malformed("proof: a summary is too long").into());
 }
 
 /// A byte on the wire would be 24 in memory.
@@ -50,15 +54,52 @@ fn a_head_has_room_for_a_whole_row() {
     INSIDER.check(&query, &reply.encode()).unwrap();
 }
 
-/// A catalogue is used before the root proves it. With these, a row of one byte would cost a megabyte.
+/// TOP takes 3 bytes in a seal and 65,536 in memory. With 128 byte columns of its own making, a liar once had each of
+/// 15,000 branches compare 128 pairs of them to the last byte.
 #[test]
-fn a_false_catalogue_cannot_make_small_rows_costly() {
+fn a_false_catalogue_is_refused_before_any_proof_is_read_by_it() {
+    let mut table = Table::new("t");
+    table.columns = vec![Column::required("c", Type::Bytes); 128];
+    table.add_index("i", &[], &Vec::from_iter((0..128).map(ColumnId)));
+    let layout = table.indexes[0].layout(Era::Live).clone();
+    let catalogue = [&SOLO.state().tries().0[..], &wire::encode(&vec![table; 8])].concat();
+
+    let mut proofs = wire::encode(&PieceHead::default());
+    let seal = [&[0; 32][..], &[1], &[0, 0x80, 0x80, 0x04].repeat(layout.slots.len())].concat();
+    let mut writer = ProofWriter::new(&layout, &mut proofs);
+    for node in repeat_n(proof::Node::Branch, 15_299).chain(repeat_n(proof::Node::Sealed(&seal), 15_300)) {
+        writer.write(node).unwrap();
+    }
+    drop(writer);
+
+    let query = specimen::query(&SOLO, AUDIT);
+    let honest = SOLO.reply(&query).unwrap();
+    let reply = Reply { catalogue: &catalogue, proofs: &proofs, ..Reply::decode(&honest).unwrap() };
+    assert_eq!(SOLO.check(&query, &reply.encode()).unwrap_err(), Rejection::WrongCatalogue);
+}
+
+/// A seal that hides a wanted row would be refused as incomplete, if the query were evaluated on it.
+#[test]
+fn the_query_is_not_evaluated_on_a_proof_whose_root_is_wrong() {
+    let refused = refusal_of(AUDIT, |forgery| {
+        let at = place_of(forgery, 3);
+        let mut forged = Vec::new();
+        let Node::Row(bytes) = forgery.trie().nodes[at].clone() else { panic!("it is a row") };
+        let row = row::decode(SOLO.catalogue().find("entries").unwrap().1, &bytes).unwrap();
+        seal::leaf(forgery.trie().layout, b"other bytes", &row, &mut forged);
+        forgery.trie().nodes[at] = Node::Sealed(forged);
+    });
+    assert_eq!(refused, Rejection::WrongRoot);
+}
+
+/// These limits hold even for a catalogue that is proven. Without them a row of one byte could cost a megabyte.
+#[test]
+fn no_catalogue_can_make_small_rows_costly() {
     let with_entries = |edit: &dyn Fn(&Table) -> Vec<u8>| {
         let (entries, catalogue) = (SOLO.catalogue().find("entries").unwrap().1, SOLO.catalogue().bytes());
         let old = wire::encode(entries);
         let at = catalogue.windows(old.len()).position(|bytes| bytes == old).unwrap();
-        let forged = [&catalogue[..at], &edit(entries), &catalogue[at + old.len()..]].concat();
-        refusal_of(AUDIT, |forgery| forgery.catalogue = forged)
+        Catalogue::decode(&[&catalogue[..at], &edit(entries), &catalogue[at + old.len()..]].concat()).map(drop)
     };
     let with_columns = |count| {
         with_entries(&|table| {
@@ -75,10 +116,9 @@ fn a_false_catalogue_cannot_make_small_rows_costly() {
     };
     let slot = |column| Slot { column: ColumnId(column), nullable: true, bytes_kept: None, summed: false };
 
-    let unsound = Rejection::from(Malformed("catalogue"));
-    assert_eq!(with_columns(128), Rejection::WrongRoot);
+    let unsound = Err(Malformed("catalogue"));
+    assert_eq!(with_columns(128), Ok(()));
     assert_eq!(with_columns(129), unsound);
-    // SQL is read against the catalogue of a saved answer before it is proven.
     for edit in [|table: &mut Table| table.indexes.clear(), |table: &mut Table| table.primary_key.push(ColumnId(7))] {
         let edited = |table: &Table| {
             let mut table = table.clone();
@@ -89,5 +129,5 @@ fn a_false_catalogue_cannot_make_small_rows_costly() {
     }
     assert_eq!(with_slots(vec![slot(2); 60_000]), unsound);
     assert_eq!(with_slots(vec![slot(2), slot(7)]), unsound);
-    assert_ne!(with_slots(vec![slot(2), slot(6)]), unsound);
+    assert_eq!(with_slots(vec![slot(2), slot(6)]), Ok(()));
 }

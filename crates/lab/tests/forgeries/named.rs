@@ -231,7 +231,8 @@ fn no_11_another_index_table_era_or_schema_and_a_steered_join() {
 
     let mut tables = SOLO.catalogue().tables().to_vec();
     tables[4].columns[AMOUNT.index()].name = "fund".into();
-    assert_eq!(refusal_of(AUDIT, |forgery| forgery.catalogue = wire::encode(&tables)), Rejection::WrongRoot);
+    let renamed = [&SOLO.state().tries().0[..], &wire::encode(&tables)].concat();
+    assert_eq!(refusal_of(AUDIT, |forgery| forgery.catalogue = renamed), Rejection::WrongCatalogue);
 
     let other_fund = asked(&JOIN.replace("= 4", "= 8")).1.pieces.remove(1);
     assert_incomplete(refusal_of(JOIN, |forgery| forgery.pieces[1] = other_fund));

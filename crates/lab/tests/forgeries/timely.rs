@@ -75,6 +75,9 @@ fn no_14_a_fork_made_of_one_true_history() {
     let (first, second, proof) = (earlier.header(), solo.header(), [reply.catalogue, reply.lineage]);
     assert_eq!(evidence([first, second], proof), Rejection::NoFork);
     assert_eq!(evidence([first, second], [&[], &[]]), Rejection::NoFork);
+    assert_eq!(evidence([first, first], proof), Rejection::WrongCatalogue);
+    let catalogue_of_first = earlier.catalogue().with_proof(earlier.state().tries());
+    let proof = [&catalogue_of_first, reply.lineage];
     assert_eq!(evidence([first, first], proof), Rejection::NoFork);
     // The earlier history truly lacks the later header.
     assert_eq!(evidence([second, first], proof), Rejection::NotYet(first.height));
