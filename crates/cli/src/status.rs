@@ -48,6 +48,9 @@ fn object(url: &str, status: Option<&ServerStatus>) -> serde_json::Value {
 
 fn row(server: i128, url: &str, status: &Result<ServerStatus, Fault>) -> [Datum; 4] {
     let (height, state) = match status {
+        Ok(ServerStatus { height, clock_error_ms: Some(ms), .. }) => {
+            (*height, format!("its clock is {} s {}", ms.unsigned_abs() / 1000, if *ms > 0 { "fast" } else { "slow" }))
+        }
         Ok(status) => (status.height, if status.ready { "ready" } else { "catching up" }.into()),
         Err(fault) => (None, fault.to_string()),
     };

@@ -21,7 +21,6 @@ use crate::{
     PeerKey, Runtime, Service,
     consensus::{encoded_len, write_transactions},
     pending::{Added, Pending, TICK},
-    runtime::now,
     scheduling, signatures,
 };
 use unchecked::Batch;
@@ -79,7 +78,7 @@ impl Gossip {
     ) {
         let readings = Arc::new(());
         while let Some(first) = heard.recv().await {
-            let (now, next, mut new) = (now(&runtime), runtime.current() + self.interval, Vec::new());
+            let (now, next, mut new) = (runtime.current(), runtime.current() + self.interval, Vec::new());
             let messages = Vec::from_iter(batch(first, || heard.try_recv().ok(), |message| message.bytes()));
             for message in messages.iter().filter(|message| !unchecked.is_disgraced(&message.peer, now)) {
                 let screen = |one| Some((&message.peer, self.service.screen(one).ok()??, one));

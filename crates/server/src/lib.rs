@@ -8,12 +8,14 @@
 //! ```
 //!
 //! Beside these a relay carries previews and blocks, and a timekeeper has the peers stamp phones' nonces with the time.
+//! A clock check compares the wall clock with the peers' clocks.
 //!
 //! The core, [`Server`], has no threads, files, sockets or clocks of its own. It takes them from a [`Runtime`], its
 //! [`Links`] and a store, so the same code runs in a deterministic simulation. The host gives it real ones: [`found`]
 //! writes the folders of a new network, and [`run`] runs the server of one folder. A [`Mirror`] offers the same
 //! [`Service`] without a vote.
 
+mod clock_check;
 mod consensus;
 mod error;
 mod execution;
@@ -41,7 +43,7 @@ pub use host::{
     make_room_for_sockets, run,
 };
 pub use links::{CHANNELS, Links, PeerKey, message_bytes_max, peer_keys};
-pub use runtime::{Runtime, now};
+pub use runtime::{Context, Engine, Machine, Runtime, now};
 pub use server::Server;
 pub use service::{Newest, Position, Refusal, Service};
 pub use settings::{BadSetting, CacheBytes, Limits, Timing};

@@ -17,7 +17,7 @@ use crate::{
 pub type PeerKey = commonware_cryptography::ed25519::PublicKey;
 
 /// The number of each channel, and how many messages a peer may send on it.
-pub const CHANNELS: [(Channel, Quota); 11] = [
+pub const CHANNELS: [(Channel, Quota); 12] = [
     (0, Quota::per_second(NZU32!(256))), // votes
     (1, Quota::per_second(NZU32!(256))), // certificates
     (2, Quota::per_second(NZU32!(256))), // missing certificates
@@ -29,6 +29,7 @@ pub const CHANNELS: [(Channel, Quota); 11] = [
     (8, Quota::per_second(NZU32!(32))),  // lists of previews
     (9, Quota::per_second(NZU32!(8))),   // busy notes
     (10, Quota::per_second(NZU32!(32))), // asks for listed transactions
+    (11, Quota::per_second(NZU32!(32))), // clock probes
 ];
 
 pub struct Links<Sender, Receiver, Peers, Blocker> {

@@ -5,7 +5,6 @@
 
 use arc_swap::ArcSwap;
 use commonware_p2p::{Receiver, Recipients, Sender};
-use commonware_runtime::Clock;
 use std::{
     collections::BTreeMap,
     sync::{
@@ -16,7 +15,10 @@ use std::{
 };
 use troth_model::{BusyNote, Committee, Excess, Founding, Hash, SecretKey, Timestamp, wire};
 
-use crate::{PeerKey, Refusal, runtime::now};
+use crate::{
+    PeerKey, Refusal,
+    runtime::{WallClock, now},
+};
 
 const TICK: Duration = Duration::from_millis(200);
 /// A server in a lasting overload refuses in spells, with up to a second between them.
@@ -67,7 +69,7 @@ impl Notary {
 
     pub async fn run(
         mut self,
-        clock: impl Clock,
+        clock: impl WallClock,
         (mut to_peers, mut from_peers): (impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>),
     ) {
         let mut next_tick = clock.current();
@@ -104,7 +106,8 @@ impl Notary {
         let sign = |excess| BusyNote::sign(self.network, self.number, &self.key, excess, now);
         let news = self.overload.0.refuses_queries.swap(false, Relaxed).then(|| sign(Excess::Queries));
         self.notes.extend(news.map(|note| (self.number, note)));
-        self.notes.retain(|_, note| now.since(note.time) <= NOTE_LIFE);
+        // A note from a fast clock must go too, or it would be passed on until its date.
+        self.notes.retain(|_, note| now.since(note.time).max(note.time.since(now)) <= NOTE_LIFE);
         let has_quorum = self.notes.len() >= self.committee.quorum();
         let about_queries = self.notes.values().copied().filter(|note| has_quorum || note.server == self.number);
         self.overload.offer(Excess::Queries, about_queries.collect());

@@ -1,15 +1,41 @@
 //! The core's only source of tasks, time, randomness and files.
+//!
+//! There are two clocks. The engine's `Clock` is monotonic here and counts from an arbitrary moment: every timer,
+//! deadline and rate limiter uses it. [`now`] reads the wall clock, which may be wrong and may be stepped at any moment,
+//! so it serves only for dates that other machines will see.
 
-use commonware_runtime::{Clock, Metrics, Spawner, Storage};
+mod context;
+
+pub use context::{Context, Engine, Machine};
+
+use commonware_runtime::{Clock, Metrics, Spawner, Storage, deterministic};
 use rand::CryptoRng;
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use troth_model::Timestamp;
 
-/// Either of the engine's runtimes: the real one, or the deterministic one.
-pub trait Runtime: Spawner + Clock + Storage + Metrics + CryptoRng {}
+/// A [`Context`], or in a unit test the engine's deterministic runtime.
+pub trait Runtime: Spawner + WallClock + Storage + Metrics + CryptoRng {}
 
-impl<T: Spawner + Clock + Storage + Metrics + CryptoRng> Runtime for T {}
+impl<T: Spawner + WallClock + Storage + Metrics + CryptoRng> Runtime for T {}
 
-pub fn now(clock: &impl Clock) -> Timestamp {
-    Timestamp(0).after(clock.current().duration_since(UNIX_EPOCH).unwrap_or_default())
+/// A monotonic clock that has a wall clock beside it.
+pub trait WallClock: Clock {
+    fn wall_time(&self) -> SystemTime;
+}
+
+/// Simulated time is never stepped, so it serves as both clocks.
+impl WallClock for deterministic::Context {
+    fn wall_time(&self) -> SystemTime {
+        self.current()
+    }
+}
+
+/// The date by the wall clock. Never subtract two of these to measure a duration: use [`elapsed`].
+pub fn now(clock: &impl WallClock) -> Timestamp {
+    Timestamp(0).after(clock.wall_time().duration_since(UNIX_EPOCH).unwrap_or_default())
+}
+
+/// The time since `clock.current()` returned `earlier`, or zero if that moment is still to come.
+pub fn elapsed(clock: &impl Clock, earlier: SystemTime) -> Duration {
+    clock.current().duration_since(earlier).unwrap_or_default()
 }

@@ -17,14 +17,13 @@ use crate::{
     overload::Notary,
     pending::Pending,
     relay::{Assembly, Relay, Shelf, Stock},
-    runtime::now,
     service::Inbox,
     settings::millis,
     shared_proofs::SharedProofs,
     timekeeper::Timekeeper,
 };
 
-const PARTS: [&str; 11] = [
+const PARTS: [&str; 12] = [
     "voting",
     "rejoining",
     "the saving of peers' votes",
@@ -36,6 +35,7 @@ const PARTS: [&str; 11] = [
     "the timekeeper",
     "the relay",
     "busy notes",
+    "the clock check",
 ];
 
 /// How long a part that has ended without a reason waits for another to give one.
@@ -78,7 +78,7 @@ impl Server {
         );
         let anchor = database.anchor()?.map(|(header, certificate)| seat.anchor_at(certificate).map(|()| header));
         let anchor = anchor.transpose()?.filter(|header| header.height == saved.height());
-        let timekeeper = Timekeeper::new(founding, seat.number, key)?;
+        let timekeeper = Timekeeper::new(founding, seat.number, key, seat.clock_check.clone())?;
         let notary = Notary::new(founding, seat.number, key, service.overload().clone());
         Ok(Self { seat, anchor, timing, limits, database, saved, pending, service, inbox, timekeeper, notary })
     }
@@ -118,8 +118,10 @@ impl Server {
             lists,
             busy_notes,
             asks,
+            clock_probes,
         ] = channels;
-        let started = now(&runtime);
+        let started = runtime.current();
+        let clock_check = seat.clock_check.clone();
 
         let (mailbox, jobs) = execution::mailbox();
         let (shelf, own) = Shelf::new(seat.key.clone());
@@ -129,6 +131,9 @@ impl Server {
         let header = header.filter(|header| header.state == saved.root()).ok_or(Error::Mismatched(saved.height()))?;
         tracing::info!(server = seat.number, height = %header.height, "started");
         service.note_executed(&header);
+        clock_check.note_final_block(header.time);
+        let check = clock_check.clone().run(runtime.child("clock"), service.clone(), clock_probes);
+        let checking = runtime.child("clock_check").spawn(|_| check);
         service.feed().log.get_or_init(|| log.clone());
         let channels = [votes, certificates, missing_certificates, inquiries];
         let [simplex, rejoin, noting] =
@@ -165,6 +170,7 @@ impl Server {
             service,
             saving,
             shelf,
+            clock_check,
             started,
             blocks_kept,
             patience,
@@ -186,6 +192,7 @@ impl Server {
         let ended = async {
             let (_, part, _) = future::select_all([
                 simplex, rejoin, noting, marshal, telling, hearing, listening, intake, stamping, relaying, signing,
+                checking,
             ])
             .await;
             runtime.sleep(REASON_WAIT).await;

@@ -8,13 +8,17 @@ mod round;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_p2p::{Receiver, Recipients, Sender};
-use commonware_runtime::Clock;
 use futures::future::{Fuse, FusedFuture, FutureExt};
 use std::{collections::VecDeque, iter, pin::pin, time::Duration};
 use tokio::sync::mpsc;
 use troth_model::{Committee, Founding, Hash, Malformed, SecretKey, Signature, Stamp, StampDomain, Timestamp, wire};
 
-use crate::{Error, PeerKey, peer_keys, runtime::now};
+use crate::{
+    Error, PeerKey,
+    clock_check::ClockCheck,
+    peer_keys,
+    runtime::{WallClock, now},
+};
 use peers::Peers;
 use round::Round;
 pub use round::Wish;
@@ -52,22 +56,23 @@ pub struct Timekeeper {
     committee: Committee,
     servers: Vec<PeerKey>,
     peers: Peers,
+    clock_check: ClockCheck,
     /// Oldest first.
     rounds: VecDeque<Round>,
 }
 
 impl Timekeeper {
-    pub fn new(founding: &Founding, number: u16, key: &SecretKey) -> Result<Self, Error> {
+    pub fn new(founding: &Founding, number: u16, key: &SecretKey, clock_check: ClockCheck) -> Result<Self, Error> {
         let (domain, committee) = (StampDomain::new(founding), founding.committee.clone());
         let servers = Vec::from_iter(peer_keys(&committee)?);
         let peers = Peers::new(number, servers.len() as u16, committee.faults());
-        Ok(Self { number, key: key.clone(), domain, committee, servers, peers, rounds: VecDeque::new() })
+        Ok(Self { number, key: key.clone(), domain, committee, servers, peers, clock_check, rounds: VecDeque::new() })
     }
 
     /// Blocks its thread while it signs and checks.
     pub async fn run(
         mut self,
-        clock: impl Clock,
+        clock: impl WallClock,
         mut wishes: mpsc::Receiver<Wish>,
         (mut to_peers, mut from_peers): (impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>),
     ) {
@@ -83,7 +88,7 @@ impl Timekeeper {
                 Some(wish) = wishes.recv(), if is_idle || spare_batches > 0 => Some(wish),
                 heard = from_peers.recv() => {
                     let Ok((peer, bytes)) = heard else { return };
-                    if let Some(reply) = self.hear(&peer, bytes.as_ref(), now(&clock)) {
+                    if let Some(reply) = self.hear(&peer, bytes.as_ref(), &clock) {
                         to_peers.send(Recipients::One(peer), wire::encode(&reply), true);
                     }
                     continue;
@@ -95,7 +100,7 @@ impl Timekeeper {
             if batch.is_empty() {
                 spare_batches = SPARE_BATCHES_MAX.min(spare_batches + 1);
             } else {
-                self.begin_round(batch, now(&clock), &mut to_peers);
+                self.begin_round(batch, &clock, &mut to_peers);
             }
             if !pause.is_terminated() {
                 spare_batches -= 1;
@@ -106,9 +111,16 @@ impl Timekeeper {
         }
     }
 
-    fn begin_round(&mut self, batch: Vec<Wish>, now: Timestamp, to_peers: &mut impl Sender<PublicKey = PeerKey>) {
-        let mut round = Round::new(batch, self.committee.faults() + 1, self.peers.plan(), now);
-        round.add(self.stamp(round.root(), now));
+    fn begin_round(
+        &mut self,
+        batch: Vec<Wish>,
+        clock: &impl WallClock,
+        to_peers: &mut impl Sender<PublicKey = PeerKey>,
+    ) {
+        let mut round = Round::new(batch, self.committee.faults() + 1, self.peers.plan(), now(clock));
+        if let Some(stamp) = self.stamp(round.root(), clock) {
+            round.add(stamp);
+        }
         ask(to_peers, &self.servers, round.awaited().map(|(server, _)| server), round.root());
         self.rounds.push_back(round);
     }
@@ -125,11 +137,11 @@ impl Timekeeper {
     }
 
     /// Returns what to say in reply.
-    fn hear(&mut self, peer: &PeerKey, bytes: &[u8], now: Timestamp) -> Option<TimeMessage> {
+    fn hear(&mut self, peer: &PeerKey, bytes: &[u8], clock: &impl WallClock) -> Option<TimeMessage> {
         let server = self.servers.binary_search(peer).ok()?;
         match TimeMessage::decode(bytes).ok()? {
             TimeMessage::Ask { root } => {
-                let Stamp { time, signature, .. } = self.stamp(root, now);
+                let Stamp { time, signature, .. } = self.stamp(root, clock)?;
                 Some(TimeMessage::Tell { root, time, signature })
             }
             TimeMessage::Tell { root, time, signature } => {
@@ -163,8 +175,10 @@ impl Timekeeper {
         }
     }
 
-    fn stamp(&self, root: Hash, time: Timestamp) -> Stamp {
-        Stamp { server: self.number, time, signature: self.key.sign(&self.domain.message(root, time)) }
+    /// A clock that is known to be wrong stamps nothing: with f liars, its stamp could pass an old header off as current.
+    fn stamp(&self, root: Hash, clock: &impl WallClock) -> Option<Stamp> {
+        let time = self.clock_check.time_to_sign(clock)?;
+        Some(Stamp { server: self.number, time, signature: self.key.sign(&self.domain.message(root, time)) })
     }
 }
 

@@ -87,18 +87,21 @@ impl Site {
 
     /// Like `serve`, but what the server says goes to the file `said-N`.
     pub fn serve_aloud(&mut self, server: usize) {
-        let said = fs::File::create(self.path(format!("said-{server}"))).unwrap();
-        let process = self.troth(&["serve", &format!("net/server-{server}")]).stderr(said).spawn().unwrap();
-        self.processes.push(process);
+        self.spawn_aloud(server, self.troth(&["serve", &format!("net/server-{server}")]));
+    }
+
+    /// What the process says goes to the file `said-N`.
+    pub fn spawn_aloud(&mut self, n: usize, mut command: Command) {
+        let said = fs::File::create(self.path(format!("said-{n}"))).unwrap();
+        self.processes.push(command.stderr(said).spawn().unwrap());
     }
 
     /// Runs `net/mirror-N` on the Nth port. What it says goes to the file `said-N`.
     pub fn mirror(&mut self, n: u16, follow: &[String]) {
         let (dir, listen) = (format!("net/mirror-{n}"), format!("127.0.0.1:{}", self.ports.first() + n));
         let mut mirror = self.troth(&["mirror", &dir, "--network", "net/network.json", "--listen", &listen]);
-        let said = fs::File::create(self.path(format!("said-{n}"))).unwrap();
-        let process = mirror.args(follow.iter().flat_map(|url| ["--follow", url])).stderr(said).spawn().unwrap();
-        self.processes.push(process);
+        mirror.args(follow.iter().flat_map(|url| ["--follow", url]));
+        self.spawn_aloud(n.into(), mirror);
     }
 
     pub fn pid(&self, server: usize) -> u32 {

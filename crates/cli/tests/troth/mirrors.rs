@@ -44,7 +44,7 @@ fn kill(site: &Site, mirror: u16) {
     until("the mirror is dead", || !is_running(pid));
 }
 
-fn status(site: &Site, n: u16) -> Value {
+pub fn status(site: &Site, n: u16) -> Value {
     let response = Exchange::get("/v1/status").pass_to(&url(site, n));
     response.map_or(Value::Null, |response| serde_json::from_slice(&response.body).unwrap())
 }

@@ -67,6 +67,9 @@ struct Server {
 #[derive(Clone, Copy, Debug, Deserialize)]
 pub struct ServerStatus {
     pub ready: bool,
+    /// How far ahead its clock is, if it knows that to be wrong.
+    #[serde(default)]
+    pub clock_error_ms: Option<i64>,
     pub height: Option<Height>,
     #[serde(default)]
     pub cpu_ms: u64,

@@ -1,8 +1,10 @@
 //! A story drawn from a seed: faults come at random while writes go on, then they heal, and the promises are checked.
 //!
-//! Any number of servers may crash, be cut off, or have a wrong clock. At most f at once are traitors, or have lost part
-//! of a disk and not yet recovered. Traitors go on lying to the end.
+//! Any number of servers may crash, be cut off, or have a clock that is 2 s off. At most f at once are traitors, or have
+//! lost part of a disk and not yet recovered. At most f more have a clock that is off by up to a month. Traitors go on
+//! lying to the end.
 
+mod clocks;
 mod faults;
 mod record;
 
@@ -34,7 +36,7 @@ struct Storm<'a> {
 struct Condition {
     backup: Option<(Disk, LastVote)>,
     needs_snapshot: bool,
-    /// When its host began to wait for a peer's snapshot, by its own clock.
+    /// When its host began to wait for a peer's snapshot.
     fetching_since: Option<Timestamp>,
     /// Set from the loss of data until it answers again, and has cast a later vote than this.
     forgetful_since: Option<LastVote>,
@@ -48,6 +50,7 @@ pub fn storm(seed: u64, servers: usize) -> (Counts, Hash) {
         storm.begin(seed as usize).await;
         storm.rage().await;
         storm.heal().await;
+        storm.step_and_correct_clocks().await;
         let last = storm.record.assert_all_is_kept(storm.simulation, &storm.honest()).await;
         let false_blocks = storm.simulation.watch().false_blocks.len();
         let excused = storm.simulation.watch().excused.len();
@@ -60,7 +63,7 @@ pub fn storm(seed: u64, servers: usize) -> (Counts, Hash) {
 impl Storm<'_> {
     /// Seeds take turns at each number and kind of traitor, so that any short run has them all.
     async fn begin(&mut self, seed: usize) {
-        let faults = self.simulation.network().founding.committee.faults();
+        let faults = self.faults();
         let mut treachery = Treachery::ALL[seed / (faults + 1) % Treachery::ALL.len()];
         for _ in 0..seed % (faults + 1) {
             let server = self.draw(&self.honest());
@@ -82,16 +85,20 @@ impl Storm<'_> {
         let gap_max_ms = self.draw(&[500, 1500, 4000]);
         while self.simulation.now() < end {
             let gap = Duration::from_millis(self.simulation.runtime.random_range(0..gap_max_ms));
-            let due = self.simulation.now().after(gap);
-            while self.simulation.now() < due {
-                if self.simulation.runtime.random_bool(0.1) {
-                    let server = self.draw(&self.honest());
-                    self.record.write(self.simulation, server);
-                }
-                self.tick().await;
-            }
+            self.write_for(gap).await;
             self.pardon().await;
             self.strike().await;
+        }
+    }
+
+    async fn write_for(&mut self, duration: Duration) {
+        let due = self.simulation.now().after(duration);
+        while self.simulation.now() < due {
+            if self.simulation.runtime.random_bool(0.1) {
+                let server = self.draw(&self.honest());
+                self.record.write(self.simulation, server);
+            }
+            self.tick().await;
         }
     }
 
@@ -152,7 +159,7 @@ impl Storm<'_> {
     /// Does nothing to a server that is running or fetching.
     async fn start(&mut self, server: usize) {
         if self.servers[server].needs_snapshot {
-            self.servers[server].fetching_since.get_or_insert(self.simulation.clock(server));
+            self.servers[server].fetching_since.get_or_insert(self.simulation.now());
         } else if self.simulation.machines[server].running.is_none() {
             self.record.note_start(self.simulation, server);
             self.simulation.start(server).await;
@@ -186,6 +193,10 @@ impl Storm<'_> {
 
     fn newest(&self, server: usize) -> Option<Arc<Newest>> {
         self.simulation.machines[server].running.as_ref()?.0.newest().ok()
+    }
+
+    fn faults(&self) -> usize {
+        self.simulation.network().founding.committee.faults()
     }
 
     fn honest(&self) -> Vec<usize> {

@@ -8,13 +8,14 @@ use commonware_cryptography::Digested;
 use commonware_runtime::Clock;
 use futures::StreamExt;
 use std::{future, time::Duration};
-use troth_model::{CLOCK_SKEW_MAX, Header};
+use troth_model::{CLOCK_SKEW_MAX, Header, Timestamp};
 
 use super::{Block, Chain, Scheme, Slot};
 use crate::{
     PeerKey, Runtime,
+    clock_check::ClockCheck,
     execution::{Mailbox, Verdict},
-    runtime::now,
+    runtime::WallClock,
 };
 
 const RETRY: Duration = Duration::from_millis(50);
@@ -24,6 +25,7 @@ pub struct Application {
     pub server: PeerKey,
     pub chain: Chain,
     pub executor: Mailbox,
+    pub clock_check: ClockCheck,
     pub block_interval: Duration,
     /// Up to this view it may have proposed a block already, and forgotten.
     pub silent_through: u64,
@@ -46,12 +48,12 @@ impl<R: Runtime> commonware_consensus::Application<R> for Application {
         }
         let parent_time = ancestry.peek()?.inner().header().time;
         // Never more than one interval, or a leader who dates its block ahead could make the next one time out.
-        let wait = parent_time.after(self.block_interval).since(now(&runtime)).min(self.block_interval);
-        let due = now(&runtime).after(wait);
+        let wait = parent_time.after(self.block_interval).since(self.agreed_time(&runtime).await);
+        let due = runtime.current() + wait.min(self.block_interval);
         if !self.is_valid(&runtime, ancestry).await? {
             return None;
         }
-        runtime.sleep(due.since(now(&runtime)).min(wait)).await;
+        runtime.sleep_until(due).await;
         self.executor.build(slot, due).await
     }
 
@@ -59,7 +61,7 @@ impl<R: Runtime> commonware_consensus::Application<R> for Application {
         let verdict = async {
             // "No" must be every honest server's answer for ever, so a block from the future is waited out instead.
             let header = ancestry.peek()?.inner().header().clone();
-            while header.time.since(now(&runtime)) > CLOCK_SKEW_MAX {
+            while header.time.since(self.agreed_time(&runtime).await) > CLOCK_SKEW_MAX {
                 runtime.sleep(RETRY).await;
             }
             let is_valid = self.is_valid(&runtime, ancestry).await?;
@@ -76,10 +78,20 @@ impl<R: Runtime> commonware_consensus::Application<R> for Application {
 }
 
 impl Application {
+    /// Waits while fewer than a quorum are in reach, when no block could become final anyway.
+    async fn agreed_time(&self, clock: &impl WallClock) -> Timestamp {
+        loop {
+            match self.clock_check.agreed_time(clock) {
+                Some(time) => return time,
+                None => clock.sleep(RETRY).await,
+            }
+        }
+    }
+
     /// Whether this server leads next, and would begin at once if `parent` had its votes. While blocks keep pace it is not.
-    fn is_due_after(&self, parent: &Header, clock: &impl Clock) -> bool {
+    fn is_due_after(&self, parent: &Header, clock: &impl WallClock) -> bool {
         let leads = parent.view >= self.silent_through && *self.chain.leader(parent.view + 1) == self.server;
-        leads && now(clock).since(parent.time) >= self.block_interval
+        leads && self.clock_check.agreed_time(clock).is_some_and(|time| time.since(parent.time) >= self.block_interval)
     }
 
     /// Has the newest block of `ancestry` executed, after any ancestors whose states the executor lacks, as it does

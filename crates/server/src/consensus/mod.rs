@@ -37,7 +37,7 @@ use tokio::sync::oneshot;
 use troth_model::{Founding, Malformed, SecretKey};
 use troth_trie::StoreError;
 
-use crate::{Error, Limits, PeerKey, Runtime, Service, Timing, execution, settings::millis};
+use crate::{Error, Limits, PeerKey, Runtime, Service, Timing, clock_check::ClockCheck, execution, settings::millis};
 use application::Application;
 use inquiry::{Decision, Inquiry};
 use notebook::Notebook;
@@ -61,6 +61,7 @@ pub struct Seat {
     pub key: PeerKey,
     pub chain: Chain,
     pub witness: Witness,
+    pub clock_check: ClockCheck,
     scheme: Scheme,
     pub faults: usize,
     first_block: Digested<Block>,
@@ -91,6 +92,7 @@ impl Seat {
             faults: founding.committee.faults(),
             anchor: None,
             witness: Witness::default(),
+            clock_check: ClockCheck::new(&founding.committee),
             first_block: Block::new(founding.header(), Vec::new(), chain.servers[0].clone()),
             // The committee cannot change yet, so the first epoch never ends.
             epochs: FixedEpocher::new(NZU64!(1 << 62)),
@@ -137,7 +139,8 @@ impl Seat {
                 };
             let (server, chain) = (seat.key.clone(), seat.chain.clone());
             let block_interval = millis(seat.timing.block_interval_ms);
-            let application = Application { server, chain, executor, block_interval, silent_through };
+            let clock_check = seat.clock_check.clone();
+            let application = Application { server, chain, executor, clock_check, block_interval, silent_through };
             let _ =
                 seat.start_engine(&runtime, &log, application, witness, blocker, [votes, certificates, missing]).await;
         });

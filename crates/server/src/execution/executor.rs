@@ -16,7 +16,7 @@ use crate::{
     Error, Position, Runtime,
     consensus::{Block, Slot},
     pending::Pending,
-    runtime::now,
+    runtime::{elapsed, now},
     signatures,
 };
 
@@ -134,15 +134,15 @@ impl Executor {
     }
 
     /// Chooses a block to follow a parent that was judged valid, unless the chain has moved past it since.
-    /// It should have been begun when it was `due`.
-    pub fn plan(&self, view: u64, parent: Hash, due: Timestamp, clock: &impl Clock) -> Option<Preview> {
-        let time = now(clock).max(self.states.get(parent)?.header.time.after(Duration::from_millis(1)));
+    /// `now` is the agreed time, and the block should have been begun `late` ago.
+    pub fn plan(&self, view: u64, parent: Hash, now: Timestamp, late: Duration) -> Option<Preview> {
+        let time = now.max(self.states.get(parent)?.header.time.after(Duration::from_millis(1)));
         let still_fits = |early: &&Preview| early.parent == parent && time.since(early.time) <= EARLY_MAX;
         if let Some(early) = self.prepared(view).filter(still_fits) {
             return Some(early.clone());
         }
         let rounds = view.saturating_sub(self.final_view);
-        let bytes = self.block_size.bytes(rounds, now(clock).since(due));
+        let bytes = self.block_size.bytes(rounds, late);
         let allowance = self.shares.allowance(self.block_size.part(bytes));
         // Those in an ancestor stay pending, because the ancestor may yet be abandoned.
         let candidates = self.pending.candidates(bytes, &allowance, &self.states.unfinished_transactions(parent));
@@ -150,9 +150,9 @@ impl Executor {
     }
 
     /// The same, before `parent` has its votes. `None` if this turn has been begun, or there is nothing to execute.
-    pub fn plan_early(&self, view: u64, parent: Hash, clock: &impl Clock) -> Option<Preview> {
+    pub fn plan_early(&self, view: u64, parent: Hash, now: Timestamp) -> Option<Preview> {
         let is_begun = self.prepared(view).is_some() || self.states.newest_view() >= view;
-        self.plan(view, parent, now(clock), clock).filter(|plan| !is_begun && !plan.candidates.is_empty())
+        self.plan(view, parent, now, Duration::ZERO).filter(|plan| !is_begun && !plan.candidates.is_empty())
     }
 
     /// Executes what has just been planned early. Nothing comes of it unless the engine asks for a block on that parent.
@@ -219,11 +219,11 @@ impl Executor {
         Preview { time, allowance, candidates, .. }: &Preview,
         clock: &impl Clock,
     ) -> Result<(Vec<SignedTransaction>, Tried), Error> {
-        let began = now(clock);
+        let began = clock.current();
         let outcome = self.database.propose(&parent.state, &parent.header, *time, candidates, allowance)?;
         let is_in = |&(n, _): &(usize, _)| outcome.left_out.binary_search_by_key(&n, |&(place, _)| place).is_err();
         let included = Vec::from_iter(candidates.iter().enumerate().filter(is_in).map(|(_, one)| one.clone()));
-        let (body, took) = (SignedTransaction::body_hash(&included), now(clock).since(began));
+        let (body, took) = (SignedTransaction::body_hash(&included), elapsed(clock, began));
         Ok((included, Tried { parent: parent.header.hash(), time: *time, body, outcome, took }))
     }
 
@@ -254,7 +254,7 @@ impl Executor {
     /// Keeps the state after `block`, unless it has a flaw.
     fn execute(&mut self, block: &Block, clock: &impl Clock) -> Result<Option<Flaw>, Error> {
         let Some(parent) = self.states.get(block.header().parent) else { return Ok(Some(Flaw::Parent)) };
-        let (header, began) = (block.header(), now(clock));
+        let (header, began) = (block.header(), clock.current());
         let is_this =
             |tried: &mut Tried| (tried.parent, tried.time, tried.body) == (header.parent, header.time, header.body);
         let (outcome, took) = match self.foreseen.take_if(is_this) {
@@ -263,7 +263,7 @@ impl Executor {
                     validity::follows(&parent.header, header).and_then(|()| validity::leads_to(header, outcome));
                 (checked, took)
             }
-            None => (validity::execute(&self.database, parent, block)?, now(clock).since(began)),
+            None => (validity::execute(&self.database, parent, block)?, elapsed(clock, began)),
         };
         Ok(outcome.map(|outcome| self.keep(block, outcome, took)).err())
     }

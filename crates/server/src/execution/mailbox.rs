@@ -7,8 +7,9 @@ use std::sync::{
     Arc,
     atomic::{AtomicU64, Ordering},
 };
+use std::time::SystemTime;
 use tokio::sync::{mpsc, oneshot};
-use troth_model::{Hash, Timestamp};
+use troth_model::Hash;
 
 use super::{Verdict, preview::Preview};
 use crate::consensus::{Block, Slot};
@@ -23,7 +24,7 @@ pub struct Jobs(mpsc::UnboundedReceiver<Job>);
 
 pub(super) enum Job {
     Judge(Vec<Digested<Block>>, oneshot::Sender<Verdict>),
-    Build(Box<Slot>, Timestamp, oneshot::Sender<Option<Digested<Block>>>),
+    Build(Box<Slot>, SystemTime, oneshot::Sender<Option<Digested<Block>>>),
     Prepare { view: u64, parent: Hash },
     Foresee(Box<Preview>),
     Follow(Update<Block>),
@@ -44,7 +45,7 @@ impl Mailbox {
     }
 
     /// See [`super::Executor::plan`].
-    pub async fn build(&self, slot: Slot, due: Timestamp) -> Option<Digested<Block>> {
+    pub async fn build(&self, slot: Slot, due: SystemTime) -> Option<Digested<Block>> {
         let (reply, block) = oneshot::channel();
         self.ask(slot.round.view().get(), Job::Build(Box::new(slot), due, reply))?;
         block.await.ok()?

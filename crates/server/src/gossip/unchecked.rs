@@ -6,13 +6,13 @@ use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::{Arc, Weak},
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use troth_model::{Hash, SignedTransaction, Timestamp};
+use troth_model::{Hash, SignedTransaction};
 
 use super::BATCH_BYTES;
-use crate::{PeerKey, consensus::read_transactions, runtime::now};
+use crate::{PeerKey, consensus::read_transactions};
 
 /// The longest transaction, added to a batch that was all but full.
 const MESSAGE_BYTES_MAX: usize = BATCH_BYTES + size_of::<u32>() + SignedTransaction::BYTES_MAX;
@@ -26,7 +26,7 @@ const DISGRACE: Duration = Duration::from_secs(60);
 #[derive(Clone, Default)]
 pub struct Unchecked {
     batches: Arc<Mutex<VecDeque<Weak<Batch>>>>,
-    unheard_until: Arc<Mutex<BTreeMap<PeerKey, Timestamp>>>,
+    unheard_until: Arc<Mutex<BTreeMap<PeerKey, SystemTime>>>,
 }
 
 /// One message. It is unchecked until it is dropped.
@@ -48,11 +48,11 @@ impl Unchecked {
     ) {
         let (room, mut shares) = (Arc::new(Semaphore::new(BYTES_MAX)), BTreeMap::new());
         while let Ok((peer, bytes)) = peers.recv().await {
-            if self.is_disgraced(&peer, now(&clock)) {
+            if self.is_disgraced(&peer, clock.current()) {
                 continue;
             }
             if bytes.len() > MESSAGE_BYTES_MAX {
-                self.disgrace(&peer, now(&clock), "too long a batch");
+                self.disgrace(&peer, clock.current(), "too long a batch");
                 continue;
             }
             let share = shares.entry(peer.clone()).or_insert_with(|| Arc::new(Semaphore::new(PEER_BYTES_MAX)));
@@ -60,17 +60,17 @@ impl Unchecked {
             let Ok(room) = room.clone().acquire_many_owned(bytes.len() as u32).await else { return };
             match read_transactions(network, bytes.as_ref()).filter(|some| !some.is_empty()) {
                 Some(some) => drop(checker.send(self.add(peer, some, [share, room]))), // The server may be stopping.
-                None => self.disgrace(&peer, now(&clock), "a malformed batch"),
+                None => self.disgrace(&peer, clock.current(), "a malformed batch"),
             }
         }
     }
 
-    pub(super) fn is_disgraced(&self, peer: &PeerKey, now: Timestamp) -> bool {
+    pub(super) fn is_disgraced(&self, peer: &PeerKey, now: SystemTime) -> bool {
         self.unheard_until.lock().get(peer).is_some_and(|until| *until > now)
     }
 
-    pub(super) fn disgrace(&self, peer: &PeerKey, now: Timestamp, offence: &str) {
-        let earlier = self.unheard_until.lock().insert(peer.clone(), now.after(DISGRACE));
+    pub(super) fn disgrace(&self, peer: &PeerKey, now: SystemTime, offence: &str) {
+        let earlier = self.unheard_until.lock().insert(peer.clone(), now + DISGRACE);
         if earlier.is_none_or(|until| until <= now) {
             tracing::warn!(%peer, "a server passed on {offence}; its gossip is ignored for a while");
         }

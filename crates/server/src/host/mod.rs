@@ -5,6 +5,7 @@ mod diagnosis;
 mod folder;
 mod found;
 mod http;
+mod machine;
 mod memory;
 mod mirror;
 mod peers;

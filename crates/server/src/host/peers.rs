@@ -2,27 +2,31 @@
 
 use commonware_cryptography::ChaCha20Poly1305;
 use commonware_p2p::{AddressableManager, authenticated::lookup};
-use commonware_runtime::{Handle, Supervisor, tokio::Context};
+use commonware_runtime::{Handle, Supervisor};
 use commonware_stream::{cups, sake};
 use commonware_utils::{NZUsize, ordered::Map};
 use std::time::Duration;
 
-use super::{address::Address, folder::Folder};
+use super::{address::Address, folder::Folder, machine::RealContext};
 use crate::{CHANNELS, Error, Links, PeerKey, consensus, message_bytes_max, peer_keys};
 
 /// A connection that has carried nothing for this long, not even a ping, is dialled afresh.
 pub const SILENCE_MAX: Duration = Duration::from_secs(10);
+/// A handshake's timestamp is not checked, so a server with a wrong clock still reaches its peers and learns from them
+/// that it is wrong. The timestamp would only limit the replay of a first message, and a replay cannot complete the
+/// handshake, which needs the secret of a fresh key exchange.
+const ANY_TIME: Duration = Duration::from_millis(u64::MAX);
 
 type Oracle = lookup::Oracle<PeerKey>;
-type TcpLinks = Links<lookup::Sender<PeerKey, Context>, lookup::Receiver<PeerKey>, Oracle, Oracle>;
+type TcpLinks = Links<lookup::Sender<PeerKey, RealContext>, lookup::Receiver<PeerKey>, Oracle, Oracle>;
 
-pub fn connect(runtime: &Context, folder: &Folder) -> Result<(TcpLinks, Handle<()>), Error> {
+pub fn connect(runtime: &RealContext, folder: &Folder) -> Result<(TcpLinks, Handle<()>), Error> {
     let Folder { settings, key, network } = folder;
     let servers = peer_keys(&network.founding.committee)?;
     let handshake = sake::Sake {
         signer: consensus::signer(key),
-        synchrony_bound: Duration::from_secs(5),
-        max_handshake_age: Duration::from_secs(10),
+        synchrony_bound: ANY_TIME,
+        max_handshake_age: ANY_TIME,
         version: sake::Version::V1,
     };
     // The engine's "recommended" settings suit an open network: no private addresses, and a minute between dials.

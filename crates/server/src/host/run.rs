@@ -17,7 +17,7 @@ use super::{
     address::Address,
     diagnosis,
     folder::{self, Claim, Folder},
-    http, peers,
+    http, machine, peers,
     snapshot::{self, shortcut},
     usage::Meter,
 };
@@ -150,6 +150,7 @@ fn serve(
         .with_read_write_timeout(peers::SILENCE_MAX)
         .with_catch_panics(false);
     let serve = |runtime: engine::Context| async move {
+        let runtime = machine::context(runtime);
         let (links, connections) = peers::connect(&runtime, folder)?;
         tokio::select! {
             Err(failure) = server.run(runtime.child("server"), links) => Err(failure),

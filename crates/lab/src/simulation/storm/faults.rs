@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use super::{super::wires::USUAL_LINK, Disk, Storm};
 
-/// How wrong a bad clock can be.
+/// How wrong any number of clocks can be at once.
 pub const SKEW_MAX_MS: i64 = 2000;
 
 #[derive(Clone, Copy, Debug)]
@@ -22,6 +22,8 @@ enum Fault {
     Loss,
     MendNetwork,
     ClockJump,
+    ClockStep,
+    CorrectClocks,
     FullDisk,
     Backup,
     RollBack,
@@ -31,7 +33,7 @@ enum Fault {
 }
 
 /// Mending is likelier than any one fault, or the chain would seldom move.
-const WEIGHTS: [(Fault, usize); 16] = [
+const WEIGHTS: [(Fault, usize); 18] = [
     (Fault::Crash, 3),
     (Fault::CrashSome, 1),
     (Fault::CrashAll, 2),
@@ -42,6 +44,8 @@ const WEIGHTS: [(Fault, usize); 16] = [
     (Fault::Loss, 1),
     (Fault::MendNetwork, 6),
     (Fault::ClockJump, 1),
+    (Fault::ClockStep, 3),
+    (Fault::CorrectClocks, 1),
     (Fault::FullDisk, 1),
     (Fault::Backup, 3),
     (Fault::RollBack, 4),
@@ -86,6 +90,8 @@ impl Storm<'_> {
                 let ahead_ms = self.simulation.runtime.random_range(-SKEW_MAX_MS..=SKEW_MAX_MS);
                 self.simulation.machines[server].skew.set(ahead_ms);
             }
+            Fault::ClockStep => self.step_clock(server),
+            Fault::CorrectClocks => all.iter().for_each(|&server| self.set_clock_well(server)),
             Fault::FullDisk => self.simulation.set_disk_full(server, true),
             Fault::Backup => all.iter().for_each(|&server| self.back_up(server)),
             Fault::RollBack | Fault::Wipe | Fault::LoseLog | Fault::LoseState => self.lose_data(fault, server).await,
@@ -96,10 +102,11 @@ impl Storm<'_> {
         let honest = self.honest();
         let is_sound = |&&other: &&usize| other != server && self.servers[other].forgetful_since.is_none();
         let faulty = self.servers.len() - honest.iter().filter(is_sound).count();
-        let may_forget = honest.contains(&server) && faulty <= self.simulation.network().founding.committee.faults();
+        let may_forget = honest.contains(&server) && faulty <= self.faults();
         match fault {
             Fault::RollBack => may_forget && self.servers[server].backup.is_some(),
             Fault::Wipe | Fault::LoseLog | Fault::LoseState => may_forget,
+            Fault::ClockStep => self.may_step_clock(server),
             _ => true,
         }
     }

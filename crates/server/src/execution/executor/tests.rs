@@ -66,7 +66,7 @@ impl Fixture {
         arrivals.iter().for_each(|transaction| _ = self.executor.pending.add(member(0), transaction));
         let parent: (View, Digest) = (View::new(parent.inner().header().view), parent.digest());
         let slot = Slot { round: Round::new(Epoch::zero(), View::new(view)), leader: self.leader.clone(), parent };
-        let plan = self.executor.plan(view, Hash(slot.parent.1.0), now(clock), clock).unwrap();
+        let plan = self.executor.plan(view, Hash(slot.parent.1.0), now(clock), Duration::ZERO).unwrap();
         self.last_plan = Some(plan.clone());
         self.executor.build(slot, plan, clock).unwrap()
     }
@@ -178,14 +178,14 @@ fn a_block_that_was_begun_early_is_planned_again_on_another_parent_or_once_it_is
             let rival = Fixture::new().lead(1, &voter.first, std::slice::from_ref(&two), runtime);
             assert_eq!([&hoped, &rival].map(|block| leader.judge(&[block], runtime)), [Verdict::Valid; 2]);
             let hash = hoped.inner().header().hash();
-            assert!(leader.executor.plan_early(2, hash, runtime).is_none(), "there is nothing to execute");
+            assert!(leader.executor.plan_early(2, hash, now(runtime)).is_none(), "there is nothing to execute");
 
             [&one, &two, &three].iter().for_each(|arrival| _ = leader.executor.pending.add(member(0), arrival));
-            let plan = leader.executor.plan_early(2, hash, runtime).unwrap();
+            let plan = leader.executor.plan_early(2, hash, now(runtime)).unwrap();
             let time = plan.time;
             leader.executor.prepare(plan, runtime).unwrap();
             runtime.sleep(Duration::from_millis(age_ms)).await;
-            assert!(leader.executor.plan_early(2, hash, runtime).is_none(), "a turn is begun once");
+            assert!(leader.executor.plan_early(2, hash, now(runtime)).is_none(), "a turn is begun once");
 
             let parent = if is_parent_kept { &hoped } else { &rival };
             let block = leader.lead(2, parent, std::slice::from_ref(&late), runtime);
@@ -193,7 +193,7 @@ fn a_block_that_was_begun_early_is_planned_again_on_another_parent_or_once_it_is
             assert_eq!([&one, &two, &late].map(has), [!is_parent_kept, is_parent_kept, !is_parent_kept || age_ms > 0]);
             assert!(has(&three) && (age_ms == 0 || block.inner().header().time.since(time) > EARLY_MAX));
             assert_eq!(voter.judge(&[parent, &block], runtime), Verdict::Valid);
-            assert!(leader.executor.plan_early(2, hash, runtime).is_none(), "its block has been made");
+            assert!(leader.executor.plan_early(2, hash, now(runtime)).is_none(), "its block has been made");
         }
     });
 }

@@ -43,9 +43,13 @@ pub struct Status {
     /// Its number in the committee. A mirror has none.
     #[schema(required)]
     pub server: Option<u16>,
-    /// Whether it has caught up since it started. Until then it has no header to tell of.
+    /// Whether it has caught up since it started, and its clock is not known to be wrong.
     pub ready: bool,
-    /// Of its newest header.
+    /// How far its clock is ahead of its peers' clocks or of the chain, if by over a second either way. A slow clock's
+    /// error is negative.
+    #[schema(required)]
+    pub clock_error_ms: Option<i64>,
+    /// Of its newest header. It has none until it has caught up.
     #[schema(required, value_type = Option<u64>)]
     pub height: Option<Height>,
     /// That header's time, since 1970.
@@ -148,9 +152,11 @@ async fn submit(State(api): State<Arc<Api>>, body: Body) -> Result<Vec<u8>, Refu
 async fn status(State(api): State<Arc<Api>>) -> Json<Status> {
     let newest = api.service.newest().ok();
     let header = newest.as_ref().map(|newest| &newest.header);
+    let clock_error_ms = api.service.clock_error_ms();
     Json(Status {
         server: api.server,
-        ready: header.is_some(),
+        ready: header.is_some() && clock_error_ms.is_none(),
+        clock_error_ms,
         height: header.map(|header| header.height),
         time_ms: header.map(|header| header.time),
         header: header.map(|header| header.hash()),

@@ -24,11 +24,10 @@ use std::{
     pin::{Pin, pin},
     sync::Arc,
     thread,
-    time::UNIX_EPOCH,
 };
 use tokio::{runtime::Runtime, sync::mpsc};
 use troth_database::Database;
-use troth_model::{Network, ServerAddress, Timestamp};
+use troth_model::{Network, ServerAddress};
 use troth_trie::DiskStore;
 
 use super::{
@@ -107,7 +106,8 @@ impl Mirror {
         let store = DiskStore::open(&dir.join(STATE))?.with_memory(limits.memory_bytes);
         let (database, saved) = Database::open(Arc::new(store), limits.cache_size())?;
         let upstreams = Upstreams::new(&self.network)?;
-        let header = match phones.block_on(future::select(pin!(upstreams.header(saved.height())), &mut stop)) {
+        let (header, started) = match phones.block_on(future::select(pin!(upstreams.header(saved.height())), &mut stop))
+        {
             Either::Left((header, _)) => header?,
             Either::Right(_) => return Ok(()),
         };
@@ -121,7 +121,6 @@ impl Mirror {
         let (runs, pulled) = mpsc::channel(1);
         let chain = Chain::new(&self.network.founding)?;
         let puller = Puller::new(upstreams, chain, header.height, millis(timing.catch_up_timeout_ms));
-        let started = Timestamp(0).after(UNIX_EPOCH.elapsed().unwrap_or_default());
         let replica = Replica { database, service, started, timing, limits };
         thread::scope(|scope| {
             let replica = scope.spawn(|| replica.run(header, saved, pulled));

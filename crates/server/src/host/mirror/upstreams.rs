@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 use troth_client::{Limits, Phone, Servers};
-use troth_model::{Header, Height, Network};
+use troth_model::{Header, Height, Network, Timestamp};
 
 use crate::Error;
 
@@ -39,13 +39,16 @@ impl Upstreams {
         self.servers.urls().nth(upstream).unwrap_or_default()
     }
 
-    /// Asks until one of them proves the header at `height`.
-    pub async fn header(&self, height: Height) -> Result<Header, Error> {
+    /// Asks until one of them proves the header at `height`. Also returns the network's time, so that a mirror needs
+    /// no clock of its own.
+    pub async fn header(&self, height: Height) -> Result<(Header, Timestamp), Error> {
         let phone = Phone::new(&self.servers, Limits::default());
         loop {
-            match phone.header(height).await.map(|accepted| accepted.value.into_inner()) {
-                Ok(Some(header)) => return Ok(header),
-                Ok(None) => tracing::warn!("this mirror's state is at height {height}, which no upstream has reached"),
+            match phone.header(height).await.map(|accepted| (accepted.value.into_inner(), accepted.warrant)) {
+                Ok((Some(header), warrant)) => return Ok((header, warrant.header.header().time.after(warrant.age))),
+                Ok((None, _)) => {
+                    tracing::warn!("this mirror's state is at height {height}, which no upstream has reached")
+                }
                 Err(troth_client::Error::Fork(fork)) => return Err(Error::Failed(fork.to_string())),
                 Err(error) => tracing::warn!("this mirror waits for its upstreams: {error}"),
             }

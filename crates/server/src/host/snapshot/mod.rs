@@ -19,12 +19,12 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering},
     },
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, Instant},
 };
 use tokio::{sync::Semaphore, task::JoinSet};
 use troth_client::{Limits, Phone, Servers};
 use troth_database::{Genesis, GenesisError};
-use troth_model::{Catalogue, Header, Height, Moment, Network, Timestamp, wire};
+use troth_model::{Catalogue, Header, Height, Moment, Network, wire};
 use troth_trie::DiskStore;
 
 use super::folder::{DAMAGED_LOG, LOG, SHORTCUT, SNAPSHOT, STATE, cannot};
@@ -122,11 +122,16 @@ fn set_log_aside(dir: &Path) -> Result<(), Error> {
 
 impl Plan {
     async fn make(peers: &Servers) -> Result<Self, Error> {
-        // A block dated after this moment is later than any that this server's log has delivered.
-        let (phone, now) = (Phone::new(peers, Limits::default()), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+        // A block dated after this moment is later than any that this server's log has delivered. The peers
+        // say what time it is, since this machine's clock may be wrong.
+        let phone = Phone::new(peers, Limits::default());
+        let mut began = None;
         let certified = loop {
             let found = part::ask(&phone, Moment::Now, part::survey(troth_model::system::keys::TABLE, None)).await?;
-            if found.header().header().time > Timestamp(0).after(now) {
+            if began.is_none() {
+                began = phone.time().await.ok();
+            }
+            if began.is_some_and(|began| found.header().header().time > began) {
                 break found.header().clone();
             }
             tokio::time::sleep(Duration::from_millis(100)).await;

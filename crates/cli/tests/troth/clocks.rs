@@ -1,0 +1,99 @@
+//! Real servers whose wall clocks are stepped by a day, so that any timer which followed them would outlast the test.
+//! The simulation checks how soon they come back.
+
+use crate::{
+    faulty_machine::Fault,
+    harness::{Site, payment, signal, until},
+    mirrors::status,
+    rejoining::{DATA, from_server_0},
+};
+use rustix::process::Signal;
+use serde_json::json;
+use std::fs;
+
+const DAY_MS: i64 = 86_400_000;
+
+fn set_clock(site: &Site, server: usize, days_ahead: i64) {
+    site.set_fault(server, Fault::ClockAheadMs, days_ahead * DAY_MS);
+}
+
+fn await_complaint(site: &Site, server: usize, days_ahead: i64) {
+    let words = if days_ahead > 0 { "s ahead of its peers' clocks" } else { "s behind its peers' clocks" };
+    until("the server logs that its clock is wrong", || site.read(&format!("said-{server}")).contains(words));
+    let status = status(site, server as u16);
+    assert_eq!(status["ready"], false);
+    assert_eq!((status["clock_error_ms"].as_f64().unwrap() / DAY_MS as f64).round(), days_ahead as f64);
+}
+
+fn await_ready(site: &Site, server: usize) {
+    until("the server is ready", || status(site, server as u16)["ready"] == true);
+}
+
+/// Four servers of which one is dead, so that no block is final unless all the others vote for it.
+fn site_without_a_spare_vote() -> Site {
+    let mut site = Site::openhand(4);
+    site.kill(0..4);
+    (0..3).for_each(|server| site.serve_on_faulty_machine(server));
+    site.sql(&payment(0, 1, 7, 500)).expect("committed");
+    site
+}
+
+#[test]
+fn each_server_votes_again_once_its_clock_is_corrected() {
+    let site = site_without_a_spare_vote();
+    for (id, (server, days)) in (1..).zip([(0, 1), (1, -1), (2, 1), (0, -1)]) {
+        set_clock(&site, server, days);
+        await_complaint(&site, server, days);
+        set_clock(&site, server, 0);
+        site.sql(&payment(id, 1, 7, 500)).expect("committed");
+        await_ready(&site, server);
+    }
+}
+
+#[test]
+fn a_server_that_starts_with_a_wrong_clock_says_so_and_votes_once_it_is_corrected() {
+    let mut site = site_without_a_spare_vote();
+    for (id, days) in [(1, 1), (2, -1)] {
+        site.kill([0]);
+        set_clock(&site, 0, days);
+        site.serve_on_faulty_machine(0);
+        await_complaint(&site, 0, days);
+        set_clock(&site, 0, 0);
+        site.sql(&payment(id, 1, 7, 500)).expect("committed");
+        await_ready(&site, 0);
+    }
+}
+
+/// It is paused until its peers have dropped its connections and forgotten its clock, and wakes with a fast one.
+#[test]
+fn a_paused_server_votes_again() {
+    let site = site_without_a_spare_vote();
+    signal(site.pid(0), Signal::STOP);
+    until("a peer misses it", || site.read("said-1").contains("fewer than a quorum of servers are in reach"));
+    set_clock(&site, 0, 1);
+    signal(site.pid(0), Signal::CONT);
+    await_complaint(&site, 0, 1);
+    set_clock(&site, 0, 0);
+    site.sql(&payment(1, 1, 7, 500)).expect("committed");
+    await_ready(&site, 0);
+}
+
+#[test]
+fn state_sync_and_mirrors_work_with_a_fast_clock() {
+    let mut site = Site::openhand(4);
+    site.sql(&payment(1, 1, 7, 500)).expect("committed");
+    site.kill([0]);
+    fs::remove_dir_all(site.path(DATA)).unwrap();
+    set_clock(&site, 0, 1);
+    site.serve_on_faulty_machine(0);
+    assert_eq!(from_server_0(&site, "SELECT amount FROM entries"), json!([[500]]));
+
+    let listen = format!("127.0.0.1:{}", site.ports.first() + 4);
+    set_clock(&site, 4, 1);
+    site.start_on_faulty_machine(4, &["mirror", "net/mirror-4", "--network", "net/network.json", "--listen", &listen]);
+    await_ready(&site, 4);
+    for (id, days) in [(2, 1), (3, -1), (4, 0)] {
+        set_clock(&site, 4, days);
+        site.sql_with(&["--server", &format!("http://{listen}")], &payment(id, 1, 7, 500)).expect("committed");
+    }
+}

@@ -1,0 +1,68 @@
+// Preloaded into one server, this gives it a wrong wall clock or a failing disk, and leaves the real machine alone.
+// The test changes the faults through a file that both processes share. See faulty_machine.rs.
+
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/uio.h>
+#include <time.h>
+#include <unistd.h>
+
+struct faults {
+    int64_t clock_ahead_ms;
+    // The error number with which the next such call on a file of the block log fails, or 0.
+    int64_t read_error, write_error, sync_error;
+};
+
+static struct faults none, *faults = &none;
+
+__attribute__((constructor)) static void share_faults(void) {
+    int file = open(getenv("FAULTS"), O_RDWR);
+    faults = mmap(NULL, sizeof *faults, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+    if (faults == MAP_FAILED) abort();
+    close(file);
+}
+
+// The C library's own function of this name.
+#define REAL(name) ({ static __typeof__(name) *real; real ? real : (real = dlsym(RTLD_NEXT, #name)); })
+
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    int result = REAL(clock_gettime)(clock, time);
+    if (result == 0 && (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE)) {
+        int64_t ahead_ms = __atomic_load_n(&faults->clock_ahead_ms, __ATOMIC_RELAXED);
+        int64_t ns = time->tv_sec * 1000000000 + time->tv_nsec + ahead_ms * 1000000;
+        *time = (struct timespec){ns / 1000000000, ns % 1000000000};
+    }
+    return result;
+}
+
+// A fault strikes once. So a second try would succeed, as it does on Linux after a sync has lost data.
+static int fails(int64_t *error, int file) {
+    if (!__atomic_load_n(error, __ATOMIC_RELAXED)) return 0;
+    char link[32], path[4096] = {0};
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    if (readlink(link, path, sizeof path - 1) < 0 || !strstr(path, "/data/log/")) return 0;
+    return errno = __atomic_exchange_n(error, 0, __ATOMIC_RELAXED);
+}
+
+ssize_t pread64(int file, void *bytes, size_t length, off64_t offset) {
+    return fails(&faults->read_error, file) ? -1 : REAL(pread64)(file, bytes, length, offset);
+}
+
+ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t offset) {
+    return fails(&faults->write_error, file) ? -1 : REAL(pwrite64)(file, bytes, length, offset);
+}
+
+ssize_t pwritev2(int file, const struct iovec *parts, int count, off_t offset, int flags) {
+    return fails(&faults->write_error, file) ? -1 : REAL(pwritev2)(file, parts, count, offset, flags);
+}
+
+int fdatasync(int file) {
+    return fails(&faults->sync_error, file) ? -1 : REAL(fdatasync)(file);
+}

@@ -1,0 +1,75 @@
+//! Wall clocks that are stepped by seconds or days, and how soon their servers take part again after the correction.
+
+use rand::{RngExt, seq::IndexedRandom};
+use std::time::Duration;
+
+use super::{Storm, faults::SKEW_MAX_MS};
+
+const STEPS_S: [i64; 6] = [3, 20, 90, 3600, 86_400, 30 * 86_400];
+/// How soon after its clock is corrected a server must be ready, and vote to finalise a block.
+const RETURN_MAX: Duration = Duration::from_secs(5);
+
+impl Storm<'_> {
+    /// Clocks that are further off than a jump count as faults of their own, so at most f are at once.
+    pub(super) fn may_step_clock(&self, server: usize) -> bool {
+        let is_stepped = |&other: &usize| self.simulation.machines[other].skew.ahead_ms().abs() > SKEW_MAX_MS;
+        (0..self.servers.len()).filter(|&other| other != server).filter(is_stepped).count() < self.faults()
+    }
+
+    pub(super) fn step_clock(&mut self, server: usize) {
+        let ahead_s = self.draw(&STEPS_S) * self.draw(&[-1, 1]);
+        println!("the clock of server {server} is now {ahead_s} s ahead");
+        self.simulation.set_clock(server, ahead_s * 1000);
+    }
+
+    /// Runs once the other faults have healed, because they could delay a server for longer than this allows.
+    pub(super) async fn step_and_correct_clocks(&mut self) {
+        let honest = self.honest();
+        let count = self.draw(&Vec::from_iter(1..=self.faults()));
+        let stepped = Vec::from_iter(honest.sample(&mut self.simulation.runtime, count).copied());
+        for &server in &stepped {
+            self.step_clock(server);
+            if self.simulation.runtime.random_bool(0.3) {
+                self.count("starts with a wrong clock");
+                self.simulation.crash(&[server], 1.0).await;
+                self.start(server).await;
+            }
+        }
+        let wrong_for = Duration::from_millis(self.simulation.runtime.random_range(1000..5000));
+        self.write_for(wrong_for).await;
+        for &server in &stepped {
+            let error_ms = self.simulation.service(server).clock_error_ms();
+            assert!(error_ms.is_some(), "server {server} does not say that its clock is wrong");
+            self.set_clock_well(server);
+        }
+        self.await_return(stepped).await;
+    }
+
+    /// The time does not count while a traitor leads, since nobody may be able to finalise a block in its round.
+    async fn await_return(&mut self, mut absent: Vec<usize>) {
+        let honest = self.honest();
+        let view = |storm: &Self| honest.iter().map(|&server| storm.simulation.last_vote(server).view).max();
+        let corrected_in = view(self).expect("some server is honest");
+        let mut waited = Duration::ZERO;
+        let corrected = self.simulation.now();
+        while !absent.is_empty() {
+            let is_late = waited > RETURN_MAX || self.simulation.now().since(corrected) > super::RECOVERY_MAX;
+            assert!(!is_late, "servers {absent:?} take no part, although their clocks have been corrected");
+            let before = self.simulation.now();
+            self.tick().await;
+            let leader = view(self).expect("some server is honest") as usize % self.servers.len();
+            if honest.contains(&leader) {
+                waited += self.simulation.now().since(before);
+            }
+            absent.retain(|&server| {
+                let vote = self.simulation.last_vote(server);
+                let is_ready =
+                    self.newest(server).is_some() && self.simulation.service(server).clock_error_ms().is_none();
+                !(is_ready && vote.is_final && vote.view > corrected_in)
+            });
+        }
+        self.count(format!("back within {} s of a clock's correction", waited.as_secs() + 1));
+        let in_all = self.simulation.now().since(corrected).as_secs() + 1;
+        self.count(format!("back within {in_all} s of a clock's correction, traitors' rounds included"));
+    }
+}

@@ -1,0 +1,140 @@
+//! Compares this validator's wall clock with its peers' clocks, so that a wrong clock harms nobody and is reported.
+//!
+//! A validator that dated or accepted blocks by a fast clock could stop the chain until that date, because it can never
+//! take back a vote to finalise. So blocks go by the [agreed time](ClockCheck::agreed_time). Peers can hold that time
+//! back, but never move it forward. See `journal/2027-01-05-monotonic-timers-and-an-agreed-time.md`.
+
+mod reporter;
+mod samples;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use commonware_p2p::{Receiver, Recipients, Sender};
+use parking_lot::Mutex;
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+use troth_model::{Committee, Timestamp, wire};
+
+use crate::{
+    PeerKey, Service,
+    runtime::{WallClock, elapsed, now},
+};
+use reporter::Reporter;
+use samples::{Now, Samples};
+
+const TICK: Duration = Duration::from_millis(200);
+/// While all is well, the peers are probed on only one tick in this many.
+const TICKS_PER_PROBE: u64 = 5;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Message {
+    /// `sent` is by the sender's monotonic clock. The reply repeats it, which gives the round-trip time.
+    Probe {
+        sent: Timestamp,
+    },
+    Reply {
+        sent: Timestamp,
+        wall_time: Timestamp,
+    },
+}
+
+#[derive(Clone)]
+pub struct ClockCheck(Arc<Mutex<Samples>>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Right,
+    /// Too few peers have replied to tell.
+    Unknown,
+    /// The clock is at least this far ahead of the peers' clocks, or behind them if this is negative.
+    Wrong {
+        ahead_ms: i64,
+    },
+    /// The peers' clocks agree with it, but the chain has a block with a later date.
+    BehindChain {
+        by: Duration,
+    },
+}
+
+impl ClockCheck {
+    pub fn new(committee: &Committee) -> Self {
+        Self(Arc::new(Samples::new(committee.quorum(), committee.faults()).into()))
+    }
+
+    /// The wall clock's time, or the time that a quorum's clocks have reached if that is earlier. It is `None` while
+    /// fewer than a quorum reply.
+    pub fn agreed_time(&self, clock: &impl WallClock) -> Option<Timestamp> {
+        self.0.lock().agreed_time(read(clock))
+    }
+
+    /// The date of the moment when `clock.current()` returned `moment`, even if the wall clock was or is wrong.
+    pub fn date_of(&self, moment: SystemTime, clock: &impl WallClock) -> Option<Timestamp> {
+        let time = self.0.lock().network_time(read(clock))?;
+        Some(Timestamp(time.0.saturating_sub(elapsed(clock, moment).as_millis() as u64)))
+    }
+
+    /// The wall clock's time, unless the peers' clocks show it to be wrong.
+    pub fn time_to_sign(&self, clock: &impl WallClock) -> Option<Timestamp> {
+        let now = read(clock);
+        self.0.lock().error_ms(now).is_none().then_some(now.wall)
+    }
+
+    pub fn note_final_block(&self, date: Timestamp) {
+        self.0.lock().newest_block = date;
+    }
+
+    /// Probes the peers and answers their probes. It reports a wrong clock to the log and to `service`.
+    pub async fn run(
+        self,
+        clock: impl WallClock,
+        service: Service,
+        (mut to_peers, mut from_peers): (impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>),
+    ) {
+        let mut reporter = Reporter::new(&clock);
+        let mut next_tick = clock.current();
+        let mut ticks = 0;
+        loop {
+            tokio::select! {
+                biased;
+                () = clock.sleep_until(next_tick) => {
+                    let now = read(&clock);
+                    let verdict = self.0.lock().verdict(now);
+                    service.note_clock_error(verdict.ahead_ms());
+                    reporter.report(verdict, &clock);
+                    if verdict != Verdict::Right || ticks % TICKS_PER_PROBE == 0 {
+                        to_peers.send(Recipients::All, wire::encode(&Message::Probe { sent: now.monotonic }), true);
+                    }
+                    ticks += 1;
+                    next_tick = clock.current() + TICK;
+                }
+                received = from_peers.recv() => {
+                    let Ok((peer, bytes)) = received else { return };
+                    match wire::decode(bytes.as_ref(), 32, "clock probe") {
+                        Ok(Message::Probe { sent }) => {
+                            let reply = Message::Reply { sent, wall_time: now(&clock) };
+                            to_peers.send(Recipients::One(peer), wire::encode(&reply), true);
+                        }
+                        Ok(Message::Reply { sent, wall_time }) => self.0.lock().add(peer, sent, wall_time, read(&clock)),
+                        Err(_) => {}
+                    }
+                }
+            }
+        }
+    }
+}
+
+impl Verdict {
+    fn ahead_ms(self) -> Option<i64> {
+        match self {
+            Self::Right | Self::Unknown => None,
+            Self::Wrong { ahead_ms } => Some(ahead_ms),
+            Self::BehindChain { by } => Some(-i64::try_from(by.as_millis()).unwrap_or(i64::MAX)),
+        }
+    }
+}
+
+fn read(clock: &impl WallClock) -> Now {
+    let monotonic = Timestamp(0).after(clock.current().duration_since(UNIX_EPOCH).unwrap_or_default());
+    Now { monotonic, wall: now(clock) }
+}

@@ -1,0 +1,177 @@
+//! What the peers' wall clocks say now, worked out from their latest replies.
+//!
+//! A peer read its clock at some point of a round trip, so each sample is an interval, and a slow network widens it but
+//! never makes a clock look wrong. Samples age by the monotonic clock, so a step of this server's wall clock shows at
+//! once, before it can date a block.
+
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+use troth_model::{TimeReading, Timestamp};
+
+use super::Verdict;
+use crate::PeerKey;
+
+/// After this long, a peer that has not replied may have had its clock set.
+const SAMPLE_LIFE: Duration = Duration::from_secs(10);
+/// Clients refuse time readings whose stamps differ by more than this.
+const ERROR_MAX: Duration = TimeReading::SPREAD_MAX;
+
+/// What this server's two clocks say.
+#[derive(Clone, Copy)]
+pub struct Now {
+    pub monotonic: Timestamp,
+    pub wall: Timestamp,
+}
+
+pub struct Samples {
+    quorum: usize,
+    faults: usize,
+    by_peer: BTreeMap<PeerKey, Sample>,
+    pub newest_block: Timestamp,
+}
+
+struct Sample {
+    sent: Timestamp,
+    received: Timestamp,
+    wall_time: Timestamp,
+}
+
+/// Bounds on what one server's wall clock says now.
+struct Interval {
+    earliest: Timestamp,
+    latest: Timestamp,
+}
+
+impl Samples {
+    pub fn new(quorum: usize, faults: usize) -> Self {
+        Self { quorum, faults, by_peer: BTreeMap::new(), newest_block: Timestamp(0) }
+    }
+
+    /// A liar may choose both `sent` and `wall_time`, which changes only what its own clock seems to say.
+    pub fn add(&mut self, peer: PeerKey, sent: Timestamp, wall_time: Timestamp, now: Now) {
+        if sent <= now.monotonic && self.by_peer.get(&peer).is_none_or(|held| held.sent <= sent) {
+            self.by_peer.insert(peer, Sample { sent, received: now.monotonic, wall_time });
+        }
+    }
+
+    /// While at most f clocks are faulty, it is no earlier than the slowest right one, so liars cannot delay a block.
+    pub fn agreed_time(&self, now: Now) -> Option<Timestamp> {
+        Some(self.reached_by(self.quorum, now)?.min(now.wall))
+    }
+
+    /// While at most f clocks are faulty, this server's included, it lies between two right ones.
+    pub fn network_time(&self, now: Now) -> Option<Timestamp> {
+        self.reached_by(self.faults + 1, now)
+    }
+
+    /// How far ahead the wall clock is, if more than f peers, and at least half of all clocks, agree that it is wrong.
+    pub fn error_ms(&self, now: Now) -> Option<i64> {
+        let clocks = self.clocks(now);
+        let needed = (self.faults + 1).max(clocks.len().div_ceil(2));
+        let error_ms = |gap: &dyn Fn(&Interval) -> Duration| {
+            let gap = nth_greatest(needed, clocks.iter().map(gap)).filter(|&gap| gap > ERROR_MAX)?;
+            Some(i64::try_from(gap.as_millis()).unwrap_or(i64::MAX))
+        };
+        let ahead_ms = error_ms(&|clock| now.wall.since(clock.latest));
+        ahead_ms.or_else(|| Some(-error_ms(&|clock| clock.earliest.since(now.wall))?))
+    }
+
+    pub fn verdict(&self, now: Now) -> Verdict {
+        let by = self.newest_block.since(now.wall);
+        match self.error_ms(now) {
+            Some(ahead_ms) => Verdict::Wrong { ahead_ms },
+            None if by > ERROR_MAX => Verdict::BehindChain { by },
+            None if self.agreed_time(now).is_none() => Verdict::Unknown,
+            None => Verdict::Right,
+        }
+    }
+
+    /// The latest time that `count` clocks may have reached, if a quorum's clocks are known.
+    fn reached_by(&self, count: usize, now: Now) -> Option<Timestamp> {
+        let clocks = self.clocks(now);
+        nth_greatest(count, clocks.iter().map(|clock| clock.latest)).filter(|_| clocks.len() >= self.quorum)
+    }
+
+    /// The clocks of this server and of the peers that have replied lately.
+    fn clocks(&self, now: Now) -> Vec<Interval> {
+        let fresh = self.by_peer.values().filter(|sample| now.monotonic.since(sample.sent) <= SAMPLE_LIFE);
+        let peers = fresh.map(|sample| Interval {
+            earliest: sample.wall_time.after(now.monotonic.since(sample.received)),
+            latest: sample.wall_time.after(now.monotonic.since(sample.sent)),
+        });
+        peers.chain([Interval { earliest: now.wall, latest: now.wall }]).collect()
+    }
+}
+
+/// Counts from 1.
+fn nth_greatest<T: Ord + Copy>(n: usize, values: impl Iterator<Item = T>) -> Option<T> {
+    let mut values = Vec::from_iter(values);
+    values.sort_unstable_by_key(|&value| Reverse(value));
+    values.get(n - 1).copied()
+}
+
+#[cfg(test)]
+mod tests {
+    use commonware_cryptography::{Signer, ed25519::PrivateKey};
+
+    use super::*;
+
+    const TRUE: u64 = 1_000_000_000;
+    const DAY: u64 = 86_400_000;
+
+    /// One server of four, whose peers replied at once with these times.
+    fn hearing(times: &[u64]) -> Samples {
+        let mut samples = Samples::new(3, 1);
+        for (peer, &time) in (0..).zip(times) {
+            samples.add(PrivateKey::from_seed(peer).public_key(), Timestamp(0), Timestamp(time), at(0, TRUE));
+        }
+        samples
+    }
+
+    fn at(monotonic: u64, wall: u64) -> Now {
+        Now { monotonic: Timestamp(monotonic), wall: Timestamp(wall) }
+    }
+
+    #[test]
+    fn one_liar_moves_no_time_and_discredits_no_clock() {
+        for lie in [0, TRUE - DAY, TRUE + DAY, u64::MAX] {
+            for peers in [&[TRUE, TRUE, lie], &[TRUE, TRUE][..]] {
+                let samples = hearing(peers);
+                let now = at(5, TRUE + 5);
+                assert_eq!([samples.agreed_time(now), samples.network_time(now)], [Some(now.wall); 2]);
+                assert_eq!(samples.verdict(now), Verdict::Right);
+            }
+        }
+    }
+
+    #[test]
+    fn a_step_shows_at_once_and_a_liar_cannot_vouch_for_a_fast_clock() {
+        let fast = at(5, TRUE + 5 + DAY);
+        let samples = hearing(&[TRUE, TRUE, TRUE + DAY]);
+        assert_eq!(samples.agreed_time(fast), Some(Timestamp(TRUE + 5)));
+        assert_eq!(samples.verdict(fast), Verdict::Wrong { ahead_ms: DAY as i64 });
+
+        let slow = at(5, TRUE + 5 - DAY);
+        let samples = hearing(&[TRUE; 3]);
+        assert_eq!(samples.agreed_time(slow), Some(slow.wall), "peers never move the time forward");
+        assert_eq!(samples.network_time(slow), Some(Timestamp(TRUE + 5)));
+        assert_eq!(samples.verdict(slow), Verdict::Wrong { ahead_ms: -(DAY as i64) });
+    }
+
+    #[test]
+    fn a_slow_reply_makes_no_clock_look_wrong() {
+        for read_at in [0, 4000] {
+            let mut samples = Samples::new(3, 1);
+            let now = at(4000, TRUE + 4000);
+            for peer in 0..3 {
+                samples.add(PrivateKey::from_seed(peer).public_key(), Timestamp(0), Timestamp(TRUE + read_at), now);
+            }
+            assert_eq!((samples.verdict(now), samples.agreed_time(now)), (Verdict::Right, Some(now.wall)));
+        }
+    }
+
+    #[test]
+    fn too_few_or_too_old_samples_give_no_time() {
+        assert_eq!(hearing(&[TRUE]).verdict(at(0, TRUE)), Verdict::Unknown);
+        assert_eq!(hearing(&[TRUE; 3]).agreed_time(at(10_001, TRUE + 10_001)), None);
+    }
+}

@@ -1,0 +1,38 @@
+//! The real clocks and the real disk.
+
+use commonware_runtime::{Supervisor, tokio as engine};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use crate::{Context, Machine};
+
+/// The monotonic clock starts in 1970, so that nobody can mistake it for a date. It starts after the first day of that
+/// year, because the engine takes the epoch itself to mean "long ago".
+const MONOTONIC_START: Duration = Duration::from_secs(24 * 3600);
+
+pub type RealContext = Context<engine::Context, RealMachine>;
+
+pub struct RealMachine {
+    started: Instant,
+    disk: engine::Context,
+}
+
+pub fn context(engine: engine::Context) -> RealContext {
+    let machine = RealMachine { started: Instant::now(), disk: engine.child("disk") };
+    Context::new(engine, machine)
+}
+
+impl Machine for RealMachine {
+    type Disk = engine::Context;
+
+    fn monotonic_time(&self) -> SystemTime {
+        UNIX_EPOCH + MONOTONIC_START + self.started.elapsed()
+    }
+
+    fn wall_time(&self) -> SystemTime {
+        SystemTime::now()
+    }
+
+    fn disk(&self) -> &engine::Context {
+        &self.disk
+    }
+}

@@ -1,0 +1,192 @@
+//! One of the engine's runtimes, with its clock and its disk replaced by those of a [`Machine`].
+//!
+//! The engine's real runtime times everything by the wall clock. After that clock has been set back, its rate limiters
+//! let no message out until the clock shows the old time again, which silences a validator for as long as the step was.
+
+use commonware_runtime::{
+    BlobVersion, Clock, Error, Handle, Metrics, Name, Network, Resolver, SinkOf, Spawner, Storage, StreamOf,
+    Supervisor,
+    signal::Signal,
+    telemetry::metrics::{Metric, Registered},
+};
+use rand::{CryptoRng, TryCryptoRng, TryRng};
+use std::{
+    convert::Infallible,
+    fmt::Display,
+    net::{IpAddr, SocketAddr},
+    ops::RangeInclusive,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use super::WallClock;
+
+/// What a [`Context`] takes from the engine's real or deterministic runtime. Of its clock, only `sleep` is used.
+pub trait Engine: Spawner + Clock + Metrics + CryptoRng {}
+
+impl<T: Spawner + Clock + Metrics + CryptoRng> Engine for T {}
+
+/// The clocks and the disk of a real or a simulated machine.
+pub trait Machine: Send + Sync + 'static {
+    type Disk: Storage;
+
+    /// It keeps pace with the engine's `sleep`, from any starting point. The engine's traits dictate the type.
+    fn monotonic_time(&self) -> SystemTime;
+
+    fn wall_time(&self) -> SystemTime;
+
+    /// Holds the block log and the engine's other journals.
+    fn disk(&self) -> &Self::Disk;
+}
+
+pub struct Context<E, M> {
+    engine: E,
+    machine: Arc<M>,
+}
+
+impl<E: Engine, M: Machine> Context<E, M> {
+    pub fn new(engine: E, machine: M) -> Self {
+        Self { engine, machine: Arc::new(machine) }
+    }
+}
+
+impl<E: Engine, M: Machine> Clock for Context<E, M> {
+    fn current(&self) -> SystemTime {
+        self.machine.monotonic_time()
+    }
+
+    fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<E, M> {
+        self.engine.sleep(duration)
+    }
+
+    fn sleep_until(&self, deadline: SystemTime) -> impl Future<Output = ()> + Send + 'static + use<E, M> {
+        self.engine.sleep(deadline.duration_since(self.current()).unwrap_or_default())
+    }
+}
+
+/// The clock of the rate limiters.
+impl<E: Engine, M: Machine> governor::clock::Clock for Context<E, M> {
+    type Instant = SystemTime;
+
+    fn now(&self) -> SystemTime {
+        self.current()
+    }
+}
+
+impl<E: Engine, M: Machine> governor::clock::ReasonablyRealtime for Context<E, M> {}
+
+impl<E: Engine, M: Machine> WallClock for Context<E, M> {
+    fn wall_time(&self) -> SystemTime {
+        self.machine.wall_time()
+    }
+}
+
+impl<E: Engine, M: Machine> Storage for Context<E, M> {
+    type Blob = <M::Disk as Storage>::Blob;
+
+    async fn open_versioned(
+        &self,
+        partition: &str,
+        name: &[u8],
+        versions: RangeInclusive<BlobVersion>,
+    ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
+        self.machine.disk().open_versioned(partition, name, versions).await
+    }
+
+    async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
+        self.machine.disk().remove(partition, name).await
+    }
+
+    async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
+        self.machine.disk().scan(partition).await
+    }
+}
+
+// All else is the engine's own.
+
+impl<E: Engine, M: Machine> Supervisor for Context<E, M> {
+    fn name(&self) -> Name {
+        self.engine.name()
+    }
+
+    fn child(&self, label: &'static str) -> Self {
+        Self { engine: self.engine.child(label), machine: self.machine.clone() }
+    }
+
+    fn with_attribute(self, key: &'static str, value: impl Display) -> Self {
+        Self { engine: self.engine.with_attribute(key, value), ..self }
+    }
+}
+
+impl<E: Engine, M: Machine> Spawner for Context<E, M> {
+    fn shared(self, blocking: bool) -> Self {
+        Self { engine: self.engine.shared(blocking), ..self }
+    }
+
+    fn dedicated(self) -> Self {
+        Self { engine: self.engine.dedicated(), ..self }
+    }
+
+    fn spawn<F, Task, T>(self, task: F) -> Handle<T>
+    where
+        F: FnOnce(Self) -> Task + Send + 'static,
+        Task: Future<Output = T> + Send + 'static,
+        T: Send + 'static,
+    {
+        self.engine.spawn(|engine| task(Self { engine, machine: self.machine }))
+    }
+
+    async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {
+        self.engine.stop(value, timeout).await
+    }
+
+    fn stopped(&self) -> Signal {
+        self.engine.stopped()
+    }
+}
+
+impl<E: Engine, M: Machine> Metrics for Context<E, M> {
+    fn register<N: Into<String>, H: Into<String>, T: Metric>(&self, name: N, help: H, metric: T) -> Registered<T> {
+        self.engine.register(name, help, metric)
+    }
+
+    fn encode(&self) -> String {
+        self.engine.encode()
+    }
+}
+
+impl<E: Engine + Network, M: Machine> Network for Context<E, M> {
+    type Listener = E::Listener;
+
+    async fn bind(&self, socket: SocketAddr) -> Result<E::Listener, Error> {
+        self.engine.bind(socket).await
+    }
+
+    async fn dial(&self, socket: SocketAddr) -> Result<(SinkOf<E>, StreamOf<E>), Error> {
+        self.engine.dial(socket).await
+    }
+}
+
+impl<E: Engine + Resolver, M: Machine> Resolver for Context<E, M> {
+    async fn resolve(&self, host: &str) -> Result<Vec<IpAddr>, Error> {
+        self.engine.resolve(host).await
+    }
+}
+
+impl<E: Engine, M> TryRng for Context<E, M> {
+    type Error = Infallible;
+
+    fn try_next_u32(&mut self) -> Result<u32, Infallible> {
+        self.engine.try_next_u32()
+    }
+
+    fn try_next_u64(&mut self) -> Result<u64, Infallible> {
+        self.engine.try_next_u64()
+    }
+
+    fn try_fill_bytes(&mut self, bytes: &mut [u8]) -> Result<(), Infallible> {
+        self.engine.try_fill_bytes(bytes)
+    }
+}
+
+impl<E: Engine, M> TryCryptoRng for Context<E, M> {}
