@@ -45,22 +45,14 @@ impl Storm<'_> {
         self.await_return(stepped).await;
     }
 
-    /// The time does not count while a traitor leads, since nobody may be able to finalise a block in its round.
     async fn await_return(&mut self, mut absent: Vec<usize>) {
-        let honest = self.honest();
-        let view = |storm: &Self| honest.iter().map(|&server| storm.simulation.last_vote(server).view).max();
-        let corrected_in = view(self).expect("some server is honest");
-        let mut waited = Duration::ZERO;
         let corrected = self.simulation.now();
+        let views = self.honest().into_iter().map(|server| self.simulation.last_vote(server).view);
+        let corrected_in = views.max().expect("some server is honest");
         while !absent.is_empty() {
-            let is_late = waited > RETURN_MAX || self.simulation.now().since(corrected) > super::RECOVERY_MAX;
-            assert!(!is_late, "servers {absent:?} take no part, although their clocks have been corrected");
-            let before = self.simulation.now();
             self.tick().await;
-            let leader = view(self).expect("some server is honest") as usize % self.servers.len();
-            if honest.contains(&leader) {
-                waited += self.simulation.now().since(before);
-            }
+            let is_late = self.simulation.now().since(corrected) > RETURN_MAX;
+            assert!(!is_late, "servers {absent:?} take no part, although their clocks have been corrected");
             absent.retain(|&server| {
                 let vote = self.simulation.last_vote(server);
                 let is_ready =
@@ -68,8 +60,7 @@ impl Storm<'_> {
                 !(is_ready && vote.is_final && vote.view > corrected_in)
             });
         }
-        self.count(format!("back within {} s of a clock's correction", waited.as_secs() + 1));
-        let in_all = self.simulation.now().since(corrected).as_secs() + 1;
-        self.count(format!("back within {in_all} s of a clock's correction, traitors' rounds included"));
+        let seconds = self.simulation.now().since(corrected).as_secs() + 1;
+        self.count(format!("back within {seconds} s of a clock's correction"));
     }
 }
