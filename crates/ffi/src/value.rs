@@ -2,7 +2,7 @@
 
 use crate::error::{Result, invalid};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
-use troth_model::{Datum, Type, time};
+use troth_model::{Datum, Decimal, Type, time};
 use troth_sql::{Heading, Kind};
 
 #[derive(uniffi::Enum)]
@@ -19,23 +19,26 @@ pub enum Value {
     Time {
         value: SystemTime,
     },
-    /// Also an enumeration's label. As a parameter it takes the type of what it meets, as quoted text does.
+    /// Also an enumeration's label, or a date. As a parameter it takes the type of what it meets, as quoted text does.
     Text {
         value: String,
     },
     Bytes {
         value: Vec<u8>,
     },
-    /// An exact average.
-    Fraction {
-        numerator: Whole,
-        denominator: u64,
+    /// A NUMERIC that may have decimal places, such as an average.
+    Decimal {
+        value: Digits,
     },
 }
 
 /// UniFFI has no integer of 128 bits, so one crosses as its decimal digits.
 pub struct Whole(String);
 uniffi::custom_newtype!(Whole, String);
+
+/// A decimal number crosses as its text, such as `-12.50`.
+pub struct Digits(String);
+uniffi::custom_newtype!(Digits, String);
 
 /// A [`Value`] in a row or a list of parameters. Python sees through it to a value of its own.
 pub struct Cell(Value);
@@ -54,7 +57,7 @@ pub enum ColumnKind {
     Time,
     Text,
     Bytes,
-    Fraction,
+    Decimal,
 }
 
 pub fn parameters(cells: Vec<Cell>) -> Result<Vec<Datum>> {
@@ -77,8 +80,9 @@ impl Value {
             Self::Time { value } => Datum::Time(seconds(value)?),
             Self::Text { value } => Datum::Text(value),
             Self::Bytes { value } => Datum::Bytes(value),
-            Self::Fraction { denominator: 0, .. } => return Err("has a denominator of 0"),
-            Self::Fraction { numerator, denominator } => Datum::Mean { sum: integer(numerator)?, count: denominator },
+            Self::Decimal { value } => {
+                Datum::Decimal(Decimal::parse(&value.0).ok_or("is not a number of at most 38 digits")?)
+            }
         })
     }
 }
@@ -93,7 +97,7 @@ impl From<Datum> for Value {
             Datum::Time(seconds) => Self::Time { value: moment(seconds) },
             Datum::Text(value) => Self::Text { value },
             Datum::Bytes(value) => Self::Bytes { value },
-            Datum::Mean { sum, count } => Self::Fraction { numerator: whole(sum), denominator: count },
+            Datum::Decimal(number) => Self::Decimal { value: Digits(number.to_string()) },
         }
     }
 }
@@ -101,12 +105,12 @@ impl From<Datum> for Value {
 impl From<&Heading> for Column {
     fn from(Heading { name, kind, .. }: &Heading) -> Self {
         let kind = match kind {
-            Kind::Of(Type::Integer) => ColumnKind::Integer,
+            Kind::Of(Type::Integer | Type::Integer32 | Type::Integer16) | Kind::WholeNumeric => ColumnKind::Integer,
             Kind::Of(Type::Boolean) => ColumnKind::Boolean,
-            Kind::Of(Type::Time) => ColumnKind::Time,
-            Kind::Of(Type::Text { .. } | Type::Enum { .. }) => ColumnKind::Text,
+            Kind::Of(Type::Time | Type::TimeWithoutZone) => ColumnKind::Time,
+            Kind::Of(Type::Text { .. } | Type::Enum { .. }) | Kind::Date => ColumnKind::Text,
             Kind::Of(Type::Bytes) => ColumnKind::Bytes,
-            Kind::Mean => ColumnKind::Fraction,
+            Kind::Numeric => ColumnKind::Decimal,
         };
         Self { name: name.clone(), kind }
     }

@@ -13,7 +13,7 @@ fun main(args: Array<String>): Unit = runBlocking {
 
     val sum = Long.MAX_VALUE.toBigInteger() * 3.toBigInteger() - 5.toBigInteger()
     val totals = phone.query("SELECT sum(amount), avg(amount) FROM entries WHERE fund = 9").rows
-    check(totals == listOf(listOf(Value.Integer(sum), Value.Fraction(sum, 3uL)))) { totals }
+    check(totals == listOf(listOf(Value.Integer(sum), Value.Decimal((Long.MAX_VALUE - 2).toBigDecimal())))) { totals }
 
     val transaction = phone.begin()
     transaction.run("INSERT INTO samples (id, s) VALUES (-1, $1)", listOf(Value.Text("Kotlin")))

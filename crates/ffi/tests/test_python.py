@@ -4,7 +4,7 @@ import asyncio
 import json
 import unittest
 from datetime import datetime, timedelta, timezone
-from fractions import Fraction
+from decimal import Decimal
 from pathlib import Path
 
 import troth
@@ -59,14 +59,17 @@ class Reading(WithPhone):
         kinds = " ".join(f"{column.name}:{column.kind.name}" for column in answer.columns)
         self.assertEqual(kinds, "id:INTEGER n:INTEGER b:BOOLEAN t:TIME s:TEXT x:BYTES")
 
-    async def test_sums_and_averages_are_exact(self):
+    async def test_sums_are_exact_and_averages_are_decimals(self):
         total = 3 * LARGEST - 5
+        average = Decimal(LARGEST - 2)
         answer = await self.phone.query("SELECT sum(amount), -sum(amount), avg(amount) FROM entries WHERE fund = 9")
-        self.assertEqual(answer.rows, [[total, -total, Fraction(total, 3)]])
-        self.assertEqual(answer.columns[2].kind, ColumnKind.FRACTION)
+        self.assertEqual(answer.rows, [[total, -total, average]])
+        half = await self.rows("SELECT id * $1 FROM funds WHERE id = 9", Decimal("0.50"))
+        self.assertEqual(repr(half), repr([[Decimal("4.50")]]))
+        self.assertEqual(answer.columns[2].kind, ColumnKind.DECIMAL)
         same = "SELECT fund FROM entries WHERE fund = 9 GROUP BY fund HAVING sum(amount) = $1 AND avg(amount) = $2"
-        self.assertEqual(await self.rows(same, total, Fraction(total, 3)), [[9]])
-        self.assertEqual(await self.rows(same, total - 1, Fraction(total, 3)), [])
+        self.assertEqual(await self.rows(same, total, average), [[9]])
+        self.assertEqual(await self.rows(same, total - 1, average), [])
 
     async def test_a_time_beyond_the_calendar_is_refused(self):
         for value in ["at + $1", "at - $1", "max(at + $1) OVER ()"]:
@@ -282,7 +285,7 @@ class BadInput(WithPhone):
                 await self.rows(by_time, inexact)
 
     async def test_extreme_parameters(self):
-        extremes = [-(2**127), 2**127 - 1, -1, Fraction(-(2**127), 2**64 - 1), Fraction(2**127 - 1, 2**64 - 1)]
+        extremes = [-(2**127), 2**127 - 1, -1, Decimal(f"{-(2**127)}e-19"), Decimal(f"{2**127 - 1}e-100")]
         shapes = ["-$1", "abs($1)", "round($1)", "$1 / -1", "$1 % -1", "$1 * amount", "at + $1", "month(at + $1)"]
         queries = [f"SELECT {shape} FROM entries WHERE id = 1000" for shape in shapes]
         conditions = ["amount > $1", "amount < $1", "at <= $1", "month(at) >= $1", "height(_since) > $1", "id IN ($1)"]

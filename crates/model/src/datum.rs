@@ -1,6 +1,6 @@
 //! A value as an answer shows it: with its type, and with room for an exact sum.
 
-use crate::{Cell, Type, time};
+use crate::{Cell, Decimal, Type, time};
 use std::fmt;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -10,14 +10,10 @@ pub enum Datum {
     Boolean(bool),
     /// Unix seconds.
     Time(i64),
-    /// Text, or an enumeration's label.
+    /// Text, an enumeration's label, or a date such as `2026-03-01`.
     Text(String),
     Bytes(Vec<u8>),
-    /// An exact average. The count is never zero.
-    Mean {
-        sum: i128,
-        count: u64,
-    },
+    Decimal(Decimal),
 }
 
 impl Datum {
@@ -25,7 +21,7 @@ impl Datum {
         match (kind, cell) {
             (_, Cell::Null) => Self::Null,
             (Type::Boolean, Cell::Int(n)) => Self::Boolean(n != 0),
-            (Type::Time, Cell::Int(seconds)) => Self::Time(seconds),
+            (Type::Time | Type::TimeWithoutZone, Cell::Int(seconds)) => Self::Time(seconds),
             (Type::Enum { labels, .. }, Cell::Int(n)) if kind.admits(cell) => Self::Text(labels[n as usize].clone()),
             (_, Cell::Int(n)) => Self::Integer(n.into()),
             (Type::Text { .. }, Cell::Bytes(bytes)) => Self::Text(String::from_utf8_lossy(bytes).into_owned()),
@@ -45,7 +41,7 @@ impl Datum {
     }
 }
 
-/// NULL shows as nothing, as in psql. A mean shows up to 16 decimal places, cut short.
+/// NULL shows as nothing, as in psql.
 impl fmt::Display for Datum {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
@@ -55,12 +51,7 @@ impl fmt::Display for Datum {
             Self::Time(seconds) => f.write_str(&time::format(*seconds)),
             Self::Text(text) => f.write_str(text),
             Self::Bytes(bytes) => write!(f, "\\x{}", hex::encode(bytes)),
-            Self::Mean { sum, count } => {
-                let (size, count) = (sum.unsigned_abs(), u128::from(*count).max(1));
-                let places = format!("{:016}", size % count * 10u128.pow(16) / count);
-                let sign = if *sum < 0 { "-" } else { "" };
-                write!(f, "{sign}{}.{:0<1}", size / count, places.trim_end_matches('0'))
-            }
+            Self::Decimal(number) => number.fmt(f),
         }
     }
 }

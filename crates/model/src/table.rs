@@ -135,7 +135,7 @@ impl Table {
             column: id,
             nullable: column.nullable && id != ColumnId::UNTIL,
             bytes_kept: bytes_kept.filter(|_| column.kind.holds_bytes()),
-            summed: column.kind == Type::Integer && !in_primary_key && id.index() >= ColumnId::HIDDEN,
+            summed: column.kind.is_integer() && !in_primary_key && id.index() >= ColumnId::HIDDEN,
         }
     }
 

@@ -55,7 +55,7 @@ pub enum Period {
 }
 
 const HOUR: i64 = 3600;
-const DAY: i64 = 24 * HOUR;
+pub const DAY: i64 = 24 * HOUR;
 
 impl Period {
     /// The first second of the period that holds `seconds`.
@@ -104,15 +104,82 @@ impl Period {
     }
 }
 
-/// Reads `2026-03-01`, RFC 3339 (UTC if it has no offset) or unix seconds.
-/// A fraction of a second is refused: dropping it would change what a comparison means.
+/// Reads unix seconds, or whatever [`WrittenTime::parse`] reads. SQL's quoted times are never unix seconds.
 pub fn parse(text: &str) -> Option<i64> {
-    let seconds = text.parse().ok().or_else(|| {
-        let instant = text.parse::<jiff::Timestamp>().ok();
-        let instant = instant.or_else(|| Offset::UTC.to_timestamp(text.parse().ok()?).ok())?;
-        (instant.subsec_nanosecond() == 0).then(|| instant.as_second())
-    })?;
-    SECONDS.contains(&seconds).then_some(seconds)
+    checked(text.parse().ok().or_else(|| Some(WrittenTime::parse(text)?.in_utc().into()))?)
+}
+
+/// A date, with or without a time of day and an offset from UTC.
+#[derive(Clone, Copy, Debug)]
+pub struct WrittenTime {
+    /// The date and the time of day, as unix seconds, with the offset ignored.
+    pub local: i64,
+    offset: i64,
+}
+
+impl WrittenTime {
+    /// Reads `2026-03-01` or `20260301`, then optionally `12:00[:00]`, then optionally `Z`, `UTC` or `+01[:00]`.
+    ///
+    /// A general ISO 8601 parser accepts forms that PostgreSQL refuses or reads differently, so this accepts only those.
+    /// A fraction of a second is refused: dropping it would change what a comparison means.
+    pub fn parse(text: &str) -> Option<Self> {
+        let mut rest = Scanner(text);
+        let year = rest.digits(4).filter(|year| *year > 0)?;
+        let has_dashes = rest.skip("-");
+        let month = rest.digits(2)?;
+        let day = (rest.skip("-") == has_dashes).then(|| rest.digits(2))??;
+        let mut local = seconds_at(civil::Date::new(year as i16, month as i8, day as i8).ok()?);
+        let mut offset = 0;
+        if rest.skip(" ") || rest.skip("t") {
+            local += rest.digits(2).filter(|hours| *hours < 24)? * HOUR + rest.after_colon()? * 60;
+            if let Some(seconds) = rest.after_colon() {
+                local += seconds;
+                if rest.skip(".0") {
+                    (0..8).for_each(|_| _ = rest.skip("0"));
+                }
+            }
+            rest.skip(" ");
+            offset = rest.offset()?;
+        }
+        rest.0.is_empty().then_some(Self { local, offset })
+    }
+
+    pub fn in_utc(self) -> i64 {
+        self.local - self.offset
+    }
+}
+
+/// The text that is still to be read.
+struct Scanner<'a>(&'a str);
+
+impl Scanner<'_> {
+    fn skip(&mut self, prefix: &str) -> bool {
+        let split = self.0.split_at_checked(prefix.len()).filter(|(start, _)| start.eq_ignore_ascii_case(prefix));
+        split.inspect(|(_, rest)| self.0 = rest).is_some()
+    }
+
+    fn digits(&mut self, count: usize) -> Option<i64> {
+        let (digits, rest) = self.0.split_at_checked(count)?;
+        digits.bytes().all(|digit| digit.is_ascii_digit()).then(|| self.0 = rest)?;
+        digits.parse().ok()
+    }
+
+    /// Minutes or seconds.
+    fn after_colon(&mut self) -> Option<i64> {
+        let mut rest = Scanner(self.0.strip_prefix(':')?);
+        rest.digits(2).filter(|count| *count < 60).inspect(|_| self.0 = rest.0)
+    }
+
+    fn offset(&mut self) -> Option<i64> {
+        let is_west = self.skip("-");
+        if !is_west && !self.skip("+") {
+            return (self.0.is_empty() || self.skip("z") || self.skip("utc")).then_some(0);
+        }
+        let hours = self.digits(2).filter(|hours| *hours < 16)?;
+        let minutes = self.after_colon().or_else(|| self.digits(2)).unwrap_or(0);
+        let seconds = hours * HOUR + minutes * 60;
+        (minutes < 60).then_some(if is_west { -seconds } else { seconds })
+    }
 }
 
 /// `None` if it is outside [`SECONDS`].

@@ -2,10 +2,11 @@
 
 use crate::{time, wire};
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::io;
+use std::{io, ops::RangeInclusive};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Type {
+    /// BIGINT.
     Integer,
     /// Held as 0 or 1.
     Boolean,
@@ -21,6 +22,12 @@ pub enum Type {
         chars_max: Option<u32>,
     },
     Bytes,
+    /// INTEGER. It is stored as BIGINT is, but its range and its arithmetic are PostgreSQL's for 32 bits.
+    Integer32,
+    /// SMALLINT.
+    Integer16,
+    /// TIMESTAMP. It is stored as TIMESTAMPTZ is, but an offset in its text is ignored.
+    TimeWithoutZone,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -44,12 +51,32 @@ impl Type {
         matches!(self, Self::Text { .. } | Self::Bytes)
     }
 
+    /// `None` unless it is one of the integer types.
+    pub fn integer_range(&self) -> Option<RangeInclusive<i64>> {
+        match self {
+            Self::Integer => Some(i64::MIN..=i64::MAX),
+            Self::Integer32 => Some(i32::MIN.into()..=i32::MAX.into()),
+            Self::Integer16 => Some(i16::MIN.into()..=i16::MAX.into()),
+            _ => None,
+        }
+    }
+
+    pub fn is_integer(&self) -> bool {
+        self.integer_range().is_some()
+    }
+
+    pub fn is_time(&self) -> bool {
+        matches!(self, Self::Time | Self::TimeWithoutZone)
+    }
+
     /// Whether a column of this type may hold `cell`. NULL belongs to every type.
     pub fn admits(&self, cell: Cell) -> bool {
         match (self, cell) {
             (_, Cell::Null) | (Self::Integer, Cell::Int(_)) | (Self::Bytes, Cell::Bytes(_)) => true,
             (Self::Boolean, Cell::Int(n)) => n == 0 || n == 1,
-            (Self::Time, Cell::Int(seconds)) => time::SECONDS.contains(&seconds),
+            (Self::Integer32, Cell::Int(n)) => i32::try_from(n).is_ok(),
+            (Self::Integer16, Cell::Int(n)) => i16::try_from(n).is_ok(),
+            (Self::Time | Self::TimeWithoutZone, Cell::Int(seconds)) => time::SECONDS.contains(&seconds),
             (Self::Enum { labels, .. }, Cell::Int(n)) => (0..labels.len() as i64).contains(&n),
             (Self::Text { chars_max }, Cell::Bytes(bytes)) => {
                 str::from_utf8(bytes).is_ok_and(|text| chars_max.is_none_or(|max| text.chars().count() <= max as usize))
@@ -58,28 +85,51 @@ impl Type {
         }
     }
 
-    /// Reads a value as it is written in a CSV file or between SQL's quotes. The error says how to write one.
+    /// Reads a value as it is written in a CSV file, which may also hold unix seconds, and hex without `\x`.
+    /// The error says how to write one.
     pub fn parse(&self, text: &str) -> Result<Value, String> {
         let word = text.trim();
-        let among = |words: [&str; 5]| words.iter().any(|known| known.eq_ignore_ascii_case(word));
         let value = match self {
-            Self::Integer => word.parse().ok().map(Value::Int),
-            Self::Boolean if among(["true", "t", "yes", "on", "1"]) => Some(Value::Int(1)),
-            Self::Boolean => among(["false", "f", "no", "off", "0"]).then_some(Value::Int(0)),
-            Self::Time => time::parse(word).map(Value::Int),
-            Self::Enum { labels, .. } => labels.iter().position(|label| label == text).map(|n| Value::Int(n as i64)),
-            Self::Text { .. } => Some(text.into()),
+            Self::Time | Self::TimeWithoutZone if let Ok(seconds) = word.parse() => {
+                time::checked(seconds).map(Value::Int)
+            }
             Self::Bytes => hex::decode(word.strip_prefix("\\x").unwrap_or(word)).ok().map(Value::Bytes),
+            _ => self.parse_literal(text),
         };
         value.ok_or_else(|| format!("{text:?} is not a {self}: write {}", self.spelling()))
+    }
+
+    /// Reads the text between SQL's quotes. PostgreSQL reads the same value from whatever this accepts.
+    pub fn parse_literal(&self, text: &str) -> Option<Value> {
+        let word = text.trim_ascii();
+        let among = |words: [&str; 6]| words.iter().any(|known| known.eq_ignore_ascii_case(word));
+        let time = |seconds: i64| time::checked(seconds.into()).map(Value::Int);
+        match self {
+            Self::Integer | Self::Integer32 | Self::Integer16 => {
+                word.parse().ok().filter(|n| self.admits(Cell::Int(*n))).map(Value::Int)
+            }
+            Self::Boolean if among(["true", "t", "yes", "y", "on", "1"]) => Some(Value::Int(1)),
+            Self::Boolean => among(["false", "f", "no", "n", "off", "0"]).then_some(Value::Int(0)),
+            Self::Time => time(time::WrittenTime::parse(word)?.in_utc()),
+            Self::TimeWithoutZone => time(time::WrittenTime::parse(word)?.local),
+            Self::Enum { labels, .. } => labels.iter().position(|label| label == text).map(|n| Value::Int(n as i64)),
+            Self::Text { .. } => Some(text.into()),
+            // Without `\x`, PostgreSQL takes the characters themselves for the bytes, which is seldom what was meant.
+            Self::Bytes if text.is_empty() => Some(text.into()),
+            Self::Bytes => hex::decode(text.strip_prefix("\\x")?).ok().map(Value::Bytes),
+        }
     }
 
     /// How to write a value of this type.
     pub fn spelling(&self) -> String {
         match self {
             Self::Integer => "a whole number that fits in 64 bits".into(),
+            Self::Integer32 => "a whole number that fits in 32 bits".into(),
+            Self::Integer16 => "a whole number that fits in 16 bits".into(),
             Self::Boolean => "true or false".into(),
-            Self::Time => "whole seconds, as 2026-03-01, 2026-03-01T12:00:00Z or a unix time".into(),
+            Self::Time | Self::TimeWithoutZone => {
+                "whole seconds, as 2026-03-01, 2026-03-01T12:00:00Z or an unquoted unix time".into()
+            }
             Self::Enum { labels, .. } => format!("one of {}", labels.join(", ")),
             Self::Text { .. } => "UTF-8".into(),
             Self::Bytes => "hex digits, as \\x01ff".into(),
@@ -91,6 +141,9 @@ impl std::fmt::Display for Type {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         match self {
             Self::Integer => f.write_str("BIGINT"),
+            Self::Integer32 => f.write_str("INTEGER"),
+            Self::Integer16 => f.write_str("SMALLINT"),
+            Self::TimeWithoutZone => f.write_str("TIMESTAMP"),
             Self::Boolean => f.write_str("BOOLEAN"),
             Self::Time => f.write_str("TIMESTAMPTZ"),
             Self::Enum { name, .. } => f.write_str(name),

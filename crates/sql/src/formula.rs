@@ -1,20 +1,33 @@
 //! An expression whose names are resolved and whose types agree, and its value for one row.
 
-use std::slice;
+use std::ops::RangeInclusive;
+use std::{mem, slice};
 
-use troth_model::{Comparison, Operator, Period, Undefined, like};
+use troth_model::{Comparison, Operator, Period, Undefined, like, time};
 
 use crate::Operand;
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub enum Formula {
     /// A place in the row. See [`crate::Plan`] for what the row holds.
     Slot(usize),
     Constant(Operand),
+    /// On integers of up to 128 bits. [`Formula::Within`] holds the result to the range of its type.
     Arithmetic(Operator, Box<[Formula; 2]>),
+    /// Arithmetic on NUMERICs.
+    Numeric(Operator, Box<[Formula; 2]>),
+    /// The number itself, or an overflow if its digits, read without the point, are outside the range.
+    Within(RangeInclusive<i128>, Box<Formula>),
+    /// The date itself, or an overflow if it is outside the years that Troth knows.
+    InCalendar(Box<Formula>),
+    /// A divisor in a condition on rows. See [`Formula::ignore_errors_of_rows`].
+    NullIfZero(Box<Formula>),
     StartOf(Period, Box<Formula>),
     Absolute(Box<Formula>),
-    Rounded(Box<Formula>),
+    /// To this many decimal places.
+    Rounded(i8, Box<Formula>),
+    /// At most this many characters of a text.
+    Truncated(u32, Box<Formula>),
     Coalesce(Vec<Formula>),
     /// A condition and its value, for each branch; then the value if none holds.
     Case(Vec<Formula>),
@@ -32,59 +45,84 @@ impl Formula {
     pub const TRUE: Formula = Formula::And(Vec::new());
 
     /// Whether it is true of `row`, as WHERE, ON and HAVING demand.
-    pub fn holds(&self, row: &[impl Clone + Into<Operand>]) -> bool {
-        self.truth(row) == Some(true)
+    pub fn holds(&self, row: &[impl Clone + Into<Operand>]) -> Result<bool, Undefined> {
+        Ok(self.evaluate(row)?.truth() == Some(true))
     }
 
     pub fn evaluate(&self, row: &[impl Clone + Into<Operand>]) -> Result<Operand, Undefined> {
-        Ok(match self {
-            Formula::Slot(slot) => row.get(*slot).cloned().map_or(Operand::Null, Into::into),
-            Formula::Constant(constant) => constant.clone(),
-            Formula::Arithmetic(operator, sides) => {
-                sides[0].evaluate(row)?.apply(*operator, &sides[1].evaluate(row)?)?
-            }
-            Formula::StartOf(period, time) => match time.evaluate(row)? {
-                Operand::Int(seconds) => {
-                    Operand::Int(period.start(seconds.try_into().map_err(|_| Undefined::Overflow)?).into())
-                }
-                _ => Operand::Null,
-            },
-            Formula::Absolute(number) => number.evaluate(row)?.absolute()?,
-            Formula::Rounded(number) => number.evaluate(row)?.rounded(),
+        match self {
+            Formula::Slot(slot) => Ok(row.get(*slot).cloned().map_or(Operand::Null, Into::into)),
+            Formula::Constant(constant) => Ok(constant.clone()),
             Formula::Coalesce(choices) => {
                 let mut values = choices.iter().map(|choice| choice.evaluate(row));
-                values.find(|value| *value != Ok(Operand::Null)).unwrap_or(Ok(Operand::Null))?
+                values.find(|value| *value != Ok(Operand::Null)).unwrap_or(Ok(Operand::Null))
             }
             Formula::Case(parts) => {
-                let taken = parts.chunks(2).find(|branch| branch.len() == 1 || branch[0].holds(row));
-                taken.and_then(<[_]>::last).map_or(Ok(Operand::Null), |value| value.evaluate(row))?
+                for branch in parts.chunks(2) {
+                    if branch.len() == 1 || branch[0].holds(row)? {
+                        return branch[branch.len() - 1].evaluate(row);
+                    }
+                }
+                Ok(Operand::Null)
             }
-            Formula::Compare(comparison, sides) => {
-                let sides = sides[0].known(row).zip(sides[1].known(row));
-                sides.map(|(left, right)| comparison.holds(left.cmp(&right))).into()
+            Formula::And(parts) => decided_by(false, parts, row),
+            Formula::Or(parts) => decided_by(true, parts, row),
+            _ => {
+                let parts = self.parts();
+                let first = parts[0].evaluate(row)?;
+                self.apply(first, parts.get(1).map_or(Ok(Operand::Null), |second| second.evaluate(row))?)
             }
-            Formula::In(value, list) => {
-                let found = value.known(row).map(|value| list.binary_search(&value).is_ok());
-                found.filter(|&found| found || !list[0].is_null()).into()
+        }
+    }
+
+    /// The value of an operator that always evaluates all of its one or two parts.
+    fn apply(&self, first: Operand, second: Operand) -> Result<Operand, Undefined> {
+        let zero = Operand::Int(0);
+        Ok(match (self, &first) {
+            (Formula::IsNull(_), _) => Some(first.is_null()).into(),
+            (_, Operand::Null) => first,
+            (Formula::Arithmetic(operator, _), _) => first.apply(*operator, &second)?,
+            (Formula::Numeric(operator, _), _) => first.apply_numeric(*operator, &second)?,
+            (Formula::Within(range, _), _) if first.decimal().is_some_and(|n| range.contains(&n.digits)) => first,
+            (Formula::InCalendar(_), Operand::Int(seconds)) if time::checked(*seconds).is_some() => first,
+            (Formula::Within(..) | Formula::InCalendar(_), _) => return Err(Undefined::Overflow),
+            (Formula::NullIfZero(_), _) if first == zero => Operand::Null,
+            (Formula::Absolute(_), _) if first < zero => zero.apply_numeric(Operator::Subtract, &first)?,
+            (Formula::NullIfZero(_) | Formula::Absolute(_), _) => first,
+            (Formula::StartOf(period, _), Operand::Int(seconds)) => {
+                Operand::Int(period.start((*seconds).try_into().map_err(|_| Undefined::Overflow)?).into())
             }
-            Formula::Like(text, pattern) => match text.known(row) {
-                Some(Operand::Bytes(text)) => Some(like::matches(pattern, &text)).into(),
-                _ => Operand::Null,
-            },
-            Formula::IsNull(value) => Some(value.known(row).is_none()).into(),
-            Formula::Not(inner) => inner.truth(row).map(|truth| !truth).into(),
-            Formula::And(parts) => decided_by(false, parts, row).into(),
-            Formula::Or(parts) => decided_by(true, parts, row).into(),
+            (Formula::Rounded(places, _), _) if let Some(number) = first.decimal() => number.rounded(*places)?.into(),
+            (Formula::Truncated(length, _), Operand::Bytes(text)) => {
+                Operand::Bytes(String::from_utf8_lossy(text).chars().take(*length as usize).collect::<String>().into())
+            }
+            (Formula::Compare(comparison, _), _) => {
+                (!second.is_null()).then(|| comparison.holds(first.cmp(&second))).into()
+            }
+            (Formula::In(_, list), _) => {
+                Some(list.binary_search(&first).is_ok()).filter(|&found| found || !list[0].is_null()).into()
+            }
+            (Formula::Like(_, pattern), Operand::Bytes(text)) => Some(like::matches(pattern, text)).into(),
+            (Formula::Not(_), _) => first.truth().map(|truth| !truth).into(),
+            _ => return Err(Undefined::WrongType),
         })
     }
 
-    /// Inside a condition, undefined arithmetic counts as NULL. Scans do the same, so pushing one down changes nothing.
-    fn known(&self, row: &[impl Clone + Into<Operand>]) -> Option<Operand> {
-        self.evaluate(row).ok().filter(|value| !value.is_null())
-    }
-
-    fn truth(&self, row: &[impl Clone + Into<Operand>]) -> Option<bool> {
-        self.known(row)?.truth()
+    /// Gives a query's WHERE or ON the meaning that it has in a scan, so that moving it there changes nothing.
+    ///
+    /// A proof hides most rows, and a hidden row cannot raise an error. So in these conditions an integer is not held
+    /// to the range of its type, and dividing by zero gives NULL.
+    pub(crate) fn ignore_errors_of_rows(&mut self) {
+        use Operator::{Divide, Remainder};
+        self.parts_mut().iter_mut().for_each(Formula::ignore_errors_of_rows);
+        match self {
+            Formula::Within(_, number) => *self = mem::replace(number, Formula::TRUE),
+            Formula::Arithmetic(Divide | Remainder, sides) | Formula::Numeric(Divide | Remainder, sides) if !matches!(&sides[1], Formula::Constant(divisor) if *divisor != Operand::Int(0)) =>
+            {
+                sides[1] = Formula::NullIfZero(Box::new(mem::replace(&mut sides[1], Formula::TRUE)));
+            }
+            _ => {}
+        }
     }
 
     /// Adds the conditions that this one joins by AND.
@@ -107,10 +145,18 @@ impl Formula {
         use Formula::*;
         match self {
             Slot(_) | Constant(_) => &[],
-            Arithmetic(_, sides) | Compare(_, sides) => &sides[..],
-            StartOf(_, one) | Absolute(one) | Rounded(one) | In(one, _) | Like(one, _) | IsNull(one) | Not(one) => {
-                slice::from_ref(one)
-            }
+            Arithmetic(_, sides) | Numeric(_, sides) | Compare(_, sides) => &sides[..],
+            Within(_, one)
+            | InCalendar(one)
+            | NullIfZero(one)
+            | StartOf(_, one)
+            | Absolute(one)
+            | Rounded(_, one)
+            | Truncated(_, one)
+            | In(one, _)
+            | Like(one, _)
+            | IsNull(one)
+            | Not(one) => slice::from_ref(one),
             Coalesce(parts) | Case(parts) | And(parts) | Or(parts) => parts,
         }
     }
@@ -119,24 +165,60 @@ impl Formula {
         use Formula::*;
         match self {
             Slot(_) | Constant(_) => &mut [],
-            Arithmetic(_, sides) | Compare(_, sides) => &mut sides[..],
-            StartOf(_, one) | Absolute(one) | Rounded(one) | In(one, _) | Like(one, _) | IsNull(one) | Not(one) => {
-                slice::from_mut(one)
-            }
+            Arithmetic(_, sides) | Numeric(_, sides) | Compare(_, sides) => &mut sides[..],
+            Within(_, one)
+            | InCalendar(one)
+            | NullIfZero(one)
+            | StartOf(_, one)
+            | Absolute(one)
+            | Rounded(_, one)
+            | Truncated(_, one)
+            | In(one, _)
+            | Like(one, _)
+            | IsNull(one)
+            | Not(one) => slice::from_mut(one),
             Coalesce(parts) | Case(parts) | And(parts) | Or(parts) => parts,
         }
     }
 }
 
+/// Formulas are equal if one can stand for the other. `n * 2` and `n * 2.0` are not, though 2 and 2.0 are equal operands.
+impl PartialEq for Formula {
+    fn eq(&self, other: &Formula) -> bool {
+        use Formula::*;
+        let is_same_operation = match (self, other) {
+            (Slot(a), Slot(b)) => a == b,
+            (Constant(a), Constant(b)) => a == b && a.scale() == b.scale(),
+            (Arithmetic(a, _), Arithmetic(b, _)) | (Numeric(a, _), Numeric(b, _)) => a == b,
+            (Within(a, _), Within(b, _)) => a == b,
+            (StartOf(a, _), StartOf(b, _)) => a == b,
+            (Rounded(a, _), Rounded(b, _)) => a == b,
+            (Truncated(a, _), Truncated(b, _)) => a == b,
+            (Compare(a, _), Compare(b, _)) => a == b,
+            (In(_, a), In(_, b)) => a == b,
+            (Like(_, a), Like(_, b)) => a == b,
+            (
+                InCalendar(_) | NullIfZero(_) | Absolute(_) | Coalesce(_) | Case(_) | IsNull(_) | Not(_) | And(_)
+                | Or(_),
+                _,
+            ) => mem::discriminant(self) == mem::discriminant(other),
+            _ => false,
+        };
+        is_same_operation && self.parts() == other.parts()
+    }
+}
+
+impl Eq for Formula {}
+
 /// One false part decides an AND, and one true part an OR.
-fn decided_by(decisive: bool, parts: &[Formula], row: &[impl Clone + Into<Operand>]) -> Option<bool> {
+fn decided_by(decisive: bool, parts: &[Formula], row: &[impl Clone + Into<Operand>]) -> Result<Operand, Undefined> {
     let mut truth = Some(!decisive);
     for part in parts {
-        match part.truth(row) {
-            Some(found) if found == decisive => return found.into(),
+        match part.evaluate(row)?.truth() {
+            Some(found) if found == decisive => return Ok(Some(found).into()),
             Some(_) => {}
             None => truth = None,
         }
     }
-    truth
+    Ok(truth.into())
 }

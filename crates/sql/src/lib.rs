@@ -12,6 +12,7 @@ mod bind;
 mod error;
 mod formula;
 mod grammar;
+mod kind;
 mod operand;
 mod plan;
 mod pushdown;
@@ -24,7 +25,8 @@ use troth_model::{Catalogue, Datum, Index, Statement, Table};
 pub use error::{ErrorKind, SqlError};
 pub use formula::Formula;
 pub use grammar::{Boundary, boundary};
-pub use operand::{Kind, Operand};
+pub use kind::Kind;
+pub use operand::Operand;
 pub use plan::{Aggregate, Aggregation, Function, Heading, Join, Plan, SortKey, Source, Window};
 pub use schema::Schema;
 pub use split::Splitter;
@@ -47,9 +49,20 @@ pub enum Command {
 }
 
 /// Reads one statement, with or without its `;`. `$1` is the first of `parameters`.
-/// A parameter that is text takes the type of what it meets, as a quoted literal does.
+/// Each parameter is typed as a literal of its value would be, so text takes the type of what it meets.
 pub fn parse(text: &str, parameters: &[Datum], catalogue: &Catalogue) -> Result<Command, SqlError> {
-    let command = grammar::statement(text).and_then(|statement| bind::command(&statement, parameters, catalogue));
+    parse_described(text, parameters, &[], catalogue)
+}
+
+/// The same, for parameters whose types a client declared or [`describe`] found. Their values may be given as text.
+pub fn parse_described(
+    text: &str,
+    parameters: &[Datum],
+    kinds: &[Kind],
+    catalogue: &Catalogue,
+) -> Result<Command, SqlError> {
+    let command =
+        grammar::statement(text).and_then(|statement| bind::command(&statement, parameters, kinds, catalogue));
     command.map_err(|mistake| mistake.within(text))
 }
 

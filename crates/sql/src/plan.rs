@@ -96,8 +96,6 @@ pub struct Window {
 pub struct Heading {
     pub name: String,
     pub kind: Kind,
-    /// Whether it is made of a sum, which PostgreSQL would call NUMERIC since it may not fit in 64 bits.
-    pub is_sum: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -3,8 +3,12 @@
 use std::collections::VecDeque;
 
 use crate::TEXT_BYTES_MAX;
+use crate::grammar::is_in_word;
 
 /// Finds each `;` outside quotes and comments. Text may arrive in pieces of any size, and is read once.
+///
+/// It knows every kind of quote that PostgreSQL has, even those that the grammar refuses. Otherwise the text inside one
+/// could be run as a statement.
 #[derive(Debug, Default)]
 pub struct Splitter {
     ready: VecDeque<String>,
@@ -12,6 +16,10 @@ pub struct Splitter {
     /// Whether `pending` holds more than space and comments.
     begun: bool,
     within: Within,
+    /// The name or number that the text so far ends in. Inside dollar quotes, the part of it from its last `$`.
+    word: String,
+    /// What opened the dollar quotes, without its last `$`.
+    tag: String,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -21,6 +29,11 @@ enum Within {
     /// Code, just after a `-` or a `/` that may yet open a comment.
     CodeAfter(char),
     Quotes(char),
+    /// Inside `E'...'`, and whether the last character was a backslash that escapes the next.
+    EscapeQuotes(bool),
+    /// Code, just after `E'...'`. Another quote here is the second of a doubled one.
+    CodeAfterEscapeQuotes,
+    DollarQuotes,
     LineComment,
     /// These nest, as in PostgreSQL.
     BlockComment {
@@ -36,9 +49,11 @@ impl Splitter {
 
     pub fn push(&mut self, text: &str) {
         for letter in text.chars() {
+            let was_within = self.within;
             self.within = self.after(letter);
+            self.extend_word(letter, was_within);
             // A statement is kept only until it is too long to parse, so endless input cannot fill memory.
-            if self.pending.len() <= TEXT_BYTES_MAX && !(self.pending.is_empty() && letter.is_whitespace()) {
+            if self.pending.len() <= TEXT_BYTES_MAX && !(self.pending.is_empty() && is_space(letter)) {
                 self.pending.push(letter);
             }
             if letter == ';' && self.within == Within::Code {
@@ -60,7 +75,7 @@ impl Splitter {
 
     /// Whether the text so far ends inside a quoted string or name.
     pub fn is_in_quotes(&self) -> bool {
-        matches!(self.within, Within::Quotes(_))
+        matches!(self.within, Within::Quotes(_) | Within::EscapeQuotes(_) | Within::DollarQuotes)
     }
 
     /// The input has ended: a last statement needs no `;`, and becomes the last of [`Self::next_statement`].
@@ -71,26 +86,51 @@ impl Splitter {
         self.ready.extend(unfinished.then_some(pending));
     }
 
+    fn extend_word(&mut self, letter: char, was_within: Within) {
+        let crossed_dollar_quote = (was_within == Within::DollarQuotes) != (self.within == Within::DollarQuotes);
+        // A `$` continues a name, but not a number or a parameter.
+        let is_name = self.word.starts_with(|first: char| first != '$' && !first.is_ascii_digit());
+        if !is_in_word(letter) || crossed_dollar_quote || (letter == '$' && (self.is_in_quotes() || !is_name)) {
+            self.word.clear();
+        }
+        if is_in_word(letter) && !crossed_dollar_quote && self.word.len() <= TEXT_BYTES_MAX {
+            self.word.push(letter);
+        }
+    }
+
     fn after(&mut self, letter: char) -> Within {
         use Within::*;
         match (self.within, letter) {
             (Quotes(quote), _) if letter == quote => Code,
-            (LineComment, '\n') => Code,
-            (Quotes(_) | LineComment, _) => self.within,
+            (EscapeQuotes(false), '\'') => CodeAfterEscapeQuotes,
+            (EscapeQuotes(is_escaped), _) => EscapeQuotes(letter == '\\' && !is_escaped),
+            (CodeAfterEscapeQuotes, '\'') => EscapeQuotes(false),
+            (DollarQuotes, '$') if self.word == self.tag => Code,
+            (LineComment, '\n' | '\r') => Code,
+            (Quotes(_) | DollarQuotes | LineComment, _) => self.within,
             (BlockComment { depth: 1, previous: '*' }, '/') => Code,
             (BlockComment { depth, previous: '*' }, '/') => BlockComment { depth: depth - 1, previous: ' ' },
             (BlockComment { depth, previous: '/' }, '*') => BlockComment { depth: depth + 1, previous: ' ' },
             (BlockComment { depth, .. }, _) => BlockComment { depth, previous: letter },
             (CodeAfter('-'), '-') => LineComment,
             (CodeAfter('/'), '*') => BlockComment { depth: 1, previous: ' ' },
-            (Code | CodeAfter(_), _) => {
-                self.begun |= self.within != Code || !(letter.is_whitespace() || "-/;".contains(letter));
+            (Code | CodeAfter(_) | CodeAfterEscapeQuotes, _) => {
+                self.begun |= self.within != Code || !(is_space(letter) || "-/;".contains(letter));
                 match letter {
                     '-' | '/' => CodeAfter(letter),
+                    '\'' if self.word.eq_ignore_ascii_case("e") => EscapeQuotes(false),
                     '\'' | '"' => Quotes(letter),
+                    '$' if self.word.starts_with('$') && !self.word[1..].starts_with(|c: char| c.is_ascii_digit()) => {
+                        self.tag.clone_from(&self.word);
+                        DollarQuotes
+                    }
                     _ => Code,
                 }
             }
         }
     }
+}
+
+fn is_space(letter: char) -> bool {
+    letter.is_ascii_whitespace()
 }

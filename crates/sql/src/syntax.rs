@@ -1,6 +1,6 @@
 //! What the text says, before any name is looked up. Whatever an error may point at carries its span.
 
-use troth_model::{Comparison, Operator};
+use troth_model::{Comparison, Decimal, Operator};
 
 use crate::error::Span;
 
@@ -120,16 +120,23 @@ pub enum Form {
     Null,
     Boolean(bool),
     Integer(i128),
+    /// A number with a point or an exponent.
+    Decimal(Decimal),
     /// Quoted text, which takes its type from what it meets.
     Text(String),
+    /// `x'01ff'`
     Bytes(Vec<u8>),
     /// Counted from 1, as written.
     Parameter(usize),
     Column {
         table: Option<Name>,
         name: Name,
+        /// Whether `public.` came before the table, which then cannot be an alias.
+        in_schema: bool,
     },
     Arithmetic(Operator, Box<[Expr; 2]>),
+    /// A `+` or a `-` before a value.
+    Signed(Operator, Box<Expr>),
     Compare(Comparison, Box<[Expr; 2]>),
     /// The value, the least and the greatest.
     Between(Box<[Expr; 3]>),
@@ -169,7 +176,10 @@ pub struct Call {
 pub struct TypeName {
     /// Names of several words are shortened: `character varying` is `varchar`.
     pub name: Name,
-    pub length: Option<u32>,
+    /// Whether the name has neither quotes nor a schema. Only then can it be a keyword, such as BIGINT.
+    pub is_bare: bool,
+    /// The numbers in brackets: a length, or a precision and a scale.
+    pub modifiers: Vec<u32>,
 }
 
 #[derive(Debug)]

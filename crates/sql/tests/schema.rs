@@ -139,7 +139,7 @@ fn what_cannot_be_enforced_is_refused_at_its_place() {
         ("CREATE INDEX ON t (n) WHERE n > 0", "WHERE", "every row"),
         ("CREATE INDEX ON t USING hash (n)", "hash", "btree"),
         ("CREATE INDEX ON t (lower(s))", "lower(s)", "cannot be ordered"),
-        ("CREATE INDEX ON t (month(n))", "month(n)", "cannot be ordered"),
+        ("CREATE INDEX ON t (month(n))", "n", "TIMESTAMPTZ is needed"),
         ("CREATE INDEX ON t (interleave(n, s))", "s", "only numbers"),
         ("CREATE UNIQUE INDEX ON t (magnitude(n))", "magnitude(n)", "plain columns"),
         ("CREATE TYPE e AS ENUM ('a', 'a')", "'a'", "exists already"),

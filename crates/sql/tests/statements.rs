@@ -39,7 +39,7 @@ fn an_insert_fills_in_defaults() {
         ),
         insert
     );
-    assert_eq!(command("INSERT INTO funds VALUES (1, 2, 'it''s'), (-9223372036854775808, 2)"), insert);
+    assert_eq!(command("INSERT INTO funds VALUES (1, 2, 'it''s'), (-9223372036854775808, 2, DEFAULT)"), insert);
 }
 
 #[test]
@@ -71,8 +71,7 @@ fn transactions_begin_and_end() {
 #[test]
 fn times_and_parameters_are_read_by_what_they_meet() {
     let expected = command("DELETE FROM entries WHERE at >= 1772323200 AND kind = 'payment'");
-    for time in ["'2026-03-01'", "'2026-03-01T01:00:00+01:00'", "TIMESTAMPTZ '2026-03-01'", "'1772323200'::timestamptz"]
-    {
+    for time in ["'2026-03-01'", "'2026-03-01T01:00:00+01:00'", "TIMESTAMPTZ '2026-03-01'", "1772323200::timestamptz"] {
         assert_eq!(command(&format!("DELETE FROM entries WHERE at >= {time} AND kind = 'payment'")), expected);
     }
     let text = |text: &str| Datum::Text(text.into());
@@ -109,6 +108,7 @@ fn a_condition_on_columns_and_constants_goes_into_the_scan_in_a_form_that_prunes
         "NOT open OR NULL OR false",
         "s NOT LIKE 'a%' AND s IS NOT NULL",
         "id NOT IN (1, 2) AND id < 99999999999999999999",
+        "id > 7.5 AND id <> 1e3",
         "month(at) IN ('2026-01-01', '2026-03-01') AND '2026-02-01' <> week(at)",
         "height(_since) > 7 OR height(_until) <= 9",
     ] {
@@ -159,8 +159,8 @@ fn an_error_points_at_the_mistake_and_says_how_to_mend_it() {
         ("SELECT * FROM funds WHERE id IN (SELECT 1)", "SELECT", "no subqueries"),
         ("SELECT * FROM funds WHERE name ILIKE 'a'", "ILIKE", "use LIKE"),
         ("SELECT * FROM funds WHERE name LIKE 'a\\'", "'a\\'", "escape"),
-        ("SELECT * FROM funds WHERE budget > 1000.00", "1000.00", "smallest unit"),
-        ("SELECT * FROM funds WHERE budget > 1e3", "1e3", "whole number"),
+        ("UPDATE funds SET budget = 10.50", "10.50", "whole number"),
+        ("SELECT * FROM funds WHERE budget > 1x", "1x", "not a number"),
         ("SELECT * FROM funds WHERE name = 7", "7", "single quotes"),
         ("SELECT * FROM funds WHERE id", "id", "write a condition"),
         ("SELECT * FROM funds WHERE id = $1", "$1", "0 were given"),
@@ -222,7 +222,9 @@ fn the_deepest_condition_that_is_accepted_is_one_that_servers_decode() {
 
 #[test]
 fn a_stream_is_cut_at_each_semicolon_outside_quotes_and_comments() {
-    let statements = ["SELECT 'a;''b', \"c;\" -- d;\n- 1;", "/* e; /* f; */ ; */ g/2;", "-;", "last -- no semicolon"];
+    let quotes = r"SELECT 'a;''b\', E'\';''\';', $$;$$, $x$;$$;$x$, a$$, $1, date'\', ";
+    let first = format!("{quotes}\"c;\" -- d;\n- 1 -- e;\r;");
+    let statements = [&first, "/* e; /* f; */ ; */ g/2;", "-;", "last -- no semicolon"];
     let text = format!("{}\n ; -- only this;\n;{}{} {}", statements[0], statements[1], statements[2], statements[3]);
     for cut in 0..text.len() {
         let mut splitter = Splitter::new();
@@ -272,11 +274,8 @@ fn a_parameter_without_a_value_is_described_by_what_it_meets() {
         description.parameters.iter().map(Kind::to_string).collect::<Vec<_>>().join(" ")
     };
     let cases = [
-        (
-            "SELECT * FROM entries WHERE $1 = kind AND ($2 IS NULL OR at > $2) LIMIT $4",
-            "entry_kind TIMESTAMPTZ TEXT BIGINT",
-        ),
-        ("SELECT date_trunc($1, at), round(avg(id), $2) FROM entries AS OF $3 GROUP BY 1", "TEXT BIGINT TIMESTAMPTZ"),
+        ("SELECT * FROM entries WHERE $1 = kind AND (at > $2 OR $2 IS NULL) LIMIT $3", "entry_kind TIMESTAMPTZ BIGINT"),
+        ("SELECT date_trunc($1, at), round(avg(id), $2) FROM entries AS OF $3 GROUP BY 1", "TEXT INTEGER TIMESTAMPTZ"),
         ("INSERT INTO funds VALUES ($1, $2::int8, $3)", "BIGINT BIGINT TEXT"),
         ("UPDATE funds SET name = $1, budget = budget + $2 WHERE id IN ($3)", "TEXT BIGINT BIGINT"),
         ("ASSERT EXISTS (SELECT * FROM entries WHERE at = $1)", "TIMESTAMPTZ"),
@@ -285,7 +284,7 @@ fn a_parameter_without_a_value_is_described_by_what_it_meets() {
     for (text, kinds) in cases {
         assert_eq!(described(text, &[]), kinds, "{text}");
     }
-    assert_eq!(described("SELECT $2 FROM funds WHERE $1 = $2", &[None, Some(Kind::Mean)]), "NUMERIC NUMERIC");
+    assert_eq!(described("SELECT $2 FROM funds WHERE $1 = $2", &[None, Some(Kind::Numeric)]), "NUMERIC NUMERIC");
     assert!(describe("SELECT $0 FROM funds", &[], &CATALOGUE).is_err());
     assert!(describe("SELECT $99999999999 FROM funds", &[], &CATALOGUE).is_err());
 }
@@ -298,5 +297,5 @@ fn what_drivers_write_means_the_same_as_plain_sql() {
         ),
         command(r"SELECT id FROM entries WHERE kind = 'payment' AND memo = 'a\b''c'")
     );
-    assert!(parse(r"SELECT id FROM entries WHERE memo = E'a\\\n'", &[], &CATALOGUE).is_err());
+    assert!(parse(r"SELECT id FROM entries WHERE memo = E'a\\\x41'", &[], &CATALOGUE).is_err());
 }

@@ -35,12 +35,12 @@ pub fn parameters(values: Vec<JsValue>) -> Result<Vec<Datum>, Thrown> {
 
 pub fn column(Heading { name, kind, .. }: &Heading) -> JsValue {
     let kind = match kind {
-        Kind::Of(Type::Integer) => "integer",
+        Kind::Of(Type::Integer | Type::Integer32 | Type::Integer16) | Kind::WholeNumeric => "integer",
         Kind::Of(Type::Boolean) => "boolean",
-        Kind::Of(Type::Time) => "time",
-        Kind::Of(Type::Text { .. } | Type::Enum { .. }) => "text",
+        Kind::Of(Type::Time | Type::TimeWithoutZone) => "time",
+        Kind::Of(Type::Text { .. } | Type::Enum { .. }) | Kind::Date => "text",
         Kind::Of(Type::Bytes) => "bytes",
-        Kind::Mean => "decimal",
+        Kind::Numeric => "decimal",
     };
     object(&[("name", name.into()), ("type", kind.into())])
 }
@@ -57,7 +57,7 @@ fn datum(datum: &Datum) -> JsValue {
         Datum::Time(seconds) => date(*seconds as f64 * 1000.0),
         Datum::Text(text) => text.into(),
         Datum::Bytes(bytes) => Uint8Array::from(&bytes[..]).into(),
-        Datum::Mean { .. } => datum.to_string().into(),
+        Datum::Decimal(_) => datum.to_string().into(),
     }
 }
 

@@ -61,7 +61,11 @@ pub fn print_classes(Report { figures, phones, .. }: &Report, format: Format) ->
 }
 
 fn tenths(ms: f64) -> Datum {
-    if ms.is_finite() { Datum::Mean { sum: (ms * 10.0).round() as i128, count: 10 } } else { whole(ms) }
+    if ms.is_finite() {
+        Datum::Decimal(troth_model::Decimal { digits: (ms * 10.0).round() as i128, scale: 1 })
+    } else {
+        whole(ms)
+    }
 }
 
 pub fn whole(value: f64) -> Datum {

@@ -99,7 +99,7 @@ async fn grant(State(levers): State<Arc<Levers>>, body: Bytes) -> Result<Json<Va
         Outcome::Unknown(error) => return Err(OpenhandError::from(error).into()),
     };
     if let Ending::Rejected(reason) | Ending::Aborted(reason) = ending {
-        let held = format!("SELECT member FROM troth_keys WHERE key = '{key}' AND member = {OWNER}");
+        let held = format!("SELECT member FROM troth_keys WHERE key = '\\x{key}' AND member = {OWNER}");
         if openhand::ask(phone, &held).await?.rows.is_empty() {
             return Err(Problem(StatusCode::CONFLICT, reason.to_string()));
         }

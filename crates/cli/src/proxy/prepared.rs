@@ -7,7 +7,6 @@ use super::{
     problem::{Checked, Problem},
     types::{self, Field, Oid},
 };
-use sqlparser::tokenizer::Token;
 use std::{collections::HashMap, rc::Rc};
 use troth_client::Reading;
 use troth_model::{Catalogue, Datum};
@@ -29,8 +28,6 @@ pub enum Body {
     /// `troth_sql` reads its text again with each set of values.
     Ledger {
         verb: String,
-        /// If so, a decimal parameter is a fraction even if it is whole, since 7 / 2.0 is not 3.
-        divides: bool,
         lists: Vec<List>,
     },
     Local(local::Query),
@@ -75,54 +72,33 @@ impl Prepared {
 
     fn of_ledger(text: &str, words: &Words, declared: &[Oid], catalogue: &Catalogue) -> Checked<Self> {
         let (text, lists) = lists::find(text, words);
-        let divides = words.tokens().iter().any(|each| each.token == Token::Div);
-        let describe = |decimal: Option<Kind>| {
-            let kind = |oid| if types::is_decimal(oid) { decimal.clone() } else { types::kind_of(oid) };
-            troth_sql::describe(&text, &Vec::from_iter(declared.iter().copied().map(kind)), catalogue)
-        };
-        let described = match describe(Some(Kind::Mean)) {
-            // Where only an integer will do, a decimal may yet be whole.
-            Err(_) if !divides && declared.iter().copied().any(types::is_decimal) => describe(None),
-            described => described,
-        };
+        let is_list = |n| lists.iter().any(|list| list.parameter == n);
+        if (0..declared.len()).any(|n| types::array::element(declared[n]).is_some() && !is_list(n)) {
+            return Err(Problem::unsupported("arrays, except in = ANY($1)"));
+        }
+        let kinds = (0..declared.len()).map(|n| types::declared(declared, n).map(kind).transpose());
+        let described = troth_sql::describe(&text, &kinds.collect::<Checked<Vec<_>>>()?, catalogue);
         let Description { parameters, command } = described.map_err(|error| Problem::in_sql(&text, error))?;
         if lists.iter().any(|list| list.parameter >= parameters.len()) {
             return Err(Problem::unsupported("ANY here"));
         }
         let parameters = parameters.iter().enumerate().map(|(n, kind)| match types::declared(declared, n) {
             Some(oid) => oid,
-            None if lists.iter().any(|list| list.parameter == n) => types::array::of(types::of_kind(kind)),
+            None if is_list(n) => types::array::of(types::of_kind(kind)),
             None => types::of_kind(kind),
         });
         let (parameters, fields) = (parameters.collect(), fields(command, catalogue));
-        Ok(Self {
-            parameters,
-            fields,
-            ..Self::new(&text, Body::Ledger { verb: words.first().to_uppercase(), divides, lists })
-        })
+        Ok(Self { parameters, fields, ..Self::new(&text, Body::Ledger { verb: words.first().to_uppercase(), lists }) })
     }
 
     /// What a statement on the ledger asks for, given these values.
     pub fn command(&self, values: &[Datum], catalogue: &Catalogue) -> Checked<Command> {
         let (mut text, mut values, mut oids) = (self.text.clone(), values.to_vec(), self.parameters.clone());
-        if let Body::Ledger { divides, lists, .. } = &self.body {
+        if let Body::Ledger { lists, .. } = &self.body {
             lists::spread(lists, &mut text, &mut values, &mut oids)?;
-            for (value, _) in values.iter_mut().zip(oids).filter(|&(_, oid)| *divides && types::is_decimal(oid)) {
-                if let Datum::Integer(sum) = *value {
-                    *value = Datum::Mean { sum, count: 1 };
-                }
-            }
         }
-        let command = troth_sql::parse(&text, &values, catalogue).map_err(|error| Problem::in_sql(&text, error))?;
-        if let (Command::Select(plan), Some(promised)) = (&command, &self.fields) {
-            let mut both = plan.headings.iter().zip(promised);
-            if let Some((_, field)) =
-                both.find(|(heading, field)| heading.kind == Kind::Mean && field.oid == types::INT8)
-            {
-                return Err(field.out_of_range());
-            }
-        }
-        Ok(command)
+        let kinds = oids.into_iter().map(kind).collect::<Checked<Vec<_>>>()?;
+        troth_sql::parse_described(&text, &values, &kinds, catalogue).map_err(|error| Problem::in_sql(&text, error))
     }
 
     pub fn check_count(&self, given: usize) -> Checked<()> {
@@ -159,6 +135,14 @@ impl Statements {
         self.bytes -= size(name, &statement);
         Ok(())
     }
+}
+
+/// The type of a parameter, or of the items of a list. To read a float as a NUMERIC would change what it computes.
+fn kind(oid: Oid) -> Checked<Kind> {
+    types::kind_of(types::array::element(oid).unwrap_or(oid)).ok_or_else(|| {
+        let name = types::find(oid).map_or_else(|| oid.to_string(), |known| known.spelling.into());
+        Problem::unsupported(format!("parameters of type {name}")).hint("pass an integer, a decimal, a time or text")
+    })
 }
 
 fn fields(command: Command, catalogue: &Catalogue) -> Option<Vec<Field>> {

@@ -25,6 +25,7 @@ pub const DATE: Oid = 1082;
 pub const TIMESTAMP: Oid = 1114;
 pub const TIMESTAMPTZ: Oid = 1184;
 pub const NUMERIC: Oid = 1700;
+const FIRST_USER_OID: Oid = 16_384;
 
 pub struct BuiltIn {
     pub oid: Oid,
@@ -70,9 +71,8 @@ pub struct Field {
 pub type Row = Vec<Option<String>>;
 
 impl From<&Heading> for Field {
-    fn from(Heading { name, kind, is_sum }: &Heading) -> Self {
-        let oid = of_kind(kind);
-        Self { name: name.clone(), oid: if *is_sum && oid == INT8 { NUMERIC } else { oid } }
+    fn from(Heading { name, kind }: &Heading) -> Self {
+        Self { name: name.clone(), oid: of_kind(kind) }
     }
 }
 
@@ -80,8 +80,7 @@ impl Field {
     /// Refuses what a client would cut short. That must be known before any row is sent, or any write commits.
     pub fn text(&self, datum: Datum) -> Checked<Option<String>> {
         match datum {
-            // Arithmetic is done in 128 bits.
-            Datum::Integer(n) if self.oid == INT8 && i64::try_from(n).is_err() => Err(self.out_of_range()),
+            Datum::Time(_) => Ok(text(datum).map(|text| without_zone(self.oid, text))),
             Datum::Text(text) if text.contains('\0') => {
                 let zero = format!("a value of `{}` holds a zero byte, at which psql would end it", self.name);
                 Err(Problem::new("22021", zero).hint("read it with troth sql, or leave that row out"))
@@ -122,23 +121,33 @@ pub fn named(name: &str) -> Option<Oid> {
 pub fn of_kind(kind: &Kind) -> Oid {
     match kind {
         Kind::Of(Type::Integer) => INT8,
+        Kind::Of(Type::Integer32) => INT4,
+        Kind::Of(Type::Integer16) => INT2,
+        Kind::Of(Type::TimeWithoutZone) => TIMESTAMP,
+        Kind::Date => DATE,
         Kind::Of(Type::Boolean) => BOOL,
         Kind::Of(Type::Time) => TIMESTAMPTZ,
         Kind::Of(Type::Text { .. } | Type::Enum { .. }) => TEXT,
         Kind::Of(Type::Bytes) => BYTEA,
-        Kind::Mean => NUMERIC,
+        Kind::WholeNumeric | Kind::Numeric => NUMERIC,
     }
 }
 
-/// `None` for what takes the type that it meets. So does a decimal number, since it may well be whole.
+/// `None` for a type that Troth lacks. The OIDs of enumerations come after all of PostgreSQL's own.
 pub fn kind_of(oid: Oid) -> Option<Kind> {
-    Some(Kind::Of(match oid {
-        INT2 | INT4 | INT8 | OID => Type::Integer,
-        BOOL => Type::Boolean,
-        DATE | TIMESTAMP | TIMESTAMPTZ => Type::Time,
-        BYTEA => Type::Bytes,
+    Some(match oid {
+        INT2 => Kind::Of(Type::Integer16),
+        INT4 => Kind::Of(Type::Integer32),
+        INT8 | OID => Kind::Of(Type::Integer),
+        NUMERIC => Kind::Numeric,
+        BOOL => Kind::Of(Type::Boolean),
+        DATE => Kind::Date,
+        TIMESTAMP => Kind::Of(Type::TimeWithoutZone),
+        TIMESTAMPTZ => Kind::TIME,
+        BYTEA => Kind::Of(Type::Bytes),
+        TEXT | VARCHAR | FIRST_USER_OID.. => Kind::TEXT,
         _ => return None,
-    }))
+    })
 }
 
 pub fn text(datum: Datum) -> Option<String> {
@@ -154,30 +163,12 @@ pub fn text(datum: Datum) -> Option<String> {
 /// A parameter's value, from its text.
 pub fn datum(oid: Oid, text: Option<String>) -> Checked<Datum> {
     let Some(text) = text else { return Ok(Datum::Null) };
-    let wrong = |kind: &str| Problem::new("22P02", format!("'{text:.48}' is not of type {kind}"));
-    match (oid, kind_of(oid)) {
-        _ if text.contains('\0') => Err(Problem::new("22021", "text cannot hold a zero byte")),
-        _ if is_decimal(oid) => decimal(text.trim()).ok_or_else(|| wrong("NUMERIC")),
-        (_, Some(Kind::Of(kind))) => match kind.parse(&text) {
-            Ok(value) => Ok(Datum::new(&kind, value.cell())),
-            Err(_) => Err(wrong(&kind.to_string()).hint(format!("write {}", kind.spelling()))),
-        },
-        _ => Ok(Datum::Text(text)),
+    if text.contains('\0') {
+        return Err(Problem::new("22021", "text cannot hold a zero byte"));
     }
-}
-
-/// Exact, as an average is.
-fn decimal(text: &str) -> Option<Datum> {
-    let (digits, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
-    let (whole, places) = digits.split_once('.').unwrap_or((digits, ""));
-    let places = places.trim_end_matches('0');
-    let sum: i128 = format!("{whole}{places}").parse().ok()?;
-    let shift = i64::from(exponent.parse::<i32>().ok()?) - places.len() as i64;
-    let power = shift.unsigned_abs().try_into().ok()?;
-    Some(match shift {
-        0.. => Datum::Integer(sum.checked_mul(10i128.checked_pow(power)?)?),
-        _ => Datum::Mean { sum, count: 10u64.checked_pow(power)? },
-    })
+    let kind = if is_decimal(oid) { Kind::Numeric } else { kind_of(oid).unwrap_or(Kind::TEXT) };
+    let wrong = || Problem::new("22P02", format!("'{text:.48}' is not of type {kind}"));
+    kind.read(&text).map(|value| kind.show(value)).ok_or_else(|| wrong().hint(format!("write {}", kind.spelling())))
 }
 
 /// The type that a client gave for its `n`th parameter, if it gave one.

@@ -64,7 +64,7 @@ pub fn row(row: &[Datum], is_first: bool, out: &mut impl Write) -> io::Result<()
         match datum {
             Datum::Null => out.write_all(b"null")?,
             Datum::Time(seconds) => write!(out, "{seconds}")?,
-            Datum::Integer(_) | Datum::Boolean(_) | Datum::Mean { .. } => write!(out, "{datum}")?,
+            Datum::Integer(_) | Datum::Boolean(_) | Datum::Decimal(_) => write!(out, "{datum}")?,
             Datum::Text(text) => serde_json::to_writer(&mut *out, text)?,
             Datum::Bytes(_) => serde_json::to_writer(&mut *out, &datum.to_string())?,
         }

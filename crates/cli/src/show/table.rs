@@ -29,7 +29,7 @@ impl Table {
             let text = datum.to_string();
             let text = inert(&text);
             column.width = column.width.max(measure_text_width(&text));
-            if matches!(datum, Datum::Integer(_) | Datum::Mean { .. }) {
+            if matches!(datum, Datum::Integer(_) | Datum::Decimal(_)) {
                 column.alignment = Alignment::Right;
             }
             write!(spool, "{text}\t")?;

@@ -1,23 +1,24 @@
 //! Exact numbers for SQLite, whose own sums overflow and whose means are floats.
 //!
-//! Such a number is a blob that sorts as the number does: its floor in 128 bits, then 64 bits of what is left. Two means
-//! of fewer than 2^32 rows have the same blob only if they are equal.
+//! Such a number is a blob that sorts as the number does: its floor in 128 bits, then 36 decimal places of what is left.
+//! A mean is rounded by Troth's own code here. PostgreSQL is the oracle for that.
 
 use rusqlite::{
     Connection, Error, Result,
     functions::{Aggregate, Context, FunctionFlags, WindowAggregate},
     types::{Value, ValueRef},
 };
+use troth_model::{Decimal, Operator};
 
-pub fn number(above: i128, below: u64) -> Value {
-    let (floor, rest) = (above.div_euclid(below.into()), above.rem_euclid(below.into()) as u128);
-    let fraction = ((rest << 64) / u128::from(below)) as u64;
-    Value::Blob([&(floor ^ i128::MIN).to_be_bytes()[..], &fraction.to_be_bytes()].concat())
+pub fn number(Decimal { digits, scale }: Decimal) -> Value {
+    let one = 10i128.pow(scale.into());
+    let fraction = digits.rem_euclid(one) * 10i128.pow(36 - u32::from(scale));
+    Value::Blob([(digits.div_euclid(one) ^ i128::MIN).to_be_bytes(), fraction.to_be_bytes()].concat())
 }
 
 pub fn teach(sqlite: &Connection) -> Result<()> {
     let pure = FunctionFlags::SQLITE_DETERMINISTIC;
-    sqlite.create_scalar_function("exact", 1, pure, |call| Ok(whole(call, 0).map(|n| number(n, 1))))?;
+    sqlite.create_scalar_function("exact", 1, pure, |call| Ok(whole(call, 0).map(|n| number(n.into()))))?;
     sqlite.create_scalar_function("exactly", 3, pure, |call| {
         let Some((left, right)) = whole(call, 0).zip(whole(call, 2)) else { return Ok(Value::Null) };
         let result = match call.get::<String>(1)?.as_str() {
@@ -25,7 +26,7 @@ pub fn teach(sqlite: &Connection) -> Result<()> {
             "-" => left - right,
             _ => left * right,
         };
-        Ok(number(result, 1))
+        Ok(number(result.into()))
     })?;
     sqlite.create_scalar_function("narrow", 1, pure, |call| {
         whole(call, 0).map(i64::try_from).transpose().map_err(|_| Error::UserFunctionError(OVERFLOW.into()))
@@ -73,7 +74,8 @@ impl Aggregate<SumAndCount, Option<Value>> for Total {
 impl WindowAggregate<SumAndCount, Option<Value>> for Total {
     fn value(&self, total: Option<&mut SumAndCount>) -> Result<Option<Value>> {
         let total = total.filter(|(_, count)| *count > 0);
-        Ok(total.map(|&mut (sum, count)| number(sum, if self.divides { count } else { 1 })))
+        let mean = |sum: Decimal, count| sum.apply(Operator::Divide, i128::from(count).into()).unwrap();
+        Ok(total.map(|&mut (sum, count)| number(if self.divides { mean(sum.into(), count) } else { sum.into() })))
     }
 
     fn inverse(&self, _: &mut Context, _: &mut SumAndCount) -> Result<()> {

@@ -66,11 +66,11 @@ impl<'a> Author<'a> {
                 Term { sql: Sql { troth, sqlite }, kind, like: Like::UpTo(self.height) }
             }
             (Kind::Integer, _, 0..8) => {
-                Term { sql: sql.exactly(dice.pick(&['+', '-']), operand()), kind: Kind::Wide, like }
+                Term { sql: self.widened(sql).exactly(dice.pick(&['+', '-']), operand()), kind: Kind::Wide, like }
             }
             (Kind::Integer, _, 8..11) => {
                 let factor = dice.pick(&[-1, 0, 3, 1_000_000]);
-                Term { sql: sql.exactly('*', both!("{factor}")), kind: Kind::Wide, like }
+                Term { sql: self.widened(sql).exactly('*', both!("{factor}")), kind: Kind::Wide, like }
             }
             (Kind::Integer, _, 11..16) => {
                 let (operator, by) = (dice.pick(&['/', '%']), dice.pick(&[2, 3, -7, 1000]));
@@ -90,6 +90,11 @@ impl<'a> Author<'a> {
             }
             _ => column,
         }
+    }
+
+    /// BIGINT's arithmetic overflows, which PostgreSQL is the oracle for. NUMERIC's is exact.
+    fn widened(&self, number: Sql) -> Sql {
+        if self.is_query { Sql { troth: format!("{}::numeric", number.troth), ..number } } else { number }
     }
 
     pub fn period(&self, time: &Term<'a>) -> Term<'a> {

@@ -122,8 +122,8 @@ impl Kind {
             }
             (Self::Text, Datum::Text(text)) => Value::Text(text.clone()),
             (Self::Bytes, Datum::Bytes(bytes)) => Value::Blob(bytes.clone()),
-            (Self::Wide, Datum::Integer(n)) => exact::number(*n, 1),
-            (Self::Mean, Datum::Mean { sum, count }) => exact::number(*sum, *count),
+            (Self::Wide, Datum::Integer(n)) => exact::number((*n).into()),
+            (Self::Mean, Datum::Decimal(mean)) => exact::number(*mean),
             _ => panic!("{datum:?} is not of kind {self:?}"),
         }
     }

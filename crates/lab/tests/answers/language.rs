@@ -106,7 +106,7 @@ fn aggregates_pass_over_null_and_are_exact() {
     expect(&mut solo, "SELECT round(avg(amount)), round(avg(amount) / 100, 2) FROM gifts", "128 1.28");
     expect(&mut solo, "SELECT sum(CASE WHEN size = 'small' THEN amount ELSE -amount END) FROM gifts", "-433");
     commit(&mut solo, 0, "UPDATE gifts SET amount = 9223372036854775807");
-    expect(&mut solo, "SELECT sum(amount), avg(amount) FROM gifts", "64563604257983430649 9223372036854775807.0");
+    expect(&mut solo, "SELECT sum(amount), avg(amount) FROM gifts", "64563604257983430649 9223372036854775807");
 }
 
 #[test]

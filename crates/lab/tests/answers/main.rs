@@ -4,6 +4,7 @@ mod claims;
 mod costs;
 mod history;
 mod language;
+mod meaning;
 mod pages;
 mod transactions;
 

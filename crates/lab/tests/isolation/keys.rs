@@ -5,7 +5,7 @@ use crate::story;
 fn tell(story: &str) {
     let start = "
         we: GRANT KEY $ana TO 'Ana' => committed
-        we: SELECT member, staff FROM troth_keys WHERE key = $ana => (1, Ana)";
+        we: SELECT member, staff FROM troth_keys WHERE key = x$ana => (1, Ana)";
     let schema = "CREATE TABLE notes (id BIGINT PRIMARY KEY, owner BIGINT NOT NULL, OWNED BY (owner));";
     story::tell(schema, &format!("{start}{story}"));
 }

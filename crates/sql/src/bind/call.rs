@@ -1,9 +1,10 @@
 //! Functions and aggregates.
 
-use troth_model::{Operator, Period, Version};
+use troth_model::{Operator, Period, Type, Version};
 
 use super::Binder;
-use super::value::{Typed, times};
+use super::arithmetic::{integer, within};
+use super::value::{Typed, is_unix_time, mismatch};
 use crate::error::{Checked, ErrorKind, Span, one_of};
 use crate::syntax::{Call, Expr};
 use crate::{Aggregate, Formula, Function, Kind, Operand};
@@ -37,7 +38,7 @@ pub fn period_name(period: Period) -> &'static str {
 }
 
 impl Binder<'_> {
-    pub(super) fn call(&mut self, call: &Call, hint: &Kind, span: Span) -> Checked<Typed> {
+    pub(super) fn call(&mut self, call: &Call, span: Span) -> Checked<Typed> {
         let name = call.function.text.as_str();
         if call.over_all {
             return Err(span
@@ -50,7 +51,7 @@ impl Binder<'_> {
         let arguments =
             call.arguments.as_deref().filter(|_| !call.distinct && call.filter.is_none()).unwrap_or_default();
         match (name, arguments, period(name)) {
-            (_, [time], Some(period)) => self.start_of(period, time),
+            (_, [time], Some(period)) => start_of(period, self.value(time, &Kind::TIME)?, time.span),
             ("date_trunc", [unit, time], _) => {
                 let named = Kind::TEXT.show(self.constant(unit, &Kind::TEXT)?).to_string();
                 let unknown = || {
@@ -58,21 +59,29 @@ impl Binder<'_> {
                         .mistake("this is not a period", one_of(PERIODS.map(|(name, _)| name)))
                         .of(ErrorKind::InvalidArgument)
                 };
-                self.start_of(period(&named).or(self.unbound.and(Some(Period::Day))).ok_or_else(unknown)?, time)
+                let period = period(&named).or(self.unbound.and(Some(Period::Day))).ok_or_else(unknown)?;
+                start_of(period, self.typed(time)?, time.span)
             }
             ("height", [version], _) => {
-                let versions_per_block = Formula::Constant(Operand::Int(1 << Version::POSITION_BITS));
-                let sides = [self.of_kind(version, &Kind::INTEGER)?, versions_per_block];
+                let sides = [self.integer(version, &Kind::INTEGER)?, integer(1 << Version::POSITION_BITS)];
                 Ok((Formula::Arithmetic(Operator::Divide, Box::new(sides)), Kind::INTEGER))
             }
             ("coalesce", [_, ..], _) => {
-                let (choices, kind) = self.choices(&arguments.iter().collect::<Vec<_>>(), hint)?;
-                Ok((Formula::Coalesce(choices), kind))
+                let (choices, kind) = self.alike(&arguments.iter().collect::<Vec<_>>())?;
+                Ok((Formula::Coalesce(choices.into_iter().map(|(choice, _)| choice).collect()), kind))
             }
             ("abs", [number], _) => {
-                self.number(number).map(|(number, kind)| (Formula::Absolute(Box::new(number)), kind))
+                self.number(number).map(|(number, kind)| (within(&kind, Formula::Absolute(Box::new(number))), kind))
             }
-            ("round", [number], _) => Ok((Formula::Rounded(Box::new(self.number(number)?.0)), Kind::INTEGER)),
+            ("round", [number], _) => match self.number(number)? {
+                (_, kind) if kind.is_integer() => {
+                    let problem = "round() of an integer is a floating-point number, which Troth does not have";
+                    Err(span
+                        .mistake(problem, "drop round(), or cast to NUMERIC before dividing")
+                        .of(ErrorKind::Unsupported))
+                }
+                (number, _) => Ok((Formula::Rounded(0, Box::new(number)), Kind::WholeNumeric)),
+            },
             ("round", [number, places], _) => self.round_to(number, places),
             _ => {
                 let mend = format!("use count, sum, min, max, avg, {OTHERS}");
@@ -83,24 +92,25 @@ impl Binder<'_> {
         }
     }
 
-    fn start_of(&mut self, period: Period, time: &Expr) -> Checked<Typed> {
-        Ok((Formula::StartOf(period, Box::new(self.of_kind(time, &Kind::TIME)?)), Kind::TIME))
+    /// An integer that is no wider than `widest`.
+    fn integer(&mut self, expr: &Expr, widest: &Kind) -> Checked<Formula> {
+        let (formula, kind) = self.value(expr, widest)?;
+        if kind.with(widest).as_ref() == Some(widest) { Ok(formula) } else { Err(mismatch(expr.span, &kind, widest)) }
     }
 
     fn round_to(&mut self, number: &Expr, places: &Expr) -> Checked<Typed> {
-        let places = match self.constant(places, &Kind::INTEGER)? {
-            Operand::Int(places @ 0..=16) => places,
-            Operand::Null if self.unbound.is_some() => 0,
+        let number = self.of_kind(number, &Kind::Numeric)?;
+        let places = match self.integer(places, &Kind::INTEGER_32)? {
+            Formula::Constant(Operand::Int(places @ -38..=38)) => places as i8,
+            Formula::Constant(Operand::Null) if self.unbound.is_some() => 0,
             _ => {
                 return Err(places
                     .span
-                    .mistake("this is not a number of decimal places", "write 0 to 16")
+                    .mistake("this is not a number of decimal places", "write a constant from -38 to 38")
                     .of(ErrorKind::InvalidArgument));
             }
         };
-        let scale = 10u64.pow(places as u32);
-        let scaled = Formula::Rounded(Box::new(times(self.number(number)?.0, Operand::Int(scale.into()))));
-        Ok((times(scaled, Operand::Fraction(1, scale)), Kind::Mean))
+        Ok((Formula::Rounded(places, Box::new(number)), Kind::Numeric))
     }
 
     fn aggregate_slot(&mut self, call: &Call, span: Span) -> Checked<Typed> {
@@ -120,6 +130,7 @@ impl Binder<'_> {
         let (function, (argument, kind)) = match (function, call.arguments.as_deref()) {
             (Some(Function::Count), None) => (Function::Count, (Formula::Constant(Operand::Int(1)), Kind::INTEGER)),
             (Some(function @ (Function::Sum | Function::Mean)), Some([number])) => (function, self.number(number)?),
+            (Some(Function::Count), Some([value])) => (Function::Count, (self.of_any_kind(value)?, Kind::INTEGER)),
             (Some(function), Some([value])) => (function, self.value(value, &Kind::TEXT)?),
             _ => {
                 return Err(span.mistake(
@@ -128,14 +139,28 @@ impl Binder<'_> {
                 ));
             }
         };
-        let kind = match function {
-            Function::Min | Function::Max => kind,
-            Function::Mean => Kind::Mean,
-            Function::Sum if kind == Kind::Mean => kind,
-            Function::Sum | Function::Count => Kind::INTEGER,
+        let kind = match (function, kind) {
+            (Function::Min | Function::Max, kind) => kind,
+            (Function::Mean, _) | (Function::Sum, Kind::Numeric) => Kind::Numeric,
+            (Function::Sum, Kind::Of(Type::Integer) | Kind::WholeNumeric) => Kind::WholeNumeric,
+            (Function::Sum | Function::Count, _) => Kind::INTEGER,
         };
+        if call.distinct && call.over_all {
+            return Err(span
+                .mistake("OVER () cannot follow DISTINCT", "ask for it in a query of its own")
+                .of(ErrorKind::Unsupported));
+        }
         let distinct = call.distinct && !matches!(function, Function::Min | Function::Max);
         let filter = self.optional(call.filter.as_deref())?;
         Ok((Aggregate { function, argument, distinct, filter, measures: 0..0 }, kind))
     }
+}
+
+fn start_of(period: Period, time: Typed, span: Span) -> Checked<Typed> {
+    let kind = match &time.1 {
+        Kind::Of(kind) if kind.is_time() => time.1.clone(),
+        kind if *kind == Kind::Date || is_unix_time(&time, &Kind::TIME) => Kind::TIME,
+        other => return Err(mismatch(span, other, &Kind::TIME)),
+    };
+    Ok((Formula::StartOf(period, Box::new(time.0)), kind))
 }

@@ -12,7 +12,7 @@ use super::group::place_of;
 use super::value::Typed;
 use super::{Binder, find_table};
 use crate::error::{Checked, ErrorKind, Mistake, Span};
-use crate::pushdown::Lowering;
+use crate::pushdown::{Lowering, for_servers};
 use crate::syntax::{Expr, Item, Select};
 use crate::{Aggregate, Formula, Function, Kind, Operand};
 
@@ -189,7 +189,7 @@ fn claims<F: Clone + PartialEq>(
         let mut lower = |side: &mut Formula| -> Checked<Expression> {
             each_slot(side, &mut |slot| Ok(place_of(all[slot].clone(), &mut used)))?;
             Lowering(0..FIGURES_MAX).expression(side).ok_or_else(|| {
-                let mend = "compare counts, sums, extremes and constants, with arithmetic, and join the comparisons \
+                let mend = "compare counts, sums, extremes and constants, with arithmetic that divides no sum, and join the comparisons \
                             by AND";
                 span.mistake("servers cannot check this", mend).of(ErrorKind::Unsupported)
             })
@@ -197,7 +197,7 @@ fn claims<F: Clone + PartialEq>(
         let (left, right) = (lower(&mut sides[0])?, lower(&mut sides[1])?);
         Ok((Claim { left, comparison, right }, used))
     };
-    comparisons(formula, true).into_iter().map(claim).collect()
+    comparisons(for_servers(formula), true).into_iter().map(claim).collect()
 }
 
 /// What must all hold for `formula` to have this `truth`. A boolean is held as 0 or 1.

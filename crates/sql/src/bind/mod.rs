@@ -1,8 +1,12 @@
 //! Looks up names and checks types.
 
+mod arithmetic;
 mod call;
+mod cast;
 mod claim;
 mod group;
+mod heading;
+mod literal;
 mod parameter;
 mod select;
 mod value;
@@ -14,13 +18,13 @@ use troth_model::{Catalogue, Column, ColumnId, Datum, Table, TableId};
 
 use crate::error::{Checked, ErrorKind, one_of};
 use crate::syntax::{Name, Statement};
-use crate::{Aggregate, Command};
+use crate::{Aggregate, Command, Kind};
 
 pub use call::{period, period_name};
 pub use parameter::describe;
 
-pub fn command(statement: &Statement, parameters: &[Datum], catalogue: &Catalogue) -> Checked<Command> {
-    bind(Binder::new(parameters), statement, catalogue)
+pub fn command(statement: &Statement, parameters: &[Datum], kinds: &[Kind], catalogue: &Catalogue) -> Checked<Command> {
+    bind(Binder { kinds, ..Binder::new(parameters) }, statement, catalogue)
 }
 
 fn bind<'a>(binder: Binder<'a>, statement: &'a Statement, catalogue: &'a Catalogue) -> Checked<Command> {
@@ -45,9 +49,13 @@ fn bind<'a>(binder: Binder<'a>, statement: &'a Statement, catalogue: &'a Catalog
 /// What the names in an expression can mean.
 pub struct Binder<'a> {
     parameters: &'a [Datum],
+    /// The parameters' types, if they were settled before their values came.
+    kinds: &'a [Kind],
     /// Present if the statement is only being described.
-    unbound: Option<&'a parameter::Unbound<'a>>,
+    unbound: Option<&'a parameter::Unbound>,
     tables: Vec<Named<'a>>,
+    /// An ON cannot see the tables before the last comma of FROM.
+    hidden_tables: usize,
     /// Those met so far, or `None` where none is allowed. Each has a slot after the tables' own.
     aggregates: Option<Vec<Aggregate>>,
     /// `None` where none is allowed.
@@ -68,12 +76,22 @@ struct Named<'a> {
 
 impl<'a> Binder<'a> {
     pub fn new(parameters: &'a [Datum]) -> Binder<'a> {
-        Binder { parameters, unbound: None, tables: Vec::new(), aggregates: None, subqueries: None, depth: 0, work: 0 }
+        Binder {
+            parameters,
+            kinds: &[],
+            unbound: None,
+            tables: Vec::new(),
+            hidden_tables: 0,
+            aggregates: None,
+            subqueries: None,
+            depth: 0,
+            work: 0,
+        }
     }
 
     /// One that has the same parameters, and sees no table.
     fn blank(&self) -> Binder<'a> {
-        Binder { unbound: self.unbound, ..Binder::new(self.parameters) }
+        Binder { kinds: self.kinds, unbound: self.unbound, ..Binder::new(self.parameters) }
     }
 
     /// Makes the table's columns visible, and returns their slots.
@@ -89,9 +107,10 @@ impl<'a> Binder<'a> {
 
     /// The tables that a column written with this qualifier could be in.
     fn tables_called(&self, qualifier: Option<&Name>) -> Checked<&[Named<'a>]> {
-        let Some(Name { text, span }) = qualifier else { return Ok(&self.tables) };
-        let found = self.tables.iter().find(|named| named.name == text).map(std::slice::from_ref);
-        let known = self.tables.iter().map(|named| named.name);
+        let visible = &self.tables[self.hidden_tables..];
+        let Some(Name { text, span }) = qualifier else { return Ok(visible) };
+        let found = visible.iter().find(|named| named.name == text).map(std::slice::from_ref);
+        let known = visible.iter().map(|named| named.name);
         found.ok_or_else(|| {
             span.mistake(format!("no table is called `{text}` here"), one_of(known)).of(ErrorKind::UnknownTable)
         })

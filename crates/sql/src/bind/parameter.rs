@@ -1,9 +1,12 @@
-//! The types of parameters that have no values yet. Each is bound as NULL, and the type that it meets is noted.
+//! Parameters. A statement can be described before they have values: each is then bound as NULL, and as in PostgreSQL
+//! the first type that it meets is its type from there on.
 
 use std::cell::RefCell;
 
-use troth_model::Catalogue;
+use troth_model::{Catalogue, Datum, Type};
 
+use super::literal::literal;
+use super::value::Typed;
 use super::{Binder, bind};
 use crate::error::{Checked, ErrorKind, Span};
 use crate::syntax::Statement;
@@ -12,43 +15,73 @@ use crate::{Command, Description, Kind};
 /// As many as PostgreSQL's protocol can count.
 const PARAMETERS_MAX: usize = u16::MAX as usize;
 
-pub struct Unbound<'a> {
-    declared: &'a [Option<Kind>],
-    met: RefCell<Vec<Kind>>,
-}
+/// The types that are known so far.
+pub struct Unbound(RefCell<Vec<Option<Kind>>>);
 
 pub fn describe(statement: &Statement, declared: &[Option<Kind>], catalogue: &Catalogue) -> Checked<Description> {
-    let met = declared.iter().map(|kind| kind.clone().unwrap_or(Kind::TEXT)).collect();
-    let unbound = Unbound { declared, met: RefCell::new(met) };
+    let unbound = Unbound(RefCell::new(declared.to_vec()));
     let command = bind(Binder { unbound: Some(&unbound), ..Binder::new(&[]) }, statement, catalogue)?;
-    Ok(Description { parameters: unbound.met.into_inner(), command })
+    let kinds = unbound.0.into_inner().into_iter().zip(1..).map(|(kind, number)| {
+        let unused = || Span::default().mistake(format!("${number} is not used"), "count from $1, without gaps");
+        kind.ok_or_else(|| unused().of(ErrorKind::UnknownParameter))
+    });
+    Ok(Description { parameters: kinds.collect::<Checked<_>>()?, command })
 }
 
-impl Unbound<'_> {
-    /// Text counts as undeclared, since it takes the type of what it meets.
-    pub fn declared(&self, number: usize) -> Option<&Kind> {
-        self.declared.get(number.wrapping_sub(1))?.as_ref().filter(|kind| **kind != Kind::TEXT)
+impl Unbound {
+    pub fn known(&self, number: usize) -> Option<Kind> {
+        self.0.borrow().get(number.wrapping_sub(1))?.clone()
     }
 
-    /// Returns the parameter's type in this place. Text is only what it is for want of better, as in `$1 IS NULL`.
-    pub fn meets(&self, number: usize, hint: &Kind, span: Span) -> Checked<Kind> {
+    /// Returns the parameter's type, which is `hint` if it had none.
+    fn meets(&self, number: usize, hint: &Kind, span: Span) -> Checked<Kind> {
         if !(1..=PARAMETERS_MAX).contains(&number) {
             return Err(span
                 .mistake("there is no such parameter", format!("count from $1 to ${PARAMETERS_MAX}"))
                 .of(ErrorKind::UnknownParameter));
         }
-        let (kind, mut met) = (self.declared(number).unwrap_or(hint), self.met.borrow_mut());
-        if met.len() < number {
-            met.resize(number, Kind::TEXT);
+        let mut known = self.0.borrow_mut();
+        if known.len() < number {
+            known.resize(number, None);
         }
-        if met[number - 1] == Kind::TEXT {
-            met[number - 1] = kind.clone();
-        }
-        Ok(kind.clone())
+        let met = match hint {
+            Kind::WholeNumeric => Kind::Numeric,
+            _ if hint.is_text() => Kind::TEXT,
+            _ => hint.clone(),
+        };
+        Ok(known[number - 1].get_or_insert(met).clone())
     }
 }
 
 impl Binder<'_> {
+    pub(super) fn parameter(&self, number: usize, hint: &Kind, span: Span) -> Checked<Typed> {
+        let (datum, settled) = match self.unbound {
+            Some(unbound) => (&Datum::Null, Some(unbound.meets(number, hint, span)?)),
+            None => (self.given(number, span)?, self.kinds.get(number - 1).cloned()),
+        };
+        match settled {
+            // An extension: drivers are told that labels are text, so text must pass for a label.
+            Some(kind) if kind.is_text() && matches!(hint, Kind::Of(Type::Enum { .. })) => literal(datum, hint, span),
+            Some(kind) => Ok((literal(datum, &kind, span)?.0, kind)),
+            None => literal(datum, hint, span),
+        }
+    }
+
+    pub(super) fn parameter_has_own_type(&self, number: usize) -> bool {
+        let place = number.wrapping_sub(1);
+        match self.unbound.map_or(self.kinds.get(place).cloned(), |unbound| unbound.known(number)) {
+            Some(kind) => !kind.is_text(),
+            None => !matches!(self.parameters.get(place), None | Some(Datum::Null | Datum::Text(_))),
+        }
+    }
+
+    fn given(&self, number: usize, span: Span) -> Checked<&Datum> {
+        let problem = || format!("${number} has no value: {} were given", self.parameters.len());
+        self.parameters
+            .get(number.wrapping_sub(1))
+            .ok_or_else(|| span.mistake(problem(), "give one for each, from $1").of(ErrorKind::UnknownParameter))
+    }
+
     /// GRANT and REVOKE take text, and cannot be made of NULLs.
     pub(super) fn sketch_key(mut self, statement: &Statement) -> Checked<Command> {
         if let Statement::Grant { key, .. } | Statement::Revoke { key } = statement {

@@ -1,8 +1,8 @@
 //! A SELECT as a plan that is right but plain: every scan takes its whole table. `pushdown` then makes it cheap.
 
-use troth_model::{Catalogue, ColumnId, Condition, Height, Moment, Query, Scan, Timestamp, Versions, wire};
+use troth_model::{Catalogue, ColumnId, Condition, Height, Moment, Query, Scan, Timestamp, Value, Versions, wire};
 
-use super::{Binder, find_table};
+use super::{Binder, find_table, heading};
 use crate::error::{Checked, ErrorKind, Span};
 use crate::syntax::{self, Expr, Form, Item, Select, SystemTime};
 use crate::{Aggregation, Formula, Heading, Join, Kind, Operand, Plan, SortKey, Source, Window, pushdown};
@@ -30,15 +30,24 @@ impl<'a> Binder<'a> {
             distinct: select.distinct,
             order: Vec::new(),
             read_in_order: false,
-            offset: self.count(select.offset.as_ref())?.unwrap_or(0),
-            limit: self.count(select.limit.as_ref())?,
+            offset: 0,
+            limit: None,
         };
-        self.source(&select.from, None, catalogue, &mut plan)?;
+        self.source(&select.from, catalogue, &mut plan)?;
+        let mut before_comma = 0;
         for join in &select.joins {
-            self.source(&join.source, Some(join), catalogue, &mut plan)?;
+            if join.on.is_none() {
+                before_comma = self.tables.len();
+            }
+            self.source(&join.source, catalogue, &mut plan)?;
+            self.hidden_tables = before_comma;
+            let on = self.on_rows(join.on.as_ref())?;
+            self.hidden_tables = 0;
+            plan.sources[self.tables.len() - 1].join = Join { keys: Vec::new(), on, left: join.left };
         }
-        plan.filter = self.optional(select.filter.as_ref())?;
         self.results(select, &mut plan)?;
+        plan.offset = self.count(select.offset.as_ref())?.unwrap_or(0);
+        plan.limit = self.count(select.limit.as_ref())?;
 
         for (source, named) in plan.sources.iter_mut().zip(&self.tables) {
             source.reads_versions = named.is_dated || source.scan.versions == Versions::All;
@@ -69,22 +78,28 @@ impl<'a> Binder<'a> {
         condition.map_or(Ok(Formula::TRUE), |condition| self.condition(condition))
     }
 
+    /// WHERE or ON.
+    fn on_rows(&mut self, condition: Option<&Expr>) -> Checked<Formula> {
+        let aggregates = self.aggregates.take();
+        let mut formula = self.optional(condition)?;
+        self.aggregates = aggregates;
+        formula.ignore_errors_of_rows();
+        Ok(formula)
+    }
+
     fn count(&mut self, expr: Option<&Expr>) -> Checked<Option<u64>> {
         let Some(expr) = expr else { return Ok(None) };
-        match self.blank().constant(expr, &Kind::INTEGER)? {
-            Operand::Null => Ok(None),
-            Operand::Int(n @ 0..) => Ok(Some(n.try_into().unwrap_or(u64::MAX))),
-            _ => Err(expr.span.mistake("this is negative", "write 0 or more").of(ErrorKind::InvalidArgument)),
+        match self.blank().constant(expr, &Kind::INTEGER)?.to_value() {
+            Some(Value::Null) => Ok(None),
+            Some(Value::Int(n @ 0..)) => Ok(Some(n.unsigned_abs())),
+            _ => {
+                let mend = "write a whole number of 0 or more that fits in 64 bits";
+                Err(expr.span.mistake("this is not a count", mend).of(ErrorKind::InvalidArgument))
+            }
         }
     }
 
-    fn source(
-        &mut self,
-        written: &'a syntax::Source,
-        join: Option<&syntax::Join>,
-        catalogue: &'a Catalogue,
-        plan: &mut Plan,
-    ) -> Checked<()> {
+    fn source(&mut self, written: &'a syntax::Source, catalogue: &'a Catalogue, plan: &mut Plan) -> Checked<()> {
         let (id, table) = find_table(catalogue.tables(), &written.table)?;
         let name = written.alias.as_ref().unwrap_or(&written.table);
         if self.tables_called(Some(name)).is_ok() {
@@ -118,13 +133,13 @@ impl<'a> Binder<'a> {
             }
         }
         let slots = self.see(&name.text, table);
-        let on = self.optional(join.and_then(|join| join.on.as_ref()))?;
-        let join = Join { keys: Vec::new(), on, left: join.is_some_and(|join| join.left) };
+        let join = Join { keys: Vec::new(), on: Formula::TRUE, left: false };
         plan.sources.push(Source { name: table.name.clone(), scan, slots, join, reads_versions: false });
         Ok(())
     }
 
-    /// The select list, GROUP BY, HAVING and ORDER BY.
+    /// The select list, WHERE, HAVING, ORDER BY and GROUP BY. That is PostgreSQL's order, which decides the type of a
+    /// parameter that is used twice.
     fn results(&mut self, select: &Select, plan: &mut Plan) -> Checked<()> {
         self.aggregates = Some(Vec::new());
         let mut spans = Vec::new();
@@ -138,9 +153,11 @@ impl<'a> Binder<'a> {
                     .of(ErrorKind::TooComplex));
             }
         }
+        plan.filter = self.on_rows(select.filter.as_ref())?;
+        let mut having = self.optional(select.having.as_ref())?;
         for order in &select.order_by {
             let by = match output_named(&order.by, plan)? {
-                Some(output) => output,
+                Some(output) => plan.outputs[output].clone(),
                 None => self.value(&order.by, &Kind::TEXT)?.0,
             };
             if select.distinct && !plan.outputs.contains(&by) {
@@ -153,9 +170,16 @@ impl<'a> Binder<'a> {
             let nulls_first = order.nulls_first.unwrap_or(order.descending);
             plan.order.push(SortKey { by, descending: order.descending, nulls_first });
         }
-        let mut having = self.optional(select.having.as_ref())?;
         let aggregates = self.aggregates.take().unwrap_or_default();
         if aggregates.is_empty() && select.group_by.is_empty() && select.having.is_none() {
+            // Such rows come in the order that a server chooses, so it would decide whether 1.0 or 1.00 is shown.
+            let has_decimals = plan.headings.iter().zip(&plan.outputs).any(|(heading, output)| {
+                heading.kind == Kind::Numeric && !matches!(output, Formula::Constant(_) | Formula::Rounded(..))
+            });
+            if select.distinct && !plan.windows.is_empty() && has_decimals {
+                let problem = "DISTINCT with OVER () cannot show numbers whose decimal places vary";
+                return Err(select.span.mistake(problem, "round them, or use GROUP BY").of(ErrorKind::Unsupported));
+            }
             return Ok(());
         }
 
@@ -180,11 +204,10 @@ impl<'a> Binder<'a> {
                 for named in self.tables_called(table.as_ref())? {
                     plan.outputs.extend(named.slots.clone().skip(ColumnId::HIDDEN).map(Formula::Slot));
                     let declared = named.table.declared().iter();
-                    plan.headings.extend(declared.map(|column| Heading {
-                        name: column.name.clone(),
-                        kind: Kind::Of(column.kind.clone()),
-                        is_sum: false,
-                    }));
+                    plan.headings.extend(
+                        declared
+                            .map(|column| Heading { name: column.name.clone(), kind: Kind::Of(column.kind.clone()) }),
+                    );
                 }
                 return Ok(*span);
             }
@@ -197,23 +220,22 @@ impl<'a> Binder<'a> {
             }
             _ => self.value(value, &Kind::TEXT)?,
         };
-        let name = match (alias, &value.form) {
-            (Some(name), _) | (None, Form::Column { name, .. } | Form::Call(syntax::Call { function: name, .. })) => {
-                &name.text
-            }
-            _ => "?column?",
-        };
+        let name = alias.as_ref().map_or_else(|| heading::of(value, &kind), |alias| &alias.text);
         plan.outputs.push(formula);
-        plan.headings.push(Heading { name: name.to_owned(), kind, is_sum: is_sum(value) });
+        plan.headings.push(Heading { name: name.to_owned(), kind });
         Ok(value.span)
     }
 
     /// Unlike in ORDER BY, a table's column goes before an alias of the same name.
     fn group_key(&mut self, key: &Expr, plan: &Plan) -> Checked<Formula> {
-        let is_column = matches!(&key.form, Form::Column { table, name } if self.column(table.as_ref(), name).is_ok());
-        let output = if is_column { None } else { output_named(key, plan)? };
-        match output {
-            Some(output) if output.reads_only(&|slot| slot < self.width()) => Ok(output),
+        let has_column = |name: &str| self.tables.iter().any(|named| named.table.column(name).is_some());
+        let is_column = matches!(&key.form, Form::Column { name, .. } if has_column(&name.text));
+        let is_plain = |output: usize| {
+            plan.outputs[output].reads_only(&|slot| slot < self.width())
+                && plan.windows.iter().all(|window| window.output != output)
+        };
+        match if is_column { None } else { output_named(key, plan)? } {
+            Some(output) if is_plain(output) => Ok(plan.outputs[output].clone()),
             Some(_) => Err(key
                 .span
                 .mistake("rows cannot be grouped by an aggregate", "group by columns or periods")
@@ -238,39 +260,32 @@ impl<'a> Binder<'a> {
     }
 }
 
-fn is_sum(expr: &Expr) -> bool {
-    match &expr.form {
-        Form::Call(call) => call.function.text == "sum" || call.arguments.iter().flatten().any(is_sum),
-        Form::Arithmetic(_, sides) => sides.iter().any(is_sum),
-        Form::Case { branches, otherwise } => {
-            branches.iter().map(|(_, then)| then).chain(otherwise.as_deref()).any(is_sum)
-        }
-        _ => false,
-    }
-}
-
-/// The output that `expr` means, if it is a number or a bare name from the select list.
-fn output_named(expr: &Expr, plan: &Plan) -> Checked<Option<Formula>> {
+/// The place of the output that `expr` means, if it is a number or a bare name from the select list.
+fn output_named(expr: &Expr, plan: &Plan) -> Checked<Option<usize>> {
     match &expr.form {
         Form::Integer(number) => {
-            let output = usize::try_from(*number).ok().and_then(|number| plan.outputs.get(number.checked_sub(1)?));
+            let output = usize::try_from(*number).ok().and_then(|number| number.checked_sub(1));
             let mend = || format!("count from 1 to {}", plan.outputs.len());
-            output.cloned().map(Some).ok_or_else(|| {
+            output.filter(|output| *output < plan.outputs.len()).map(Some).ok_or_else(|| {
                 expr.span.mistake(format!("there is no column {number}"), mend()).of(ErrorKind::InvalidColumnReference)
             })
         }
-        Form::Column { table: None, name } => {
-            let named = plan.headings.iter().zip(&plan.outputs).filter(|(heading, _)| heading.name == name.text);
-            let mut outputs = named.map(|(_, output)| output);
+        Form::Null | Form::Boolean(_) | Form::Decimal(_) | Form::Text(_) => Err(expr
+            .span
+            .mistake("a constant neither sorts nor groups rows", "name a column, in double quotes if it needs any")),
+        Form::Column { table: None, name, .. } => {
+            let mut outputs = (0..plan.outputs.len()).filter(|&output| plan.headings[output].name == name.text);
             let first = outputs.next();
-            if outputs.any(|other| Some(other) != first) {
+            let window = |n| plan.windows.iter().find(|window| window.output == n).map(|window| &window.aggregate);
+            let meaning = |output: usize| (&plan.outputs[output], &plan.headings[output].kind, window(output));
+            if outputs.any(|other| Some(meaning(other)) != first.map(meaning)) {
                 let problem = format!("more than one selected column is called `{}`", name.text);
                 return Err(name
                     .span
                     .mistake(problem, "use its number, or its table's name")
                     .of(ErrorKind::AmbiguousColumn));
             }
-            Ok(first.cloned())
+            Ok(first)
         }
         _ => Ok(None),
     }

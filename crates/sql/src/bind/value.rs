@@ -1,11 +1,12 @@
-//! The types of expressions. As in PostgreSQL, quoted text and NULL take the type of what they meet.
+//! The types of expressions, by PostgreSQL's rules.
 
-use troth_model::{Comparison, Datum, Operator, Period, Type, like};
+use troth_model::{Comparison, Datum, Type, like};
 
 use super::Binder;
-use crate::error::{Checked, ErrorKind, Mistake, Span, excerpt};
-use crate::syntax::{Expr, Form, TypeName};
-use crate::{Formula, Kind, Operand, TEXT_BYTES_MAX, schema};
+use super::literal::{literal, quoted};
+use crate::error::{Checked, ErrorKind, Mistake, Span};
+use crate::syntax::{Expr, Form};
+use crate::{Formula, Kind, Operand, TEXT_BYTES_MAX};
 
 pub type Typed = (Formula, Kind);
 
@@ -16,11 +17,28 @@ impl Binder<'_> {
 
     /// An expression that can stand where a `wanted` does.
     pub fn of_kind(&mut self, expr: &Expr, wanted: &Kind) -> Checked<Formula> {
-        let (formula, kind) = self.value(expr, wanted)?;
-        match kind.with(wanted) {
-            Some(_) if kind != Kind::Mean || *wanted == Kind::Mean => Ok(formula),
-            _ => Err(mismatch(expr.span, &kind, wanted)),
+        let typed = self.value(expr, wanted)?;
+        if typed.1.with(wanted).is_some() || is_unix_time(&typed, wanted) {
+            Ok(typed.0)
+        } else {
+            Err(mismatch(expr.span, &typed.1, wanted))
         }
+    }
+
+    /// An expression in a place that cannot give it a type.
+    pub fn typed(&mut self, expr: &Expr) -> Checked<Typed> {
+        if !self.has_own_type(expr) {
+            let mend = "give it one with a cast, such as ::bigint";
+            return Err(expr.span.mistake("the type of this is not known", mend).of(ErrorKind::TypeMismatch));
+        }
+        self.value(expr, &Kind::TEXT)
+    }
+
+    /// An expression whose type does not matter. A parameter must have one all the same.
+    pub fn of_any_kind(&mut self, expr: &Expr) -> Checked<Formula> {
+        let is_undeclared =
+            matches!((&expr.form, self.unbound), (Form::Parameter(n), Some(all)) if all.known(*n).is_none());
+        Ok(if is_undeclared { self.typed(expr) } else { self.value(expr, &Kind::TEXT) }?.0)
     }
 
     pub fn constant(&mut self, expr: &Expr, wanted: &Kind) -> Checked<Operand> {
@@ -57,30 +75,34 @@ impl Binder<'_> {
             Form::Null => return literal(&Datum::Null, hint, *span),
             Form::Boolean(truth) => return literal(&Datum::Boolean(*truth), hint, *span),
             Form::Integer(n) => return literal(&Datum::Integer(*n), hint, *span),
-            Form::Bytes(bytes) => return literal(&Datum::Bytes(bytes.clone()), hint, *span),
-            Form::Text(text) => return quoted(text, hint, *span),
-            Form::Parameter(number) => {
-                return match self.unbound {
-                    Some(unbound) => literal(&Datum::Null, &unbound.meets(*number, hint, *span)?, *span),
-                    None => literal(self.parameter(*number, *span)?, hint, *span),
-                };
+            Form::Decimal(number) => return literal(&Datum::Decimal(*number), hint, *span),
+            // An extension. Anywhere else PostgreSQL would answer, and take it for a string of bits.
+            Form::Bytes(bytes) if *hint == Kind::Of(Type::Bytes) => {
+                return literal(&Datum::Bytes(bytes.clone()), hint, *span);
             }
-            Form::Column { table, name } => {
+            Form::Bytes(_) => {
+                let problem = "this is a string of bits, which Troth does not have";
+                return Err(span.mistake(problem, r"write bytes as '\x01ff'::bytea").of(ErrorKind::Unsupported));
+            }
+            Form::Text(text) => return quoted(text, hint, *span),
+            Form::Parameter(number) => return self.parameter(*number, hint, *span),
+            Form::Column { table, name, in_schema } => {
+                if let Some(alias) = table.as_ref().filter(|_| *in_schema)
+                    && self.tables_called(Some(alias))?[0].table.name != alias.text
+                {
+                    return Err(span.mistake("an alias is in no schema", "drop `public.`").of(ErrorKind::UnknownTable));
+                }
                 let (slot, column) = self.column(table.as_ref(), name)?;
                 self.tables.iter_mut().for_each(|named| named.is_dated |= named.slots.start == slot);
                 return Ok((Formula::Slot(slot), Kind::Of(column.kind.clone())));
             }
-            Form::Arithmetic(operator, sides) => return self.arithmetic(*operator, sides),
-            Form::Case { branches, otherwise } => return self.case(branches, otherwise.as_deref(), hint),
-            Form::Call(call) => return self.call(call, hint, *span),
+            Form::Arithmetic(operator, sides) => return self.arithmetic(*operator, sides, *span),
+            Form::Signed(sign, number) => return self.signed(*sign, number, *span),
+            Form::Case { branches, otherwise } => return self.case(branches, otherwise.as_deref()),
+            Form::Call(call) => return self.call(call, *span),
             Form::Subquery(select) => return self.subquery(select, hint),
             Form::Exists(select) => self.exists(select)?,
-            Form::Cast(value, to) => {
-                let kind = self.cast_to(to, hint)?;
-                let cast = self.of_kind(value, &kind)?;
-                let day = |time| Formula::StartOf(Period::Day, Box::new(time));
-                return Ok((if to.name.text == "date" { day(cast) } else { cast }, kind));
-            }
+            Form::Cast(value, to) => return self.cast(value, to, hint),
             Form::Compare(comparison, sides) => self.compare(&sides[0], *comparison, &sides[1])?,
             Form::Between(parts) => Formula::And(vec![
                 self.compare(&parts[0], Comparison::GreaterOrEqual, &parts[1])?,
@@ -88,7 +110,7 @@ impl Binder<'_> {
             ]),
             Form::In(value, list) => self.among(value, list)?,
             Form::Like { value, pattern, escape } => self.like(value, pattern, escape.as_deref())?,
-            Form::IsNull(value) => Formula::IsNull(Box::new(self.value(value, &Kind::TEXT)?.0)),
+            Form::IsNull(value) => Formula::IsNull(Box::new(self.of_any_kind(value)?)),
             Form::Not(inner) => Formula::Not(Box::new(self.condition(inner)?)),
             Form::And(parts) => Formula::And(parts.iter().map(|part| self.condition(part)).collect::<Checked<_>>()?),
             Form::Or(parts) => Formula::Or(parts.iter().map(|part| self.condition(part)).collect::<Checked<_>>()?),
@@ -96,91 +118,52 @@ impl Binder<'_> {
         Ok((condition, Kind::BOOLEAN))
     }
 
-    /// An enumeration is known by the column that it is meant for, or by one in sight.
-    fn cast_to(&self, to: &TypeName, hint: &Kind) -> Checked<Kind> {
-        let meant = if let Kind::Of(kind) = hint { Some(kind) } else { None };
-        let in_sight = self.tables.iter().flat_map(|named| &named.table.columns).map(|column| &column.kind);
-        let is_named = |kind: &&Type| matches!(kind, Type::Enum { name, .. } if *name == to.name.text);
-        Ok(Kind::Of(match meant.into_iter().chain(in_sight).find(is_named) {
-            Some(enumeration) => enumeration.clone(),
-            None if to.name.text == "date" => Type::Time,
-            None => schema::built_in_type(to)?,
-        }))
-    }
-
-    fn parameter(&self, number: usize, span: Span) -> Checked<&Datum> {
-        let problem = || format!("${number} has no value: {} were given", self.parameters.len());
-        self.parameters
-            .get(number.wrapping_sub(1))
-            .ok_or_else(|| span.mistake(problem(), "give one for each, from $1").of(ErrorKind::UnknownParameter))
-    }
-
-    fn has_own_type(&self, expr: &Expr) -> bool {
+    pub(super) fn has_own_type(&self, expr: &Expr) -> bool {
         match expr.form {
-            Form::Null | Form::Text(_) => false,
-            Form::Parameter(number) if let Some(unbound) = self.unbound => unbound.declared(number).is_some(),
-            Form::Parameter(number) => !matches!(self.parameter(number, expr.span), Ok(Datum::Null | Datum::Text(_))),
+            Form::Null | Form::Text(_) | Form::Bytes(_) => false,
+            Form::Parameter(number) => self.parameter_has_own_type(number),
             _ => true,
         }
     }
 
-    /// Expressions that must share a type. Those that have one of their own decide it.
-    pub fn alike(&mut self, exprs: &[&Expr], hint: &Kind) -> Checked<(Vec<Formula>, Kind)> {
-        let mut formulas = vec![Formula::TRUE; exprs.len()];
+    /// Expressions that must share a type. Those that have one of their own decide it, and without any it is text.
+    pub fn alike(&mut self, exprs: &[&Expr]) -> Checked<(Vec<Typed>, Kind)> {
+        let mut order = Vec::from_iter(exprs.iter().enumerate());
+        let untyped = Vec::from_iter(order.extract_if(.., |(_, expr)| !self.has_own_type(expr)));
+        let mut all = vec![(Formula::TRUE, Kind::TEXT); exprs.len()];
         let mut shared: Option<Kind> = None;
-        for typed_first in [true, false] {
-            for (expr, formula) in exprs.iter().zip(&mut formulas) {
-                if self.has_own_type(expr) == typed_first {
-                    let kind;
-                    (*formula, kind) = self.value(expr, shared.as_ref().unwrap_or(hint))?;
-                    shared = Some(match &shared {
-                        Some(shared) => shared.with(&kind).ok_or_else(|| mismatch(expr.span, &kind, shared))?,
-                        None => kind,
-                    });
-                }
-            }
+        for (n, expr) in order.into_iter().chain(untyped) {
+            let typed = self.value(expr, shared.as_ref().unwrap_or(&Kind::TEXT))?;
+            let so_far = shared.unwrap_or_else(|| typed.1.clone());
+            let has_unix_time =
+                (so_far.is_time() && typed.1.is_integer()) || (so_far.is_integer() && typed.1.is_time());
+            let common = so_far.with(&typed.1).or(has_unix_time.then_some(Kind::TIME));
+            shared = Some(common.ok_or_else(|| mismatch(expr.span, &typed.1, &so_far))?);
+            all[n] = typed;
         }
-        Ok((formulas, shared.unwrap_or_else(|| hint.clone())))
+        let shared = shared.unwrap_or(Kind::TEXT);
+        let is_odd = |typed: &Typed| typed.1.with(&shared).is_none() && !is_unix_time(typed, &shared);
+        match all.iter().position(is_odd) {
+            Some(n) => Err(mismatch(exprs[n].span, &all[n].1, &shared)),
+            None => Ok((all, shared)),
+        }
     }
 
-    /// The same, for values of which one will be the result.
-    pub fn choices(&mut self, exprs: &[&Expr], hint: &Kind) -> Checked<(Vec<Formula>, Kind)> {
-        let (choices, kind) = self.alike(exprs, hint)?;
-        // Among means an integer must become a fraction too, or dividing it later would drop the remainder.
-        let widen = |choice| if kind == Kind::Mean { times(choice, Operand::Fraction(1, 1)) } else { choice };
-        Ok((choices.into_iter().map(widen).collect(), kind))
-    }
-
-    pub fn number(&mut self, expr: &Expr) -> Checked<Typed> {
-        let (formula, kind) = self.value(expr, &Kind::INTEGER)?;
-        if kind.is_number() { Ok((formula, kind)) } else { Err(mismatch(expr.span, &kind, &Kind::INTEGER)) }
-    }
-
-    /// A time moves by a number of seconds, and two times differ by one.
-    fn arithmetic(&mut self, operator: Operator, [left, right]: &[Expr; 2]) -> Checked<Typed> {
-        let ((left, left_kind), (right, right_kind)) = (self.number(left)?, self.number(right)?);
-        let kind = match (operator, left_kind, right_kind) {
-            (_, Kind::Mean, _) | (_, _, Kind::Mean) => Kind::Mean,
-            (Operator::Add | Operator::Subtract, Kind::Of(Type::Time), Kind::Of(Type::Integer))
-            | (Operator::Add, Kind::Of(Type::Integer), Kind::Of(Type::Time)) => Kind::TIME,
-            _ => Kind::INTEGER,
-        };
-        Ok((Formula::Arithmetic(operator, Box::new([left, right])), kind))
-    }
-
-    fn case(&mut self, branches: &[(Expr, Expr)], otherwise: Option<&Expr>, hint: &Kind) -> Checked<Typed> {
+    fn case(&mut self, branches: &[(Expr, Expr)], otherwise: Option<&Expr>) -> Checked<Typed> {
+        let conditions = branches.iter().map(|(when, _)| self.condition(when)).collect::<Checked<Vec<_>>>()?;
         let values: Vec<&Expr> = branches.iter().map(|(_, value)| value).chain(otherwise).collect();
-        let (values, kind) = self.choices(&values, hint)?;
+        let (values, kind) = self.alike(&values)?;
+        let mut conditions = conditions.into_iter();
         let mut parts = Vec::new();
-        for (n, value) in values.into_iter().enumerate() {
-            parts.extend(branches.get(n).map(|(when, _)| self.condition(when)).transpose()?);
+        for (value, _) in values {
+            parts.extend(conditions.next());
             parts.push(value);
         }
         Ok((Formula::Case(parts), kind))
     }
 
     fn compare(&mut self, left: &Expr, comparison: Comparison, right: &Expr) -> Checked<Formula> {
-        let (sides, _) = self.alike(&[left, right], &Kind::TEXT)?;
+        let sides = Vec::from_iter(self.alike(&[left, right])?.0.into_iter().map(|(side, _)| side));
         let sides: Box<[Formula; 2]> = sides.try_into().expect("one formula for each expression");
         refuse_period_number(&sides[0], &sides[1], right.span)?;
         refuse_period_number(&sides[1], &sides[0], left.span)?;
@@ -188,10 +171,22 @@ impl Binder<'_> {
     }
 
     fn among(&mut self, value: &Expr, list: &[Expr]) -> Checked<Formula> {
-        let (mut formulas, _) = self.alike(&[value].into_iter().chain(list).collect::<Vec<_>>(), &Kind::TEXT)?;
-        let tested = formulas.remove(0);
+        let exprs = Vec::from_iter([value].into_iter().chain(list));
+        let is_null = |expr: &Expr| match expr.form {
+            Form::Parameter(number) => self.parameters.get(number.wrapping_sub(1)) == Some(&Datum::Null),
+            _ => matches!(expr.form, Form::Null),
+        };
+        let has_untyped = exprs.iter().any(|expr| !self.has_own_type(expr) && !is_null(expr));
+        let (mut items, shared) = self.alike(&exprs)?;
+        // PostgreSQL then types the untyped items by some of the others only.
+        let has_columns = items[1..].iter().any(|(item, _)| !matches!(item, Formula::Constant(_)));
+        if has_untyped && has_columns && items.iter().any(|(_, kind)| *kind != shared && !kind.is_text()) {
+            let problem = "this list mixes quoted text with values of several types";
+            return Err(value.span.mistake(problem, "cast them to one type").of(ErrorKind::Unsupported));
+        }
+        let tested = items.remove(0).0;
         let mut constants = Vec::new();
-        for (formula, item) in formulas.into_iter().zip(list) {
+        for ((formula, _), item) in items.into_iter().zip(list) {
             refuse_period_number(&tested, &formula, item.span)?;
             let Formula::Constant(constant) = formula else {
                 let equalities = list.iter().map(|item| self.compare(value, Comparison::Equal, item));
@@ -205,10 +200,15 @@ impl Binder<'_> {
 
     fn like(&mut self, value: &Expr, pattern: &Expr, escape: Option<&Expr>) -> Checked<Formula> {
         let (text, kind) = self.value(value, &Kind::TEXT)?;
+        if !matches!(kind, Kind::Of(Type::Text { .. } | Type::Enum { .. })) {
+            return Err(mismatch(value.span, &kind, &Kind::TEXT));
+        }
         let mut text_of =
             |expr| Ok(Some(Kind::TEXT.show(self.constant(expr, &Kind::TEXT)?)).filter(|text| *text != Datum::Null));
         let (written, escape) = (text_of(pattern)?, escape.map_or(Ok(Some(Datum::Text("\\".into()))), text_of)?);
-        let Some((written, escape)) = written.zip(escape) else { return Ok(Formula::Constant(Operand::Null)) };
+        let Some((written, escape)) = written.zip(escape) else {
+            return Ok(Formula::In(Box::new(text), vec![Operand::Null]));
+        };
         let pattern = with_backslashes(&written.to_string(), &escape.to_string()).ok_or_else(|| {
             pattern
                 .span
@@ -216,7 +216,6 @@ impl Binder<'_> {
                 .of(ErrorKind::InvalidEscape)
         })?;
         match kind {
-            Kind::Of(Type::Text { .. }) => Ok(Formula::Like(Box::new(text), pattern)),
             Kind::Of(Type::Enum { labels, .. }) => {
                 let matching = (0..).zip(labels).filter(|(_, label)| like::matches(&pattern, label.as_bytes()));
                 // No label is numbered -1: it only keeps the list from being empty.
@@ -225,35 +224,14 @@ impl Binder<'_> {
                     [-1].into_iter().chain(matching.map(|(n, _)| n)).map(Operand::Int).collect(),
                 ))
             }
-            _ => Err(mismatch(value.span, &kind, &Kind::TEXT)),
+            _ => Ok(Formula::Like(Box::new(text), pattern)),
         }
     }
 }
 
-pub fn times(number: Formula, factor: Operand) -> Formula {
-    Formula::Arithmetic(Operator::Multiply, Box::new([number, Formula::Constant(factor)]))
-}
-
-fn literal(datum: &Datum, hint: &Kind, span: Span) -> Checked<Typed> {
-    let (constant, kind) = match datum {
-        Datum::Text(text) => return quoted(text, hint, span),
-        Datum::Null => (Operand::Null, hint.clone()),
-        Datum::Integer(n) => (Operand::Int(*n), Kind::INTEGER),
-        Datum::Boolean(truth) => (Some(*truth).into(), Kind::BOOLEAN),
-        Datum::Time(seconds) => (Operand::Int((*seconds).into()), Kind::TIME),
-        Datum::Bytes(bytes) => (Operand::Bytes(bytes.clone()), Kind::Of(Type::Bytes)),
-        Datum::Mean { sum, count } => (Operand::Fraction(*sum, (*count).max(1)), Kind::Mean),
-    };
-    Ok((Formula::Constant(constant), kind))
-}
-
-fn quoted(text: &str, hint: &Kind, span: Span) -> Checked<Typed> {
-    let kind = if let Kind::Of(kind) = hint { kind } else { &Type::Integer };
-    let value = kind.parse(text).map_err(|_| {
-        span.mistake(format!("'{}' is not of type {kind}", excerpt(text)), format!("write {}", kind.spelling()))
-            .of(ErrorKind::InvalidText)
-    })?;
-    Ok((Formula::Constant(value.into()), Kind::Of(kind.clone())))
+/// An extension: where a time is wanted, an integer constant is a number of unix seconds.
+pub fn is_unix_time((formula, kind): &Typed, wanted: &Kind) -> bool {
+    wanted.is_time() && kind.is_integer() && matches!(formula, Formula::Constant(_))
 }
 
 /// Works out at once whatever reads no column, so that `amount > 10 * 100` prunes as well as `amount > 1000`.
@@ -293,7 +271,7 @@ fn with_backslashes(written: &str, escape: &str) -> Option<String> {
     Some(pattern)
 }
 
-fn mismatch(span: Span, found: &Kind, wanted: &Kind) -> Mistake {
+pub fn mismatch(span: Span, found: &Kind, wanted: &Kind) -> Mistake {
     let mend = match wanted {
         Kind::Of(Type::Boolean) => "write a condition, true or false",
         Kind::Of(Type::Text { .. } | Type::Enum { .. }) => "write text, in single quotes",

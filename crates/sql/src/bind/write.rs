@@ -6,7 +6,7 @@ use troth_model::{
 
 use super::{Binder, find_columns, find_table};
 use crate::error::{Checked, ErrorKind, Mistake, Span};
-use crate::pushdown::Lowering;
+use crate::pushdown::{Lowering, for_servers};
 use crate::syntax::{Assigned, Delete, Expr, Insert, Name, Update};
 use crate::{Formula, Kind, Operand};
 
@@ -20,8 +20,10 @@ impl<'a> Binder<'a> {
         let mut rows = Vec::with_capacity(insert.rows.len());
         for (values, span) in &insert.rows {
             // Without a list of columns, the last ones may be left to their defaults.
-            if values.len() > columns.len() || (values.len() < columns.len() && insert.columns.is_some()) {
-                let problem = format!("this row has {} values for {} columns", values.len(), columns.len());
+            let wanted =
+                if insert.columns.is_some() { columns.len() } else { columns.len().min(insert.rows[0].0.len()) };
+            if values.len() != wanted {
+                let problem = format!("this row has {} values for {wanted} columns", values.len());
                 return Err(span.mistake(problem, "give one value for each column"));
             }
             let mut given = vec![None; table.declared().len()];
@@ -39,16 +41,13 @@ impl<'a> Binder<'a> {
     pub(super) fn update(mut self, update: &Update, catalogue: &'a Catalogue) -> Checked<Statement> {
         let (id, table) = writable(catalogue, &update.table)?;
         self.see(&table.name, table);
+        let condition = self.filter(update.filter.as_ref())?;
         let columns = find_columns(table, update.set.iter().map(|(name, _)| name))?;
         let set = columns
             .into_iter()
             .zip(&update.set)
             .map(|(id, (_, assigned))| Ok((id, self.assigned(assigned, &table.columns[id.index()])?)));
-        Ok(Statement::Update {
-            table: id,
-            set: set.collect::<Checked<_>>()?,
-            condition: self.filter(update.filter.as_ref())?,
-        })
+        Ok(Statement::Update { table: id, set: set.collect::<Checked<_>>()?, condition })
     }
 
     pub(super) fn delete(mut self, delete: &Delete, catalogue: &'a Catalogue) -> Checked<Statement> {
@@ -82,7 +81,9 @@ impl<'a> Binder<'a> {
     /// A condition on the one table in sight, which servers are to judge.
     pub fn filter(&mut self, filter: Option<&Expr>) -> Checked<Condition> {
         let Some(filter) = filter else { return Ok(Condition::TRUE) };
-        Lowering(0..self.width()).condition(&self.condition(filter)?).ok_or_else(|| beyond_servers(filter.span))
+        Lowering(0..self.width())
+            .condition(&for_servers(self.condition(filter)?))
+            .ok_or_else(|| beyond_servers(filter.span))
     }
 
     /// A constant that `column` can hold.
@@ -98,7 +99,9 @@ impl<'a> Binder<'a> {
         };
         match self.of_kind(expr, &Kind::Of(column.kind.clone()))? {
             Formula::Constant(constant) => self.fitting(&constant, column, expr.span).map(Expression::Value),
-            formula => Lowering(0..self.width()).expression(&formula).ok_or_else(|| beyond_servers(expr.span)),
+            formula => {
+                Lowering(0..self.width()).expression(&for_servers(formula)).ok_or_else(|| beyond_servers(expr.span))
+            }
         }
     }
 
@@ -109,8 +112,10 @@ impl<'a> Binder<'a> {
         constant.to_value().filter(|value| kind.admits(value.cell())).ok_or_else(|| {
             let (error, mend) = match kind {
                 Type::Text { .. } => (ErrorKind::TextTooLong, "shorten it"),
-                Type::Time => (ErrorKind::TimeOutOfRange, "write a time between the years 1 and 9998"),
-                _ => (ErrorKind::NumberOutOfRange, "write a number that fits in 64 bits"),
+                Type::Time | Type::TimeWithoutZone => {
+                    (ErrorKind::TimeOutOfRange, "write a time between the years 1 and 9998")
+                }
+                _ => (ErrorKind::NumberOutOfRange, &*format!("write {}", kind.spelling())),
             };
             span.mistake(format!("this does not fit `{name}`, which is of type {kind}"), mend).of(error)
         })
@@ -140,7 +145,7 @@ fn default_of(column: &Column, span: Span) -> Checked<Value> {
 fn beyond_servers(span: Span) -> Mistake {
     span.mistake(
         "servers cannot work this out",
-        "use columns, constants and arithmetic, without CASE, coalesce, abs or round",
+        "use columns, constants and arithmetic, on integers, without CASE, coalesce, abs or round",
     )
     .of(ErrorKind::Unsupported)
 }

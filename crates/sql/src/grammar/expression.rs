@@ -1,13 +1,13 @@
 //! Expressions, from the loosest operator to the tightest, with PostgreSQL's precedence.
 
-use troth_model::{Comparison, Operator};
+use troth_model::{Comparison, Decimal, Operator};
 use winnow::Parser;
 use winnow::combinator::{alt, opt, peek, preceded, repeat, terminated};
 use winnow::stream::Stream;
 
 use super::statement::select;
 use super::token::Kind;
-use super::{Input, Parsed, Stop, bracketed, column_name, eat, list, name, need, next, of_kind, since, symbol};
+use super::{Input, Parsed, Stop, bracketed, eat, label, list, name, need, next, of_kind, since, symbol};
 use crate::error::excerpt;
 use crate::syntax::{Call, Expr, Form, Name, TypeName};
 
@@ -41,11 +41,17 @@ fn negation(input: &mut Input) -> Parsed<Expr> {
         return Ok(Expr { form, span: since(start, input) });
     }
     let tested = comparison(input)?;
-    if !eat(input, "is") {
+    let negated = if eat(input, "is") {
+        let negated = eat(input, "not");
+        need("null", "NULL or NOT NULL").parse_next(input)?;
+        negated
+    } else if eat(input, "notnull") {
+        true
+    } else if eat(input, "isnull") {
+        false
+    } else {
         return Ok(tested);
-    }
-    let negated = eat(input, "not");
-    need("null", "NULL or NOT NULL").parse_next(input)?;
+    };
     Ok(negated_if(negated, Expr { form: Form::IsNull(Box::new(tested)), span: since(start, input) }))
 }
 
@@ -117,47 +123,59 @@ fn signed(input: &mut Input) -> Parsed<Expr> {
         _ => return cast(input),
     };
     input.next_token();
-    let operands = [Expr { form: Form::Integer(0), span: start }, nested(input, signed)?];
-    Ok(Expr { form: Form::Arithmetic(operator, Box::new(operands)), span: since(start, input) })
+    // PostgreSQL makes a minus part of the number after it, so -2147483648 is an INTEGER.
+    let form = match (operator, nested(input, signed)?) {
+        (Operator::Subtract, Expr { form: Form::Integer(n), .. }) => Form::Integer(-n),
+        (Operator::Subtract, Expr { form: Form::Decimal(n), .. }) => Form::Decimal(Decimal { digits: -n.digits, ..n }),
+        (_, number) => Form::Signed(operator, Box::new(number)),
+    };
+    Ok(Expr { form, span: since(start, input) })
 }
 
 fn cast(input: &mut Input) -> Parsed<Expr> {
     let start = next(input).span;
-    let atom = Expr { form: atom(input)?, span: since(start, input) };
-    Ok(match opt(preceded("::", type_name)).parse_next(input)? {
-        Some(to) => Expr { form: Form::Cast(Box::new(atom), to), span: since(start, input) },
-        None => atom,
-    })
+    let depth = input.state;
+    let mut value = Expr { form: atom(input)?, span: since(start, input) };
+    while let Some(to) = opt(preceded("::", type_name)).parse_next(input)? {
+        deepen(input)?;
+        value = Expr { form: Form::Cast(Box::new(value), to), span: since(start, input) };
+    }
+    input.state = depth;
+    Ok(value)
 }
 
 fn atom(input: &mut Input) -> Parsed<Form> {
     let token = next(input);
     let wrong = |what: &str, mend: &str| token.span.mistake(format!("{} is not {what}", excerpt(token.text)), mend);
-    let literal =
-        match token.kind {
-            Kind::Text => Form::Text(token.unquoted()),
-            Kind::Escaped => Form::Text(
-                token.unescaped().ok_or_else(|| wrong("understood", r"escape nothing but \\, or leave out the E"))?,
-            ),
-            Kind::Number => Form::Integer(token.text.parse().map_err(|_| {
-                wrong("a whole number that fits", "write digits alone, and money in its smallest unit")
-            })?),
-            Kind::Hex => Form::Bytes(
-                hex::decode(&token.text[2..token.text.len() - 1])
-                    .map_err(|_| wrong("hex", "write two digits for each byte"))?,
-            ),
-            Kind::Parameter => {
-                let number = token.text[1..].parse::<u32>().map_err(|_| wrong("a parameter", "count from $1"))?;
-                Form::Parameter(number as usize)
-            }
-            Kind::Word if *token == "null" => Form::Null,
-            Kind::Word if *token == "true" => Form::Boolean(true),
-            Kind::Word if *token == "false" => Form::Boolean(false),
-            _ => {
-                let forms = (subquery, bracketed(value).map(|inner| inner.form), case, cast_call, typed_text, named);
-                return need(alt(forms), "a value or a column").parse_next(input);
-            }
-        };
+    let literal = match token.kind {
+        Kind::Text => Form::Text(token.unquoted()),
+        Kind::Escaped => Form::Text(
+            token
+                .unescaped()
+                .ok_or_else(|| wrong("understood", r"use only \\, \', \n, \r and \t, or leave out the E"))?,
+        ),
+        Kind::Number => {
+            let number =
+                Decimal::parse(token.text).ok_or_else(|| wrong("a number that fits", "write at most 38 digits"))?;
+            let is_integer = token.text.bytes().all(|digit| digit.is_ascii_digit());
+            if is_integer { Form::Integer(number.digits) } else { Form::Decimal(number) }
+        }
+        Kind::Hex => Form::Bytes(
+            hex::decode(&token.text[2..token.text.len() - 1])
+                .map_err(|_| wrong("hex", "write two digits for each byte"))?,
+        ),
+        Kind::Parameter => {
+            let number = token.text[1..].parse::<u32>().map_err(|_| wrong("a parameter", "count from $1"))?;
+            Form::Parameter(number as usize)
+        }
+        Kind::Word if *token == "null" => Form::Null,
+        Kind::Word if *token == "true" => Form::Boolean(true),
+        Kind::Word if *token == "false" => Form::Boolean(false),
+        _ => {
+            let forms = (subquery, bracketed(value).map(|inner| inner.form), case, cast_call, typed_text, named);
+            return need(alt(forms), "a value or a column").parse_next(input);
+        }
+    };
     input.next_token();
     Ok(literal)
 }
@@ -186,7 +204,7 @@ fn cast_call(input: &mut Input) -> Parsed<Form> {
 
 /// `TIMESTAMPTZ '2026-03-01'`
 fn typed_text(input: &mut Input) -> Parsed<Form> {
-    if !["timestamptz", "timestamp", "date"].iter().any(|word| next(input) == word) {
+    if !["timestamptz", "timestamp", "date", "interval", "numeric"].iter().any(|word| next(input) == word) {
         return Err(Stop::Miss);
     }
     let (to, text) = (type_name, of_kind(Kind::Text)).parse_next(input)?;
@@ -195,13 +213,16 @@ fn typed_text(input: &mut Input) -> Parsed<Form> {
 
 /// A column or a call.
 fn named(input: &mut Input) -> Parsed<Form> {
-    let in_schema = preceded(("public", "."), terminated(name, peek(".")));
-    let first = alt((in_schema, name)).parse_next(input)?;
+    let is_quoted = next(input).kind == Kind::QuotedName;
+    let in_schema = preceded(("public", "."), terminated(name, peek("."))).map(|table| (table, true));
+    let (first, in_schema) = alt((in_schema, name.map(|first| (first, false)))).parse_next(input)?;
     if eat(input, ".") {
-        return Ok(Form::Column { table: Some(first), name: column_name(input)? });
+        let name = need(label, "a column's name").parse_next(input)?;
+        return Ok(Form::Column { table: Some(first), name, in_schema });
     }
-    if !eat(input, "(") {
-        return Ok(Form::Column { table: None, name: first });
+    // COALESCE is a keyword and not a function, so it cannot be quoted.
+    if (is_quoted && first.text == "coalesce") || !eat(input, "(") {
+        return Ok(Form::Column { table: None, name: first, in_schema });
     }
     let distinct = eat(input, "distinct");
     let arguments = match next(input).text {
@@ -219,17 +240,19 @@ fn named(input: &mut Input) -> Parsed<Form> {
 }
 
 pub fn type_name(input: &mut Input) -> Parsed<TypeName> {
-    let Name { mut text, span } = preceded(opt(("public", ".")), need(name, "a type")).parse_next(input)?;
+    let in_schema = opt::<_, _, Stop, _>(("public", ".")).parse_next(input)?.is_some();
+    let is_bare = !in_schema && next(input).kind == Kind::Word;
+    let Name { mut text, span } = need(name, "a type").parse_next(input)?;
     if text == "character" && eat(input, "varying") {
         text = "varchar".to_owned();
     }
     let number = of_kind(Kind::Number).verify_map(|token| token.text.parse().ok());
-    let length = opt(preceded("(", (need(number, "a length"), opt((",", of_kind(Kind::Number))), symbol(")"))));
-    let length = length.map(|found| found.map(|(length, ..)| length)).parse_next(input)?;
-    if text == "timestamp" && (eat(input, "with") || eat(input, "without")) {
-        (symbol("TIME"), symbol("ZONE")).parse_next(input)?;
+    let modifiers = opt(bracketed(list(need(number, "a length")))).parse_next(input)?.unwrap_or_default();
+    if text == "timestamp" {
+        let zone = terminated(alt(("with".value("tz"), "without".value(""))), (symbol("TIME"), symbol("ZONE")));
+        text += opt(zone).parse_next(input)?.unwrap_or_default();
     }
-    Ok(TypeName { name: Name { text, span: since(span, input) }, length })
+    Ok(TypeName { name: Name { text, span: since(span, input) }, is_bare, modifiers })
 }
 
 fn negated_if(negated: bool, inner: Expr) -> Expr {

@@ -6,6 +6,7 @@
 mod boundary;
 mod definition;
 mod expression;
+mod keyword;
 mod statement;
 mod token;
 
@@ -16,6 +17,7 @@ use winnow::stream::{Stateful, Stream, TokenSlice};
 use winnow::token::any;
 
 pub use self::boundary::{Boundary, boundary};
+pub use self::token::is_in_word;
 use self::token::{Kind, Token};
 use crate::TEXT_BYTES_MAX;
 use crate::error::{Checked, Mistake, Span, excerpt};
@@ -23,62 +25,6 @@ use crate::syntax::{Definition, Expr, Name, Statement};
 
 /// PostgreSQL's limit.
 const NAME_BYTES_MAX: usize = 63;
-
-/// Words that are names only inside double quotes. PostgreSQL reserves each of them too.
-const RESERVED: [&str; 52] = [
-    "all",
-    "and",
-    "as",
-    "asc",
-    "case",
-    "cast",
-    "check",
-    "constraint",
-    "create",
-    "cross",
-    "default",
-    "desc",
-    "distinct",
-    "else",
-    "end",
-    "except",
-    "false",
-    "fetch",
-    "for",
-    "foreign",
-    "from",
-    "full",
-    "group",
-    "having",
-    "ilike",
-    "in",
-    "inner",
-    "intersect",
-    "into",
-    "is",
-    "join",
-    "left",
-    "like",
-    "limit",
-    "natural",
-    "not",
-    "null",
-    "offset",
-    "on",
-    "or",
-    "order",
-    "primary",
-    "references",
-    "returning",
-    "right",
-    "select",
-    "then",
-    "true",
-    "union",
-    "using",
-    "when",
-    "where",
-];
 
 pub fn statement(text: &str) -> Checked<Statement> {
     whole(text, |input| {
@@ -196,9 +142,14 @@ fn of_kind<'t>(kind: Kind) -> impl Parser<Input<'t>, &'t Token<'t>, Stop> {
 }
 
 fn name(input: &mut Input) -> Parsed<Name> {
+    if keyword::is_reserved(next(input)) { Err(Stop::Miss) } else { label(input) }
+}
+
+/// A name that may be any keyword, as it may after a select list's `AS` or after a table's name and a point.
+fn label(input: &mut Input) -> Parsed<Name> {
     let token = next(input);
     let text = match token.kind {
-        Kind::Word if !RESERVED.iter().any(|word| token == word) => token.text.to_ascii_lowercase(),
+        Kind::Word => token.text.to_ascii_lowercase(),
         Kind::QuotedName => token.unquoted(),
         _ => return Err(Stop::Miss),
     };

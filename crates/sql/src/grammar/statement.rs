@@ -5,7 +5,8 @@ use winnow::combinator::{alt, opt, preceded, repeat, terminated};
 
 use super::expression::{sum, value};
 use super::{
-    Input, Parsed, bracketed, column_name, column_names, eat, list, name, need, next, since, symbol, table_name,
+    Input, Parsed, bracketed, column_name, column_names, eat, keyword, label, list, name, need, next, since, symbol,
+    table_name,
 };
 use crate::syntax::{
     Assigned, Delete, Expr, Insert, Item, Join, Name, Order, Select, Source, Statement, SystemTime, Update,
@@ -79,7 +80,12 @@ fn item(input: &mut Input) -> Parsed<Item> {
     if let Some(table) = opt(terminated(opt(terminated(name, ".")), "*")).parse_next(input)? {
         return Ok(Item::Star { table, span: since(start, input) });
     }
-    Ok(Item::Value { value: value(input)?, alias: alias(input)? })
+    let value = value(input)?;
+    if keyword::needs_as(next(input)) {
+        return Err(next(input).span.mistake("this word cannot be an alias by itself", "write AS before it").into());
+    }
+    let alias = opt(alt((preceded("as", need(label, "a name")), name))).parse_next(input)?;
+    Ok(Item::Value { value, alias })
 }
 
 fn alias(input: &mut Input) -> Parsed<Option<Name>> {

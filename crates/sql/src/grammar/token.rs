@@ -1,9 +1,10 @@
 //! Text to tokens. Space and comments end here.
 
+use winnow::ascii::{digit0, digit1};
 use winnow::combinator::{alt, opt, repeat};
 use winnow::error::EmptyError;
 use winnow::stream::{Location, Stream};
-use winnow::token::{one_of, take_till, take_while};
+use winnow::token::{any, none_of, one_of, take_till, take_while};
 use winnow::{LocatingSlice, Parser};
 
 use crate::error::{Checked, Span};
@@ -45,10 +46,23 @@ impl Token<'_> {
         self.text[1..self.text.len() - 1].replace(&quote.repeat(2), quote)
     }
 
-    /// The same for [`Kind::Escaped`], if each of its backslashes is doubled.
+    /// The same for [`Kind::Escaped`]. `None` if it gives a character by its number, which is not supported.
     pub fn unescaped(&self) -> Option<String> {
-        let text = Token { text: &self.text[1..], ..*self }.unquoted();
-        (!text.replace(r"\\", "").contains('\\')).then(|| text.replace(r"\\", r"\"))
+        let mut letters = self.text[2..self.text.len() - 1].chars();
+        let mut text = String::new();
+        while let Some(letter) = letters.next() {
+            text.push(match letter {
+                '\'' => letters.next()?,
+                '\\' => match letters.next()? {
+                    'n' => '\n',
+                    'r' => '\r',
+                    't' => '\t',
+                    other => Some(other).filter(|other| !other.is_ascii_alphanumeric())?,
+                },
+                _ => letter,
+            });
+        }
+        Some(text)
     }
 }
 
@@ -58,6 +72,8 @@ type Matched<T> = Result<T, EmptyError>;
 pub fn tokens(text: &str) -> Checked<Vec<Token<'_>>> {
     let mut letters = LocatingSlice::new(text);
     let mut tokens: Vec<Token> = Vec::with_capacity(64);
+    // Some editors begin every file with a byte order mark.
+    let _: Matched<_> = opt('\u{feff}').parse_next(&mut letters);
     loop {
         skip_space(&mut letters)?;
         let start = letters.current_token_start();
@@ -70,6 +86,7 @@ pub fn tokens(text: &str) -> Checked<Vec<Token<'_>>> {
             let span = Span::from(start..start + first.len_utf8());
             match first {
                 '\'' | '"' => span.mistake("this quote is never closed", format!("add a closing {first}")),
+                'e' | 'E' | 'x' | 'X' => span.mistake("this quote is never closed", "add a closing '"),
                 _ => span.mistake(format!("{first:?} has no meaning here"), "remove it, or put it inside quotes"),
             }
         })?;
@@ -79,23 +96,50 @@ pub fn tokens(text: &str) -> Checked<Vec<Token<'_>>> {
 }
 
 fn token(first: char, letters: &mut Letters) -> Matched<Kind> {
-    let in_word = |letter: char| letter.is_alphanumeric() || letter == '_';
+    // Letters stay with the digits before them, so that `1x` is refused and not read as 1 with the alias x.
+    let junk = || take_while(0.., is_in_word);
     match first {
         '\'' => quoted('\'').value(Kind::Text).parse_next(letters),
         '"' => quoted('"').value(Kind::QuotedName).parse_next(letters),
-        '$' => ('$', take_while(1.., '0'..='9')).value(Kind::Parameter).parse_next(letters),
-        // Letters and points stay with the digits, so that `1e3` is refused and not read as 1 with the alias e3.
-        '0'..='9' => take_while(1.., (in_word, '.')).value(Kind::Number).parse_next(letters),
-        _ if in_word(first) => {
-            let hex = (one_of(['x', 'X']), quoted('\'')).value(Kind::Hex);
-            let escaped = (one_of(['e', 'E']), quoted('\'')).value(Kind::Escaped);
-            alt((hex, escaped, take_while(1.., in_word).value(Kind::Word))).parse_next(letters)
+        '$' => ('$', digit1, junk()).value(Kind::Parameter).parse_next(letters),
+        '0'..='9' | '.' => {
+            let mantissa = alt(((digit1, opt(('.', digit0))).void(), ('.', digit1).void()));
+            let exponent = (one_of(['e', 'E']), one_of(['+', '-']));
+            alt(((mantissa, opt(exponent), junk()).value(Kind::Number), '.'.value(Kind::Symbol))).parse_next(letters)
         }
-        _ => {
-            let single = one_of(|letter| "(),;.*/%+-=<>".contains(letter)).take();
-            alt(("<=", ">=", "<>", "!=", "::", single)).value(Kind::Symbol).parse_next(letters)
+        'e' | 'E' if letters[1..].starts_with('\'') => {
+            let inside = repeat::<_, _, (), _, _>(0.., alt((('\\', any).void(), "''".void(), none_of('\'').void())));
+            (any, '\'', inside, '\'').value(Kind::Escaped).parse_next(letters)
         }
+        'x' | 'X' if letters[1..].starts_with('\'') => (any, quoted('\'')).value(Kind::Hex).parse_next(letters),
+        _ if is_in_word(first) => take_while(1.., is_in_word).value(Kind::Word).parse_next(letters),
+        '(' | ')' | ',' | ';' => any.value(Kind::Symbol).parse_next(letters),
+        _ => match operator_length(letters) {
+            0 => "::".value(Kind::Symbol).parse_next(letters),
+            length => {
+                letters.next_slice(length);
+                Ok(Kind::Symbol)
+            }
+        },
     }
+}
+
+/// As in PostgreSQL, every character beyond ASCII is part of a name, even one that looks like a space.
+pub fn is_in_word(letter: char) -> bool {
+    letter.is_ascii_alphanumeric() || !letter.is_ascii() || letter == '_' || letter == '$'
+}
+
+/// PostgreSQL reads a run of symbols as one operator, so `a %-1` has the unknown operator `%-`. It ends the run at a
+/// comment, and leaves out any last `+` and `-` if all the symbols are standard SQL's.
+fn operator_length(text: &str) -> usize {
+    // A longer run is no operator anyway, and reading all of it for each `+` in it would take quadratic time.
+    const RUN_MAX: usize = 64;
+    let is_symbol = |&(at, symbol): &(usize, u8)| {
+        b"+-*/<>=~!@#%^&|`?".contains(&symbol) && !text[at..].starts_with("--") && !text[at..].starts_with("/*")
+    };
+    let run = &text[..text.bytes().enumerate().take(RUN_MAX).take_while(is_symbol).count()];
+    let is_standard = run.bytes().all(|symbol| b"+-*/<>=".contains(&symbol));
+    if is_standard { run.trim_end_matches(['+', '-']).len().max(run.len().min(1)) } else { run.len() }
 }
 
 /// A doubled quote reads as the end of one quoted run and the start of the next.
@@ -103,14 +147,10 @@ fn quoted<'t>(quote: char) -> impl Parser<Letters<'t>, (), EmptyError> {
     repeat(1.., (quote, take_till(0.., quote), quote))
 }
 
-/// Some editors begin every file with a byte order mark.
-fn is_space(letter: char) -> bool {
-    letter.is_whitespace() || letter == '\u{feff}'
-}
-
 fn skip_space(letters: &mut Letters) -> Checked<()> {
     loop {
-        let space = alt((take_while(1.., is_space).void(), ("--", take_till(0.., '\n')).void()));
+        let space = take_while(1.., |letter: char| letter.is_ascii_whitespace());
+        let space = alt((space.void(), ("--", take_till(0.., ['\n', '\r'])).void()));
         let skipped: Matched<_> = opt(space).parse_next(letters);
         if letters.starts_with("/*") {
             skip_block_comment(letters)?;
@@ -124,8 +164,7 @@ fn skip_block_comment(letters: &mut Letters) -> Checked<()> {
     let start = letters.current_token_start();
     let mut depth = 0;
     loop {
-        let step: Matched<isize> =
-            alt(("/*".value(1), "*/".value(-1), winnow::token::any.value(0))).parse_next(letters);
+        let step: Matched<isize> = alt(("/*".value(1), "*/".value(-1), any.value(0))).parse_next(letters);
         depth += step.map_err(|_| Span::from(start..start + 2).mistake("this comment is never closed", "add */"))?;
         if depth == 0 {
             return Ok(());

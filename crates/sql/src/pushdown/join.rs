@@ -22,8 +22,9 @@ pub fn place_conditions(plan: &mut Plan, tables: &mut Vec<&Table>) -> Result<(),
             return Err(NoKey(n));
         }
         // If WHERE drops every row that found no partner, the join may as well be an inner one.
-        let drops_unmatched =
-            |part: &Formula| part.reads_only(&|slot| source.slots.contains(&slot)) && !part.holds(&[] as &[Operand]);
+        let drops_unmatched = |part: &Formula| {
+            part.reads_only(&|slot| source.slots.contains(&slot)) && part.holds(&[] as &[Operand]) == Ok(false)
+        };
         source.join.left &= !filters.iter().any(drops_unmatched);
         if source.join.left {
             on.retain(|part| !take_condition(source, part) && !take_key(source, earlier, part));

@@ -1,5 +1,7 @@
 //! A formula in the smaller language that scans and statements speak, if it can be said there.
 
+use std::cmp::Ordering;
+use std::mem;
 use std::ops::Range;
 
 use troth_model::time::SECONDS;
@@ -46,6 +48,13 @@ impl Lowering {
             Formula::Arithmetic(operator, sides) => {
                 Expression::Arithmetic(*operator, inner(&sides[0])?, inner(&sides[1])?)
             }
+            // One operation on 64-bit integers cannot overflow 128 bits, where a scan would take it for NULL.
+            Formula::Numeric(operator, sides)
+                if *operator != Operator::Divide && sides.iter().all(|side| side.parts().is_empty()) =>
+            {
+                Expression::Arithmetic(*operator, inner(&sides[0])?, inner(&sides[1])?)
+            }
+            Formula::Within(_, number) | Formula::NullIfZero(number) => self.expression(number)?,
             Formula::StartOf(period, time) => Expression::StartOf(*period, inner(time)?),
             // A boolean is held as 0 or 1.
             Formula::Not(truth) => {
@@ -73,7 +82,10 @@ impl Lowering {
         if let Some((column, constant)) = self.column(value).zip(constant.to_value()) {
             return Some(Condition::Compare(column, comparison, constant));
         }
-        let range = if let Operand::Int(n) = constant { self.range(value, comparison, *n) } else { None };
+        if let Some((comparison, whole)) = with_whole_bound(comparison, constant) {
+            return self.compare(value, comparison, &whole);
+        }
+        let range = constant.whole().and_then(|n| self.range(value, comparison, n));
         range.or_else(|| {
             Some(Condition::Formula(self.expression(value)?, comparison, Expression::Value(constant.to_value()?)))
         })
@@ -121,6 +133,32 @@ impl Lowering {
         let comparison = if edge > i64::MAX.into() { Comparison::Greater } else { Comparison::GreaterOrEqual };
         Some(Condition::Compare(column, comparison, narrowed(edge).into()))
     }
+}
+
+/// Prepares a formula for a write or a rule. There an overflow is an error and not NULL, so servers may do NUMERIC's
+/// arithmetic in integers, except for its division.
+pub fn for_servers(mut formula: Formula) -> Formula {
+    for part in formula.parts_mut() {
+        *part = for_servers(mem::replace(part, Formula::TRUE));
+    }
+    match formula {
+        Formula::Numeric(operator, sides) if operator != Operator::Divide => Formula::Arithmetic(operator, sides),
+        other => other,
+    }
+}
+
+/// For an integer, `> 7.5` is `>= 8`, and summaries prune by that. `None` unless the bound has a fractional part.
+fn with_whole_bound(comparison: Comparison, bound: &Operand) -> Option<(Comparison, Operand)> {
+    use Comparison::*;
+    let whole = Operand::from(bound.decimal()?.rounded(0).ok()?);
+    let comparison = match (comparison, whole.cmp(bound)) {
+        (Greater | GreaterOrEqual, Ordering::Greater) => GreaterOrEqual,
+        (Greater | GreaterOrEqual, Ordering::Less) => Greater,
+        (Less | LessOrEqual, Ordering::Greater) => Less,
+        (Less | LessOrEqual, Ordering::Less) => LessOrEqual,
+        _ => return None,
+    };
+    Some((comparison, whole))
 }
 
 fn mirrored(comparison: Comparison) -> Comparison {

@@ -10,7 +10,7 @@ use troth_model::Table;
 use crate::Plan;
 
 pub use join::NoKey;
-pub use lower::Lowering;
+pub use lower::{Lowering, for_servers};
 
 /// `tables` holds each source's table.
 pub fn push(plan: &mut Plan, mut tables: Vec<&Table>) -> Result<(), NoKey> {

@@ -17,8 +17,16 @@ pub fn want_rows(plan: &mut Plan, tables: &[&Table]) {
         return;
     }
 
+    // DISTINCT keeps whichever copy of a row arrives first, and a server chooses that. So the copy's primary key must
+    // not decide the row's place.
+    if plan.distinct {
+        let by_output = |output: &Formula| SortKey { by: output.clone(), descending: false, nulls_first: false };
+        plan.order.extend(plan.outputs.iter().map(by_output));
+        return;
+    }
+
     let limit = plan.rows_needed().map(|rows| rows.max(1));
-    let keeps_every_row = plan.filter == Formula::TRUE && !plan.distinct && plan.windows.is_empty();
+    let keeps_every_row = plan.filter == Formula::TRUE && plan.windows.is_empty();
     let orders: Vec<_> =
         plan.sources.iter().zip(tables).map(|(source, table)| order_within(&plan.order, source, table)).collect();
     match (&mut plan.sources[..], &orders[..]) {

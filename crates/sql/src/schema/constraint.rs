@@ -64,7 +64,7 @@ impl Schema {
             }
             Rule::OwnedBy(name) => {
                 let column = find_column(table, name)?;
-                if table.columns[column.index()].kind != Type::Integer {
+                if !table.columns[column.index()].kind.is_integer() {
                     return Err(name.span.mistake("an owner is a member's number", "name a BIGINT column"));
                 }
                 (vec![RuleKind::OwnedBy(column)], vec![column], "owner")
@@ -122,7 +122,8 @@ fn foreign_key(
     }
     let are_alike = |(own, theirs): (&ColumnId, &ColumnId)| {
         let (own, theirs) = (&table.columns[own.index()].kind, &parent.columns[theirs.index()].kind);
-        own == theirs || matches!((own, theirs), (Type::Text { .. }, Type::Text { .. }))
+        let both = |test: fn(&Type) -> bool| test(own) && test(theirs);
+        own == theirs || both(Type::is_integer) || both(Type::is_time) || both(|kind| matches!(kind, Type::Text { .. }))
     };
     if columns.len() != parent_columns.len() || !columns.iter().zip(&parent_columns).all(are_alike) {
         let problem = format!("these columns do not match those of {}", parent.name);

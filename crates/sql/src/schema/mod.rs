@@ -9,9 +9,12 @@ use std::collections::BTreeSet;
 use troth_model::{Catalogue, ColumnId, KeyPart, Rule, RuleKind, Table, Term, Type, system, wire};
 
 use crate::bind::find_table;
-use crate::error::{Checked, Mistake, Span, excerpt};
+use crate::error::{Checked, ErrorKind, Mistake, Span, excerpt};
 use crate::syntax::{CreateIndex, Definition, Name, TypeName};
 use crate::{SqlError, bind, grammar};
+
+/// PostgreSQL's limit.
+const VARCHAR_MAX: u32 = 10 << 20;
 
 /// A catalogue in the making. Later files may use the types and tables of earlier ones.
 #[derive(Clone, Debug)]
@@ -59,7 +62,7 @@ impl Schema {
     }
 
     fn create_enumeration(&mut self, name: &Name, written: &[Name]) -> Checked<()> {
-        let as_type = TypeName { name: name.clone(), length: None };
+        let as_type = TypeName { name: name.clone(), is_bare: true, modifiers: Vec::new() };
         if self.find_type(&as_type).is_ok() {
             return Err(taken("type", name));
         }
@@ -133,21 +136,28 @@ impl Schema {
     }
 }
 
-/// Every integer is 64 bits wide, and every time is in UTC.
-pub fn built_in_type(TypeName { name, length }: &TypeName) -> Checked<Type> {
-    let mend = match (name.text.as_str(), length) {
-        ("bigint" | "int8" | "integer" | "int" | "int4" | "smallint" | "int2", None) => return Ok(Type::Integer),
-        ("text", None) | ("varchar", None | Some(1..)) => return Ok(Type::Text { chars_max: *length }),
-        ("boolean" | "bool", None) => return Ok(Type::Boolean),
-        ("timestamptz" | "timestamp", None | Some(0)) => return Ok(Type::Time),
-        ("bytea", None) => return Ok(Type::Bytes),
+/// Every time is in UTC, and in whole seconds.
+pub fn built_in_type(TypeName { name, is_bare, modifiers }: &TypeName) -> Checked<Type> {
+    let mend = match (name.text.as_str(), &modifiers[..]) {
+        _ if !is_bare => "write a built-in type without quotes or a schema",
+        ("bigint" | "int8", []) => return Ok(Type::Integer),
+        ("integer" | "int" | "int4", []) => return Ok(Type::Integer32),
+        ("smallint" | "int2", []) => return Ok(Type::Integer16),
+        ("text", []) | ("varchar", [] | [1..=VARCHAR_MAX]) => {
+            return Ok(Type::Text { chars_max: modifiers.first().copied() });
+        }
+        ("boolean" | "bool", []) => return Ok(Type::Boolean),
+        ("timestamptz", [] | [0..=6]) => return Ok(Type::Time),
+        ("timestamp", [] | [0..=6]) => return Ok(Type::TimeWithoutZone),
+        ("interval", _) => "add days to a date, as in at::date + 30, or seconds to a time, as in at + 3600",
+        ("bytea", []) => return Ok(Type::Bytes),
         ("serial" | "bigserial" | "smallserial", _) => "use BIGINT: writers choose their own ids",
         ("numeric" | "decimal" | "real" | "double" | "float" | "float4" | "float8" | "money", _) => {
             "use BIGINT, and count in the smallest unit"
         }
         _ => "use BIGINT, TEXT, VARCHAR(n), BOOLEAN, TIMESTAMPTZ, BYTEA, or an enumeration declared before",
     };
-    Err(name.span.mistake(format!("the type `{}` is not one that a column can have", name.text), mend))
+    Err(name.span.mistake(format!("the type `{}` cannot be used here", name.text), mend).of(ErrorKind::Unsupported))
 }
 
 /// As PostgreSQL would name it: `entries_fund_idx`, then `entries_fund_idx1`.

@@ -34,9 +34,7 @@ struct Usage {
 
 impl Explanation {
     pub fn new(plan: &Plan, catalogue: &Catalogue) -> Explanation {
-        let heading = |kind: Type| {
-            move |name: &str| Heading { name: name.to_owned(), kind: Kind::Of(kind.clone()), is_sum: false }
-        };
+        let heading = |kind: Type| move |name: &str| Heading { name: name.to_owned(), kind: Kind::Of(kind.clone()) };
         let (text, number) = (heading(Type::Text { chars_max: None }), heading(Type::Integer));
         let numbers = ["pieces", "rows_wanted", "rows_sent", "seals", "proof_bytes"].map(number);
         let headings = ["table", "index"].map(&text).into_iter().chain(numbers).chain([text("why")]).collect();

@@ -23,7 +23,12 @@ pub struct Total {
 
 impl Groups {
     pub fn add(&mut self, Aggregation { keys, aggregates, .. }: &Aggregation, row: &Row) -> Result<(), Undefined> {
-        let key = keys.iter().map(|key| key.evaluate(&row.values)).collect::<Result<_, _>>()?;
+        let key: Vec<_> = keys.iter().map(|key| key.evaluate(&row.values)).collect::<Result<_, _>>()?;
+        if key.iter().any(|part| part.scale() > 0)
+            && let Some((known, totals)) = self.0.remove_entry(&key)
+        {
+            self.0.insert(known.into_iter().zip(key.clone()).map(longer).collect(), totals);
+        }
         let totals = self.0.entry(key).or_insert_with(|| vec![Total::NONE; aggregates.len()]);
         totals
             .iter_mut()
@@ -61,7 +66,7 @@ impl Total {
         row: &[impl Clone + Into<Operand>],
         group: Option<&Group>,
     ) -> Result<(), Undefined> {
-        if !aggregate.filter.holds(row) {
+        if !aggregate.filter.holds(row)? {
             return Ok(());
         }
         if let Some(group) = group.filter(|_| !aggregate.measures.is_empty()) {
@@ -72,12 +77,16 @@ impl Total {
             });
         }
         let mut value = aggregate.argument.evaluate(row)?;
-        if value.is_null() || (aggregate.distinct && !self.seen.insert(value.clone())) {
+        if value.is_null() {
             return Ok(());
         }
-        let times = group.filter(|_| !aggregate.distinct).map_or(1, |group| group.rows);
+        // A value that DISTINCT has met before counts zero times, but its decimal places count: see `longer`.
+        let times = match aggregate.distinct {
+            true => self.seen.insert(value.clone()).into(),
+            false => group.map_or(1, |group| group.rows),
+        };
         if matches!(aggregate.function, Function::Sum | Function::Mean) {
-            value = value.apply(Operator::Multiply, &Operand::Int(times.into()))?;
+            value = value.apply_numeric(Operator::Multiply, &Operand::Int(times.into()))?;
         }
         self.count_in(times)?;
         self.take_in(aggregate.function, value)
@@ -87,7 +96,7 @@ impl Total {
         match aggregate.function {
             Function::Count => Ok(Operand::Int(self.count.into())),
             Function::Sum | Function::Min | Function::Max => Ok(self.value.clone()),
-            Function::Mean => self.value.apply(Operator::Divide, &Operand::Fraction(self.count.into(), 1)),
+            Function::Mean => self.value.apply_numeric(Operator::Divide, &Operand::Int(self.count.into())),
         }
     }
 
@@ -106,12 +115,19 @@ impl Total {
             _ if value.is_null() => so_far,
             Function::Count => so_far,
             _ if so_far.is_null() => value,
-            Function::Sum | Function::Mean => so_far.apply(Operator::Add, &value)?,
+            Function::Sum | Function::Mean => so_far.apply_numeric(Operator::Add, &value)?,
+            _ if so_far == value => longer((so_far, value)),
             Function::Min => so_far.min(value),
             Function::Max => so_far.max(value),
         };
         Ok(())
     }
+}
+
+/// Of equal numbers, such as 1.0 and 1.00, the one with more decimal places stands for both. To keep the first would
+/// let a server choose, since it chooses the order in which rows arrive.
+fn longer((one, other): (Operand, Operand)) -> Operand {
+    if other.scale() > one.scale() { other } else { one }
 }
 
 pub fn bytes_of<'a>(operands: impl IntoIterator<Item = &'a Operand>) -> usize {

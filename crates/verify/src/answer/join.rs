@@ -57,7 +57,10 @@ impl Batch {
             let key = key(row, source.join.keys.iter().map(|&(_, slot)| slot));
             let pairs =
                 key.and_then(|key| by_key.get(&key)).into_iter().flatten().map(|partner| row.beside(partner, source));
-            for pair in pairs.filter(|pair| source.join.on.holds(&pair.values)) {
+            for pair in pairs {
+                if !source.join.on.holds(&pair.values)? {
+                    continue;
+                }
                 joined_bytes += pair.bytes();
                 budget.allow_memory(joined_bytes.saturating_sub(bytes_in_hand))?;
                 *matched = true;

@@ -233,8 +233,9 @@ impl Answer {
         if let Some(totals) = self.reader.take_page_totals() {
             self.output.add_totals(plan, &totals)?;
         }
-        for row in rows.iter().filter(|row| plan.filter.holds(&row.values)) {
+        for row in &rows {
             match &plan.aggregation {
+                _ if !plan.filter.holds(&row.values)? => {}
                 Some(aggregation) => self.groups.add(aggregation, row)?,
                 None => {
                     let place = self.footprint.as_ref().and_then(|footprint| footprint.place(plan, row));
@@ -248,7 +249,7 @@ impl Answer {
         if let Some(aggregation) = plan.aggregation.as_ref().filter(|_| all_read) {
             for group in std::mem::take(&mut self.groups).finish(aggregation) {
                 let group = group?;
-                if aggregation.having.holds(&group) {
+                if aggregation.having.holds(&group)? {
                     made += self.output.add(plan, &group, None)?;
                     budget::allow_made(made)?;
                 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::mem;
 
 use troth_model::{Cursor, Datum, Group, Undefined, time};
-use troth_sql::{Heading, Kind, Operand, Plan, SortKey};
+use troth_sql::{Heading, Operand, Plan, SortKey};
 
 use super::groups::{Total, bytes_of};
 
@@ -152,9 +152,7 @@ impl Held {
 /// Arithmetic can leave the calendar, and such a time would be printed as the calendar's last second.
 fn show(heading: &Heading, value: Operand) -> Result<Datum, Undefined> {
     match value {
-        Operand::Int(seconds) if heading.kind == Kind::TIME && time::checked(seconds).is_none() => {
-            Err(Undefined::Overflow)
-        }
+        Operand::Int(seconds) if heading.kind.is_time() && time::checked(seconds).is_none() => Err(Undefined::Overflow),
         value => Ok(heading.kind.show(value)),
     }
 }

@@ -144,7 +144,7 @@ impl Local<'_> {
                     };
                     let length =
                         if let Type::Text { chars_max } = column.kind { chars_max.map(i64::from) } else { None };
-                    let of = |kind, figure: i64| (column.kind == kind).then_some(figure);
+                    let bits = column.kind.integer_range().map(|range| i64::from(range.end().ilog2()) + 2);
                     let place =
                         row![database, "public", &*table.name, &*column.name, n, default(column), yes(column.nullable)];
                     [
@@ -152,9 +152,9 @@ impl Local<'_> {
                         row![
                             spelling,
                             length,
-                            of(Type::Integer, 64),
-                            of(Type::Integer, 0),
-                            of(Type::Time, 0),
+                            bits,
+                            bits.and(Some(0i64)),
+                            column.kind.is_time().then_some(0i64),
                             schema,
                             name
                         ],

@@ -76,10 +76,11 @@ impl Value {
     pub fn cast(self, oid: Oid) -> Checked<Self> {
         Ok(match (self, types::kind_of(oid)) {
             (Self::Null, _) => Self::Null,
-            (Self::Int(n) | Self::Object(n, _), Some(Kind::Of(Type::Integer))) => Self::Int(n),
-            (Self::Bool(truth), Some(Kind::Of(Type::Integer))) => Self::Int(truth.into()),
+            (Self::Object(n, _), Some(Kind::Of(kind))) if kind.is_integer() => Self::Int(n),
+            (Self::Int(n), Some(Kind::Of(Type::Integer))) => Self::Int(n),
+            (Self::Bool(truth), Some(Kind::Of(Type::Integer32))) => Self::Int(truth.into()),
             (Self::Bool(truth), Some(Kind::Of(Type::Boolean))) => Self::Bool(truth),
-            (Self::Bool(truth), None) => Self::Text(truth.to_string()),
+            (Self::Bool(truth), Some(Kind::TEXT) | None) => Self::Text(truth.to_string()),
             (value, _) if let Some(element) = array::element(oid) => Self::Array(
                 value.items()?.into_iter().flatten().map(|item| item.cast(element)).collect::<Checked<_>>()?,
             ),

@@ -74,7 +74,7 @@ fn write_numeric(text: &str) -> Option<Vec<u8>> {
 
 fn read_numeric(mut bytes: &[u8]) -> Option<String> {
     let mut next = || bytes.try_get_u16().ok();
-    let (count, weight, sign, _places) = (next()?, next()? as i16, next()?, next()?);
+    let (count, weight, sign, scale) = (next()?, next()? as i16, next()?, next()?);
     let digits: Vec<u16> = (0..count).map(|_| next().filter(|&digit| digit < 10_000)).collect::<Option<_>>()?;
     if ![0, NEGATIVE].contains(&sign) || !(-WEIGHT_MAX..WEIGHT_MAX).contains(&weight) || count > WEIGHT_MAX as u16 {
         return None;
@@ -83,7 +83,8 @@ fn read_numeric(mut bytes: &[u8]) -> Option<String> {
         |power: i16| format!("{:04}", usize::try_from(weight - power).ok().and_then(|n| digits.get(n)).unwrap_or(&0));
     let whole: String = (0..=weight).rev().map(digit).collect();
     let places: String = (weight + 1 - count as i16..0).rev().map(digit).collect();
-    let size = format!("{:0>1}.{}", whole.trim_start_matches('0'), places.trim_end_matches('0'));
+    let scale = usize::from(u8::try_from(scale).ok()?);
+    let size = format!("{:0>1}.{places:0<scale$.scale$}", whole.trim_start_matches('0'));
     Some(format!("{}{}", if sign == 0 { "" } else { "-" }, size.trim_end_matches('.')))
 }
 
@@ -129,7 +130,7 @@ mod tests {
             assert_eq!(hex::encode(write(oid, text).unwrap()), bytes);
             assert_eq!(read(oid, &hex::decode(bytes).unwrap()).unwrap(), text);
         }
-        for text in ["0", "0.00001", "100000000", "170141183460469231731687303715884105727"] {
+        for text in ["0", "0.00001", "1.500000", "100000000", "170141183460469231731687303715884105727"] {
             assert_eq!(read(NUMERIC, &write(NUMERIC, text).unwrap()).unwrap(), text);
         }
     }

@@ -1,0 +1,67 @@
+//! `value::type`. A cast that PostgreSQL has and Troth lacks is refused.
+
+use troth_model::{Period, Type};
+
+use super::Binder;
+use super::arithmetic::within;
+use super::literal::quoted;
+use super::value::{Typed, is_unix_time};
+use crate::error::{Checked, ErrorKind};
+use crate::syntax::{Expr, TypeName};
+use crate::{Formula, Kind, Operand, schema};
+
+/// The most digits that always fit in a [`troth_model::Decimal`].
+const PRECISION_MAX: u32 = 38;
+
+impl Binder<'_> {
+    pub(super) fn cast(&mut self, value: &Expr, to: &TypeName, hint: &Kind) -> Checked<Typed> {
+        let target = self.kind_named(to, hint)?;
+        let typed = match self.value(value, &target)? {
+            (Formula::Constant(Operand::Bytes(text)), kind) if kind.is_text() => {
+                quoted(&String::from_utf8_lossy(&text), &target, value.span)?
+            }
+            (null @ Formula::Constant(Operand::Null), kind) if kind.is_text() => (null, target.clone()),
+            typed => typed,
+        };
+        let common = typed.1.with(&target).or_else(|| is_unix_time(&typed, &target).then_some(Kind::TIME));
+        let (formula, kind) = typed;
+        let Some(common) = common else {
+            let problem = format!("this is of type {kind}, which Troth cannot cast to {target}");
+            return Err(value.span.mistake(problem, "select it as it is, or use CASE").of(ErrorKind::Unsupported));
+        };
+        Ok(match (&target, &to.modifiers[..]) {
+            (Kind::Numeric, []) if kind != Kind::Numeric => (formula, Kind::WholeNumeric),
+            (Kind::Numeric, [precision, scale @ ..]) => {
+                let most = 10i128.pow(*precision) - 1;
+                let rounded = Formula::Rounded(scale.first().map_or(0, |scale| *scale as i8), Box::new(formula));
+                (Formula::Within(-most..=most, Box::new(rounded)), target)
+            }
+            (Kind::Of(Type::Text { .. }), [length]) => (Formula::Truncated(*length, Box::new(formula)), target),
+            (Kind::Date, _) if common != target => (Formula::StartOf(Period::Day, Box::new(formula)), target),
+            _ if kind == Kind::Numeric && target.is_integer() => {
+                (within(&target, Formula::Rounded(0, Box::new(formula))), target)
+            }
+            _ if common != target => (within(&target, formula), target),
+            _ => (formula, target),
+        })
+    }
+
+    /// An enumeration is known by the column that it is meant for, or by one in sight.
+    fn kind_named(&self, to: &TypeName, hint: &Kind) -> Checked<Kind> {
+        let meant = if let Kind::Of(kind) = hint { Some(kind) } else { None };
+        let in_sight = self.tables.iter().flat_map(|named| &named.table.columns).map(|column| &column.kind);
+        let is_named = |kind: &&Type| matches!(kind, Type::Enum { name, .. } if *name == to.name.text);
+        Ok(match (to.name.text.as_str(), &to.modifiers[..]) {
+            ("date", []) if to.is_bare => Kind::Date,
+            ("numeric" | "decimal", [] | [1..=PRECISION_MAX] | [1..=PRECISION_MAX, 0..=PRECISION_MAX])
+                if to.is_bare =>
+            {
+                Kind::Numeric
+            }
+            (_, []) if let Some(enumeration) = meant.into_iter().chain(in_sight).find(is_named) => {
+                Kind::Of(enumeration.clone())
+            }
+            _ => Kind::Of(schema::built_in_type(to)?),
+        })
+    }
+}

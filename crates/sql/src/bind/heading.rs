@@ -1,0 +1,28 @@
+//! The name of a selected column that has no alias. Programs read rows by these names, so they are PostgreSQL's.
+
+use troth_model::Type;
+
+use crate::Kind;
+use crate::syntax::{Call, Expr, Form};
+
+pub fn of<'a>(expr: &'a Expr, kind: &'a Kind) -> &'a str {
+    inner_name(expr).unwrap_or(match (&expr.form, kind) {
+        (Form::Case { .. }, _) => "case",
+        (Form::Cast(..), Kind::Of(Type::Integer)) => "int8",
+        (Form::Cast(..), Kind::Of(Type::Integer32)) => "int4",
+        (Form::Cast(..), Kind::Of(Type::Integer16)) => "int2",
+        (Form::Cast(..), Kind::Of(Type::Boolean)) => "bool",
+        (Form::Cast(..), Kind::WholeNumeric | Kind::Numeric) => "numeric",
+        (Form::Cast(_, to), _) => &to.name.text,
+        _ => "?column?",
+    })
+}
+
+/// The name of a column or a function shows through casts, and through the ELSE of a CASE.
+fn inner_name(expr: &Expr) -> Option<&str> {
+    match &expr.form {
+        Form::Column { name, .. } | Form::Call(Call { function: name, .. }) => Some(&name.text),
+        Form::Cast(inner, _) | Form::Case { otherwise: Some(inner), .. } => inner_name(inner),
+        _ => None,
+    }
+}

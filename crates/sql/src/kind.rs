@@ -1,0 +1,110 @@
+//! The types of expressions, and which of them go together.
+
+use std::fmt;
+
+use troth_model::{Cell, Datum, Decimal, Type, time};
+
+use crate::Operand;
+
+/// The type of an expression. No column holds any but the first.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Of(Type),
+    /// Held as the first second of the day, so that it compares with times.
+    Date,
+    /// A NUMERIC that cannot have decimal places, such as a sum of BIGINTs. It is shown as an integer.
+    WholeNumeric,
+    Numeric,
+}
+
+/// In each list, a value of one type converts to any later type without loss.
+static WIDENINGS: [&[Kind]; 2] = [
+    &[Kind::Of(Type::Integer16), Kind::INTEGER_32, Kind::INTEGER, Kind::WholeNumeric, Kind::Numeric],
+    &[Kind::Date, Kind::Of(Type::TimeWithoutZone), Kind::TIME],
+];
+
+impl Kind {
+    pub(crate) const INTEGER: Kind = Kind::Of(Type::Integer);
+    pub(crate) const INTEGER_32: Kind = Kind::Of(Type::Integer32);
+    pub(crate) const BOOLEAN: Kind = Kind::Of(Type::Boolean);
+    pub const TIME: Kind = Kind::Of(Type::Time);
+    pub const TEXT: Kind = Kind::Of(Type::Text { chars_max: None });
+
+    pub(crate) fn is_number(&self) -> bool {
+        WIDENINGS[0].contains(self)
+    }
+
+    /// Dates count.
+    pub fn is_time(&self) -> bool {
+        WIDENINGS[1].contains(self)
+    }
+
+    pub(crate) fn is_integer(&self) -> bool {
+        matches!(self, Kind::Of(kind) if kind.is_integer())
+    }
+
+    pub(crate) fn is_text(&self) -> bool {
+        matches!(self, Kind::Of(Type::Text { .. }))
+    }
+
+    /// The type that covers values of both, if they can be compared at all.
+    pub(crate) fn with(&self, other: &Kind) -> Option<Kind> {
+        if self == other {
+            return Some(self.clone());
+        }
+        if self.is_text() && other.is_text() {
+            return Some(Kind::TEXT);
+        }
+        let list = WIDENINGS.iter().find(|list| list.contains(self) && list.contains(other))?;
+        list.iter().rfind(|kind| *kind == self || *kind == other).cloned()
+    }
+
+    /// Reads the text between SQL's quotes as a value of this type.
+    pub fn read(&self, text: &str) -> Option<Operand> {
+        match self {
+            Kind::Of(kind) => kind.parse_literal(text).map(Operand::from),
+            Kind::Date => {
+                let seconds = Type::TimeWithoutZone.parse_literal(text)?.cell().int()?;
+                Some(Operand::Int((seconds - seconds.rem_euclid(time::DAY)).into()))
+            }
+            Kind::WholeNumeric | Kind::Numeric => Decimal::parse(text.trim_ascii()).map(Operand::from),
+        }
+    }
+
+    /// How to write a value of this type.
+    pub fn spelling(&self) -> String {
+        match self {
+            Kind::Of(kind) => kind.spelling(),
+            Kind::Date => "a date, as 2026-03-01".into(),
+            Kind::WholeNumeric | Kind::Numeric => "a number of at most 38 digits".into(),
+        }
+    }
+
+    /// How an answer shows a value of this type.
+    pub fn show(&self, operand: Operand) -> Datum {
+        match (self, operand) {
+            (_, Operand::Null) => Datum::Null,
+            (_, Operand::Decimal(number)) => Datum::Decimal(number),
+            (Kind::Of(Type::Text { .. }), Operand::Bytes(bytes)) => Datum::Text(
+                String::from_utf8(bytes).unwrap_or_else(|odd| String::from_utf8_lossy(odd.as_bytes()).into()),
+            ),
+            (_, Operand::Bytes(bytes)) => Datum::Bytes(bytes),
+            (kind, Operand::Int(n)) => match (kind, i64::try_from(n)) {
+                (Kind::Of(kind), Ok(n)) => Datum::new(kind, Cell::Int(n)),
+                (Kind::Date, Ok(seconds)) => Datum::Text(time::format(seconds)[.."2026-03-01".len()].into()),
+                (Kind::Numeric, _) => Datum::Decimal(n.into()),
+                _ => Datum::Integer(n),
+            },
+        }
+    }
+}
+
+impl fmt::Display for Kind {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Kind::Of(kind) => kind.fmt(f),
+            Kind::Date => f.write_str("DATE"),
+            Kind::WholeNumeric | Kind::Numeric => f.write_str("NUMERIC"),
+        }
+    }
+}
