@@ -32,7 +32,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             Some(header) => {
                 let mut sheet = Sheet::new(args.format, COLUMNS);
                 sheet.push(&row(header))?;
-                Report::Verified { sheet, warrant }
+                Report::Verified { sheet, warrant, saved: None }
             }
         },
     };

@@ -2,11 +2,13 @@
 
 mod json;
 mod report;
+mod saved;
 mod sheet;
 mod table;
 mod words;
 
 pub use report::Report;
+pub use saved::Saved;
 pub use sheet::Sheet;
 pub use words::{bytes, count, duration, inert, number, warrant};
 

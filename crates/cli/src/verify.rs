@@ -1,28 +1,28 @@
-//! `troth verify`, and the files that `troth sql --save` writes for it.
+//! `troth verify`: checks saved answers without any server.
 //!
-//! Such a file is lines of JSON: for each answer, its SQL and then every reply. It holds no rows. They are worked out
-//! again from the proofs, so there is nothing in it to believe. A client that meets a fork leaves a file of one line,
-//! which holds the evidence.
+//! The proofs show that the rows answer some query as of some height, but the file's author chose both. So every format
+//! prints the query and the date of that height, and the reader can insist on a query and an age.
+
+mod file;
+
+pub use file::Archive;
 
 use crate::{
-    files,
-    show::{self, Format, Report, Sheet, Style},
+    connect, files,
+    show::{self, Format, Report, Saved, Sheet, Style},
 };
 use anyhow::{Context, Result, bail, ensure};
-use serde::{Deserialize, Serialize};
+use file::{Line, Lines, Parameter};
 use std::{
-    fs::File,
-    io::{self, BufRead, BufReader, Read, Seek, Write},
+    io::{BufRead, BufReader},
     path::PathBuf,
     process::ExitCode,
-    time::SystemTime,
+    time::{Duration, SystemTime},
 };
-use tempfile::SpooledTempFile;
 use troth_client::{Accepted, Action, Reading, Session, Warrant};
-use troth_model::{Catalogue, Datum, Hash, Height, Network, Query, Reply, Timestamp, time};
+use troth_model::{Catalogue, Datum, Query, Reply, Timestamp};
+use troth_sql::Splitter;
 use troth_verify::{Findings, Fork, Trust, Verified};
-
-const LINE_BYTES_MAX: u64 = 3 * Reply::BYTES_MAX as u64;
 
 #[derive(clap::Args)]
 #[command(after_help = "The exit code is 0 if all that the file claims is proven, and 5 if anything is refused.")]
@@ -32,76 +32,66 @@ pub struct Args {
     /// The network's network.json, from someone you trust
     #[arg(long, env = "TROTH_NETWORK", value_name = "FILE")]
     network: PathBuf,
+    /// Refuse the file unless it answers these queries, in this order, and no others
+    #[arg(long, value_name = "SQL", allow_hyphen_values = true)]
+    expect: Option<String>,
+    /// The value of $1 in --expect, then of $2, and so on
+    #[arg(long = "param", value_name = "VALUE", allow_hyphen_values = true, requires = "expect")]
+    parameters: Vec<String>,
+    /// Refuse an answer that shows a state older than this, by this machine's clock
+    #[arg(long, value_name = "SECONDS", value_parser = connect::seconds)]
+    max_age: Option<Duration>,
     #[arg(long, value_enum, default_value_t)]
     format: Format,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(rename_all = "snake_case", deny_unknown_fields)]
-enum Line {
-    Query {
-        sql: String,
-        parameters: Vec<Parameter>,
-        /// The height that its transaction read.
-        #[serde(default, skip_serializing_if = "Option::is_none")]
-        pinned_at: Option<Height>,
-    },
-    Reply(#[serde(with = "hex")] Vec<u8>),
-    Fork(#[serde(with = "hex")] Vec<u8>),
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(untagged)]
-enum Parameter {
-    Null,
-    Text(String),
-    /// See [`Datum::spelt`].
-    Typed(String, String),
-}
-
-impl Parameter {
-    fn datum(&self) -> Option<Datum> {
-        match self {
-            Self::Null => Some(Datum::Null),
-            Self::Text(text) => Some(Datum::Text(text.clone())),
-            Self::Typed(kind, text) => Datum::spelt(kind, text),
-        }
-    }
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let trust = Trust::new(&files::network(&args.network)?)?;
     let mut lines = Lines { input: BufReader::new(files::open(&args.file)?), number: 0 };
+    let mut expected = Splitter::new();
+    expected.push(args.expect.as_deref().unwrap_or_default());
+    expected.finish();
+    let mut next_expected = expected.next_statement();
     loop {
-        let report = check(&mut lines, &trust, args.format).unwrap_or_else(|error| Report::Refused {
-            reason: format!("{}, line {}: {error:#}", args.file.display(), lines.number),
+        let report = check(&mut lines, &trust, &args, next_expected.as_deref()).unwrap_or_else(|error| {
+            Report::Refused { reason: format!("{}, line {}: {error:#}", args.file.display(), lines.number) }
         });
         let exit_code = report.exit_code();
         report.print(args.format, Style::default())?;
-        if exit_code != 0 || lines.input.fill_buf()?.is_empty() {
+        next_expected = expected.next_statement();
+        if exit_code != 0 || (lines.input.fill_buf()?.is_empty() && next_expected.is_none()) {
             return Ok(exit_code.into());
         }
     }
 }
 
-/// Checks the next answer as a phone would have, except that it may be of any age.
-fn check(lines: &mut Lines, trust: &Trust, format: Format) -> Result<Report> {
+/// Checks the next answer as a client would have, except that it may be of any age unless `args` limits that.
+fn check(lines: &mut Lines, trust: &Trust, args: &Args, expected: Option<&str>) -> Result<Report> {
+    ensure!(expected.is_some() || args.expect.is_none(), "the file answers more queries than were expected");
     let (sql, parameters, pinned_at) = match lines.next()? {
         Some(Line::Query { sql, parameters, pinned_at }) => (sql, parameters, pinned_at),
-        Some(Line::Fork(evidence)) => return Ok(Report::Fork(Fork::decode(&evidence, trust)?)),
+        Some(Line::Fork(evidence)) if expected.is_none() => return Ok(Report::Fork(Fork::decode(&evidence, trust)?)),
         _ => bail!("a query should start here"),
     };
     let mut reply = lines.next_reply()?;
     // The first reply proves the catalogue that gives the SQL its meaning.
     let catalogue = catalogue(&Reply::decode(&reply)?, trust)?;
-    let values: Vec<_> =
+    let parameters: Vec<_> =
         parameters.iter().map(Parameter::datum).collect::<Option<_>>().context("a parameter is not of its type")?;
-    let Action::Read(reading) = Session::default().read(&sql, &values, &catalogue)? else {
+    // What is checked is the very text that is shown.
+    let sql = troth_sql::without_comments(&sql)?;
+    if let Some(expected) = expected {
+        let values: Vec<_> = args.parameters.iter().cloned().map(Datum::Text).collect();
+        let expected = troth_sql::parse(expected, &values, &catalogue).context("in --expect")?;
+        let is_expected = troth_sql::parse(&sql, &parameters, &catalogue)? == expected;
+        ensure!(is_expected, "it answers another query than the one expected, or has other parameters: {sql:.200}");
+    }
+    let Action::Read(reading) = Session::default().read(&sql, &parameters, &catalogue)? else {
         bail!("the query is not a SELECT")
     };
     let mut reading = pinned_at.into_iter().fold(*reading, Reading::pinned_at);
 
-    let mut sheet = Sheet::new(format, reading.columns().iter().map(|column| &column.name));
+    let mut sheet = Sheet::new(args.format, reading.columns().iter().map(|column| &column.name));
     while let Some(query) = reading.next_query() {
         let page = page(query, reply, trust)?;
         reading.accept(page)?.iter().try_for_each(|row| sheet.push(row))?;
@@ -109,28 +99,36 @@ fn check(lines: &mut Lines, trust: &Trust, format: Format) -> Result<Report> {
     }
     let warrant = reading.finish();
 
-    sql.lines().for_each(show::note);
-    for (value, n) in values.iter().zip(1..) {
-        show::note(&match value {
-            Datum::Null => format!("${n} = NULL"),
-            Datum::Text(text) => format!("${n} = {text:?}"),
-            _ => format!("${n} = {value}"),
-        });
+    let as_of_time = date(&warrant, lines, trust)?;
+    let age = Timestamp(0).after(SystemTime::UNIX_EPOCH.elapsed()?).since(as_of_time);
+    ensure!(args.max_age.is_none_or(|most| age <= most), "it shows the state of {} ago", show::duration(age));
+    let saved = Some(Box::new(Saved { sql, parameters, as_of_time }));
+    Ok(Report::Verified { sheet, warrant: Warrant { age, ..warrant }, saved })
+}
+
+/// When the answer's state was the present. Today's header proves any past state, so its own date says nothing of that.
+fn date(answer: &Warrant, lines: &mut Lines, trust: &Trust) -> Result<Timestamp> {
+    if answer.as_of == answer.header.header().height {
+        return Ok(answer.header.header().time);
     }
-    show::note(&format!("Proven under a header of {}:", time::format(warrant.header.header().time.int() / 1000)));
-    Ok(Report::Verified { sheet, warrant })
+    let Some(Line::Date(bytes)) = lines.next()? else {
+        bail!("the rows are as of the earlier height {}, and the proof of its date is missing", answer.as_of)
+    };
+    let reply = Reply::decode(&bytes)?;
+    let header = trust.certify(reply.header.clone(), reply.certificate)?;
+    let past = troth_verify::past_header(answer.as_of, &header, &catalogue(&reply, trust)?, reply.proofs)?;
+    Ok(past.into_inner().context("the proof of its date is of an earlier height")?.time)
 }
 
 fn page(query: &Query, bytes: Vec<u8>, trust: &Trust) -> Result<Accepted<Verified<Findings>>> {
     let reply = Reply::decode(&bytes)?;
     let header = trust.certify(reply.header.clone(), reply.certificate)?;
     let value = troth_verify::verify(query, &header, &catalogue(&reply, trust)?, reply.proofs)?;
-    let age = Timestamp(0).after(SystemTime::UNIX_EPOCH.elapsed()?).since(reply.header.time);
     let (as_of, wire_bytes) = (value.as_of, bytes.len() as u64);
     let warrant = Warrant {
         as_of,
         header,
-        age,
+        age: Duration::ZERO,
         wire_bytes,
         replies: 1,
         with_reading: false,
@@ -147,74 +145,4 @@ fn catalogue(reply: &Reply, trust: &Trust) -> Result<Catalogue> {
     } else {
         troth_verify::catalogue(&trust.certify(reply.header.clone(), reply.certificate)?, reply.catalogue)?
     })
-}
-
-struct Lines {
-    input: BufReader<File>,
-    number: u64,
-}
-
-impl Lines {
-    fn next(&mut self) -> Result<Option<Line>> {
-        let mut line = Vec::new();
-        self.number += 1;
-        self.input.by_ref().take(LINE_BYTES_MAX).read_until(b'\n', &mut line)?;
-        ensure!((line.len() as u64) < LINE_BYTES_MAX, "the line is longer than any reply");
-        let parse = || serde_json::from_slice(&line).ok().context("`troth sql --save` did not write this");
-        (!line.is_empty()).then(parse).transpose()
-    }
-
-    fn next_reply(&mut self) -> Result<Vec<u8>> {
-        let Some(Line::Reply(bytes)) = self.next()? else { bail!("the answer is not complete: a reply is missing") };
-        Ok(bytes)
-    }
-}
-
-/// The file of `--save`. It is not touched until an answer is whole.
-pub struct Archive {
-    path: PathBuf,
-    first_catalogue: Hash,
-    file: Option<File>,
-}
-
-/// An answer that is not whole yet.
-pub struct Draft {
-    spool: SpooledTempFile,
-    first_catalogue: Hash,
-}
-
-impl Archive {
-    pub fn new(path: PathBuf, network: &Network) -> Self {
-        Self { path, first_catalogue: network.founding.catalogue, file: None }
-    }
-
-    pub fn draft(&self, sql: &str, parameters: &[String], pinned_at: Option<Height>) -> Result<Draft> {
-        let mut draft = Draft { spool: SpooledTempFile::new(1 << 20), first_catalogue: self.first_catalogue };
-        let parameters = parameters.iter().cloned().map(Parameter::Text).collect();
-        draft.write(&Line::Query { sql: sql.into(), parameters, pinned_at })?;
-        Ok(draft)
-    }
-
-    pub fn keep(&mut self, mut draft: Draft) -> Result<()> {
-        let mut keep = || {
-            let file = match &mut self.file {
-                Some(file) => file,
-                none => none.insert(File::create(&self.path)?),
-            };
-            draft.spool.rewind()?;
-            io::copy(&mut draft.spool, file)
-        };
-        keep().map(drop).with_context(|| format!("cannot save the answer in {}", self.path.display()))
-    }
-}
-
-impl Draft {
-    pub fn add(&mut self, page: &Accepted<Verified<Findings>>, catalogue: &Catalogue) -> Result<()> {
-        self.write(&Line::Reply(page.to_reply(catalogue, self.first_catalogue)))
-    }
-
-    fn write(&mut self, line: &Line) -> Result<()> {
-        let line = serde_json::to_string(line)? + "\n";
-        self.spool.write_all(line.as_bytes()).context("cannot hold the proofs in a temporary file; set TMPDIR")
-    }
 }

@@ -17,7 +17,7 @@ use std::{
     },
     time::Duration,
 };
-use troth_model::{Catalogue, Datum, Header, Height, Query, Timestamp};
+use troth_model::{Catalogue, Datum, Hash, Header, Height, Query, Timestamp};
 use troth_sql::{Heading, Plan};
 use troth_verify::{Findings, Verified};
 
@@ -117,6 +117,15 @@ impl<D: Device> PhoneOn<D> {
     /// See [`Client::start_over`].
     pub fn start_over(&self, reading: &mut Reading, error: &Error) -> bool {
         self.client().start_over(reading, error, self.now())
+    }
+
+    /// For saved evidence: a reply that proves the date of the state that an answer shows. None is needed if that is the
+    /// state of the answer's own header.
+    pub async fn prove_date(&self, answer: &Warrant, first_catalogue: Hash) -> Result<Option<Vec<u8>>, Error> {
+        if answer.as_of == answer.header.header().height {
+            return Ok(None);
+        }
+        Ok(Some(self.header(answer.as_of).await?.to_reply(&self.catalogue(), first_catalogue)))
     }
 
     /// The header at `height`, or the proof that there is no such block yet.

@@ -81,6 +81,11 @@ pub fn describe(text: &str, declared: &[Option<Kind>], catalogue: &Catalogue) ->
     description.map_err(|mistake| mistake.within(text))
 }
 
+/// The statement without its comments and line breaks, for showing a stranger's SQL: those could disguise it as another.
+pub fn without_comments(text: &str) -> Result<String, SqlError> {
+    grammar::without_comments(text).map_err(|mistake| mistake.within(text))
+}
+
 /// The declared key of one of the table's indexes, as SQL. It is empty for the primary key's index.
 pub fn index_key_text(index: &Index, table: &Table) -> String {
     index.parts(table).map_or("unknown".into(), |parts| schema::key::text(&parts, table))

@@ -41,11 +41,11 @@ impl Reading {
         self.reading.iter().flat_map(|reading| reading.columns()).map(values::column).collect()
     }
 
-    /// Gives `{rows, reply, failures, warrant}`, of which only the last page has the warrant. Without `rows`, it has started over.
+    /// Gives `{rows, reply, failures, warrant, date}`, of which only the last page has the last two. Without `rows`, it has started over.
     pub async fn next(&mut self, keeps_reply: bool, cancelled: Promise) -> Result<JsValue, Thrown> {
         let (phone, ended) = (&self.core.phone, || invalid("this answer has ended"));
         let mut reading = self.reading.take().ok_or_else(ended)?;
-        let page = unless(cancelled, phone.ask(&phone.next_page(&reading).ok_or_else(ended)?)).await?;
+        let page = unless(cancelled.clone(), phone.ask(&phone.next_page(&reading).ok_or_else(ended)?)).await?;
         let reply = page.as_ref().ok().filter(|_| keeps_reply);
         let reply = reply.map(|page| Uint8Array::from(&*page.to_reply(&phone.catalogue(), self.core.first_catalogue)));
         let failures = values::failures(page.as_ref().map_or_else(Error::failures, |page| &page.warrant.failures));
@@ -57,11 +57,23 @@ impl Reading {
         let warrant = match &self.draft {
             _ if reading.next_query().is_some() => {
                 self.reading = Some(reading);
-                JsValue::UNDEFINED
+                None
             }
-            Some(draft) => values::warrant(&draft.borrow_mut().finish(reading)),
-            None => values::warrant(&reading.finish()),
+            Some(draft) => Some(draft.borrow_mut().finish(reading)),
+            None => Some(reading.finish()),
         };
-        Ok(object(&[("rows", rows), ("reply", reply.into()), ("failures", failures), ("warrant", warrant)]))
+        let date = match warrant.as_ref().filter(|_| keeps_reply) {
+            Some(warrant) => unless(cancelled, phone.prove_date(warrant, self.core.first_catalogue)).await??,
+            None => None,
+        };
+        let date = date.map(|reply| Uint8Array::from(&*reply)).into();
+        let warrant = warrant.as_ref().map(values::warrant).into();
+        Ok(object(&[
+            ("rows", rows),
+            ("reply", reply.into()),
+            ("failures", failures),
+            ("warrant", warrant),
+            ("date", date),
+        ]))
     }
 }

@@ -14,6 +14,8 @@ interface Step<Row> extends Partial<Page<Row>> {
   columns: Column[];
   failures: Failure[];
   reply?: Uint8Array;
+  /** Proves the date of the state that the answer shows, if the answer's own header is later. */
+  date?: Uint8Array;
 }
 
 export async function whole<Row>(reading: Reading, statement: Sql, options: QueryOptions): Promise<Answer<Row>> {
@@ -79,5 +81,6 @@ function namer<Row>(names: string[]): (values: Value[]) => Row {
 function proof(statement: Sql, taken: Step<unknown>[]): string {
   const { text, parameters } = Sql.spell(statement);
   const replies = taken.flatMap(({ reply }) => (reply ? [{ reply: toHex(reply) }] : []));
-  return [{ query: { sql: text, parameters } }, ...replies].map((line) => `${JSON.stringify(line)}\n`).join("");
+  const dates = taken.flatMap(({ date }) => (date ? [{ date: toHex(date) }] : []));
+  return [{ query: { sql: text, parameters } }, ...replies, ...dates].map((line) => `${JSON.stringify(line)}\n`).join("");
 }

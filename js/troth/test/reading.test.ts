@@ -127,6 +127,11 @@ test("`troth verify` accepts a kept proof, and only for its own question", async
   };
   expect(JSON.parse(await verify(proof)).rows).toEqual([[0], [1], [2]]);
   await expect(verify(proof.replace('"3"', '"3000"'))).rejects.toMatchObject({ code: 5 });
+
+  const past = sql`SELECT id FROM lines AS OF HEIGHT 0 WHERE id < ${3}`;
+  const old = JSON.parse(await verify((await (await phone()).query(past, { keepProof: true })).proof ?? ""));
+  expect(old).toMatchObject({ sql: "SELECT id FROM lines AS OF HEIGHT 0 WHERE id < $1", parameters: ["3"], as_of: 0 });
+  expect(old.age_ms).toBeGreaterThan(JSON.parse(await verify(proof)).age_ms);
 });
 
 test.each([

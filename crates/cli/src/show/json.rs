@@ -1,6 +1,6 @@
 //! One line of JSON for each statement. Integers and times are exact numbers, however large.
 
-use super::{Report, Sheet, Style};
+use super::{Report, Saved, Sheet, Style};
 use serde_json::{Value, json};
 use std::io::{self, Write};
 use troth_client::Warrant;
@@ -9,7 +9,7 @@ use troth_model::{Datum, Reason};
 pub fn print(report: Report) -> io::Result<()> {
     let status = report.status();
     let fields = match report {
-        Report::Verified { sheet, warrant } => return verified(sheet, &warrant),
+        Report::Verified { sheet, warrant, saved } => return verified(sheet, &warrant, saved.as_deref()),
         Report::Ok | Report::Cancelled => vec![],
         Report::Included { receipt, warrant, block } => vec![
             ("id", json!(receipt.id.to_string())),
@@ -34,8 +34,9 @@ pub fn print(report: Report) -> io::Result<()> {
     writeln!(io::stdout(), "{}}}", opening(status, &fields))
 }
 
-fn verified(sheet: Sheet, warrant: &Warrant) -> io::Result<()> {
-    let fields = [
+fn verified(sheet: Sheet, warrant: &Warrant, saved: Option<&Saved>) -> io::Result<()> {
+    let mut fields = Vec::from_iter(saved.into_iter().flat_map(Saved::json_fields));
+    fields.extend([
         ("as_of", json!(warrant.as_of)),
         ("height", json!(warrant.header.header().height)),
         ("header", json!(warrant.header.hash())),
@@ -43,7 +44,7 @@ fn verified(sheet: Sheet, warrant: &Warrant) -> io::Result<()> {
         ("signers", json!(warrant.header.signers())),
         ("wire_bytes", json!(warrant.wire_bytes)),
         ("columns", json!(sheet.columns)),
-    ];
+    ]);
     write!(io::stdout(), "{},\"rows\":[", opening("verified", &fields))?;
     sheet.print(Style::default())?;
     writeln!(io::stdout(), "]}}")

@@ -1,6 +1,6 @@
 //! How one statement ended.
 
-use super::{Format, Sheet, Style, complain, count, inert, note, number};
+use super::{Format, Saved, Sheet, Style, complain, count, inert, note, number};
 use console::{measure_text_width, style};
 use std::{
     fmt::Display,
@@ -15,6 +15,8 @@ pub enum Report {
     Verified {
         sheet: Sheet,
         warrant: Warrant,
+        /// Present if the answer came from a file.
+        saved: Option<Box<Saved>>,
     },
     Ok,
     Included {
@@ -97,6 +99,9 @@ Exit codes, of which the highest counts:
     }
 
     pub fn print(self, format: Format, layout: Style) -> io::Result<()> {
+        if let Self::Verified { warrant, saved: Some(saved), .. } = &self {
+            saved.introduce(warrant, format)?;
+        }
         if let Self::Verified { warrant, .. } | Self::Included { warrant, .. } = &self {
             let lies = warrant.failures.iter().filter(|failure| failure.fault.is_lie());
             lies.for_each(|lie| note(&format!("Caught: {lie}. Server {} answered instead.", warrant.server)));
@@ -115,7 +120,7 @@ Exit codes, of which the highest counts:
     fn print_words(self, layout: Style) -> io::Result<Option<String>> {
         let status = self.status();
         let complaint = match self {
-            Self::Verified { sheet, warrant } => {
+            Self::Verified { sheet, warrant, .. } => {
                 let footer = super::warrant(sheet.rows, &warrant);
                 return sheet.print(layout).map(|()| Some(footer));
             }

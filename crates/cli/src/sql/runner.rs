@@ -109,10 +109,20 @@ impl Runner {
                 Err(error) => return Ok(error.into()),
             }
         }
+        let warrant = self.session.finish(reading);
+        if let Some(draft) = &mut draft {
+            match self.wait(self.phone.prove_date(&warrant, draft.first_catalogue)) {
+                Some(Ok(date)) => date.into_iter().try_for_each(|reply| draft.date(reply))?,
+                failed => {
+                    self.session.refuse(sql);
+                    return Ok(failed.and_then(Result::err).map_or(Report::Cancelled, Report::from));
+                }
+            }
+        }
         if let (Some(archive), Some(draft)) = (&mut self.archive, draft) {
             archive.keep(draft)?;
         }
-        Ok(Report::Verified { sheet, warrant: self.session.finish(reading) })
+        Ok(Report::Verified { sheet, warrant, saved: None })
     }
 
     fn commit(&self, intent: Intent) -> Report {

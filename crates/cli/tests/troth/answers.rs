@@ -5,7 +5,9 @@ use serde_json::{Value, json};
 use std::{
     io::{BufRead, BufReader, Write},
     process::Stdio,
+    time::SystemTime,
 };
+use troth_model::time;
 
 const SCHEMA: &str = "CREATE TABLE things (id BIGINT PRIMARY KEY, note TEXT, name TEXT NOT NULL, seen TIMESTAMPTZ,
                       good BOOLEAN NOT NULL DEFAULT true, size BIGINT DEFAULT 3);";
@@ -130,6 +132,45 @@ fn a_saved_answer_is_checked_without_any_server() {
     }
     assert_eq!(site.run(&["cluster", "init", "other", "--server", "localhost", "--schema", "schema.sql"]).code, 0);
     verify("other/network.json", &saved).expect("refused");
+}
+
+#[test]
+fn a_saved_answer_cannot_pass_for_the_present_or_for_another_query() {
+    let site = things(&[]);
+    let sql = "SELECT count(*) FROM things WHERE id < 5";
+    let written = site.sql("INSERT INTO things (id, name) VALUES (1, 'one')").expect("committed");
+    let verify = |saved: &str, options: &[&str]| {
+        site.write("copy", saved);
+        site.run(&[&["verify", "copy", "--network", "net/network.json"], options].concat())
+    };
+    let as_json = |saved: &str, options: &[&str]| verify(saved, &[options, &["--format", "json"]].concat());
+
+    // The author moves the height out of the SQL. The rows are still dated by that height, and not by their header.
+    let past = "SELECT count(*) FROM things AS OF HEIGHT 0 WHERE id < 5";
+    site.sql_with(&["--save", "old"], past).expect("verified");
+    let old = site.read("old").replace(past, sql).replacen("[]", "[],\"pinned_at\":0", 1);
+    let first_time = site.rows("SELECT time_ms FROM troth_headers WHERE height = 0")[0][0].as_u64().unwrap();
+    let least_age = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 - first_time;
+    let line = as_json(&old, &[]).expect("verified");
+    assert_eq!((&line["rows"], &line["as_of_time"]), (&json!([[0]]), &json!(first_time / 1000)));
+    assert!(line["age_ms"].as_u64().unwrap() >= least_age && line["height"].as_u64() >= written["height"].as_u64());
+    let max_age = format!("{}", least_age as f64 / 1000.0);
+    as_json(&old, &["--max-age", &max_age]).expect("refused");
+    as_json(&old, &["--max-age", "3600"]).expect("verified");
+    as_json(old.trim_end().rsplit_once('\n').unwrap().0, &[]).expect("refused");
+    let dated = format!("{sql}\nThe rows are AS OF HEIGHT 0, dated {}", time::format(first_time as i64 / 1000));
+    assert!(verify(&old, &[]).stdout.starts_with(&dated));
+    assert!(verify(&old, &["--format", "csv"]).stderr.starts_with(&dated));
+
+    // One reply proves many queries. The one that was checked is shown, without the comment that disguises it.
+    site.sql_with(&["--save", "any"], sql).expect("verified");
+    let any = site.read("any");
+    let other = any.replace("count(*)", "/*\\n*/ 0 * count(*) -- a comment\\n AS count");
+    assert_eq!(as_json(&other, &[]).expect("verified")["sql"], sql.replace("count(*)", "0 * count(*) AS count"));
+    as_json(&other, &["--expect", sql]).expect("refused");
+    as_json(&any, &["--expect", "select count(*) from things where id<$1;", "--param", "5"]).expect("verified");
+    assert_eq!(as_json(&any, &["--expect", &format!("{sql}; {sql}")]).statuses(), ["verified", "refused"]);
+    assert_eq!(as_json(&any.repeat(2), &["--expect", sql]).statuses(), ["verified", "refused"]);
 }
 
 #[test]

@@ -55,6 +55,18 @@ pub fn definitions(text: &str) -> Checked<Vec<Definition>> {
     })
 }
 
+/// The text on one line, without its comments.
+pub fn without_comments(text: &str) -> Checked<String> {
+    let mut line = String::new();
+    let mut end = 0;
+    for token in token::tokens(text)? {
+        line.extend((token.span.start > end && !line.is_empty()).then_some(' '));
+        line.push_str(token.text);
+        end = token.span.end;
+    }
+    Ok(line)
+}
+
 /// Expressions with commas between them.
 pub fn expressions(text: &str) -> Checked<Vec<Expr>> {
     whole(text, |input| list(expression::value).parse_next(input))

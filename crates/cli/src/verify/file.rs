@@ -1,0 +1,128 @@
+//! The files that `troth sql --save` writes, and `troth verify` reads.
+//!
+//! Such a file is lines of JSON: for each answer, its SQL and then every reply. It holds no rows. They are worked out
+//! again from the proofs, so there is nothing in it to believe. A client that meets a fork leaves a file of one line,
+//! which holds the evidence.
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+use std::{
+    fs::File,
+    io::{self, BufRead, BufReader, Read, Seek, Write},
+    path::PathBuf,
+};
+use tempfile::SpooledTempFile;
+use troth_client::Accepted;
+use troth_model::{Catalogue, Datum, Hash, Height, Network, Reply};
+use troth_verify::{Findings, Verified};
+
+const LINE_BYTES_MAX: u64 = 3 * Reply::BYTES_MAX as u64;
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Line {
+    Query {
+        sql: String,
+        parameters: Vec<Parameter>,
+        /// The height that its transaction read.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pinned_at: Option<Height>,
+    },
+    Reply(#[serde(with = "hex")] Vec<u8>),
+    /// A reply to the look-up of the header at the answer's height. It follows an answer whose own header is later.
+    Date(#[serde(with = "hex")] Vec<u8>),
+    Fork(#[serde(with = "hex")] Vec<u8>),
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum Parameter {
+    Null,
+    Text(String),
+    /// See [`Datum::spelt`].
+    Typed(String, String),
+}
+
+impl Parameter {
+    pub fn datum(&self) -> Option<Datum> {
+        match self {
+            Self::Null => Some(Datum::Null),
+            Self::Text(text) => Some(Datum::Text(text.clone())),
+            Self::Typed(kind, text) => Datum::spelt(kind, text),
+        }
+    }
+}
+
+pub struct Lines {
+    pub input: BufReader<File>,
+    pub number: u64,
+}
+
+impl Lines {
+    pub fn next(&mut self) -> Result<Option<Line>> {
+        let mut line = Vec::new();
+        self.number += 1;
+        self.input.by_ref().take(LINE_BYTES_MAX).read_until(b'\n', &mut line)?;
+        ensure!((line.len() as u64) < LINE_BYTES_MAX, "the line is longer than any reply");
+        let parse = || serde_json::from_slice(&line).ok().context("`troth sql --save` did not write this");
+        (!line.is_empty()).then(parse).transpose()
+    }
+
+    pub fn next_reply(&mut self) -> Result<Vec<u8>> {
+        let Some(Line::Reply(bytes)) = self.next()? else { bail!("the answer is not complete: a reply is missing") };
+        Ok(bytes)
+    }
+}
+
+/// The file of `--save`. It is not touched until an answer is whole.
+pub struct Archive {
+    path: PathBuf,
+    first_catalogue: Hash,
+    file: Option<File>,
+}
+
+/// An answer that is not whole yet.
+pub struct Draft {
+    spool: SpooledTempFile,
+    pub first_catalogue: Hash,
+}
+
+impl Archive {
+    pub fn new(path: PathBuf, network: &Network) -> Self {
+        Self { path, first_catalogue: network.founding.catalogue, file: None }
+    }
+
+    pub fn draft(&self, sql: &str, parameters: &[String], pinned_at: Option<Height>) -> Result<Draft> {
+        let mut draft = Draft { spool: SpooledTempFile::new(1 << 20), first_catalogue: self.first_catalogue };
+        let parameters = parameters.iter().cloned().map(Parameter::Text).collect();
+        draft.write(&Line::Query { sql: sql.into(), parameters, pinned_at })?;
+        Ok(draft)
+    }
+
+    pub fn keep(&mut self, mut draft: Draft) -> Result<()> {
+        let mut keep = || {
+            let file = match &mut self.file {
+                Some(file) => file,
+                none => none.insert(File::create(&self.path)?),
+            };
+            draft.spool.rewind()?;
+            io::copy(&mut draft.spool, file)
+        };
+        keep().map(drop).with_context(|| format!("cannot save the answer in {}", self.path.display()))
+    }
+}
+
+impl Draft {
+    pub fn add(&mut self, page: &Accepted<Verified<Findings>>, catalogue: &Catalogue) -> Result<()> {
+        self.write(&Line::Reply(page.to_reply(catalogue, self.first_catalogue)))
+    }
+
+    pub fn date(&mut self, reply: Vec<u8>) -> Result<()> {
+        self.write(&Line::Date(reply))
+    }
+
+    fn write(&mut self, line: &Line) -> Result<()> {
+        let line = serde_json::to_string(line)? + "\n";
+        self.spool.write_all(line.as_bytes()).context("cannot hold the proofs in a temporary file; set TMPDIR")
+    }
+}
