@@ -15,7 +15,7 @@ use troth_model::TransactionId;
 pub struct Args {
     /// A transaction's id. If it is outstanding in this home, it is sent again, which never applies it twice
     /// [default: all that are outstanding]
-    id: Option<TransactionId>,
+    id: Option<String>,
     #[command(flatten)]
     connect: connect::Args,
     #[arg(long, value_enum, default_value_t)]
@@ -24,6 +24,7 @@ pub struct Args {
 
 pub fn run(Args { id, connect, format }: Args) -> Result<ExitCode> {
     let phone = connect.phone(Limits::default())?;
+    let id = id.map(|text| TransactionId::parse(phone.network(), &text)).transpose()?;
     let ids = id.map_or_else(|| phone.outstanding(), |id| Ok(vec![id]))?;
     if ids.is_empty() {
         show::note("No transaction is outstanding.");

@@ -54,6 +54,7 @@ pub trait Question {
 /// How a transaction ended. A server's word is never an outcome: each of these is proven, or else `Unknown`.
 #[derive(Debug)]
 #[must_use]
+#[allow(clippy::large_enum_variant, reason = "the large variant is the usual one")]
 pub enum Outcome {
     /// A block includes it. The receipt says whether it committed.
     Included { receipt: Receipt, warrant: Warrant },

@@ -74,7 +74,7 @@ impl Phone {
 
     /// Finds out how any transaction ended. One that is outstanding is sent again, which never applies it twice.
     pub async fn settle(self: Arc<Self>, id: String) -> Result<Outcome> {
-        let id = id.parse().map_err(invalid)?;
+        let id = TransactionId::parse(self.core.network(), &id).map_err(invalid)?;
         background::run(async move {
             let outcome = self.core.settle(id).await;
             if !matches!(outcome, troth_client::Outcome::Unknown(_)) {

@@ -307,7 +307,7 @@ class BadInput(WithPhone):
         for text in ["", "é" * 32, "0" * 63]:
             self.assertRaises(TrothError.Invalid, troth.import_key, text)
         for text in ["", "é" * 40, "0" * 79]:
-            await self.refuses(self.phone.settle(text), "80 hex digits")
+            await self.refuses(self.phone.settle(text), "88 hex digits")
         signed = await self.phone.sign(self.key, "DELETE FROM samples WHERE id = 30")
         for at in range(len(signed.bytes)):
             flipped = signed.bytes[:at] + bytes([signed.bytes[at] ^ 1]) + signed.bytes[at + 1 :]

@@ -153,7 +153,7 @@ fn ending(end: Cursor) -> impl Fn(&Scan) -> PieceHead {
 fn truths<'a>(insider: &Insider<'a>) -> Cases<'a> {
     let honest = |name, query: Query| (name, query.clone(), insider.honest(&query));
     let mut cases: Cases = specimen::QUESTIONS.map(|sql| honest(sql, specimen::query(insider.solo, sql))).into();
-    let receipt = Receipt::from_row(&row::cells(&insider.rows(receipts::TABLE)[0])).unwrap();
+    let receipt = Receipt::from_row(insider.solo.network.id, &row::cells(&insider.rows(receipts::TABLE)[0])).unwrap();
     cases.push(honest("a receipt", Receipt::query(receipt.id)));
 
     let (_, mut query, reply) = cases[0].clone();

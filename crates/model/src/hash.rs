@@ -29,6 +29,8 @@ pub enum Domain {
     /// How a phone draws its nonces from a secret. It is no part of the protocol.
     Draw = 14,
     Busy = 15,
+    /// The last bytes of a transaction's id.
+    Checksum = 16,
 }
 
 /// The domain goes in BLAKE3's key, where it costs nothing. A prefix would push a branch into another block.

@@ -1,8 +1,8 @@
 //! The row that every included transaction leaves. It stops replays, and proves how the transaction ended.
 
 use crate::{
-    Cell, ColumnId, Condition, Moment, Order, PublicKey, Query, Reason, Rows, Scan, Timestamp, TransactionId, Value,
-    Version, reason::Name, row, system::receipts, wire,
+    Cell, ColumnId, Condition, Hash, Moment, Order, PublicKey, Query, Reason, Rows, Scan, Timestamp, TransactionId,
+    Value, Version, reason::Name, row, system::receipts, wire,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -73,7 +73,7 @@ impl Receipt {
         ]
     }
 
-    pub fn from_row(row: &[Cell]) -> Option<Self> {
+    pub fn from_row(network: Hash, row: &[Cell]) -> Option<Self> {
         let int = |column| row::cell(row, column).int();
         let bytes = |column| row::cell(row, column).bytes();
         let reason = || {
@@ -84,9 +84,9 @@ impl Receipt {
             }
             wire::decode(bytes(receipts::DETAIL)?, Reason::BYTES_MAX, "reason").ok()
         };
-        let hash = crate::Hash(bytes(receipts::ID)?.try_into().ok()?);
+        let hash = Hash(bytes(receipts::ID)?.try_into().ok()?);
         Some(Self {
-            id: TransactionId { expiry: Timestamp(int(receipts::EXPIRY_MS)?.try_into().ok()?), hash },
+            id: TransactionId::new(network, Timestamp(int(receipts::EXPIRY_MS)?.try_into().ok()?), hash),
             version: Version(int(ColumnId::SINCE)?),
             member: int(receipts::MEMBER)?,
             key: PublicKey(bytes(receipts::KEY)?.try_into().ok()?),

@@ -2,11 +2,11 @@
 
 use crate::{
     ColumnId, Condition, Domain, Expression, Guard, Hash, Malformed, PublicKey, Reads, SecretKey, Signature, TableId,
-    Timestamp, Value, digest,
+    Timestamp, TransactionId, Value, digest,
     wire::{self, Reader},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::{fmt, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Transaction {
@@ -49,14 +49,6 @@ pub enum Statement {
     },
 }
 
-/// Names a transaction, and says where its receipt is: receipts are sorted by expiry.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
-pub struct TransactionId {
-    pub expiry: Timestamp,
-    /// Covers the network and the whole transaction, but not the signature, of which there can be many.
-    pub hash: Hash,
-}
-
 /// A transaction with a signature that may not have been checked yet. Cloning one is cheap.
 ///
 /// It keeps only its bytes, because a hostile transaction is up to 70 times larger once decoded. So whatever holds
@@ -94,7 +86,7 @@ impl Transaction {
     }
 
     fn id(&self, network: Hash, bytes: &[u8]) -> TransactionId {
-        TransactionId { expiry: self.expiry, hash: digest(Domain::Transaction, &[&network.0, bytes].concat()) }
+        TransactionId::new(network, self.expiry, digest(Domain::Transaction, &[&network.0, bytes].concat()))
     }
 }
 
@@ -151,32 +143,5 @@ impl SignedTransaction {
         let mut bytes = Vec::with_capacity(96 * transactions.len());
         transactions.iter().for_each(|Self(one)| wire::put(&mut bytes, &(one.id.hash, one.signature)));
         digest(Domain::Body, &bytes)
-    }
-}
-
-impl TransactionId {
-    /// What the signer signs.
-    fn message(&self) -> Vec<u8> {
-        [b"troth transaction ".as_slice(), &self.hash.0].concat()
-    }
-}
-
-/// The expiry and then the hash, in hex.
-impl fmt::Display for TransactionId {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "{:016x}{}", self.expiry.0, self.hash)
-    }
-}
-
-impl std::str::FromStr for TransactionId {
-    type Err = Malformed;
-
-    fn from_str(text: &str) -> Result<Self, Malformed> {
-        let parse = || {
-            let (expiry, hash) = text.split_at_checked(16)?;
-            let (expiry, hash) = (u64::from_str_radix(expiry, 16).ok()?, hex::FromHex::from_hex(hash).ok()?);
-            Some(Self { expiry: Timestamp(expiry), hash: Hash(hash) })
-        };
-        parse().ok_or(Malformed("transaction id: it is 80 hex digits"))
     }
 }

@@ -86,7 +86,7 @@ mod tests {
 
     #[test]
     fn a_waiter_wakes_once_its_transaction_is_in_a_published_state_or_has_expired() {
-        let ids = [30, 20, 21].map(|expiry| TransactionId { expiry: Timestamp(expiry), hash: Hash::default() });
+        let ids = [30, 20, 21].map(|expiry| TransactionId::new(Hash::default(), Timestamp(expiry), Hash::default()));
         let settling = Settling::default();
         settling.note_included([ids[0]].into_iter());
         let waits = [ids[0], ids[0], ids[1], ids[2]].map(|id| settling.wait_for(id).map(Result::unwrap).shared());
@@ -100,7 +100,7 @@ mod tests {
 
     #[test]
     fn a_wait_counts_before_it_is_awaited_and_ends_no_other_when_it_is_dropped() {
-        let (settling, id) = (Settling::default(), TransactionId { expiry: Timestamp(1), hash: Hash::default() });
+        let (settling, id) = (Settling::default(), TransactionId::new(Hash::default(), Timestamp(1), Hash::default()));
         let (wait, forgers) = (settling.wait_for(id), settling.wait_for(id));
         drop(forgers);
         settling.turn_away(id);

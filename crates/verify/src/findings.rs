@@ -57,7 +57,8 @@ pub fn receipt(
     proofs: &[u8],
 ) -> Result<Verified<Option<Receipt>>, Rejection> {
     let findings = verify(&Receipt::query(id), header, catalogue, proofs)?;
-    let found = only_row(&findings.pieces[0])?.map(|row| Receipt::from_row(&row).ok_or(Malformed("receipt")));
+    let network = header.header().network;
+    let found = only_row(&findings.pieces[0])?.map(|row| Receipt::from_row(network, &row).ok_or(Malformed("receipt")));
     Ok(findings.implies(found.transpose()?))
 }
 

@@ -82,5 +82,7 @@ function proof(statement: Sql, taken: Step<unknown>[]): string {
   const { text, parameters } = Sql.spell(statement);
   const replies = taken.flatMap(({ reply }) => (reply ? [{ reply: toHex(reply) }] : []));
   const dates = taken.flatMap(({ date }) => (date ? [{ date: toHex(date) }] : []));
-  return [{ query: { sql: text, parameters } }, ...replies, ...dates].map((line) => `${JSON.stringify(line)}\n`).join("");
+  return [{ query: { sql: text, parameters } }, ...replies, ...dates]
+    .map((line) => `${JSON.stringify(line)}\n`)
+    .join("");
 }

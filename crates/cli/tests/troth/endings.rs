@@ -73,5 +73,19 @@ fn a_write_that_reached_no_server_in_time_is_proven_to_have_expired() {
     assert_eq!(outcome(&site, "home", &[]).expect("expired")["id"], id);
     assert_eq!(outcome(&site, "home", &[]).stdout, "");
     assert_eq!(site.rows(BUDGET), json!([[0]]));
-    outcome(&site, "home", &["12ab"]).expect_complaint(&["80 hex digits"]);
+    outcome(&site, "home", &["12ab"]).expect_complaint(&["88 hex digits"]);
+}
+
+#[test]
+fn an_id_that_is_mistyped_or_of_another_network_is_not_reported_as_expired() {
+    let site = Site::openhand(1);
+    let committed = site.sql(RAISE).expect("committed");
+    let id = committed["id"].as_str().unwrap();
+    for place in [0, 15, 16, 79, 87] {
+        let digit = if &id[place..=place] == "0" { "1" } else { "0" };
+        let mistyped = format!("{}{digit}{}", &id[..place], &id[place + 1..]);
+        outcome(&site, "home", &[&mistyped]).expect_complaint(&["mistyped"]);
+    }
+    outcome(&Site::openhand(1), "home", &[id]).expect_complaint(&["another network"]);
+    outcome(&site, "home", &[id]).expect("committed");
 }

@@ -45,7 +45,7 @@ impl Outbox {
     pub fn ids(&self) -> io::Result<Vec<TransactionId>> {
         let mut ids = Vec::<TransactionId>::new();
         for entry in fs::read_dir(&self.dir)? {
-            ids.extend(entry?.file_name().to_str().and_then(|name| name.parse::<TransactionId>().ok()));
+            ids.extend(entry?.file_name().to_str().and_then(|name| TransactionId::parse(self.network, name).ok()));
         }
         ids.sort();
         Ok(ids)

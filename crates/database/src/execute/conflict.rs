@@ -41,7 +41,8 @@ pub fn check_replaced(tables: &mut Tables, read_height: Height, table: TableId, 
 fn lost_to(tables: &mut Tables, version: Version, table: TableId, row: &[Cell]) -> Result<Failure, Failure> {
     let found = tables.select(receipts::TABLE, &Condition::equal(ColumnId::SINCE, version.0.into()), 1)?;
     let receipts = tables.table(receipts::TABLE)?;
-    let receipt = found.first().and_then(|bytes| Receipt::from_row(&row::decode(receipts, bytes).ok()?));
+    let receipt =
+        found.first().and_then(|bytes| Receipt::from_row(tables.network, &row::decode(receipts, bytes).ok()?));
     // A header is given the first version of its block, but no transaction wrote it.
     let winner = receipt.filter(|_| table != headers::TABLE).map(|receipt| receipt.id);
     let table = tables.table(table)?;

@@ -69,6 +69,7 @@ pub fn block(
     );
 
     let (mut tables, mut spending, signers) = (Tables::new(parent), Spending::within(allowance), signers?);
+    tables.network = parent_header.network;
     tables.balances = balances;
     let run = || run_in_turn(&mut tables, &mut spending, height, time, candidates, &decoded, signers);
     let left_out = if is_read_ahead { run() } else { ahead::read_beside(parent, likely, run) }?;

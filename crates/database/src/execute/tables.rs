@@ -9,7 +9,7 @@ use crate::{
 use rayon::prelude::*;
 use std::sync::Arc;
 use troth_model::{
-    Cell, ColumnId, Comparison, Condition, Era, KEY_BYTES_MAX, Reason, Table, TableId, Version,
+    Cell, ColumnId, Comparison, Condition, Era, Hash, KEY_BYTES_MAX, Reason, Table, TableId, Version,
     reason::Name,
     row::{self, Cells},
 };
@@ -17,6 +17,8 @@ use troth_trie::{Change, Draft, Layer, Shape, StoreError};
 
 pub struct Tables<'a> {
     parent: &'a State,
+    /// Set for a block. The genesis state comes before the network's id, and runs no transaction.
+    pub network: Hash,
     /// One for each of the schema's shapes.
     drafts: Vec<Draft<'a>>,
     version: Version,
@@ -32,6 +34,7 @@ impl<'a> Tables<'a> {
         let drafts = shapes.map(|(shape, root)| Draft::new(shape, &parent.0.pages, root)).collect();
         Self {
             parent,
+            network: Hash::default(),
             drafts,
             version: Version::default(),
             undo: Vec::new(),

@@ -10,7 +10,7 @@ use history::History;
 use std::collections::BTreeSet;
 use troth_model::{Ending, Reason, Receipt, Timestamp, reason::Name, system::receipts, wire};
 
-const ROOT: &str = "35d7615aa1719281e63eb25a6cbc77254390a63583308884caa09c6217895222";
+const ROOT: &str = "3b350619977cf476ba903a3f43e7b263d5f60c44419c85fc133177b95f7ba85f";
 
 #[test]
 fn the_root_of_a_history_with_every_ending_is_as_pinned() {
@@ -71,12 +71,13 @@ fn a_message_shows_each_value_as_its_type() {
 
 #[test]
 fn a_client_still_learns_the_ending_if_the_reason_is_newer_than_it() {
-    let known = History::new().receipts.pop().unwrap();
+    let History { solo, mut receipts } = History::new();
+    let known = receipts.pop().unwrap();
     let newer = Receipt { ending: Ending::Rejected(Reason::Unrecognized { code: Name::new("over_quota") }), ..known };
     let mut detail = Vec::new();
     let mut row = newer.to_row(Timestamp(0), &mut detail);
     row[receipts::DETAIL.index()] = troth_model::Cell::Bytes(&[200, 1, 2, 3]);
-    assert_eq!(Receipt::from_row(&row).as_ref(), Some(&newer));
+    assert_eq!(Receipt::from_row(solo.network.id, &row).as_ref(), Some(&newer));
 }
 
 /// The tags and codes that a validator can give, which are all but that of `Reason::Unrecognized`.

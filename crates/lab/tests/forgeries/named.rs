@@ -251,7 +251,7 @@ fn no_12_a_true_proof_whose_root_is_not_the_signed_one_above_all_of_a_receipt() 
     assert_eq!(receipt_in(&later.reply(&lookup).unwrap(), id), Err(Rejection::WrongRoot));
 
     // "Never included", by a piece that ends before the receipt.
-    let included = Receipt::from_row(&row::cells(&INSIDER.rows(receipts::TABLE)[0])).unwrap().id;
+    let included = Receipt::from_row(SOLO.network.id, &row::cells(&INSIDER.rows(receipts::TABLE)[0])).unwrap().id;
     let end = Cursor { order: Order(vec![Sort::ascending(receipts::EXPIRY_MS)]), position: vec![0.into()] };
     let cut =
         INSIDER.prove(&Receipt::query(included), |_| PieceHead { end: Some(end.clone()), ..PieceHead::default() });

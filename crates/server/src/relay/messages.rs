@@ -57,7 +57,7 @@ pub struct Ask {
 
 impl Name {
     pub fn of(transaction: &SignedTransaction, salt: &Salt) -> Self {
-        let TransactionId { expiry, hash: Hash(hash) } = transaction.id();
+        let TransactionId { expiry, hash: Hash(hash), .. } = transaction.id();
         let [a, b, c, d, ..] = Blake3::hash(&[salt, &hash, &transaction.signature().0]).0;
         Self { expiry, hash_start: [hash[0], hash[1]], mark: [a, b, c, d] }
     }
@@ -67,7 +67,7 @@ impl Name {
         let id = |rest| {
             let mut hash = [rest; 32];
             hash[..2].copy_from_slice(&self.hash_start);
-            TransactionId { expiry: self.expiry, hash: Hash(hash) }
+            TransactionId { expiry: self.expiry, hash: Hash(hash), checksum: [rest; 4] }
         };
         id(0)..=id(u8::MAX)
     }
