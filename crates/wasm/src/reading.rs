@@ -6,7 +6,8 @@ use crate::{
 };
 use js_sys::{Array, Promise, Uint8Array};
 use std::{cell::RefCell, rc::Rc};
-use troth_client::{Action, Draft, Error, Session};
+use troth_client::{Draft, Error};
+use troth_sql::Command;
 use wasm_bindgen::prelude::*;
 
 #[wasm_bindgen]
@@ -21,11 +22,14 @@ pub struct Reading {
 #[wasm_bindgen]
 impl Core {
     pub fn read(&self, sql: &str, parameters: Vec<JsValue>) -> Result<Reading, Thrown> {
-        match Session::default().read(sql, &values::parameters(parameters)?, &self.phone.catalogue()) {
-            Ok(Action::Read(reading)) => Ok(Reading::new(self, *reading, None)),
-            Ok(_) => Err(invalid("this is not a query; use `write` or `transact`")),
-            Err(error) => Err(invalid(error)),
-        }
+        // A `Session` would do the same, but add its handling of transactions to what a browser downloads.
+        let catalogue = self.phone.catalogue();
+        let reading = match troth_sql::parse(sql, &values::parameters(parameters)?, &catalogue).map_err(invalid)? {
+            Command::Select(plan) => troth_client::Reading::new(plan),
+            Command::Explain(plan) => troth_client::Reading::explaining(plan, &catalogue),
+            _ => return Err(invalid("this is not a query; use `write` or `transact`")),
+        };
+        Ok(Reading::new(self, reading, None))
     }
 }
 
