@@ -22,7 +22,7 @@ use troth_lab::{
     bench::{self, Load, Progress, Run, Schedule, Setting, Stage, Stress, Way},
     liar::Role,
     openhand::{self, Keys, Rules},
-    workload::{Class, Ledger, Scale},
+    workload::{Class, Ids, Ledger, Scale},
 };
 use troth_server::Addresses;
 
@@ -33,6 +33,9 @@ pub struct Args {
     /// Entries at the founding, raised to 4,000 if fewer: two for each fund. Openhand writes 8,300,000 a month
     #[arg(long, value_name = "N", default_value_t = 1_000_000, value_parser = value_parser!(u64).range(..=10_000_000_000))]
     rows: u64,
+    /// How writers choose ids: sequential or random
+    #[arg(long, default_value = "sequential")]
+    ids: Ids,
     /// Servers to start on this machine
     #[arg(long, value_name = "N", default_value_t = 12, conflicts_with_all = ["found", "network"])]
     servers: usize,
@@ -121,7 +124,7 @@ struct Elsewhere {
     /// With --found: where phones reach a mirror. Give one for each
     #[arg(long = "mirror", value_name = "HOST[:PORT]", value_delimiter = ',', value_parser = cluster::addresses, requires = "found")]
     mirror_addresses: Vec<Addresses>,
-    /// Load a network made by --found, given the same --seed and --rows. It must not have been written to
+    /// Load a network made by --found, given the same --seed, --rows and --ids. It must not have been written to
     #[arg(long, value_name = "FILE", requires_all = ["keys", "seed"])]
     network: Option<PathBuf>,
     /// With --network: the folder of the charities' keys
@@ -166,7 +169,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let interrupt = Interrupt::watch()?;
     // Short enough to type again, and to survive a JSON reader that has only doubles.
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
-    let (ledger, load) = (Ledger::new(seed, Scale::full(args.rows)), args.load()?);
+    let (ledger, load) = (Ledger::new(seed, Scale { ids: args.ids, ..Scale::full(args.rows) }), args.load()?);
     let rules = match (args.work, args.hot_fund) {
         (Work::Openhand, None | Some(Payments::Insert)) => Rules::Solvent,
         _ => Rules::Plain,
@@ -189,19 +192,26 @@ pub fn run(args: Args) -> Result<ExitCode> {
         }
         _ => local(ledger, rules, args.servers, args.mirrors, &load, &interrupt)?,
     };
-    save.map(|file| run.save(file)).transpose().context("cannot save the run")?;
+    // A run that cannot be saved is still reported.
+    let saved = save.map(|file| run.save(file)).transpose().context("cannot save the run");
     let report = run.report();
     match args.format {
         Format::Json => writeln!(io::stdout(), "{}", serde_json::to_string(&report)?)?,
         Format::Csv => summary::print_classes(&report, Format::Csv)?,
         Format::Table => summary::print(&report)?,
     }
+    saved?;
     args.plots.iter().try_for_each(|dir| plots::write(dir, &report).with_context(|| cannot_write(dir)))?;
     Ok(if report.is_sound() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 impl Args {
     fn load(&self) -> Result<Load> {
+        let is_plain = matches!(self.work, Work::Openhand) && self.flood.is_none() && self.hot_fund.is_none();
+        anyhow::ensure!(
+            is_plain || self.ids == Ids::Sequential,
+            "a baseline, a flood and a hot fund need sequential ids"
+        );
         let classes = match self.work {
             _ if !self.classes.is_empty() => self.classes.clone(),
             Work::Baseline1 => vec![Class::Row, Class::Whole],
@@ -298,8 +308,9 @@ fn found(
     let mirrors = Vec::from_iter(mirrors.into_iter().map(|mirror| mirror.http));
     cluster::describe(dir, &troth_server::add_mirrors(dir, &mirrors)?)?;
     let (dir, seed, rows) = (dir.display(), ledger.seed(), ledger.scale().rows);
+    let ids = if ledger.scale().ids == Ids::Random { " --ids random" } else { "" };
     show::note(&format!(
-        "Then run `troth bench --network {dir}/network.json --keys {dir}/keys --seed {seed} --rows {rows}`."
+        "Then run `troth bench --network {dir}/network.json --keys {dir}/keys --seed {seed} --rows {rows}{ids}`."
     ));
     Ok(ExitCode::SUCCESS)
 }

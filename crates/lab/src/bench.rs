@@ -35,7 +35,7 @@ pub use report::{Report, SecondReport, StageReport, WarmUp};
 pub use run::{MergeError, Run};
 pub use schedule::{Schedule, Stage};
 pub use spread::Percentiles;
-pub use watch::{Progress, ServerCosts};
+pub use watch::{Progress, RowCosts, ServerCosts};
 
 use crate::{
     Interrupt, Sandbox,
@@ -46,7 +46,7 @@ use crate::{
 use company::Company;
 use load::Crowd;
 use pacer::Pacer;
-use phones::Phones;
+use phones::{PhoneSetup, Phones};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -59,7 +59,7 @@ use std::{
 use tokio::runtime::Runtime;
 use troth_client::{Limits, Outcome, Phone, Servers, SetupError};
 use troth_model::{Datum, Ending, Network, Receipt, SecretKey};
-use watch::Watch;
+use watch::Watcher;
 
 /// The load to offer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -107,9 +107,9 @@ pub enum BenchError {
     Liar(#[from] LiarError),
     #[error("cannot kill server {0}, because no such server runs on this machine")]
     NotHere(usize),
-    #[error("cannot start the phones: {0}")]
-    Phones(#[from] io::Error),
-    #[error("the network was not founded with this seed and this number of rows; give the ones that it was")]
+    #[error("cannot get ready for the run: {0}")]
+    System(#[from] io::Error),
+    #[error("the network was not founded with this seed, number of rows and kind of ids; give the ones that it was")]
     OtherLedger,
     #[error("the network has been written to since its founding, so answers cannot be checked; found a new one")]
     Written,
@@ -185,7 +185,7 @@ async fn set_up(phone: &Phone, key: &SecretKey, sql: &str) -> Result<(), BenchEr
     }
 }
 
-/// `pids` are the servers' processes, if they run here.
+/// `pids` are the servers' processes, if they run here. Once the load has started, only an interrupt loses the run.
 fn run(
     network: &Network,
     keys: Keys,
@@ -202,12 +202,13 @@ fn run(
         |&server| pids.get(server).and_then(|&pid: &u32| Pid::from_raw(pid as i32)).ok_or(BenchError::NotHere(server));
     let doomed = dead.iter().map(pid).collect::<Result<Vec<_>, _>>()?;
     let bad_from = load.setting.start()? + Duration::from_secs(*bad_after_seconds).min(length);
-    let watched = Servers::new(network)?;
+    let watcher = Watcher::connect(Servers::new(network)?)?;
     let liars = runtime.block_on(Liars::start(network, liars, bad_from, None))?;
     let network = liars.network();
 
     let servers = Servers::new(network)?;
     let company = runtime.block_on(Company::prepare(load, network, &servers, &keys))?;
+    let phone_setup = (*phones > 0).then(|| PhoneSetup::new(network, &load.setting)).transpose()?;
     let crowd = Crowd::new(ledger.clone(), load.clone(), &servers, keys);
     let (start, seed, machine) = (load.setting.start()?, ledger.seed(), (*machine, load.setting.machines()));
     let pacer = &Pacer { start, length, seed, machine, runtime: runtime.handle(), interrupt };
@@ -215,27 +216,32 @@ fn run(
     let (watch, phones) = thread::scope(|scope| {
         scope.spawn(|| crowd.run(pacer));
         scope.spawn(|| company.run(pacer));
-        let phones = scope.spawn(|| (*phones > 0).then(|| throttled.run(network)).transpose());
+        let phones = scope.spawn(|| phone_setup.as_ref().map(|setup| throttled.run(setup)));
         scope.spawn(|| {
             pacer.wait_until(bad_from);
             // It fails only for a server that has ended already.
             doomed.iter().for_each(|&pid| kill_process(pid, Signal::KILL).unwrap_or_default());
         });
-        let watch = Watch::keep(pacer, &watched, |second| progress(crowd.progress(second)));
+        let watch = watcher.watch(pacer, |second| progress(crowd.progress(second)));
         (watch, phones.join().expect("the phones panicked"))
     });
     if interrupt.happened() {
         return Err(BenchError::Interrupted);
     }
-    runtime.block_on(company.check(Run {
+    let mut run = Run {
         seed,
         scale: ledger.scale(),
         servers: servers.urls().len(),
         load: load.clone(),
         record: crowd.take_record(),
-        watch: watch?,
-        phones: phones?,
+        watch,
+        phones,
         flood: None,
         hot_fund: None,
-    }))
+        unchecked: None,
+    };
+    // This closes the visitors' sockets, which the last checks and the removal of folders may need.
+    drop(crowd);
+    run.unchecked = runtime.block_on(company.check(&mut run)).err().map(|error| error.to_string());
+    Ok(run)
 }

@@ -3,7 +3,8 @@
 use crate::show::{self, Format, Sheet, Style};
 use std::io::{self, Write};
 use troth_lab::bench::{
-    CallReport, Figures, FloodReport, HotReport, Percentiles, PhoneReport, Report, Requests, ServerCosts, Waits,
+    CallReport, Figures, FloodReport, HotReport, Percentiles, PhoneReport, Report, Requests, RowCosts, ServerCosts,
+    Waits,
 };
 use troth_model::Datum;
 
@@ -24,6 +25,7 @@ pub fn print(report: &Report) -> io::Result<()> {
     let phone_failure = report.phones.as_ref().and_then(|phones| phones.first_failure.clone());
     lines.extend(phone_failure.map(|why| ("phone failure", why)));
     lines.extend(report.first_wrong.clone().map(|sql| ("first wrong", sql)));
+    lines.extend(report.unchecked.clone().map(|why| ("NOT CHECKED", why)));
     lines.extend(report.flood.iter().flat_map(flood));
     lines.extend(report.hot_fund.iter().flat_map(hot_fund));
     lines.iter().try_for_each(|(label, text)| writeln!(io::stdout(), "{label:>13}  {}", show::inert(text)))
@@ -86,6 +88,14 @@ fn figures(figures: &Figures) -> Vec<Line> {
         ("block gaps", format!("{}; {blocks_seen} of {blocks} blocks seen", waits(&figures.block_gap_ms))),
     ];
     lines.extend(figures.server_costs.as_ref().map(|costs| ("servers", self::costs(costs))));
+    lines.extend(figures.per_row.map(|RowCosts { cpu_us, read_bytes, written_bytes }| {
+        (
+            "for each row",
+            format!(
+                "{cpu_us} µs of CPU, {read_bytes} bytes read and {written_bytes} written a server, queries included"
+            ),
+        )
+    }));
     lines.push(("load", format!("{load_cpu_s:.1} s of CPU, at most {busiest:.0}% of a machine; late by {late}")));
     lines.push(match load_limits.is_empty() {
         true => ("load's limit", "not reached".into()),

@@ -6,7 +6,7 @@ use std::{thread, time::SystemTime};
 use troth_lab::{
     Interrupt,
     bench::{self, BenchError, Load, MergeError, Schedule, Setting},
-    workload::Class,
+    workload::{Class, Ledger, Scale},
 };
 
 fn load(rows_per_s: u64) -> Load {
@@ -67,6 +67,37 @@ fn report(options: &str) -> Value {
     let report: Value = serde_json::from_str(&line).unwrap();
     assert_eq!([&report["failed"], &report["wrong"], &report["servers_lost"]], [0; 3], "{line}");
     report
+}
+
+#[test]
+fn answers_about_random_ids_are_right_and_each_row_has_its_cost() {
+    let report = report("--rows-per-s 100 --ids random");
+    assert!(report["ids"] == "random" && report["compared"].as_u64() > Some(40), "{report}");
+    assert!(
+        report["per_row"]["cpu_us"].as_f64() > Some(0.0) && report["per_row"]["written_bytes"].is_f64(),
+        "{report}"
+    );
+}
+
+/// Only the load is short of files, so the servers must not get the blame.
+#[test]
+fn a_run_that_is_out_of_files_or_far_behind_reports_and_says_that_it_was_the_limit() {
+    let sandbox = four_servers(&Ledger::new(1, Scale::full(4_000)));
+    let dir = sandbox.dir().display();
+    let usual = "--seed 1 --rows 4000 --rows-per-s 0 --warm-up 0 --format json";
+    let cases = [
+        ("--visits --phones 2 --queries-per-s 500 --seconds 3", "calls found no free socket"),
+        ("--queries-per-s 50000 --seconds 1", "requests were not sent"),
+    ];
+    for (load, sign) in cases {
+        let network = format!("--network {dir}/network.json --keys {dir}/keys");
+        let mut run = Run::with_open_files(100, &format!("bench {network} {usual} {load}"));
+        let line = read_until("{", &mut run.process.stdout).unwrap_or_else(|_| panic!("{}", run.complaint()));
+        assert!(run.wait().success(), "{line}");
+        let report: Value = serde_json::from_str(&line).unwrap();
+        assert!(report["load_limits"].to_string().contains(sign) && report["failed"].as_u64() > Some(0), "{line}");
+        assert_eq!([&report["wrong"], &report["servers_lost"]], [0, 0], "{line}");
+    }
 }
 
 #[test]

@@ -32,7 +32,18 @@ pub struct Run {
 
 impl Run {
     pub fn start(args: &str) -> Self {
-        let (temp, mut command) = (TempDir::new().unwrap(), Command::new(TROTH));
+        Self::spawn(Command::new(TROTH), args)
+    }
+
+    /// The process cannot raise this limit.
+    pub fn with_open_files(limit: u32, args: &str) -> Self {
+        let mut shell = Command::new("sh");
+        shell.args(["-c", &format!(r#"ulimit -n {limit} && exec "$0" "$@""#), TROTH]);
+        Self::spawn(shell, args)
+    }
+
+    fn spawn(mut command: Command, args: &str) -> Self {
+        let temp = TempDir::new().unwrap();
         command.args(args.split_whitespace()).env("TMPDIR", temp.path()).stdout(Stdio::piped()).stderr(Stdio::piped());
         Self { process: command.spawn().unwrap(), temp }
     }

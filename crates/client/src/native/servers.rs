@@ -43,8 +43,16 @@ pub struct Servers {
 /// What whoever watches is told of each call.
 #[derive(Clone, Copy, Debug)]
 pub enum Sighting<'a> {
-    Called { server: usize, is_spare: bool },
-    Failed { fault: &'a Fault, after: Duration },
+    Called {
+        server: usize,
+        is_spare: bool,
+    },
+    /// It has to wait for one of the sockets that [`Servers::limited`] allows.
+    Queued,
+    Failed {
+        fault: &'a Fault,
+        after: Duration,
+    },
 }
 
 #[derive(Clone)]
@@ -77,6 +85,10 @@ pub struct ServerStatus {
     pub memory_bytes: u64,
     #[serde(default)]
     pub disk_bytes: u64,
+    #[serde(default)]
+    pub read_bytes: u64,
+    #[serde(default)]
+    pub written_bytes: u64,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -158,6 +170,9 @@ impl Servers {
         let (server, called) = (&self.servers[call.server], Instant::now());
         let method = if call.body.is_empty() { Method::GET } else { Method::POST };
         let request = Request::builder().method(method).uri(server.url.clone() + &call.target).body(call.body.into());
+        if self.sockets.as_ref().is_some_and(|sockets| sockets[call.server].available_permits() == 0) {
+            self.tell(Sighting::Queued);
+        }
         let _socket = OptionFuture::from(self.sockets.as_ref().map(|sockets| sockets[call.server].acquire())).await;
         let ending = server.exchange(request, Call::TIME_MAX, heard).await;
         ending.inspect_err(|fault| self.tell(Sighting::Failed { fault, after: called.elapsed() }))

@@ -51,11 +51,12 @@ impl Company {
     }
 
     /// Adds its own findings to `run`.
-    pub async fn check(&self, run: Run) -> Result<Run, BenchError> {
-        Ok(match self {
-            Self::None => run,
-            Self::Flood(flood, _) => Run { flood: Some(flood.check().await?), ..run },
-            Self::HotFund(fund) => Run { hot_fund: Some(fund.check().await?), ..run },
-        })
+    pub async fn check(&self, run: &mut Run) -> Result<(), BenchError> {
+        match self {
+            Self::None => {}
+            Self::Flood(flood, _) => run.flood = Some(flood.check().await?),
+            Self::HotFund(fund) => run.hot_fund = Some(fund.check().await?),
+        }
+        Ok(())
     }
 }

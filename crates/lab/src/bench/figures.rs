@@ -1,7 +1,7 @@
 //! The figures of a stretch of a run: one stage, or all that was measured.
 
 use super::{
-    ReplySizeReport, Run, ServerCosts,
+    ReplySizeReport, RowCosts, Run, ServerCosts,
     spread::{Percentiles, Spread},
     tally::{Calls, ClassTally, Tally},
 };
@@ -30,6 +30,8 @@ pub struct Figures {
     /// By the servers' own word. Absent without the first load machine's share.
     #[serde(flatten)]
     pub server_costs: Option<ServerCosts>,
+    /// Absent if no row was written, or if any load machine's share is missing.
+    pub per_row: Option<RowCosts>,
     pub queries: Waits,
     /// What the target for waits is about.
     pub all_but_whole: Waits,
@@ -100,15 +102,19 @@ impl Figures {
         let dates = || tally.headers.values();
         dates().zip(dates().skip(1)).for_each(|(&before, after)| gaps.add_wait(Some(after.since(before))));
         let heights = tally.headers.first_key_value().zip(tally.headers.last_key_value());
+        let rows = within.iter().map(|second| second.written).sum::<u64>();
+        let phones_not_started = run.phones.as_ref().map_or(0, |phones| phones.not_started(&seconds));
         Self {
             queries_per_s: within.iter().map(|second| second.answered).sum::<u64>() as f64 / length,
-            rows_per_s: within.iter().map(|second| second.written).sum::<u64>() as f64 / length,
+            rows_per_s: rows as f64 / length,
             query_p99_ms: queries.all.wait_ms.p99,
             write_p99_ms: writes.wait_ms.p99,
             failed: queries.all.failed + writes.failed,
             failed_after_ms: tally.failing.percentiles(),
             rerouted: tally.rerouted,
             server_costs: run.watch.server_costs(&seconds),
+            // One machine's share holds only some of the rows that the servers wrote.
+            per_row: run.watch.per_row(&seconds, rows).filter(|_| run.missing_machines().is_empty()),
             queries,
             all_but_whole: Waits::of_classes(tally, |class| class != Class::Whole),
             classes: tally.classes.iter().map(|(&class, tally)| ClassReport::of(class, tally)).collect(),
@@ -122,19 +128,22 @@ impl Figures {
             lateness_ms: tally.lateness.percentiles(),
             load_cpu_s: thousandths(machines().map(|(cpu_s, _)| cpu_s).sum()),
             load_cpu_share: thousandths(load_cpu_share),
-            load_limits: load_limits(tally, load_cpu_share),
+            load_limits: load_limits(tally, load_cpu_share, phones_not_started),
         }
     }
 }
 
-fn load_limits(tally: &Tally, cpu_share: f64) -> Vec<String> {
+fn load_limits(tally: &Tally, cpu_share: f64, phones_not_started: usize) -> Vec<String> {
     let (late_ms, overflowed) = (tally.lateness.percentiles().p99, tally.overflowed);
     let without_socket = tally.query_calls.without_socket + tally.write_calls.without_socket;
+    let queued = tally.query_calls.queued + tally.write_calls.queued;
     let signs = [
         (late_ms > LATENESS_P99_MAX_MS, format!("1% of requests were begun over {late_ms:.0} ms late")),
         (cpu_share > CPU_SHARE_MAX, format!("a machine used {:.0}% of its cores", cpu_share * 100.0)),
         (overflowed > 0, format!("{overflowed} requests were not sent, because too many were waiting")),
         (without_socket > 0, format!("{without_socket} calls found no free socket")),
+        (queued > 0, format!("{queued} calls waited for a socket")),
+        (phones_not_started > 0, format!("a throttled phone could not be started {phones_not_started} times")),
     ];
     signs.into_iter().filter_map(|(holds, sign)| holds.then_some(sign)).collect()
 }

@@ -111,7 +111,8 @@ impl Crowd {
         // Drawn, because every fifth would always fall to the same phones, and of five machines to the same one.
         let mut dice = Dice::new(self.ledger.seed(), Stream::Waking, n);
         let wakes = dice.percent(WAKING_PERCENT);
-        let phone = &self.donors.phone(self.turn(n), wakes);
+        // A request that is not sent must cost little, so it makes no new phone.
+        let phone = &self.donors.phone(self.turn(n), wakes && has_room);
         if !wakes {
             phone.share_time(&self.timekeeper);
         }

@@ -31,7 +31,8 @@ pub struct Turn {
 
 impl Pacer<'_> {
     /// Blocks until every request has been sent and has ended, or until an interrupt.
-    /// While `room` are waiting, one more must fail at once, so that overload cannot exhaust the machine.
+    /// While `room` are waiting, one more must fail at once, so that overload cannot exhaust the machine. If this
+    /// machine cannot even fail them fast enough, the next ones are begun late.
     pub fn pace<F: Future<Output = ()> + Send + 'static>(
         &self,
         stream: Stream,
@@ -47,6 +48,7 @@ impl Pacer<'_> {
             if !self.wait_until(self.start + due) {
                 return;
             }
+            while in_flight() >= 2 * room && self.wait_until(Instant::now() + Duration::from_millis(1)) {}
             let request = request(Turn { n, due, has_room: in_flight() < room });
             let ticket = ticket.clone();
             self.runtime.spawn(async move { (request.await, drop(ticket)) });

@@ -3,7 +3,7 @@
 //! A phone starts, asks a few questions, and is killed. Every other time it also loses its home. A wait runs from
 //! typing the query to reading the verified answer, so it leaves out the start of the process.
 
-use super::{Load, Requests, pacer::Pacer, schedule::Rates, spread::Spread};
+use super::{Load, Requests, Setting, pacer::Pacer, schedule::Rates, spread::Spread};
 use crate::{
     throttle::{Link, Throttle, Throttled},
     workload::{Class, Dice, Ledger, Question, Stream, result_bytes},
@@ -18,7 +18,7 @@ use std::{
     time::{Duration, Instant},
 };
 use tempfile::TempDir;
-use tokio::runtime::Builder;
+use tokio::runtime::{Builder, Runtime};
 use troth_model::{Datum, Network};
 
 const ARGS: [&str; 7] = ["sql", "--network", "network.json", "--home", "home", "--format", "json"];
@@ -57,8 +57,16 @@ pub struct Phones<'a> {
     pub pacer: &'a Pacer<'a>,
 }
 
+/// Each phone's link and folder. They are made before the load starts, since it may take every file that this process can open.
+pub struct PhoneSetup {
+    each: Vec<(Link, TempDir)>,
+    _links_runtime: Runtime,
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub struct PhoneTally {
+    /// The second of each failure to start a phone's process, which is this machine's fault and no server's.
+    not_started: Vec<usize>,
     waits: [Spread; 4],
     whole_share_of_wait_limit: Spread,
     first_failure: Option<String>,
@@ -72,36 +80,46 @@ struct Line {
     rows: Vec<Vec<serde_json::Value>>,
 }
 
-impl Phones<'_> {
-    /// Blocks until the load ends.
-    pub fn run(&self, network: &Network) -> io::Result<PhoneTally> {
+impl PhoneSetup {
+    pub fn new(network: &Network, setting: &Setting) -> io::Result<Self> {
         // The links have threads of their own, or they would seem slower whenever the load is behind.
         let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
-        let (throttle, tally) = (&Throttle::start(), &Mutex::default());
+        let set_up = |_| {
+            let link = runtime.block_on(Link::start(network, Duration::from_millis(setting.distance_ms)))?;
+            let dir = TempDir::with_prefix("troth-phone-")?;
+            fs::write(dir.path().join("network.json"), serde_json::to_vec(link.network())?)?;
+            Ok((link, dir))
+        };
+        Ok(Self { each: (0..setting.phones).map(set_up).collect::<io::Result<_>>()?, _links_runtime: runtime })
+    }
+}
+
+impl Phones<'_> {
+    /// Blocks until the load ends.
+    pub fn run(&self, setup: &PhoneSetup) -> PhoneTally {
+        let throttle = &Throttle::start();
+        let tally = &Mutex::default();
         thread::scope(|scope| {
-            let start = |n| {
+            for (n, (_, dir)) in (0..).zip(&setup.each) {
                 let phone = n * self.load.setting.machines() + self.load.setting.machine;
-                let link = runtime.block_on(Link::start(network, Duration::from_millis(self.load.setting.distance_ms)));
-                scope.spawn(move || self.live(phone, &link?, throttle, tally))
-            };
-            let phones: Vec<_> = (0..self.load.setting.phones).map(start).collect();
-            phones.into_iter().try_for_each(|phone| phone.join().expect("a phone panicked"))
-        })?;
-        Ok(std::mem::take(&mut tally.lock()))
+                scope.spawn(move || self.live(phone, dir.path(), throttle, tally));
+            }
+        });
+        std::mem::take(&mut tally.lock())
     }
 
-    fn live(&self, phone: u64, link: &Link, throttle: &Throttle, tally: &Mutex<PhoneTally>) -> io::Result<()> {
-        let dir = TempDir::with_prefix("troth-phone-")?;
-        fs::write(dir.path().join("network.json"), serde_json::to_vec(link.network())?)?;
+    fn live(&self, phone: u64, dir: &Path, throttle: &Throttle, tally: &Mutex<PhoneTally>) {
         let (mut dice, window) = (Dice::new(self.ledger.seed(), Stream::Phone, phone), self.load.schedule.window());
-        let is_running = |_: &_| self.pacer.start.elapsed() < window.end && !self.pacer.interrupt.happened();
+        let is_running = || self.pacer.start.elapsed() < window.end && !self.pacer.interrupt.happened();
 
         self.pacer.wait_until(self.pacer.start);
-        for first in [Kind::New, Kind::Returning].into_iter().cycle().take_while(is_running) {
-            let mut process = throttle.spawn(self.binary, &ARGS, dir.path())?;
-            // It asks no server, and shows that the process is ready.
-            process.ask("ROLLBACK;")?;
-            for n in 0..QUESTIONS_EACH_START {
+        for first in [Kind::New, Kind::Returning].into_iter().cycle().take_while(|_| is_running()) {
+            let Ok(mut process) = self.start(first, dir, throttle) else {
+                tally.lock().not_started.push(self.pacer.start.elapsed().as_secs() as usize);
+                thread::sleep(Duration::from_millis(THINKING_MS.end));
+                continue;
+            };
+            for n in (0..QUESTIONS_EACH_START).take_while(|_| is_running()) {
                 thread::sleep(Duration::from_millis(dice.within(THINKING_MS)));
                 let asked = self.pacer.start.elapsed();
                 let writes = self.writes.expected_by(asked) as u64;
@@ -116,12 +134,20 @@ impl Phones<'_> {
                     tally.lock().add(kind, n == 0, answer);
                 }
             }
-            drop(process);
-            if matches!(first, Kind::Returning) {
-                fs::remove_dir_all(dir.path().join("home"))?;
-            }
         }
-        Ok(())
+    }
+
+    fn start(&self, kind: Kind, dir: &Path, throttle: &Throttle) -> io::Result<Throttled> {
+        let home = dir.join("home");
+        match kind {
+            Kind::New if home.exists() => fs::remove_dir_all(home)?,
+            Kind::Returning if !home.exists() => return Err(io::Error::other("the phone has not run before")),
+            _ => {}
+        }
+        let mut process = throttle.spawn(self.binary, &ARGS, dir)?;
+        // It asks no server, and shows that the process is ready.
+        process.ask("ROLLBACK;")?;
+        Ok(process)
     }
 }
 
@@ -147,7 +173,12 @@ impl PhoneTally {
         self.first_failure = self.first_failure.take().or(answer.err().map(|error| error.to_string()));
     }
 
+    pub fn not_started(&self, seconds: &Range<usize>) -> usize {
+        self.not_started.iter().filter(|second| seconds.contains(second)).count()
+    }
+
     pub fn merge(&mut self, other: Self) {
+        self.not_started.extend(other.not_started);
         self.waits.iter_mut().zip(&other.waits).for_each(|(ours, theirs)| *ours += theirs);
         self.whole_share_of_wait_limit += &other.whole_share_of_wait_limit;
         self.first_failure = self.first_failure.take().or(other.first_failure);

@@ -6,7 +6,7 @@ use super::{
     spread::RoughSpread,
     tally::Tally,
 };
-use crate::workload::Ledger;
+use crate::workload::{Ids, Ledger};
 use serde::Serialize;
 
 #[derive(Clone, Debug, Serialize)]
@@ -31,8 +31,12 @@ pub struct Report {
     /// Its writes are left out of all the figures above.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub hot_fund: Option<HotReport>,
+    /// Why the flood or the hot fund could not be checked afterwards.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unchecked: Option<String>,
     pub seed: u64,
     pub rows: u64,
+    pub ids: Ids,
     pub servers: usize,
     pub offered: Load,
     /// The load machines whose shares this leaves out. If there are any, no answer was compared.
@@ -72,9 +76,10 @@ pub struct SecondReport {
 }
 
 impl Report {
-    /// Whether nothing was seen that breaks a promise. Being slow breaks none.
+    /// Whether every check was made, and saw nothing that breaks a promise. Being slow breaks none.
     pub fn is_sound(&self) -> bool {
         self.wrong == 0
+            && self.unchecked.is_none()
             && self.flood.iter().all(|flood| flood.breaches.is_empty())
             && self.hot_fund.iter().all(|fund| fund.lowest_balance >= 0 && fund.mismatched == 0)
     }
@@ -113,8 +118,10 @@ impl Run {
                 .map(|sample| format!("{} (as of height {})", sample.question.sql(), sample.as_of)),
             flood: self.flood.clone(),
             hot_fund: self.hot_fund.clone(),
+            unchecked: self.unchecked.clone(),
             seed: self.seed,
             rows: self.scale.rows,
+            ids: self.scale.ids,
             servers: self.servers,
             offered: self.load.clone(),
             missing_machines,

@@ -15,11 +15,13 @@ pub struct Run {
     pub(super) record: Record,
     pub(super) watch: Watch,
     pub(super) phones: Option<PhoneTally>,
-    /// These two never have more than one machine, and are not saved.
+    /// These three never have more than one machine, and are not saved.
     #[serde(skip)]
     pub(super) flood: Option<FloodReport>,
     #[serde(skip)]
     pub(super) hot_fund: Option<HotReport>,
+    #[serde(skip)]
+    pub(super) unchecked: Option<String>,
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -44,6 +44,8 @@ pub struct Calls {
     pub busy: Spread,
     /// Those that never left this machine, for want of a file or a port.
     pub without_socket: u64,
+    /// Those that waited on this machine for another call's socket.
+    pub queued: u64,
 }
 
 impl ClassTally {
@@ -68,6 +70,7 @@ impl Calls {
                 *self.by_server.entry(server).or_default() += 1;
                 self.spare += u64::from(is_spare);
             }
+            Sighting::Queued => self.queued += 1,
             Sighting::Failed { fault: Fault::Refused { status: 429, .. }, after } => self.busy.add_wait(Some(after)),
             Sighting::Failed { fault: Fault::Unreachable(why), .. } => {
                 let is_ours = ["open files", "assign requested address"].iter().any(|words| why.contains(words));
@@ -108,5 +111,6 @@ impl AddAssign<&Self> for Calls {
         self.spare += other.spare;
         self.busy += &other.busy;
         self.without_socket += other.without_socket;
+        self.queued += other.queued;
     }
 }

@@ -1,11 +1,11 @@
 //! What the servers and this machine use, read once a second.
 
 use super::{pacer::Pacer, record::Second};
-use futures_util::future::try_join_all;
+use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use std::{io, ops::Range, thread, time::Duration};
-use tokio::runtime::Builder;
-use troth_client::Servers;
+use tokio::runtime::{Builder, Runtime};
+use troth_client::{ServerStatus, Servers};
 use troth_server::{Usage, cpu_time};
 
 /// A server that is silent for so many readings at the end is lost.
@@ -39,6 +39,22 @@ pub struct ServerCosts {
     pub servers_lost: usize,
 }
 
+/// What a server used for each row written: the mean of the servers that were not lost. Queries are part of it, so
+/// only a run without queries gives the cost of a row alone.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct RowCosts {
+    pub cpu_us: f64,
+    /// At the device, the block log included. A server counts these every 2 s, so they are rough in a short run.
+    pub read_bytes: f64,
+    pub written_bytes: f64,
+}
+
+/// Takes the readings. It has a thread of its own, so that they are on time even when the load is behind.
+pub struct Watcher {
+    runtime: Runtime,
+    servers: Servers,
+}
+
 /// One machine's share of a second of a run that is under way.
 #[derive(Clone, Copy, Debug)]
 pub struct Progress {
@@ -53,11 +69,17 @@ pub struct Progress {
     pub write_p99_ms: f64,
 }
 
-impl Watch {
-    /// Blocks until the load stops, and calls `passed` after each second.
-    pub fn keep(pacer: &Pacer, servers: &Servers, passed: impl Fn(usize)) -> io::Result<Self> {
-        // On a thread of its own, so that the readings are on time even when the load is behind.
+impl Watcher {
+    /// Connects now, because the load may later take every socket that this process can have.
+    pub fn connect(servers: Servers) -> io::Result<Self> {
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+        runtime.block_on(join_all((0..servers.urls().len()).map(|server| read(servers.clone(), server))));
+        Ok(Self { runtime, servers })
+    }
+
+    /// Blocks until the load stops, and calls `passed` after each second.
+    pub fn watch(&self, pacer: &Pacer, passed: impl Fn(usize)) -> Watch {
+        let Self { runtime, servers } = self;
         let number = pacer.machine.0;
         let (mut readings, mut cpu_s) = (Vec::from_iter(servers.urls().map(|_| Vec::new())), Vec::new());
         readings.retain(|_| number == 0);
@@ -71,39 +93,58 @@ impl Watch {
             }
             (second > 0).then(|| passed(second as usize));
         }
-        let ended = |readings| runtime.block_on(try_join_all(readings));
-        let servers = readings.into_iter().map(ended).collect::<Result<_, _>>()?;
+        let ended =
+            |readings| runtime.block_on(join_all(readings)).into_iter().map(Result::unwrap_or_default).collect();
+        let servers = readings.into_iter().map(ended).collect();
         let cores = thread::available_parallelism().map_or(1, usize::from);
-        Ok(Self { machines: vec![Machine { number, cores, cpu_s }], servers })
+        Watch { machines: vec![Machine { number, cores, cpu_s }], servers }
+    }
+}
+
+impl Watch {
+    pub fn per_row(&self, seconds: &Range<usize>, rows: u64) -> Option<RowCosts> {
+        let servers = Vec::from_iter(self.servers.iter().filter(|readings| !is_lost(readings, seconds)));
+        let per_row = |count: fn(Usage) -> u64| {
+            let sum: u64 = servers.iter().map(|readings| growth(readings, seconds, count)).sum();
+            (sum as f64 / servers.len() as f64 / rows as f64).round()
+        };
+        (rows > 0 && !servers.is_empty()).then(|| RowCosts {
+            cpu_us: per_row(|usage| usage.cpu_ms.saturating_mul(1000)),
+            read_bytes: per_row(|usage| usage.read_bytes),
+            written_bytes: per_row(|usage| usage.written_bytes),
+        })
     }
 
     pub fn server_costs(&self, seconds: &Range<usize>) -> Option<ServerCosts> {
         let within = || self.servers.iter().filter_map(|readings| readings.get(seconds.start..=seconds.end));
-        let cpu_ms = Vec::from_iter(self.servers.iter().map(|readings| cpu_ms(readings, seconds)));
+        let cpu_ms =
+            Vec::from_iter(self.servers.iter().map(|readings| growth(readings, seconds, |usage| usage.cpu_ms)));
         let last_disk = |readings: &[Option<Usage>]| readings.iter().flatten().last().map(|usage| usage.disk_bytes);
-        let is_lost = |readings: &&Vec<Option<Usage>>| {
-            readings.iter().take(seconds.end + 1).rev().take(SILENT_READINGS).all(Option::is_none)
-        };
         (!self.servers.is_empty()).then(|| ServerCosts {
             server_cpu_s: cpu_ms.iter().sum::<u64>() as f64 / 1000.0,
             server_cores: cpu_ms.iter().map(|ms| (ms / 10 / seconds.len() as u64) as f64 / 100.0).collect(),
             server_memory_bytes: within().flatten().flatten().map(|usage| usage.memory_bytes).max().unwrap_or(0),
             server_disk_bytes: within().filter_map(last_disk).max().unwrap_or(0),
-            servers_lost: self.servers.iter().filter(is_lost).count(),
+            servers_lost: self.servers.iter().filter(|readings| is_lost(readings, seconds)).count(),
         })
     }
 }
 
 async fn read(servers: Servers, server: usize) -> Option<Usage> {
-    let status = servers.status(server).await.ok()?;
-    Some(Usage { cpu_ms: status.cpu_ms, memory_bytes: status.memory_bytes, disk_bytes: status.disk_bytes })
+    let ServerStatus { cpu_ms, memory_bytes, disk_bytes, read_bytes, written_bytes, .. } =
+        servers.status(server).await.ok()?;
+    Some(Usage { cpu_ms, memory_bytes, disk_bytes, read_bytes, written_bytes })
+}
+
+fn is_lost(readings: &[Option<Usage>], seconds: &Range<usize>) -> bool {
+    readings.iter().take(seconds.end + 1).rev().take(SILENT_READINGS).all(Option::is_none)
 }
 
 /// What was used between two readings is spread evenly, so a busy server that misses one does not seem idle.
 /// A restart sets the count back, and loses that one interval.
-fn cpu_ms(readings: &[Option<Usage>], seconds: &Range<usize>) -> u64 {
+fn growth(readings: &[Option<Usage>], seconds: &Range<usize>, count: fn(Usage) -> u64) -> u64 {
     let first = readings.iter().take(seconds.start + 1).rposition(Option::is_some).unwrap_or(0);
-    let known = || readings.iter().enumerate().skip(first).filter_map(|(at, usage)| Some((at, (*usage)?.cpu_ms)));
+    let known = || readings.iter().enumerate().skip(first).filter_map(|(at, usage)| Some((at, count((*usage)?))));
     let share = |((from, before), (to, after)): ((usize, u64), (usize, u64))| {
         let overlap = to.min(seconds.end).saturating_sub(from.max(seconds.start));
         after.saturating_sub(before) * overlap as u64 / (to - from) as u64
@@ -140,6 +181,9 @@ mod tests {
     fn cpu_is_counted_across_a_missed_reading_and_a_restart() {
         let readings = [Some(100), None, Some(300), Some(5), Some(55)];
         let readings = readings.map(|cpu_ms| cpu_ms.map(|cpu_ms| Usage { cpu_ms, ..Usage::default() }));
-        assert_eq!([0..1, 1..4, 0..4].map(|seconds| cpu_ms(&readings, &seconds)), [100, 150, 250]);
+        assert_eq!(
+            [0..1, 1..4, 0..4].map(|seconds| growth(&readings, &seconds, |usage| usage.cpu_ms)),
+            [100, 150, 250]
+        );
     }
 }

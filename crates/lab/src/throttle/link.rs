@@ -25,7 +25,7 @@ const QUEUE: Duration = Duration::from_millis(5);
 /// It relays until it is dropped.
 pub struct Link {
     network: Network,
-    _relays: JoinSet<io::Result<()>>,
+    _relays: JoinSet<()>,
 }
 
 /// When each direction's wire has sent all that it was given.
@@ -68,9 +68,13 @@ impl Link {
     }
 }
 
-async fn accept(listener: TcpListener, server: Arc<str>, wires: Arc<Wires>) -> io::Result<()> {
+async fn accept(listener: TcpListener, server: Arc<str>, wires: Arc<Wires>) {
     loop {
-        tokio::spawn(relay(listener.accept().await?.0, server.clone(), wires.clone()));
+        match listener.accept().await {
+            Ok((phone, _)) => drop(tokio::spawn(relay(phone, server.clone(), wires.clone()))),
+            // This process is out of files for now. The link must work again once it is not.
+            Err(_) => tokio::time::sleep(QUEUE).await,
+        }
     }
 }
 

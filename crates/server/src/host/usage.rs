@@ -21,6 +21,10 @@ pub struct Usage {
     /// The resident set, which leaves out the system's page cache.
     pub memory_bytes: u64,
     pub disk_bytes: u64,
+    /// Fetched from the device since the process started, so not what the page cache supplied.
+    pub read_bytes: u64,
+    /// Sent to the device since the process started.
+    pub written_bytes: u64,
 }
 
 /// Anyone may ask for the status, so what is costly to measure is measured on a timer, not on demand.
@@ -34,7 +38,11 @@ impl Meter {
         let (latest, meter) = watch::channel(Usage::default());
         runtime.spawn(async move {
             let measure = |data: PathBuf| spawn_blocking(move || Usage::measure(&data));
-            while measure(data.clone()).await.is_ok_and(|usage| latest.send(usage).is_ok()) {
+            while let Ok(usage) = measure(data.clone()).await
+                && !latest.is_closed()
+            {
+                // A server that is out of files cannot measure, and its counts must not seem to start again.
+                usage.into_iter().for_each(|usage| _ = latest.send(usage));
                 tokio::time::sleep(PERIOD).await;
             }
         });
@@ -47,21 +55,25 @@ impl Meter {
 }
 
 impl Usage {
-    fn measure(data: &Path) -> Self {
-        Self { cpu_ms: 0, memory_bytes: memory_bytes().unwrap_or(0), disk_bytes: disk_bytes(data) }
+    fn measure(data: &Path) -> Option<Self> {
+        let mut system = System::new().ok()?;
+        let pid = Pid::from_u32(std::process::id());
+        let wanted = ProcessRefreshKind::nothing().without_tasks().with_memory().with_disk_usage();
+        system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), true, wanted);
+        let process = system.process(pid)?;
+        Some(Self {
+            cpu_ms: 0,
+            memory_bytes: process.memory(),
+            disk_bytes: disk_bytes(data),
+            read_bytes: process.disk_usage().total_read_bytes,
+            written_bytes: process.disk_usage().total_written_bytes,
+        })
     }
 }
 
 /// Of this whole process.
 pub fn cpu_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
-}
-
-fn memory_bytes() -> Option<u64> {
-    let (mut system, pid) = (System::new().ok()?, Pid::from_u32(std::process::id()));
-    let wanted = ProcessRefreshKind::nothing().without_tasks().with_memory();
-    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), true, wanted);
-    Some(system.process(pid)?.memory())
 }
 
 /// The space that the files under `path` take. Files may vanish meanwhile, since the server is running.
