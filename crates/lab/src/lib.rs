@@ -18,6 +18,7 @@ pub mod chaos;
 pub mod cluster;
 pub mod compare;
 pub mod forgery;
+pub mod hostile_keys;
 mod interrupt;
 pub mod liar;
 pub mod openhand;

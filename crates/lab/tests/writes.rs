@@ -79,7 +79,7 @@ fn a_transaction_that_breaks_a_rule_changes_nothing() {
         ("UPDATE accounts SET balance = balance + 9223372036854775807 WHERE id = 1", "overflows"),
         ("INSERT INTO notes VALUES ('b', 8)", "no row of accounts"),
         ("INSERT INTO notes VALUES ('b', 1); DELETE FROM accounts WHERE id = 1", "still refer"),
-        (&long_key, "the most is 504"),
+        (&long_key, "the most is 257"),
         (&long_row, "the most is 65536"),
     ] {
         let sql = format!(

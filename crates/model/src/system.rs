@@ -9,6 +9,7 @@ pub const PREFIX: &str = "troth_";
 pub mod receipts {
     use crate::{ColumnId, TableId};
     pub const TABLE: TableId = TableId(0);
+    pub const NAME: &str = "troth_receipts";
     pub const EXPIRY_MS: ColumnId = ColumnId(2);
     pub const ID: ColumnId = ColumnId(3);
     pub const MEMBER: ColumnId = ColumnId(4);

@@ -125,10 +125,11 @@ impl Table {
     fn slot(&self, id: ColumnId) -> Slot {
         let (column, in_primary_key) = (&self.columns[id.index()], self.primary_key.contains(&id));
         let bytes_kept = match column.kind {
+            // Pages are cut by the primary key, so its bounds must tell any two rows apart. A receipt's id is a hash,
+            // whose first 8 bytes nobody can choose, and keeping all 32 would lengthen the proof of every write.
+            _ if in_primary_key && self.name != crate::system::receipts::NAME => Some(u16::MAX),
             // Bytes are mostly hashes and keys, which differ early.
-            Type::Bytes if !in_primary_key || self.name.starts_with(crate::system::PREFIX) => Some(8),
-            // Pages are cut by the primary key, so its bounds must tell any two rows apart.
-            _ if in_primary_key => Some(u16::MAX),
+            Type::Bytes => Some(8),
             _ => Some(crate::key::TEXT_BYTES_KEPT as u16),
         };
         Slot {

@@ -163,7 +163,11 @@ impl<'a> Tables<'a> {
 
 /// A live row's key leaves room for the version that follows it in the history, so that the row can always be removed.
 pub fn key_within_bounds(shape: &Shape, row: &[Cell]) -> Result<Vec<u8>, Reason> {
-    let most = KEY_BYTES_MAX - if shape.id.era == Era::Live { size_of::<Version>() } else { 0 };
+    let most = match (shape.id.era, shape.id.index) {
+        (Era::Live, 0) => shape.table.primary_key_bytes_max(),
+        (Era::Live, _) => KEY_BYTES_MAX - size_of::<Version>(),
+        (Era::History, _) => KEY_BYTES_MAX,
+    };
     let key = shape.key.of(row, shape.id.era);
     if key.len() > most {
         return Err(Reason::IndexKeyTooLarge {

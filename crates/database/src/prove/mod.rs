@@ -8,8 +8,9 @@ mod search;
 use crate::State;
 use piece::{Gathered, Piece};
 use troth_model::{
-    Condition, Demand, Header, Height, Moment, Query, Reply, Request, Scan, Timestamp,
+    Condition, Demand, Header, Height, Moment, PAGE_ENDS_BYTES_MAX, Query, Reply, Request, Scan, Timestamp,
     proof::NODES_MAX,
+    row,
     system::headers,
     wire::{self, Reader},
 };
@@ -31,6 +32,9 @@ impl Budget {
         Self { nodes: self.nodes / among, bytes: self.bytes / among }
     }
 }
+
+// A page in the order of the primary key always fits: its two ends, half a budget of rows, and the row that ends it.
+const _: () = assert!(PAGE_ENDS_BYTES_MAX + Budget::DEFAULT.bytes / 2 + 2 * row::BYTES_MAX <= Budget::UTMOST.bytes);
 
 #[derive(Debug, thiserror::Error)]
 pub enum ProveError {

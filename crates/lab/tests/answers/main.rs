@@ -3,6 +3,7 @@
 mod claims;
 mod costs;
 mod history;
+mod hostile_keys;
 mod language;
 mod meaning;
 mod pages;

@@ -10,7 +10,7 @@ use history::History;
 use std::collections::BTreeSet;
 use troth_model::{Ending, Reason, Receipt, Timestamp, reason::Name, system::receipts, wire};
 
-const ROOT: &str = "3b350619977cf476ba903a3f43e7b263d5f60c44419c85fc133177b95f7ba85f";
+const ROOT: &str = "d97fee587aa28fcc82a4324a904c926cc14ca27f2ce302291d6334e8bf1cdd2c";
 
 #[test]
 fn the_root_of_a_history_with_every_ending_is_as_pinned() {

@@ -84,6 +84,10 @@ fn set_primary_key(table: &mut Table, written: &CreateTable) -> Checked<()> {
             );
         }
         table.set_primary_key(&find_columns(table, columns)?, &find_columns(table, include)?);
+        if table.primary_key_bytes_max() < size_of::<i64>() * table.primary_key.len() {
+            let problem = "this primary key has or includes so many columns that a page might not fit in a reply";
+            return Err(span.mistake(problem, "include fewer, or include them in another index"));
+        }
     }
     if table.primary_key.is_empty() {
         let problem = format!("{} has no primary key, and proofs tell rows apart by it", table.name);

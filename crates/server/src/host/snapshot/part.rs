@@ -1,5 +1,7 @@
 //! One range of one table, fetched piece by piece into a file.
 
+mod edges;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{
     fs::{File, OpenOptions},
@@ -19,10 +21,10 @@ use troth_model::{
 use troth_verify::{Findings, Verified};
 
 use crate::{Error, host::folder::cannot};
+use edges::Extent;
 
-/// A table is cut into parts of about this many rows, up to `PARTS_MAX` of them.
-const PART_ROWS: u64 = 50_000;
-const PARTS_MAX: u64 = 32;
+/// A piece that an honest peer cuts nearly always holds far more rows than this.
+const PIECE_BYTES_MIN: usize = 64 << 10;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Part {
@@ -50,14 +52,19 @@ impl Part {
             let column =
                 table.primary_key.first().copied().filter(|key| !table.columns[key.index()].kind.holds_bytes());
             let found = ask(phone, Moment::Height(height), survey(id, column)).await?;
-            let mut edges = Vec::new();
-            if let Some(all) = found.pieces[0].groups.values().next() {
-                rows += all.rows;
-                if let [Tally::Min(Value::Int(least)), Tally::Max(Value::Int(greatest))] = all.tallies[..] {
-                    let count = (all.rows / PART_ROWS).clamp(1, PARTS_MAX);
-                    edges.extend((1..count).map(|n| least.wrapping_add_unsigned(greatest.abs_diff(least) / count * n)));
+            rows += found.pieces[0].groups.values().map(|all| all.rows).sum::<u64>();
+            let edges = match column.zip(extent(&found)) {
+                None => Vec::new(),
+                Some((column, whole)) => {
+                    edges::find(whole, |ids| async move {
+                        let from = Condition::Compare(column, Comparison::GreaterOrEqual, Value::Int(*ids.start()));
+                        let to = Condition::Compare(column, Comparison::LessOrEqual, Value::Int(*ids.end()));
+                        let scan = Scan { condition: Condition::And(vec![from, to]), ..survey(id, Some(column)) };
+                        ask(phone, Moment::Height(height), scan).await.map(|found| extent(&found))
+                    })
+                    .await?
                 }
-            }
+            };
             let order = Order::total([], table, Versions::All);
             parts.extend((0..=edges.len()).map(|n| {
                 let bound =
@@ -94,13 +101,18 @@ impl Part {
         file.set_len(whole_bytes).map_err(cannot("shorten", &path))?;
         while !done {
             let found = ask(&phone, Moment::Height(height), scan.clone()).await?.into_inner().pieces.remove(0);
-            // An honest peer cuts along the primary key. Any other cursor would make every later piece costlier,
-            // so another peer is drawn.
-            if found.end.as_ref().is_some_and(|end| end.order != self.order) {
+            // An honest peer cuts along the primary key, and beyond the last cursor. Any other cursor would make every
+            // later piece costlier, so another peer is drawn.
+            let is_next = |end: &Cursor| end.order == self.order && scan.after.iter().all(|last| end.passes(last));
+            if !found.end.iter().all(is_next) {
                 phone = Phone::new(&peers, Limits::default());
                 continue;
             }
-            let rows = found.rows.iter().map(|values| row::encode(&row::cells(values))).collect();
+            let rows: Vec<_> = found.rows.iter().map(|values| row::encode(&row::cells(values))).collect();
+            // Otherwise one peer could hold up the part with pieces that are true but nearly empty.
+            if rows.iter().map(Vec::len).sum::<usize>() < PIECE_BYTES_MIN && found.end.is_some() {
+                phone = Phone::new(&peers, Limits::default());
+            }
             let piece = Piece { rows, end: found.end, mark: MARK };
             file.write_all(&wire::encode(&piece)).map_err(cannot("write", &path))?;
             done = note(piece, &mut scan);
@@ -124,6 +136,13 @@ pub fn survey(table: TableId, column: Option<ColumnId>) -> Scan {
     let measures = column.into_iter().flat_map(|column| [Measure::Min(column), Measure::Max(column)]).collect();
     let totals = Some(Totals { group_by: Vec::new(), measures });
     Scan { versions: Versions::All, totals, ..Scan::new(table, Condition::TRUE) }
+}
+
+/// What a [`survey`] of a column found, unless it found no row.
+fn extent(found: &Findings) -> Option<Extent> {
+    let all = found.pieces[0].groups.values().next()?;
+    let [Tally::Min(Value::Int(least)), Tally::Max(Value::Int(greatest))] = all.tallies[..] else { return None };
+    Some(Extent { rows: all.rows, least, greatest })
 }
 
 /// Asks until some peer proves an answer.
