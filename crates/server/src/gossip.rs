@@ -6,7 +6,7 @@
 
 mod unchecked;
 
-pub use unchecked::Unchecked;
+pub use unchecked::{MESSAGE_BYTES_MAX, Unchecked};
 
 use commonware_p2p::{Recipients, Sender};
 use commonware_runtime::Clock;

@@ -1,7 +1,17 @@
 //! How a server reaches its peers, on a real network or a simulated one.
 
+mod inbound;
+mod outbound;
+
+pub use inbound::bounded;
+pub use outbound::BoundedSender;
+
 use commonware_codec::DecodeExt;
-use commonware_consensus::marshal::{self, standard::Standard};
+use commonware_consensus::{
+    marshal::{self, standard::Standard},
+    simplex,
+};
+use commonware_cryptography::blake3::Digest;
 use commonware_p2p::Channel;
 use commonware_runtime::Quota;
 use commonware_utils::{NZU32, ordered::Set};
@@ -10,7 +20,8 @@ use troth_model::{Committee, Founding};
 use crate::{
     Error,
     consensus::{Block, Chain, Scheme},
-    relay::NAMES_BYTES_MAX,
+    gossip,
+    relay::{BITMAP_MESSAGE_BYTES_MAX, NAMES_BYTES_MAX},
 };
 
 /// A server's public key, as the engine holds it.
@@ -53,7 +64,26 @@ pub fn peer_keys(committee: &Committee) -> Result<Set<PeerKey>, Error> {
 
 /// The longest message that the network must carry: a full block with its certificate, or with its names.
 pub fn message_bytes_max(founding: &Founding) -> Result<u32, Error> {
-    let chain = Chain::new(founding)?;
-    let certified = marshal::max_payload_size::<Standard<Block>, Scheme>(chain.servers.len() as u32, &chain);
-    Ok((certified + NAMES_BYTES_MAX) as u32)
+    Ok(channel_bytes_max(&Chain::new(founding)?).into_iter().fold(0, usize::max) as u32)
+}
+
+/// The longest message that an honest server sends on each of [`CHANNELS`].
+pub fn channel_bytes_max(chain: &Chain) -> [usize; CHANNELS.len()] {
+    const FEW_FIELDS: usize = 128;
+    let servers = chain.servers.len() as u32;
+    let certificate = simplex::max_payload_size::<Scheme, Digest>(servers);
+    let block = marshal::max_payload_size::<Standard<Block>, Scheme>(servers, chain);
+    [
+        certificate,                  // votes
+        certificate,                  // certificates
+        certificate,                  // missing certificates
+        BITMAP_MESSAGE_BYTES_MAX,     // outlines of proposed blocks
+        block,                        // missing blocks
+        gossip::MESSAGE_BYTES_MAX,    // transactions
+        4 * certificate + FEW_FIELDS, // what a restarted server has signed
+        FEW_FIELDS,                   // time readings
+        block + NAMES_BYTES_MAX,      // lists of previews
+        FEW_FIELDS,                   // busy notes
+        BITMAP_MESSAGE_BYTES_MAX,     // asks for listed transactions
+    ]
 }

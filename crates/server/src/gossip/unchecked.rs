@@ -15,7 +15,7 @@ use super::BATCH_BYTES;
 use crate::{PeerKey, consensus::read_transactions};
 
 /// The longest transaction, added to a batch that was all but full.
-const MESSAGE_BYTES_MAX: usize = BATCH_BYTES + size_of::<u32>() + SignedTransaction::BYTES_MAX;
+pub const MESSAGE_BYTES_MAX: usize = BATCH_BYTES + size_of::<u32>() + SignedTransaction::BYTES_MAX;
 /// Beyond this, a peer's gossip is dropped unread. To wait for room would hold up the others'.
 const PEER_BYTES_MAX: usize = 2 << 20;
 /// Beyond this, gossip waits in the network's own queue.

@@ -1,4 +1,4 @@
-//! What a leader and its voters send one another. The network has bounded each message to about a block's size.
+//! What a leader and its voters send one another. [`crate::links`] has bounded the size of each message.
 
 use commonware_cryptography::{Blake3, Hasher};
 use std::ops::RangeInclusive;
@@ -16,6 +16,8 @@ use crate::{
 const NAMES_MAX: usize = 1 << 16;
 /// What a [`List`] may take beyond the transactions that it carries.
 pub const NAMES_BYTES_MAX: usize = 16 * NAMES_MAX;
+/// An [`Outline`] or an [`Ask`]: at most a header, and one bit for each name.
+pub const BITMAP_MESSAGE_BYTES_MAX: usize = 1024 + NAMES_MAX / 8;
 
 /// Drawn for each preview, so that nobody can prepare two transactions with one name.
 pub type Salt = [u8; 16];

@@ -14,7 +14,7 @@ mod turn;
 
 pub use assembly::Assembly;
 pub use gathering::Stock;
-pub use messages::NAMES_BYTES_MAX;
+pub use messages::{BITMAP_MESSAGE_BYTES_MAX, NAMES_BYTES_MAX};
 pub use shelf::Shelf;
 
 use commonware_p2p::{Message, Receiver, Recipients, Sender};
