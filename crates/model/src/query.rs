@@ -67,6 +67,17 @@ pub struct Link {
 
 impl Query {
     pub const SCANS_MAX: usize = 8;
+
+    /// Says why servers refuse this query whatever their state, if they do.
+    pub fn check_bounds(&self) -> Result<(), &'static str> {
+        if !(1..=Self::SCANS_MAX).contains(&self.scans.len()) {
+            return Err("it has no scan, or too many");
+        }
+        if !self.scans.iter().all(Scan::is_within_bounds) {
+            return Err("it has too many conditions, links or sorts; split it");
+        }
+        Ok(())
+    }
 }
 
 impl Rows {

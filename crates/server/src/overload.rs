@@ -47,9 +47,10 @@ pub struct Notary {
 }
 
 impl Overload {
-    /// Has this server say for a while that it is overloaded.
-    pub fn note_refused_query(&self) {
+    /// Refuses a query, and has this server say for a while that it is overloaded.
+    pub fn shed_query(&self) -> Refusal {
         self.0.refuses_queries.store(true, Relaxed);
+        self.refusal(Excess::Queries)
     }
 
     pub fn refusal(&self, excess: Excess) -> Refusal {
@@ -140,7 +141,7 @@ mod tests {
 
         assert_eq!(notary.tick(Timestamp(0)), None);
         assert_eq!((signers(Excess::Queries), signers(Excess::Writes)), (vec![], vec![0]));
-        overload.note_refused_query();
+        overload.shed_query();
         for (peer, server, signer) in [(1, 1, 1), (1, 2, 2), (2, 2, 1), (1, 9, 1)] {
             tell(&mut notary, peer, server, signer);
         }

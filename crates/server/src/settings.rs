@@ -86,9 +86,10 @@ pub struct Limits {
     /// The log is trimmed a file at a time. Only a test changes this: a log cannot be read with another size.
     #[serde(skip)]
     pub blocks_per_file: NonZeroU64,
-    /// Phones' connections. One more is closed at once.
+    /// Clients' connections, as far as the limit on open files allows. One more evicts the one that has been idle longest.
     pub connections: usize,
-    /// All the large requests and replies that are on their way. One more is refused.
+    /// All the large requests and replies that are on their way. One more evicts the slowest.
+    /// With under 2 GiB of memory, this and `connections` are each held to about an 8th of it.
     pub large_message_bytes: usize,
 }
 

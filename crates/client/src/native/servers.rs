@@ -7,6 +7,7 @@ use http_body_util::{BodyExt, Full};
 use hyper::{
     Method, Request, StatusCode, Uri,
     body::{Body, Incoming},
+    header::AUTHORIZATION,
     http::response::Parts,
 };
 use hyper_util::{
@@ -38,6 +39,7 @@ pub struct Servers {
     watcher: Option<Watcher>,
     /// For each server, if there is a limit.
     sockets: Option<Arc<[Semaphore]>>,
+    credentials: Option<Credentials>,
 }
 
 /// What whoever watches is told of each call.
@@ -61,6 +63,15 @@ struct Watcher(Arc<dyn Fn(Sighting) + Send + Sync>);
 impl fmt::Debug for Watcher {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str("Watcher")
+    }
+}
+
+#[derive(Clone)]
+struct Credentials(Arc<dyn Fn(usize) -> Option<String> + Send + Sync>);
+
+impl fmt::Debug for Credentials {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("Credentials")
     }
 }
 
@@ -116,7 +127,13 @@ impl Servers {
             return Err(SetupError::NoServers);
         }
         let servers = network.servers.iter().map(|address| Server::new(&address.url)).collect::<Result<_, _>>()?;
-        Ok(Self { certifier: Certifier::new(network)?.into(), servers, watcher: None, sockets: None })
+        Ok(Self {
+            certifier: Certifier::new(network)?.into(),
+            servers,
+            watcher: None,
+            sockets: None,
+            credentials: None,
+        })
     }
 
     /// The same connections, but `watcher` is told of every call that is made through the result.
@@ -131,6 +148,13 @@ impl Servers {
     pub fn limited(&self, sockets: usize) -> Self {
         let each = (sockets / self.servers.len()).clamp(1, Semaphore::MAX_PERMITS);
         Self { sockets: Some(self.servers.iter().map(|_| Semaphore::new(each)).collect()), ..self.clone() }
+    }
+
+    /// The same connections, but each call through the result carries the `Authorization` header, if any, that
+    /// `credential` gives for that server's number.
+    #[must_use]
+    pub fn authorised(&self, credential: impl Fn(usize) -> Option<String> + Send + Sync + 'static) -> Self {
+        Self { credentials: Some(Credentials(Arc::new(credential))), ..self.clone() }
     }
 
     /// The same, but with connections of its own.
@@ -169,7 +193,11 @@ impl Servers {
         self.tell(Sighting::Called { server: call.server, is_spare: call.target.ends_with("spare") });
         let (server, called) = (&self.servers[call.server], Instant::now());
         let method = if call.body.is_empty() { Method::GET } else { Method::POST };
-        let request = Request::builder().method(method).uri(server.url.clone() + &call.target).body(call.body.into());
+        let mut request = Request::builder().method(method).uri(server.url.clone() + &call.target);
+        if let Some(credential) = self.credentials.as_ref().and_then(|credentials| credentials.0(call.server)) {
+            request = request.header(AUTHORIZATION, credential);
+        }
+        let request = request.body(call.body.into());
         if self.sockets.as_ref().is_some_and(|sockets| sockets[call.server].available_permits() == 0) {
             self.tell(Sighting::Queued);
         }

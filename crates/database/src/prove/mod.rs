@@ -75,12 +75,7 @@ impl State {
     /// Appends the rest, which is the same for every phone.
     pub fn prove_query(&self, budget: Budget, query: &Query, head: &[u8], out: &mut Vec<u8>) -> Result<(), ProveError> {
         let Query { as_of, scans } = query;
-        if !(1..=Query::SCANS_MAX).contains(&scans.len()) {
-            return Err(ProveError::Unanswerable("it has no scan, or too many"));
-        }
-        if !scans.iter().all(Scan::is_within_bounds) {
-            return Err(ProveError::Unanswerable("it has too many conditions, links or sorts; split it"));
-        }
+        query.check_bounds().map_err(ProveError::Unanswerable)?;
         let as_of_time = matches!(as_of, Moment::Time(_));
         let (budget, utmost) = (budget.share(scans.len()), Budget::UTMOST.share(scans.len() + usize::from(as_of_time)));
 

@@ -6,6 +6,9 @@ use crate::Limits;
 
 /// With less, a server gives up some speed to stay small.
 const AMPLE_BYTES: u64 = 2 << 30;
+/// About what an idle connection takes.
+const CONNECTION_BYTES: usize = 32 << 10;
+const CONNECTIONS_MIN: usize = 4096;
 
 /// The limits of one of so many servers on this machine.
 pub fn fit_to_memory(limits: Limits, servers: usize) -> Limits {
@@ -24,6 +27,8 @@ fn shrunk(limits: Limits) -> Limits {
     Limits {
         unsaved_bytes: limits.unsaved_bytes.min(share(16)),
         feed_bytes: limits.feed_bytes.min(share(32)),
+        connections: limits.connections.min((share(8) / CONNECTION_BYTES).max(CONNECTIONS_MIN)),
+        large_message_bytes: limits.large_message_bytes.min(share(8)),
         ..limits
     }
 }

@@ -11,6 +11,7 @@ use std::{
     thread,
     time::Duration,
 };
+use troth_client::Servers;
 use troth_trie::DiskStore;
 
 use super::{
@@ -100,6 +101,9 @@ fn serve(
     mut stop: Pin<&mut impl Future<Output = ()>>,
 ) -> Result<(), Error> {
     let Folder { settings, key, network } = folder;
+    let validators = http::Validators::new(&network.founding, key)?;
+    let signer = validators.clone();
+    let peers = Servers::new(network)?.authorised(move |recipient| signer.credential(recipient));
     let is_fetching = trouble.is_some() || snapshot::is_needed(dir);
     if is_fetching {
         if network.servers.len() < 2 {
@@ -107,8 +111,8 @@ fn serve(
         }
         let fetch = pin!(async {
             match trouble {
-                Some(Error::LongReplay(replay)) => shortcut::take(dir, network, *replay).await,
-                _ => snapshot::fetch(dir, network, trouble).await,
+                Some(Error::LongReplay(replay)) => shortcut::take(dir, &peers, *replay).await,
+                _ => snapshot::fetch(dir, &peers, trouble).await,
             }
         });
         match phones.block_on(future::select(fetch, &mut stop)) {
@@ -131,14 +135,14 @@ fn serve(
         threads.handles(),
         server.service(),
         meter,
-        Some(server.number()),
+        Some(validators),
         settings.timing,
-        settings.limits,
+        limits,
     ));
 
     let lookout = shortcut::Lookout {
         dir: dir.into(),
-        network: network.clone(),
+        peers,
         service: server.service(),
         gain: millis(settings.timing.shortcut_gain_ms),
     };

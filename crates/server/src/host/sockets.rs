@@ -4,6 +4,14 @@ use std::{fs::File, io};
 
 /// The table takes 8 bytes for each.
 const FILES_READY_MAX: u64 = 1 << 16;
+/// Clients never get these, or they could keep the store and the block log from opening a file.
+const FILES_RESERVED: u64 = 2048;
+
+/// How many sockets clients may have open at once.
+pub fn available() -> usize {
+    let files = rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 24);
+    (files - FILES_RESERVED.min(files / 2)) as usize
+}
 
 /// Each connection is an open file, and the usual allowance is 1,024.
 ///

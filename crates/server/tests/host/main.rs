@@ -1,5 +1,7 @@
 //! The server's folder, its ports and its HTTP, for real. Whole clusters are tested through the `troth` binary.
 
+mod strangers;
+
 use serde_json::Value as Json;
 use std::{
     fs, future,
@@ -150,7 +152,7 @@ fn a_server_answers_refuses_stops_and_carries_on() {
         assert_eq!(fixture.problem("GET /", b""), "404 no_such_path");
         assert!(
             fixture.http("GET /v1/openapi.json", b"")
-                == Some((200, include_bytes!("../../../docs/openapi.json").into()))
+                == Some((200, include_bytes!("../../../../docs/openapi.json").into()))
         );
     });
 
@@ -243,34 +245,4 @@ fn a_founding_that_fails_leaves_nothing_and_one_that_worked_is_never_overwritten
     assert_eq!(found(&sound, Ok(())).unwrap().servers[1].url, "http://b:2");
     assert!(matches!(found(&sound, Ok(())), Err(Error::NotEmpty(_))));
     assert_eq!((entries(parent.path()), entries(&dir)), (1, 4));
-}
-
-#[test]
-fn strangers_cannot_make_a_server_hold_more_than_its_limits() {
-    let fixture = Fixture { peer_port: None, http_port: None, ..Fixture::new() };
-    let path = fixture.server().join("settings.toml");
-    let settings = fs::read_to_string(&path).unwrap().replace("connections = 16384", "connections = 8");
-    fs::write(&path, settings.replace("large_message_bytes = 268435456", "large_message_bytes = 200000")).unwrap();
-    let connect = || TcpStream::connect(fixture.network.servers[0].url.strip_prefix("http://").unwrap()).unwrap();
-
-    fixture.while_running(|| {
-        let mut stalled = connect();
-        stalled
-            .write_all(b"POST /v1/query HTTP/1.1\r\nexpect: 100-continue\r\ncontent-length: 190000\r\n\r\n")
-            .unwrap();
-        stalled.read_exact(&mut [0; 25]).unwrap();
-        let mut large = connect();
-        large.write_all(b"POST /v1/query HTTP/1.1\r\ncontent-length: 40000\r\n\r\n").unwrap();
-        let mut status_line = [0; 12];
-        large.read_exact(&mut status_line).unwrap();
-        assert_eq!(&status_line, b"HTTP/1.1 429");
-        assert_eq!(fixture.problem("POST /v1/query", b"small"), "400 malformed");
-
-        let idle: Vec<_> = (0..8).map(|_| connect()).collect();
-        assert_eq!(fixture.status(), None);
-        drop(idle);
-        // The request that never sent its body is cut off, and its room is free again.
-        assert_eq!(stalled.read(&mut [0]).unwrap_or(0), 0);
-        assert_eq!(fixture.problem("POST /v1/query", &[0; 40_000]), "400 malformed");
-    });
 }

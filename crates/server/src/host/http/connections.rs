@@ -1,8 +1,11 @@
-//! Keeps what strangers can make a server hold within bounds: connections, the bytes of large messages, and time.
+//! Keeps what clients can make a server hold within bounds: connections, the bytes of large messages, and time.
+//!
+//! All strangers share one [`Allocation`], and each validator has its own for state sync. See [`super::pool`] for who is
+//! evicted when one is full.
 
 use axum::{
     Router,
-    body::{Body, Bytes, HttpBody},
+    body::Body,
     extract::Request,
     http::{Method, StatusCode, Uri},
     response::{IntoResponse, Response},
@@ -25,50 +28,85 @@ use std::{
 };
 use tokio::{
     runtime::Handle,
-    sync::{OwnedSemaphorePermit, Semaphore},
-    time::{error::Elapsed, timeout},
+    sync::{Notify, Semaphore},
+    time::timeout,
 };
-use troth_model::{Excess, Submission};
+use troth_model::Excess;
 
 use super::{
+    bodies::{self, STEP_BYTES},
     cors,
     listener::Listener,
+    pool::{Lease, Pool, WaitingFor},
     queue::{Kind, Place, Queue, Verdict},
     sources::Sources,
+    validators::Validators,
 };
-use crate::{Limits, Refusal, overload::Overload};
+use crate::{Limits, host::sockets, overload::Overload};
 
 /// Longer than a client keeps an idle connection, so that it is the client that closes it.
 const IDLE_TIME_MAX: Duration = Duration::from_secs(120);
 /// From a request's head to the start of its reply; and for a reply that the phone has stopped reading.
 pub const STALL_TIME_MAX: Duration = Duration::from_secs(20);
-/// Any connection may hold this much. So a flood of large messages never shuts out the usual ones.
-const SMALL_BYTES: usize = 32 << 10;
+/// A state sync fetches eight parts at once, in replies of about 2 MiB.
+pub const VALIDATOR_CONNECTIONS: usize = 16;
+const VALIDATOR_BYTES: usize = 32 << 20;
 
-/// Deals connections in turn to those of `desks` that have room.
-pub async fn serve(mut listener: Listener, desks: Vec<Handle>, routes: Router, overload: Overload, limits: Limits) {
-    let permits = Arc::new(Semaphore::new(limits.connections.min(Semaphore::MAX_PERMITS)));
-    let large_bytes = Arc::new(Semaphore::new(limits.large_message_bytes.min(Semaphore::MAX_PERMITS)));
-    let sources = Arc::new(Sources::new());
-    let door = || Door {
-        routes: TowerToHyperService::new(routes.clone()),
-        overload: overload.clone(),
-        large_bytes: large_bytes.clone(),
-        sources: sources.clone(),
-    };
+/// What an endpoint is told about its request.
+#[derive(Clone, Copy)]
+pub struct Admission {
+    /// The validator that sent it, if one did.
+    pub validator: Option<usize>,
+    /// Whether a query in its place might have been refused, because the server is overloaded.
+    pub is_overdue: bool,
+}
+
+/// Deals connections in turn to those of `desks` that have room. A mirror has no `validators`.
+pub async fn serve(
+    mut listener: Listener,
+    desks: Vec<Handle>,
+    routes: Router,
+    overload: Overload,
+    validators: Option<Validators>,
+    limits: Limits,
+) {
+    let validator_count = validators.as_ref().map_or(0, Validators::count);
+    // An evicted connection keeps its socket until its thread has a turn, so some are left spare.
+    let sockets = sockets::available();
+    let spare = (sockets / 32 + validator_count * VALIDATOR_CONNECTIONS).min(sockets / 2);
+    let shared = Arc::new(Shared {
+        overload,
+        sources: Sources::new(),
+        strangers: Allocation::new(limits.connections.min(sockets - spare), limits.large_message_bytes),
+        by_validator: (0..validator_count).map(|_| Allocation::new(VALIDATOR_CONNECTIONS, VALIDATOR_BYTES)).collect(),
+        validators,
+    });
+    let sockets = Arc::new(Semaphore::new(sockets));
+    let door = || Door { routes: TowerToHyperService::new(routes.clone()), shared: shared.clone() };
     let desks = Vec::from_iter(desks.into_iter().map(|desk| (desk, Arc::new(door()), Queue::new())));
     let is_swamped = || desks.iter().all(|(.., queue)| queue.is_swamped());
     for (desk, door, queue) in desks.iter().cycle().filter(|(.., queue)| !queue.is_swamped() || is_swamped()) {
         listener.hold_back(is_swamped).await;
+        let socket = sockets.clone().acquire_owned().await;
         let (stream, source) = listener.accept().await;
-        // Closing at once sends the phone to another server. Leaving it in the queue would make it wait.
-        let Ok(permit) = permits.clone().try_acquire_owned() else { continue };
         let place = queue.join();
-        if sources.is_marked(source) {
+        if shared.sources.is_marked(source) {
             place.forfeit();
         }
-        let connection = place.clone().hold(door.clone().attend(stream, source, place));
-        desk.spawn(async move { drop((connection.await, permit)) });
+        let evicted = Arc::new(Notify::new());
+        let slot = Mutex::new(shared.strangers.connections.lease(&evicted));
+        let connection = Arc::new(Connection { place, source: Mutex::new(Some(source)), slot, evicted });
+        connection.note_progress(WaitingFor::Client);
+        let serving = connection.place.clone().hold(door.clone().attend(stream, connection.clone()));
+        desk.spawn(async move {
+            // Eviction does not wait for a turn, or an overload would delay the release of what the connection holds.
+            tokio::select! {
+                biased;
+                () = connection.evicted.notified() => {}
+                _ = serving => {}
+            }
+            drop(socket);
+        });
     }
 }
 
@@ -81,85 +119,99 @@ fn kind(target: &Uri) -> Kind {
     }
 }
 
+struct Allocation {
+    connections: Arc<Pool>,
+    bytes: Arc<Pool>,
+}
+
+struct Shared {
+    overload: Overload,
+    sources: Sources,
+    validators: Option<Validators>,
+    strangers: Allocation,
+    by_validator: Vec<Allocation>,
+}
+
 struct Door {
     routes: TowerToHyperService<Router>,
-    overload: Overload,
-    large_bytes: Arc<Semaphore>,
-    sources: Arc<Sources>,
+    shared: Arc<Shared>,
+}
+
+struct Connection {
+    place: Arc<Place>,
+    /// A connection marks its source once at most, so a flood that keeps its connections leaves no mark.
+    source: Mutex<Option<IpAddr>>,
+    slot: Mutex<Lease>,
+    evicted: Arc<Notify>,
+}
+
+impl Allocation {
+    fn new(connections: usize, bytes: usize) -> Self {
+        Self { connections: Pool::new(connections), bytes: Pool::new(bytes) }
+    }
+}
+
+impl Connection {
+    fn note_progress(&self, waiting_for: WaitingFor) {
+        self.slot.lock().renew(1, waiting_for);
+    }
+
+    /// It goes by each request, because a reverse proxy sends many clients' requests over one connection.
+    fn count_against(&self, allocation: &Allocation) {
+        let mut slot = self.slot.lock();
+        if !slot.is_from(&allocation.connections) {
+            *slot = allocation.connections.lease(&self.evicted);
+        }
+        slot.renew(1, WaitingFor::Client);
+    }
 }
 
 impl Door {
-    async fn attend(self: Arc<Self>, stream: TcpStream, source: IpAddr, place: Arc<Place>) -> io::Result<()> {
+    async fn attend(self: Arc<Self>, stream: TcpStream, connection: Arc<Connection>) -> io::Result<()> {
         let stream = TokioIo::new(tokio::net::TcpStream::from_std(stream)?);
-        let source = Mutex::new(Some(source));
-        let pass = service_fn(|request| self.judge(&place, &source, request));
+        let pass = service_fn(|request| async { timeout(STALL_TIME_MAX, self.judge(&connection, request)).await? });
         let mut http = http1::Builder::new();
-        http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIME_MAX).max_buf_size(SMALL_BYTES);
+        http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIME_MAX).max_buf_size(STEP_BYTES);
         http.auto_date_header(false).serve_connection(stream, pass).await.map_err(io::Error::other)
     }
 
-    /// A connection marks its `source` once at most, so a flood that keeps its connections leaves no mark. An error closes the connection.
-    async fn judge(
-        &self,
-        place: &Place,
-        source: &Mutex<Option<IpAddr>>,
-        request: Request<Incoming>,
-    ) -> Result<Response, Elapsed> {
-        let verdict = place.judge(kind(request.uri()));
-        if verdict == Verdict::Overloaded {
-            self.overload.note_refused_query();
-        }
-        let response = self.pass(verdict != Verdict::Serve, request).await?;
+    /// An error closes the connection.
+    async fn judge(&self, connection: &Arc<Connection>, request: Request<Incoming>) -> io::Result<Response> {
+        let Shared { overload, sources, validators, strangers, by_validator } = &*self.shared;
+        let Connection { place, source, evicted, .. } = &**connection;
+        let (mut head, body) = request.into_parts();
+        let validator = validators.as_ref().and_then(|validators| validators.authenticate(&head.headers));
+        let allocation = validator.map_or(strangers, |validator| &by_validator[validator]);
+        connection.count_against(allocation);
+        place.set_exempt(validator.is_some());
+        let verdict = place.judge(kind(&head.uri));
+        head.extensions.insert(Admission { validator, is_overdue: place.is_overdue() });
+
+        // Left unread, the body of a refused request would close the connection, and the client would have to open another.
+        let body = bodies::receive(Body::new(body), allocation.bytes.lease(evicted)).await.map_err(io::Error::other)?;
+        connection.note_progress(WaitingFor::Server);
+        let response = match verdict {
+            // Were this refused, the page would never be shown the refusal.
+            _ if head.method == Method::OPTIONS => cors::preflight(),
+            Verdict::Decline => overload.refusal(Excess::Queries).into_response(),
+            Verdict::Overloaded => overload.shed_query().into_response(),
+            Verdict::Serve => {
+                let Ok(response) = self.routes.call(Request::from_parts(head, Body::from(body))).await;
+                response
+            }
+        };
         if verdict == Verdict::Serve && response.status() == StatusCode::TOO_MANY_REQUESTS {
             place.forfeit();
-            source.lock().take().inspect(|&source| self.sources.mark(source));
+            source.lock().take().inspect(|&source| sources.mark(source));
         }
         place.finish();
-        Ok(cors::readable_by_any_page(response))
-    }
 
-    async fn pass(&self, is_shed: bool, request: Request<Incoming>) -> Result<Response, Elapsed> {
-        // Were this refused, the page would never be shown the refusal.
-        if request.method() == Method::OPTIONS {
-            return Ok(cors::preflight());
-        }
-        if is_shed {
-            // Left unread, the body would close the connection, and the phone would have to open another.
-            timeout(STALL_TIME_MAX, axum::body::to_bytes(Body::new(request.into_body()), SMALL_BYTES)).await?.ok();
-            return Ok(self.overload.refusal(Excess::Queries).into_response());
-        }
-        // A handler reads no more than the largest message, whatever the request says of its length.
-        let declared = request.body().size_hint().upper().and_then(|bytes| bytes.try_into().ok());
-        let Ok(_room) = self.room(declared.unwrap_or(usize::MAX).min(Submission::BYTES_MAX)) else {
-            return Ok(Refusal::Busy.into_response());
-        };
-        let Ok(response) = timeout(STALL_TIME_MAX, self.routes.call(request)).await?;
-        Ok(match self.room(response.body().size_hint().lower() as usize) {
-            Ok(None) => response,
-            Ok(Some(room)) => {
-                let (head, body) = response.into_parts();
-                let bytes = axum::body::to_bytes(body, usize::MAX).await.expect("a reply is in memory already");
-                Response::from_parts(head, Body::from(Bytes::from_owner(Held { bytes, _room: room })))
-            }
-            Err(busy) => busy.into_response(),
-        })
-    }
-
-    fn room(&self, bytes: usize) -> Result<Option<OwnedSemaphorePermit>, Refusal> {
-        let take = || self.large_bytes.clone().try_acquire_many_owned(bytes as u32).map_err(|_| Refusal::Busy);
-        (bytes > SMALL_BYTES).then(take).transpose()
-    }
-}
-
-/// A reply that keeps its room until its last byte is sent.
-struct Held {
-    bytes: Bytes,
-    _room: OwnedSemaphorePermit,
-}
-
-impl AsRef<[u8]> for Held {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
+        connection.note_progress(WaitingFor::Client);
+        let (head, body) = cors::readable_by_any_page(response).into_parts();
+        let reader = connection.clone();
+        let body =
+            bodies::send(body, allocation.bytes.lease(evicted), move || reader.note_progress(WaitingFor::Client));
+        Ok(Response::from_parts(head, body.await))
     }
 }
 

@@ -48,7 +48,7 @@ pub struct Lanes {
     has_read_disk: fn() -> bool,
 }
 
-struct Lane {
+pub struct Lane {
     threads: Handle,
     places: Arc<Semaphore>,
 }
@@ -65,7 +65,8 @@ pub fn cheap_pages(query: &Query) -> usize {
 
 impl Lanes {
     pub fn new(threads: &Handles) -> Arc<Self> {
-        let (cold, costly) = (Lane::new(&threads.cold, COLD_THREADS), Lane::new(&threads.costly, threads.desks.len()));
+        let cold = Lane::new(&threads.cold, COLD_THREADS * PLACES_PER_THREAD);
+        let costly = Lane::new(&threads.costly, threads.desks.len() * PLACES_PER_THREAD);
         Arc::new(Self { cold, costly, read_nanos: 0.into(), has_read_disk })
     }
 
@@ -103,11 +104,11 @@ impl Lanes {
 }
 
 impl Lane {
-    fn new(threads: &Handle, count: usize) -> Self {
-        Self { threads: threads.clone(), places: Semaphore::new(count * PLACES_PER_THREAD).into() }
+    pub fn new(threads: &Handle, places: usize) -> Self {
+        Self { threads: threads.clone(), places: Semaphore::new(places).into() }
     }
 
-    async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> Result<T, Refusal> {
+    pub async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> Result<T, Refusal> {
         let place = self.places.clone().try_acquire_owned().map_err(|_| Refusal::Busy)?;
         let (finish, finished) = oneshot::channel();
         self.threads.spawn_blocking(move || {

@@ -18,6 +18,8 @@ const SHORT_BACKLOG: i32 = 64;
 const SHORT_FOR: Duration = Duration::from_secs(2);
 /// So that those who are connected already can never shut out all others.
 const HOLD_MAX: Duration = Duration::from_millis(10);
+#[cfg(target_os = "linux")]
+const UNSENT_BYTES_MAX: u32 = 64 << 10;
 
 pub struct Listener {
     pub(super) socket: TcpListener,
@@ -34,6 +36,9 @@ impl Listener {
         socket.set_tcp_nodelay(true)?;
         #[cfg(target_os = "linux")]
         socket.set_tcp_user_timeout(Some(STALL_TIME_MAX))?;
+        // The kernel would otherwise take megabytes of a reply that nobody reads, and no limit of ours would count them.
+        #[cfg(target_os = "linux")]
+        socket.set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
         socket.bind(&address.into())?;
         socket.listen(BACKLOG)?;
         Ok(Self { socket: TcpListener::from_std(socket.into())?, shortened_at: None })
@@ -78,6 +83,7 @@ mod tests {
         let _phone = TcpStream::connect(listener.socket.local_addr().unwrap()).unwrap();
         let stream = Socket::from(listener.accept().await.0);
         assert_eq!((stream.tcp_nodelay().unwrap(), stream.tcp_user_timeout().unwrap()), (true, Some(STALL_TIME_MAX)));
+        assert_eq!(stream.tcp_notsent_lowat().unwrap(), UNSENT_BYTES_MAX);
     }
 
     #[tokio::test]

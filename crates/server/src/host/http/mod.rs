@@ -1,20 +1,24 @@
 //! The [`Service`] over HTTP.
 
+mod bodies;
 mod cached;
 mod connections;
 pub mod cors;
+mod encoded;
 mod followers;
 mod lanes;
 mod listener;
 mod openapi;
+mod pool;
 mod problem;
 mod queue;
 mod shares;
 mod sources;
 mod threads;
+mod validators;
 
 use axum::{
-    Json,
+    Extension, Json,
     body::{Body, Bytes},
     extract::State,
 };
@@ -24,18 +28,23 @@ use tokio::{
     sync::Mutex,
     time::{Instant, timeout, timeout_at},
 };
-use troth_model::{Freshness, Hash, Height, Reply, Request, SignedTransaction, Submission, Timestamp};
+use troth_model::{
+    Freshness, Hash, Height, Malformed, Receipt, Reply, Request, SignedTransaction, Submission, Timestamp,
+};
 use utoipa::ToSchema;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::usage::{Meter, Usage};
 use crate::{Limits, Refusal, Service, Timing, settings::millis};
-use lanes::{CHEAP_PAGES, Lanes, cheap_pages};
+use connections::{Admission, VALIDATOR_CONNECTIONS};
+use encoded::EncodedRequest;
+use lanes::{CHEAP_PAGES, Lane, Lanes};
 use openapi::{BINARY, Binary, Busy, Spare};
 use threads::Handles;
 
 pub use listener::Listener;
 pub use threads::Threads;
+pub use validators::Validators;
 
 /// What `GET /v1/status` says. It is a server's own word, for operators and scripts: nothing proves it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -68,6 +77,8 @@ struct Api {
     service: Service,
     meter: Meter,
     lanes: Arc<Lanes>,
+    /// One for each validator, so that neither strangers nor a faulty validator can fill another's.
+    state_sync: Vec<Lane>,
     /// Whose turn it is, of the followers, to read the log.
     log_turn: Arc<Mutex<()>>,
     server: Option<u16>,
@@ -80,18 +91,21 @@ pub async fn serve(
     threads: Handles,
     service: Service,
     meter: Meter,
-    server: Option<u16>,
+    validators: Option<Validators>,
     timing: Timing,
     limits: Limits,
 ) {
     let (floor_wait, receipt_wait) = (millis(timing.floor_wait_ms), millis(timing.receipt_wait_ms));
     let (lanes, overload) = (Lanes::new(&threads), service.overload().clone());
-    let api = Api { service, meter, lanes, log_turn: Arc::default(), server, floor_wait, receipt_wait };
+    let server = validators.as_ref().map(|validators| validators.own);
+    let lane = |_| Lane::new(&threads.state_sync, VALIDATOR_CONNECTIONS);
+    let state_sync = (0..validators.as_ref().map_or(0, Validators::count)).map(lane).collect();
+    let api = Api { service, meter, lanes, state_sync, log_turn: Arc::default(), server, floor_wait, receipt_wait };
     let routes = axum::Router::from(routes())
         .fallback(problem::no_such_path)
         .method_not_allowed_fallback(problem::wrong_method)
         .with_state(Arc::new(api));
-    connections::serve(listener, threads.desks, routes, overload, limits).await;
+    connections::serve(listener, threads.desks, routes, overload, validators, limits).await;
 }
 
 fn routes() -> OpenApiRouter<Arc<Api>> {
@@ -115,14 +129,15 @@ fn routes() -> OpenApiRouter<Arc<Api>> {
         Refusal
     )
 )]
-async fn query(State(api): State<Arc<Api>>, body: Body) -> Result<Vec<u8>, Refusal> {
-    let request = Request::decode(&read(body, Request::BYTES_MAX).await?)?;
-    api.dated(request.freshness, api.answer(request)).await
+async fn query(State(api): State<Arc<Api>>, admission: Extension<Admission>, body: Body) -> Result<Vec<u8>, Refusal> {
+    let request = EncodedRequest::check(read(body, Request::BYTES_MAX).await?)?;
+    api.dated(request.freshness, api.answer(request, admission.validator)).await
 }
 
 /// Take a signed transaction
 ///
-/// Answers the submission's request once the transaction has settled, or after a few seconds in any case.
+/// The submission's request must ask for the transaction's receipt, and nothing else.
+/// It is answered once the transaction has settled, or after a few seconds in any case.
 /// Only a proven receipt in that answer is an outcome. Submitting a transaction again is harmless.
 #[utoipa::path(
     post,
@@ -134,17 +149,36 @@ async fn query(State(api): State<Arc<Api>>, body: Body) -> Result<Vec<u8>, Refus
         Refusal
     )
 )]
-async fn submit(State(api): State<Arc<Api>>, body: Body) -> Result<Vec<u8>, Refusal> {
-    let Submission { transaction, request } = Submission::decode(&read(body, Submission::BYTES_MAX).await?)?;
-    let transaction = SignedTransaction::decode(api.service.network(), &transaction)?;
-    let (id, freshness, service) = (transaction.id(), request.freshness, api.service.clone());
-    let settled = api.service.settled(id);
-    api.lanes.run(CHEAP_PAGES, move || service.offer(transaction.clone())).await?;
+async fn submit(State(api): State<Arc<Api>>, admission: Extension<Admission>, body: Body) -> Result<Vec<u8>, Refusal> {
+    let body = read(body, Submission::BYTES_MAX).await?;
+    let (transaction, request) = decode_submission(api.service.network(), &body)?;
+    let freshness = request.freshness;
+    let service = api.service.clone();
+    let settled = api.service.settled(transaction.id());
+    let offer = move || {
+        // Writes are never shed. But anyone can replay an old transaction, and that only asks for its receipt.
+        if admission.is_overdue && service.is_settled(transaction.id())? {
+            return Err(service.overload().shed_query());
+        }
+        service.offer(transaction.clone())
+    };
+    api.lanes.run(CHEAP_PAGES, offer).await?;
+    drop(body); // Until now its lease stood for the transaction, which the mempool counts from here on.
     let answer = async {
         timeout(api.receipt_wait, settled).await.unwrap_or(Ok(()))?;
-        api.answer(request).await
+        api.answer(request, None).await
     };
     api.dated(freshness, answer).await
+}
+
+fn decode_submission(network: Hash, body: &[u8]) -> Result<(SignedTransaction, EncodedRequest), Refusal> {
+    let Submission { transaction, request } = Submission::decode(body)?;
+    let transaction = SignedTransaction::decode(network, &transaction)?;
+    // Otherwise any query could pass for a write, and so escape load shedding.
+    if request.query != Receipt::query(transaction.id()) {
+        return Err(Malformed("submission: its request must ask for the transaction's receipt").into());
+    }
+    Ok((transaction, EncodedRequest::check(request.encode().into())?))
 }
 
 /// Say how this server is doing
@@ -191,25 +225,30 @@ impl Api {
     }
 
     /// Servers learn of a block at slightly different times, so a phone is often just ahead of an honest one.
-    async fn answer(&self, request: Request) -> Result<Vec<u8>, Refusal> {
-        let (pages, request) = (cheap_pages(&request.query), Arc::new(request));
-        let prove = || {
-            let (service, request) = (self.service.clone(), request.clone());
-            self.lanes.run(pages, move || service.answer(&request))
-        };
-        let (mut answer, mut deadline) = (prove().await, None);
+    async fn answer(&self, request: EncodedRequest, validator: Option<usize>) -> Result<Vec<u8>, Refusal> {
+        let (mut answer, mut deadline) = (self.prove(request.clone(), validator).await, None);
         while let Err(Refusal::Behind(height)) = answer {
             let deadline = *deadline.get_or_insert_with(|| Instant::now() + self.floor_wait);
             if timeout_at(deadline, self.service.reached(height.next())).await.is_err() {
                 break;
             }
-            answer = prove().await;
+            answer = self.prove(request.clone(), validator).await;
         }
         answer
+    }
+
+    async fn prove(&self, request: EncodedRequest, validator: Option<usize>) -> Result<Vec<u8>, Refusal> {
+        let service = self.service.clone();
+        let pages = request.cheap_pages;
+        let work = move || service.answer(&request.decode()?);
+        match validator {
+            Some(validator) => self.state_sync[validator].run(work).await?,
+            None => self.lanes.run(pages, work).await,
+        }
     }
 }
 
 async fn read(body: Body, bytes_max: usize) -> Result<Bytes, Refusal> {
-    // The only other failure is a broken connection, on which no reply will be read.
+    // The body is in memory already, so nothing else can fail.
     axum::body::to_bytes(body, bytes_max).await.map_err(|_| Refusal::TooLarge(bytes_max))
 }

@@ -86,6 +86,14 @@ struct Standing {
     waited: Duration,
     /// Work that has begun is never set aside.
     has_request: bool,
+    /// A validator's state sync is neither deferred nor refused.
+    is_exempt: bool,
+}
+
+impl Standing {
+    fn is_overdue(&self, line: &Line) -> bool {
+        !self.is_exempt && self.waited > QUERY_WAIT && line.is_overloaded()
+    }
 }
 
 /// Why a connection that was ready did not have its turn.
@@ -150,10 +158,7 @@ impl Place {
                 let mut line = self.queue.0.lock();
                 (line.recall(), line.is_overloaded())
             };
-            if let Some(place) = recalled {
-                place.standing.lock().is_recalled = true;
-                place.wake();
-            }
+            recalled.into_iter().for_each(Self::wake_as_recalled);
             let mut turn = || connection.as_mut().poll(&mut Context::from_waker(&waker));
             match (has_turn, is_overloaded) {
                 (false, _) => Poll::Pending,
@@ -167,17 +172,26 @@ impl Place {
     /// Call [`Self::finish`] once the reply is made.
     pub fn judge(&self, kind: Kind) -> Verdict {
         let (mut own, mut line) = (self.standing.lock(), self.queue.0.lock());
-        let is_overdue = own.waited > QUERY_WAIT && line.is_overloaded();
+        let is_overdue = own.is_overdue(&line);
         let is_owed = line.refusals_in_a_row >= REFUSALS_IN_A_ROW_MAX && own.waited != ASIDE;
         let verdict = match kind {
             Kind::Query if is_overdue && !is_owed => Verdict::Overloaded,
             Kind::Spare if is_overdue => Verdict::Overloaded,
-            Kind::Spare if own.waited > SPARE_WAIT && line.is_crowded() => Verdict::Decline,
+            Kind::Spare if !own.is_exempt && own.waited > SPARE_WAIT && line.is_crowded() => Verdict::Decline,
             _ => Verdict::Serve,
         };
         line.refusals_in_a_row = if verdict == Verdict::Serve { 0 } else { line.refusals_in_a_row.saturating_add(1) };
         own.has_request = true;
         verdict
+    }
+
+    /// Whether it waited so long for this turn, in an overload, that a query is usually refused.
+    pub fn is_overdue(&self) -> bool {
+        self.standing.lock().is_overdue(&self.queue.0.lock())
+    }
+
+    pub fn set_exempt(&self, is_exempt: bool) {
+        self.standing.lock().is_exempt = is_exempt;
     }
 
     pub fn finish(&self) {
@@ -188,6 +202,11 @@ impl Place {
     pub fn forfeit(&self) {
         let (mut own, line) = (self.standing.lock(), self.queue.0.lock());
         line.shares.forfeit(&mut own.used);
+    }
+
+    fn wake_as_recalled(self: Arc<Self>) {
+        self.standing.lock().is_recalled = true;
+        self.wake();
     }
 
     fn charge<T>(&self, (done, time): (T, Duration)) -> T {
@@ -217,7 +236,7 @@ impl Place {
             None => {}
         }
         own.waited = ready_at.elapsed();
-        if is_recalled || !line.is_overloaded() {
+        if is_recalled || own.is_exempt || !line.is_overloaded() {
             return true;
         }
         if line.shares.is_over(own.used) {
@@ -250,8 +269,15 @@ impl Wake for Place {
 }
 
 impl Drop for Place {
+    /// A connection that is evicted while it waits passes its turn on, or those that were set aside might never get one.
     fn drop(&mut self) {
-        self.queue.0.lock().waiting -= usize::from(self.standing.get_mut().ready_at.is_some());
+        if self.standing.get_mut().ready_at.is_some() {
+            let mut line = self.queue.0.lock();
+            line.waiting -= 1;
+            let recalled = line.recall();
+            drop(line);
+            recalled.into_iter().for_each(Self::wake_as_recalled);
+        }
     }
 }
 

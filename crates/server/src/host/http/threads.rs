@@ -18,6 +18,7 @@ pub struct Threads {
     desks: Vec<Desk>,
     cold: Runtime,
     costly: Runtime,
+    state_sync: Runtime,
 }
 
 /// A connection stays with one thread. Threads that share work wake each other for every request.
@@ -37,6 +38,8 @@ pub struct Handles {
     pub cold: Handle,
     /// It has as many threads as there are desks.
     pub costly: Handle,
+    /// As many again, for validators alone.
+    pub state_sync: Handle,
 }
 
 impl Threads {
@@ -49,6 +52,7 @@ impl Threads {
             desks: (0..cores).map(|_| Desk::start()).collect::<Result<_, _>>()?,
             cold: pool("cold", COLD_THREADS, || ())?,
             costly: pool("costly", cores, || scheduling::give_way(COSTLY_NICENESS))?,
+            state_sync: pool("state-sync", cores, || scheduling::give_way(COSTLY_NICENESS))?,
         })
     }
 
@@ -57,6 +61,7 @@ impl Threads {
             desks: self.desks.iter().map(|desk| desk.handle.clone()).collect(),
             cold: self.cold.handle().clone(),
             costly: self.costly.handle().clone(),
+            state_sync: self.state_sync.handle().clone(),
         }
     }
 
@@ -66,7 +71,7 @@ impl Threads {
             drop(stop);
             let _ = thread.join(); // It cannot have panicked: the runtime catches what its tasks do.
         }
-        [self.cold, self.costly].into_iter().for_each(|runtime| runtime.shutdown_timeout(wait));
+        [self.cold, self.costly, self.state_sync].into_iter().for_each(|runtime| runtime.shutdown_timeout(wait));
     }
 }
 

@@ -96,8 +96,9 @@ impl Mirror {
         let meter = Meter::start(phones.handle(), dir);
         phones.spawn(http::serve(listener, threads.handles(), service.clone(), meter, None, timing, limits));
 
+        let upstreams = Upstreams::new(&self.network)?;
         if trouble.is_some() || dir.join(SNAPSHOT).exists() || !dir.join(STATE).exists() {
-            let fetch = pin!(snapshot::fetch(dir, &self.network, trouble));
+            let fetch = pin!(snapshot::fetch(dir, &upstreams.servers, trouble));
             match phones.block_on(future::select(fetch, &mut stop)) {
                 Either::Left((fetched, _)) => fetched?,
                 Either::Right(_) => return Ok(()),
@@ -105,7 +106,6 @@ impl Mirror {
         }
         let store = DiskStore::open(&dir.join(STATE))?.with_memory(limits.memory_bytes);
         let (database, saved) = Database::open(Arc::new(store), limits.cache_size())?;
-        let upstreams = Upstreams::new(&self.network)?;
         let (header, started) = match phones.block_on(future::select(pin!(upstreams.header(saved.height())), &mut stop))
         {
             Either::Left((header, _)) => header?,

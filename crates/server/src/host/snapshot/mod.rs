@@ -24,7 +24,7 @@ use std::{
 use tokio::{sync::Semaphore, task::JoinSet};
 use troth_client::{Limits, Phone, Servers};
 use troth_database::{Genesis, GenesisError};
-use troth_model::{Catalogue, Header, Height, Moment, Network, wire};
+use troth_model::{Catalogue, Header, Height, Moment, wire};
 use troth_trie::DiskStore;
 
 use super::folder::{DAMAGED_LOG, LOG, SHORTCUT, SNAPSHOT, STATE, cannot};
@@ -54,15 +54,14 @@ pub fn is_needed(dir: &Path) -> bool {
 /// Returns once the server's state is a recent one. It waits for as long as no peer answers.
 ///
 /// The old state stays until the new one is whole. `trouble` is what is wrong with the data, unless it is just missing.
-pub async fn fetch(dir: &Path, network: &Network, trouble: Option<&Error>) -> Result<(), Error> {
+pub async fn fetch(dir: &Path, peers: &Servers, trouble: Option<&Error>) -> Result<(), Error> {
     let (began, work) = (Instant::now(), dir.join(SNAPSHOT));
-    let peers = Servers::new(network).map_err(|_| Error::NoPeers)?;
 
     let plan = match Plan::load(&work) {
         Some(plan) => plan,
         None => {
             let plan =
-                tokio::select! { plan = Plan::make(&peers) => plan?, never = complain(trouble) => match never {} };
+                tokio::select! { plan = Plan::make(peers) => plan?, never = complain(trouble) => match never {} };
             if let Some(Error::DamagedLog(_)) = trouble {
                 set_log_aside(dir)?;
             }
@@ -70,7 +69,7 @@ pub async fn fetch(dir: &Path, network: &Network, trouble: Option<&Error>) -> Re
             plan
         }
     };
-    plan.download(&peers, &work, Arc::default()).await?;
+    plan.download(peers, &work, Arc::default()).await?;
     let height = plan.header.height;
     plan.rebuild(work).await?;
     install(dir, height, began).await

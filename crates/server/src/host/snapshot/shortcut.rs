@@ -15,7 +15,7 @@ use std::{
 };
 use tokio::time::{sleep, timeout};
 use troth_client::Servers;
-use troth_model::{Height, Network};
+use troth_model::Height;
 
 use super::{Plan, file_of, install, remove, sync};
 use crate::{
@@ -36,7 +36,7 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// Watches a running server for a replay that is not worth finishing.
 pub struct Lookout {
     pub dir: PathBuf,
-    pub network: Network,
+    pub peers: Servers,
     pub service: Service,
     /// The least that a snapshot must save.
     pub gain: Duration,
@@ -65,7 +65,7 @@ impl Lookout {
     }
 
     async fn plan(&self) -> Result<Option<Duration>, Error> {
-        let plan = Plan::make(&Servers::new(&self.network)?).await?;
+        let plan = Plan::make(&self.peers).await?;
         let there = Position { height: plan.header.height, versions: plan.rows };
         let replay = self.service.far_behind().and_then(|here| needless_replay(here, there, self.gain));
         replay.map(|replay| plan.save(&self.dir.join(SHORTCUT)).map(|()| replay)).transpose()
@@ -81,9 +81,9 @@ fn needless_replay(here: Position, there: Position, gain: Duration) -> Option<Du
 }
 
 /// Carries out the plan, or else leaves the server as it was.
-pub async fn take(dir: &Path, network: &Network, replay: Duration) -> Result<(), Error> {
+pub async fn take(dir: &Path, peers: &Servers, replay: Duration) -> Result<(), Error> {
     let (began, work) = (Instant::now(), dir.join(SHORTCUT));
-    match prepare(&work, network, replay).await {
+    match prepare(&work, peers, replay).await {
         Ok(height) => {
             // From here on, a server that is interrupted finishes the snapshot. It needs no peer for that.
             fs::rename(&work, dir.join(SNAPSHOT)).map_err(cannot("rename", &work))?;
@@ -96,11 +96,11 @@ pub async fn take(dir: &Path, network: &Network, replay: Duration) -> Result<(),
     }
 }
 
-async fn prepare(work: &Path, network: &Network, replay: Duration) -> Result<Height, Error> {
+async fn prepare(work: &Path, peers: &Servers, replay: Duration) -> Result<Height, Error> {
     let plan = Plan::load(work).ok_or(Error::Failed("the plan of a snapshot is gone".into()))?;
-    let (peers, fetched) = (Servers::new(network)?, Arc::<AtomicU64>::default());
+    let fetched = Arc::<AtomicU64>::default();
     tokio::select! {
-        done = plan.download(&peers, work, fetched.clone()) => done?,
+        done = plan.download(peers, work, fetched.clone()) => done?,
         // The chain may have stopped, and be waiting for this very server.
         () = stalled(&fetched) => return Err(Error::SlowSnapshot),
         // Liars can keep it going with tiny pieces.

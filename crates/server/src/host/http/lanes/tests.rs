@@ -154,7 +154,7 @@ fn a_query_with_no_small_limit_or_with_a_large_scan_is_found_costly_sooner() {
 fn only_costly_requests_give_way_to_other_threads() {
     let niceness = || rustix::process::getpriority_process(None).unwrap();
     let (own, threads) = (niceness(), Threads::start(1).unwrap());
-    let Handles { desks, cold, costly } = threads.handles();
+    let Handles { desks, cold, costly, .. } = threads.handles();
     let tasks =
         [desks[0].spawn(async move { niceness() }), cold.spawn_blocking(niceness), costly.spawn_blocking(niceness)];
     let seen = tasks.map(|task| block_on(task).unwrap());

@@ -1,0 +1,149 @@
+//! A limited resource, such as connections or bytes, that evicts its slowest holder and never refuses a newcomer.
+//!
+//! A holder renews its lease whenever it makes progress. Once the pool is over its capacity, it closes the connection
+//! whose lease was renewed longest ago. To hold the pool, an attacker must therefore be quicker than its victims.
+
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, sync::Arc};
+use tokio::sync::Notify;
+
+/// Whom a holder is waiting for. Evictions come from the kind that holds more. So a flood of silent connections does not
+/// cut off a write that waits for its receipt, and a flood of long polls does not cut off a newcomer.
+#[derive(Clone, Copy)]
+pub enum WaitingFor {
+    Client,
+    Server,
+}
+
+pub struct Pool {
+    capacity: usize,
+    ledger: Mutex<Ledger>,
+}
+
+#[derive(Default)]
+struct Ledger {
+    /// One for each kind of [`WaitingFor`].
+    kinds: [Holders; 2],
+    renewals: u64,
+}
+
+#[derive(Default)]
+struct Holders {
+    by_renewal: BTreeMap<u64, Holder>,
+    total: usize,
+}
+
+struct Holder {
+    amount: usize,
+    evicted: Arc<Notify>,
+}
+
+/// Dropping it gives its amount back.
+pub struct Lease {
+    pool: Arc<Pool>,
+    evicted: Arc<Notify>,
+    entry: Option<(WaitingFor, u64)>,
+}
+
+impl Pool {
+    pub fn new(capacity: usize) -> Arc<Self> {
+        Arc::new(Self { capacity, ledger: Mutex::default() })
+    }
+
+    /// It holds nothing until it is renewed. `evicted` is notified if its connection must close.
+    pub fn lease(self: &Arc<Self>, evicted: &Arc<Notify>) -> Lease {
+        Lease { pool: self.clone(), evicted: evicted.clone(), entry: None }
+    }
+}
+
+impl Lease {
+    /// Holds `amount` from now on, and evicts others to make room for it. One that is alone may exceed the capacity.
+    pub fn renew(&mut self, amount: usize, waiting_for: WaitingFor) {
+        let mut ledger = self.pool.ledger.lock();
+        self.entry.inspect(|&entry| ledger.remove(entry));
+        while ledger.total() + amount > self.pool.capacity
+            && let Some(slowest) = ledger.take_slowest()
+        {
+            slowest.evicted.notify_one();
+        }
+        self.entry = Some(ledger.add(waiting_for, Holder { amount, evicted: self.evicted.clone() }));
+    }
+
+    pub fn is_from(&self, pool: &Arc<Pool>) -> bool {
+        Arc::ptr_eq(&self.pool, pool)
+    }
+}
+
+impl Drop for Lease {
+    fn drop(&mut self) {
+        self.entry.inspect(|&entry| self.pool.ledger.lock().remove(entry));
+    }
+}
+
+impl Ledger {
+    fn total(&self) -> usize {
+        self.kinds.iter().map(|holders| holders.total).sum()
+    }
+
+    fn add(&mut self, waiting_for: WaitingFor, holder: Holder) -> (WaitingFor, u64) {
+        self.renewals += 1;
+        let holders = &mut self.kinds[waiting_for as usize];
+        holders.total += holder.amount;
+        holders.by_renewal.insert(self.renewals, holder);
+        (waiting_for, self.renewals)
+    }
+
+    /// It may have been evicted already.
+    fn remove(&mut self, (waiting_for, renewal): (WaitingFor, u64)) {
+        let holders = &mut self.kinds[waiting_for as usize];
+        holders.total -= holders.by_renewal.remove(&renewal).map_or(0, |holder| holder.amount);
+    }
+
+    fn take_slowest(&mut self) -> Option<Holder> {
+        let [for_client, for_server] = &mut self.kinds;
+        let holders = if for_client.total >= for_server.total { for_client } else { for_server };
+        let (_, slowest) = holders.by_renewal.pop_first()?;
+        holders.total -= slowest.amount;
+        Some(slowest)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{WaitingFor::*, *};
+    use futures::FutureExt;
+
+    fn holding(pool: &Arc<Pool>, amount: usize, waiting_for: WaitingFor) -> Lease {
+        let mut lease = pool.lease(&Arc::default());
+        lease.renew(amount, waiting_for);
+        lease
+    }
+
+    fn is_evicted(lease: &Lease) -> bool {
+        lease.evicted.notified().now_or_never().is_some()
+    }
+
+    #[test]
+    fn the_holder_that_made_progress_longest_ago_goes_first() {
+        let pool = Pool::new(100);
+        let [mut moving, stalled, recent] = [30; 3].map(|amount| holding(&pool, amount, Client));
+        moving.renew(40, Client);
+        let newcomer = holding(&pool, 30, Client);
+        assert_eq!([&moving, &stalled, &recent, &newcomer].map(is_evicted), [false, true, false, false]);
+        drop((stalled, recent));
+        assert_eq!(pool.ledger.lock().total(), 70);
+        let huge = holding(&pool, 1000, Client);
+        assert_eq!([&moving, &newcomer, &huge].map(is_evicted), [true, true, false]);
+    }
+
+    #[test]
+    fn a_flood_of_one_kind_evicts_only_its_own_kind() {
+        for (victim, flood) in [(Client, Server), (Server, Client)] {
+            let pool = Pool::new(10);
+            let victim = holding(&pool, 1, victim);
+            let flood = Vec::from_iter((0..1000).map(|_| holding(&pool, 1, flood)));
+            assert!(!is_evicted(&victim));
+            assert_eq!(flood.iter().filter(|lease| !is_evicted(lease)).count(), 9);
+        }
+    }
+}
