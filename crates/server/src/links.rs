@@ -3,18 +3,16 @@
 mod inbound;
 mod outbound;
 
-pub use inbound::bounded;
-pub use outbound::BoundedSender;
-
 use commonware_codec::DecodeExt;
 use commonware_consensus::{
     marshal::{self, standard::Standard},
     simplex,
 };
 use commonware_cryptography::blake3::Digest;
-use commonware_p2p::Channel;
+use commonware_p2p::{Channel, Receiver};
 use commonware_runtime::Quota;
 use commonware_utils::{NZU32, ordered::Set};
+use futures::{FutureExt, future};
 use troth_model::{Committee, Founding};
 
 use crate::{
@@ -23,6 +21,8 @@ use crate::{
     gossip,
     relay::{BITMAP_MESSAGE_BYTES_MAX, NAMES_BYTES_MAX},
 };
+use inbound::BoundedReceiver;
+use outbound::BoundedSender;
 
 /// A server's public key, as the engine holds it.
 pub type PeerKey = commonware_cryptography::ed25519::PublicKey;
@@ -62,13 +62,30 @@ pub fn peer_keys(committee: &Committee) -> Result<Set<PeerKey>, Error> {
     keys.map(Set::from_iter_dedup).map_err(|_| Error::BadCommittee)
 }
 
+/// Bounds the bytes that each peer can make this server hold on each channel. The future must run from the start.
+pub fn bounded<S, R: Receiver<PublicKey = PeerKey>>(
+    channels: [(S, R); CHANNELS.len()],
+    chain: &Chain,
+) -> ([(BoundedSender<S>, BoundedReceiver); CHANNELS.len()], impl Future<Output = ()> + use<S, R>) {
+    let bytes_max = channel_bytes_max(chain);
+    let mut drains = Vec::new();
+    let channels = channels.map(|(sender, receiver)| {
+        let (receiver, drain) = inbound::bounded(receiver, CHANNELS[drains.len()], bytes_max[drains.len()]);
+        drains.push(drain);
+        (BoundedSender::new(sender, chain.servers.iter()), receiver)
+    });
+    // One task drains them all, and lists before outlines. A voter that sees a block's outline overtake the list that
+    // was sent just before it asks for the whole block.
+    (channels, future::join_all(drains.into_iter().rev()).map(drop))
+}
+
 /// The longest message that the network must carry: a full block with its certificate, or with its names.
 pub fn message_bytes_max(founding: &Founding) -> Result<u32, Error> {
     Ok(channel_bytes_max(&Chain::new(founding)?).into_iter().fold(0, usize::max) as u32)
 }
 
 /// The longest message that an honest server sends on each of [`CHANNELS`].
-pub fn channel_bytes_max(chain: &Chain) -> [usize; CHANNELS.len()] {
+fn channel_bytes_max(chain: &Chain) -> [usize; CHANNELS.len()] {
     const FEW_FIELDS: usize = 128;
     let servers = chain.servers.len() as u32;
     let certificate = simplex::max_payload_size::<Scheme, Digest>(servers);

@@ -9,12 +9,12 @@ use troth_model::{Founding, Header, SecretKey};
 use troth_trie::Store;
 
 use crate::{
-    CHANNELS, Error, Limits, Links, PeerKey, Runtime, Service, Timing,
+    Error, Limits, Links, PeerKey, Runtime, Service, Timing,
     consensus::{Log, Seat},
     execution::{self, BlockSize, Executor, Shares, Worker},
     feed::Feed,
     gossip::{Gossip, Unchecked},
-    links::{self, BoundedSender},
+    links,
     overload::Notary,
     pending::Pending,
     relay::{Assembly, Relay, Shelf, Stock},
@@ -107,15 +107,9 @@ impl Server {
         let Self { seat, anchor, timing, limits, database, saved, pending, service, inbox, timekeeper, notary } = self;
         let Inbox { news, wishes, mut failures } = inbox;
         let Links { channels, peers, blocker } = links;
-        let bytes_max = links::channel_bytes_max(&seat.chain);
-        let mut number = 0;
-        let channels = channels.map(|(sender, receiver)| {
-            let (receiver, drain) = links::bounded(receiver, CHANNELS[number], bytes_max[number]);
-            // Its end closes the receiver, and so ends the part that reads it.
-            runtime.child("inbound").with_attribute("channel", number).spawn(|_| drain);
-            number += 1;
-            (BoundedSender::new(sender, seat.chain.servers.iter()), receiver)
-        });
+        let (channels, drain) = links::bounded(channels, &seat.chain);
+        // Its end closes the receivers, and so ends the parts that read them.
+        runtime.child("inbound").spawn(|_| drain);
         let [
             votes,
             certificates,
