@@ -102,5 +102,6 @@ fn channel_bytes_max(chain: &Chain) -> [usize; CHANNELS.len()] {
         block + NAMES_BYTES_MAX,      // lists of previews
         FEW_FIELDS,                   // busy notes
         BITMAP_MESSAGE_BYTES_MAX,     // asks for listed transactions
+        FEW_FIELDS,                   // clock probes
     ]
 }
