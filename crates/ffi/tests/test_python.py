@@ -47,7 +47,7 @@ class WithPhone(unittest.IsolatedAsyncioTestCase):
 class Reading(WithPhone):
     async def test_every_type_goes_in_and_comes_out(self):
         rows = [
-            [1, -LARGEST - 1, True, datetime(1, 1, 1, tzinfo=UTC), "'; -- \0 💧", b"\0\xff"],
+            [1, -LARGEST - 1, True, datetime(1, 1, 1, tzinfo=UTC), "'; -- \1 💧", b"\0\xff"],
             [2, LARGEST, False, datetime(9998, 12, 31, 23, 59, 59, tzinfo=UTC), "", b""],
             [3, None, None, None, None, None],
         ]

@@ -45,6 +45,9 @@ impl Catalogue {
         if !tables.iter().all(Table::is_within_bounds) {
             return Err(Malformed("catalogue"));
         }
+        if !tables.iter().all(|table| table.has_only_enforceable_rules(&tables)) {
+            return Err(Malformed("catalogue: it has a constraint that validators cannot enforce"));
+        }
         Ok(Self { tables, bytes: bytes.to_vec(), hash: digest(Domain::Catalogue, bytes) })
     }
 

@@ -1,6 +1,6 @@
 //! Claims about totals, which servers check as a transaction commits. Nothing is read beforehand, so nothing conflicts.
 
-use crate::{ColumnId, Comparison, Condition, Expression, Measure, Scalar, TableId};
+use crate::{ColumnId, Comparison, Condition, Expression, Measure, Scalar, TableId, Undefined, expression::Width};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// One number about the rows that meet a condition. Unlike in a query, a sum of no rows is 0.
@@ -35,12 +35,20 @@ pub struct Balance {
     pub claim: Claim,
 }
 
+/// Why a claim does not hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unmet<'a> {
+    /// What the two sides came to. NULL makes no claim true.
+    NotTrue([Scalar<'a>; 2]),
+    Undefined(Undefined),
+}
+
 impl Claim {
-    /// Both sides, unless the claim is true. A side that is undefined is NULL, and NULL makes no claim true.
-    pub fn check<'a>(&'a self, figures: &[Scalar<'a>]) -> Result<(), [Scalar<'a>; 2]> {
+    pub fn check<'a>(&'a self, figures: &[Scalar<'a>]) -> Result<(), Unmet<'a>> {
         let figure = |n: ColumnId| figures.get(n.index()).copied().unwrap_or(Scalar::Null);
-        let sides = [&self.left, &self.right].map(|side| side.evaluate_with(&figure).unwrap_or(Scalar::Null));
+        let side = |side: &'a Expression| side.evaluate_with(&figure, Width::Sum).map_err(Unmet::Undefined);
+        let sides = [side(&self.left)?, side(&self.right)?];
         let is_true = !sides.contains(&Scalar::Null) && self.comparison.holds(sides[0].cmp(&sides[1]));
-        if is_true { Ok(()) } else { Err(sides) }
+        if is_true { Ok(()) } else { Err(Unmet::NotTrue(sides)) }
     }
 }

@@ -17,7 +17,8 @@ pub enum Condition {
     IsNull(ColumnId),
     /// In the pattern, `%` is any text, `_` is any one character, and `\` makes the next one literal.
     Like(ColumnId, String),
-    /// Any other comparison. Summaries say nothing of it, so it prunes nothing. Undefined arithmetic counts as NULL.
+    /// Any other comparison. Summaries say nothing of it, so it prunes nothing.
+    /// Undefined arithmetic is NULL in a query, and an error in a write: see [`Condition::strict_truth`].
     Formula(Expression, Comparison, Expression),
 }
 

@@ -43,22 +43,34 @@ pub enum Undefined {
     WrongType,
 }
 
+/// How large the result of each step of an expression may be.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Width {
+    /// 64 bits.
+    Column,
+    /// 128 bits.
+    Sum,
+}
+
 impl Expression {
     pub fn evaluate<'a>(&'a self, row: &[Cell<'a>]) -> Result<Scalar<'a>, Undefined> {
-        self.evaluate_with(&|column| row::cell(row, column).into())
+        self.evaluate_with(&|column| row::cell(row, column).into(), Width::Sum)
     }
 
     pub(crate) fn evaluate_with<'a>(
         &'a self,
         columns: &impl Fn(ColumnId) -> Scalar<'a>,
+        width: Width,
     ) -> Result<Scalar<'a>, Undefined> {
         match self {
             Self::Column(column) => Ok(columns(*column)),
             Self::Value(value) => Ok(value.cell().into()),
             Self::Arithmetic(operator, left, right) => {
-                operator.apply(left.evaluate_with(columns)?, right.evaluate_with(columns)?)
+                let result =
+                    operator.apply(left.evaluate_with(columns, width)?, right.evaluate_with(columns, width)?)?;
+                if width == Width::Column { result.cell().map(Scalar::from) } else { Ok(result) }
             }
-            Self::StartOf(period, time) => match time.evaluate_with(columns)?.cell()? {
+            Self::StartOf(period, time) => match time.evaluate_with(columns, width)?.cell()? {
                 Cell::Null => Ok(Scalar::Null),
                 Cell::Int(seconds) => Ok(Scalar::Int(period.start(seconds).into())),
                 Cell::Bytes(_) => Err(Undefined::WrongType),

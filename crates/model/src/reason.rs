@@ -93,6 +93,15 @@ pub enum Reason {
     KeyRevoked { key: PublicKey },
     #[error("{key} is not a key of member {member}'s staff")]
     NotStaffKey { key: PublicKey, member: i64 },
+
+    #[error("{rule}: {why} for the {rows} with {key}", rows = if *.is_group { "rows" } else { "row" })]
+    UndefinedConstraint { rule: Constraint, key: Columns, is_group: bool, why: Undefined },
+    #[error("in the condition on {table}, {why} for the row with {key}")]
+    UndefinedCondition { table: Name, key: Columns, why: Undefined },
+    #[error("a guard failed: {why}")]
+    UndefinedGuard { why: Undefined },
+    #[error("{table}.{column} may not hold a NUL byte")]
+    NulInText { table: Name, column: Name },
 }
 
 impl Reason {
@@ -115,7 +124,8 @@ impl Reason {
             | Self::UniqueViolation { rule, .. }
             | Self::MissingParent { rule, .. }
             | Self::StillReferenced { rule, .. }
-            | Self::GroupViolation { rule, .. } => Some(rule),
+            | Self::GroupViolation { rule, .. }
+            | Self::UndefinedConstraint { rule, .. } => Some(rule),
             _ => None,
         }
     }
@@ -131,7 +141,9 @@ impl Reason {
             | Self::NotNull { table, .. }
             | Self::WrongType { table, .. }
             | Self::TextTooLong { table, .. }
-            | Self::UndefinedValue { table, .. } => Some(table),
+            | Self::UndefinedValue { table, .. }
+            | Self::UndefinedCondition { table, .. }
+            | Self::NulInText { table, .. } => Some(table),
             _ => self.constraint().map(|rule| &rule.table),
         }
     }

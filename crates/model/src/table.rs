@@ -64,7 +64,7 @@ pub enum RuleKind {
     System,
     /// A member may write only rows that hold its number here, both before and after the write.
     OwnedBy(ColumnId),
-    /// No row may make this false.
+    /// No row may make this false, or make its arithmetic undefined.
     Check(Condition),
     /// No two rows agree in all these columns, unless one is NULL. An index should start with them.
     Unique(Vec<ColumnId>),

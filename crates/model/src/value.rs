@@ -17,7 +17,7 @@ pub enum Type {
         name: String,
         labels: Vec<String>,
     },
-    /// UTF-8, sorted by its bytes.
+    /// UTF-8 without NUL, sorted by its bytes. PostgreSQL's clients would take a NUL for the end of the text.
     Text {
         chars_max: Option<u32>,
     },
@@ -79,7 +79,9 @@ impl Type {
             (Self::Time | Self::TimeWithoutZone, Cell::Int(seconds)) => time::SECONDS.contains(&seconds),
             (Self::Enum { labels, .. }, Cell::Int(n)) => (0..labels.len() as i64).contains(&n),
             (Self::Text { chars_max }, Cell::Bytes(bytes)) => {
-                str::from_utf8(bytes).is_ok_and(|text| chars_max.is_none_or(|max| text.chars().count() <= max as usize))
+                !bytes.contains(&0)
+                    && str::from_utf8(bytes)
+                        .is_ok_and(|text| chars_max.is_none_or(|max| text.chars().count() <= max as usize))
             }
             _ => false,
         }
@@ -88,6 +90,9 @@ impl Type {
     /// Reads a value as it is written in a CSV file, which may also hold unix seconds, and hex without `\x`.
     /// The error says how to write one.
     pub fn parse(&self, text: &str) -> Result<Value, String> {
+        if text.contains('\0') {
+            return Err("this holds a NUL byte, which no text may: remove it".into());
+        }
         let word = text.trim();
         let value = match self {
             Self::Time | Self::TimeWithoutZone if let Ok(seconds) = word.parse() => {

@@ -2,8 +2,8 @@
 
 use proptest::{collection::vec, prelude::*, sample::select};
 use troth_model::{
-    Cell, Column, ColumnId, Comparison, Condition, Cursor, Era, Grouping, Layout, Match, Measure, Order, Period, Slot,
-    Sort, Summary, Table, Totals, Type, Value, row,
+    Cell, Column, ColumnId, Comparison, Condition, Cursor, Era, Expression, Grouping, Layout, Match, Measure, Operator,
+    Order, Period, Slot, Sort, Summary, Table, Totals, Type, Value, row,
     wire::{self, Reader},
 };
 
@@ -45,6 +45,11 @@ fn condition() -> impl Strategy<Value = Condition> {
         vec(text(), 0..4).prop_map(|values| Condition::among(TEXT, values)),
         select(vec![NUMBER, TEXT, UNSUMMARISED]).prop_map(Condition::IsNull),
         r"[ab%%_\\]{0,4}".prop_map(|pattern| Condition::Like(TEXT, pattern)),
+        (comparison(), number()).prop_map(|(comparison, value)| {
+            let [above, below] = [UNSUMMARISED, NUMBER].map(|column| Box::new(Expression::Column(column)));
+            let quotient = Expression::Arithmetic(Operator::Divide, above, below);
+            Condition::Formula(quotient, comparison, Expression::Value(value))
+        }),
     ];
     leaf.prop_recursive(3, 8, 3, |inner| {
         prop_oneof![
@@ -88,6 +93,9 @@ proptest! {
         assert_eq!(wire::decode(&wire::encode(&condition), usize::MAX, "condition"), Ok(condition.clone()));
         with_summary(&rows, |_, summary| {
             assert_borne_out(condition.judge(summary), rows.iter().map(|row| condition.selects(&row::cells(row))));
+            // Nor may a summary hide a row that would fail a write.
+            let is_passed_over = |row: &Vec<Value>| condition.strictly_selects(&row::cells(row)) == Ok(false);
+            assert!(condition.judge(summary) != Match::None || rows.iter().all(is_passed_over));
         });
     }
 

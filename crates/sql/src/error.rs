@@ -41,6 +41,7 @@ pub enum ErrorKind {
     TypeMismatch,
     /// Quoted text does not spell a value of the type that is needed.
     InvalidText,
+    NulInText,
     InvalidEscape,
     InvalidArgument,
     NotNull,
@@ -67,6 +68,15 @@ impl Span {
     /// A syntax error, unless [`Mistake::of`] gives it another kind.
     pub fn mistake(self, problem: impl Into<String>, mend: impl Into<String>) -> Mistake {
         Mistake { kind: ErrorKind::Syntax, span: self, problem: problem.into(), mend: mend.into() }
+    }
+
+    /// PostgreSQL's clients would take a NUL for the end of the text, so no value and no name may hold one.
+    pub fn check_no_nul(self, text: &str) -> Checked<()> {
+        if text.contains('\0') {
+            let mend = "remove it, or keep the value in a BYTEA column";
+            return Err(self.mistake("text may not hold a NUL byte", mend).of(ErrorKind::NulInText));
+        }
+        Ok(())
     }
 
     /// Expressions are walked by recursion on a phone's small stack, and a server decodes none much deeper than this.

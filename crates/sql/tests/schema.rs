@@ -151,6 +151,28 @@ fn what_cannot_be_enforced_is_refused_at_its_place() {
         ("ALTER TABLE t ADD FOR EACH (s) CHECK (sum(n) < id)", "sum(n) < id", "only counts and sums"),
         ("ALTER TABLE t ADD FOR EACH (s) CHECK (sum(n * 2) < 9)", "sum(n * 2) < 9", "plain column"),
         ("ALTER TABLE t ADD FOR EACH (s) CHECK (sum(n) < 9 OR count(*) = 1)", "sum(n) < 9 OR count(*) = 1", "by AND"),
+        ("ALTER TABLE t ADD CHECK (_until IS NULL)", "CHECK (_until IS NULL)", "cannot enforce"),
+        ("ALTER TABLE t ADD CHECK (n < height(_since))", "CHECK (n < height(_since))", "cannot enforce"),
+        ("CREATE UNIQUE INDEX ON t (n, _until)", "t", "cannot enforce"),
+        ("ALTER TABLE t ADD UNIQUE (_since)", "_since", "declares no column"),
+        ("ALTER TABLE t ADD OWNED BY (_since)", "_since", "declares no column"),
+        ("ALTER TABLE t ADD FOREIGN KEY (_until) REFERENCES t", "_until", "declares no column"),
+        ("ALTER TABLE t ADD FOREIGN KEY (id, n) REFERENCES t (id, _since)", "_since", "declares no column"),
+        ("ALTER TABLE t ADD FOR EACH (_since) CHECK (count(*) < 9)", "_since", "declares no column"),
+        (
+            "ALTER TABLE t ADD FOR EACH (s) CHECK (count(_until) < 1)",
+            "FOR EACH (s) CHECK (count(_until) < 1)",
+            "cannot enforce",
+        ),
+        (
+            "ALTER TABLE t ADD FOR EACH (s) CHECK (sum(n) FILTER (WHERE _until > 0) < 9)",
+            "FOR EACH (s) CHECK (sum(n) FILTER (WHERE _until > 0) < 9)",
+            "cannot enforce",
+        ),
+        ("CREATE TABLE u (a BYTEA PRIMARY KEY REFERENCES troth_keys)", "REFERENCES troth_keys", "cannot enforce"),
+        ("CREATE TABLE u (a INT PRIMARY KEY, b BIGINT DEFAULT _since)", "_since", "not a constant"),
+        ("CREATE TYPE e AS ENUM ('a\0')", "'a\0'", "NUL"),
+        ("CREATE TABLE \"u\0\" (a INT PRIMARY KEY)", "\"u\0\"", "NUL"),
         ("DROP TABLE t", "DROP", "CREATE TABLE"),
     ] {
         let mut schema = Schema::new();

@@ -19,6 +19,7 @@ pub fn of_error(kind: ErrorKind) -> &'static str {
         ErrorKind::Grouping => "42803",
         ErrorKind::TypeMismatch => "42804",
         ErrorKind::InvalidText => "22P02",
+        ErrorKind::NulInText => "22021",
         ErrorKind::InvalidEscape => "22025",
         ErrorKind::InvalidArgument => "22023",
         ErrorKind::NotNull => "23502",
@@ -44,7 +45,11 @@ pub fn of_reason(reason: &Reason) -> &'static str {
         Reason::WrongType { expected: Type::Time, .. } => "22008",
         Reason::WrongType { .. } => "42804",
         Reason::TextTooLong { .. } | Reason::KeyNameTooLong { .. } => "22001",
-        Reason::UndefinedValue { why, .. } => of_arithmetic(*why),
+        Reason::NulInText { .. } => "22021",
+        Reason::UndefinedValue { why, .. }
+        | Reason::UndefinedConstraint { why, .. }
+        | Reason::UndefinedCondition { why, .. }
+        | Reason::UndefinedGuard { why } => of_arithmetic(*why),
         Reason::CheckViolation { .. } | Reason::GroupViolation { .. } => "23514",
         Reason::UniqueViolation { .. } | Reason::KeyTaken { .. } => "23505",
         Reason::MissingParent { .. } | Reason::StillReferenced { .. } => "23503",

@@ -81,10 +81,6 @@ impl Field {
     pub fn text(&self, datum: Datum) -> Checked<Option<String>> {
         match datum {
             Datum::Time(_) => Ok(text(datum).map(|text| without_zone(self.oid, text))),
-            Datum::Text(text) if text.contains('\0') => {
-                let zero = format!("a value of `{}` holds a zero byte, at which psql would end it", self.name);
-                Err(Problem::new("22021", zero).hint("read it with troth sql, or leave that row out"))
-            }
             _ => Ok(text(datum)),
         }
     }

@@ -18,7 +18,7 @@ fn expect_no_network(site: &Site, args: &[&str], words: &[&str]) {
 #[test]
 fn a_bad_csv_file_founds_nothing() {
     let site = Site::new();
-    let cases: [(&[u8], &[&str]); 11] = [
+    let cases: [(&[u8], &[&str]); 12] = [
         (b"", &["funds.csv, line 1", "empty"]),
         (b"id,charity,nome\n", &["funds.csv, line 1", "nome", "name"]),
         (b"id,charity,name,id\n", &["line 1", "twice"]),
@@ -28,6 +28,7 @@ fn a_bad_csv_file_founds_nothing() {
         (b"id,charity,name\n1,1,a,b\n", &["line 2", "4 fields"]),
         (b"id,charity,name\n1,1,\"a\n2,1,b\n", &["line 2", "never closed"]),
         (b"id,charity,name\n1,1,\xff\n", &["line 2", "column name", "UTF-8"]),
+        (b"id,charity,name\n1,1,a\0b\n", &["line 2", "column name", "NUL"]),
         (b"id,charity,name,budget\n1,1,a,-1\n", &["line 2", "budget"]),
         (b"id,charity,name\n1234,1,a\n1234,1,b\n", &["funds", "1234"]),
     ];

@@ -14,7 +14,7 @@ use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 use troth_model::{
     Balance, Cell, Claim, ColumnId, Condition, Era, Figure, Guard, Measure, Reason, RuleKind, Scalar, Table, TableId,
-    Tally, Transaction, Value,
+    Tally, Transaction, Unmet, Value,
     reason::{Columns, Comparands, Constraint},
     row,
 };
@@ -25,7 +25,12 @@ pub fn check_guard(tables: &mut Tables, Guard { figures, claim }: &Guard) -> Res
         |(table, figure): &(TableId, Figure)| tables.search(*table, Era::Live, Sought::Figure(figure))?.figure(figure);
     let tallies = figures.iter().map(tally).collect::<Result<Vec<_>, _>>()?;
     let figures: Vec<_> = tallies.iter().map(scalar).collect();
-    check(claim, &figures).map_err(|found| Failure::Rejected(Reason::GuardFailed { found }))
+    claim.check(&figures).map_err(|unmet| {
+        Failure::Rejected(match unmet {
+            Unmet::NotTrue(sides) => Reason::GuardFailed { found: comparands(claim, sides) },
+            Unmet::Undefined(why) => Reason::UndefinedGuard { why },
+        })
+    })
 }
 
 /// The figures of the groups that a block has touched.
@@ -107,14 +112,19 @@ impl Balances {
             *rows_added += before.rows_added;
             let mut add_up = |figure: &Figure| add_up(parent, *id, &balance.group_by, group, figure, work);
             // A group that has lost its last row is no group. Otherwise one whose shares must make 100 could never go.
-            if let Err(found) = check(&balance.claim, &Vec::from_iter(values.iter().copied().map(Scalar::Int)))
+            if let Err(unmet) = balance.claim.check(&Vec::from_iter(values.iter().copied().map(Scalar::Int)))
                 && (*rows_added > 0 || add_up(&Figure { condition: Condition::TRUE, measure: None })? + *rows_added > 0)
             {
                 let mut like = row::Cells::from_elem(Cell::Null, table.columns.len());
                 balance.group_by.iter().zip(group).for_each(|(column, value)| like[column.index()] = value.cell());
                 let group = Columns::new(table, &balance.group_by, &like);
                 let rule = Constraint::new(table, &rule.name);
-                return Err(Failure::Rejected(Reason::GroupViolation { rule, group, found }));
+                return Err(Failure::Rejected(match unmet {
+                    Unmet::NotTrue(sides) => {
+                        Reason::GroupViolation { rule, group, found: comparands(&balance.claim, sides) }
+                    }
+                    Unmet::Undefined(why) => Reason::UndefinedConstraint { rule, key: group, is_group: true, why },
+                }));
             }
         }
         self.committed.extend(changed);
@@ -137,7 +147,7 @@ fn figures_before(parent: &State, (id, number, group): &GroupName, work: &mut Wo
     balance.figures.iter().map(|figure| add_up(parent, *id, &balance.group_by, group, figure, work)).collect()
 }
 
-/// What `row` adds to `figure`.
+/// What `row` adds to `figure`. Its filter is defined for the row, or `rules::is_sound` would have refused the row.
 fn share(figure: &Figure, row: &[Cell]) -> i128 {
     match figure.measure {
         _ if !figure.condition.selects(row) => 0,
@@ -175,9 +185,6 @@ fn scalar(tally: &Tally) -> Scalar<'_> {
     }
 }
 
-fn check(claim: &Claim, figures: &[Scalar]) -> Result<(), Box<Comparands>> {
-    let comparison = claim.comparison;
-    claim
-        .check(figures)
-        .map_err(|[left, right]| Comparands { left: left.into(), comparison, right: right.into() }.into())
+fn comparands(claim: &Claim, [left, right]: [Scalar; 2]) -> Box<Comparands> {
+    Box::new(Comparands { left: left.into(), comparison: claim.comparison, right: right.into() })
 }

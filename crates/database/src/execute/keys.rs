@@ -1,6 +1,6 @@
 //! The keys of a member's staff. They write for the member, but only its own key can add or revoke them.
 
-use super::{Failure, Signer, tables::Tables};
+use super::{Failure, Signer, rules, tables::Tables};
 use crate::choose::Sought;
 use troth_model::{Cell, Condition, Era, PublicKey, Reason, Value, row, system::keys};
 
@@ -15,6 +15,8 @@ pub fn authorise(tables: &mut Tables, signer: Signer, key: &PublicKey, name: &st
     let row = [since, Cell::Null, Cell::Bytes(&key.0), Cell::Int(signer.member), Cell::Bytes(name.as_bytes())];
     if name.len() > NAME_BYTES_MAX {
         Err(Failure::Rejected(Reason::KeyNameTooLong { limit: NAME_BYTES_MAX as u32 }))
+    } else if name.contains('\0') {
+        Err(Failure::Rejected(rules::misfit(tables.table(keys::TABLE)?, keys::STAFF, Cell::Bytes(name.as_bytes()))))
     } else if key.is_weak() {
         Err(Failure::Rejected(Reason::WeakKey { key: *key }))
     } else if tables.get(keys::TABLE, &row)?.is_some() {

@@ -2,7 +2,7 @@
 
 use super::{Failure, tables::Tables};
 use troth_model::{
-    Cell, Column, ColumnId, Condition, Reason, RuleKind, Table, TableId, Type, Value,
+    Cell, Column, ColumnId, Condition, Reason, RuleKind, Table, TableId, Type, Undefined, Value,
     reason::{Columns, Constraint, Name},
     row,
 };
@@ -30,31 +30,54 @@ pub fn is_sound(table: &Table, row: &[Cell]) -> Result<(), Reason> {
         let table = Name::new(&table.name);
         return Err(Reason::RowTooLarge { table, bytes: bytes as u32, limit: row::BYTES_MAX as u32 });
     }
-    for (column, &cell) in table.columns.iter().zip(row) {
+    for ((column, &cell), id) in table.columns.iter().zip(row).zip(0..) {
         if (cell == Cell::Null && !column.nullable) || !column.kind.admits(cell) {
-            return Err(misfit(table, column, cell));
+            return Err(misfit(table, ColumnId(id), cell));
         }
     }
-    // As in SQL, a CHECK that comes out unknown is met.
-    match table
-        .rules
-        .iter()
-        .find(|rule| matches!(&rule.kind, RuleKind::Check(check) if check.truth(row) == Some(false)))
-    {
-        Some(rule) => Err(Reason::CheckViolation {
-            rule: Constraint::new(table, &rule.name),
-            key: Columns::new(table, &table.primary_key, row),
-        }),
-        None => Ok(()),
+    for rule in &table.rules {
+        let constraint = || Constraint::new(table, &rule.name);
+        let key = || Columns::new(table, &table.primary_key, row);
+        match is_met_by(&rule.kind, row) {
+            Ok(true) => {}
+            Ok(false) => return Err(Reason::CheckViolation { rule: constraint(), key: key() }),
+            Err(why) => {
+                return Err(Reason::UndefinedConstraint { rule: constraint(), key: key(), is_group: false, why });
+            }
+        }
+    }
+    Ok(())
+}
+
+fn is_met_by(rule: &RuleKind, row: &[Cell]) -> Result<bool, Undefined> {
+    match rule {
+        // As in SQL, a CHECK that comes out unknown is met.
+        RuleKind::Check(check) => Ok(check.strict_truth(row)? != Some(false)),
+        // Otherwise a writer could keep a row out of a sum by making the sum's filter overflow.
+        RuleKind::Balance(balance) => {
+            let mut filters = balance.figures.iter().map(|figure| &figure.condition);
+            filters.try_for_each(|filter| filter.strictly_selects(row).map(drop)).map(|()| true)
+        }
+        _ => Ok(true),
     }
 }
 
+/// Whether the condition of an update, a delete or a guard selects `row`.
+pub fn is_selected(table: &Table, condition: &Condition, row: &[Cell]) -> Result<bool, Failure> {
+    condition.strictly_selects(row).map_err(|why| {
+        let key = Columns::new(table, &table.primary_key, row);
+        Failure::Rejected(Reason::UndefinedCondition { table: Name::new(&table.name), key, why })
+    })
+}
+
 /// Why the column cannot hold `cell`.
-fn misfit(table: &Table, Column { name, kind, .. }: &Column, cell: Cell) -> Reason {
+pub fn misfit(table: &Table, column: ColumnId, cell: Cell) -> Reason {
+    let Column { name, kind, .. } = &table.columns[column.index()];
     let table = Name::new(&table.name);
     let column = Name::new(name);
     match kind {
         _ if cell == Cell::Null => Reason::NotNull { table, column },
+        Type::Text { .. } if cell.bytes().is_some_and(|text| text.contains(&0)) => Reason::NulInText { table, column },
         Type::Text { chars_max: Some(limit) } if (Type::Text { chars_max: None }).admits(cell) => {
             Reason::TextTooLong { table, column, limit: *limit }
         }

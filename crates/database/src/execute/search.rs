@@ -1,6 +1,6 @@
 //! The scans that execution makes. Summaries prune them just as they prune a proof.
 
-use super::{Failure, work::Work};
+use super::{Failure, rules, work::Work};
 use std::sync::Arc;
 use troth_model::{
     Cell, Condition, Figure, Group, Height, Match, Range, Summary, Tally, Totals, Value, Version,
@@ -31,14 +31,17 @@ enum Next {
 impl Search<'_> {
     /// Up to `most` of the rows that meet `condition`.
     pub fn rows(self, condition: &Condition, most: usize) -> Result<Vec<Arc<[u8]>>, Failure> {
+        let table = &self.walk.shape().table;
         let mut found = Vec::new();
-        self.visit(condition.size(), |met| match met {
-            Met::Subtree(summary) if condition.judge(summary) == Match::None => Next::Pass,
-            Met::Subtree(_) => Next::Open,
-            Met::Row(bytes, row) => {
-                found.extend(condition.selects(row).then(|| bytes.into()));
-                if found.len() < most { Next::Pass } else { Next::Stop }
-            }
+        self.visit(condition.size(), |met| {
+            Ok(match met {
+                Met::Subtree(summary) if condition.judge(summary) == Match::None => Next::Pass,
+                Met::Subtree(_) => Next::Open,
+                Met::Row(bytes, row) => {
+                    found.extend(rules::is_selected(table, condition, row)?.then(|| bytes.into()));
+                    if found.len() < most { Next::Pass } else { Next::Stop }
+                }
+            })
         })?;
         Ok(found)
     }
@@ -46,19 +49,23 @@ impl Search<'_> {
     pub fn figure(self, Figure { condition, measure }: &Figure) -> Result<Tally, Failure> {
         let (totals, layout) =
             (Totals { group_by: Vec::new(), measures: Vec::from_iter(*measure) }, self.walk.shape().layout());
+        let table = &self.walk.shape().table;
+        let needs_rows = condition.may_be_undefined();
         // It starts from a row of NULLs, which adds to no measure, and does not count that row.
         let mut all = Group { rows: 0, ..totals.of_row(&[]).1 };
         self.visit(condition.size(), |met| {
             let more = match met {
                 Met::Subtree(summary) => match condition.judge(summary) {
                     Match::None => None,
-                    Match::All if totals.follow_from(layout, summary) => totals.of_summary(layout, summary),
-                    _ => return Next::Open,
+                    Match::All if !needs_rows && totals.follow_from(layout, summary) => {
+                        totals.of_summary(layout, summary)
+                    }
+                    _ => return Ok(Next::Open),
                 },
-                Met::Row(_, row) => condition.selects(row).then(|| totals.of_row(row)),
+                Met::Row(_, row) => rules::is_selected(table, condition, row)?.then(|| totals.of_row(row)),
             };
             more.into_iter().for_each(|(_, more)| all.merge(more));
-            Next::Pass
+            Ok(Next::Pass)
         })?;
         Ok(all.tallies.pop().unwrap_or(Tally::Count(all.rows)))
     }
@@ -66,30 +73,32 @@ impl Search<'_> {
     /// Some write after `height` that conflicts with having read `range`, and the row that it wrote or replaced.
     pub fn conflict(self, range: &Range, height: Height) -> Result<Option<(Version, Vec<Value>)>, Failure> {
         let (era, mut found) = (self.walk.shape().id.era, None);
-        self.visit(range.size(), |met| match met {
-            Met::Subtree(summary) => {
-                if range.may_conflict(height, era, summary) {
-                    Next::Open
-                } else {
-                    Next::Pass
+        self.visit(range.size(), |met| {
+            Ok(match met {
+                Met::Subtree(summary) => {
+                    if range.may_conflict(height, era, summary) {
+                        Next::Open
+                    } else {
+                        Next::Pass
+                    }
                 }
-            }
-            Met::Row(_, row) => {
-                found = range.conflict(height, era, row).map(|version| (version, row::values(row)));
-                if found.is_some() { Next::Stop } else { Next::Pass }
-            }
+                Met::Row(_, row) => {
+                    found = range.conflict(height, era, row).map(|version| (version, row::values(row)));
+                    if found.is_some() { Next::Stop } else { Next::Pass }
+                }
+            })
         })?;
         Ok(found)
     }
 
     /// `size` is how many comparisons `meet` makes each time.
-    fn visit(self, size: usize, mut meet: impl FnMut(Met) -> Next) -> Result<(), Failure> {
+    fn visit(self, size: usize, mut meet: impl FnMut(Met) -> Result<Next, Failure>) -> Result<(), Failure> {
         let (shape, step) = (self.walk.shape(), Work::of_visit(self.walk.shape(), size));
         let (mut ahead, mut summary, mut row) = (Vec::from_iter(self.top), Summary::default(), Cells::new());
         while let Some(node) = ahead.pop() {
             self.work.charge(step)?;
             shape.layout().read(&mut Reader(self.walk.summary(node)), &mut summary)?;
-            if meet(Met::Subtree(&mut summary)) != Next::Open {
+            if meet(Met::Subtree(&mut summary))? != Next::Open {
                 continue;
             }
             match self.walk.open(node)? {
@@ -98,7 +107,7 @@ impl Search<'_> {
                     // Rows are most of what a scan waits for, and nothing of a scan is shared among cores.
                     self.work.charge(step * (3 + bytes.len() as u64 / 32))?;
                     row::read(&shape.table, &mut Reader(bytes), &mut row)?;
-                    if meet(Met::Row(bytes, &row)) == Next::Stop {
+                    if meet(Met::Row(bytes, &row))? == Next::Stop {
                         break;
                     }
                 }

@@ -101,10 +101,9 @@ fn updated<'a>(
         let Some(column) = table.columns.get(id.index()).filter(|_| id.index() >= ColumnId::HIDDEN) else {
             return Err(Failure::Rejected(Reason::UnsettableColumn { table: Name::new(&table.name), number: id.0 }));
         };
-        let value = value.evaluate(&old).and_then(|value| value.cell());
         let undefined =
             |why| Reason::UndefinedValue { table: Name::new(&table.name), column: Name::new(&column.name), why };
-        new[id.index()] = value.map_err(undefined).map_err(Failure::Rejected)?;
+        new[id.index()] = value.strict_value(&old).map_err(undefined).map_err(Failure::Rejected)?;
     }
     Ok(new)
 }

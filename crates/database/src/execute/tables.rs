@@ -1,6 +1,6 @@
 //! The tables in the middle of a block: rows going in and out of every index, with a way back and a budget.
 
-use super::{Failure, claims::Balances, search::Search, work::Work};
+use super::{Failure, claims::Balances, rules, search::Search, work::Work};
 use crate::{
     State,
     choose::{self, Sought},
@@ -133,7 +133,7 @@ impl<'a> Tables<'a> {
         };
         let Some(bytes) = self.get(id, &like)? else { return Ok(Vec::new()) };
         self.work.charge(condition.size() as u64 / 16 * (1 + bytes.len() as u64 / 64))?;
-        let is_selected = condition.selects(&row::decode(table, &bytes)?);
+        let is_selected = rules::is_selected(table, condition, &row::decode(table, &bytes)?)?;
         Ok(Vec::from_iter(is_selected.then_some(bytes)))
     }
 

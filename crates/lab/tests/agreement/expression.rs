@@ -108,16 +108,25 @@ impl<'a> Author<'a> {
         self.logic(depth, &|| {
             let term = self.term(columns);
             let is_column = columns.iter().any(|column| column.sql == term.sql);
-            self.test(&term, columns, is_column || self.is_query)
+            let test = self.test(&term, columns, is_column || self.is_query);
+            if term.kind == Kind::Wide && !self.is_query { test.unless_overflow_of(&term.sql) } else { test }
         })
     }
 
     pub fn logic(&self, depth: usize, test: &dyn Fn() -> Sql) -> Sql {
         let parts = || self.dice.several(2..=3, || self.logic(depth - 1, test));
+        let joined = |word| match self.is_query {
+            true => Sql::join(parts(), &format!(" {word} ")),
+            false => Sql::strictly_joined(parts(), word),
+        };
         match self.dice.below(100) {
-            0..25 if depth > 0 => both!("({})", Sql::join(parts(), " AND ")),
-            25..50 if depth > 0 => both!("({})", Sql::join(parts(), " OR ")),
-            50..62 => both!("NOT ({})", self.logic(depth, test)),
+            0..25 if depth > 0 => both!("({})", joined("AND")),
+            25..50 if depth > 0 => both!("({})", joined("OR")),
+            50..62 if self.is_query => both!("NOT ({})", self.logic(depth, test)),
+            50..62 => {
+                let inner = self.logic(depth, test);
+                Sql { troth: format!("NOT ({})", inner.troth), ..inner.through("strict_not") }
+            }
             _ => test(),
         }
     }

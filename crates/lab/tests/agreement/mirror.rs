@@ -1,24 +1,30 @@
 //! The same tables in SQLite. It enforces their constraints itself, and a trigger keeps the old versions.
 
-use crate::{exact, schema::Table};
+use crate::{exact, schema::Table, strict};
 use rusqlite::{Connection, Error, ErrorCode, functions::FunctionFlags, params_from_iter, types::Value};
 use std::sync::{
     Arc,
-    atomic::{AtomicI64, Ordering::Relaxed},
+    atomic::{AtomicBool, AtomicI64, Ordering::Relaxed},
 };
 
 pub struct Mirror {
     sqlite: Connection,
     /// What SQL's `version()` gives: that of the running transaction.
     version: Arc<AtomicI64>,
+    met_overflow: Arc<AtomicBool>,
 }
 
 impl Mirror {
     pub fn new(schema: &str, tables: &[Table]) -> Self {
-        let mirror = Self { sqlite: Connection::open_in_memory().unwrap(), version: Arc::default() };
+        let mirror = Self {
+            sqlite: Connection::open_in_memory().unwrap(),
+            version: Arc::default(),
+            met_overflow: Arc::default(),
+        };
         let version = mirror.version.clone();
         let flags = FunctionFlags::empty();
         mirror.sqlite.create_scalar_function("version", 0, flags, move |_| Ok(version.load(Relaxed))).unwrap();
+        strict::teach(&mirror.sqlite, mirror.met_overflow.clone()).unwrap();
         exact::teach(&mirror.sqlite).unwrap();
         mirror
             .run("PRAGMA case_sensitive_like = ON; PRAGMA temp_store = MEMORY; CREATE TABLE receipts (_since, member)");
@@ -44,6 +50,7 @@ impl Mirror {
     /// Returns how many rows the statements put in and took out, unless one breaks a rule. Call [`Self::end`] next.
     pub fn attempt(&self, version: i64, member: u8, statements: &[&str]) -> Option<u64> {
         self.version.store(version, Relaxed);
+        self.met_overflow.store(false, Relaxed);
         // An UPDATE is several statements here, so foreign keys are checked after the last of them.
         self.run(&format!("PRAGMA foreign_keys = OFF; INSERT INTO receipts VALUES ({version}, {member}); BEGIN"));
         let changes_before = self.sqlite.total_changes();
@@ -52,6 +59,12 @@ impl Mirror {
                 && self.number("SELECT count(*) FROM pragma_foreign_key_check") == 0
         };
         statements.iter().all(succeeds).then(|| self.sqlite.total_changes() - changes_before)
+    }
+
+    /// Whether the last attempt passed over a row for which a WHERE overflows. Troth must then do the same, which it
+    /// does if other comparisons rule the row out, or else reject the transaction.
+    pub fn met_overflow(&self) -> bool {
+        self.met_overflow.load(Relaxed)
     }
 
     pub fn end(&self, commits: bool) {

@@ -112,7 +112,8 @@ impl Table {
         }));
         parts.extend(dice.maybe(35, || {
             let columns = author.columns(self, "");
-            both!("CHECK ({} OR {})", author.condition(&columns, 1), author.condition(&columns, 1))
+            let parts = vec![author.condition(&columns, 1), author.condition(&columns, 1)];
+            both!("CHECK ({})", Sql::strictly_joined(parts, "OR").through("meets"))
         }));
         parts.extend(self.foreign_key.iter().map(|(own, parent)| {
             let (own, parent) = (self.names(own.clone()), &tables[*parent].name);

@@ -91,6 +91,9 @@ impl<'a> Author<'a> {
         }
         columns.push(Term { sql: both!("_since"), kind: Kind::Integer, like: Like::Version });
         let conditions = dice.several(dice.percent(95).into()..=3, || self.condition(&columns, 1));
-        Sql::clause("WHERE", [Sql::join(conditions, " AND ")])
+        Sql::clause(
+            "WHERE",
+            (!conditions.is_empty()).then(|| Sql::strictly_joined(conditions, "AND").through("selects")),
+        )
     }
 }

@@ -16,7 +16,8 @@ const SCHEMA: &str = "
     CREATE TABLE notes (
         id TEXT PRIMARY KEY, account BIGINT REFERENCES accounts, amount BIGINT, memo TEXT,
         CONSTRAINT solvent FOR EACH (account) CHECK (sum(amount) >= 0));
-    CREATE TABLE typed (at TIMESTAMPTZ, flag BOOLEAN, mood mood, hash BYTEA, n BIGINT, PRIMARY KEY (at, flag, mood, hash));
+    CREATE TABLE typed (at TIMESTAMPTZ, flag BOOLEAN, mood mood, hash BYTEA, n BIGINT CHECK (9 / (n - 1) <> 0),
+        PRIMARY KEY (at, flag, mood, hash));
     CREATE INDEX ON typed (month(at), interleave(magnitude(n), at));";
 const ACCOUNTS: TableId = TableId(3);
 const TYPED: TableId = TableId(5);
@@ -53,6 +54,12 @@ impl History {
         self.sql("guard_failed", "ASSERT (SELECT name FROM accounts WHERE id = 1) = 'two'");
         self.sql("undefined_value", "UPDATE accounts SET balance = balance + 9223372036854775807");
         self.sql("undefined_value", "UPDATE typed SET n = 1 / n");
+        self.sql("undefined_condition", "DELETE FROM typed WHERE 1 / n = 1");
+        self.sql(
+            "undefined_guard",
+            "ASSERT (SELECT count(*) FROM typed) / (SELECT count(*) FROM typed WHERE n = 1) = 1",
+        );
+        self.sql("undefined_constraint", "UPDATE typed SET n = 1");
     }
 
     fn pass_limits(&mut self) {
@@ -82,6 +89,7 @@ impl History {
             ("wrong_type", account("one".into(), Value::Null)),
             ("wrong_type", set(TYPED, 4, 9.into())),
             ("text_too_long", account(1.into(), "sixsix".into())),
+            ("nul_in_text", account(1.into(), "a\0b".into())),
         ] {
             self.send(code, &Solo::key(MEMBER), vec![statement]);
         }
@@ -104,6 +112,7 @@ impl History {
         let staff = SecretKey::from_seed([100; 32]);
         let revoke = format!("REVOKE KEY '{}'", staff.public());
         self.grant("key_name_too_long", staff.public(), &"n".repeat(300));
+        self.grant("nul_in_text", staff.public(), "A\0na");
         self.grant("weak_key", PublicKey([0; 32]), "Ana");
         self.grant("committed", staff.public(), "Ana");
         self.grant("key_taken", staff.public(), "Ana");

@@ -23,6 +23,7 @@ pub fn literal(datum: &Datum, hint: &Kind, span: Span) -> Checked<Typed> {
 }
 
 pub fn quoted(text: &str, kind: &Kind, span: Span) -> Checked<Typed> {
+    span.check_no_nul(text)?;
     let constant = kind.read(text).ok_or_else(|| {
         span.mistake(format!("'{}' is not of type {kind}", excerpt(text)), format!("write {}", kind.spelling()))
             .of(ErrorKind::InvalidText)

@@ -78,6 +78,7 @@ fn whole<T>(text: &str, rule: impl FnOnce(&mut Input) -> Parsed<T>) -> Checked<T
         return Err(Span::default().mistake(problem, "send it as several statements"));
     }
     let tokens = token::tokens(text)?;
+    tokens.iter().try_for_each(|token| token.span.check_no_nul(token.text))?;
     let mut input = Stateful { input: TokenSlice::new(&tokens), state: 0 };
     match rule(&mut input) {
         Ok(parsed) if next(&input).kind == Kind::End => Ok(parsed),

@@ -4,7 +4,7 @@ use troth_model::{Balance, ColumnId, Condition, KeyPart, RuleKind, Table, TableI
 
 use super::{Schema, fresh_name, refuse_system_name, taken};
 use crate::bind::{Binder, find_column, find_columns, find_table};
-use crate::error::{Checked, Span};
+use crate::error::{Checked, ErrorKind, Span};
 use crate::syntax::{AlterTable, Constraint, Name, Rule};
 
 const RULES_MAX: usize = 256;
@@ -70,6 +70,7 @@ impl Schema {
                 (vec![RuleKind::OwnedBy(column)], vec![column], "owner")
             }
         };
+        kinds.iter().try_for_each(|kind| self.check_enforceable(kind, table, *span))?;
         if table.rules.len() + kinds.len() > RULES_MAX {
             return Err(span.mistake(format!("a table has at most {RULES_MAX} constraints"), "declare fewer"));
         }
@@ -81,6 +82,15 @@ impl Schema {
         };
         table.rules.extend(kinds.into_iter().map(|kind| troth_model::Rule { name: name.clone(), kind }));
         Ok(())
+    }
+
+    pub(super) fn check_enforceable(&self, rule: &RuleKind, table: &Table, span: Span) -> Checked<()> {
+        // A table that is being created may refer to itself, and is not listed yet.
+        if rule.is_enforceable(table, |id| self.tables.get(usize::from(id.0)).or(Some(table))) {
+            return Ok(());
+        }
+        let problem = "validators cannot enforce a constraint on `_since`, `_until` or the network's own tables";
+        Err(span.mistake(problem, "use only declared columns of declared tables").of(ErrorKind::Unsupported))
     }
 
     /// Sees to it that a group can be added up from a few summaries, however many rows it has. That takes an index

@@ -96,6 +96,7 @@ impl Schema {
                 _ => Err(written.span.mistake("only plain columns can be unique", "drop UNIQUE")),
             });
             let kind = RuleKind::Unique(columns.collect::<Checked<_>>()?);
+            self.check_enforceable(&kind, &table, index.table.span)?;
             table.rules.push(Rule { name, kind });
         }
         self.tables[usize::from(id.0)] = table;
