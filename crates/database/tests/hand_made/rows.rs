@@ -1,0 +1,100 @@
+//! Reads every row of the leader's state, and checks the schema's constraints by brute force.
+
+use crate::{
+    generator::{CHILDREN, PARENTS, TREE},
+    network::Network,
+};
+use std::collections::BTreeMap;
+use troth_database::Budget;
+use troth_model::{
+    Condition, Ending, Era, Moment, Order, Query, Receipt, Rows, Scan, TableId, Value, Versions,
+    proof::{Node, PieceHead, ProofReader},
+    row, state, system,
+    wire::Reader,
+};
+
+/// A row's values by the names of their columns.
+type Row = BTreeMap<String, Value>;
+
+pub fn check_constraints(network: &Network) {
+    let committed = receipts(network).into_iter().filter(|receipt| receipt.ending == Ending::Committed);
+    let writers: BTreeMap<_, _> = committed.map(|receipt| (receipt.version.0, receipt.member)).collect();
+    for row in [PARENTS, CHILDREN].into_iter().flat_map(|table| versions(network, table)) {
+        for version in [&row["_since"], &row["_until"]].into_iter().filter_map(int) {
+            assert_eq!(Some(writers[&version]), int(&row["owner"]), "another member wrote {row:?}");
+        }
+    }
+
+    let [parents, children, tree] = [PARENTS, CHILDREN, TREE].map(|table| {
+        let mut rows = versions(network, table);
+        rows.retain(|row| row["_until"] == Value::Null);
+        rows
+    });
+    for row in &parents {
+        let meets_check = |n: i64| n != 3 && n.checked_mul(n).is_some_and(|square| square / (n - 3) != 16);
+        assert!(int(&row["n"]).is_none_or(meets_check), "{row:?} fails its CHECK");
+        let namesakes = parents.iter().filter(|other| other["name"] == row["name"]).count();
+        assert!(row["name"] == Value::Null || namesakes == 1, "{row:?} is not unique");
+    }
+    let mut sums = BTreeMap::<_, i128>::new();
+    for row in &children {
+        let is_parent = |parent: &Row| parent["id"] == row["parent"] && parent["owner"] == row["owner"];
+        assert!(row["parent"] == Value::Null || parents.iter().any(is_parent), "{row:?} has no parent");
+        assert!(!row["name"].cell().bytes().unwrap().contains(&0), "{row:?} holds a NUL");
+        *sums.entry(&row["parent"]).or_default() += i128::from(int(&row["n"]).unwrap_or(0));
+    }
+    assert!(sums.values().all(|sum| *sum >= 0), "a group is not solvent: {sums:?}");
+    for row in &tree {
+        let has_parent = tree.iter().any(|parent| parent["id"] == row["parent"]);
+        assert!(row["parent"] == Value::Null || has_parent, "{row:?} has no parent");
+    }
+}
+
+pub fn receipts(network: &Network) -> Vec<Receipt> {
+    let table = network.leader.state.catalogue().table(system::receipts::TABLE).unwrap();
+    let receipt = |bytes: &Vec<u8>| Receipt::from_row(&row::decode(table, bytes).unwrap()).unwrap();
+    encoded_versions(network, system::receipts::TABLE).iter().map(receipt).collect()
+}
+
+fn versions(network: &Network, id: TableId) -> Vec<Row> {
+    let table = network.leader.state.catalogue().table(id).unwrap();
+    let named = |bytes: &Vec<u8>| {
+        let names = table.columns.iter().map(|column| column.name.clone());
+        names.zip(row::values(&row::decode(table, bytes).unwrap())).collect()
+    };
+    encoded_versions(network, id).iter().map(named).collect()
+}
+
+/// Every version of every row, taken from a proof that seals nothing.
+pub fn encoded_versions(network: &Network, id: TableId) -> Vec<Vec<u8>> {
+    let leader = &network.leader.state;
+    let table = leader.catalogue().table(id).unwrap();
+    let all = Some(Rows { order: Order(Vec::new()), limit: None });
+    let scan = Scan { versions: Versions::All, rows: all, ..Scan::new(id, Condition::TRUE) };
+    let query = Query { as_of: Moment::Now, scans: vec![scan] };
+    let mut proof = Vec::new();
+    leader.prove_query(Budget { nodes: 1 << 30, bytes: 1 << 40 }, &query, &network.reply_head(), &mut proof).unwrap();
+
+    let mut reader = Reader(&proof);
+    let index = &table.indexes[usize::from(PieceHead::read(&mut reader).unwrap().index)];
+    let mut rows = Vec::new();
+    for era in [Era::Live, Era::History] {
+        let mut nodes = ProofReader::new(table, index.layout(era), &mut reader);
+        let mut unread = 1;
+        while unread > 0 {
+            unread -= 1;
+            match nodes.read(&mut row::Cells::new()).unwrap() {
+                Node::Branch => unread += 2,
+                Node::Row(bytes) => rows.push(bytes.to_vec()),
+                Node::Empty => {}
+                Node::Sealed(_) => panic!("the proof of a whole table seals some rows"),
+            }
+        }
+        reader.take(32 * state::path_length(leader.catalogue().trie_count())).unwrap();
+    }
+    rows
+}
+
+fn int(value: &Value) -> Option<i64> {
+    value.cell().int()
+}

@@ -1,0 +1,31 @@
+//! One validator's database, in memory.
+
+use rayon::{ThreadPool, ThreadPoolBuilder};
+use std::sync::Arc;
+use troth_database::{Database, Genesis, State};
+use troth_model::Catalogue;
+use troth_trie::MemoryStore;
+
+pub struct Validator {
+    pub database: Database,
+    pub state: State,
+    pub threads: ThreadPool,
+}
+
+impl Validator {
+    /// `build` adds the rows, and finishes the state.
+    pub fn new(catalogue: &Catalogue, threads: usize, cache_bytes: u64, build: impl FnOnce(Genesis)) -> Self {
+        let store = Arc::new(MemoryStore::default());
+        build(Genesis::new(store.clone(), catalogue.clone(), &std::env::temp_dir()).unwrap());
+        let (database, state) = Database::open(store, cache_bytes).unwrap();
+        Self { database, state, threads: ThreadPoolBuilder::new().num_threads(threads).build().unwrap() }
+    }
+
+    pub fn finalize(&mut self, state: State, saves: bool) {
+        self.database.finalize(&state);
+        self.state = state;
+        if saves {
+            self.database.save().unwrap();
+        }
+    }
+}
