@@ -1,6 +1,6 @@
 //! Claims about totals, which servers check as a transaction commits. Nothing is read beforehand, so nothing conflicts.
 
-use crate::{ColumnId, Comparison, Condition, Expression, Measure, Scalar, TableId, Undefined, expression::Width};
+use crate::{ColumnId, Comparison, Condition, Expression, Measure, Scalar, TableId, Undefined};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// One number about the rows that meet a condition. Unlike in a query, a sum of no rows is 0.
@@ -46,7 +46,7 @@ pub enum Unmet<'a> {
 impl Claim {
     pub fn check<'a>(&'a self, figures: &[Scalar<'a>]) -> Result<(), Unmet<'a>> {
         let figure = |n: ColumnId| figures.get(n.index()).copied().unwrap_or(Scalar::Null);
-        let side = |side: &'a Expression| side.evaluate_with(&figure, Width::Sum).map_err(Unmet::Undefined);
+        let side = |side: &'a Expression| side.evaluate_with(&figure).map_err(Unmet::Undefined);
         let sides = [side(&self.left)?, side(&self.right)?];
         let is_true = !sides.contains(&Scalar::Null) && self.comparison.holds(sides[0].cmp(&sides[1]));
         if is_true { Ok(()) } else { Err(Unmet::NotTrue(sides)) }

@@ -2,15 +2,26 @@
 
 use crate::{Cell, ColumnId, Period, Value, row, wire};
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::io;
+use std::{io, ops::RangeInclusive};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
 pub enum Expression {
     Column(ColumnId),
     Value(Value),
+    /// On 128 bits, for NUMERIC and for the conditions of queries.
     Arithmetic(Operator, Box<Self>, Box<Self>),
     /// The first second of the period that a time falls in.
     StartOf(Period, Box<Self>),
+    /// Arithmetic on one of SQL's integer types, which overflows if its result is outside that type.
+    Bounded(Width, Operator, Box<Self>, Box<Self>),
+}
+
+/// That of SMALLINT, INTEGER or BIGINT.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Width {
+    Bits16,
+    Bits32,
+    Bits64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -43,34 +54,28 @@ pub enum Undefined {
     WrongType,
 }
 
-/// How large the result of each step of an expression may be.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Width {
-    /// 64 bits.
-    Column,
-    /// 128 bits.
-    Sum,
-}
-
 impl Expression {
     pub fn evaluate<'a>(&'a self, row: &[Cell<'a>]) -> Result<Scalar<'a>, Undefined> {
-        self.evaluate_with(&|column| row::cell(row, column).into(), Width::Sum)
+        self.evaluate_with(&|column| row::cell(row, column).into())
     }
 
     pub(crate) fn evaluate_with<'a>(
         &'a self,
         columns: &impl Fn(ColumnId) -> Scalar<'a>,
-        width: Width,
     ) -> Result<Scalar<'a>, Undefined> {
         match self {
             Self::Column(column) => Ok(columns(*column)),
             Self::Value(value) => Ok(value.cell().into()),
             Self::Arithmetic(operator, left, right) => {
-                let result =
-                    operator.apply(left.evaluate_with(columns, width)?, right.evaluate_with(columns, width)?)?;
-                if width == Width::Column { result.cell().map(Scalar::from) } else { Ok(result) }
+                operator.apply(left.evaluate_with(columns)?, right.evaluate_with(columns)?)
             }
-            Self::StartOf(period, time) => match time.evaluate_with(columns, width)?.cell()? {
+            Self::Bounded(width, operator, left, right) => {
+                match operator.apply(left.evaluate_with(columns)?, right.evaluate_with(columns)?)? {
+                    Scalar::Int(n) if !width.range().contains(&n) => Err(Undefined::Overflow),
+                    result => Ok(result),
+                }
+            }
+            Self::StartOf(period, time) => match time.evaluate_with(columns)?.cell()? {
                 Cell::Null => Ok(Scalar::Null),
                 Cell::Int(seconds) => Ok(Scalar::Int(period.start(seconds).into())),
                 Cell::Bytes(_) => Err(Undefined::WrongType),
@@ -82,7 +87,9 @@ impl Expression {
         match self {
             Self::Column(own) => *own == column,
             Self::Value(_) => false,
-            Self::Arithmetic(_, left, right) => left.mentions(column) || right.mentions(column),
+            Self::Arithmetic(_, left, right) | Self::Bounded(.., left, right) => {
+                left.mentions(column) || right.mentions(column)
+            }
             Self::StartOf(_, time) => time.mentions(column),
         }
     }
@@ -91,7 +98,7 @@ impl Expression {
     pub fn size(&self) -> usize {
         match self {
             Self::Column(_) | Self::Value(_) => 1,
-            Self::Arithmetic(_, left, right) => 1 + left.size() + right.size(),
+            Self::Arithmetic(_, left, right) | Self::Bounded(.., left, right) => 1 + left.size() + right.size(),
             Self::StartOf(_, time) => 4 + time.size(),
         }
     }
@@ -107,6 +114,12 @@ impl Expression {
                 Self::read(reader, depth)?.into(),
             ),
             3 => Self::StartOf(Period::deserialize_reader(reader)?, Self::read(reader, depth)?.into()),
+            4 => Self::Bounded(
+                Width::deserialize_reader(reader)?,
+                Operator::deserialize_reader(reader)?,
+                Self::read(reader, depth)?.into(),
+                Self::read(reader, depth)?.into(),
+            ),
             _ => return Err(wire::invalid()),
         })
     }
@@ -115,6 +128,18 @@ impl Expression {
 impl BorshDeserialize for Expression {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         Self::read(reader, 0)
+    }
+}
+
+impl Width {
+    pub const ALL: [Self; 3] = [Self::Bits16, Self::Bits32, Self::Bits64];
+
+    pub fn range(self) -> RangeInclusive<i128> {
+        match self {
+            Self::Bits16 => i16::MIN.into()..=i16::MAX.into(),
+            Self::Bits32 => i32::MIN.into()..=i32::MAX.into(),
+            Self::Bits64 => i64::MIN.into()..=i64::MAX.into(),
+        }
     }
 }
 

@@ -57,7 +57,7 @@ pub use condition::{Comparison, Condition};
 pub use datum::Datum;
 pub use decimal::Decimal;
 pub use demand::{Demand, Need, Place};
-pub use expression::{Expression, Operator, Scalar, Undefined};
+pub use expression::{Expression, Operator, Scalar, Undefined, Width};
 pub use freshness::{CLOCK_SKEW_MAX, Freshness, Nonce, Stamp, StampDomain, TimeReading};
 pub use hash::{Domain, Hash, digest};
 pub use header::Header;

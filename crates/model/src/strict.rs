@@ -3,14 +3,7 @@
 //! A query's condition takes undefined arithmetic for NULL, because the rows that a proof hides cannot raise errors.
 //! A CHECK is met by NULL, so if it did the same, a writer could pass any limit by making the arithmetic overflow.
 
-use crate::{Cell, Condition, Expression, Undefined, expression::Width, row};
-
-impl Expression {
-    /// Each step must fit in 64 bits, as it must for PostgreSQL's BIGINT.
-    pub fn strict_value<'a>(&'a self, row: &[Cell<'a>]) -> Result<Cell<'a>, Undefined> {
-        self.evaluate_with(&|column| row::cell(row, column).into(), Width::Column)?.cell()
-    }
-}
+use crate::{Cell, Condition, Scalar, Undefined};
 
 /// What a condition comes to for one row.
 #[derive(Clone, Copy)]
@@ -55,8 +48,8 @@ impl Condition {
             Self::Or(parts) => Verdict::all(parts.iter().map(|part| part.verdict(row).not())).not(),
             Self::Not(inner) => inner.verdict(row).not(),
             Self::Formula(left, comparison, right) => {
-                let compare = || match (left.strict_value(row)?, right.strict_value(row)?) {
-                    (Cell::Null, _) | (_, Cell::Null) => Ok(None),
+                let compare = || match (left.evaluate(row)?, right.evaluate(row)?) {
+                    (Scalar::Null, _) | (_, Scalar::Null) => Ok(None),
                     (left, right) => Ok(Some(comparison.holds(left.cmp(&right)))),
                 };
                 Verdict { truth: compare(), could_be_true: true, could_be_false: true }

@@ -50,7 +50,8 @@ fn a_byte_order_mark_is_passed_over() {
 #[test]
 fn an_update_is_worked_out_by_servers() {
     let (budget, id) = (column("funds", "budget"), column("funds", "id"));
-    let less = Expression::Arithmetic(
+    let less = Expression::Bounded(
+        troth_model::Width::Bits64,
         Operator::Subtract,
         Expression::Column(budget).into(),
         Expression::Value(500.into()).into(),

@@ -64,9 +64,7 @@ impl<'a> Ledger<'a> {
             match self.wait(phone.ask(&query))?.and_then(|page| Ok(reading.accept(page)?)) {
                 Ok(rows) => {
                     for row in rows {
-                        spool.push(
-                            &fields.iter().zip(row).map(|(field, datum)| field.text(datum)).collect::<Checked<_>>()?,
-                        )?;
+                        spool.push(&fields.iter().zip(row).map(|(field, datum)| field.text(datum)).collect())?;
                     }
                 }
                 Err(error) if phone.start_over(&mut reading, &error) => spool = Spool::new(),

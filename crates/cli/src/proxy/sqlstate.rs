@@ -1,6 +1,6 @@
 //! The SQLSTATE that PostgreSQL gives for each kind of error. No code depends on the wording of a message.
 
-use troth_model::{Reason, Type, Undefined};
+use troth_model::{Reason, Undefined};
 use troth_sql::ErrorKind;
 
 pub fn of_error(kind: ErrorKind) -> &'static str {
@@ -41,8 +41,9 @@ pub fn of_reason(reason: &Reason) -> &'static str {
         Reason::WrongColumnCount { .. } => "42601",
         Reason::UnsettableColumn { .. } => "42703",
         Reason::NotNull { .. } => "23502",
-        // SQL is checked for types before it is sent, so only a time that was calculated can be out of its range.
-        Reason::WrongType { expected: Type::Time, .. } => "22008",
+        // SQL is checked for types before it is sent, so such a value was calculated, and is out of its range.
+        Reason::WrongType { expected, .. } if expected.is_time() => "22008",
+        Reason::WrongType { expected, .. } if expected.is_integer() => "22003",
         Reason::WrongType { .. } => "42804",
         Reason::TextTooLong { .. } | Reason::KeyNameTooLong { .. } => "22001",
         Reason::NulInText { .. } => "22021",

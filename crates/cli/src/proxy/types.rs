@@ -77,11 +77,10 @@ impl From<&Heading> for Field {
 }
 
 impl Field {
-    /// Refuses what a client would cut short. That must be known before any row is sent, or any write commits.
-    pub fn text(&self, datum: Datum) -> Checked<Option<String>> {
+    pub fn text(&self, datum: Datum) -> Option<String> {
         match datum {
-            Datum::Time(_) => Ok(text(datum).map(|text| without_zone(self.oid, text))),
-            _ => Ok(text(datum)),
+            Datum::Time(_) => text(datum).map(|text| without_zone(self.oid, text)),
+            _ => text(datum),
         }
     }
 

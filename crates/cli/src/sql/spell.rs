@@ -62,7 +62,7 @@ fn figure(table: &Table, Figure { condition: filter, measure }: &Figure) -> Stri
 
 fn expression(written: &Expression, column: &impl Fn(ColumnId) -> String) -> String {
     let operand = |operand: &Expression| match operand {
-        Expression::Arithmetic(..) => format!("({})", expression(operand, column)),
+        Expression::Arithmetic(..) | Expression::Bounded(..) => format!("({})", expression(operand, column)),
         _ => expression(operand, column),
     };
     match written {
@@ -72,7 +72,7 @@ fn expression(written: &Expression, column: &impl Fn(ColumnId) -> String) -> Str
         Expression::StartOf(period, time) => {
             format!("{}({})", format!("{period:?}").to_lowercase(), expression(time, column))
         }
-        Expression::Arithmetic(operator, left, right) => {
+        Expression::Arithmetic(operator, left, right) | Expression::Bounded(_, operator, left, right) => {
             let sign = match operator {
                 Operator::Add => '+',
                 Operator::Subtract => '-',

@@ -3,7 +3,7 @@
 use super::{Failure, Signer, claims, conflict, keys, rules, tables::Tables};
 use std::sync::Arc;
 use troth_model::{
-    Cell, ColumnId, Expression, Height, Reason, Statement, Table, TableId, Transaction, Value,
+    Cell, ColumnId, Expression, Height, Reason, Scalar, Statement, Table, TableId, Transaction, Value,
     reason::Name,
     row::{self, Cells},
 };
@@ -103,7 +103,7 @@ fn updated<'a>(
         };
         let undefined =
             |why| Reason::UndefinedValue { table: Name::new(&table.name), column: Name::new(&column.name), why };
-        new[id.index()] = value.strict_value(&old).map_err(undefined).map_err(Failure::Rejected)?;
+        new[id.index()] = value.evaluate(&old).and_then(Scalar::cell).map_err(undefined).map_err(Failure::Rejected)?;
     }
     Ok(new)
 }

@@ -3,7 +3,7 @@
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use troth_model::{
     Catalogue, ColumnId, Comparison, Condition, Cursor, Expression, Measure, Operator, Order, Period, Sort, TableId,
-    Value, Version, time,
+    Value, Version, Width, time,
 };
 
 pub const PARENTS: TableId = TableId(3);
@@ -102,7 +102,12 @@ impl Generator {
             1 => Expression::Value(self.value()),
             2 => {
                 let operator = self.pick(&[Add, Subtract, Multiply, Divide, Remainder]);
-                Expression::Arithmetic(operator, self.expression(depth - 1).into(), self.expression(depth - 1).into())
+                let [left, right] = [(); 2].map(|()| Box::new(self.expression(depth - 1)));
+                if self.one_in(2) {
+                    Expression::Arithmetic(operator, left, right)
+                } else {
+                    Expression::Bounded(self.pick(&Width::ALL), operator, left, right)
+                }
             }
             _ => Expression::StartOf(self.period(), self.expression(depth - 1).into()),
         }

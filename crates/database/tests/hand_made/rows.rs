@@ -52,7 +52,8 @@ pub fn check_constraints(network: &Network) {
 
 pub fn receipts(network: &Network) -> Vec<Receipt> {
     let table = network.leader.state.catalogue().table(system::receipts::TABLE).unwrap();
-    let receipt = |bytes: &Vec<u8>| Receipt::from_row(&row::decode(table, bytes).unwrap()).unwrap();
+    let receipt =
+        |bytes: &Vec<u8>| Receipt::from_row(network.header.network, &row::decode(table, bytes).unwrap()).unwrap();
     encoded_versions(network, system::receipts::TABLE).iter().map(receipt).collect()
 }
 

@@ -31,13 +31,20 @@ fn outcome(solo: &mut Solo, sql: &str) -> Outcome {
     }
 }
 
-/// Each outcome is that of PostgreSQL.
+/// Each outcome is that of PostgreSQL, except that its NUMERIC goes on beyond 128 bits.
 #[test]
 fn a_check_fails_where_it_does_in_postgresql() {
     let huge = "10000000000000, 10000000000000, 10000000000000";
     for (check, values, expected) in [
         ("a * b * c <= 1000000", huge, Error(Overflow)),
         ("a * b >= 0", huge, Error(Overflow)),
+        ("a::numeric * b >= 0", huge, Committed),
+        ("a::numeric * b * c >= 0", huge, Error(Overflow)),
+        ("a::int > 0", huge, Error(Overflow)),
+        ("a::int * b::int > 0", "70000, 70000, 0", Error(Overflow)),
+        ("a::int * b > 0", "70000, 70000, 0", Committed),
+        ("a::smallint + b::smallint > 0", "20000, 20000, 0", Error(Overflow)),
+        ("-a > 0", &format!("-{LARGEST} - 1, 0, 0"), Error(Overflow)),
         ("a + b - c > 0", &format!("{LARGEST}, 1, 1"), Error(Overflow)),
         ("a / b <> 0", &format!("-{LARGEST} - 1, -1, 0"), Error(Overflow)),
         ("a % b = 0", &format!("-{LARGEST} - 1, -1, 0"), Committed),
@@ -128,6 +135,16 @@ fn a_write_or_a_guard_fails_for_the_same_rows_whichever_index_finds_them() {
             }
         }
     }
+}
+
+#[test]
+fn arithmetic_on_a_narrow_column_overflows_at_its_own_width() {
+    let mut solo = Solo::new("CREATE TABLE t (id INT PRIMARY KEY, a INT CHECK (a * a >= 0), b BIGINT)");
+    assert_eq!(outcome(&mut solo, "INSERT INTO t VALUES (1, 70000)"), Error(Overflow));
+    assert_eq!(outcome(&mut solo, "INSERT INTO t VALUES (1, 40000)"), Committed);
+    assert_eq!(outcome(&mut solo, "UPDATE t SET b = a * 70000"), Error(Overflow));
+    assert_eq!(outcome(&mut solo, "DELETE FROM t WHERE a * 70000 > 0"), Error(Overflow));
+    assert_eq!(outcome(&mut solo, "UPDATE t SET b = a::bigint * 70000"), Committed);
 }
 
 #[test]

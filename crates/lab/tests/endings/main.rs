@@ -10,7 +10,7 @@ use history::History;
 use std::collections::BTreeSet;
 use troth_model::{Ending, Reason, Receipt, Timestamp, reason::Name, system::receipts, wire};
 
-const ROOT: &str = "d97fee587aa28fcc82a4324a904c926cc14ca27f2ce302291d6334e8bf1cdd2c";
+const ROOT: &str = "9c38d09c02e4df87b73e2e554612c54172429e642e9e701d294aa808bd6d6f56";
 
 #[test]
 fn the_root_of_a_history_with_every_ending_is_as_pinned() {

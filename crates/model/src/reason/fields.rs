@@ -68,7 +68,7 @@ impl Sample {
     fn new(kind: &Type, cell: Cell) -> Self {
         match (kind, cell) {
             (Type::Boolean, Cell::Int(n)) => Self::Boolean(n != 0),
-            (Type::Time, Cell::Int(seconds)) => Self::Time(seconds),
+            (_, Cell::Int(seconds)) if kind.is_time() => Self::Time(seconds),
             (Type::Enum { labels, .. }, Cell::Int(n)) if kind.admits(cell) => {
                 Scalar::Bytes(labels[n as usize].as_bytes()).into()
             }

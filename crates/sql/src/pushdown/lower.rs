@@ -5,7 +5,7 @@ use std::mem;
 use std::ops::Range;
 
 use troth_model::time::SECONDS;
-use troth_model::{ColumnId, Comparison, Condition, Expression, Operator, Value};
+use troth_model::{ColumnId, Comparison, Condition, Expression, Operator, Value, Width};
 
 use crate::{Formula, Operand};
 
@@ -54,7 +54,15 @@ impl Lowering {
             {
                 Expression::Arithmetic(*operator, inner(&sides[0])?, inner(&sides[1])?)
             }
-            Formula::Within(_, number) | Formula::NullIfZero(number) => self.expression(number)?,
+            // A query's conditions have lost these by now: see `Formula::ignore_errors_of_rows`.
+            Formula::Within(range, number) => {
+                let width = Width::ALL.into_iter().find(|width| width.range() == *range)?;
+                match self.expression(number)? {
+                    Expression::Arithmetic(operator, left, right) => Expression::Bounded(width, operator, left, right),
+                    cast => Expression::Bounded(width, Operator::Add, cast.into(), Expression::Value(0.into()).into()),
+                }
+            }
+            Formula::NullIfZero(number) => self.expression(number)?,
             Formula::StartOf(period, time) => Expression::StartOf(*period, inner(time)?),
             // A boolean is held as 0 or 1.
             Formula::Not(truth) => {

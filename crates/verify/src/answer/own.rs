@@ -185,7 +185,7 @@ fn updated(old: &[Value], set: &[(ColumnId, Expression)]) -> Result<Vec<Value>, 
     let (cells, mut new) = (row::cells(old), old.to_vec());
     new[ColumnId::SINCE.index()] = Value::Null;
     for (column, value) in set {
-        new[column.index()] = value.strict_value(&cells)?.to_value();
+        new[column.index()] = value.evaluate(&cells)?.cell()?.to_value();
     }
     Ok(new)
 }
