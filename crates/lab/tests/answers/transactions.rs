@@ -205,10 +205,9 @@ fn own_writes_are_read_back_in_pages_as_far_as_memory_and_a_request_allow() {
                   CREATE TABLE pairs (a BIGINT, b BIGINT, PRIMARY KEY (a, b))";
     let mut solo = Solo::with_rows(schema, |genesis| {
         let [short, long, pairs] = ["short", "long", "pairs"].map(|name| genesis.catalogue().find(name).unwrap().0);
+        (0..1600).try_for_each(|id| genesis.insert(long, [Value::from(&*format!("{id:0250}"))]))?;
         (0..1000).try_for_each(|id: i64| {
-            let text = Value::from(&*format!("{id:0400}"));
-            genesis.insert(short, [id.into(), text.clone()])?;
-            genesis.insert(long, [text])?;
+            genesis.insert(short, [id.into(), Value::from(&*format!("{id:0400}"))])?;
             genesis.insert(pairs, [id.into(), 0.into()])
         })
     })
@@ -230,7 +229,7 @@ fn own_writes_are_read_back_in_pages_as_far_as_memory_and_a_request_allow() {
     assert_eq!(rows_left("short", "id > 0", 1_100_000), Ok("1".into()));
     assert_eq!(rows_left("short", "id > 0", 950_000), too_many);
     // The keys of the rows to pass over must fit in a request, and their comparisons in a scan.
-    assert_eq!(rows_left("long", &format!("id < '{:0400}'", 500), 1 << 30), Ok("500".into()));
+    assert_eq!(rows_left("long", &format!("id < '{:0250}'", 800), 1 << 30), Ok("800".into()));
     assert_eq!(rows_left("long", "id > ''", 1 << 30), too_many);
     assert_eq!(rows_left("pairs", "a >= 0", 1 << 30), too_many);
 }

@@ -395,13 +395,13 @@ fn no_19_heights_mixed_across_pages_and_a_page_replayed() {
 fn no_20_keys_ground_to_deepen_a_path() {
     let mut solo = Solo::new("CREATE TABLE t (id BYTEA PRIMARY KEY)");
     let key = |bit: usize| format!("x'{}{:02x}'", "ff".repeat(bit / 8), !(0x80u8 >> (bit % 8)));
-    for bits in (0..8 * 500).collect::<Vec<_>>().chunks(500) {
+    for bits in (0..8 * 255).collect::<Vec<_>>().chunks(500) {
         let rows: Vec<_> = bits.iter().map(|&bit| format!("({})", key(bit))).collect();
         let ending = solo.write(0, &format!("INSERT INTO t VALUES {}", rows.join(", ")));
         assert_eq!(ending, troth_model::Ending::Committed);
     }
-    let deepest = solo.select(&format!("SELECT * FROM t WHERE id = {}", key(8 * 500 - 1)));
+    let deepest = solo.select(&format!("SELECT * FROM t WHERE id = {}", key(8 * 255 - 1)));
     assert_eq!(deepest.rows.len(), 1);
-    assert_eq!(solo.select("SELECT * FROM t").rows.len(), 4000);
-    assert_ne!(solo.write(0, &format!("INSERT INTO t VALUES ({})", key(8 * 512))), troth_model::Ending::Committed);
+    assert_eq!(solo.select("SELECT * FROM t").rows.len(), 8 * 255);
+    assert_ne!(solo.write(0, &format!("INSERT INTO t VALUES ({})", key(8 * 255))), troth_model::Ending::Committed);
 }
