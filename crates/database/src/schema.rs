@@ -1,12 +1,23 @@
 //! The catalogue as a server needs it: with every index's key understood.
 
-use troth_model::{Catalogue, Era, TableId, TrieId};
+use crate::execute::price::Price;
+use troth_model::{Catalogue, Era, RuleKind, TableId, TrieId};
 use troth_trie::{Shape, StoreError};
 
 pub struct Schema {
     pub catalogue: Catalogue,
     /// In the catalogue's order of tries.
     pub shapes: Vec<Shape>,
+    /// For each table, the position of its first trie. The catalogue would go through all earlier tables to find it.
+    first_tries: Vec<usize>,
+    rules: Vec<Rules>,
+}
+
+/// What execution needs to know of one table's rules for every row, worked out once.
+pub struct Rules {
+    pub price: Price,
+    /// The foreign keys that refer to the table: whose they are, and their numbers among its rules.
+    pub referrers: Vec<(TableId, usize)>,
 }
 
 impl Schema {
@@ -17,12 +28,19 @@ impl Schema {
             let key = index.key(&table).ok_or_else(|| StoreError::Unknown(format!("index {}", index.name)))?;
             Ok::<_, StoreError>(Shape { id, table, key })
         };
-        Ok(Self { shapes: catalogue.tries().map(shape).collect::<Result<_, _>>()?, catalogue })
+        let shapes: Vec<_> = catalogue.tries().map(shape).collect::<Result<_, _>>()?;
+        let first_tries = (0..shapes.len()).filter(|&n| shapes[n].id.index == 0 && shapes[n].id.era == Era::Live);
+        Ok(Self { first_tries: first_tries.collect(), rules: rules_of(&catalogue), shapes, catalogue })
+    }
+
+    /// The table must exist.
+    pub fn rules(&self, table: TableId) -> &Rules {
+        &self.rules[usize::from(table.0)]
     }
 
     /// Where a trie stands among `shapes`. The table and the index must exist.
     pub fn position(&self, table: TableId, index: u8, era: Era) -> usize {
-        self.catalogue.position(TrieId { table, index, era })
+        self.first_tries[usize::from(table.0)] + 2 * usize::from(index) + era as usize
     }
 
     /// Where the table's live rows stand in the order of their primary key.
@@ -35,4 +53,19 @@ impl Schema {
         let count = self.catalogue.table(table).map_or(0, |table| table.indexes.len());
         (self.position(table, 0, era)..).step_by(2).take(count)
     }
+}
+
+fn rules_of(catalogue: &Catalogue) -> Vec<Rules> {
+    let own = |table| Rules { price: Price::of_rules(table), referrers: Vec::new() };
+    let mut all = Vec::from_iter(catalogue.tables().iter().map(own));
+    for (child, table) in (0..).map(TableId).zip(catalogue.tables()) {
+        for (number, rule) in table.rules.iter().enumerate() {
+            if let RuleKind::References { parent, .. } = rule.kind
+                && let Some(parent) = all.get_mut(usize::from(parent.0))
+            {
+                parent.referrers.push((child, number));
+            }
+        }
+    }
+    all
 }

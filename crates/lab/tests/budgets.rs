@@ -1,10 +1,13 @@
-//! What a transaction's budget allows. `examples/work.rs` times it.
+//! What a transaction's budget allows. These tests count units, and `crates/database/examples/costliest` times them.
 
+use troth_database::work;
 use troth_lab::{
     Solo,
     openhand::{SCHEMA, SOLVENCY},
 };
-use troth_model::Ending;
+use troth_model::{ColumnId, Comparison, Condition, Ending, Expression, Statement, TableId, Value};
+
+const FIRST_TABLE: TableId = TableId(3);
 
 #[test]
 fn five_thousand_rows_fit_in_one_transaction_and_scanning_them_a_hundred_times_does_not() {
@@ -17,4 +20,110 @@ fn five_thousand_rows_fit_in_one_transaction_and_scanning_them_a_hundred_times_d
 
     let ending = solo.write(1, &"DELETE FROM entries WHERE memo = '';".repeat(100));
     assert!(matches!(&ending, Ending::Rejected(why) if why.to_string().contains("too much work")), "{ending:?}");
+}
+
+/// The work that the statements would be charged in the next block, beyond that for their bytes.
+fn work_of(solo: &mut Solo, statements: Vec<Statement>) -> u64 {
+    let signed = solo.sign(&Solo::key(1), statements);
+    let time = solo.header().time.after(Solo::BLOCK_INTERVAL);
+    let executed = solo.database.execute(solo.state(), solo.header(), time, std::slice::from_ref(&signed)).unwrap();
+    executed.work[&1] - work::least(&signed)
+}
+
+fn work_of_sql(solo: &mut Solo, sql: &str) -> u64 {
+    let statements = solo.statements(sql);
+    work_of(solo, statements)
+}
+
+/// Row 1 has a short text and row 2 one of 65,000 bytes.
+fn short_and_long(rules: &str) -> Solo {
+    let schema = format!("CREATE TABLE t (id BIGINT PRIMARY KEY, n BIGINT, memo TEXT); {rules}");
+    Solo::with_rows(&schema, |genesis| {
+        genesis.insert(FIRST_TABLE, [1.into(), 0.into(), "a".into()])?;
+        genesis.insert(FIRST_TABLE, [2.into(), 0.into(), "a".repeat(65_000).as_str().into()])
+    })
+    .unwrap()
+}
+
+/// An independent review stopped the chain with this transaction, which was charged 441,000 units and took 4.7 s.
+#[test]
+fn a_short_pattern_is_charged_for_the_long_text_that_it_is_matched_against() {
+    let mut solo = short_and_long("");
+    let one = solo.statements("DELETE FROM t WHERE id = 2 AND memo LIKE '%ab'");
+    let matching = work_of(&mut solo, one.clone()) - work_of_sql(&mut solo, "DELETE FROM t WHERE id = 2 AND n = 1");
+    assert!(matching > 1000, "{matching}");
+    assert_eq!(work_of(&mut solo, vec![one[0].clone(); 21_000]), work::TRANSACTION_MAX);
+}
+
+#[test]
+fn a_look_up_is_charged_for_the_bytes_that_it_reads() {
+    let mut solo = short_and_long("");
+    let [short, long] = [1, 2].map(|id| work_of_sql(&mut solo, &format!("DELETE FROM t WHERE id = {id} AND n = 1")));
+    assert!(short < 30 && long > 1000, "{short} {long}");
+}
+
+#[test]
+fn long_constants_are_charged_at_every_row() {
+    let mut solo = Solo::with_rows("CREATE TABLE t (id BIGINT PRIMARY KEY)", |genesis| {
+        (0..100).try_for_each(|id| genesis.insert(FIRST_TABLE, [id.into()]))
+    })
+    .unwrap();
+    let constant = Expression::Value(Value::Bytes(vec![7; 250_000]));
+    let condition = Condition::Formula(constant.clone(), Comparison::Less, constant);
+    assert!(work_of(&mut solo, vec![Statement::Delete { table: FIRST_TABLE, condition }]) > 100 * 200);
+}
+
+#[test]
+fn a_tables_rules_are_charged_at_every_row_that_is_written() {
+    let update = |rules: &str| work_of_sql(&mut short_and_long(rules), "UPDATE t SET n = 1 WHERE id = 2");
+    let plain = update("");
+    assert!(update("ALTER TABLE t ADD CHECK (memo NOT LIKE '%aaaaaaaaab')") > plain + 5000);
+    assert!(update("ALTER TABLE t ADD CHECK (n >= 0)") < plain + 10, "a rule that reads no text is not charged for it");
+
+    let mut solo = short_and_long(&"ALTER TABLE t ADD FOR EACH (n) CHECK (count(*) > 0);".repeat(50));
+    let rows = Vec::from_iter((10..1010).map(|id| format!("({id}, 0)"))).join(",");
+    assert!(work_of_sql(&mut solo, &format!("INSERT INTO t (id, n) VALUES {rows}")) > 1000 * 50 * 2);
+}
+
+/// A key of ones in which only `bit` is clear. The keys of one `chain` make a path with a node for each.
+fn deep_key(chain: u8, bit: usize) -> Vec<u8> {
+    [vec![chain], vec![0xff; bit / 8], vec![!(0x80 >> (bit % 8))]].concat()
+}
+
+fn chains(count: u8, depth: usize) -> Solo {
+    Solo::with_rows("CREATE TABLE t (id BYTEA PRIMARY KEY)", |genesis| {
+        let mut keys = (1..=count).flat_map(|chain| (0..depth).map(move |bit| deep_key(chain, bit)));
+        keys.try_for_each(|key| genesis.insert(FIRST_TABLE, [Value::Bytes(key)]))
+    })
+    .unwrap()
+}
+
+fn insert(keys: impl Iterator<Item = Vec<u8>>) -> Statement {
+    Statement::Insert { table: FIRST_TABLE, rows: keys.map(|key| vec![Value::Bytes(key)]).collect() }
+}
+
+#[test]
+fn every_deep_path_is_charged_even_if_its_change_is_rolled_back() {
+    let mut solo = chains(10, 1000);
+    let below_each = insert((1..=10).map(|chain| deep_key(chain, 1000)));
+    assert!(work_of(&mut solo, vec![below_each.clone()]) > 10 * 1000);
+    // The second INSERT repeats a key.
+    assert!(work_of(&mut solo, vec![below_each.clone(), below_each]) > 10 * 1000);
+}
+
+#[test]
+fn a_deep_path_that_many_rows_share_is_not_charged_for_each() {
+    let mut solo = chains(1, 600);
+    let below_it = insert((0..2000u16).map(|n| [deep_key(1, 600), n.to_be_bytes().into()].concat()));
+    assert!(work_of(&mut solo, vec![below_it]) < work::TRANSACTION_MAX / 2);
+}
+
+#[test]
+fn a_look_up_is_charged_for_its_own_path_and_not_for_the_longest() {
+    let mut solo = chains(1, 3000);
+    let [shallow, deep] = [1, 2999].map(|bit| {
+        let condition = Condition::equal(ColumnId(2), Value::Bytes([deep_key(1, bit), vec![1]].concat()));
+        work_of(&mut solo, vec![Statement::Delete { table: FIRST_TABLE, condition }])
+    });
+    assert!(shallow < 30 && deep > 2000, "{shallow} {deep}");
 }

@@ -53,9 +53,4 @@ impl Range {
         summary.set(ColumnId::UNTIL, None);
         self.condition.judge(summary) != Match::None && self.last.iter().all(|last| last.judge(summary) != Match::None)
     }
-
-    /// Roughly how many comparisons it takes to judge one node.
-    pub fn size(&self) -> usize {
-        self.condition.size() + self.last.as_ref().map_or(0, |last| last.order.0.len())
-    }
 }

@@ -4,7 +4,7 @@ use crate::{
     Finder, Log, Node, Pages, Shape, StoreError,
     merge::{Change, Edit},
     page::Page,
-    tree::{Parts, Tree},
+    tree::Tree,
     waiting::Waiting,
 };
 use std::sync::{Arc, Mutex};
@@ -72,21 +72,9 @@ impl<'a> Draft<'a> {
         Ok(self.tree.as_ref().map(Node::from))
     }
 
-    /// Applies the changes that wait, and counts up to `most` of the nodes whose summaries are yet to be worked out.
-    pub fn unsummarised(&mut self, most: usize) -> Result<usize, StoreError> {
-        self.catch_up()?;
-        let (mut ahead, mut count) = (Vec::from_iter(&self.tree), 0);
-        while let Some(tree) = ahead.pop().filter(|_| count < most) {
-            if let Tree::New(new) = tree
-                && !new.is_summarised()
-            {
-                count += 1;
-                if let Parts::Branch { left, right, .. } = &new.parts {
-                    ahead.extend([left, right]);
-                }
-            }
-        }
-        Ok(count)
+    /// The top of the trie without the changes that still wait.
+    pub fn applied(&self) -> Option<Node<'_>> {
+        self.tree.as_ref().map(Node::from)
     }
 
     pub fn seal(mut self) -> Result<(Root, Log), StoreError> {

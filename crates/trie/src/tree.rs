@@ -18,7 +18,7 @@ pub enum Tree {
 
 pub struct New {
     pub parts: Parts,
-    weight: Weight,
+    pub weight: Weight,
     /// Whether all below it that belongs in other pages has been packed.
     pub is_settled: bool,
     /// Worked out only if a statement reads it. The hash waits for the block's end.
@@ -130,10 +130,6 @@ impl Tree {
 }
 
 impl New {
-    pub fn is_summarised(&self) -> bool {
-        self.summary.get().is_some()
-    }
-
     pub fn summary(&self, shape: &Shape) -> &[u8] {
         self.summary.get_or_init(|| {
             let (layout, mut summary) = (shape.layout(), Vec::with_capacity(64));

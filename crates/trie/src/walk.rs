@@ -127,6 +127,14 @@ impl<'a> Walk<'a> {
 }
 
 impl<'a> Node<'a> {
+    /// The longest path from here to a row. It is known without reading the node's page.
+    pub fn height(self) -> u16 {
+        match self.0 {
+            Place::Stored(node) => node.weight().height,
+            Place::New(new) => new.weight.height,
+        }
+    }
+
     /// # Panics
     /// If the node is new in a draft. Proofs are made from sealed tries only.
     #[inline]

@@ -1,15 +1,12 @@
 //! Guards, and rules over sums.
 
 use super::{
-    Failure, ahead,
-    search::Search,
+    Failure, ahead, price,
+    search::{self, Search},
     tables::Tables,
     work::{self, Work},
 };
-use crate::{
-    State,
-    choose::{self, Sought},
-};
+use crate::{State, choose::Sought};
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 use troth_model::{
@@ -170,10 +167,11 @@ fn add_up(
         value => Condition::equal(column, value.clone()),
     };
     let condition = Condition::And(group_by.iter().zip(group).map(pin).chain([figure.condition.clone()]).collect());
+    work.charge(Work::of_bytes(8 * price::encoded_length(&figure.condition)))?;
     let figure = Figure { condition, measure: figure.measure };
-    let index = choose::index_to_search(state, table, Era::Live, Sought::Figure(&figure));
-    let position = state.0.schema.position(table, index, Era::Live);
-    let tally = Search { walk: state.walk(position), top: state.0.roots[position].node(), work }.figure(&figure)?;
+    let (position, price) = search::plan(state, table, Era::Live, Sought::Figure(&figure), work)?;
+    let search = Search { walk: state.walk(position), top: state.0.roots[position].node(), work, price };
+    let tally = search.figure(&figure)?;
     Ok(if let Scalar::Int(n) = scalar(&tally) { n } else { 0 })
 }
 

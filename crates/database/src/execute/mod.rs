@@ -4,8 +4,11 @@ mod admit;
 mod ahead;
 mod claims;
 mod conflict;
+mod deep_look_ups;
 mod keys;
 mod lookups;
+mod paths;
+pub(crate) mod price;
 pub(crate) mod rules;
 mod search;
 mod statement;
@@ -115,7 +118,7 @@ fn run_in_turn(
         };
         match ending {
             Ending::Committed => revoked.extend(transaction.statements.iter().filter_map(revoked_key)),
-            _ => tables.roll_back(),
+            _ => tables.roll_back()?,
         }
         included.insert(candidate.id());
         spending.add(signer.member, work::least(candidate) + tables.work.done());

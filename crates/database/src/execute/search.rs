@@ -1,9 +1,13 @@
 //! The scans that execution makes. Summaries prune them just as they prune a proof.
 
-use super::{Failure, rules, work::Work};
+use super::{Failure, price::Price, rules, work::Work};
+use crate::{
+    State,
+    choose::{self, Sought},
+};
 use std::sync::Arc;
 use troth_model::{
-    Cell, Condition, Figure, Group, Height, Match, Range, Summary, Tally, Totals, Value, Version,
+    Cell, Condition, Era, Figure, Group, Height, Match, Range, Summary, TableId, Tally, Totals, Value, Version,
     row::{self, Cells},
     wire::Reader,
 };
@@ -14,6 +18,25 @@ pub struct Search<'a> {
     pub walk: Walk<'a>,
     pub top: Option<Node<'a>>,
     pub work: &'a mut Work,
+    /// Of testing what is sought.
+    pub price: Price,
+}
+
+/// The position of the trie of `state` that best suits what is sought, and the price of testing for it.
+pub fn plan(
+    state: &State,
+    table: TableId,
+    era: Era,
+    sought: Sought,
+    work: &mut Work,
+) -> Result<(usize, Price), Failure> {
+    let schema = &state.0.schema;
+    let price =
+        if let Sought::Conflict(range) = sought { Price::of_range(range) } else { Price::of(sought.condition()) };
+    work.charge(Work::of_choice(&schema.shapes[schema.primary(table)].table, price))?;
+    let index =
+        choose::index_to_search(state, table, era, sought, &mut |shape| work.charge(Work::of_visit(shape, price)))?;
+    Ok((schema.position(table, index, era), price))
 }
 
 enum Met<'m, 'a> {
@@ -33,7 +56,7 @@ impl Search<'_> {
     pub fn rows(self, condition: &Condition, most: usize) -> Result<Vec<Arc<[u8]>>, Failure> {
         let table = &self.walk.shape().table;
         let mut found = Vec::new();
-        self.visit(condition.size(), |met| {
+        self.visit(|met| {
             Ok(match met {
                 Met::Subtree(summary) if condition.judge(summary) == Match::None => Next::Pass,
                 Met::Subtree(_) => Next::Open,
@@ -53,7 +76,7 @@ impl Search<'_> {
         let needs_rows = condition.may_be_undefined();
         // It starts from a row of NULLs, which adds to no measure, and does not count that row.
         let mut all = Group { rows: 0, ..totals.of_row(&[]).1 };
-        self.visit(condition.size(), |met| {
+        self.visit(|met| {
             let more = match met {
                 Met::Subtree(summary) => match condition.judge(summary) {
                     Match::None => None,
@@ -73,7 +96,7 @@ impl Search<'_> {
     /// Some write after `height` that conflicts with having read `range`, and the row that it wrote or replaced.
     pub fn conflict(self, range: &Range, height: Height) -> Result<Option<(Version, Vec<Value>)>, Failure> {
         let (era, mut found) = (self.walk.shape().id.era, None);
-        self.visit(range.size(), |met| {
+        self.visit(|met| {
             Ok(match met {
                 Met::Subtree(summary) => {
                     if range.may_conflict(height, era, summary) {
@@ -91,9 +114,8 @@ impl Search<'_> {
         Ok(found)
     }
 
-    /// `size` is how many comparisons `meet` makes each time.
-    fn visit(self, size: usize, mut meet: impl FnMut(Met) -> Result<Next, Failure>) -> Result<(), Failure> {
-        let (shape, step) = (self.walk.shape(), Work::of_visit(self.walk.shape(), size));
+    fn visit(self, mut meet: impl FnMut(Met) -> Result<Next, Failure>) -> Result<(), Failure> {
+        let (shape, step) = (self.walk.shape(), Work::of_visit(self.walk.shape(), self.price));
         let (mut ahead, mut summary, mut row) = (Vec::from_iter(self.top), Summary::default(), Cells::new());
         while let Some(node) = ahead.pop() {
             self.work.charge(step)?;
@@ -105,7 +127,8 @@ impl Search<'_> {
                 Opened::Branch { left, right, .. } => ahead.extend([right, left]),
                 Opened::Row(bytes) => {
                     // Rows are most of what a scan waits for, and nothing of a scan is shared among cores.
-                    self.work.charge(step * (3 + bytes.len() as u64 / 32))?;
+                    let reading = 3 + shape.table.columns.len() as u64 / 32 + Work::of_bytes(bytes.len());
+                    self.work.charge(reading + self.price.per_row(bytes.len()))?;
                     row::read(&shape.table, &mut Reader(bytes), &mut row)?;
                     if meet(Met::Row(bytes, &row))? == Next::Stop {
                         break;

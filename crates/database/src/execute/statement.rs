@@ -1,9 +1,9 @@
 //! One transaction's statements. A write takes some rows out and puts some in, and the rules are checked on both.
 
-use super::{Failure, Signer, claims, conflict, keys, rules, tables::Tables};
+use super::{Failure, Signer, claims, conflict, keys, price::Price, rules, tables::Tables, work::Work};
 use std::sync::Arc;
 use troth_model::{
-    Cell, ColumnId, Expression, Height, Reason, Scalar, Statement, Table, TableId, Transaction, Value,
+    Cell, ColumnId, Condition, Expression, Height, Reason, Scalar, Statement, Table, TableId, Transaction, Value,
     reason::Name,
     row::{self, Cells},
 };
@@ -37,14 +37,14 @@ impl<'a> Run<'_, 'a> {
                 self.replace(*id, &[], &new.map_err(Failure::Rejected)?)
             }
             Statement::Update { table: id, set, condition } => {
-                let (table, old) = (self.writable(*id)?, self.tables.select(*id, condition, usize::MAX)?);
-                let size: usize = set.iter().map(|(_, value)| value.size()).sum();
-                self.tables.work.charge(old.len() as u64 * (size as u64 / 8))?;
+                let (table, old) = (self.writable(*id)?, self.rows_to_replace(*id, condition)?);
+                let price: Price = set.iter().map(|(_, value)| Price::of_expression(value)).sum();
+                self.tables.work.charge(old.iter().map(|bytes| price.per_row(bytes.len())).sum())?;
                 let new = old.iter().map(|bytes| updated(table, since, set, bytes)).collect::<Result<Vec<_>, _>>()?;
                 self.replace(*id, &old, &new)
             }
             Statement::Delete { table: id, condition } => {
-                let old = self.writable(*id).and_then(|_| self.tables.select(*id, condition, usize::MAX))?;
+                let old = self.writable(*id).and_then(|_| self.rows_to_replace(*id, condition))?;
                 self.replace(*id, &old, &[])
             }
             Statement::Guard(guard) => claims::check_guard(self.tables, guard),
@@ -58,6 +58,14 @@ impl<'a> Run<'_, 'a> {
         rules::is_writable(table).map(|()| table).map_err(Failure::Rejected)
     }
 
+    /// A decoded row can be a hundred times larger than its bytes, so none is decoded unless all could be removed.
+    fn rows_to_replace(&mut self, id: TableId, condition: &Condition) -> Result<Vec<Arc<[u8]>>, Failure> {
+        let rows = self.tables.select(id, condition, usize::MAX)?;
+        let schema = self.tables.schema();
+        self.tables.work.require(rows.len() as u64 * Work::of_change(&schema.shapes[schema.primary(id)], 0))?;
+        Ok(rows)
+    }
+
     /// All go out before any comes in, and rules between rows are checked last, so the order of rows does not matter:
     /// `SET id = id + 1` does not collide with itself.
     fn replace(&mut self, id: TableId, old: &[Arc<[u8]>], new: &[Cells]) -> Result<(), Failure> {
@@ -65,11 +73,13 @@ impl<'a> Run<'_, 'a> {
         let table = tables.table(id)?;
         let old_rows = old.iter().map(|bytes| row::decode(table, bytes)).collect::<Result<Vec<_>, _>>()?;
         for (bytes, row) in old.iter().zip(&old_rows) {
+            tables.pay_for_rules(id, row)?;
             rules::is_owned_by(member, table, row).map_err(Failure::Rejected)?;
             self.read_height.iter().try_for_each(|&height| conflict::check_replaced(tables, height, id, row))?;
             tables.remove(id, bytes)?;
         }
         for row in new {
+            tables.pay_for_rules(id, row)?;
             rules::is_sound(table, row)
                 .and_then(|()| rules::is_owned_by(member, table, row))
                 .map_err(Failure::Rejected)?;

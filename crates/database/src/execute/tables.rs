@@ -1,11 +1,16 @@
 //! The tables in the middle of a block: rows going in and out of every index, with a way back and a budget.
 
-use super::{Failure, claims::Balances, rules, search::Search, work::Work};
-use crate::{
-    State,
-    choose::{self, Sought},
-    schema::Schema,
+use super::{
+    Failure,
+    claims::Balances,
+    deep_look_ups::DeepLookUps,
+    paths::Paths,
+    price::Price,
+    rules,
+    search::{self, Search},
+    work::Work,
 };
+use crate::{State, choose::Sought, schema::Schema};
 use rayon::prelude::*;
 use std::sync::Arc;
 use troth_model::{
@@ -24,6 +29,8 @@ pub struct Tables<'a> {
     version: Version,
     /// For each change of the current transaction: the trie, and the change that reverses it.
     undo: Vec<(usize, Change)>,
+    paths: Paths,
+    deep_look_ups: DeepLookUps,
     pub work: Work,
     pub balances: Balances,
 }
@@ -38,6 +45,8 @@ impl<'a> Tables<'a> {
             drafts,
             version: Version::default(),
             undo: Vec::new(),
+            paths: Paths::new(),
+            deep_look_ups: DeepLookUps::default(),
             work: Work::default(),
             balances: Balances::default(),
         }
@@ -55,6 +64,8 @@ impl<'a> Tables<'a> {
         (self.version, self.work) = (version, Work::up_to(work_max));
         self.balances.forget_changes();
         self.undo.clear();
+        self.paths = Paths::new();
+        self.deep_look_ups = DeepLookUps::default();
     }
 
     pub fn version(&self) -> Version {
@@ -63,13 +74,19 @@ impl<'a> Tables<'a> {
 
     /// Checks the rules over sums, which a transaction may break on its way but not at its end.
     pub fn end(&mut self) -> Result<(), Failure> {
+        self.pay_for_due_paths(true)?;
         self.balances.settle(self.parent, &mut self.work)
     }
 
-    pub fn roll_back(&mut self) {
+    pub fn roll_back(&mut self) -> Result<(), StoreError> {
+        // The paths are redone even so. If the budget runs out here, the transaction has paid all that it can.
+        if let Err(Failure::Store(error)) = self.pay_for_due_paths(true) {
+            return Err(error);
+        }
         while let Some((position, (key, row))) = self.undo.pop() {
             self.drafts[position].set(key, row);
         }
+        Ok(())
     }
 
     /// Adds a row whose primary key is free.
@@ -111,18 +128,38 @@ impl<'a> Tables<'a> {
             let shape = &self.schema().shapes[position];
             self.work.charge(Work::of_change(shape, new.as_ref().map_or(0, |bytes| bytes.len())))?;
             let key = key_within_bounds(shape, row).map_err(Failure::Rejected)?;
+            self.paths.note(position, shape, self.drafts[position].height(), self.undo.len());
             self.undo.push((position, (key.clone(), old.cloned())));
             self.drafts[position].set(key, new.clone());
         }
-        Ok(())
+        self.pay_for_due_paths(false)
+    }
+
+    fn pay_for_due_paths(&mut self, is_ending: bool) -> Result<(), Failure> {
+        self.paths.due(is_ending).into_iter().try_for_each(|position| self.pay_for_paths(position))
+    }
+
+    fn pay_for_paths(&mut self, position: usize) -> Result<(), Failure> {
+        let key_of = |change: usize| self.undo[change].1.0.as_slice();
+        self.paths.pay(position, || self.parent.walk(position), self.drafts[position].applied(), key_of, &mut self.work)
+    }
+
+    /// Pays for applying the table's rules to a row that comes or goes.
+    pub fn pay_for_rules(&mut self, table: TableId, row: &[Cell]) -> Result<(), Failure> {
+        let bytes = row.iter().filter_map(|cell| cell.bytes()).map(<[u8]>::len).sum();
+        self.work.charge(self.schema().rules(table).price.per_row(bytes))
     }
 
     /// The live row that has the primary key of `like`.
     pub fn get(&mut self, table: TableId, like: &[Cell]) -> Result<Option<Arc<[u8]>>, Failure> {
         let position = self.schema().primary(table);
-        self.work.charge(Work::LOOK_UP + u64::from(self.drafts[position].height() / 64))?;
         let key = self.schema().shapes[position].key.of(like, Era::Live);
-        Ok(self.drafts[position].get(&key)?)
+        self.work.charge(Work::LOOK_UP + Work::of_bytes(key.len()))?;
+        let top = self.drafts[position].applied();
+        self.deep_look_ups.pay(position, || self.parent.walk(position), top, &key, &mut self.work)?;
+        let found = self.drafts[position].get(&key)?;
+        self.work.charge(found.as_ref().map_or(0, |row| Work::of_bytes(row.len())))?;
+        Ok(found)
     }
 
     /// Up to `most` of the live rows that meet `condition`.
@@ -132,22 +169,20 @@ impl<'a> Tables<'a> {
             return self.search(id, Era::Live, Sought::Rows(condition))?.rows(condition, most);
         };
         let Some(bytes) = self.get(id, &like)? else { return Ok(Vec::new()) };
-        self.work.charge(condition.size() as u64 / 16 * (1 + bytes.len() as u64 / 64))?;
+        self.work.charge(Price::of(condition).per_row(bytes.len()))?;
         let is_selected = rules::is_selected(table, condition, &row::decode(table, &bytes)?)?;
         Ok(Vec::from_iter(is_selected.then_some(bytes)))
     }
 
     /// The trie that best suits what is sought, with every change of the block so far.
     pub fn search(&mut self, id: TableId, era: Era, sought: Sought) -> Result<Search<'_>, Failure> {
-        let indexes = self.table(id)?.indexes.len();
-        self.work.charge((indexes * (4 + sought.condition().size() / 4)) as u64)?;
-        let position = self.schema().position(id, choose::index_to_search(self.parent, id, era, sought), era);
-        // Bringing a trie up to date redoes the summaries along each changed path, however long a writer has made it.
-        // The search pays for one path at most, since the other changes may not be its own, and were paid for.
-        let (draft, redoing) =
-            (&mut self.drafts[position], 4 * Work::of_visit(&self.parent.0.schema.shapes[position], 0));
-        self.work.charge(redoing * draft.unsummarised(draft.height().into())? as u64)?;
-        Ok(Search { walk: self.parent.walk(position), top: self.drafts[position].node()?, work: &mut self.work })
+        self.table(id)?;
+        let (position, price) = search::plan(self.parent, id, era, sought, &mut self.work)?;
+        // Bringing the trie up to date redoes the changed paths. Earlier transactions have paid for their own.
+        self.pay_for_paths(position)?;
+        self.paths.forget(position);
+        self.deep_look_ups.forget(position);
+        Ok(Search { walk: self.parent.walk(position), top: self.drafts[position].node()?, work: &mut self.work, price })
     }
 
     /// Hashes what the block changed, and makes the state after it.

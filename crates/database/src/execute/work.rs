@@ -1,11 +1,13 @@
 //! Budgets. Work is counted in nodes and bytes, never in pages or time, which differ between servers.
 //!
-//! Visiting a node costs 1. `journal/fair-shares.md` has the time that a unit takes, for each kind of work.
+//! Visiting a node costs 1. Nothing but these charges bounds how long a block takes, so everything that execution does
+//! is charged, before or as it is done. `examples/costliest` searches for whatever is charged too little, and
+//! `journal/2027-01-05-work-units-bound-time.md` has what it found.
 
-use super::Failure;
+use super::{Failure, price::Price};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
-use troth_model::{Reason, SignedTransaction};
+use troth_model::{Reason, SignedTransaction, Table};
 use troth_trie::Shape;
 
 /// A transaction that needs more is rejected.
@@ -67,6 +69,8 @@ pub(crate) struct Work {
 }
 
 impl Work {
+    /// What is much smaller than a unit is added up in steps, each of about a nanosecond.
+    pub const STEPS_PER_UNIT: u64 = 256;
     /// Finding a row by its primary key, which may be far from any that was found before.
     pub const LOOK_UP: u64 = 20;
 
@@ -75,9 +79,19 @@ impl Work {
         ((shape.table.columns.len() + shape.layout().slots.len()).max(16) + row_bytes / 64) as u64
     }
 
-    /// Reading one node's summary, and making this many comparisons with it.
-    pub fn of_visit(shape: &Shape, comparisons: usize) -> u64 {
-        (1 + shape.layout().slots.len() / 32 + comparisons / 16) as u64
+    /// Reading one node's summary, and judging a condition by it.
+    pub fn of_visit(shape: &Shape, condition: Price) -> u64 {
+        1 + shape.layout().slots.len() as u64 / 16 + condition.per_summary()
+    }
+
+    /// Fetching and decoding a row that was found, or encoding a key.
+    pub fn of_bytes(bytes: usize) -> u64 {
+        bytes as u64 / 32
+    }
+
+    /// Comparing a table's indexes with a condition, before any node is read.
+    pub fn of_choice(table: &Table, condition: Price) -> u64 {
+        (4 * table.indexes.len() + table.rules.len() / 16) as u64 + 4 * condition.per_summary()
     }
 
     pub fn up_to(most: u64) -> Self {
@@ -86,6 +100,11 @@ impl Work {
 
     pub fn done(&self) -> u64 {
         self.done
+    }
+
+    /// Fails now if this much more work would, so that no memory is taken for what cannot be finished.
+    pub fn require(&mut self, work: u64) -> Result<(), Failure> {
+        if work > self.most - self.done { self.charge(work) } else { Ok(()) }
     }
 
     pub fn charge(&mut self, work: u64) -> Result<(), Failure> {

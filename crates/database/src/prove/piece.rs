@@ -34,8 +34,7 @@ impl<'a> Piece<'a> {
         // A large scan costs more at every node and at every byte of text, so it gets fewer of both.
         let size = scan.size().max(32);
         let budget = Budget { nodes: budget.nodes * 32 / size, bytes: budget.bytes * 32 / size };
-        let index =
-            if is_primary_key_range(scan, table) { 0 } else { choose::index(state, scan, self.demand.conditions()[1]) };
+        let index = if is_primary_key_range(scan, table) { 0 } else { choose::index(state, &self.demand)? };
 
         let is_limited = scan.rows.as_ref().is_some_and(|rows| rows.limit.is_some());
         if scan.after.is_empty() || is_limited {

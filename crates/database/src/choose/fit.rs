@@ -1,0 +1,94 @@
+//! How well an index's key and summaries suit a scan, judged from the schema alone.
+
+use super::goal::{Columns, Goal, set_of};
+use troth_model::{KeyPart, RuleKind, Table, Term};
+use troth_trie::Shape;
+
+#[derive(Default)]
+pub struct Fit {
+    pub index: u8,
+    pub summarised: Columns,
+    /// The leading columns of the key that the scan pins to one value.
+    pinned: Columns,
+    /// The leading columns of the key that gather the wanted rows into a few runs.
+    narrowed: Columns,
+    /// Whether one of those is cut into periods, or shares a quadtree, so that the runs have ragged edges.
+    is_coarse: bool,
+    /// Whether the wanted rows lie in the scan's order, or in a quadtree that has its column for an axis.
+    pub is_ordered: bool,
+}
+
+impl Fit {
+    pub fn new(shape: &Shape, goal: &Goal) -> Self {
+        let summarised = set_of(shape.layout().slots.iter().map(|slot| slot.column));
+        let mut fit = Self { index: shape.id.index, summarised, is_ordered: goal.sorted_by == 0, ..Self::default() };
+        let mut is_one_run = true;
+        for part in shape.key.parts() {
+            let columns = set_of(part.terms().map(Term::column));
+            let is_column = matches!(part, KeyPart::One(Term::Column(_)));
+            if is_column && columns & goal.pinned != 0 {
+                fit.pinned |= if is_one_run { columns } else { 0 };
+                fit.narrowed |= columns;
+                continue;
+            }
+            let is_quadtree = matches!(part, KeyPart::Interleave(..)) && fit.narrowed & goal.listed == 0;
+            fit.is_ordered |= (is_one_run || is_quadtree) && columns & goal.sorted_by != 0;
+            is_one_run = false;
+            if columns & goal.tested == 0 {
+                break;
+            }
+            fit.narrowed |= columns;
+            fit.is_coarse |= !is_column;
+            // After a range, later parts scatter the rows. After a list or a period they still gather them.
+            if !(is_column && columns & goal.listed != 0 || matches!(part, KeyPart::One(Term::Period(..)))) {
+                break;
+            }
+        }
+        fit
+    }
+
+    /// Greater is better.
+    pub fn suitability(&self) -> impl Ord + use<> {
+        (self.pinned.count_ones(), self.narrowed.count_ones(), self.is_ordered)
+    }
+}
+
+/// The index that no count could improve on by much, if there is one. `fits` has one for each of the table's indexes.
+pub fn plain_choice(table: &Table, fits: &[Fit], goal: &Goal) -> Option<u8> {
+    if fits.len() == 1 || set_of(table.primary_key.iter().copied()) & !goal.pinned == 0 {
+        return Some(0);
+    }
+    made_for(fits, goal)
+        .or_else(|| by_unique_key(table, fits, goal))
+        .or_else(|| only_help(fits, goal))
+        .map(|fit| fit.index)
+}
+
+/// Its key gathers the rows by every tested column that any index knows of, and it gives their order and their totals.
+fn made_for<'f>(fits: &'f [Fit], goal: &Goal) -> Option<&'f Fit> {
+    let known = fits.iter().fold(0, |known, fit| known | fit.summarised);
+    if goal.entangled & known != 0 || goal.totals.is_some_and(|totals| !totals.group_by.is_empty()) {
+        return None;
+    }
+    let serves = |fit: &&Fit| {
+        goal.tested & known & !fit.narrowed == 0
+            && goal.totalled & known & !fit.summarised == 0
+            && (fit.is_ordered || goal.limit().is_none())
+    };
+    fits.iter().filter(serves).min_by_key(|fit| (fit.is_coarse, !fit.is_ordered))
+}
+
+/// It leads to at most one live row. Foreign keys are checked so, once for each row that is written.
+fn by_unique_key<'f>(table: &Table, fits: &'f [Fit], goal: &Goal) -> Option<&'f Fit> {
+    let unique = table.rules.iter().find_map(|rule| match &rule.kind {
+        RuleKind::Unique(columns) => Some(set_of(columns.iter().copied())).filter(|key| key & !goal.equal == 0),
+        _ => None,
+    })?;
+    fits.iter().find(|fit| unique & !fit.pinned == 0)
+}
+
+/// Its key narrows the search, and no other index can rule out a single row.
+fn only_help<'f>(fits: &'f [Fit], goal: &Goal) -> Option<&'f Fit> {
+    let mut helpful = fits.iter().filter(|fit| fit.summarised & goal.tested != 0);
+    helpful.next().filter(|fit| fit.pinned != 0 && helpful.next().is_none() && goal.limit().is_none())
+}
