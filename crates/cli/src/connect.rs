@@ -19,7 +19,7 @@ pub struct Args {
     /// Ask this server in place of the network's own. May be repeated
     #[arg(long = "server", value_name = "URL")]
     servers: Vec<String>,
-    /// How long to try for each answer, or each page of a long one [default: 20]
+    /// How long to try for an answer or a write. A long answer earns more by making progress [default: 20]
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     timeout: Option<Duration>,
     /// Refuse a header that is older than this [default: 10]

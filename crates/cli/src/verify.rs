@@ -92,10 +92,10 @@ fn check(lines: &mut Lines, trust: &Trust, args: &Args, expected: Option<&str>) 
     let mut reading = pinned_at.into_iter().fold(*reading, Reading::pinned_at);
 
     let mut sheet = Sheet::new(args.format, reading.columns().iter().map(|column| &column.name));
-    while let Some(query) = reading.next_query() {
-        let page = page(query, reply, trust)?;
-        reading.accept(page)?.iter().try_for_each(|row| sheet.push(row))?;
-        reply = if reading.next_query().is_some() { lines.next_reply()? } else { Vec::new() };
+    while !reading.is_complete() {
+        let page = page(reading.next_query(0)?, reply, trust)?;
+        reading.accept(page, &catalogue, Duration::ZERO)?.rows.iter().try_for_each(|row| sheet.push(row))?;
+        reply = if reading.is_complete() { Vec::new() } else { lines.next_reply()? };
     }
     let warrant = reading.finish();
 
@@ -136,7 +136,7 @@ fn page(query: &Query, bytes: Vec<u8>, trust: &Trust) -> Result<Accepted<Verifie
         server: 0,
         failures: Vec::new(),
     };
-    Ok(Accepted { value, warrant, proofs: reply.proofs.to_vec().into() })
+    Ok(Accepted { value, warrant, proofs: reply.proofs.to_vec().into(), wasted_bytes: 0 })
 }
 
 fn catalogue(reply: &Reply, trust: &Trust) -> Result<Catalogue> {

@@ -61,9 +61,9 @@ impl Choice {
         self.standings.len()
     }
 
-    /// `tries` says how often the errand has asked a server, or `None` if it may not ask that one now.
+    /// `place` says how often the errand has asked a server and how it ranks it, or `None` if it may not ask that one now.
     /// Every server is asked once before any is asked twice, so the one honest server is always reached.
-    pub fn pick(&mut self, now: Duration, tries: impl Fn(usize) -> Option<u32>) -> Option<usize> {
+    pub fn pick(&mut self, now: Duration, place: impl Fn(usize) -> Option<(u32, u32)>) -> Option<usize> {
         // Strangers are worth a try until over a third of the servers have been timed, since one of those is honest.
         let has_seen_enough = self.paces().count() * 3 > self.servers();
         let best = self.paces().min().filter(|_| has_seen_enough).unwrap_or_default();
@@ -73,7 +73,7 @@ impl Choice {
             let Standing { pace, avoided_until, suspected_until, .. } = *standing;
             let (slowness, is_other) = (pace.unwrap_or_default().max(fast_enough), self.favourite != Some(server));
             Some((
-                tries(server)?,
+                place(server)?,
                 avoided_until.max(now),
                 suspected_until > now,
                 slowness,
@@ -163,18 +163,6 @@ impl Choice {
         self.avoid(server, now + if bytes < PAGE_BYTES_MIN { AVOID_AFTER_FAILURE } else { AVOID_AFTER_PAGE });
     }
 
-    /// Asks `server` again after a page that it cut, unless more than that is held against it.
-    pub fn stay_with(&mut self, server: usize, now: Duration) {
-        if self.standings[server].avoided_until <= now + AVOID_AFTER_PAGE {
-            self.prefer(server);
-        }
-    }
-
-    /// For a server that may have spoilt an answer.
-    pub fn suspect(&mut self, server: usize, now: Duration) {
-        self.avoid(server, now + AVOID_AFTER_LIE);
-    }
-
     fn avoid(&mut self, server: usize, until: Duration) {
         let standing = &mut self.standings[server];
         standing.avoided_until = standing.avoided_until.max(until);
@@ -198,7 +186,7 @@ mod tests {
     fn senders(bytes: impl Fn(usize) -> usize) -> Vec<usize> {
         let mut choice = Choice::new(4, 0);
         let page = |_| {
-            let server = choice.pick(Duration::ZERO, |_| Some(0)).unwrap();
+            let server = choice.pick(Duration::ZERO, |_| Some((0, 0))).unwrap();
             choice.cut_short(server, bytes(server), Duration::ZERO);
             server
         };

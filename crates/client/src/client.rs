@@ -1,8 +1,8 @@
 //! All that one phone knows. `current` says which replies it accepts.
 
-use crate::{Certifier, Error, Intent, Memory, Now, Reading, TooLarge, choice::Choice, clock::Clock, turns::Turns};
+use crate::{Certifier, Intent, Memory, Now, TooLarge, choice::Choice, clock::Clock, turns::Turns};
 use std::{sync::Arc, time::Duration};
-use troth_model::{PublicKey, Query, SecretKey, Signature, SignedTransaction, Timestamp, Transaction, wire};
+use troth_model::{PublicKey, SecretKey, Signature, SignedTransaction, Timestamp, Transaction, wire};
 
 /// The usual life of a transaction ends this long before the timeout, which leaves time to prove that it expired.
 const TIME_TO_PROVE_EXPIRY: Duration = Duration::from_secs(5);
@@ -22,7 +22,7 @@ pub struct Client {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// How long an errand may take. An answer in many pages has this long for each.
+    /// How long an answer or a write may take. An answer in many pages earns more time by making progress.
     pub timeout: Duration,
     /// A header dated longer ago than this is refused.
     pub max_age: Duration,
@@ -88,18 +88,6 @@ impl Client {
         self.choice.prefer(server);
     }
 
-    /// The query for the next page of `reading`, which should be asked at once. `None` if it is complete.
-    pub fn next_page(&mut self, reading: &Reading, now: Now) -> Option<Query> {
-        reading.sole_server().into_iter().for_each(|server| self.choice.stay_with(server, now.steady));
-        reading.next_query().cloned()
-    }
-
-    /// Whether `reading` has gone back to its beginning after `error`. If so, drop the rows that it had yielded.
-    pub fn start_over(&mut self, reading: &mut Reading, error: &Error, now: Now) -> bool {
-        let suspect = reading.start_over(error, self.certifier.trust().committee().faults());
-        suspect.inspect(|&server| self.choice.suspect(server, now.steady)).is_some()
-    }
-
     /// What this client has learnt of the servers. Unlike its [`Memory`], losing it costs only time.
     pub fn experience(&self, now: Now) -> Vec<u8> {
         self.choice.encode(now)
@@ -128,18 +116,18 @@ impl Client {
         time: Timestamp,
         salt: [u8; 16],
     ) -> Result<SignedTransaction, TooLarge> {
-        Ok(self.unsigned(key.public(), intent, time, salt)?.sign(self.certifier.trust().id(), key))
+        Ok(Self::unsigned(key.public(), intent, time.after(self.limits.life()), salt)?
+            .sign(self.certifier.trust().id(), key))
     }
 
     pub(crate) fn unsigned(
-        &self,
         signer: PublicKey,
         intent: impl Into<Intent>,
-        time: Timestamp,
+        expiry: Timestamp,
         salt: [u8; 16],
     ) -> Result<Transaction, TooLarge> {
         let Intent { reads, statements } = intent.into();
-        let transaction = Transaction { signer, salt, expiry: time.after(self.limits.life()), reads, statements };
+        let transaction = Transaction { signer, salt, expiry, reads, statements };
         match wire::encode(&transaction).len() + size_of::<Signature>() {
             bytes if bytes > SignedTransaction::BYTES_MAX => Err(TooLarge { bytes }),
             _ => Ok(transaction),

@@ -4,13 +4,18 @@
 //! well. The first acceptable reply wins. [`Tempo`] says when to call, and [`crate::choice`] whom.
 
 mod overload;
+mod route;
 mod tempo;
 
-use crate::{Accepted, Client, Error, Expected, Failure, Failures, Fault, Now, Question, Warrant, current::Terms};
+use crate::{
+    Accepted, Client, Error, Expected, Failure, Failures, Fault, Limits, Now, Question, Warrant, current::Terms,
+};
 use bytes::Bytes;
 use overload::Overload;
+pub(crate) use route::{Route, Turn};
 use std::time::Duration;
-use tempo::{TURN, Tempo};
+pub(crate) use tempo::TURN;
+use tempo::Tempo;
 use troth_model::Reply;
 use troth_verify::{Rejection, Verified};
 
@@ -23,7 +28,10 @@ const TOGETHER: Duration = Duration::from_millis(10);
 #[derive(Debug)]
 pub struct Errand<Q> {
     question: Q,
+    /// One for each server, or none if all are alike.
+    routes: Vec<Route<Q>>,
     began: Duration,
+    bytes_heard: u64,
     tempo: Tempo,
     overload: Overload,
     /// One for each server asked so far, in the order of their latest calls.
@@ -57,13 +65,14 @@ pub enum Step<T> {
 }
 
 /// An HTTP POST, or a GET if it has no body. End it with [`Fault::Silent`] after [`Self::TIME_MAX`], and with [`Fault::Endless`] after
-/// [`Reply::BYTES_MAX`].
+/// `bytes_max`.
 #[derive(Debug)]
 pub struct Call {
     pub server: usize,
     /// What follows the server's URL.
     pub target: String,
     pub body: Vec<u8>,
+    pub bytes_max: usize,
 }
 
 #[derive(Debug)]
@@ -88,19 +97,53 @@ enum State {
 
 impl Call {
     pub const TIME_MAX: Duration = Duration::from_secs(15);
+
+    /// A call whose reply may be as large as any.
+    pub fn new(server: usize, target: String, body: Vec<u8>) -> Self {
+        Self { server, target, body, bytes_max: Reply::BYTES_MAX }
+    }
 }
 
 impl<Q: Question> Errand<Q> {
     pub fn new(question: Q, client: &Client, now: Now) -> Self {
+        Self::within(client.limits.timeout, question, client, now)
+    }
+
+    /// An errand that has only `timeout` left of the time for a whole answer or a whole write.
+    pub(crate) fn within(timeout: Duration, question: Q, client: &Client, now: Now) -> Self {
+        let limits = Limits { timeout, ..client.limits };
         let is_strict = client.is_strict_about(&question);
         let expected = if is_strict { Expected::Held } else { question.expected(client.memory().catalogue()) };
-        let tempo = Tempo::new(expected, &client.choice, &client.limits, now.steady);
+        let tempo = Tempo::new(expected, &client.choice, &limits, now.steady);
         let (overload, refusals_max) = (Overload::new(Q::EXCESS, client), client.choice.servers());
-        Self { question, began: now.steady, tempo, overload, attempts: Vec::new(), refusals_max }
+        Self {
+            question,
+            routes: Vec::new(),
+            began: now.steady,
+            bytes_heard: 0,
+            tempo,
+            overload,
+            attempts: Vec::new(),
+            refusals_max,
+        }
+    }
+
+    pub(crate) fn routed(self, routes: Vec<Route<Q>>) -> Self {
+        let refusals_max = routes.iter().filter(|route| !matches!(route.turn, Turn::Never)).count();
+        Self { routes, refusals_max, ..self }
+    }
+
+    fn question_for(&self, server: usize) -> &Q {
+        self.routes.get(server).and_then(|route| route.question.as_ref()).unwrap_or(&self.question)
+    }
+
+    fn turn_of(&self, server: usize) -> Turn {
+        self.routes.get(server).map_or(Turn::USUAL, |route| route.turn)
     }
 
     /// Before each step, say how many bytes of replies have arrived since the last, whole or not.
     pub fn hear(&mut self, bytes: usize) {
+        self.bytes_heard += bytes as u64;
         self.tempo.hear(bytes);
     }
 
@@ -122,6 +165,9 @@ impl<Q: Question> Errand<Q> {
         if let Event::Returned { server, result } = event {
             match result.and_then(|delivery| self.accept(client, now, server, delivery)) {
                 Ok(accepted) => return Step::Done(Ok(accepted)),
+                Err(Fault::Endless) if self.turn_of(server).bytes_max() < Reply::BYTES_MAX => {
+                    self.fail(client, now, server, Fault::OverShare)
+                }
                 Err(fault) => self.fail(client, now, server, fault),
             }
         }
@@ -140,7 +186,7 @@ impl<Q: Question> Errand<Q> {
                 }
                 _ => Step::Done(Err(Error::Busy(Failures(self.failures(client, now))))),
             }
-        } else if let Some(until) = client.turns.held_until(self.began, client.limits.timeout, now.steady) {
+        } else if let Some(until) = client.turns.held_until(self.began, self.tempo.deadline - self.began, now.steady) {
             Step::Wait { call: None, until }
         } else {
             let call = self.tempo.is_due(&client.choice, now.steady).then(|| self.call(client, now)).flatten();
@@ -163,18 +209,24 @@ impl<Q: Question> Errand<Q> {
             Some(&Attempt { tries, state: State::Paused { until }, .. }) if until <= now.steady => Some(tries),
             Some(_) => None,
         };
-        let Some(server) = client.choice.pick(now.steady, tries) else {
-            self.tempo.rest(self.attempts.iter().filter_map(Attempt::paused_until).min());
+        let is_spare = self.tempo.is_spare(now.steady);
+        let place = |server| Some((tries(server)?, self.turn_of(server).rank(is_spare)?));
+        let Some(server) = client.choice.pick(now.steady, place) else {
+            let awaits_owed_call = |server| tries(server).and(self.turn_of(server).rank(false)).is_some();
+            let owed_at = (0..self.routes.len()).any(awaits_owed_call).then_some(self.tempo.owed_at);
+            let pauses = self.attempts.iter().filter_map(Attempt::paused_until);
+            self.tempo.rest(owed_at.or_else(|| pauses.min()));
             return None;
         };
 
-        let (request, mut terms) = client.request(&self.question, now);
+        let (request, mut terms) = client.request(self.question_for(server), now);
         // A cache gets one chance, since it would only give the same reply again.
-        let may_share = self.attempts.is_empty() && self.question.is_about_now();
+        let may_share = self.attempts.is_empty() && self.question_for(server).is_about_now();
         let shared = may_share.then(|| client.shared_target(&request, &mut terms)).flatten();
         let earlier = self.attempts.extract_if(.., |attempt| attempt.server == server).next();
         let (tries, fault) = earlier.map_or((0, None), |earlier| (earlier.tries, earlier.fault));
-        let (detour, state, is_spare) = (terms.detour(), State::Called(terms), self.tempo.is_spare(now.steady));
+        let detour = terms.detour();
+        let state = State::Called(terms);
         self.attempts.push(Attempt { server, tries: tries + 1, is_spare, called_at: now.steady, state, fault });
 
         let patience = match self.tempo.expected {
@@ -186,10 +238,11 @@ impl<Q: Question> Errand<Q> {
         let unasked = client.choice.servers() - self.attempts.iter().filter(|attempt| attempt.tries > 0).count();
         let mark = if is_spare { "?spare" } else { "" };
         self.tempo.called(&mut client.choice, patience, unasked, now.steady);
-        Some(match shared {
-            Some(target) => Call { server, target, body: Vec::new() },
-            None => Call { server, target: [Q::PATH, mark].concat(), body: self.question.encode(request) },
-        })
+        let (target, body) = match shared {
+            Some(target) => (target, Vec::new()),
+            None => ([Q::PATH, mark].concat(), self.question_for(server).encode(request)),
+        };
+        Some(Call { server, target, body, bytes_max: self.turn_of(server).bytes_max() })
     }
 
     fn accept(
@@ -204,8 +257,8 @@ impl<Q: Question> Errand<Q> {
         let proofs = body.slice_ref(reply.proofs);
         let (with_reading, lineage_bytes) = (terms.freshness.nonce().is_some(), reply.lineage.len() as u64);
         let detour = terms.detour();
-        let (value, age) = client.accept(&self.question, reply, terms, now)?;
-        let as_of = self.question.settle(&value)?;
+        let (value, age) = client.accept(self.question_for(server), reply, terms, now)?;
+        let as_of = self.question_for(server).settle(&value)?;
 
         // A server that was called with the winner, or after it, has not had its chance to be late.
         let called_at = self.attempts[place].called_at;
@@ -239,6 +292,7 @@ impl<Q: Question> Errand<Q> {
                 failures,
             },
             proofs,
+            wasted_bytes: self.bytes_heard.saturating_sub(body.len() as u64),
         })
     }
 

@@ -77,6 +77,11 @@ pub enum Fault {
     Silent,
     #[error("sent more than the {} MiB that a reply may take", Reply::BYTES_MAX >> 20)]
     Endless,
+    /// Not a lie. The answer has grown so large that other servers must have their turn.
+    #[error("sent more than its share of the answer")]
+    OverShare,
+    #[error("sent pages that made too little progress")]
+    Stalled,
     /// Make this with [`Fault::refusal`]. Nothing in it has been checked.
     #[error("refused ({status}: {detail})")]
     Refused { status: u16, detail: String, notes: Vec<BusyNote> },
@@ -166,6 +171,9 @@ fn seconds(time: Duration) -> String {
 /// Servers that failed alike are named together.
 impl fmt::Display for Failures {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        if self.0.is_empty() {
+            return f.write_str("no time was left to ask a server");
+        }
         let mut failures = Vec::new();
         // There are few, and a sort of their own would be 5 KB more to download.
         for failure in self.0.iter().map(|failure| (failure.fault.to_string(), failure.server)) {

@@ -1,8 +1,8 @@
 //! A client at work on a [`Device`]: the loop that carries errands, and the pages of an answer.
 
 use crate::{
-    Accepted, Backoff, Certifier, Client, Device, Errand, Error, Event, Limits, Now, Question, Reading, SharedClient,
-    Step, Warrant, clock::Fix,
+    Accepted, Backoff, Certifier, Client, Device, Errand, Error, Event, Limits, Now, Page, Question, Reading,
+    SharedClient, Step, Warrant, clock::Fix,
 };
 use futures_util::{
     StreamExt,
@@ -27,9 +27,11 @@ const SHARING_GAIN_MIN: Duration = Duration::from_secs(1);
 /// One light client. It is cheap to make, and its requests may overlap.
 #[derive(Debug)]
 pub struct PhoneOn<D> {
-    pub(crate) device: D,
-    client: SharedClient,
-    backoff: Mutex<Backoff>,
+    pub(crate) device: Arc<D>,
+    client: Arc<SharedClient>,
+    backoff: Arc<Mutex<Backoff>>,
+    /// When the write began, if this is [`Self::for_one_write`].
+    write_began: Option<Duration>,
 }
 
 /// A whole answer.
@@ -45,7 +47,29 @@ impl<D: Device> PhoneOn<D> {
     pub fn on(device: D, certifier: Arc<Certifier>, servers: usize, limits: Limits) -> Self {
         let client = SharedClient(Client::new(certifier, servers, limits, device.random()).into());
         let [a, b, c, d, e, f, g, h, ..] = device.random();
-        Self { client, backoff: Backoff::new(u64::from_le_bytes([a, b, c, d, e, f, g, h])).into(), device }
+        let backoff = Mutex::new(Backoff::new(u64::from_le_bytes([a, b, c, d, e, f, g, h])));
+        Self { client: client.into(), backoff: backoff.into(), device: device.into(), write_began: None }
+    }
+
+    /// The same phone, except that all its requests share one timeout, which starts now unless it has started already.
+    /// A write may take a time reading, a submission and a lookup, and a liar could stretch each to a timeout of its own.
+    #[must_use]
+    pub fn for_one_write(&self) -> Self {
+        self.for_write_since(self.write_began.unwrap_or(self.now().steady))
+    }
+
+    /// The same, for a write that `began` then by the device's steady clock.
+    #[must_use]
+    pub fn for_write_since(&self, began: Duration) -> Self {
+        let Self { device, client, backoff, .. } = self;
+        Self { device: device.clone(), client: client.clone(), backoff: backoff.clone(), write_began: Some(began) }
+    }
+
+    /// The client's limits, with as much of the timeout as is left.
+    pub(crate) fn limits(&self) -> Limits {
+        let limits = self.client().limits;
+        let used = self.write_began.map_or(Duration::ZERO, |began| self.now().steady.saturating_sub(began));
+        Limits { timeout: limits.timeout.saturating_sub(used), ..limits }
     }
 
     /// Takes in what its home holds, as it will again at each step.
@@ -89,7 +113,7 @@ impl<D: Device> PhoneOn<D> {
         self.client().memory().catalogue().clone()
     }
 
-    /// Holds every row in memory. For an answer of any size, use a [`Reading`] and [`Self::ask`].
+    /// Holds every row in memory. For an answer of any size, use a [`Reading`] and [`Self::next_page`].
     pub async fn select(&self, plan: Plan) -> Result<Selected, Error> {
         let mut reading = Reading::new(plan);
         let (rows, columns) = (self.complete(&mut reading).await?, reading.columns().to_vec());
@@ -99,24 +123,22 @@ impl<D: Device> PhoneOn<D> {
     /// Asks for all the pages that `reading` still needs, and returns their rows.
     pub async fn complete(&self, reading: &mut Reading) -> Result<Vec<Vec<Datum>>, Error> {
         let mut rows = Vec::new();
-        while let Some(query) = self.next_page(reading) {
-            match self.ask(&query).await.and_then(|page| Ok(reading.accept(page)?)) {
-                Ok(mut more) => rows.append(&mut more),
-                Err(error) if self.start_over(reading, &error) => rows.clear(),
-                Err(error) => return Err(error),
-            }
+        while !reading.is_complete() {
+            rows.append(&mut self.next_page(reading).await?.rows);
         }
         Ok(rows)
     }
 
-    /// See [`Client::next_page`].
-    pub fn next_page(&self, reading: &Reading) -> Option<Query> {
-        self.client().next_page(reading, self.now())
-    }
-
-    /// See [`Client::start_over`].
-    pub fn start_over(&self, reading: &mut Reading, error: &Error) -> bool {
-        self.client().start_over(reading, error, self.now())
+    /// Asks for one more reply towards `reading`, which must not be complete.
+    pub async fn next_page(&self, reading: &mut Reading) -> Result<Page, Error> {
+        let timeout = self.limits().timeout;
+        let errand = reading.next_errand(timeout, &self.client(), self.now())?;
+        // The server stays on record while the query is evaluated on its reply, too.
+        let mut called = Called { phone: self, servers: Vec::new() };
+        match self.carry(errand, &mut called).await {
+            Ok(reply) => Ok(reading.accept(reply, &self.catalogue(), self.now().steady)?),
+            Err(error) => reading.recover(error),
+        }
     }
 
     /// For saved evidence: a reply that proves the date of the state that an answer shows. None is needed if that is the
@@ -148,12 +170,20 @@ impl<D: Device> PhoneOn<D> {
     }
 
     pub(crate) fn errand<Q: Question>(&self, question: Q) -> Errand<Q> {
-        Errand::new(question, &self.client(), self.now())
+        let timeout = self.limits().timeout;
+        Errand::within(timeout, question, &self.client(), self.now())
     }
 
-    pub(crate) async fn run<Q: Question>(&self, mut errand: Errand<Q>) -> Result<Accepted<Verified<Q::Answer>>, Error> {
+    pub(crate) async fn run<Q: Question>(&self, errand: Errand<Q>) -> Result<Accepted<Verified<Q::Answer>>, Error> {
+        self.carry(errand, &mut Called { phone: self, servers: Vec::new() }).await
+    }
+
+    async fn carry<Q: Question>(
+        &self,
+        mut errand: Errand<Q>,
+        called: &mut Called<'_, D>,
+    ) -> Result<Accepted<Verified<Q::Answer>>, Error> {
         let heard = AtomicUsize::new(0);
-        let mut called = Called { phone: self, servers: Vec::new() };
         let (mut calls, mut event) = (FuturesUnordered::new(), Event::Wake);
         loop {
             errand.hear(heard.swap(0, Ordering::Relaxed));

@@ -1,24 +1,69 @@
 //! An answer on its way, page by page.
 //!
-//! A server can spoil an answer without lying. One true piece, cut along a column that suits no index, makes all the
-//! rest a full scan; a few long cursors make it too much to ask. Nobody can tell which piece did it. So an answer that
-//! fails after it has begun is started over, each time with one server for all its pages.
+//! A server can make an answer dear without lying: one true, empty page with a bad cursor would turn the rest into a
+//! full scan. So only [`Handover::Harmless`] cursors pass from server to server. After any other, the server goes on
+//! alone, in an *attempt* of its own, and the others are still asked to go on from the last *shared* state. The first
+//! attempt to get past its cursors becomes the shared state. Rows are handed over only from that state, so an answer is
+//! never taken back.
+//!
+//! [`shares`] decides whose turn it is, and [`allowance`] how long the whole answer may take.
 
-use crate::{Accepted, Error, Fault, Warrant};
-use troth_model::{Catalogue, Datum, Height, Query, Reads, Statement, Timestamp};
+mod allowance;
+mod shares;
+
+use crate::{Accepted, Client, Errand, Error, Failure, Failures, Fault, Now, Warrant, errand::Route};
+use allowance::TimeAllowance;
+use shares::Shares;
+use std::{mem, time::Duration};
+use troth_model::{Catalogue, Datum, Hash, Height, Query, Reads, Statement, Timestamp};
 use troth_sql::{Heading, Plan};
-use troth_verify::{Answer, AnswerBudget, AnswerError, Findings, Verified};
+use troth_verify::{Answer, AnswerBudget, AnswerError, Findings, Handover, Verified};
 
-/// A `SELECT` in progress: ask [`Self::next_query`], hand the result to [`Self::accept`], and repeat.
+/// An attempt ends its rivals only by yielding this much, in bytes of rows. Otherwise a liar could end an honest one
+/// again and again with pages that get nowhere.
+const YIELD_BYTES_MIN: usize = 1 << 20;
+
+/// A `SELECT` in progress. Give it to [`crate::PhoneOn::next_page`] until it is complete.
 #[derive(Debug)]
 pub struct Reading {
-    answer: Answer,
+    shared: Attempt,
+    /// Each server's own, if it has gone beyond the shared state.
+    attempts: Vec<(usize, Attempt)>,
+    shares: Shares,
+    time: TimeAllowance,
+    /// Covers every page, also those of attempts that came to nothing.
     warrant: Option<Warrant>,
-    /// The answer as it was before its first page, and the server that sent that page.
-    beginning: Option<(Answer, usize)>,
-    fresh_starts: usize,
+    /// Whether a page has been asked for again, after every server had refused it.
+    has_retried: bool,
+    /// If replies are kept, the hash of the catalogue that they need not carry.
+    first_catalogue: Option<Hash>,
+}
+
+#[derive(Clone, Debug)]
+struct Attempt {
+    answer: Answer,
     /// The date of the first page's header. Later pages show the same height, however new their own.
     dated: Option<Timestamp>,
+    /// Those since the shared state.
+    replies: Vec<KeptReply>,
+}
+
+/// What one reply has added to an answer, which may be nothing.
+#[derive(Debug, Default)]
+pub struct Page {
+    /// The rows that have become final. They are not the whole answer until that is complete.
+    pub rows: Vec<Vec<Datum>>,
+    /// The replies that have become part of the answer, if it is keeping them. See [`Reading::keep_replies`].
+    pub replies: Vec<KeptReply>,
+    /// The servers that lied or failed on the way to this reply.
+    pub failures: Vec<Failure>,
+}
+
+#[derive(Clone, Debug)]
+pub struct KeptReply {
+    pub warrant: Warrant,
+    /// See [`Accepted::to_reply`].
+    pub bytes: Vec<u8>,
 }
 
 impl Reading {
@@ -32,7 +77,15 @@ impl Reading {
     }
 
     fn of(answer: Answer) -> Self {
-        Self { answer, warrant: None, beginning: None, fresh_starts: 0, dated: None }
+        Self {
+            shared: Attempt { answer, dated: None, replies: Vec::new() },
+            attempts: Vec::new(),
+            shares: Shares::default(),
+            time: TimeAllowance::default(),
+            warrant: None,
+            has_retried: false,
+            first_catalogue: None,
+        }
     }
 
     /// Makes it one of a transaction's, which reads `height` if it has read before.
@@ -42,67 +95,149 @@ impl Reading {
         writes: &[Statement],
         catalogue: &Catalogue,
     ) -> Result<Self, AnswerError> {
-        let reading = Self { answer: self.answer.in_transaction(writes, catalogue)?, ..self };
+        let reading = Self::of(self.shared.answer.in_transaction(writes, catalogue)?);
         Ok(height.into_iter().fold(reading, Self::pinned_at))
     }
 
     /// Reads at `height`, unless the query names a moment itself.
     #[must_use]
-    pub fn pinned_at(self, height: Height) -> Self {
-        Self { answer: self.answer.pinned_at(height), ..self }
+    pub fn pinned_at(mut self, height: Height) -> Self {
+        self.shared.answer = self.shared.answer.pinned_at(height);
+        self
+    }
+
+    /// From now on its pages come with their replies, as evidence for anyone who has the network's file.
+    pub fn keep_replies(&mut self, first_catalogue: Hash) {
+        self.first_catalogue = Some(first_catalogue);
     }
 
     pub(crate) fn reads(&self) -> Option<Reads> {
-        self.answer.reads()
+        self.shared.answer.reads()
     }
 
     /// Whether its rows may differ from the committed ones, because of its transaction's writes.
     pub fn shows_own_writes(&self) -> bool {
-        self.answer.shows_own_writes()
+        self.shared.answer.shows_own_writes()
     }
 
     pub fn columns(&self) -> &[Heading] {
-        self.answer.columns()
+        self.shared.answer.columns()
     }
 
-    /// `None` once the answer is complete.
-    pub fn next_query(&self) -> Option<&Query> {
-        self.answer.next_query()
+    pub fn is_complete(&self) -> bool {
+        self.shared.answer.next_query().is_none()
     }
 
-    /// Returns the rows that have become final. They are not the whole answer while there is a next query.
-    pub fn accept(&mut self, mut page: Accepted<Verified<Findings>>) -> Result<Vec<Vec<Datum>>, AnswerError> {
-        self.beginning.get_or_insert_with(|| (self.answer.clone(), page.warrant.server));
-        self.answer.accept(page.value)?;
-        let time = page.warrant.header.header().time;
-        page.warrant.age += time.since(*self.dated.get_or_insert(time));
+    /// What `server` must be asked next, or why its attempt has failed. The answer must not be complete.
+    pub fn next_query(&self, server: usize) -> Result<&Query, AnswerError> {
+        self.shares.check_not_given_up(server)?;
+        Ok(self.attempt_of(server).unwrap_or(&self.shared).answer.next_query().expect("the answer is not complete"))
+    }
+
+    /// The errand for the next page, whose result goes to [`Self::accept`]. The answer must not be complete.
+    pub fn next_errand(&mut self, timeout: Duration, client: &Client, now: Now) -> Result<Errand<Query>, Error> {
+        let timeout = self.time.begin_page(timeout, now.steady)?;
+        let turns = self.shares.turns(client.choice.servers())?;
+        let route = |(server, turn)| {
+            let question = self.attempt_of(server).and_then(|attempt| attempt.answer.next_query().cloned());
+            Route { question, turn }
+        };
+        let routes = turns.into_iter().enumerate().map(route).collect();
+        let query = self.shared.answer.next_query().expect("the answer is not complete").clone();
+        Ok(Errand::within(timeout, query, client, now).routed(routes))
+    }
+
+    /// Takes the error in which that errand ended. Servers that took a query's first page have no reason to refuse a later
+    /// one, so the first time that happens the answer goes on, and does not lose all its pages.
+    pub fn recover(&mut self, error: Error) -> Result<Page, Error> {
+        let is_refusal = |failure: &Failure| matches!(failure.fault, Fault::Refused { .. });
+        match (error, &mut self.warrant) {
+            (Error::Refused(Failures(failures)), Some(warrant))
+                if !self.has_retried && failures.iter().any(is_refusal) =>
+            {
+                self.has_retried = true;
+                warrant.recall(failures.clone());
+                Ok(Page { failures, ..Page::default() })
+            }
+            (error, _) => Err(error),
+        }
+    }
+
+    /// Takes the reply to [`Self::next_query`] for its server. `now` is by the steady clock.
+    pub fn accept(
+        &mut self,
+        mut reply: Accepted<Verified<Findings>>,
+        catalogue: &Catalogue,
+        now: Duration,
+    ) -> Result<Page, AnswerError> {
+        let server = reply.warrant.server;
+        if self.is_complete() || *self.next_query(server)? != reply.value.asked {
+            return Err(AnswerError::NotAsked);
+        }
+        let is_cut = reply.value.pieces.iter().any(|piece| piece.end.is_some());
+        let took = self.time.end_page(&reply, now);
+        self.shares.record(&reply, took);
+
+        let own = self.attempts.iter().position(|(owner, _)| *owner == server);
+        let mut attempt = own.map(|place| self.attempts.swap_remove(place).1);
+        // With no cursor in it and no rival, the reply is what any server would have sent, and needs no attempt.
+        if attempt.is_none() && (is_cut || !self.attempts.is_empty()) {
+            attempt = Some(self.shared.clone());
+        }
+        let advanced = attempt.as_mut().unwrap_or(&mut self.shared);
+        let time = reply.warrant.header.header().time;
+        reply.warrant.age += time.since(*advanced.dated.get_or_insert(time));
+        let keep = |first| KeptReply { warrant: reply.warrant.clone(), bytes: reply.to_reply(catalogue, first) };
+        advanced.replies.extend(self.first_catalogue.map(keep));
+        let ending = advanced.answer.accept(reply.value);
+
+        let failures = reply.warrant.failures.clone();
         self.warrant = Some(match self.warrant.take() {
-            Some(earlier) => earlier.followed_by(page.warrant),
-            None => page.warrant,
+            Some(earlier) => earlier.followed_by(reply.warrant),
+            None => reply.warrant,
         });
-        Ok(self.answer.take_rows())
+        match (attempt, ending) {
+            (None, ending) => ending.map(|()| self.shares.share(server))?,
+            (Some(attempt), Ok(())) => self.place(server, attempt, catalogue),
+            // This server's cursors may be to blame.
+            (Some(_), Err(error @ (AnswerError::TooCostly(_) | AnswerError::TooLarge(_)))) => {
+                self.shares.give_up(server, error)
+            }
+            (Some(_), Err(error)) => return Err(error),
+        }
+        let rows = self.shared.answer.take_rows();
+        Ok(Page { rows, replies: mem::take(&mut self.shared.replies), failures })
     }
 
-    /// Goes back to the beginning if pieces may be to blame for `error`, and returns the server that sent the first.
-    /// Of `faults + 1` fresh starts, one is with an honest server. Together they may take as much as the first did.
-    pub(crate) fn start_over(&mut self, error: &Error, faults: usize) -> Option<usize> {
-        let is_refusal = |fault: &Fault| matches!(fault, Fault::Refused { status: 400 | 413, .. });
-        let may_be_spoilt = matches!(error, Error::Answer(AnswerError::TooCostly(_) | AnswerError::TooLarge(_)))
-            || error.failures().iter().any(|failure| is_refusal(&failure.fault));
-        let (blank, server) = self.beginning.take_if(|_| may_be_spoilt && self.fresh_starts <= faults)?;
-        let budget = AnswerBudget::default();
-        let answer = blank.within(AnswerBudget { proof_bytes: budget.proof_bytes / (faults as u64 + 1), ..budget });
-        *self = Self { fresh_starts: self.fresh_starts + 1, ..Self::of(answer) };
-        Some(server)
+    /// Makes `attempt` the shared state, or leaves it to `server`, or gives it up.
+    fn place(&mut self, server: usize, attempt: Attempt, catalogue: &Catalogue) {
+        let memory_bytes = AnswerBudget::default().memory_bytes;
+        let yield_bytes = attempt.answer.final_bytes();
+        let is_shared = attempt.answer.next_query().is_none()
+            || match attempt.answer.handover(catalogue) {
+                Handover::Harmless => self.attempts.is_empty() || yield_bytes >= YIELD_BYTES_MIN,
+                // Its rows cannot wait any longer. An honest export can get here, by changing its order halfway.
+                Handover::Costly => yield_bytes > memory_bytes,
+                Handover::Unusable => false,
+            };
+        if is_shared {
+            self.shared = attempt;
+            self.attempts.clear();
+            self.shares.share(server);
+        } else if yield_bytes > memory_bytes {
+            self.shares.give_up(server, AnswerError::TooLarge(memory_bytes));
+        } else if self.shares.may_go_on(server) {
+            self.attempts.push((server, attempt));
+        }
     }
 
-    /// The server that should send every page, after a fresh start.
-    pub(crate) fn sole_server(&self) -> Option<usize> {
-        self.beginning.as_ref().filter(|_| self.fresh_starts > 0).map(|(_, server)| *server)
+    fn attempt_of(&self, server: usize) -> Option<&Attempt> {
+        self.attempts.iter().find(|(owner, _)| *owner == server).map(|(_, attempt)| attempt)
     }
 
-    /// Only a complete answer has a warrant, so this panics if there is a next query.
+    /// Only a complete answer has a warrant, so this panics otherwise.
     pub fn finish(self) -> Warrant {
-        self.warrant.filter(|_| self.answer.next_query().is_none()).expect("the answer is not complete")
+        assert!(self.is_complete(), "the answer is not complete");
+        self.warrant.expect("even an empty answer takes a reply")
     }
 }

@@ -13,6 +13,8 @@ pub struct Accepted<T> {
     pub warrant: Warrant,
     /// As they came, so that they can be saved and checked again.
     pub proofs: Bytes,
+    /// How much arrived of other replies to the same question: false ones, late ones and those that were cut off.
+    pub wasted_bytes: u64,
 }
 
 impl<T> Accepted<Verified<T>> {
@@ -55,7 +57,7 @@ impl Warrant {
         let (wire_bytes, replies) = (self.wire_bytes + next.wire_bytes, self.replies + next.replies);
         let (with_reading, lineage_bytes) =
             (self.with_reading || next.with_reading, self.lineage_bytes + next.lineage_bytes);
-        Self { as_of: self.as_of, wire_bytes, replies, with_reading, lineage_bytes, ..next }
+        Self { wire_bytes, replies, with_reading, lineage_bytes, ..next }
     }
 
     /// Adds the failures of an earlier errand. A lie is never forgotten for a later failure of the same server.

@@ -1,6 +1,6 @@
 //! From an intent to a signed transaction, and from that to its proven outcome.
 
-use crate::{Device, Error, Intent, Outcome, PhoneOn, TooLarge, Unsent};
+use crate::{Client, Device, Error, Intent, Outcome, PhoneOn, TooLarge, Unsent};
 use std::time::Duration;
 use troth_model::{
     Datum, Ending, Hash, PublicKey, SecretKey, SignedTransaction, Timestamp, Transaction, TransactionId,
@@ -16,7 +16,7 @@ impl<D: Device> PhoneOn<D> {
     /// The same, for a key that is held elsewhere.
     pub async fn unsigned(&self, signer: PublicKey, intent: impl Into<Intent>) -> Result<Transaction, Unsent> {
         let time = self.time().await?;
-        Ok(self.client().unsigned(signer, intent, time, self.salt())?)
+        Ok(Client::unsigned(signer, intent, time.after(self.limits().life()), self.salt())?)
     }
 
     /// For when no server tells the time. The expiry counts from the newest header seen, so it may be past already.
@@ -58,6 +58,10 @@ impl<D: Device> PhoneOn<D> {
     /// Servers refuse a stranger's key without a receipt, so that strangers cannot fill the state. Once many have
     /// refused, there is no need to wait for those that are down: the list of keys proves whether they were right.
     pub async fn send(&self, transaction: &SignedTransaction) -> Outcome {
+        self.for_one_write().send_in_time(transaction).await
+    }
+
+    async fn send_in_time(&self, transaction: &SignedTransaction) -> Outcome {
         let quorum = self.client().certifier.trust().committee().quorum();
         let refusals = match self.run(self.errand(transaction.clone()).until_refused_by(quorum)).await {
             Err(refusals @ Error::Refused(_)) => refusals,

@@ -4,7 +4,7 @@ use crate::{
     background,
     error::{Result, invalid},
 };
-use std::{ops::RangeInclusive, time::Duration};
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 use troth_client::{Limits, Servers};
 use troth_model::{Network, ServerAddress};
 
@@ -24,7 +24,7 @@ pub struct Options {
     /// Ask these in place of the network's own servers. Addresses are not trusted.
     #[uniffi(default = None)]
     pub servers: Option<Vec<String>>,
-    /// How long to try for each answer, or each page of a long one. 20 s unless given.
+    /// How long to try for an answer or a write. A long answer earns more by making progress. 20 s unless given.
     #[uniffi(default = None)]
     pub timeout: Option<Duration>,
     /// Refuse a header that is older than this. 10 s unless given.
@@ -99,4 +99,11 @@ fn read_network(text: &str, urls: Option<Vec<String>>) -> Result<Network> {
         network.servers = urls.into_iter().map(|url| ServerAddress { url }).collect();
     }
     Ok(network)
+}
+
+impl Phone {
+    /// See [`troth_client::PhoneOn::for_one_write`].
+    pub(crate) fn for_one_write(&self) -> Arc<Self> {
+        Arc::new(Self { core: self.core.for_one_write(), servers: self.servers.clone() })
+    }
 }

@@ -2,7 +2,7 @@
 
 use crate::{
     background,
-    error::{Result, TrothError, invalid},
+    error::{Result, invalid},
     phone::Phone,
     value::{self, Cell, Column},
     warrant::Warrant,
@@ -54,7 +54,7 @@ impl Phone {
     /// For an answer of any size.
     #[uniffi::method(default(parameters = []))]
     pub async fn first_page(self: Arc<Self>, sql: String, parameters: Vec<Cell>) -> Result<Page> {
-        background::run(async move { page(self.reading(&sql, parameters)?, self, true).await }).await
+        background::run(async move { page(self.reading(&sql, parameters)?, self).await }).await
     }
 }
 
@@ -63,7 +63,7 @@ impl Rest {
     pub async fn next_page(&self) -> Result<Page> {
         let reading = self.reading.lock().await.take();
         let reading = reading.ok_or_else(|| invalid("this page was asked for already; start the query again"))?;
-        background::run(page(reading, self.phone.clone(), false)).await
+        background::run(page(reading, self.phone.clone())).await
     }
 }
 
@@ -81,29 +81,15 @@ impl Phone {
     }
 }
 
-async fn page(mut reading: Reading, phone: Arc<Phone>, is_first: bool) -> Result<Page> {
+async fn page(mut reading: Reading, phone: Arc<Phone>) -> Result<Page> {
     let mut rows = Vec::new();
-    while rows.is_empty()
-        && let Some(query) = phone.core.next_page(&reading)
-    {
-        match phone.core.ask(&query).await.and_then(|reply| Ok(reading.accept(reply)?)) {
-            Ok(more) => rows = value::rows(more),
-            Err(error) if !phone.core.start_over(&mut reading, &error) => return Err(error.into()),
-            Err(_) if is_first => {}
-            // Going on would give the earlier rows again, and perhaps as of another height.
-            Err(error) => {
-                let reason = format!("a server may have spoilt this answer partway, so ask it again: {error}");
-                return Err(TrothError::Refused {
-                    reason,
-                    failures: error.failures().iter().map(Into::into).collect(),
-                });
-            }
-        }
+    while rows.is_empty() && !reading.is_complete() {
+        rows = value::rows(phone.core.next_page(&mut reading).await?.rows);
     }
     let columns = columns(&reading);
-    let (rest, warrant) = match reading.next_query() {
-        Some(_) => (Some(Arc::new(Rest { phone, reading: Some(reading).into() })), None),
-        None => (None, Some(reading.finish().into())),
+    let (rest, warrant) = match reading.is_complete() {
+        false => (Some(Arc::new(Rest { phone, reading: Some(reading).into() })), None),
+        true => (None, Some(reading.finish().into())),
     };
     Ok(Page { columns, rows, rest, warrant })
 }

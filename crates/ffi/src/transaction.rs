@@ -52,14 +52,21 @@ impl Transaction {
 
     /// Signs it, and submits it. After an error nothing has been sent, but if this is cancelled it may still commit.
     pub async fn commit(&self, key: Arc<Key>) -> Result<Outcome> {
-        self.phone.clone().submit(self.sign(key).await?).await
+        let phone = self.phone.for_one_write();
+        let signed = self.sign_on(phone.clone(), key).await?;
+        phone.submit(signed).await
     }
 
     /// Ends it, and sends nothing.
     pub async fn sign(&self, key: Arc<Key>) -> Result<Signed> {
+        self.sign_on(self.phone.clone(), key).await
+    }
+}
+
+impl Transaction {
+    async fn sign_on(&self, phone: Arc<Phone>, key: Arc<Key>) -> Result<Signed> {
         let draft = self.draft.lock().await.take().filter(|_| self.unfinished.load(Ordering::Relaxed) == 0);
         let intent = draft.ok_or_else(|| invalid(ENDED))?.close()?;
-        let phone = self.phone.clone();
         background::run(async move { phone.signed(&key, intent).await }).await
     }
 }

@@ -39,8 +39,9 @@ impl Phone {
     /// Signs one statement, and submits it. After an error nothing has been sent, but a cancelled write may commit.
     #[uniffi::method(default(parameters = []))]
     pub async fn write(self: Arc<Self>, key: Arc<Key>, sql: String, parameters: Vec<Cell>) -> Result<Outcome> {
-        let signed = self.clone().sign(key, sql, parameters).await?;
-        self.submit(signed).await
+        let phone = self.for_one_write();
+        let signed = phone.clone().sign(key, sql, parameters).await?;
+        phone.submit(signed).await
     }
 
     /// Sends nothing, but may ask for the network's time, from which the transaction's life counts.

@@ -22,7 +22,7 @@ mod rejection;
 mod time;
 mod verified;
 
-pub use answer::{Answer, AnswerBudget, AnswerError, Unforeseen};
+pub use answer::{Answer, AnswerBudget, AnswerError, Handover, Unforeseen};
 pub use catalogue::catalogue;
 pub use certificate::{Certified, Trust};
 pub use findings::{Findings, past_header, receipt, verify};

@@ -9,7 +9,7 @@
 use crate::Rejection;
 use std::collections::BTreeMap;
 use troth_model::{
-    Catalogue, Cursor, Demand, Era, Group, Hash, Layout, Malformed, Need, Place, Summary, Table, TrieId, Value,
+    Catalogue, Cursor, Demand, Era, Group, Hash, Layout, Malformed, Match, Need, Place, Summary, Table, TrieId, Value,
     proof::{self, NODES_MAX, Node, PieceHead, ProofReader},
     row::{self, Cells},
     seal, state,
@@ -37,6 +37,9 @@ pub struct Cost {
     pub rows: usize,
     pub seals: usize,
     pub bytes: usize,
+    /// For a piece that was cut short, about how many of those bytes were of rows and seals between its cursors, wanted
+    /// or not. Each row lies there in only one piece, so padding does not add to this.
+    pub progress_bytes: usize,
 }
 
 /// The proofs of one reply that are still to be checked.
@@ -184,8 +187,9 @@ impl Found<'_> {
         let mut summary = Summary::default();
         while !summaries.0.is_empty() {
             self.piece.cost.seals += 1;
-            layout.read(&mut summaries, &mut summary)?;
+            let ((), bytes) = summaries.spanned(|reader| layout.read(reader, &mut summary))?;
             self.demand.view_summary(era, &mut summary);
+            self.note_progress(seal::HASH_BYTES + bytes.len(), |cursor| cursor.judge(&summary));
             match self.demand.need(layout, &summary) {
                 Need::Nothing => {}
                 Need::Summary => self.count(totals.and_then(|totals| totals.of_summary(layout, &summary))),
@@ -202,6 +206,7 @@ impl Found<'_> {
         for bytes in rows {
             row::read(table, &mut Reader(bytes), &mut row)?;
             self.demand.view_row(&mut row);
+            self.note_progress(bytes.len(), |cursor| if cursor.reaches(&row) { Match::All } else { Match::None });
             match self.demand.place(&row) {
                 Place::Outside => continue,
                 Place::Counted => {}
@@ -210,6 +215,14 @@ impl Found<'_> {
             self.count(self.demand.scan.totals.as_ref().map(|totals| totals.of_row(&row)));
         }
         Ok(())
+    }
+
+    /// `reached` says how much of a leaf comes no later than a cursor.
+    fn note_progress(&mut self, bytes: usize, reached: impl Fn(&Cursor) -> Match) {
+        let is_new = || self.demand.scan.after.iter().all(|seen| reached(seen) == Match::None);
+        if self.demand.end.as_ref().is_some_and(|end| reached(end) == Match::All) && is_new() {
+            self.piece.cost.progress_bytes += bytes;
+        }
     }
 
     fn count(&mut self, rows: Option<(Vec<Value>, Group)>) {

@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 use troth_client::{Call, Certifier, Client, Delivery, Device, Error, Fault, Memory, Now, SharedClient};
-use troth_model::{Reply, Timestamp};
+use troth_model::Timestamp;
 use wasm_bindgen::prelude::*;
 use wasm_bindgen_futures::JsFuture;
 
@@ -72,7 +72,8 @@ impl Device for Script {
 
     async fn call(&self, call: Call, heard: &AtomicUsize) -> Result<Delivery, Fault> {
         let exchange = Running(self.host.call(call.server, &call.target, call.body));
-        let (reply, silence) = (receive(exchange, heard), self.sleep_until(self.now().steady + Call::TIME_MAX));
+        let (reply, silence) =
+            (receive(exchange, call.bytes_max, heard), self.sleep_until(self.now().steady + Call::TIME_MAX));
         match select(pin!(reply), pin!(silence)).await {
             Either::Left((reply, _)) => reply,
             Either::Right(_) => Err(Fault::Silent),
@@ -113,12 +114,12 @@ impl Script {
 }
 
 /// An exchange gives its status first, and then the pieces of its body.
-async fn receive(exchange: Running, heard: &AtomicUsize) -> Result<Delivery, Fault> {
+async fn receive(exchange: Running, bytes_max: usize, heard: &AtomicUsize) -> Result<Delivery, Fault> {
     let next = async || exchange.next().await.map_err(|why| Fault::Unreachable(why.as_string().unwrap_or_default()));
     let (status, mut body) = (next().await?.as_f64().unwrap_or_default() as u16, Vec::new());
     while let Some(piece) = Some(next().await?).filter(|piece| !piece.is_undefined()).map(Uint8Array::unchecked_from_js)
     {
-        if piece.length() as usize > Reply::BYTES_MAX - body.len() {
+        if piece.length() as usize > bytes_max - body.len() {
             return Err(Fault::Endless);
         }
         heard.fetch_add(piece.length() as usize, Ordering::Relaxed);

@@ -6,7 +6,7 @@ use crate::{
 };
 use js_sys::{Array, Promise, Uint8Array};
 use std::{cell::RefCell, rc::Rc};
-use troth_client::{Draft, Error};
+use troth_client::Draft;
 use troth_sql::Command;
 use wasm_bindgen::prelude::*;
 
@@ -45,28 +45,26 @@ impl Reading {
         self.reading.iter().flat_map(|reading| reading.columns()).map(values::column).collect()
     }
 
-    /// Gives `{rows, reply, failures, warrant, date}`, of which only the last page has the last two. Without `rows`, it has started over.
-    pub async fn next(&mut self, keeps_reply: bool, cancelled: Promise) -> Result<JsValue, Thrown> {
-        let (phone, ended) = (&self.core.phone, || invalid("this answer has ended"));
-        let mut reading = self.reading.take().ok_or_else(ended)?;
-        let page = unless(cancelled.clone(), phone.ask(&phone.next_page(&reading).ok_or_else(ended)?)).await?;
-        let reply = page.as_ref().ok().filter(|_| keeps_reply);
-        let reply = reply.map(|page| Uint8Array::from(&*page.to_reply(&phone.catalogue(), self.core.first_catalogue)));
-        let failures = values::failures(page.as_ref().map_or_else(Error::failures, |page| &page.warrant.failures));
-        let rows = match page.and_then(|page| Ok(reading.accept(page)?)) {
-            Ok(rows) => values::rows(&rows).into(),
-            Err(error) if phone.start_over(&mut reading, &error) => JsValue::UNDEFINED,
-            Err(error) => return Err(error.into()),
-        };
+    /// Gives `{rows, replies, failures, warrant, date}`, of which only the last page has the last two.
+    pub async fn next(&mut self, keeps_replies: bool, cancelled: Promise) -> Result<JsValue, Thrown> {
+        let phone = &self.core.phone;
+        let mut reading = self.reading.take().ok_or_else(|| invalid("this answer has ended"))?;
+        if keeps_replies {
+            reading.keep_replies(self.core.first_catalogue);
+        }
+        let page = unless(cancelled.clone(), phone.next_page(&mut reading)).await??;
+        let rows = values::rows(&page.rows).into();
+        let replies: Array = page.replies.iter().map(|reply| Uint8Array::from(&*reply.bytes)).collect();
+        let failures = values::failures(&page.failures);
         let warrant = match &self.draft {
-            _ if reading.next_query().is_some() => {
+            _ if !reading.is_complete() => {
                 self.reading = Some(reading);
                 None
             }
             Some(draft) => Some(draft.borrow_mut().finish(reading)),
             None => Some(reading.finish()),
         };
-        let date = match warrant.as_ref().filter(|_| keeps_reply) {
+        let date = match warrant.as_ref().filter(|_| keeps_replies) {
             Some(warrant) => unless(cancelled, phone.prove_date(warrant, self.core.first_catalogue)).await??,
             None => None,
         };
@@ -74,7 +72,7 @@ impl Reading {
         let warrant = warrant.as_ref().map(values::warrant).into();
         Ok(object(&[
             ("rows", rows),
-            ("reply", reply.into()),
+            ("replies", replies.into()),
             ("failures", failures),
             ("warrant", warrant),
             ("date", date),

@@ -2,12 +2,14 @@
 
 use crate::{
     Core,
+    device::Script,
     reading::Reading,
     unless,
     values::{self, Thrown, invalid, object},
 };
 use js_sys::{Function, Promise, Uint8Array};
-use std::{cell::RefCell, rc::Rc};
+use std::{cell::RefCell, rc::Rc, time::Duration};
+use troth_client::PhoneOn;
 use troth_model::{PublicKey, Signature, SignedTransaction};
 use wasm_bindgen::prelude::*;
 use wasm_bindgen_futures::JsFuture;
@@ -30,11 +32,16 @@ impl Core {
     }
 
     /// Gives `{outcome, retryAfterMs}`. The second is there only if the transaction is worth trying anew.
-    pub async fn send(&self, signed: Vec<u8>, cancelled: Promise) -> Result<JsValue, Thrown> {
+    pub async fn send(&self, signed: Vec<u8>, began_ms: f64, cancelled: Promise) -> Result<JsValue, Thrown> {
         let signed = self.decode(&signed)?;
-        let outcome = unless(cancelled, self.phone.send(&signed)).await?;
+        let outcome = unless(cancelled, self.for_write_since(began_ms).send(&signed)).await?;
         let wait = self.phone.wait_before_retry(&outcome).map(|wait| wait.as_secs_f64() * 1000.0);
         Ok(object(&[("outcome", values::outcome(signed.id(), outcome)), ("retryAfterMs", wait.into())]))
+    }
+
+    /// The steps of a write share one timeout, which began then by the host's steady clock.
+    fn for_write_since(&self, began_ms: f64) -> PhoneOn<Script> {
+        self.phone.for_write_since(Duration::from_micros((began_ms * 1000.0) as u64))
     }
 
     fn decode(&self, signed: &[u8]) -> Result<SignedTransaction, Thrown> {
@@ -58,9 +65,16 @@ impl Draft {
     }
 
     /// `sign` is given a message, and promises its signature.
-    pub async fn sign(&self, signer: &str, sign: Function, cancelled: Promise) -> Result<Vec<u8>, Thrown> {
+    pub async fn sign(
+        &self,
+        signer: &str,
+        sign: Function,
+        began_ms: f64,
+        cancelled: Promise,
+    ) -> Result<Vec<u8>, Thrown> {
         let signer = PublicKey(hex::FromHex::from_hex(signer).map_err(|_| invalid("a public key is 64 hex digits"))?);
-        let (phone, intent) = (&self.core.phone, self.draft.take().close().map_err(invalid)?);
+        let phone = self.core.for_write_since(began_ms);
+        let intent = self.draft.take().close().map_err(invalid)?;
         let transaction = unless(cancelled, phone.unsigned(signer, intent)).await??;
         let promised = sign.call1(&JsValue::UNDEFINED, &Uint8Array::from(&*transaction.message(phone.network())))?;
         let signature = Uint8Array::new(&JsFuture::from(Promise::resolve(&promised)).await?).to_vec();

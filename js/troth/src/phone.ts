@@ -14,7 +14,7 @@ export interface Options {
   servers?: readonly string[];
   storage?: Storage;
   fetch?: typeof fetch;
-  /** How long to try for each answer, or each page of a long one. 20 s unless given. */
+  /** How long to try for an answer or a write. A long answer earns more by making progress. 20 s unless given. */
   timeoutMs?: number;
   /** Refuse a header that is older than this. 10 s unless given. */
   maxAgeMs?: number;
@@ -64,14 +64,14 @@ export class Phone {
   }
 
   /** Signs the statements as one transaction, and submits it. If this throws, nothing was sent. */
-  async write(key: Key, statements: Sql | readonly Sql[], options: Cancellable = {}): Promise<Outcome> {
-    return this.submit(await this.sign(key, statements, options), options);
+  async write(key: Key, statements: Sql | readonly Sql[], { signal }: Cancellable = {}): Promise<Outcome> {
+    const { bytes, began } = await this.#sign(key, statements, signal);
+    return (await this.#submit(this.#signed(bytes), began, signal)).outcome;
   }
 
   /** Sends nothing, but may ask for the network's time, from which the transaction's life counts. */
   async sign(key: Key, statements: Sql | readonly Sql[], { signal }: Cancellable = {}): Promise<Signed> {
-    const body = (transaction: Transaction) => Promise.all([statements].flat().map((one) => transaction.run(one)));
-    return this.#signed((await drafted(this.#core.begin(), key, body, signal)).bytes);
+    return this.#signed((await this.#sign(key, statements, signal)).bytes);
   }
 
   /**
@@ -79,7 +79,7 @@ export class Phone {
    * Cancelling cannot take it back, and so ends in `unknown` and not in an error.
    */
   async submit(signed: Signed, { signal }: Cancellable = {}): Promise<Outcome> {
-    return (await this.#submit(this.#signed(signed.bytes), signal)).outcome;
+    return (await this.#submit(this.#signed(signed.bytes), this.#host.steady(), signal)).outcome;
   }
 
   /** Runs `body` and commits. If that is aborted by a conflict, it waits a little, and runs `body` on new reads. */
@@ -89,8 +89,8 @@ export class Phone {
     { signal, tries: triesMax = 10 }: Cancellable & { tries?: number } = {},
   ): Promise<{ value: T; outcome: Outcome; tries: number }> {
     for (let tries = 1; ; tries++) {
-      const { value, bytes } = await drafted(this.#core.begin(), key, body, signal);
-      const { outcome, retryAfterMs } = await this.#submit(this.#signed(bytes), signal);
+      const { value, bytes, began } = await drafted(this.#core.begin(), key, body, this.#host, signal);
+      const { outcome, retryAfterMs } = await this.#submit(this.#signed(bytes), began, signal);
       if (retryAfterMs === undefined || tries >= triesMax) return { value, outcome, tries };
       const pause = this.#host.sleep(retryAfterMs);
       await unless(signal, pause.next).finally(pause.cancel);
@@ -132,6 +132,11 @@ export class Phone {
     return call(() => this.#core.read(text, parameters));
   }
 
+  #sign(key: Key, statements: Sql | readonly Sql[], signal?: AbortSignal) {
+    const body = (transaction: Transaction) => Promise.all([statements].flat().map((one) => transaction.run(one)));
+    return drafted(this.#core.begin(), key, body, this.#host, signal);
+  }
+
   #signed(bytes: Uint8Array): Signed {
     return { id: call(() => this.#core.identify(bytes)), bytes };
   }
@@ -141,13 +146,13 @@ export class Phone {
   }
 
   /** It never throws, since the transaction may have been sent before, or be found later in the outbox. */
-  async #submit({ id, bytes }: Signed, signal?: AbortSignal): Promise<{ outcome: Outcome; retryAfterMs?: number }> {
+  async #submit({ id, bytes }: Signed, began: number, signal?: AbortSignal): Promise<{ outcome: Outcome; retryAfterMs?: number }> {
     const unknown = (error: unknown) => ({ outcome: { status: "unknown", id, error } as Outcome });
     const keep = (kept: Uint8Array | null) =>
       unless(signal, () => this.#host.storage.update(this.#outbox(id), () => kept, { advice: !kept }));
     try {
       await keep(bytes);
-      const sent = await callUnless(signal, (cancelled) => this.#core.send(bytes, cancelled));
+      const sent = await callUnless(signal, (cancelled) => this.#core.send(bytes, began, cancelled));
       if (sent.outcome.status === "unknown") return unknown(fromCore(sent.outcome.error));
       // If this fails, the transaction is merely submitted once more.
       await keep(null).catch(() => {});

@@ -9,37 +9,30 @@ export interface QueryOptions extends Cancellable {
   keepProof?: boolean;
 }
 
-/** Without `rows` it says that the answer has started over, so that all before it is void. */
-interface Step<Row> extends Partial<Page<Row>> {
-  columns: Column[];
-  failures: Failure[];
-  reply?: Uint8Array;
+/** What one reply has added to an answer, which may be no rows. */
+interface Step<Row> extends Page<Row> {
+  /** Those that have become part of the answer, if they are kept. */
+  replies: Uint8Array[];
   /** Proves the date of the state that the answer shows, if the answer's own header is later. */
   date?: Uint8Array;
 }
 
 export async function whole<Row>(reading: Reading, statement: Sql, options: QueryOptions): Promise<Answer<Row>> {
-  let taken: Step<Row>[] = [];
+  const taken: Step<Row>[] = [];
   for await (const step of steps<Row>(reading, options)) {
-    if (step.rows) taken.push(step);
-    else taken = [];
+    taken.push(step);
     if (!step.warrant) continue;
-    const answer = { columns: step.columns, rows: taken.flatMap(({ rows }) => rows ?? []), warrant: step.warrant };
+    const answer = { columns: step.columns, rows: taken.flatMap(({ rows }) => rows), warrant: step.warrant };
     return options.keepProof ? { ...answer, proof: proof(statement, taken) } : answer;
   }
   throw new Error("an answer ended without a warrant");
 }
 
 export async function* inPages<Row>(reading: Reading, { signal }: Cancellable): AsyncGenerator<Page<Row>> {
-  let hasYielded = false;
   const untold: Failure[] = [];
   for await (const { columns, rows, failures, warrant } of steps<Row>(reading, { signal })) {
     untold.push(...failures);
-    // Going on would give those rows again, and perhaps as of another height.
-    if (!rows && hasYielded)
-      throw new TrothError("refused", "a server spoilt this answer partway; ask it again", untold);
-    if (!rows || (rows.length === 0 && !warrant)) continue;
-    hasYielded = true;
+    if (rows.length === 0 && !warrant) continue;
     yield { columns, rows, failures: untold.splice(0), ...(warrant && { warrant }) };
   }
 }
@@ -53,12 +46,12 @@ async function* steps<Row>(reading: Reading, { signal, keepProof = false }: Quer
     const named = namer<Row>(names);
 
     for (let isWhole = false; !isWhole; ) {
-      const step: { rows?: Value[][]; reply?: Uint8Array; failures: Failure[]; warrant?: Warrant } = await callUnless(
+      const step: { rows: Value[][]; replies: Uint8Array[]; failures: Failure[]; warrant?: Warrant } = await callUnless(
         signal,
         (cancelled) => reading.next(keepProof, cancelled),
       );
       isWhole = step.warrant !== undefined;
-      yield { ...step, columns, rows: step.rows?.map(named) };
+      yield { ...step, columns, rows: step.rows.map(named) };
     }
   } finally {
     reading.free();
@@ -80,7 +73,7 @@ function namer<Row>(names: string[]): (values: Value[]) => Row {
 /** It holds no rows. `troth verify` works them out again from the replies. */
 function proof(statement: Sql, taken: Step<unknown>[]): string {
   const { text, parameters } = Sql.spell(statement);
-  const replies = taken.flatMap(({ reply }) => (reply ? [{ reply: toHex(reply) }] : []));
+  const replies = taken.flatMap((step) => step.replies.map((reply) => ({ reply: toHex(reply) })));
   const dates = taken.flatMap(({ date }) => (date ? [{ date: toHex(date) }] : []));
   return [{ query: { sql: text, parameters } }, ...replies, ...dates]
     .map((line) => `${JSON.stringify(line)}\n`)

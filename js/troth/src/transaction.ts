@@ -12,13 +12,14 @@ export interface Transaction {
   run<Row = AnyRow>(statement: Sql): Promise<Row[]>;
 }
 
-/** Runs `body` in `draft`, and signs what it did. */
+/** Runs `body` in `draft`, and signs what it did. The write's timeout `began` by `clock` when the body ended. */
 export async function drafted<T>(
   draft: Draft,
   key: Key,
   body: (transaction: Transaction) => T | Promise<T>,
+  clock: { steady(): number },
   signal: AbortSignal | undefined,
-): Promise<{ value: T; bytes: Uint8Array }> {
+): Promise<{ value: T; bytes: Uint8Array; began: number }> {
   // Statements run one after another. The first error ends them all.
   let last: Promise<unknown> = Promise.resolve();
   let [isOpen, unfinished] = [true, 0];
@@ -48,9 +49,10 @@ export async function drafted<T>(
     checkWhole();
     await last;
     const sign = (message: Uint8Array<ArrayBuffer>) => signWith(key, message);
-    const bytes = await callUnless(signal, (cancelled) => draft.sign(key.publicKey, sign, cancelled));
+    const began = clock.steady();
+    const bytes = await callUnless(signal, (cancelled) => draft.sign(key.publicKey, sign, began, cancelled));
     checkWhole();
-    return { value, bytes };
+    return { value, bytes, began };
   } finally {
     isOpen = false;
     await last.catch(() => {});

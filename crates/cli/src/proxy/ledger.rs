@@ -60,15 +60,9 @@ impl<'a> Ledger<'a> {
     pub fn read(&mut self, mut reading: Reading, finish: impl FnOnce(Reading) -> Warrant) -> Checked<Rows> {
         let (phone, mut spool) = (&self.proxy.phone, Spool::new());
         let fields = Vec::from_iter(reading.columns().iter().map(Field::from));
-        while let Some(query) = phone.next_page(&reading) {
-            match self.wait(phone.ask(&query))?.and_then(|page| Ok(reading.accept(page)?)) {
-                Ok(rows) => {
-                    for row in rows {
-                        spool.push(&fields.iter().zip(row).map(|(field, datum)| field.text(datum)).collect())?;
-                    }
-                }
-                Err(error) if phone.start_over(&mut reading, &error) => spool = Spool::new(),
-                Err(error) => return Err(error.into()),
+        while !reading.is_complete() {
+            for row in self.wait(phone.next_page(&mut reading))??.rows {
+                spool.push(&fields.iter().zip(row).map(|(field, datum)| field.text(datum)).collect())?;
             }
         }
         let own = if reading.shows_own_writes() { " · with writes that have not committed" } else { "" };
@@ -80,7 +74,7 @@ impl<'a> Ledger<'a> {
 
     /// Succeeds only with the proof that it committed.
     pub fn commit(&mut self, intent: Intent) -> Checked<Version> {
-        let phone = &self.proxy.phone;
+        let phone = self.proxy.phone.for_one_write();
         let signed = self.wait(phone.sign(self.key()?, intent))??;
         let id = signed.id();
         phone.keep(&signed)?;

@@ -98,16 +98,17 @@ impl Runner {
             Some(archive) => Some(archive.draft(sql, &self.parameters, self.session.height())?),
             None => None,
         };
-        while let Some(query) = self.phone.next_page(&reading) {
-            let Some(page) = self.wait(self.phone.ask(&query)) else { return Ok(Report::Cancelled) };
-            if let (Ok(page), Some(draft)) = (&page, &mut draft) {
-                draft.add(page, &self.catalogue())?;
+        draft.iter().for_each(|draft| reading.keep_replies(draft.first_catalogue));
+        while !reading.is_complete() {
+            let page = match self.wait(self.phone.next_page(&mut reading)) {
+                Some(Ok(page)) => page,
+                Some(Err(error)) => return Ok(error.into()),
+                None => return Ok(Report::Cancelled),
+            };
+            if let Some(draft) = &mut draft {
+                page.replies.into_iter().try_for_each(|reply| draft.add(reply.bytes))?;
             }
-            match page.and_then(|page| Ok(reading.accept(page)?)) {
-                Ok(rows) => rows.iter().try_for_each(|row| sheet.push(row)).context(NO_ROOM)?,
-                Err(error) if self.phone.start_over(&mut reading, &error) => return self.read(sql, reading),
-                Err(error) => return Ok(error.into()),
-            }
+            page.rows.iter().try_for_each(|row| sheet.push(row)).context(NO_ROOM)?;
         }
         let warrant = self.session.finish(reading);
         if let Some(draft) = &mut draft {
@@ -132,7 +133,8 @@ impl Runner {
             None if intent.statements.is_empty() => return Report::Ok,
             None => return Report::invalid("a write must be signed; give a member's key with --key FILE"),
         };
-        let (signed, offline) = match self.wait(self.phone.sign(key, intent.clone())) {
+        let phone = self.phone.for_one_write();
+        let (signed, offline) = match self.wait(phone.sign(key, intent.clone())) {
             Some(Err(Unsent::Unanswered(error @ (Error::Timeout(_) | Error::Busy(_) | Error::Refused(_))))) => {
                 (self.phone.sign_offline(key, intent).map_err(Unsent::from), Some(error))
             }
@@ -145,7 +147,7 @@ impl Runner {
             Err(too_large) => return Report::invalid(too_large),
         };
         match (self.phone.keep(&signed), offline) {
-            (Ok(()), None) => self.settle(signed.id()),
+            (Ok(()), None) => self.settle_on(&phone, signed.id()),
             (Ok(()), Some(error)) => {
                 Report::Unknown { id: signed.id(), reason: format!("it is kept, unsent: {error}") }
             }
@@ -155,9 +157,14 @@ impl Runner {
 
     /// Sends the transaction if the home keeps it, and reports how it ended.
     pub fn settle(&self, id: TransactionId) -> Report {
-        match self.wait(self.phone.settle(id)) {
+        self.settle_on(&self.phone.for_one_write(), id)
+    }
+
+    fn settle_on(&self, phone: &Phone, id: TransactionId) -> Report {
+        match self.wait(phone.settle(id)) {
             Some(Outcome::Included { receipt, warrant }) => {
-                let block = (self.format == Format::Json).then(|| self.block(receipt.version.height(), &warrant));
+                let block =
+                    (self.format == Format::Json).then(|| self.block(phone, receipt.version.height(), &warrant));
                 Report::Included { receipt, warrant, block: block.flatten() }
             }
             Some(Outcome::Expired(_)) => Report::Expired { id },
@@ -167,11 +174,11 @@ impl Runner {
     }
 
     /// The hash of the header at `height`. A receipt is nearly always proven under that one or the next.
-    fn block(&self, height: Height, Warrant { header, .. }: &Warrant) -> Option<Hash> {
+    fn block(&self, phone: &Phone, height: Height, Warrant { header, .. }: &Warrant) -> Option<Hash> {
         match header.header().height {
             proven_at if proven_at == height => Some(header.hash()),
             proven_at if proven_at == height.next() => Some(header.header().parent),
-            _ => Some(self.wait(self.phone.header(height))?.ok()?.value.into_inner()?.hash()),
+            _ => Some(self.wait(phone.header(height))?.ok()?.value.into_inner()?.hash()),
         }
     }
 

@@ -12,9 +12,7 @@ use std::{
     path::PathBuf,
 };
 use tempfile::SpooledTempFile;
-use troth_client::Accepted;
-use troth_model::{Catalogue, Datum, Hash, Height, Network, Reply};
-use troth_verify::{Findings, Verified};
+use troth_model::{Datum, Hash, Height, Network, Reply};
 
 const LINE_BYTES_MAX: u64 = 3 * Reply::BYTES_MAX as u64;
 
@@ -113,8 +111,8 @@ impl Archive {
 }
 
 impl Draft {
-    pub fn add(&mut self, page: &Accepted<Verified<Findings>>, catalogue: &Catalogue) -> Result<()> {
-        self.write(&Line::Reply(page.to_reply(catalogue, self.first_catalogue)))
+    pub fn add(&mut self, reply: Vec<u8>) -> Result<()> {
+        self.write(&Line::Reply(reply))
     }
 
     pub fn date(&mut self, reply: Vec<u8>) -> Result<()> {

@@ -29,7 +29,7 @@ pub(super) struct Tempo {
     turns_end: Duration,
     /// After this, even a reply that is arriving must let the other servers have their turns.
     half_time: Duration,
-    owed_at: Duration,
+    pub owed_at: Duration,
     late_at: Duration,
     patience: Duration,
     /// Since the last call, or the last time that it would have been late.

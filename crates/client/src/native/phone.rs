@@ -4,7 +4,7 @@ use super::{Servers, diary::Diary, home::Home};
 use crate::{Call, Client, Delivery, Device, Error, Fault, Limits, Now, PhoneOn, SharedClient};
 use std::{
     path::Path,
-    sync::atomic::AtomicUsize,
+    sync::{Arc, atomic::AtomicUsize},
     time::{Duration, SystemTime},
 };
 use tokio::time::Instant;
@@ -35,7 +35,8 @@ impl Phone {
         home.with(&mut self.client(), |_| ())?;
         let diary = Diary::new(dir, &self.device.servers);
         self.recall_experience(&diary.read());
-        (self.device.home, self.device.diary) = (Some(home), Some(diary));
+        let device = Arc::get_mut(&mut self.device).expect("a phone is given its home before it begins a write");
+        (device.home, device.diary) = (Some(home), Some(diary));
         Ok(self)
     }
 }

@@ -175,7 +175,8 @@ impl Servers {
     pub async fn status(&self, server: usize) -> Result<ServerStatus, Fault> {
         let server = &self.servers[server];
         let request = Request::get(format!("{}/v1/status", server.url)).body(Full::default());
-        let Delivery { body, .. } = server.exchange(request, STATUS_TIME_MAX, &AtomicUsize::new(0)).await?;
+        let Delivery { body, .. } =
+            server.exchange(request, STATUS_TIME_MAX, Reply::BYTES_MAX, &AtomicUsize::new(0)).await?;
         serde_json::from_slice(&body).map_err(|_| Fault::Unreachable("what answered is not a Troth server".into()))
     }
 
@@ -202,7 +203,7 @@ impl Servers {
             self.tell(Sighting::Queued);
         }
         let _socket = OptionFuture::from(self.sockets.as_ref().map(|sockets| sockets[call.server].acquire())).await;
-        let ending = server.exchange(request, Call::TIME_MAX, heard).await;
+        let ending = server.exchange(request, Call::TIME_MAX, call.bytes_max, heard).await;
         ending.inspect_err(|fault| self.tell(Sighting::Failed { fault, after: called.elapsed() }))
     }
 
@@ -231,12 +232,13 @@ impl Server {
         &self,
         request: hyper::http::Result<Request<Full<Bytes>>>,
         time_max: Duration,
+        bytes_max: usize,
         heard: &AtomicUsize,
     ) -> Result<Delivery, Fault> {
         let exchange = async {
             let request = request.map_err(|error| unreachable(&error))?;
             let (head, body) = self.pool.request(request).await.map_err(|error| unreachable(&error))?.into_parts();
-            let body = receive(body, heard).await?;
+            let body = receive(body, bytes_max, heard).await?;
             match head.status {
                 StatusCode::OK => Ok(Delivery { wire_bytes: (head_bytes(&head) + body.len()) as u64, body }),
                 status => Err(refusal(status, &body)),
@@ -247,12 +249,12 @@ impl Server {
 }
 
 /// Pieces are copied as they come. Kept as they are, each byte of a trickle could pin a whole buffer.
-async fn receive(mut body: Incoming, heard: &AtomicUsize) -> Result<Bytes, Fault> {
+async fn receive(mut body: Incoming, bytes_max: usize, heard: &AtomicUsize) -> Result<Bytes, Fault> {
     let mut bytes = Vec::new();
     while let Some(frame) = body.frame().await {
         let piece = frame.map_err(|error| unreachable(&error))?.into_data().unwrap_or_default();
         let promised = body.size_hint().lower();
-        if promised.saturating_add((bytes.len() + piece.len()) as u64) > Reply::BYTES_MAX as u64 {
+        if promised.saturating_add((bytes.len() + piece.len()) as u64) > bytes_max as u64 {
             return Err(Fault::Endless);
         }
         heard.fetch_add(piece.len(), Ordering::Relaxed);

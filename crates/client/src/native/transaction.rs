@@ -66,7 +66,8 @@ impl Transaction<'_> {
     }
 
     pub async fn commit(self, key: &SecretKey) -> Result<Outcome, Unsent> {
-        let signed = self.phone.sign(key, self.draft.close()?).await?;
-        Ok(self.phone.submit(&signed).await)
+        let phone = self.phone.for_one_write();
+        let signed = phone.sign(key, self.draft.close()?).await?;
+        Ok(phone.submit(&signed).await)
     }
 }

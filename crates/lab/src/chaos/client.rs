@@ -234,10 +234,11 @@ impl Witness {
             return Err("that is not a query".into());
         };
         let (mut rows, mut pages) = (Table::new(), Vec::new());
-        while let Some(query) = self.phone.next_page(&reading) {
-            let page = self.phone.ask(&query).await?;
-            pages.push(self.recorder.see(&page.warrant));
-            rows.extend(reading.accept(page)?.iter().map(|row| row.iter().map(text).collect()));
+        reading.keep_replies(self.phone.catalogue().hash());
+        while !reading.is_complete() {
+            let page = self.phone.next_page(&mut reading).await?;
+            pages.extend(page.replies.iter().map(|reply| self.recorder.see(&reply.warrant)));
+            rows.extend(page.rows.iter().map(|row| row.iter().map(text).collect()));
         }
         let warrant = session.finish(*reading);
         let lies = warrant.failures.iter().filter(|failure| failure.fault.is_lie()).count();

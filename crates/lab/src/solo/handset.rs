@@ -4,7 +4,8 @@ use super::Solo;
 use crate::twin::{self, Phone};
 use std::{sync::Arc, time::Duration};
 use troth_client::{
-    Accepted, Action, Certifier, Client, Delivery, Errand, Error, Event, Limits, Memory, Now, Question, Session, Step,
+    Accepted, Action, Certifier, Client, Delivery, Errand, Error, Event, Fault, Limits, Memory, Now, Question, Session,
+    Step,
 };
 use troth_model::{Datum, Request, Timestamp};
 use troth_verify::Verified;
@@ -18,6 +19,7 @@ pub struct Handset {
     /// Those of its latest errand.
     pub requests: Vec<Request>,
     certifier: Arc<Certifier>,
+    timeout: Duration,
     twin: Option<Phone>,
 }
 
@@ -30,7 +32,21 @@ impl Handset {
         let (seed, time) = (rand::random(), solo.header().time);
         let client = Client::new(certifier.clone(), servers, limits, seed);
         let twin = Phone::new(&solo.network, servers, limits, seed);
-        Self { client, now: Now { wall: time, steady: Duration::ZERO }, time, requests: Vec::new(), certifier, twin }
+        Self {
+            client,
+            now: Now { wall: time, steady: Duration::ZERO },
+            time,
+            requests: Vec::new(),
+            certifier,
+            timeout: limits.timeout,
+            twin,
+        }
+    }
+
+    /// Asks this server first, and has its twin do so too.
+    pub fn prefer(&mut self, server: usize) {
+        self.client.prefer(server);
+        self.twin.iter().for_each(|twin| twin.prefer(server));
     }
 
     /// What it would have on disk.
@@ -56,9 +72,17 @@ impl Handset {
     pub fn ask<Q: Question>(
         &mut self,
         question: Q,
+        servers: impl FnMut(usize, &Request, Timestamp) -> Vec<u8>,
+    ) -> Result<Accepted<Verified<Q::Answer>>, Error> {
+        self.run(Errand::new(question, &self.client, self.now), servers)
+    }
+
+    fn run<Q: Question>(
+        &mut self,
+        mut errand: Errand<Q>,
         mut servers: impl FnMut(usize, &Request, Timestamp) -> Vec<u8>,
     ) -> Result<Accepted<Verified<Q::Answer>>, Error> {
-        let (mut errand, mut event) = (Errand::new(question, &self.client, self.now), Event::Wake);
+        let mut event = Event::Wake;
         self.requests.clear();
         loop {
             event = match errand.step(&mut self.client, self.now, event) {
@@ -72,8 +96,13 @@ impl Handset {
                     let body = servers(call.server, &request, self.time);
                     self.requests.push(request);
                     self.wait(Self::ROUND_TRIP);
-                    let delivery = Delivery { wire_bytes: body.len() as u64, body: body.into() };
-                    Event::Returned { server: call.server, result: Ok(delivery) }
+                    let result = if body.len() > call.bytes_max {
+                        Err(Fault::Endless)
+                    } else {
+                        errand.hear(body.len());
+                        Ok(Delivery { wire_bytes: body.len() as u64, body: body.into() })
+                    };
+                    Event::Returned { server: call.server, result }
                 }
             };
         }
@@ -115,12 +144,13 @@ impl Handset {
         let action = Session::default().read(sql, &[], self.client.memory().catalogue());
         let Ok(Action::Read(mut reading)) = action else { panic!("{sql} is not a query") };
         let mut rows = Vec::new();
-        while let Some(query) = self.client.next_page(&reading, self.now) {
-            match self.ask(query, &mut servers).and_then(|page| Ok(reading.accept(page)?)) {
-                Ok(mut more) => rows.append(&mut more),
-                Err(error) if self.client.start_over(&mut reading, &error, self.now) => rows.clear(),
-                Err(error) => return Err(error),
-            }
+        while !reading.is_complete() {
+            let errand = reading.next_errand(self.timeout, &self.client, self.now)?;
+            let page = match self.run(errand, &mut servers) {
+                Ok(reply) => reading.accept(reply, self.client.memory().catalogue(), self.now.steady)?,
+                Err(error) => reading.recover(error)?,
+            };
+            rows.extend(page.rows);
         }
         Ok(rows)
     }

@@ -25,8 +25,8 @@ impl Solo {
             Action::Read(reading) => *reading,
         };
         let mut rows = Vec::new();
-        while let Some(query) = reading.next_query() {
-            let value = self.ask(query);
+        while !reading.is_complete() {
+            let value = self.ask(reading.next_query(0)?);
             let (as_of, header, age, failures) = (value.as_of, value.header().clone(), Duration::ZERO, Vec::new());
             let warrant = Warrant {
                 as_of,
@@ -39,7 +39,8 @@ impl Solo {
                 server: 0,
                 failures,
             };
-            rows.append(&mut reading.accept(Accepted { value, warrant, proofs: Default::default() })?);
+            let reply = Accepted { value, warrant, proofs: Default::default(), wasted_bytes: 0 };
+            rows.append(&mut reading.accept(reply, self.catalogue(), Duration::ZERO)?.rows);
         }
         Ok(Ran::Rows { rows, as_of: session.finish(reading).as_of })
     }

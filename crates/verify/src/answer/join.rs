@@ -28,6 +28,14 @@ impl Batch {
         Batch { source, matched: vec![false; rows.len()], rows, ends: Vec::new() }
     }
 
+    pub fn len(&self) -> usize {
+        self.rows.len()
+    }
+
+    pub fn ends(&self) -> &[Cursor] {
+        &self.ends
+    }
+
     /// Joins the batch with one piece of its table. Whatever of the batch needs more pieces goes back to `waiting`.
     pub fn meet(
         mut self,

@@ -10,6 +10,7 @@ mod budget;
 mod explain;
 mod footprint;
 mod groups;
+mod handover;
 mod join;
 mod output;
 mod own;
@@ -23,6 +24,7 @@ pub use self::budget::AnswerBudget;
 use self::explain::Explanation;
 use self::footprint::Footprint;
 use self::groups::Groups;
+pub use self::handover::Handover;
 use self::join::Batch;
 use self::output::Output;
 use self::own::OwnWrites;
@@ -35,6 +37,7 @@ use crate::{Findings, Piece, Verified};
 ///
 /// Ask any server [`Self::next_query`], verify the reply, and [`Self::accept`] it, until there is no next query.
 /// A reply that fails to verify never gets here, so it changes nothing, and another server can be asked the same.
+/// But see [`Self::handover`] before asking one server to go on from another's page.
 #[derive(Clone, Debug)]
 pub struct Answer {
     plan: Plan,
@@ -165,6 +168,11 @@ impl Answer {
             Some(_) => Vec::new(),
             None => rows,
         }
+    }
+
+    /// Roughly the memory of the rows that [`Self::take_rows`] would return.
+    pub fn final_bytes(&self) -> usize {
+        self.output.ready_bytes()
     }
 
     pub fn accept(&mut self, findings: Verified<Findings>) -> Result<(), AnswerError> {

@@ -64,6 +64,10 @@ impl Output {
         plan.rows_needed().map(|needed| needed - self.released)
     }
 
+    pub fn ready_bytes(&self) -> usize {
+        self.ready.iter().map(|row| mem::size_of_val(row) + row_bytes(row)).sum()
+    }
+
     pub fn take(&mut self) -> Vec<Vec<Datum>> {
         mem::take(&mut self.ready)
     }
@@ -139,14 +143,17 @@ impl Output {
 
 impl Held {
     fn bytes(&self) -> usize {
-        let text = |datum: &Datum| match datum {
-            Datum::Text(text) => text.len(),
-            Datum::Bytes(bytes) => bytes.len(),
-            _ => 0,
-        };
-        let texts: usize = self.row.iter().map(text).sum();
-        mem::size_of::<Held>() + bytes_of(&self.sort_keys) + mem::size_of_val(&*self.row) + texts
+        mem::size_of::<Held>() + bytes_of(&self.sort_keys) + row_bytes(&self.row)
     }
+}
+
+fn row_bytes(row: &[Datum]) -> usize {
+    let text = |datum: &Datum| match datum {
+        Datum::Text(text) => text.len(),
+        Datum::Bytes(bytes) => bytes.len(),
+        _ => 0,
+    };
+    mem::size_of_val(row) + row.iter().map(text).sum::<usize>()
 }
 
 /// Arithmetic can leave the calendar, and such a time would be printed as the calendar's last second.

@@ -43,6 +43,11 @@ impl Reader {
         self.state == State::Done
     }
 
+    /// What remains to be read.
+    pub fn unfinished(&self) -> Option<&Scan> {
+        (!self.is_done()).then_some(&self.scan)
+    }
+
     /// Whether some of the rows that match have yet to be counted.
     pub fn is_totalling(&self) -> bool {
         self.scan.totals.is_some() && !self.is_done()

@@ -63,7 +63,7 @@ export class Phone {
       reading = this.#core.read(sql, []);
       for (;;) {
         const page = await reading.next(false, new Promise(() => {}));
-        rows = page.rows ? rows.concat(shown(page.rows)) : [];
+        rows = rows.concat(shown(page.rows));
         if (page.warrant) return rows;
       }
     } catch (thrown) {

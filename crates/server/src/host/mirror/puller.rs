@@ -82,7 +82,7 @@ impl Puller {
     fn ask(&mut self, server: usize) -> impl Future<Output = (usize, Height, Result<Delivery, Fault>)> + use<> {
         self.free_at[server] = None;
         let (servers, from) = (self.upstreams.servers.clone(), self.height.next());
-        let call = Call { server, target: format!("/v1/blocks?from={}", from.0), body: Vec::new() };
+        let call = Call::new(server, format!("/v1/blocks?from={}", from.0), Vec::new());
         async move { (server, from, servers.send(call).await) }
     }
 

@@ -66,7 +66,7 @@ impl Relay {
 
     async fn ask(&self, server: usize, root: Hash, path_max: usize) -> Option<TimeReading> {
         let servers = &self.upstreams.servers;
-        let reply = servers.send(Call { server, target: "/v1/time".into(), body: root.0.into() }).await.ok()?;
+        let reply = servers.send(Call::new(server, "/v1/time".into(), root.0.into())).await.ok()?;
         let reading: TimeReading = wire::decode(&reply.body, 1 << 20, "time reading").ok()?;
         // A phone would blame this mirror for passing on a false one.
         servers.certifier().trust().check_leaf(root, &reading).ok()?;

@@ -1,4 +1,4 @@
-//! Servers that never lie, but cut their pieces so that honest ones cannot finish the answer.
+//! Cursors so long that no server would take a request with a few of them, over real HTTP.
 
 use axum::{Router, body::Bytes, http::StatusCode, routing::post};
 use std::{
@@ -79,7 +79,7 @@ async fn select(spoilers: usize, honest: usize) -> (Result<Vec<Vec<Datum>>, Erro
 }
 
 #[test]
-fn an_answer_that_was_spoilt_is_started_over_until_an_honest_server_has_sent_all_of_it() {
+fn an_honest_server_is_not_given_the_cursors_of_spoilers() {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     for _ in 0..5 {
         let (rows, begun) = runtime.block_on(select(3, 1));
@@ -93,15 +93,23 @@ fn an_answer_that_was_spoilt_is_started_over_until_an_honest_server_has_sent_all
 }
 
 #[test]
-fn it_is_started_over_only_so_often() {
+fn each_spoiler_gets_one_attempt() {
     let (rows, begun) = tokio::runtime::Runtime::new().unwrap().block_on(select(12, 0));
     assert!(matches!(rows, Err(Error::Refused(_))), "{rows:?}");
-    assert_eq!(begun, 1 + SOLO.trust.committee().faults() + 1);
+    assert_eq!(begun, 12);
     if let Some((ending, theirs)) = select_on_wasm(12, 0) {
         assert!(
             ending["error"].as_str().is_some_and(|why| why.starts_with("no server gave an acceptable")),
             "{ending}"
         );
         assert_eq!(theirs, begun);
+    }
+}
+
+#[test]
+fn three_faulty_servers_and_five_lying_mirrors_cannot_have_an_answer_refused() {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    for honest in [1, 9] {
+        (0..10).for_each(|_| assert_eq!(runtime.block_on(select(8, honest)).0.unwrap().len(), ROWS as usize));
     }
 }

@@ -1,7 +1,7 @@
-//! A phone that is killed, or copied, in the middle of its work.
+//! A whole phone on a scripted device: killed, copied or kept waiting in the middle of its work.
 
 use super::stage::*;
-use crate::{Call, Client, Delivery, Device, Error, Fault, Limits, Now, PhoneOn, SharedClient};
+use crate::{Call, Client, Delivery, Device, Error, Fault, Limits, Now, Outcome, PhoneOn, SharedClient};
 use futures_util::FutureExt;
 use std::{
     cell::{Cell, RefCell},
@@ -9,12 +9,16 @@ use std::{
     sync::atomic::AtomicUsize,
     time::Duration,
 };
-use troth_model::Request;
+use troth_model::{Height, Request, SecretKey};
 
-/// Its servers answer at once, and its clocks stand still.
+/// Its clocks move only while it waits.
 #[derive(Default)]
 struct Recorder {
     started: Duration,
+    steady: Cell<Duration>,
+    /// How long the next reply takes. All others come at once.
+    delay: Cell<Option<Duration>>,
+    is_cut_off: Cell<bool>,
     /// What the operating system gives as randomness.
     entropy: Cell<u64>,
     calls: RefCell<Vec<Call>>,
@@ -25,20 +29,25 @@ struct Recorder {
 
 impl Device for Recorder {
     fn now(&self) -> Now {
-        Now { steady: Duration::ZERO, ..now(self.started) }
+        Now { steady: self.steady.get(), ..now(self.started + self.steady.get()) }
     }
 
     fn random(&self) -> [u8; 32] {
         secret(self.entropy.get())
     }
 
-    async fn sleep_until(&self, _: Duration) {
-        pending().await
+    async fn sleep_until(&self, until: Duration) {
+        self.steady.set(until);
     }
 
     async fn call(&self, call: Call, _: &AtomicUsize) -> Result<Delivery, Fault> {
+        if self.is_cut_off.get() {
+            return pending().await;
+        }
+        self.steady.set(self.steady.get() + self.delay.take().unwrap_or_default());
         let stage = Stage::new();
-        let body = stage.date(&call.body, stage.reply(Script::at(1)), START);
+        let table = Request::decode(&call.body).unwrap().query.scans[0].table;
+        let body = stage.date(&call.body, stage.reply(Script { table, ..Script::at(1) }), START);
         self.calls.borrow_mut().push(call);
         Ok(Delivery { wire_bytes: 0, body: body.into() })
     }
@@ -54,7 +63,12 @@ impl Device for Recorder {
 }
 
 fn phone(device: Recorder) -> PhoneOn<Recorder> {
-    PhoneOn::on(device, Stage::new().certifier().into(), SERVERS, Limits::default())
+    PhoneOn::on(
+        device,
+        Stage::new().certifier().into(),
+        SERVERS,
+        Limits { max_age: Duration::MAX, ..Limits::default() },
+    )
 }
 
 fn ask(phone: &PhoneOn<Recorder>) -> Call {
@@ -78,6 +92,21 @@ fn a_server_whose_reply_hung_the_phone_is_not_asked_first_after_a_restart() {
         assert_ne!(first_asked(&first_run.device.experience_at_check, started), 7);
         assert_eq!(first_asked(&first_run.device.experience, started), 7, "it ended well");
     }
+}
+
+#[test]
+fn all_the_steps_of_a_write_share_one_timeout() {
+    let timeout = Limits::default().timeout;
+    let slow = Duration::from_secs(12);
+    let phone = phone(Recorder { delay: Some(slow).into(), ..Recorder::default() }).for_one_write();
+    let signed = phone.sign(&SecretKey::from_seed([7; 32]), Vec::new()).now_or_never().unwrap().unwrap();
+    assert_eq!(phone.device.steady.get(), slow);
+
+    phone.device.is_cut_off.set(true);
+    assert!(matches!(phone.send(&signed).now_or_never().unwrap(), Outcome::Unknown(Error::Timeout(_))));
+    assert_eq!(phone.device.steady.get(), timeout);
+    assert!(phone.header(Height(1)).now_or_never().unwrap().is_err());
+    assert_eq!(phone.device.steady.get(), timeout);
 }
 
 #[test]
