@@ -5,7 +5,7 @@ use troth_database::GenesisError;
 use troth_model::{Height, PublicKey};
 use troth_trie::StoreError;
 
-use crate::BadSetting;
+use crate::{BadSetting, DiskError};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -51,8 +51,8 @@ pub enum Error {
     Genesis(#[from] GenesisError),
     #[error(transparent)]
     Store(#[from] StoreError),
-    #[error("the disk of {} failed: {problem}; check it and its free space, then start again", path.display())]
-    Disk { path: PathBuf, problem: String },
+    #[error("the disk of {} failed: {cause}; check it and its free space, then start again", path.display())]
+    Disk { path: PathBuf, cause: DiskError },
     #[error("the log of blocks and votes is damaged: {0}")]
     DamagedLog(String),
     #[error(

@@ -43,7 +43,7 @@ pub use host::{
     make_room_for_sockets, run,
 };
 pub use links::{CHANNELS, Links, PeerKey, message_bytes_max, peer_keys};
-pub use runtime::{Context, Engine, Machine, Runtime, now};
+pub use runtime::{Context, DiskError, Engine, LogFailure, Machine, Runtime, now};
 pub use server::Server;
 pub use service::{Newest, Position, Refusal, Service};
 pub use settings::{BadSetting, CacheBytes, Limits, Timing};

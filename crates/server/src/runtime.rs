@@ -5,8 +5,11 @@
 //! so it serves only for dates that other machines will see.
 
 mod context;
+mod disk;
+mod log_failure;
 
 pub use context::{Context, Engine, Machine};
+pub use log_failure::{DiskError, LogFailure, panic_message};
 
 use commonware_runtime::{Clock, Metrics, Spawner, Storage, deterministic};
 use rand::CryptoRng;

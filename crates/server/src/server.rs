@@ -1,6 +1,7 @@
 //! The parts of a server, started together and stopped together.
 
 use commonware_p2p::{Blocker, Provider, Receiver, Sender};
+use commonware_runtime::{Clock, Spawner, Supervisor};
 use futures::future;
 use std::{convert::Infallible, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
@@ -9,7 +10,7 @@ use troth_model::{Founding, Header, SecretKey};
 use troth_trie::Store;
 
 use crate::{
-    Error, Limits, Links, PeerKey, Runtime, Service, Timing,
+    Context, Engine, Error, Limits, Links, Machine, PeerKey, Service, Timing,
     consensus::{Log, Seat},
     execution::{self, BlockSize, Executor, Shares, Worker},
     feed::Feed,
@@ -94,9 +95,27 @@ impl Server {
     }
 
     /// Runs until some part fails, and says why. Ending the task that runs this is as safe as a crash.
-    pub async fn run<R: Runtime>(
+    pub async fn run(
         self,
-        runtime: R,
+        runtime: Context<impl Engine, impl Machine>,
+        links: Links<
+            impl Sender<PublicKey = PeerKey>,
+            impl Receiver<PublicKey = PeerKey>,
+            impl Provider<PublicKey = PeerKey>,
+            impl Blocker<PublicKey = PeerKey>,
+        >,
+    ) -> Result<Infallible, Error> {
+        let log_failure = runtime.log_failure().clone();
+        tokio::select! {
+            biased;
+            failure = log_failure.wait() => Err(failure),
+            ended = self.run_parts(runtime, links) => ended,
+        }
+    }
+
+    async fn run_parts(
+        self,
+        runtime: Context<impl Engine, impl Machine>,
         links: Links<
             impl Sender<PublicKey = PeerKey>,
             impl Receiver<PublicKey = PeerKey>,

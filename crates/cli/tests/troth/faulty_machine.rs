@@ -7,6 +7,10 @@ use std::{fs::File, os::unix::fs::FileExt, process::Command};
 #[derive(Clone, Copy, Debug)]
 pub enum Fault {
     ClockAheadMs,
+    /// For these three, the value is the error number with which the next such call on the block log fails.
+    ReadError,
+    WriteError,
+    SyncError,
 }
 
 const FAULTS_BYTES: u64 = 4 * 8;

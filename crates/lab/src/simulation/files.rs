@@ -8,12 +8,32 @@ use commonware_runtime::{
     deterministic::Context,
 };
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    io::{self, ErrorKind},
+    sync::Arc,
+    time::Duration,
+};
 
 type Partition = BTreeMap<Vec<u8>, Arc<Mutex<File>>>;
 
 #[derive(Default)]
-pub struct Files(Mutex<BTreeMap<String, Partition>>);
+pub struct Files {
+    partitions: Mutex<BTreeMap<String, Partition>>,
+    next_fault: NextFault,
+}
+
+/// What fails next, and a part of the name of the partition where it does.
+type NextFault = Arc<Mutex<Option<(&'static str, LogFault)>>>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LogFault {
+    /// A write finds room for only half of its bytes.
+    Full,
+    /// As on Linux, the writes that were to be synced never will be, and the next sync succeeds.
+    Sync,
+    Read,
+}
 
 #[derive(Default)]
 struct File {
@@ -33,7 +53,10 @@ pub struct Drive {
     pub sync_time: Duration,
 }
 
+#[derive(Clone)]
 pub struct OpenFile {
+    partition: String,
+    next_fault: NextFault,
     file: Arc<Mutex<File>>,
     drive: Arc<Drive>,
 }
@@ -41,30 +64,42 @@ pub struct OpenFile {
 impl Files {
     /// What a crash at this moment would leave. `survives` is asked of each byte and each resize that is not synced.
     pub fn after_crash(&self, mut survives: impl FnMut() -> bool) -> Self {
-        let mut partitions = self.0.lock().clone();
+        let mut partitions = self.partitions.lock().clone();
         for file in partitions.values_mut().flat_map(Partition::values_mut) {
             let bytes = file.lock().after_crash(&mut survives);
             *file = Arc::new(Mutex::new(File { durable: bytes.clone(), bytes, unsynced: Vec::new() }));
         }
-        Self(partitions.into())
+        Self { partitions: partitions.into(), next_fault: NextFault::default() }
+    }
+
+    pub fn fail(&self, fault: Option<(&'static str, LogFault)>) {
+        *self.next_fault.lock() = fault;
+    }
+
+    pub fn damage(&self, journal: &str) {
+        let partitions = self.partitions.lock();
+        for file in partitions.iter().filter(|(name, _)| name.contains(journal)).flat_map(|(_, files)| files.values()) {
+            let File { bytes, durable, .. } = &mut *file.lock();
+            bytes.iter_mut().step_by(50).chain(durable.iter_mut().step_by(50)).for_each(|byte| *byte ^= 1);
+        }
     }
 
     /// Also returns the file's length.
     pub fn open(&self, partition: &str, name: &[u8], drive: Arc<Drive>) -> (OpenFile, u64) {
-        let file = self.0.lock().entry(partition.into()).or_default().entry(name.into()).or_default().clone();
+        let file = self.partitions.lock().entry(partition.into()).or_default().entry(name.into()).or_default().clone();
         let len = file.lock().bytes.len() as u64;
-        (OpenFile { file, drive }, len)
+        (OpenFile { partition: partition.into(), next_fault: self.next_fault.clone(), file, drive }, len)
     }
 
     pub fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
-        let (mut partitions, missing) = (self.0.lock(), || Error::PartitionMissing(partition.into()));
+        let (mut partitions, missing) = (self.partitions.lock(), || Error::PartitionMissing(partition.into()));
         let Some(name) = name else { return partitions.remove(partition).map(drop).ok_or_else(missing) };
         let removed = partitions.get_mut(partition).ok_or_else(missing)?.remove(name);
         removed.map(drop).ok_or_else(|| Error::BlobMissing(partition.into(), format!("{name:?}")))
     }
 
     pub fn names(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
-        let names = self.0.lock().get(partition).map(|files| files.keys().cloned().collect());
+        let names = self.partitions.lock().get(partition).map(|files| files.keys().cloned().collect());
         names.ok_or_else(|| Error::PartitionMissing(partition.into()))
     }
 }
@@ -109,8 +144,27 @@ fn write(file: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
     file[offset..][..bytes.len()].copy_from_slice(bytes);
 }
 
+impl OpenFile {
+    fn strikes(&self, fault: LogFault) -> bool {
+        self.next_fault.lock().take_if(|(journal, next)| *next == fault && self.partition.contains(*journal)).is_some()
+    }
+
+    fn finish_sync(&self) -> Result<(), Error> {
+        let mut file = self.file.lock();
+        if self.strikes(LogFault::Sync) {
+            file.unsynced.clear();
+            return Err(Error::BlobSyncFailed(self.partition.clone(), String::new(), io::Error::other("lost").into()));
+        }
+        file.sync();
+        Ok(())
+    }
+}
+
 impl Blob for OpenFile {
     async fn read_at(&self, offset: u64, len: usize, _: ReadOptions) -> Result<IoBufsMut, Error> {
+        if self.strikes(LogFault::Read) {
+            return Err(io::Error::other("unreadable").into());
+        }
         let file = self.file.lock();
         let bytes = file.bytes.get(offset as usize..offset as usize + len).ok_or(Error::BlobInsufficientLength)?;
         Ok(IoBufMut::from(bytes).into())
@@ -129,6 +183,10 @@ impl Blob for OpenFile {
 
     async fn write_at(&self, offset: u64, bytes: impl Into<IoBufs> + Send, options: WriteOptions) -> Result<(), Error> {
         let bytes = bytes.into().coalesce().as_ref().to_vec();
+        if self.strikes(LogFault::Full) {
+            self.file.lock().change(Change::Write(offset as usize, bytes[..bytes.len() / 2].into()));
+            return Err(io::Error::from(ErrorKind::StorageFull).into());
+        }
         self.file.lock().change(Change::Write(offset as usize, bytes));
         if options.contains(WriteOptions::SYNC) { self.sync().await } else { Ok(()) }
     }
@@ -140,15 +198,15 @@ impl Blob for OpenFile {
 
     async fn sync(&self) -> Result<(), Error> {
         self.drive.context.sleep(self.drive.sync_time).await;
-        self.file.lock().sync();
-        Ok(())
+        self.finish_sync()
     }
 
     async fn start_sync(&self) -> Handle<()> {
-        let (file, done) = (self.file.clone(), self.drive.context.sleep(self.drive.sync_time));
-        self.drive.context.child("sync").spawn(async move |_| {
+        let (file, done) = (self.clone(), self.drive.context.sleep(self.drive.sync_time));
+        let sync = self.drive.context.child("sync").spawn(async move |_| {
             done.await;
-            file.lock().sync();
-        })
+            file.finish_sync()
+        });
+        Handle::from_future(async { sync.await? })
     }
 }

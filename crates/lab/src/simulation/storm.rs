@@ -108,6 +108,7 @@ impl Storm<'_> {
         for server in 0..self.servers.len() {
             self.set_clock_well(server);
             self.simulation.set_disk_full(server, false);
+            self.simulation.machines[server].disk.log.fail(None);
         }
         let (healed, honest) = (self.simulation.now(), self.honest());
         let mut waiting =
@@ -137,6 +138,7 @@ impl Storm<'_> {
         for server in 0..self.servers.len() {
             match self.simulation.take_failure(server) {
                 Some(Error::Store(StoreError::Failed(_))) => self.count("stopped by a full disk"),
+                Some(Error::Disk { .. }) => self.count("stopped by the disk of its log"),
                 Some(failure @ Error::Mismatched(_)) => {
                     let may_have = self.servers[server].forgetful_since.is_some();
                     assert!(may_have, "server {server} lost nothing, but stopped: {failure}");

@@ -49,8 +49,17 @@ fn weather(servers: usize, seeds_in_ci: u64) {
     assert!(failures.is_empty(), "some storms broke a promise. To replay them:\n{failures}");
     if count >= 40 {
         let traitors = Treachery::ALL.map(|treachery| format!("traitor: {treachery:?}"));
-        let others = ["CrashAll", "RollBack", "Wipe", "ClockStep", "snapshots", "false blocks", "confirmed writes"]
-            .map(String::from);
+        let others = [
+            "CrashAll",
+            "RollBack",
+            "Wipe",
+            "ClockStep",
+            "stopped by the disk of its log",
+            "snapshots",
+            "false blocks",
+            "confirmed writes",
+        ]
+        .map(String::from);
         for what in traitors.into_iter().chain(others) {
             assert!(counts.get(&what) > Some(&0), "these storms had no {what}");
         }

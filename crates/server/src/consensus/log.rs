@@ -13,7 +13,7 @@ use commonware_cryptography::{
 };
 use commonware_p2p::{Blocker, Provider, Receiver, Sender};
 use commonware_parallel::Sequential;
-use commonware_runtime::Handle;
+use commonware_runtime::{Handle, Supervisor};
 use commonware_storage::{
     archive::{self, prunable},
     translator::EightCap,
@@ -26,7 +26,7 @@ use super::{
     Block, FETCH_RETRY, LARGE_BUFFER_BYTES, MAILBOX_SIZE, SMALL_BUFFER_BYTES, Scheme, Seat, VIEWS_KEPT,
     witness::Finalization,
 };
-use crate::{Error, PeerKey, Runtime, execution, relay::Shelf, settings::millis};
+use crate::{Context, Engine, Error, Machine, PeerKey, execution, relay::Shelf, settings::millis};
 
 /// The log delivers no further block while this many wait for their states to be saved.
 pub const UNSAVED_BLOCKS_MAX: NonZeroUsize = NZUsize!(64);
@@ -38,8 +38,8 @@ pub struct Log(Mailbox);
 
 impl Log {
     /// Opens the log, and starts to deliver final blocks to `executor`, from about where it last saved.
-    pub async fn start<R: Runtime>(
-        runtime: &R,
+    pub async fn start(
+        runtime: &Context<impl Engine, impl Machine>,
         seat: &Seat,
         executor: execution::Mailbox,
         peers: impl Provider<PublicKey = PeerKey>,
@@ -47,7 +47,7 @@ impl Log {
         proposed: Shelf,
         missing: (impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>),
     ) -> Result<(Self, Handle<()>), Error> {
-        let unreadable = |cause: archive::Error| Error::Failed(format!("the block log cannot be opened: {cause}"));
+        let unreadable = |cause: archive::Error| Error::DamagedLog(format!("the block log cannot be opened: {cause}"));
         let config = archive(seat, "certificates", Scheme::certificate_codec_config_unbounded());
         let certificates = prunable::Archive::init(runtime.child("certificates"), config).await.map_err(unreadable)?;
         let config = archive(seat, "blocks", seat.chain.clone());
@@ -69,8 +69,8 @@ impl Log {
             max_pending_acks: UNSAVED_BLOCKS_MAX,
             strategy: Sequential,
         };
-        let (marshal, mailbox, _) =
-            marshal::core::Actor::init(runtime.child("marshal"), certificates, blocks, config).await;
+        let init = marshal::core::Actor::init(runtime.child("marshal").reading_log(), certificates, blocks, config);
+        let (marshal, mailbox, _) = runtime.log_failure().catch_damage(Box::pin(init)).await;
 
         let config = resolver::p2p::Config {
             public_key: seat.key.clone(),

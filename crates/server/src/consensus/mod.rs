@@ -25,7 +25,7 @@ use commonware_cryptography::{Blake3, Digested, Digestible, certificate::Verifie
 use commonware_p2p::{Blocker, Receiver, Sender};
 use commonware_parallel::Sequential;
 use commonware_runtime::{
-    Handle,
+    Clock, Handle, Spawner, Supervisor,
     buffer::paged::{CacheRef, page_size},
 };
 use commonware_utils::{NZDuration, NZU64, NZUsize};
@@ -37,7 +37,10 @@ use tokio::sync::oneshot;
 use troth_model::{Founding, Malformed, SecretKey};
 use troth_trie::StoreError;
 
-use crate::{Error, Limits, PeerKey, Runtime, Service, Timing, clock_check::ClockCheck, execution, settings::millis};
+use crate::{
+    Context, Engine, Error, Limits, Machine, PeerKey, Runtime, Service, Timing, clock_check::ClockCheck, execution,
+    settings::millis,
+};
 use application::Application;
 use inquiry::{Decision, Inquiry};
 use notebook::Notebook;
@@ -111,9 +114,9 @@ impl Seat {
     }
 
     /// Catches up, finds out in which rounds it may have voted already, and then takes part in the rest.
-    pub async fn vote<R: Runtime>(
+    pub async fn vote(
         &self,
-        runtime: &R,
+        runtime: &Context<impl Engine, impl Machine>,
         log: &Log,
         executor: execution::Mailbox,
         service: Service,
@@ -134,8 +137,9 @@ impl Seat {
             let silent_through =
                 match rejoin::keep_decision(runtime.child("gate"), seat.partition("gate"), silent_through).await {
                     Ok(silent_through) => silent_through,
-                    // As the engine reports its own files, so that the host can tell damage from a full disk.
-                    Err(cause) => std::panic::resume_unwind(Box::new(format!("the gate cannot be saved: {cause}"))),
+                    Err(cause) => {
+                        return runtime.log_failure().note_damage(format!("the gate cannot be read: {cause}"));
+                    }
                 };
             let (server, chain) = (seat.key.clone(), seat.chain.clone());
             let block_interval = millis(seat.timing.block_interval_ms);
@@ -145,7 +149,8 @@ impl Seat {
                 seat.start_engine(&runtime, &log, application, witness, blocker, [votes, certificates, missing]).await;
         });
         let rejoining = runtime.child("rejoin").spawn(|runtime| rejoin.run(runtime, inquiries, inquiry, decide));
-        Ok([voting, rejoining, runtime.child("noting").spawn(|runtime| notebook.keep(runtime))])
+        let log_failure = runtime.log_failure().clone();
+        Ok([voting, rejoining, runtime.child("noting").spawn(|runtime| notebook.keep(runtime, log_failure))])
     }
 
     fn start_engine<R: Runtime>(

@@ -6,10 +6,10 @@
 use commonware_codec::{Encode, RangeCfg};
 use commonware_storage::metadata::{self, Metadata};
 use commonware_utils::sequence::U64;
-use std::{panic, time::Duration};
+use std::time::Duration;
 
 use super::witness::{Signed, Vote, Witness};
-use crate::{Error, Runtime};
+use crate::{Error, LogFailure, Runtime};
 
 /// A vote is saved, or its round is final, within twice this and a sync.
 const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -26,12 +26,12 @@ impl<R: Runtime> Notebook<R> {
         let config = metadata::Config { partition, codec_config: (RangeCfg::from(..=usize::from(u16::MAX)), ()) };
         let file: Metadata<R, U64, Vec<Vote>> = Metadata::init(runtime, config)
             .await
-            .map_err(|cause| Error::Failed(format!("the peers' votes cannot be read: {cause}")))?;
+            .map_err(|cause| Error::DamagedLog(format!("the peers' votes cannot be read: {cause}")))?;
         file.get(&KEY).into_iter().flatten().for_each(|vote| witness.saw_vote(vote.clone()));
         Ok(Self { file, witness })
     }
 
-    pub async fn keep(self, runtime: R) {
+    pub async fn keep(self, runtime: R, log_failure: LogFailure) {
         let Self { mut file, witness } = self;
         let mut votes = witness.votes();
         loop {
@@ -41,8 +41,7 @@ impl<R: Runtime> Notebook<R> {
             if is_lingering && file.get(&KEY).map(Encode::encode) != Some(votes.encode()) {
                 file = match file.put_sync(KEY, votes.clone()).await {
                     Ok(file) => file,
-                    // As the engine reports its own files, so that the host can tell damage from a full disk.
-                    Err(cause) => panic::resume_unwind(Box::new(format!("the peers' votes cannot be saved: {cause}"))),
+                    Err(cause) => return log_failure.note_damage(format!("the peers' votes cannot be saved: {cause}")),
                 };
             }
         }

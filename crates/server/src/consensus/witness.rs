@@ -55,7 +55,8 @@ impl Witness {
         scheme: &Scheme,
         pages: CacheRef,
     ) -> Result<(), Error> {
-        let unreadable = |cause: journal::Error| Error::Failed(format!("the journal of votes cannot be read: {cause}"));
+        let unreadable =
+            |cause: journal::Error| Error::DamagedLog(format!("the journal of votes cannot be read: {cause}"));
         let config = variable::Config {
             partition: partition.into(),
             compression: None,

@@ -3,7 +3,7 @@
 use commonware_runtime::{Supervisor, tokio as engine};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use crate::{Context, Machine};
+use crate::{Context, LogFailure, Machine};
 
 /// The monotonic clock starts in 1970, so that nobody can mistake it for a date. It starts after the first day of that
 /// year, because the engine takes the epoch itself to mean "long ago".
@@ -16,9 +16,9 @@ pub struct RealMachine {
     disk: engine::Context,
 }
 
-pub fn context(engine: engine::Context) -> RealContext {
+pub fn context(engine: engine::Context, log_failure: LogFailure) -> RealContext {
     let machine = RealMachine { started: Instant::now(), disk: engine.child("disk") };
-    Context::new(engine, machine)
+    Context::new(engine, machine, log_failure)
 }
 
 impl Machine for RealMachine {

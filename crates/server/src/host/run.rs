@@ -22,7 +22,7 @@ use super::{
     snapshot::{self, shortcut},
     usage::Meter,
 };
-use crate::{Error, Server, settings::millis};
+use crate::{Error, LogFailure, Server, settings::millis};
 
 const STOP_WAIT: Duration = Duration::from_secs(2);
 /// A block has too little work for more threads than this.
@@ -153,8 +153,9 @@ fn serve(
         .with_storage_directory(&log)
         .with_read_write_timeout(peers::SILENCE_MAX)
         .with_catch_panics(false);
+    let log_failure = &LogFailure::new(&log);
     let serve = |runtime: engine::Context| async move {
-        let runtime = machine::context(runtime);
+        let runtime = machine::context(runtime, log_failure.clone());
         let (links, connections) = peers::connect(&runtime, folder)?;
         tokio::select! {
             Err(failure) = server.run(runtime.child("server"), links) => Err(failure),
@@ -170,11 +171,15 @@ fn serve(
     let mut ended = None;
     let caught =
         diagnosis::catch(|| engine::Runner::new(config).start(async |runtime| ended = Some(serve(runtime).await)));
-    // Stopping can itself make a task panic, which must not hide why the server stopped.
-    match ended {
-        Some(ended @ (Ok(()) | Err(Error::Store(_) | Error::FarBehind(_) | Error::LongReplay(_)))) => ended,
-        _ => caught.and(ended.unwrap_or(Ok(()))).map_err(|failure| diagnosis::explain(failure, &log)),
-    }
+    let ended = match ended {
+        // A part that has lost the block log may report that before the log's own failure has been noted.
+        None | Some(Err(Error::Mismatched(_) | Error::Failed(_))) => {
+            caught.and(log_failure.get().map(Err).or(ended).unwrap_or(Ok(())))
+        }
+        // Stopping can itself make a task panic, which must not hide why the server stopped.
+        Some(ended) => ended,
+    };
+    ended.map_err(diagnosis::follow_up)
 }
 
 fn taken(setting: &'static str, address: SocketAddr) -> impl FnOnce(io::Error) -> Error {

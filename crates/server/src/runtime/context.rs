@@ -4,22 +4,21 @@
 //! let no message out until the clock shows the old time again, which silences a validator for as long as the step was.
 
 use commonware_runtime::{
-    BlobVersion, Clock, Error, Handle, Metrics, Name, Network, Resolver, SinkOf, Spawner, Storage, StreamOf,
-    Supervisor,
+    Clock, Error, Handle, Metrics, Name, Network, Resolver, SinkOf, Spawner, Storage, StreamOf, Supervisor,
     signal::Signal,
     telemetry::metrics::{Metric, Registered},
 };
+use futures::future::Either;
 use rand::{CryptoRng, TryCryptoRng, TryRng};
 use std::{
     convert::Infallible,
     fmt::Display,
     net::{IpAddr, SocketAddr},
-    ops::RangeInclusive,
     sync::Arc,
     time::{Duration, SystemTime},
 };
 
-use super::WallClock;
+use super::{LogFailure, WallClock};
 
 /// What a [`Context`] takes from the engine's real or deterministic runtime. Of its clock, only `sleep` is used.
 pub trait Engine: Spawner + Clock + Metrics + CryptoRng {}
@@ -42,11 +41,26 @@ pub trait Machine: Send + Sync + 'static {
 pub struct Context<E, M> {
     engine: E,
     machine: Arc<M>,
+    log_failure: LogFailure,
+    reads_log: bool,
 }
 
 impl<E: Engine, M: Machine> Context<E, M> {
-    pub fn new(engine: E, machine: M) -> Self {
-        Self { engine, machine: Arc::new(machine) }
+    pub fn new(engine: E, machine: M, log_failure: LogFailure) -> Self {
+        Self { engine, machine: Arc::new(machine), log_failure, reads_log: false }
+    }
+
+    pub(crate) fn log_failure(&self) -> &LogFailure {
+        &self.log_failure
+    }
+
+    /// Runs the tasks of this context and of its children under [`LogFailure::catch_damage`].
+    pub(crate) fn reading_log(self) -> Self {
+        Self { reads_log: true, ..self }
+    }
+
+    pub(super) fn disk(&self) -> &M::Disk {
+        self.machine.disk()
     }
 }
 
@@ -81,36 +95,18 @@ impl<E: Engine, M: Machine> WallClock for Context<E, M> {
     }
 }
 
-impl<E: Engine, M: Machine> Storage for Context<E, M> {
-    type Blob = <M::Disk as Storage>::Blob;
-
-    async fn open_versioned(
-        &self,
-        partition: &str,
-        name: &[u8],
-        versions: RangeInclusive<BlobVersion>,
-    ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
-        self.machine.disk().open_versioned(partition, name, versions).await
-    }
-
-    async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
-        self.machine.disk().remove(partition, name).await
-    }
-
-    async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
-        self.machine.disk().scan(partition).await
-    }
-}
-
-// All else is the engine's own.
-
 impl<E: Engine, M: Machine> Supervisor for Context<E, M> {
     fn name(&self) -> Name {
         self.engine.name()
     }
 
     fn child(&self, label: &'static str) -> Self {
-        Self { engine: self.engine.child(label), machine: self.machine.clone() }
+        Self {
+            engine: self.engine.child(label),
+            machine: self.machine.clone(),
+            log_failure: self.log_failure.clone(),
+            reads_log: self.reads_log,
+        }
     }
 
     fn with_attribute(self, key: &'static str, value: impl Display) -> Self {
@@ -133,7 +129,15 @@ impl<E: Engine, M: Machine> Spawner for Context<E, M> {
         Task: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        self.engine.spawn(|engine| task(Self { engine, machine: self.machine }))
+        let Self { engine, machine, log_failure, reads_log } = self;
+        engine.spawn(move |engine| {
+            let task = task(Self { engine, machine, log_failure: log_failure.clone(), reads_log });
+            if !reads_log {
+                return Either::Left(task);
+            }
+            let task = Box::pin(task);
+            Either::Right(async move { log_failure.catch_damage(task).await })
+        })
     }
 
     async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {
@@ -144,6 +148,8 @@ impl<E: Engine, M: Machine> Spawner for Context<E, M> {
         self.engine.stopped()
     }
 }
+
+// All else is the engine's own.
 
 impl<E: Engine, M: Machine> Metrics for Context<E, M> {
     fn register<N: Into<String>, H: Into<String>, T: Metric>(&self, name: N, help: H, metric: T) -> Registered<T> {

@@ -5,7 +5,10 @@ use commonware_utils::probability;
 use rand::RngExt;
 use std::{sync::Arc, time::Duration};
 
-use super::{super::wires::USUAL_LINK, Disk, Storm};
+use super::{
+    super::{LogFault, wires::USUAL_LINK},
+    Disk, Storm,
+};
 
 /// How wrong any number of clocks can be at once.
 pub const SKEW_MAX_MS: i64 = 2000;
@@ -25,6 +28,7 @@ enum Fault {
     ClockStep,
     CorrectClocks,
     FullDisk,
+    LogDiskFails,
     Backup,
     RollBack,
     Wipe,
@@ -33,7 +37,7 @@ enum Fault {
 }
 
 /// Mending is likelier than any one fault, or the chain would seldom move.
-const WEIGHTS: [(Fault, usize); 18] = [
+const WEIGHTS: [(Fault, usize); 19] = [
     (Fault::Crash, 3),
     (Fault::CrashSome, 1),
     (Fault::CrashAll, 2),
@@ -47,6 +51,7 @@ const WEIGHTS: [(Fault, usize); 18] = [
     (Fault::ClockStep, 3),
     (Fault::CorrectClocks, 1),
     (Fault::FullDisk, 1),
+    (Fault::LogDiskFails, 2),
     (Fault::Backup, 3),
     (Fault::RollBack, 4),
     (Fault::Wipe, 2),
@@ -93,6 +98,11 @@ impl Storm<'_> {
             Fault::ClockStep => self.step_clock(server),
             Fault::CorrectClocks => all.iter().for_each(|&server| self.set_clock_well(server)),
             Fault::FullDisk => self.simulation.set_disk_full(server, true),
+            Fault::LogDiskFails => {
+                let journal = self.draw(&["votes", "blocks", "marshal", ""]);
+                let fault = self.draw(&[LogFault::Full, LogFault::Sync, LogFault::Sync, LogFault::Read]);
+                self.simulation.fail_log(server, journal, fault);
+            }
             Fault::Backup => all.iter().for_each(|&server| self.back_up(server)),
             Fault::RollBack | Fault::Wipe | Fault::LoseLog | Fault::LoseState => self.lose_data(fault, server).await,
         }

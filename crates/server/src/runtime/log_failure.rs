@@ -1,0 +1,116 @@
+//! The first thing that went wrong with the block log or the engine's other journals.
+//!
+//! The engine reports a full disk, a failed sync and damage alike, by panicking. They must be told apart, because damage
+//! sets the log aside and the others must leave it alone. So errors of the disk are caught [below the engine](super::disk),
+//! while they still have types, and never reach it. Whatever the engine then finds wrong with its files is damage.
+
+use commonware_runtime::Error as EngineError;
+use futures::{FutureExt, future};
+use std::{
+    any::Any,
+    fmt::Display,
+    io::{self, ErrorKind},
+    panic::AssertUnwindSafe,
+    path::Path,
+    sync::Arc,
+};
+use tokio::sync::watch;
+
+use crate::Error;
+
+/// How a disk failed. None of these says that anything stored on it is damaged.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum DiskError {
+    #[error("it is full: {0}")]
+    Full(Arc<io::Error>),
+    /// The writes since the last sync may be lost, even if another sync succeeds.
+    #[error("a sync failed: {0}")]
+    Sync(Arc<io::Error>),
+    #[error("{0}")]
+    Io(Arc<io::Error>),
+    /// The engine's runtime has dropped the system's error.
+    #[error("{0}")]
+    Unexplained(EngineError),
+}
+
+#[derive(Clone)]
+pub struct LogFailure {
+    folder: Arc<Path>,
+    first: watch::Sender<Option<Failure>>,
+}
+
+enum Failure {
+    Damaged(String),
+    Disk(DiskError),
+}
+
+impl LogFailure {
+    /// `folder` is only named in errors.
+    pub fn new(folder: &Path) -> Self {
+        Self { folder: folder.into(), first: watch::Sender::new(None) }
+    }
+
+    pub fn get(&self) -> Option<Error> {
+        Some(match self.first.borrow().as_ref()? {
+            Failure::Damaged(problem) => Error::DamagedLog(problem.clone()),
+            Failure::Disk(cause) => Error::Disk { path: self.folder.to_path_buf(), cause: cause.clone() },
+        })
+    }
+
+    pub(crate) async fn wait(&self) -> Error {
+        let _ = self.first.subscribe().wait_for(Option::is_some).await; // It cannot close: `self` is a sender.
+        self.get().expect("a failure is never withdrawn")
+    }
+
+    pub(crate) fn note_damage(&self, problem: impl Display) {
+        self.note(Failure::Damaged(problem.to_string()));
+    }
+
+    /// Runs a part of the engine that reads the block log, and takes a panic in it for damage. It has no other way to
+    /// report a bad checksum or a missing block.
+    pub(crate) async fn catch_damage<T>(&self, reader: impl Future<Output = T>) -> T {
+        match AssertUnwindSafe(reader).catch_unwind().await {
+            Ok(output) => return output,
+            Err(panic) => self.note_damage(panic_message(&*panic)),
+        }
+        future::pending().await
+    }
+
+    pub(super) fn note_error(&self, error: EngineError) {
+        use EngineError::*;
+        self.note(match error {
+            BlobCorrupt(..) | PartitionCorrupt(_) | InvalidChecksum => Failure::Damaged(error.to_string()),
+            BlobLayoutMismatch { .. } | BlobVersionMismatch { .. } => Failure::Damaged(error.to_string()),
+            // A write that syncs as it goes is reported as a sync, also when it finds no room.
+            BlobSyncFailed(.., cause) if !is_full(&cause) => Failure::Disk(DiskError::Sync(cause)),
+            BlobSyncFailed(.., cause) | BlobOpenFailed(.., cause) | BlobResizeFailed(.., cause) | Io(cause) => {
+                Failure::Disk(DiskError::of(cause))
+            }
+            _ => Failure::Disk(DiskError::Unexplained(error)),
+        });
+    }
+
+    pub(super) fn has_happened(&self) -> bool {
+        self.first.borrow().is_some()
+    }
+
+    fn note(&self, failure: Failure) {
+        self.first.send_modify(|first| _ = first.get_or_insert(failure));
+    }
+}
+
+impl DiskError {
+    /// For an operation other than a sync.
+    pub(crate) fn of(cause: Arc<io::Error>) -> Self {
+        if is_full(&cause) { Self::Full(cause) } else { Self::Io(cause) }
+    }
+}
+
+fn is_full(cause: &io::Error) -> bool {
+    matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge)
+}
+
+pub fn panic_message(panic: &(dyn Any + Send)) -> &str {
+    let owned = panic.downcast_ref::<String>().map(String::as_str);
+    owned.or_else(|| panic.downcast_ref::<&str>().copied()).unwrap_or("it gave no reason")
+}
