@@ -16,6 +16,7 @@ numbers, what failed, and the limits of what was measured.
 | [signatures.md](signatures.md) | Ed25519 by the ZIP-215 rules, and BLAKE3 |
 | [rejoining.md](rejoining.md) | A snapshot is a query, and a gate keeps a server with an old disk from voting twice |
 | [2027-01-05-monotonic-timers-and-an-agreed-time.md](2027-01-05-monotonic-timers-and-an-agreed-time.md) | Timers run on a monotonic clock, and blocks go by a time that a quorum of clocks has reached |
+| [2027-01-05-disk-errors-are-caught-below-the-engine.md](2027-01-05-disk-errors-are-caught-below-the-engine.md) | Errors of the block log's disk are caught by type below the consensus engine, and never taken for damage |
 | [replay.md](replay.md) | Replay is bound by the processor, so a server that is far behind takes a snapshot while the chain moves |
 | [simulation.md](simulation.md) | The real server in storms of faults and traitors, from a seed, and the bugs that they found |
 | [store.md](store.md) | fjall, for its build, though RocksDB ran better in a soak; reads that wait for no compaction |

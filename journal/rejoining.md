@@ -100,6 +100,7 @@ Damage calls for a snapshot. A full or failing disk calls for a stop, with one e
 votes and the saved height are in files that it keeps to itself, and one sentence about them drops the cause. So the server writes
 and syncs 1 MiB beside the log. If that fails, or the sentence names an error of the system, it is the disk. If the sentence is
 about a read, it is damage. Anything else stops the server. The tests damage the head and the body of each kind of file.
+(This was [later replaced](2027-01-05-disk-errors-are-caught-below-the-engine.md) by typed errors.)
 
 A damaged log is moved to `data/damaged`, in place of the last one, and the server goes on as one whose log is lost. That happens
 only once its peers have proven a new state. Until then nothing on the disk changes, so a wrong diagnosis destroys nothing.

@@ -18,6 +18,8 @@ struct faults {
     int64_t clock_ahead_ms;
     // The error number with which the next such call on a file of the block log fails, or 0.
     int64_t read_error, write_error, sync_error;
+    // How many such calls succeed first.
+    int64_t calls_spared;
 };
 
 static struct faults none, *faults = &none;
@@ -48,6 +50,7 @@ static int fails(int64_t *error, int file) {
     char link[32], path[4096] = {0};
     snprintf(link, sizeof link, "/proc/self/fd/%d", file);
     if (readlink(link, path, sizeof path - 1) < 0 || !strstr(path, "/data/log/")) return 0;
+    if (__atomic_fetch_sub(&faults->calls_spared, 1, __ATOMIC_RELAXED) > 0) return 0;
     return errno = __atomic_exchange_n(error, 0, __ATOMIC_RELAXED);
 }
 

@@ -11,9 +11,10 @@ pub enum Fault {
     ReadError,
     WriteError,
     SyncError,
+    CallsSpared,
 }
 
-const FAULTS_BYTES: u64 = 4 * 8;
+const FAULTS_BYTES: u64 = 5 * 8;
 
 impl Site {
     /// Takes effect at once, or when server or mirror `n` is started on a faulty machine.

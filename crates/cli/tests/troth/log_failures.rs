@@ -8,6 +8,16 @@ use crate::{
 use rustix::io::Errno;
 use serde_json::json;
 
+#[track_caller]
+fn assert_stops_saying(site: &Site, words: &str) {
+    until("server 0 stops", || ["error: ", "damaged"].iter().any(|word| site.read("said-0").contains(word)));
+    let said = site.read("said-0");
+    assert!(!said.contains("damaged") && !said.contains("panic"), "{said}");
+    until("its error is whole", || site.read("said-0").ends_with("start again\n"));
+    let said = site.read("said-0");
+    assert!(said.contains(&format!("error: the disk of net/server-0/data/log failed: {words}")), "{said}");
+}
+
 /// Each fault strikes once. So the disk works again by the time that the server could try it, or try again.
 #[test]
 fn a_full_disk_a_failed_sync_and_a_failed_read_each_stop_the_server_with_their_own_error() {
@@ -30,10 +40,7 @@ fn a_full_disk_a_failed_sync_and_a_failed_read_each_stop_the_server_with_their_o
             strike(&site);
         }
         site.sql(&payment(id, 1, 7, 500)).expect("committed");
-        until("server 0 stops", || site.read("said-0").contains("error: "));
-        let said = site.read("said-0");
-        let error = format!("error: the disk of net/server-0/data/log failed: {words}");
-        assert!(said.contains(&error) && !said.contains("panic"), "{said}");
+        assert_stops_saying(&site, words);
     }
 
     site.serve_aloud(0);
@@ -41,4 +48,18 @@ fn a_full_disk_a_failed_sync_and_a_failed_read_each_stop_the_server_with_their_o
     site.sql(&payment(4, 1, 7, 500)).expect("committed");
     assert_eq!(from_server_0(&site, "SELECT count(*) FROM entries"), json!([[4]]));
     assert!(!site.read("said-0").contains("snapshot") && !site.path(DATA).join("damaged").exists());
+}
+
+/// While the engine opens some of its archives, its panics leave out their cause.
+#[test]
+fn no_failed_write_of_a_start_is_taken_for_damage() {
+    let mut site = Site::openhand(4);
+    site.sql(&payment(1, 1, 7, 500)).expect("committed");
+    site.kill([0]);
+    for spared in 0..12 {
+        site.set_fault(0, Fault::CallsSpared, spared);
+        site.set_fault(0, Fault::WriteError, Errno::NOSPC.raw_os_error().into());
+        site.serve_on_faulty_machine(0);
+        assert_stops_saying(&site, "it is full");
+    }
 }
