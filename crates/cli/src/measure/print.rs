@@ -85,9 +85,10 @@ impl Printer {
         start(&report.start)?;
         report.large_blocks.iter().try_for_each(large_blocks)?;
         classes(&report.classes)?;
-        let cost = |SqlCost { sql, rows, bytes }: &SqlCost| {
+        let cost = |SqlCost { sql, rows, bytes, refused }: &SqlCost| {
             let code = sql.lines().filter(|line| !line.starts_with("--")).flat_map(str::split_whitespace);
-            (Vec::from_iter(code).join(" "), [*rows as f64, *bytes as f64])
+            let refusal = refused.as_ref().map(|why| format!(" -- REFUSED: {why}")).unwrap_or_default();
+            (Vec::from_iter(code).join(" ") + &refusal, [*rows as f64, *bytes as f64])
         };
         table("query", ["rows", "bytes"], report.sql.iter().map(cost))?;
         let deepened = |&Deepened { class, before, after }| (class.to_string(), [before as f64, after as f64]);

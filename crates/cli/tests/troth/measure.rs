@@ -23,7 +23,8 @@ fn a_load_has_real_versions_and_each_run_goes_on_from_the_last() {
     let schema = format!("{}\nCREATE TABLE notes (id BIGINT PRIMARY KEY);", openhand::SCHEMA);
     fs::write(format!("{dir}/schema.sql"), schema).unwrap();
     // Blocks of 1,250 rows would have written the last of these entries at height 80.
-    let queries = "SELECT * FROM notes; SELECT id FROM entries WHERE _since >= 80 * 65536 AND _since < 81 * 65536;";
+    let queries = "SELECT * FROM notes; SELECT id FROM entries WHERE _since >= 80 * 65536 AND _since < 81 * 65536; \
+        SELECT 1 / id FROM funds;";
     fs::write(format!("{dir}/queries.sql"), queries).unwrap();
     let load =
         report(&format!("measure --rows 100000 --seed 1 --ids random --schema {dir}/schema.sql --load-into {dir}/db"));
@@ -32,6 +33,7 @@ fn a_load_has_real_versions_and_each_run_goes_on_from_the_last() {
     let no_laps = format!("measure --from {dir}/db --warm-up 0 --paced 0 --flat-out 0");
     let asked = report(&format!("{no_laps} --saves 0 --questions 0 --sql {dir}/queries.sql"));
     assert_eq!([&asked["sql"][0]["rows"], &asked["sql"][1]["rows"]], [0, 1250]);
+    assert!(asked["sql"][1]["refused"].is_null() && asked["sql"][2]["refused"].is_string(), "{asked}");
 
     let laps = "--lap 4 --warm-up 0 --paced 1 --flat-out 1 --rows-per-s 200 --queries-per-s 50 --updates 50";
     let first = report(&format!("measure --from {dir}/db {laps} --saves 0 --questions 5"));

@@ -10,7 +10,7 @@ use crate::{
 use serde::Serialize;
 use std::time::Duration;
 use troth_sql::Command;
-use troth_verify::AnswerBudget;
+use troth_verify::{AnswerBudget, AnswerError};
 
 /// The status line and headers that a server puts before a reply, rounded up.
 const HTTP_HEAD_BYTES: u64 = 120;
@@ -34,6 +34,8 @@ pub struct SqlCost {
     pub rows: u64,
     /// Of all its replies.
     pub bytes: u64,
+    /// Why the client gave up, if it did. The figures then cover only the replies up to that point.
+    pub refused: Option<String>,
 }
 
 #[derive(Default)]
@@ -67,27 +69,36 @@ impl Alone {
         let Command::Select(_) = troth_sql::parse(sql, &[], self.solo.catalogue()).map_err(OpenhandError::from)? else {
             return Err(OpenhandError::NotA("query").into());
         };
-        let Asked { rows, bytes, .. } = ask(&self.solo, sql);
-        Ok(SqlCost { sql: sql.into(), rows, bytes })
+        let mut asked = Asked::default();
+        let refused = asked.add(&self.solo, sql).err().map(|error| error.to_string());
+        Ok(SqlCost { sql: sql.into(), rows: asked.rows, bytes: asked.bytes, refused })
     }
 }
 
+/// Asks a query of one of the workload's classes.
 pub fn ask(solo: &Solo, sql: &str) -> Asked {
-    let mut answer = solo.answer(sql, AnswerBudget::default());
     let mut asked = Asked::default();
-    while let Some(query) = answer.next_query().cloned() {
-        let cpu_before = thread_cpu_time();
-        let (reply, proving) = timed(|| solo.reply(&query).expect("it is answerable"));
-        asked.proving_cpu += thread_cpu_time() - cpu_before;
-        let (rows, verifying) = timed(|| {
-            answer.accept(solo.check(&query, &reply).expect("the reply is honest")).expect("it is within budget");
-            answer.take_rows()
-        });
-        asked.bytes += HTTP_HEAD_BYTES + reply.len() as u64;
-        asked.result_bytes += result_bytes(&rows);
-        asked.rows += rows.len() as u64;
-        asked.proving += proving;
-        asked.verifying += verifying;
-    }
+    asked.add(solo, sql).expect("no class is beyond a client's budget");
     asked
+}
+
+impl Asked {
+    fn add(&mut self, solo: &Solo, sql: &str) -> Result<(), AnswerError> {
+        let mut answer = solo.answer(sql, AnswerBudget::default());
+        while let Some(query) = answer.next_query().cloned() {
+            let cpu_before = thread_cpu_time();
+            let (reply, proving) = timed(|| solo.reply(&query).expect("it is answerable"));
+            self.proving_cpu += thread_cpu_time() - cpu_before;
+            self.proving += proving;
+            self.bytes += HTTP_HEAD_BYTES + reply.len() as u64;
+            let (rows, verifying) = timed(|| {
+                answer.accept(solo.check(&query, &reply).expect("the reply is honest")).map(|()| answer.take_rows())
+            });
+            let rows = rows?;
+            self.result_bytes += result_bytes(&rows);
+            self.rows += rows.len() as u64;
+            self.verifying += verifying;
+        }
+        Ok(())
+    }
 }
