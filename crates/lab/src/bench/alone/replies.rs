@@ -54,7 +54,8 @@ impl Alone {
         let mut times = [(); 3].map(|()| Spread::default());
         // Each class draws its own funds and months, so that one does not warm the cache for the next.
         for n in (class as u64 * questions..).take(questions as usize) {
-            let sql = self.ledger.question(n, self.writes, &[class]).sql();
+            // A run's writes soon open a new month, and half of all questions would then have small answers.
+            let sql = self.ledger.question(n, 0, &[class]).sql();
             let [first, again] = [(); 2].map(|()| ask(&self.solo, &sql));
             sizes.add(class, self.ledger.scale().ids, first.bytes, first.result_bytes, 0);
             for (spread, time) in times.iter_mut().zip([first.proving, again.proving, again.verifying]) {
