@@ -31,7 +31,7 @@ fn a_charity_cannot_write_the_rows_of_another() {
     ] {
         let line = site.sql(sql).expect("rejected");
         let (id, height) = (line["id"].as_str().unwrap(), &line["height"]);
-        let receipt = site.rows(&format!("SELECT ending, reason FROM troth_receipts WHERE id = '\\x{}'", &id[16..]));
+        let receipt = site.rows(&format!("SELECT ending, reason FROM troth_receipts WHERE id = '\\x{}'", &id[16..80]));
         assert_eq!(receipt, json!([["rejected", line["code"]]]), "{sql} at {height}");
         assert_eq!(line["code"], "not_owner");
         assert!(line["reason"].as_str().unwrap().contains("may write only its own rows"), "{line}");
