@@ -56,6 +56,8 @@ numbers, what failed, and the limits of what was measured.
 | [baseline.md](baseline.md) | The two commits, and their figures, that later versions are measured against |
 | [reply-sizes.md](reply-sizes.md) | Bytes of each class of reply at 8M and 100M rows, also under attack; disk and memory |
 | [sizes.md](sizes.md) | One database at 8M, 25M and 100M rows with its memory capped, and a guess at 500M |
+| [2027-01-05-receipts-hold-codes.md](2027-01-05-receipts-hold-codes.md) | A receipt holds a code and typed fields, and no generated text is under the state root |
+| [2027-01-05-undefined-arithmetic-fails-a-write.md](2027-01-05-undefined-arithmetic-fails-a-write.md) | Overflow and division by zero reject a write, whichever index finds the row; constraints that cannot be enforced are refused |
 
 A claim is *measured* (we ran it), *computed* (arithmetic or a model), *read* (in the source named), *second-hand*, or
 *recalled* (from memory, and not checked).

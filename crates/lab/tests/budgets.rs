@@ -5,7 +5,7 @@ use troth_lab::{
     Solo,
     openhand::{SCHEMA, SOLVENCY},
 };
-use troth_model::{ColumnId, Comparison, Condition, Ending, Expression, Statement, TableId, Value};
+use troth_model::{ColumnId, Comparison, Condition, Ending, Expression, Reason, Statement, TableId, Value};
 
 const FIRST_TABLE: TableId = TableId(3);
 
@@ -126,4 +126,24 @@ fn a_look_up_is_charged_for_its_own_path_and_not_for_the_longest() {
         work_of(&mut solo, vec![Statement::Delete { table: FIRST_TABLE, condition }])
     });
     assert!(shallow < 30 && deep > 2000, "{shallow} {deep}");
+}
+
+/// These are the figures in docs/sql.md, under "The limit on work".
+#[test]
+fn the_documented_limit_is_the_real_one() {
+    let mut solo = Solo::new(&[SCHEMA, SOLVENCY].concat());
+    assert_eq!(solo.write(1, "INSERT INTO funds (id, charity) VALUES (0, 1)"), Ending::Committed);
+    let row = |id: u64| format!("({id}, 1, 0, 'donation', {id}, {}, {id}, 1, 1, '{id:48}')", id * 7919);
+    for first in (0..100_000).step_by(4000) {
+        let rows = Vec::from_iter((first..first + 4000).map(row)).join(",");
+        assert_eq!(solo.write(1, &format!("INSERT INTO entries VALUES {rows}")), Ending::Committed);
+    }
+    let update = |rows: u32| format!("UPDATE entries SET amount = amount + 1 WHERE id < {rows}");
+    let read = |rows: u32| format!("DELETE FROM entries WHERE id < {rows} AND memo = ''");
+    for (fits, too_large) in [(update(2000), update(4000)), (read(60_000), read(100_000))] {
+        assert_eq!(solo.write(1, &fits), Ending::Committed, "{fits}");
+        let Ending::Rejected(reason) = solo.write(1, &too_large) else { panic!("{too_large} committed") };
+        assert_eq!(reason, Reason::TooMuchWork { limit: 600_000 });
+        assert!(reason.to_string().contains("split it"), "{reason}");
+    }
 }
