@@ -23,19 +23,36 @@ enum Action {
     New { file: PathBuf },
     /// Print the public key of a key file
     Show { file: PathBuf },
+    /// Print the proof that a member needs in order to grant this key. It serves no other member or network
+    Prove {
+        file: PathBuf,
+        /// The network's network.json
+        #[arg(long, env = "TROTH_NETWORK", value_name = "FILE")]
+        network: PathBuf,
+        /// The number of the member that the key is to write for
+        #[arg(long, value_name = "N")]
+        member: i64,
+    },
 }
 
 pub fn run(Args { action }: Args) -> Result<ExitCode> {
-    let key = match action {
-        Action::Show { file } => files::key(&file)?,
+    let line = match action {
+        Action::Show { file } => files::key(&file)?.public().to_string(),
         Action::New { file } => {
             let key = SecretKey::from_seed(rand::random());
             create(&file, &key).with_context(|| format!("cannot make {}; name a new file", file.display()))?;
-            show::note(&format!("A member lets it write with: GRANT KEY '{}' TO 'a name';", key.public()));
-            key
+            show::note(&format!("Next: troth key prove {} --network FILE --member N", file.display()));
+            key.public().to_string()
+        }
+        Action::Prove { file, network, member } => {
+            let key = files::key(&file)?;
+            let proof = key.prove_possession(files::network(&network)?.id, member);
+            let grant = format!("GRANT KEY '{}' TO 'a name' WITH PROOF '{proof}';", key.public());
+            show::note(&format!("Member {member} lets it write with: {grant}"));
+            proof.to_string()
         }
     };
-    writeln!(io::stdout(), "{}", key.public())?;
+    writeln!(io::stdout(), "{line}")?;
     Ok(ExitCode::SUCCESS)
 }
 

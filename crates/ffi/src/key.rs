@@ -1,13 +1,16 @@
 //! A key that signs writes.
 
-use crate::error::{Result, invalid};
+use crate::{
+    error::{Result, invalid},
+    phone::Phone,
+};
 use troth_model::SecretKey;
 
 /// An Ed25519 key, held in memory.
 #[derive(uniffi::Object)]
 pub struct Key(pub(crate) SecretKey);
 
-/// Makes a key. It can write once a member has run GRANT KEY with its public key.
+/// Makes a key. It can write once a member has run GRANT KEY with its public key and its proof of possession.
 #[uniffi::export]
 pub fn generate_key() -> Key {
     // A generator in memory would give both sides of a fork the same key.
@@ -27,6 +30,11 @@ impl Key {
     /// In hex, as GRANT KEY takes it.
     pub fn public_key(&self) -> String {
         self.0.public().to_string()
+    }
+
+    /// In hex, as GRANT KEY takes it after WITH PROOF. It serves only this member of the phone's network.
+    pub fn prove_possession(&self, phone: &Phone, member: i64) -> String {
+        self.0.prove_possession(phone.core.network(), member).to_string()
     }
 
     /// The text of a key file. Whoever reads it can sign, so store it as a password is stored.

@@ -134,7 +134,10 @@ class Writing(WithPhone):
         key = troth.generate_key()
         refused = await self.write("DELETE FROM samples WHERE id = 10", key=key, ends=Outcome.UNKNOWN)
         self.assertIsInstance(refused.error, TrothError.UnknownKey)
-        await self.write("GRANT KEY $1 TO 'Ana'", key.public_key())
+        [[member]] = await self.rows("SELECT member FROM troth_keys WHERE key = $1", bytes.fromhex(self.key.public_key()))
+        grant = "GRANT KEY $1 TO 'Ana' WITH PROOF $2"
+        await self.write(grant, key.public_key(), key.prove_possession(self.phone, member + 1), ends=Outcome.REJECTED)
+        await self.write(grant, key.public_key(), key.prove_possession(self.phone, member))
         await self.write("INSERT INTO samples (id) VALUES (11)", key=troth.import_key(key.secret_text()))
 
     async def test_what_is_submitted_twice_applies_once(self):

@@ -28,6 +28,7 @@ mod message;
 mod network;
 mod order;
 mod paging;
+mod possession;
 pub mod proof;
 mod query;
 mod reads;

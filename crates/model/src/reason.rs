@@ -102,6 +102,13 @@ pub enum Reason {
     UndefinedGuard { why: Undefined },
     #[error("{table}.{column} may not hold a NUL byte")]
     NulInText { table: Name, column: Name },
+    #[error(
+        "the proof does not show that the holder of {key} wants to write for member {member} of this network; ask the \
+         holder for a new one, such as `troth key prove` makes"
+    )]
+    KeyNotProven { key: PublicKey, member: i64 },
+    #[error("member {member} has {limit} staff keys, which is the most; revoke one first")]
+    TooManyKeys { member: i64, limit: u32 },
 }
 
 impl Reason {

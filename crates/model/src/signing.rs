@@ -14,8 +14,8 @@ use std::fmt;
 )]
 pub struct PublicKey(#[serde(with = "hex")] pub [u8; 32]);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Signature(pub [u8; 64]);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Deserialize)]
+pub struct Signature(#[serde(with = "hex")] pub [u8; 64]);
 
 #[derive(Clone)]
 pub struct SecretKey(SigningKey);
@@ -76,6 +76,12 @@ impl SecretKey {
 }
 
 impl fmt::Display for PublicKey {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(&hex::encode(self.0))
+    }
+}
+
+impl fmt::Display for Signature {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str(&hex::encode(self.0))
     }

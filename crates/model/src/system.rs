@@ -39,6 +39,8 @@ pub mod keys {
     pub const MEMBER: ColumnId = ColumnId(3);
     /// Whose phone holds the key. NULL for the member's own.
     pub const STAFF: ColumnId = ColumnId(4);
+    /// How many keys a member's staff may have at one time.
+    pub const STAFF_KEYS_MAX: u32 = 1000;
 }
 
 pub fn tables() -> Vec<Table> {
@@ -71,6 +73,7 @@ pub fn tables() -> Vec<Table> {
 
     let mut keys = table("keys", [bytes("key"), integer("member"), text("staff")]);
     keys.set_primary_key(&[keys::KEY], &[]);
+    keys.add_index("troth_keys_by_member", &[KeyPart::One(Term::Column(keys::MEMBER))], &[keys::MEMBER]);
 
     vec![receipts, headers, keys]
 }

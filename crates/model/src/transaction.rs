@@ -42,6 +42,8 @@ pub enum Statement {
     Authorise {
         key: PublicKey,
         name: String,
+        /// From [`SecretKey::prove_possession`], for the signer's member.
+        proof: Signature,
     },
     /// From the next transaction on, no block may include one that this key signed.
     Revoke {

@@ -19,7 +19,7 @@ pub enum Statement {
     Update(Update),
     Delete(Delete),
     Assert(Expr),
-    Grant { key: Expr, name: Expr },
+    Grant { key: Expr, name: Expr, proof: Expr },
     Revoke { key: Expr },
     Begin { is_read_only: bool },
     Commit,

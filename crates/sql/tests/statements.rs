@@ -156,7 +156,8 @@ fn an_error_points_at_the_mistake_and_says_how_to_mend_it() {
             "coalesce((SELECT min(id) FROM funds), 0) = 0",
             "cannot check",
         ),
-        ("GRANT KEY 'abc' TO 'Ana'", "'abc'", "64 hex digits"),
+        ("GRANT KEY 'abc' TO 'Ana' WITH PROOF ''", "'abc'", "64 hex digits"),
+        ("GRANT KEY 'abc' TO 'Ana';", ";", "troth key prove"),
         ("SELECT * FROM funds WHERE id IN (SELECT 1)", "SELECT", "no subqueries"),
         ("SELECT * FROM funds WHERE name ILIKE 'a'", "ILIKE", "use LIKE"),
         ("SELECT * FROM funds WHERE name LIKE 'a\\'", "'a\\'", "escape"),
@@ -280,7 +281,7 @@ fn a_parameter_without_a_value_is_described_by_what_it_meets() {
         ("INSERT INTO funds VALUES ($1, $2::int8, $3)", "BIGINT BIGINT TEXT"),
         ("UPDATE funds SET name = $1, budget = budget + $2 WHERE id IN ($3)", "TEXT BIGINT BIGINT"),
         ("ASSERT EXISTS (SELECT * FROM entries WHERE at = $1)", "TIMESTAMPTZ"),
-        ("GRANT KEY $1 TO $2", "TEXT TEXT"),
+        ("GRANT KEY $1 TO $2 WITH PROOF $3", "TEXT TEXT TEXT"),
     ];
     for (text, kinds) in cases {
         assert_eq!(described(text, &[]), kinds, "{text}");

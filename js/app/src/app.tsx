@@ -69,8 +69,10 @@ function pick({ path, query }: Route) {
   if (name === "gifts") return <Gifts />;
   if (name === "staff") return <StaffView />;
   if (name === "network") return <NetworkView />;
-  if (name === "authorise" && /^[0-9a-f]{64}$/.test(argument)) {
-    return <Authorise publicKey={argument} charity={parseNumber(query.get("charity") ?? "")} />;
+  // Both go into a command that the charity runs, so they may be nothing but hex digits.
+  const proof = query.get("proof") ?? "";
+  if (name === "authorise" && /^[0-9a-f]{64}$/.test(argument) && /^[0-9a-f]{128}$/.test(proof)) {
+    return <Authorise publicKey={argument} proof={proof} charity={parseNumber(query.get("charity") ?? "")} />;
   }
   if (id !== undefined) {
     if (name === "charity") return <Charity charity={id} />;

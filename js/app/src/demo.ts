@@ -30,8 +30,8 @@ export async function setLie(now: Liar, lie: string | null) {
   checkAgain();
 }
 
-export async function grant(key: string) {
-  await call("POST", "demo/grant", { key });
+export async function grant(key: string, proof: string) {
+  await call("POST", "demo/grant", { key, proof });
   checkAgain();
 }
 

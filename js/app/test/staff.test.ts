@@ -12,13 +12,14 @@ async function makeKey(page: Page, charity: number) {
   await page.getByLabel("Your charity's number").fill(`${charity}`);
   await press(page, /Make a (new )?key/);
   const link = await page.getByRole("textbox", { name: "Link" }).inputValue();
-  return { link, key: /authorise\/(\w+)/.exec(link)?.[1] ?? "" };
+  const [, key = "", proof = ""] = /authorise\/(\w+).*proof=(\w+)/.exec(link) ?? [];
+  return { link, key, grant: `GRANT KEY '${key}' TO 'Ana' WITH PROOF '${proof}'` };
 }
 
 async function enrol(page: Page, charity: number) {
   await page.goto(`${site}/app/#/staff`);
-  const { key } = await makeKey(page, charity);
-  await sql(`GRANT KEY '${key}' TO 'Ana'`, charity);
+  const { key, grant } = await makeKey(page, charity);
+  await sql(grant, charity);
   await expect(page.getByText(`This phone writes for charity ${charity}`)).toBeVisible();
   return key;
 }
@@ -202,24 +203,21 @@ test("a payment whose reply is lost stays pending, and after a reload is found t
   expect(await receipts(key)).toEqual(["committed"]);
 });
 
-test("a key that another charity grants first writes nothing, and the phone can start again", async ({
+test("a charity that sees another's link cannot take its key, and the phone can start again", async ({
   page,
   browser,
 }) => {
   await page.goto(`${site}/app/#/staff`);
-  const { link, key } = await makeKey(page, 13);
-  await sql(`GRANT KEY '${key}' TO 'Ana'`, 14);
-  await expect(page.getByText("Charity 14 has claimed this key, but you named charity 13.")).toBeVisible();
+  const { link, grant } = await makeKey(page, 13);
+  await expect(sql(grant, 14)).rejects.toThrow("the proof does not show");
   await expect(page.getByRole("button", { name: "Record a" })).toHaveCount(0);
-  await look(page, "staff-taken");
   const charity = await browser.newPage();
-  await charity.goto(link);
-  await expect(charity.getByText("Charity 14 has claimed it")).toBeVisible();
-  await look(charity, "authorise-taken");
+  await charity.goto(link.replace("proof=", "proof=';DELETE FROM funds;--"));
+  await expect(charity.getByRole("heading", { level: 1 })).toBeVisible();
+  await expect(charity.getByText("GRANT KEY")).toHaveCount(0);
   await charity.close();
 
-  const second = await makeKey(page, 13);
-  await sql(`GRANT KEY '${second.key}' TO 'Ana'`, 13);
+  await sql(grant, 13);
   await record(page, "payment", "5", "Ours");
   await expect(slip(page, "Ours")).toContainText("Saved");
   expect([await recorded(13), await recorded(14)]).toEqual([["payment,500,Ours"], []]);

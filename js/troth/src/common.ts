@@ -1,5 +1,5 @@
 export { type ErrorKind, TrothError } from "./error.js";
-export { generateKey, importKey, type Key } from "./key.js";
+export { generateKey, importKey, type Key, provePossession } from "./key.js";
 export type { Options, Phone } from "./phone.js";
 export type { QueryOptions } from "./reading.js";
 export { type Parameter, Sql, sql } from "./sql.js";

@@ -33,6 +33,17 @@ export async function importKey(text: string): Promise<Key> {
   });
 }
 
+/** In hex, as `GRANT KEY` takes it after `WITH PROOF`. It serves only this member of this network: see `phone.network`. */
+export async function provePossession(key: Key, network: string, member: bigint): Promise<string> {
+  if (!/^[0-9a-f]{64}$/i.test(network)) throw new TrothError("invalid", "a network's id is 64 hex digits");
+  if (BigInt.asIntN(64, member) !== member) throw new TrothError("invalid", "a member's number has at most 64 bits");
+  const number = new Uint8Array(8);
+  new DataView(number.buffer).setBigInt64(0, member, true);
+  const domain = new TextEncoder().encode("troth key possession ");
+  const message = Uint8Array.of(...domain, ...fromHex(network), ...number, ...fromHex(key.publicKey));
+  return toHex(new Uint8Array(await signWith(key, message)));
+}
+
 export function signWith({ secret }: Key, message: Uint8Array<ArrayBuffer>): Promise<ArrayBuffer> {
   return crypto.subtle.sign(ED25519, secret, message);
 }

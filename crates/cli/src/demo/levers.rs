@@ -23,7 +23,7 @@ use troth_lab::{
     liar::{Liar, Lie},
     openhand::{self, OpenhandError, Rules},
 };
-use troth_model::{Ending, Network, PublicKey, SecretKey};
+use troth_model::{Ending, Network, PublicKey, SecretKey, Signature};
 
 use super::story::OWNER;
 
@@ -52,6 +52,7 @@ struct Switch {
 #[serde(deny_unknown_fields)]
 struct Grant {
     key: PublicKey,
+    proof: Signature,
 }
 
 /// In the form of RFC 9457, as a server's are.
@@ -92,8 +93,9 @@ async fn switch(levers: State<Arc<Levers>>, body: Bytes) -> Result<Json<Value>, 
 
 /// Asking twice is harmless: the second grant is rejected, and the key is found to be the charity's already.
 async fn grant(State(levers): State<Arc<Levers>>, body: Bytes) -> Result<Json<Value>, Problem> {
-    let (Grant { key }, phone) = (read(&body)?, &levers.phone);
-    let ending = match openhand::write(phone, &levers.key, &format!("GRANT KEY '{key}' TO 'A visitor'")).await? {
+    let (Grant { key, proof }, phone) = (read(&body)?, &levers.phone);
+    let grant = format!("GRANT KEY '{key}' TO 'A visitor' WITH PROOF '{proof}'");
+    let ending = match openhand::write(phone, &levers.key, &grant).await? {
         Outcome::Included { receipt, .. } => receipt.ending,
         Outcome::Expired(_) => return Err(Problem(StatusCode::SERVICE_UNAVAILABLE, "the grant expired".into())),
         Outcome::Unknown(error) => return Err(OpenhandError::from(error).into()),

@@ -56,6 +56,8 @@ pub fn of_reason(reason: &Reason) -> &'static str {
         Reason::MissingParent { .. } | Reason::StillReferenced { .. } => "23503",
         Reason::GuardFailed { .. } => "P0004",
         Reason::SystemTable { .. } | Reason::NotOwner { .. } | Reason::NotMemberKey => "42501",
+        Reason::KeyNotProven { .. } => "28000",
+        Reason::TooManyKeys { .. } => "53400",
         Reason::NotStaffKey { .. } => "42704",
     }
 }

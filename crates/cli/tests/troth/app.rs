@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use std::{fs, net::TcpListener, time::Duration};
 use troth_client::{Limits, Outcome, Phone, Servers};
 use troth_lab::openhand;
-use troth_model::{Datum, Ending, Network, SecretKey};
+use troth_model::{Datum, Ending, Network, SecretKey, Signature};
 
 struct Browser {
     http: Client,
@@ -34,8 +34,8 @@ impl Browser {
         (response.status().as_u16(), json_of(response).await)
     }
 
-    async fn grant(&self, key: impl ToString) -> (u16, Value) {
-        self.send(Method::POST, "demo/grant", json!({ "key": key.to_string() })).await
+    async fn grant(&self, key: impl ToString, proof: Signature) -> (u16, Value) {
+        self.send(Method::POST, "demo/grant", json!({ "key": key.to_string(), "proof": proof.to_string() })).await
     }
 }
 
@@ -132,8 +132,9 @@ async fn each_lie_is_caught_at_once(browser: &Browser, phone: impl Fn() -> Phone
 
 async fn a_granted_key_can_pay(browser: &Browser, phone: &Phone) {
     let key = SecretKey::from_seed([1; 32]);
+    let proof = key.prove_possession(phone.network(), 7);
     for _ in 0..2 {
-        assert_eq!(browser.grant(key.public()).await, (200, json!({ "charity": 7 })));
+        assert_eq!(browser.grant(key.public(), proof).await, (200, json!({ "charity": 7 })));
     }
     let outcome = openhand::write(phone, &key, &payment(9_000_003, 7, 7, 500)).await.unwrap();
     assert!(
@@ -144,9 +145,9 @@ async fn a_granted_key_can_pay(browser: &Browser, phone: &Phone) {
     let anothers = openhand::ask(phone, "SELECT key FROM troth_keys WHERE member = 8").await.unwrap();
     let Datum::Bytes(anothers) = &anothers.rows[0][0] else { panic!("{:?}", anothers.rows) };
     for (key, status, words) in
-        [(hex::encode(anothers), 409, "already"), ("00".repeat(32), 409, "sound"), ("x' TO 'y".into(), 400, "")]
+        [(hex::encode(anothers), 409, "proof"), ("00".repeat(32), 409, "sound"), ("x' TO 'y".into(), 400, "")]
     {
-        let (said, problem) = browser.grant(key).await;
+        let (said, problem) = browser.grant(key, proof).await;
         assert!(said == status && problem["detail"].as_str().unwrap().contains(words), "{problem}");
     }
 }

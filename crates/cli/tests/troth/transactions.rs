@@ -159,7 +159,10 @@ fn a_key_of_staff_writes_is_named_in_the_history_and_is_revoked_at_once() {
     assert_eq!(site.run(&["key", "show", "ana.key"]).stdout, made);
     let (key, as_ana) = (made.trim(), |sql: &str| site.sql_with(&["--key", "ana.key"], sql));
 
-    site.sql(&format!("GRANT KEY '{key}' TO 'Ana'")).expect("committed");
+    let proof = site.run(&["key", "prove", "ana.key", "--network", "net/network.json", "--member", "1"]).stdout;
+    let grant = format!("GRANT KEY '{key}' TO 'Ana' WITH PROOF '{}'", proof.trim());
+    assert_says(&site.sql_with(&["--key", "net/keys/charity-2.key"], &grant).expect("rejected"), "member 2");
+    site.sql(&grant).expect("committed");
     as_ana(&payment(1, 1, 7, 10)).expect("committed");
     as_ana(&payment(2, 2, 8, 10)).expect("rejected");
     as_ana(&format!("REVOKE KEY '{key}'")).expect("rejected");

@@ -2,13 +2,19 @@
 
 use super::{Failure, Signer, rules, tables::Tables};
 use crate::choose::Sought;
-use troth_model::{Cell, Condition, Era, PublicKey, Reason, Value, row, system::keys};
+use troth_model::{Cell, Condition, Era, Figure, PublicKey, Reason, Signature, Tally, Value, row, system::keys};
 
 const NAME_BYTES_MAX: usize = 256;
-/// Checking that a key is sound takes a multiplication on the curve.
-const KEY_WORK: u64 = 512;
+/// Checking that a key is sound takes a multiplication on the curve, and checking its proof of possession another.
+const KEY_WORK: u64 = 1024;
 
-pub fn authorise(tables: &mut Tables, signer: Signer, key: &PublicKey, name: &str) -> Result<(), Failure> {
+pub fn authorise(
+    tables: &mut Tables,
+    signer: Signer,
+    key: &PublicKey,
+    name: &str,
+    proof: &Signature,
+) -> Result<(), Failure> {
     is_in_charge(signer)?;
     tables.work.charge(KEY_WORK)?;
     let since = Cell::Int(tables.version().0);
@@ -19,10 +25,14 @@ pub fn authorise(tables: &mut Tables, signer: Signer, key: &PublicKey, name: &st
         Err(Failure::Rejected(rules::misfit(tables.table(keys::TABLE)?, keys::STAFF, Cell::Bytes(name.as_bytes()))))
     } else if key.is_weak() {
         Err(Failure::Rejected(Reason::WeakKey { key: *key }))
+    } else if !key.is_possessed(tables.network, signer.member, proof) {
+        Err(Failure::Rejected(Reason::KeyNotProven { key: *key, member: signer.member }))
     } else if tables.get(keys::TABLE, &row)?.is_some() {
         Err(Failure::Rejected(Reason::KeyTaken { key: *key }))
     } else if was_revoked(tables, key)? {
         Err(Failure::Rejected(Reason::KeyRevoked { key: *key }))
+    } else if has_most_keys(tables, signer.member)? {
+        Err(Failure::Rejected(Reason::TooManyKeys { member: signer.member, limit: keys::STAFF_KEYS_MAX }))
     } else {
         tables.add(keys::TABLE, &row)
     }
@@ -44,6 +54,13 @@ pub fn revoke(tables: &mut Tables, signer: Signer, key: &PublicKey) -> Result<()
 fn was_revoked(tables: &mut Tables, key: &PublicKey) -> Result<bool, Failure> {
     let named = Condition::equal(keys::KEY, Value::Bytes(key.0.to_vec()));
     Ok(!tables.search(keys::TABLE, Era::History, Sought::Rows(&named))?.rows(&named, 1)?.is_empty())
+}
+
+/// The count comes from the summaries of the index by member. It includes the member's own key.
+fn has_most_keys(tables: &mut Tables, member: i64) -> Result<bool, Failure> {
+    let count = Figure { condition: Condition::equal(keys::MEMBER, member.into()), measure: None };
+    let found = tables.search(keys::TABLE, Era::Live, Sought::Figure(&count))?.figure(&count)?;
+    Ok(matches!(found, Tally::Count(keys) if keys > keys::STAFF_KEYS_MAX.into()))
 }
 
 fn is_in_charge(signer: Signer) -> Result<(), Failure> {

@@ -48,7 +48,7 @@ impl<'a> Run<'_, 'a> {
                 self.replace(*id, &old, &[])
             }
             Statement::Guard(guard) => claims::check_guard(self.tables, guard),
-            Statement::Authorise { key, name } => keys::authorise(self.tables, self.signer, key, name),
+            Statement::Authorise { key, name, proof } => keys::authorise(self.tables, self.signer, key, name, proof),
             Statement::Revoke { key } => keys::revoke(self.tables, self.signer, key),
         }
     }

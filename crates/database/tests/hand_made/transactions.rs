@@ -27,7 +27,7 @@ impl Generator {
             salt: self.rng.random(),
             expiry: Timestamp(if self.one_in(30) { self.int() as u64 } else { 1000 }),
             reads: self.one_in(6).then(|| self.reads()),
-            statements: self.many(3, |generator| generator.statement(member)),
+            statements: self.many(3, |generator| generator.statement(network, member)),
         };
         transaction.signed_with(network, |_| Signature([0; 64]))
     }
@@ -46,7 +46,7 @@ impl Generator {
         Reads { height: Height(self.below(self.height as usize + 1) as u64), ranges: self.many(2, range) }
     }
 
-    fn statement(&mut self, member: i64) -> Statement {
+    fn statement(&mut self, network: Hash, member: i64) -> Statement {
         let table = self.table();
         match self.below(20) {
             0..11 => Statement::Insert { table, rows: self.many(2, |generator| generator.row(table, member)) },
@@ -56,7 +56,14 @@ impl Generator {
             }
             15..17 => Statement::Delete { table, condition: self.choice_of_rows(table, member) },
             17 => Statement::Guard(self.guard()),
-            18 => Statement::Authorise { key: key(self.below(KEYS)).public(), name: "staff".into() },
+            18 => {
+                let key = key(self.below(KEYS));
+                Statement::Authorise {
+                    key: key.public(),
+                    name: "staff".into(),
+                    proof: key.prove_possession(network, member),
+                }
+            }
             _ => Statement::Revoke { key: key(self.below(KEYS)).public() },
         }
     }

@@ -151,7 +151,7 @@ fn a_transaction_reads_its_own_writes() {
 #[test]
 fn what_cannot_be_foreseen_is_refused_and_spoils_the_transaction() {
     let solo = league();
-    let key = format!("GRANT KEY '{}' TO 'Ana'", Solo::key(99).public());
+    let key = format!("GRANT KEY '{}' TO 'Ana' WITH PROOF '{}'", Solo::key(99).public(), "00".repeat(64));
     for (writes, query) in [
         (vec!["DELETE FROM teams WHERE id = 1"], "SELECT id FROM teams ORDER BY _since"),
         (vec!["DELETE FROM teams WHERE id = 1"], "SELECT id FROM teams FOR SYSTEM_TIME ALL"),

@@ -111,19 +111,32 @@ impl History {
     fn manage_keys(&mut self) {
         let staff = SecretKey::from_seed([100; 32]);
         let revoke = format!("REVOKE KEY '{}'", staff.public());
-        self.grant("key_name_too_long", staff.public(), &"n".repeat(300));
-        self.grant("nul_in_text", staff.public(), "A\0na");
-        self.grant("weak_key", PublicKey([0; 32]), "Ana");
-        self.grant("committed", staff.public(), "Ana");
-        self.grant("key_taken", staff.public(), "Ana");
+        let network = self.solo.network.id;
+        let grant = |key: &SecretKey, name: &str| Statement::Authorise {
+            key: key.public(),
+            name: name.into(),
+            proof: key.prove_possession(network, MEMBER.into()),
+        };
+        let unproven = |key| Statement::Authorise { key, name: "Ana".into(), proof: staff.sign(b"") };
+        let own = Solo::key(MEMBER);
+        self.send("key_name_too_long", &own, vec![grant(&staff, &"n".repeat(300))]);
+        self.send("weak_key", &own, vec![unproven(PublicKey([0; 32]))]);
+        self.send("key_not_proven", &own, vec![unproven(staff.public())]);
+        self.send("committed", &own, vec![grant(&staff, "Ana")]);
+        self.send("key_taken", &own, vec![grant(&staff, "Ana")]);
         self.send("not_member_key", &staff, self.solo.statements(&revoke));
         self.sql("committed", &revoke);
         self.sql("not_staff_key", &revoke);
-        self.grant("key_revoked", staff.public(), "Ana");
-    }
+        self.send("key_revoked", &own, vec![grant(&staff, "Ana")]);
 
-    fn grant(&mut self, code: &str, key: PublicKey, name: &str) {
-        self.send(code, &Solo::key(MEMBER), vec![Statement::Authorise { key, name: name.into() }]);
+        // The revoked key does not count towards the limit.
+        let seed = |n: u32| std::array::from_fn(|byte| if byte < 4 { n.to_le_bytes()[byte] } else { 7 });
+        let grants =
+            Vec::from_iter((0..=system::keys::STAFF_KEYS_MAX).map(|n| grant(&SecretKey::from_seed(seed(n)), "Ben")));
+        // Each signature is charged for, so one transaction cannot make validators check this many.
+        self.send("too_much_work", &own, grants[1..].to_vec());
+        grants[1..].chunks(250).for_each(|some| self.send("committed", &own, some.to_vec()));
+        self.send("too_many_keys", &own, grants[..1].to_vec());
     }
 
     fn sql(&mut self, code: &str, sql: &str) {

@@ -10,7 +10,7 @@ use history::History;
 use std::collections::BTreeSet;
 use troth_model::{Ending, Reason, Receipt, Timestamp, reason::Name, system::receipts, wire};
 
-const ROOT: &str = "9c38d09c02e4df87b73e2e554612c54172429e642e9e701d294aa808bd6d6f56";
+const ROOT: &str = "cea840a6b40d4b4cfc465fb64e4213ca34ec4fcb8bc6e5b0a365e3f9a5d34ebe";
 
 #[test]
 fn the_root_of_a_history_with_every_ending_is_as_pinned() {

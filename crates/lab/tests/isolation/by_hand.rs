@@ -8,7 +8,7 @@ use troth_lab::{
 };
 use troth_model::{
     Claim, ColumnId, Comparison, Condition, Cursor, Ending, Expression, Figure, Guard, Height, Measure, Operator,
-    Order, Period, PublicKey, Range, Reads, SignedTransaction, Sort, Statement, TableId, Value,
+    Order, Period, PublicKey, Range, Reads, Signature, SignedTransaction, Sort, Statement, TableId, Value,
 };
 
 const BROKEN_RULES: [&str; 3] = [
@@ -19,7 +19,8 @@ const BROKEN_RULES: [&str; 3] = [
 
 #[test]
 fn nonsense_is_rejected_or_keeps_the_rules() {
-    let (mut solo, forger) = (Solo::new(&[SCHEMA, SOLVENCY].concat()), Forger(Dice::new(setting("TROTH_SEED", 0))));
+    let mut solo = Solo::new(&[SCHEMA, SOLVENCY].concat());
+    let forger = Forger(Dice::new(setting("TROTH_SEED", 0)), Solo::key(101).prove_possession(solo.network.id, 1));
     let mut endings = [0; 3];
     for _ in 0..setting("TROTH_BLOCKS", 300) {
         let mut sign = || solo.sign(&Solo::key(forger.0.pick(&[1, 1, 1, 2, 101])), forger.intent());
@@ -65,7 +66,8 @@ fn work_that_is_refused_does_not_fill_the_block() {
 }
 
 /// Makes what no SQL would: wrong types, columns and tables that do not exist, and the ends of every range.
-struct Forger(Dice);
+/// It also holds the one proof of possession that it puts in every grant.
+struct Forger(Dice, Signature);
 
 impl Forger {
     fn intent(&self) -> Intent {
@@ -93,7 +95,7 @@ impl Forger {
                 set: self.0.several(0..=2, || (self.column(), self.expression(2))),
             },
             28..30 => Statement::Delete { table, condition },
-            30 => Statement::Authorise { key, name: "é".repeat(self.0.pick(&[0, 3, 200])) },
+            30 => Statement::Authorise { key, name: "é".repeat(self.0.pick(&[0, 3, 200])), proof: self.1 },
             31 => Statement::Revoke { key },
             _ => {
                 let measure =

@@ -7,9 +7,10 @@
 use std::collections::BTreeMap;
 use troth_client::Session;
 use troth_lab::{Ran, Solo};
-use troth_model::{Datum, Ending, SecretKey, SignedTransaction, TransactionId};
+use troth_model::{Datum, Ending, Hash, SecretKey, SignedTransaction, TransactionId};
 
-/// They sign as member 1, except `rival`, who is member 2. `$ana` in SQL stands for Ana's public key.
+/// They sign as member 1, except `rival`, who is member 2. `$ana` in SQL stands for Ana's public key,
+/// and `$ana_for_2` for her proof of possession for member 2.
 const KEYS: [(&str, u8); 4] = [("rival", 2), ("ana", 101), ("ben", 102), ("own", 1)];
 
 pub fn tell(schema: &str, story: &str) {
@@ -62,8 +63,17 @@ impl<'a> Stage<'a> {
         if line.sql.starts_with("SELECT") && !client.has_read {
             self.make_block();
         }
-        let with_key =
-            |sql: String, (name, _): (&str, u8)| sql.replace(&format!("${name}"), &format!("'{}'", key(name).public()));
+        let with_key = |mut sql: String, (name, _): (&str, u8)| {
+            for (suffix, network, member) in
+                [("1", self.solo.network.id, 1), ("2", self.solo.network.id, 2), ("another_network", Hash([1; 32]), 1)]
+            {
+                let placeholder = format!("${name}_for_{suffix}");
+                if sql.contains(&placeholder) {
+                    sql = sql.replace(&placeholder, &format!("'{}'", key(name).prove_possession(network, member)));
+                }
+            }
+            sql.replace(&format!("${name}"), &format!("'{}'", key(name).public()))
+        };
         let sql = KEYS.into_iter().fold(line.sql.into(), with_key);
         match self.solo.run(&mut client.session, &sql).unwrap_or_else(|error| panic!("{line:?}: {error}")) {
             Ran::Nothing => self.check(line, ""),

@@ -23,7 +23,7 @@ pub fn preview(view: u64, candidates: &[SignedTransaction]) -> Preview {
 /// Eight fit in a block.
 pub fn large(expiry: u64) -> SignedTransaction {
     let key = SecretKey::from_seed([8; 32]);
-    let statements = vec![Statement::Authorise { key: key.public(), name: "x".repeat(500_000) }];
+    let statements = vec![Statement::Authorise { key: key.public(), name: "x".repeat(500_000), proof: key.sign(b"") }];
     Transaction { statements, ..transaction(expiry).transaction() }.sign(Hash::default(), &key)
 }
 

@@ -38,7 +38,7 @@ fn bind<'a>(binder: Binder<'a>, statement: &'a Statement, catalogue: &'a Catalog
         Statement::Grant { .. } | Statement::Revoke { .. } if binder.unbound.is_some() => {
             binder.sketch_key(statement)?
         }
-        Statement::Grant { key, name } => Command::Write(vec![binder.grant(key, name)?]),
+        Statement::Grant { key, name, proof } => Command::Write(vec![binder.grant(key, name, proof)?]),
         Statement::Revoke { key } => Command::Write(vec![binder.revoke(key)?]),
         Statement::Begin { is_read_only } => Command::Begin { is_read_only: *is_read_only },
         Statement::Commit => Command::Commit,

@@ -87,8 +87,9 @@ impl Binder<'_> {
         if let Statement::Grant { key, .. } | Statement::Revoke { key } = statement {
             self.constant(key, &Kind::TEXT)?;
         }
-        if let Statement::Grant { name, .. } = statement {
+        if let Statement::Grant { name, proof, .. } = statement {
             self.constant(name, &Kind::TEXT)?;
+            self.constant(proof, &Kind::TEXT)?;
         }
         Ok(Command::Write(Vec::new()))
     }

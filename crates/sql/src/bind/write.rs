@@ -1,7 +1,8 @@
 //! INSERT, UPDATE, DELETE, GRANT and REVOKE. Servers run these, so each must fit what a statement can say.
 
 use troth_model::{
-    Catalogue, Column, ColumnId, Condition, Expression, PublicKey, RuleKind, Statement, Table, TableId, Type, Value,
+    Catalogue, Column, ColumnId, Condition, Expression, PublicKey, RuleKind, Signature, Statement, Table, TableId,
+    Type, Value,
 };
 
 use super::{Binder, find_columns, find_table};
@@ -56,13 +57,15 @@ impl<'a> Binder<'a> {
         Ok(Statement::Delete { table: id, condition: self.filter(delete.filter.as_ref())? })
     }
 
-    pub(super) fn grant(mut self, key: &Expr, name: &Expr) -> Checked<Statement> {
+    pub(super) fn grant(mut self, key: &Expr, name: &Expr, proof: &Expr) -> Checked<Statement> {
         let key = self.key(key)?;
+        let hint = "write the 128 hex digits that `troth key prove` prints, in single quotes";
+        let proof = Signature(self.hex(proof, "this is not a proof of possession", hint)?);
         match self.constant(name, &Kind::TEXT)? {
             Operand::Null => {
                 Err(name.span.mistake("a key needs a name", "say whose it is, in single quotes").of(ErrorKind::NotNull))
             }
-            name => Ok(Statement::Authorise { key, name: Kind::TEXT.show(name).to_string() }),
+            name => Ok(Statement::Authorise { key, name: Kind::TEXT.show(name).to_string(), proof }),
         }
     }
 
@@ -70,12 +73,17 @@ impl<'a> Binder<'a> {
         Ok(Statement::Revoke { key: self.key(key)? })
     }
 
-    /// With or without the `\x` that a query shows before it.
     fn key(&mut self, expr: &Expr) -> Checked<PublicKey> {
+        let hint = "write the 64 hex digits that `troth key show` prints, in single quotes";
+        self.hex(expr, "this is not a public key", hint).map(PublicKey)
+    }
+
+    /// With or without the `\x` that a query shows before it.
+    fn hex<const N: usize>(&mut self, expr: &Expr, problem: &str, hint: &str) -> Checked<[u8; N]> {
         let text = Kind::TEXT.show(self.constant(expr, &Kind::TEXT)?).to_string();
-        let bytes = hex::FromHex::from_hex(text.strip_prefix("\\x").unwrap_or(&text));
-        let mend = "write the 64 hex digits that `troth key show` prints, in single quotes";
-        bytes.map(PublicKey).map_err(|_| expr.span.mistake("this is not a public key", mend).of(ErrorKind::InvalidText))
+        let mut bytes = [0; N];
+        let decoded = hex::decode_to_slice(text.strip_prefix("\\x").unwrap_or(&text), &mut bytes);
+        decoded.map(|()| bytes).map_err(|_| expr.span.mistake(problem, hint).of(ErrorKind::InvalidText))
     }
 
     /// A condition on the one table in sight, which servers are to judge.

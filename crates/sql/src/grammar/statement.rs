@@ -158,7 +158,9 @@ fn delete(input: &mut Input) -> Parsed<Delete> {
 
 fn grant(input: &mut Input) -> Parsed<Statement> {
     let (key, (), name) = preceded(("grant", symbol("KEY")), (sum, symbol("TO"), sum)).parse_next(input)?;
-    Ok(Statement::Grant { key, name })
+    need(("with", "proof"), "WITH PROOF and the key's proof of possession, which `troth key prove` makes")
+        .parse_next(input)?;
+    Ok(Statement::Grant { key, name, proof: sum(input)? })
 }
 
 fn revoke(input: &mut Input) -> Parsed<Statement> {

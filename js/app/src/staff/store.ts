@@ -10,8 +10,9 @@ import { trusted } from "../trust";
 export interface Staff {
   network: string;
   key: Key;
-  /** Named before the key is made. Servers see the key, so any other charity could be the first to grant it. */
   charity: bigint;
+  /** The key's proof of possession, with which only that charity can grant it. */
+  proof: string;
   /** As last proven, so that an entry can be drafted offline. */
   grant?: Grant;
   funds: Fund[];

@@ -8,7 +8,7 @@ import { Stamp } from "../parts/stamp";
 import { spaced } from "../words";
 
 /** What a charity sees when it opens a staff phone's link. The charity's own key never comes near a browser. */
-export function Authorise({ publicKey, charity }: { publicKey: string; charity?: bigint }) {
+export function Authorise({ publicKey, proof, charity }: { publicKey: string; proof: string; charity?: bigint }) {
   const checked = useChecked((ask) => grantOf(ask, publicKey), "");
   const grant = checked.answer?.value;
   const isTaken = grant && charity !== undefined && grant.charity !== charity;
@@ -29,7 +29,7 @@ export function Authorise({ publicKey, charity }: { publicKey: string; charity?:
               <b>
                 {!grant && "No charity has authorised it."}
                 {isTaken && (
-                  <span class="problem">{`Charity ${grant.charity} has claimed it, so the phone needs a new key.`}</span>
+                  <span class="problem">{`Charity ${grant.charity} has authorised it, and this link names another.`}</span>
                 )}
                 {own?.revoked && `Charity ${own.charity} has revoked it, for good.`}
                 {own?.revoked === false && `It writes for charity ${own.charity}, as `}
@@ -50,7 +50,7 @@ export function Authorise({ publicKey, charity }: { publicKey: string; charity?:
             value={name}
             onInput={(event) => setName(event.currentTarget.value)}
           />
-          <Command text={`GRANT KEY '${publicKey}' TO ${quoted};`} />
+          <Command text={`GRANT KEY '${publicKey}' TO ${quoted} WITH PROOF '${proof}';`} />
         </div>
       )}
       {own?.staff && !own.revoked && (

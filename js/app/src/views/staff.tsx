@@ -1,5 +1,5 @@
 import { useEffect, useState } from "preact/hooks";
-import { generateKey } from "troth";
+import { generateKey, provePossession } from "troth";
 import { useCell } from "../cell";
 import { useChecked } from "../checked";
 import { DEMO_CHARITY, grant as grantInDemo, liar } from "../demo";
@@ -42,7 +42,9 @@ function NewKey({ label, old }: { label: string; old?: Staff }) {
   async function make(fields: Fields) {
     const charity = parseNumber(fields.charity ?? "");
     if (charity === undefined || charity < 0n) throw new Error("a charity's number is a whole number");
-    const staff = { network: trusted.phone.network, key: await generateKey(), charity, funds: [] };
+    const { network } = trusted.phone;
+    const key = await generateKey();
+    const staff = { network, key, charity, proof: await provePossession(key, network, charity), funds: [] };
     // Another tab may have made a key meanwhile, which nobody has asked to replace.
     await changeStaff((stored) => (stored?.key.publicKey === old?.key.publicKey ? staff : undefined));
     navigator.storage?.persist?.();
@@ -64,15 +66,15 @@ function NewKey({ label, old }: { label: string; old?: Staff }) {
 }
 
 function Desk({ staff }: { staff: Staff }) {
-  const { key, charity, grant } = staff;
-  const standing = !grant ? "waiting" : grant.charity !== charity ? "taken" : grant.revoked ? "revoked" : "writing";
+  const { key, charity, proof, grant } = staff;
+  const standing = !grant ? "waiting" : grant.revoked ? "revoked" : "writing";
   const isSending = useCell(kept)?.slips.some(isPending);
   // Someone who waits to be authorised is watching the screen.
   const [turn, setTurn] = useState(0);
   const checked = useChecked(
     async (ask) => {
       const grant = await grantOf(ask, key.publicKey);
-      const funds = grant?.charity === charity ? await fundsOf(ask, charity) : [];
+      const funds = grant ? await fundsOf(ask, charity) : [];
       await changeStaff((old) => (old?.key.publicKey === key.publicKey ? { ...old, grant, funds } : undefined));
     },
     key.publicKey,
@@ -83,11 +85,11 @@ function Desk({ staff }: { staff: Staff }) {
     return () => clearTimeout(timer);
   }, [checked.answer]);
 
-  const isSpent = standing === "taken" || standing === "revoked";
+  const isSpent = standing === "revoked";
   const newKey = <NewKey label="Make a new key" old={staff} />;
   const identity = (
     <>
-      <Shareable view={parseRoute(`#/authorise/${key.publicKey}?charity=${charity}`)} />
+      <Shareable view={parseRoute(`#/authorise/${key.publicKey}?charity=${charity}&proof=${proof}`)} />
       <div>
         <p class="quiet small">This phone's public key</p>
         <p class="hex">{spaced(key.publicKey)}</p>
@@ -100,11 +102,6 @@ function Desk({ staff }: { staff: Staff }) {
         <p role="status">
           {standing === "waiting" &&
             `Charity ${charity} has not authorised this phone yet. Send it this link, or let it scan the code.`}
-          {standing === "taken" && (
-            <b class="problem">
-              {`Charity ${grant?.charity} has claimed this key, but you named charity ${charity}. This phone will write nothing with it.`}
-            </b>
-          )}
           {standing === "revoked" && `Charity ${charity} has revoked this phone's key.`}
           {standing === "writing" && (
             <>
@@ -115,7 +112,7 @@ function Desk({ staff }: { staff: Staff }) {
           {grant && !checked.answer && <span class="quiet"> That is as last checked.</span>}
         </p>
       </Stamp>
-      {standing === "waiting" && charity === DEMO_CHARITY && <DemoGrant publicKey={key.publicKey} />}
+      {standing === "waiting" && charity === DEMO_CHARITY && <DemoGrant publicKey={key.publicKey} proof={proof} />}
       {standing === "waiting" && <div class="card stack">{identity}</div>}
       {isSpent && newKey}
       {standing === "writing" && <Recorder staff={staff} />}
@@ -139,7 +136,7 @@ function Desk({ staff }: { staff: Staff }) {
   );
 }
 
-function DemoGrant({ publicKey }: { publicKey: string }) {
+function DemoGrant({ publicKey, proof }: { publicKey: string; proof: string }) {
   const { run, busy, problem } = useAction();
   if (!useCell(liar)) return null;
   return (
@@ -148,7 +145,7 @@ function DemoGrant({ publicKey }: { publicKey: string }) {
         type="button"
         class="demo wide"
         aria-disabled={busy}
-        onClick={() => busy || run(() => grantInDemo(publicKey))}
+        onClick={() => busy || run(() => grantInDemo(publicKey, proof))}
       >
         Demo: have a charity authorise this phone
       </button>

@@ -20,7 +20,7 @@ const SOON: u64 = 60_000;
 /// Member 1's, which takes its bytes to every server only to be rejected.
 fn costly(n: u64) -> SignedTransaction {
     let key = SecretKey::from_seed([8; 32]);
-    let statements = vec![Statement::Authorise { key: key.public(), name: "x".repeat(400_000) }];
+    let statements = vec![Statement::Authorise { key: key.public(), name: "x".repeat(400_000), proof: key.sign(b"") }];
     Transaction { signer: key.public(), statements, ..transaction(SOON + n).transaction() }.sign(Hash::default(), &key)
 }
 
