@@ -1,7 +1,7 @@
 //! Keys that a member could choose in order to keep a table from being paged.
 
 use troth_database::{Genesis, GenesisError};
-use troth_model::{Cell, row, system::keys};
+use troth_model::{Cell, TableId, row, system::keys};
 
 /// Keys of `length` bytes that give a trie its deepest paths, with the longest seals beside them.
 ///
@@ -21,6 +21,18 @@ pub fn deepest(length: usize) -> Vec<Vec<u8>> {
         }
     }
     keys
+}
+
+/// Adds a row and an old version of it, to a table whose first column is its primary key.
+pub fn add_with_history(
+    genesis: &mut Genesis,
+    table: TableId,
+    key: &[u8],
+    others: &[Cell],
+) -> Result<(), GenesisError> {
+    [[Cell::Int(0), Cell::Int(1)], [Cell::Int(1), Cell::Null]].iter().try_for_each(|version| {
+        genesis.restore(table, &row::encode(&[version, &[Cell::Bytes(key)][..], others].concat()))
+    })
 }
 
 /// Adds public keys of member 0 whose first 24 bytes are the same. Nobody holds them, so no member could grant them.

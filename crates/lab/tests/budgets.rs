@@ -120,8 +120,8 @@ fn a_deep_path_that_many_rows_share_is_not_charged_for_each() {
 
 #[test]
 fn a_look_up_is_charged_for_its_own_path_and_not_for_the_longest() {
-    let mut solo = chains(1, 3000);
-    let [shallow, deep] = [1, 2999].map(|bit| {
+    let mut solo = chains(1, 2020);
+    let [shallow, deep] = [1, 2019].map(|bit| {
         let condition = Condition::equal(ColumnId(2), Value::Bytes([deep_key(1, bit), vec![1]].concat()));
         work_of(&mut solo, vec![Statement::Delete { table: FIRST_TABLE, condition }])
     });

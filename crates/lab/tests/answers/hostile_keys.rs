@@ -4,7 +4,7 @@ use proptest::prelude::*;
 use troth_database::{Budget, Genesis};
 use troth_lab::{Solo, hostile_keys};
 use troth_model::{
-    Catalogue, ColumnId, Condition, Cursor, Ending, Moment, Order, Query, Reason, Rows, Scan, Statement, TableId,
+    Catalogue, Cell, ColumnId, Condition, Cursor, Ending, Moment, Order, Query, Reason, Rows, Scan, Statement, TableId,
     Value, Versions, system,
 };
 
@@ -116,20 +116,17 @@ fn public_keys_with_one_prefix_can_be_paged() {
 #[test]
 fn the_deepest_tries_that_the_longest_keys_allow_can_be_paged() {
     for included in ["", "INCLUDE (a, b, c)"] {
-        let schema = format!("CREATE TABLE t (k BYTEA, n BIGINT, a TEXT, b TEXT, c TEXT, PRIMARY KEY (k) {included})");
+        let schema = format!("CREATE TABLE t (k BYTEA, a TEXT, b TEXT, c TEXT, PRIMARY KEY (k) {included})");
         let most = Solo::new(&schema).catalogue().table(T).unwrap().primary_key_bytes_max();
         // Two bytes end a key.
         let keys = hostile_keys::deepest(most - 2);
-        let row = |n: usize, key: &[u8]| {
-            let text = Value::from(&*format!("{n:x<80}"));
-            vec![Value::Bytes(key.into()), Value::Int((n / 500) as i64), text.clone(), text.clone(), text]
+        let load = |genesis: &mut Genesis| {
+            keys.iter().enumerate().try_for_each(|(n, key)| {
+                let text = format!("{n:x<80}");
+                hostile_keys::add_with_history(genesis, T, key, &[Cell::Bytes(text.as_bytes()); 3])
+            })
         };
-        let load =
-            |genesis: &mut Genesis| keys.iter().enumerate().try_for_each(|(n, key)| genesis.insert(T, row(n, key)));
         let mut solo = Solo::with_rows(&schema, load).unwrap();
-        for batch in 0..=keys.len() / 500 {
-            commit(&mut solo, 0, &format!("UPDATE t SET n = n WHERE n = {batch}"));
-        }
 
         let mut scan = every_version(solo.catalogue(), T);
         assert_eq!(pages(&solo, Moment::Now, scan.clone()).concat().len(), 2 * keys.len());
