@@ -58,6 +58,10 @@ numbers, what failed, and the limits of what was measured.
 | [sizes.md](sizes.md) | One database at 8M, 25M and 100M rows with its memory capped, and a guess at 500M |
 | [2027-01-05-receipts-hold-codes.md](2027-01-05-receipts-hold-codes.md) | A receipt holds a code and typed fields, and no generated text is under the state root |
 | [2027-01-05-undefined-arithmetic-fails-a-write.md](2027-01-05-undefined-arithmetic-fails-a-write.md) | Overflow and division by zero reject a write, whichever index finds the row; constraints that cannot be enforced are refused |
+| [2027-01-05-a-refused-begin-opens-a-failed-transaction.md](2027-01-05-a-refused-begin-opens-a-failed-transaction.md) | A statement that was probably meant as `BEGIN` opens a transaction that cannot commit |
+| [2027-01-05-evidence-names-its-query-and-date.md](2027-01-05-evidence-names-its-query-and-date.md) | Saved answers show their query and the date of their rows; transaction ids have a checksum |
+| [2027-01-05-every-table-pages-by-its-primary-key.md](2027-01-05-every-table-pages-by-its-primary-key.md) | Whole keys in summaries, and a limit on their length, so that no writer can stop state sync |
+| [2027-01-05-a-grant-needs-proof-of-possession.md](2027-01-05-a-grant-needs-proof-of-possession.md) | A new key signs for its member and network; at most 1,000 for each member |
 
 A claim is *measured* (we ran it), *computed* (arithmetic or a model), *read* (in the source named), *second-hand*, or
 *recalled* (from memory, and not checked).
