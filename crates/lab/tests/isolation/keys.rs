@@ -91,7 +91,7 @@ fn only_the_member_that_a_key_s_holder_chose_can_grant_it() {
         rival: GRANT KEY $ben TO 'Mine' WITH PROOF $rival_for_2          => rejected: the proof does not show
         we: GRANT KEY $ben TO 'Ben' WITH PROOF $ben_for_another_network  => rejected: the proof does not show
         we: GRANT KEY $ben TO 'Ben' WITH PROOF $ben_for_1                => committed
-        we: SELECT member FROM troth_keys WHERE key = $ben               => (1)
+        we: SELECT count(*) FROM troth_keys WHERE member = 1             => (3)
         ben: INSERT INTO notes VALUES (1, 1)                             => committed",
     );
 }
