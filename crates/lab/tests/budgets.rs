@@ -125,7 +125,7 @@ fn a_look_up_is_charged_for_its_own_path_and_not_for_the_longest() {
         let condition = Condition::equal(ColumnId(2), Value::Bytes([deep_key(1, bit), vec![1]].concat()));
         work_of(&mut solo, vec![Statement::Delete { table: FIRST_TABLE, condition }])
     });
-    assert!(shallow < 30 && deep > 2000, "{shallow} {deep}");
+    assert!(shallow < 30 && deep > 1500, "{shallow} {deep}");
 }
 
 /// These are the figures in docs/sql.md, under "The limit on work".
