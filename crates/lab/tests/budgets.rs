@@ -147,3 +147,15 @@ fn the_documented_limit_is_the_real_one() {
         assert!(reason.to_string().contains("split it"), "{reason}");
     }
 }
+
+/// The search for costly transactions found that such rows took twice as long as they were charged for.
+#[test]
+fn integer_keys_that_make_many_tall_subtrees_are_charged_for_them() {
+    let mut solo = Solo::with_rows("CREATE TABLE t (id BIGINT PRIMARY KEY)", |genesis| {
+        let mut ids = (0..1000i64).flat_map(|chain| (0..42).map(move |bit| chain << 43 | 1 << bit));
+        ids.try_for_each(|id| genesis.insert(FIRST_TABLE, [id.into()]))
+    })
+    .unwrap();
+    let rows = (0..1000i64).map(|chain| vec![(chain << 43).into()]).collect();
+    assert!(work_of(&mut solo, vec![Statement::Insert { table: FIRST_TABLE, rows }]) > 1000 * 42 * 2);
+}

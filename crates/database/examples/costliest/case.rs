@@ -15,9 +15,11 @@ macro_rules! genes {
 genes! {
     Rows "rows" 600_000,
     /// Rows come in chains of this many, whose keys make a path of as many nodes.
-    Depth "depth" 3900,
+    Depth "depth" 1950,
     /// The primary key is an integer if this is 0, and otherwise bytes that start with this many equal ones.
-    KeyPrefix "key_prefix" 480,
+    KeyPrefix "key_prefix" 240,
+    /// Whether a chain of such keys runs to the left and forks at every other bit, or to the right at every bit.
+    Leftward "leftward" 1,
     /// The bytes of text in a row, in two columns.
     Text "text" 60_000,
     /// Whether that text is of two-byte characters.

@@ -35,13 +35,16 @@ const TRANSACTIONS_PER_WORLD: usize = 8;
 const SCORES: [&str; 4] = ["CPU time per unit", "CPU time", "memory per unit", "memory"];
 
 /// The search starts from the attacks that are known, and from random cases.
-const KNOWN: [&str; 8] = [
+const KNOWN: [&str; 11] = [
     "rows=16 text=60000 filter=1 length=2",
     "rows=20000 access=2 filter=2 length=250000",
     "rows=256 text=60000 action=1 access=2 checks=4 check_pattern=100",
+    "rows=600000 depth=42 action=2 batch=100",
     "rows=600000 depth=42 integers=3 indexes=3 action=2 batch=100",
-    "rows=600000 key_prefix=1 depth=3000 action=2",
-    "rows=60000 key_prefix=1 depth=3000 action=1 rescan=1",
+    "rows=600000 key_prefix=1 depth=1950 action=2",
+    "rows=60000 key_prefix=1 depth=1950 action=1 rescan=1",
+    "rows=60000 key_prefix=1 leftward=1 depth=950 action=1 spread=1 rescan=1",
+    "rows=600000 key_prefix=1 depth=1950 access=1",
     "rows=60000 integers=120 action=1 access=2",
     "rows=20000 tables=500 children=500",
 ];

@@ -91,11 +91,11 @@ impl World {
 
 impl RowMaker {
     fn new(case: &Case, rows: usize) -> Self {
-        // The key of an index holds up to two other texts and then the primary key, in 504 bytes.
-        let key_bytes = if case[Labels] + case[Unique] + case[Balances] > 0 { 340 } else { 485 };
+        // What a primary key has room for beside the number of its chain.
+        let key_bytes = 248;
         let mut case = *case;
         case.limit(KeyPrefix, key_bytes - 1);
-        let bits = if case[KeyPrefix] == 0 { 42 } else { 8 * (key_bytes - case[KeyPrefix]) - 1 };
+        let bits = if case[KeyPrefix] == 0 { 42 } else { (8 >> case[Leftward]) * (key_bytes - case[KeyPrefix]) - 1 };
         case.limit(Text, 60_000 - 80 * case[Integers]);
         let letter = if case[Accents] == 1 { "é" } else { "aa" };
         let text = letter.repeat(case[Text] / 4).as_str().into();
@@ -109,7 +109,10 @@ impl RowMaker {
         let id = match self.case[KeyPrefix] {
             0 => number.into(),
             prefix => {
-                let path = [vec![0xff; level / 8], vec![!(0x80 >> (level % 8))]].concat();
+                let path = match self.case[Leftward] {
+                    0 => [vec![0xff; level / 8], vec![!(0x80 >> (level % 8))]].concat(),
+                    _ => [vec![1; level / 4], vec![1 | 0x80 >> (level % 4 * 2)]].concat(),
+                };
                 Value::Bytes([&vec![7; prefix], &scattered.to_be_bytes()[5..], &path].concat())
             }
         };
@@ -163,7 +166,7 @@ fn declarations(case: &Case) -> Vec<String> {
 
 fn steps_to_load_a_row(case: &Case) -> usize {
     let extra_bytes = case[Integers] * if case[Labels] == 0 { 8 } else { 64 };
-    let bytes = case[Text] + case[KeyPrefix] + case[Depth].min(3900) / 8 * case[KeyPrefix].min(1) + extra_bytes;
+    let bytes = case[Text] + case[KeyPrefix] + case[Depth] / 8 * case[KeyPrefix].min(1) + extra_bytes;
     let stored = (1 + case[Indexes] + case[Unique]) * (1000 + 3 * bytes + 10 * extra_bytes * case[Included]);
     let checked = case[Checks] * (50 + case[Text] * case[CheckPattern]);
     stored + checked + (case[Balances] * 8 + case[ForeignKeys]) * (500 + 2 * case[Text] * case[ByText])

@@ -116,15 +116,17 @@ impl Changed {
         while let Some((node, place, keys)) = ahead.pop() {
             let summary = walk.summary(node);
             let rows = Summary::count_in(summary)?;
+            // Ordinary keys leave room in their charges. Keys that were chosen to make a trie tall use all of it.
+            let surcharge = if u32::from(node.height()) > 2 * rows.ilog2() + 4 { 2 } else { 1 };
             if rows < ROWS_OPENED_MIN {
                 let nodes = (rows - 1 - self.paid[place].nodes).min(keys.len() as u64 * u64::from(node.height()));
                 self.paid[place].nodes += nodes;
-                spend(nodes * steps_to_redo(summary.len()).max(near_keys))?;
+                spend(surcharge * nodes * steps_to_redo(summary.len()).max(near_keys))?;
                 continue;
             }
             spend(STEPS_TO_PASS + keys.len() as u64 * STEPS_TO_ROUTE)?;
             if self.paid[place].children == 0 {
-                spend(steps_to_redo(summary.len()))?;
+                spend(surcharge * steps_to_redo(summary.len()))?;
                 self.paid[place].children = self.paid.len();
                 self.paid.extend([Paid::default(); 2]);
             }
