@@ -41,6 +41,8 @@ numbers, what failed, and the limits of what was measured.
 | [agreement.md](agreement.md) | 100,000 random queries and a real ledger, compared with SQLite |
 | [isolation.md](isolation.md) | Hermitage, random transactions against SQLite, and a conflict check after 600,000 blocks |
 | [fair-shares.md](fair-shares.md) | What a unit of work takes; each member's share of the queue and the block; a flood |
+| [2027-01-05-work-units-bound-time.md](2027-01-05-work-units-bound-time.md) | Everything that execution does is charged, and a search looks for what is charged too little |
+| [2027-01-05-choose-an-index-by-counts.md](2027-01-05-choose-an-index-by-counts.md) | An index is chosen by its key if that is plain, and otherwise by counts in the summaries |
 | [hot-fund.md](hot-fund.md) | One fund takes 80% of the writes: rules and guards against reading first |
 | [chaos.md](chaos.md) | An independent checker of the five promises, planted bugs, and faults on 12 machines |
 | [twin.md](twin.md) | How the wasm build is held to the native verdict on every forgery, and what that found |

@@ -8,7 +8,9 @@ All times are from a quiet machine of 32 cores. Each is one run, unless it says 
 
 ## What a unit takes
 
-`crates/lab/examples/work.rs` executes 25 kinds of block on 1M rows: on one core, hashing included, best of three.
+The charges have since changed, and a search has replaced this list: see [2027-01-05-work-units-bound-time.md](2027-01-05-work-units-bound-time.md).
+
+An example program executed 25 kinds of block on 1M rows: on one core, hashing included, best of three.
 
 | Block | First guess (busy machine) | Charged by shape | The same, with a cache of 1 MiB |
 |---|--:|--:|--:|

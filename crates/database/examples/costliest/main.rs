@@ -35,7 +35,7 @@ const TRANSACTIONS_PER_WORLD: usize = 8;
 const SCORES: [&str; 4] = ["CPU time per unit", "CPU time", "memory per unit", "memory"];
 
 /// The search starts from the attacks that are known, and from random cases.
-const KNOWN: [&str; 11] = [
+const KNOWN: [&str; 12] = [
     "rows=16 text=60000 filter=1 length=2",
     "rows=20000 access=2 filter=2 length=250000",
     "rows=256 text=60000 action=1 access=2 checks=4 check_pattern=100",
@@ -45,6 +45,7 @@ const KNOWN: [&str; 11] = [
     "rows=60000 key_prefix=1 depth=1950 action=1 rescan=1",
     "rows=60000 key_prefix=1 leftward=1 depth=950 action=1 spread=1 rescan=1",
     "rows=600000 key_prefix=1 depth=1950 access=1",
+    "rows=60000 key_prefix=1 depth=1950 access=1 spread=1",
     "rows=60000 integers=120 action=1 access=2",
     "rows=20000 tables=500 children=500",
 ];
@@ -63,8 +64,10 @@ fn main() -> ExitCode {
     let number = |place: usize| arguments.get(place).and_then(|text| text.parse::<u64>().ok());
     let longest = if let Some(seconds) = number(0) {
         search(Duration::from_secs(seconds), number(1).unwrap_or(0))
-    } else if let Some(case) = Case::parse(&arguments.join(" ")) {
-        let cost = measure(&World::new(&case), &case, 3);
+    } else if let Some(case) = Case::parse(&arguments.join(" "))
+        && let Some(world) = World::new(&case)
+    {
+        let cost = measure(&world, &case, 3);
         println!("{cost}");
         cost.time
     } else {
@@ -88,7 +91,7 @@ fn search(duration: Duration, seed: u64) -> Duration {
             None if random.random_ratio(1, 4) => Case::random(&mut random),
             None => pick(&worst, &mut random).with_other_world(&mut random),
         };
-        let world = World::new(&parent);
+        let Some(world) = World::new(&parent) else { continue };
         let mut case = parent;
         for _ in 0..TRANSACTIONS_PER_WORLD {
             let kind = [Gene::Action, Gene::Access, Gene::Filter].map(|gene| case[gene]);

@@ -38,17 +38,20 @@ struct RowMaker {
 }
 
 impl World {
-    pub fn new(case: &Case) -> Self {
+    /// `None` if the schema is refused, or leaves the primary key too little room.
+    pub fn new(case: &Case) -> Option<Self> {
         let mut schema = troth_sql::Schema::new();
-        declarations(case).iter().for_each(|text| schema.read(text).expect("the schema is valid"));
+        declarations(case).iter().try_for_each(|text| schema.read(text)).ok()?;
         let catalogue = schema.finish();
-        let table = catalogue.find("t").expect("it is declared").0;
+        let (table, declared) = catalogue.find("t").expect("it is declared");
+        // The number of a row's chain and the end of its key take up to 9 bytes.
+        let key_bytes = declared.primary_key_bytes_max().checked_sub(9).filter(|&room| room > 1)?;
         let parent = catalogue.find("parent").expect("it is declared").0;
         let store = Arc::new(MemoryStore::default());
         let mut genesis = Genesis::new(store.clone(), catalogue, &std::env::temp_dir()).expect("a scratch folder");
 
         let count = case[Rows].min(LOADING_STEPS_MAX / steps_to_load_a_row(case)).max(1);
-        let rows = RowMaker::new(case, count);
+        let rows = RowMaker::new(case, count, key_bytes);
         let chains = count / rows.depth;
         let key = SecretKey::from_seed([1; 32]);
         genesis.add_key(0, key.public()).expect("the key is sound");
@@ -62,7 +65,7 @@ impl World {
         let committee = Committee(vec![key.public()]);
         let catalogue = state.catalogue().hash();
         let header = Founding { time: Timestamp(0), committee, catalogue, tries: state.tries() }.header();
-        Self { table, chains, rows, key, database, state, header }
+        Some(Self { table, chains, rows, key, database, state, header })
     }
 
     /// The deepest row of a chain.
@@ -90,9 +93,7 @@ impl World {
 }
 
 impl RowMaker {
-    fn new(case: &Case, rows: usize) -> Self {
-        // What a primary key has room for beside the number of its chain.
-        let key_bytes = 248;
+    fn new(case: &Case, rows: usize, key_bytes: usize) -> Self {
         let mut case = *case;
         case.limit(KeyPrefix, key_bytes - 1);
         let bits = if case[KeyPrefix] == 0 { 42 } else { (8 >> case[Leftward]) * (key_bytes - case[KeyPrefix]) - 1 };

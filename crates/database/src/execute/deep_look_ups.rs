@@ -13,16 +13,13 @@ use troth_trie::{Node, Opened, Walk};
 
 /// No path to an integer key is longer.
 const HEIGHT_COVERED: u16 = 64;
+/// Most of a node's cost is the wait for memory. One that the last look-up passed is still in the processor's cache.
+const STEPS_IF_NEW: u64 = 256;
+const STEPS_IF_RECENT: u64 = 32;
 
-/// For each deep trie, by position, the path of the transaction's latest look-up.
+/// For each deep trie, by position, the key of the transaction's latest look-up.
 #[derive(Default)]
-pub struct DeepLookUps(BTreeMap<usize, Followed>);
-
-struct Followed {
-    /// Every key that starts so takes this path.
-    prefix: Vec<u8>,
-    nodes: u64,
-}
+pub struct DeepLookUps(BTreeMap<usize, Vec<u8>>);
 
 impl DeepLookUps {
     pub fn pay<'w>(
@@ -34,36 +31,25 @@ impl DeepLookUps {
         work: &mut Work,
     ) -> Result<(), Failure> {
         let Some(mut node) = top.filter(|top| top.height() > HEIGHT_COVERED) else { return Ok(()) };
-        // Most of a path's cost is the wait for memory, and the last one is still in the processor's cache.
-        if let Some(last) = self.0.get(&position).filter(|last| key.starts_with(&last.prefix)) {
-            return work.charge(last.nodes / 16);
-        }
+        let last_key = self.0.insert(position, key.to_vec());
         let walk = walk();
-        let mut nodes = 0;
-        let mut bytes_tested = 0;
+        let mut is_recent = last_key.is_some();
+        let mut steps = 0;
         while node.height() > HEIGHT_COVERED {
+            let per_node = if is_recent { STEPS_IF_RECENT } else { STEPS_IF_NEW };
             if Summary::count_in(walk.summary(node))? < ROWS_OPENED_MIN {
-                let at_most = u64::from(node.height()).min(8 * key.len() as u64);
-                work.charge(at_most / 4)?;
-                nodes += at_most;
+                // These nodes are passed only by the look-up itself, and not here as well.
+                steps += per_node / 2 * u64::from(node.height()).min(8 * key.len() as u64);
                 break;
             }
-            work.charge(1)?;
+            steps += per_node;
             let Opened::Branch { bit, left, right } = walk.open(node)? else { break };
             if bit >= 8 * key.len() {
-                bytes_tested = key.len();
                 break;
             }
+            is_recent &= last_key.as_ref().is_some_and(|last| is_set(last, bit) == is_set(key, bit));
             node = if is_set(key, bit) { right } else { left };
-            nodes += 1;
-            bytes_tested = bit / 8 + 1;
         }
-        self.0.insert(position, Followed { prefix: key[..bytes_tested].to_vec(), nodes });
-        Ok(())
-    }
-
-    /// The trie is being brought up to date, and may grow deeper.
-    pub fn forget(&mut self, position: usize) {
-        self.0.remove(&position);
+        work.charge(steps / Work::STEPS_PER_UNIT)
     }
 }

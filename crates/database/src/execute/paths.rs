@@ -52,7 +52,8 @@ impl Paths {
 
     /// Notes a change to a trie whose longest path has `height` branches.
     pub fn note(&mut self, position: usize, shape: &Shape, height: u16, change: usize) {
-        let at_most = (u64::from(height) + 1) * steps_to_redo(summary_bytes(shape, KEY_BYTES_MAX));
+        // A primary key may take about half of the longest key.
+        let at_most = (u64::from(height) + 1) * steps_to_redo(summary_bytes(shape, KEY_BYTES_MAX / 2));
         let changed = self.tries.entry(position).or_default();
         changed.unpaid.push(change);
         changed.owed_at_most += at_most;

@@ -181,7 +181,6 @@ impl<'a> Tables<'a> {
         // Bringing the trie up to date redoes the changed paths. Earlier transactions have paid for their own.
         self.pay_for_paths(position)?;
         self.paths.forget(position);
-        self.deep_look_ups.forget(position);
         Ok(Search { walk: self.parent.walk(position), top: self.drafts[position].node()?, work: &mut self.work, price })
     }
 
