@@ -38,8 +38,8 @@ on `(kind, country, category, interleave(magnitude(amount), at))`.
 |---|--:|--:|
 | `fund = 0 AND party = 4711` | 11,877 | 11,877 |
 | The same after the two extreme rows (the review: 31 MiB) | 32,757,892 | 11,884 |
-| The review's guard after those rows, in work units | rejected at 600,000 | 292 |
-| The same guard before those rows, in work units | 122 | 290 |
+| The review's guard after those rows, in work units | rejected at 600,000 | 150 |
+| The same guard before those rows, in work units | 122 | 148 |
 | `party > 0 AND party < 20000 AND fund = 77` (the review, on its own data: 17 MiB) | over 28,000,000 | 173,760 |
 | `fund > 5 ORDER BY id LIMIT 50` | 13,954 | 3,439 |
 | One charity's payments in a year, grouped | 5,923,354 | 26,984 |
