@@ -14,9 +14,21 @@ A deadline would have hidden this, but only a leader can have one. Validators th
 
 ## The search
 
-`crates/database/examples/costliest` describes a schema, its rows and a hand-made transaction by 27 numbers. It keeps the worst case of each kind of transaction and
+`crates/database/examples/costliest` describes a schema, its rows and a hand-made transaction by a few dozen numbers. It keeps the worst case of each kind of transaction and
 mutates those. A fuzzer of bytes was not tried: the costly cases need 600,000 rows with related keys, which no mutation of bytes would make.
 
+| Worst case found | Before | After |
+|---|--:|--:|
+| CPU time for a unit | 58,000 ns | 681 ns |
+| CPU time of a transaction | 3,035 ms | 497 ms |
+| Memory for a unit | 7,564 bytes | 126 bytes |
+| Memory of a transaction | 327 MiB | 74 MiB |
+
+The figures before are from 320 cases. They are too kind, because the search stops growing a transaction once it takes a second. The figures after are from 1,320 cases.
+Between the two, primary keys were limited to about 255 bytes, which halves the deepest path. With the longer keys and nearly these charges, the most memory was 193 MiB.
+
+The worst case is now an ordinary one: a full transaction of short rows with scattered keys, with a scan after every 80, in a table of 600,000.
+It leaves no margin under 500 ms on so busy a machine, and it has not been measured on a quiet one.
 
 ## What was charged too little
 
