@@ -5,13 +5,14 @@
 #[allow(dead_code, unused_imports)]
 #[path = "../../crates/cli/src"]
 mod cli {
+    pub mod connect;
     pub mod files;
     pub mod show;
     pub mod verify;
 }
 
 use clap::Parser;
-use cli::{files, show, verify};
+use cli::{connect, files, show, verify};
 use std::{fs, sync::LazyLock};
 use tempfile::TempDir;
 use troth_fuzz::{QUERIES, SOLO, seed};
