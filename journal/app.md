@@ -45,7 +45,7 @@ A list of funds by charity proved all 2,000 of them, in 47 KB. With the index `f
 ## What a review found
 Ten faults, none in what is verified, and each now has a test. Most came from trusting what a rival can choose: who grants a new key first, the addresses
 in a link, a fund's name and id, a memo. So staff name their charity before the key is made, the file beside the app comes before a link's, and a name
-never stands without its numbers. **A rival who sees each new key can still claim it first,** which keeps that phone from being enrolled.
+never stands without its numbers. A rival who saw each new key could still claim it first, until [grants needed a proof](2027-01-05-a-grant-needs-proof-of-possession.md).
 
 ## The first answer
 `npm run measure` opens the demo's link in Chromium slowed 6 times. Its link of 150 ms and 1.6 Mbit/s is made of TCP proxies, so a new

@@ -108,6 +108,19 @@ proptest! {
 }
 
 #[test]
+fn state_sync_is_served_by_the_primary_index_even_where_another_would_be_cheaper() {
+    let mut solo = Solo::new("CREATE TABLE t (id BIGINT PRIMARY KEY)");
+    // Receipts with one expiry are scattered in the primary index, so the index by version prunes the later ones better.
+    let [early, late] =
+        [20, 2000].map(|count| Vec::from_iter((0..count).map(|_| solo.sign(&Solo::key(0), Vec::new()))));
+    solo.commit(&early);
+    let as_of = Moment::Height(solo.header().height);
+    solo.commit(&late);
+    let found = solo.ask(&Query { as_of, scans: vec![every_version(solo.catalogue(), system::receipts::TABLE)] });
+    assert_eq!((found.pieces[0].cost.index, found.pieces[0].rows.len()), (0, 20));
+}
+
+#[test]
 fn public_keys_with_one_prefix_can_be_paged() {
     let mut solo = Solo::with_rows("", |genesis| hostile_keys::add_public_keys_with_one_prefix(genesis, 300)).unwrap();
     assert_eq!(assert_pages(&mut solo, Moment::Now, system::keys::TABLE), 300 + usize::from(Solo::MEMBERS));
