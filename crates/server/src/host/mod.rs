@@ -1,6 +1,8 @@
 //! The edge of the server: its folder, its sockets, its threads and its signals.
 
 mod address;
+#[cfg(test)]
+mod costliest;
 mod diagnosis;
 mod folder;
 mod found;

@@ -12,7 +12,7 @@ mod messages;
 mod shelf;
 mod turn;
 
-pub use assembly::Assembly;
+pub use assembly::{Assembly, Step};
 pub use gathering::Stock;
 pub use messages::{BITMAP_MESSAGE_BYTES_MAX, NAMES_BYTES_MAX};
 pub use shelf::Shelf;
@@ -24,7 +24,6 @@ use std::time::Duration;
 use tokio::sync::mpsc;
 
 use crate::{PeerKey, Runtime, consensus::Witness, execution::Mailbox, pending::Pending};
-use assembly::Step;
 use messages::Ask;
 use shelf::Own;
 use turn::Turn;

@@ -20,6 +20,11 @@ pub fn preview(view: u64, candidates: &[SignedTransaction]) -> Preview {
     Preview { view, parent, time, allowance: Allowance::WHOLE, candidates: candidates.into() }
 }
 
+/// The bytes of a list that carries all its candidates.
+pub fn whole_list(preview: Preview) -> Vec<u8> {
+    Turn::new(preview, SALT).list(|_, _| true).map_or(Vec::new(), |list| list.encode())
+}
+
 /// Eight fit in a block.
 pub fn large(expiry: u64) -> SignedTransaction {
     let key = SecretKey::from_seed([8; 32]);

@@ -22,7 +22,7 @@ const HOLD_MAX: Duration = Duration::from_millis(10);
 const UNSENT_BYTES_MAX: u32 = 64 << 10;
 
 pub struct Listener {
-    pub(super) socket: TcpListener,
+    socket: TcpListener,
     shortened_at: Option<Instant>,
 }
 
@@ -42,6 +42,11 @@ impl Listener {
         socket.bind(&address.into())?;
         socket.listen(BACKLOG)?;
         Ok(Self { socket: TcpListener::from_std(socket.into())?, shortened_at: None })
+    }
+
+    #[cfg(test)]
+    pub fn address(&self) -> SocketAddr {
+        self.socket.local_addr().unwrap()
     }
 
     /// Waits while the server `is_swamped`. The kernel then drops each new connection's first packet, which is the only
@@ -80,7 +85,7 @@ mod tests {
     #[tokio::test]
     async fn a_connection_inherits_its_options_from_the_listener() {
         let listener = Listener::bind(([127, 0, 0, 1], 0).into()).unwrap();
-        let _phone = TcpStream::connect(listener.socket.local_addr().unwrap()).unwrap();
+        let _phone = TcpStream::connect(listener.address()).unwrap();
         let stream = Socket::from(listener.accept().await.0);
         assert_eq!((stream.tcp_nodelay().unwrap(), stream.tcp_user_timeout().unwrap()), (true, Some(STALL_TIME_MAX)));
         assert_eq!(stream.tcp_notsent_lowat().unwrap(), UNSENT_BYTES_MAX);
@@ -89,7 +94,7 @@ mod tests {
     #[tokio::test]
     async fn few_connections_may_wait_while_the_server_is_swamped_and_many_afterwards() {
         let mut listener = Listener::bind(([127, 0, 0, 1], 0).into()).unwrap();
-        let address = listener.socket.local_addr().unwrap();
+        let address = listener.address();
         let connect = |_| TcpStream::connect_timeout(&address, Duration::from_millis(500)).ok();
         listener.hold_back(|| true).await;
         assert_eq!((0..120).map_while(connect).count(), SHORT_BACKLOG as usize + 1);

@@ -12,8 +12,7 @@ use tokio::runtime::{Builder, Runtime};
 fn served(targets: &[&str], takes: Duration) -> Vec<bool> {
     let runtime = Builder::new_current_thread().enable_all().build().unwrap();
     let listener = runtime.block_on(async { Listener::bind(([127, 0, 0, 1], 0).into()) }).unwrap();
-    let phones =
-        Vec::from_iter(targets.iter().map(|_| TcpStream::connect(listener.socket.local_addr().unwrap()).unwrap()));
+    let phones = Vec::from_iter(targets.iter().map(|_| TcpStream::connect(listener.address()).unwrap()));
     runtime.spawn(serve(
         listener,
         vec![runtime.handle().clone()],
@@ -96,7 +95,7 @@ const LARGE_REPLY: usize = 8 << 20;
 fn small_server() -> (Runtime, impl Fn(&str) -> TcpStream) {
     let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
     let listener = runtime.block_on(async { Listener::bind(([127, 0, 0, 1], 0).into()) }).unwrap();
-    let address = listener.socket.local_addr().unwrap();
+    let address = listener.address();
     let routes = Router::new().fallback(async || vec![0; LARGE_REPLY]);
     let limits = Limits { connections: 4, large_message_bytes: 2 * LARGE_REPLY, ..Limits::default() };
     runtime.spawn(serve(
