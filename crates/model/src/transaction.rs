@@ -76,19 +76,15 @@ impl Transaction {
 
     /// What is signed. A key that is held elsewhere signs this, and hands the result to [`Self::signed_with`].
     pub fn message(&self, network: Hash) -> Vec<u8> {
-        self.id(network, &wire::encode(self)).message()
+        id_of(network, self.expiry, &wire::encode(self)).message()
     }
 
     pub fn signed_with(self, network: Hash, sign: impl FnOnce(&[u8]) -> Signature) -> SignedTransaction {
         let mut bytes = wire::encode(&self);
-        let id = self.id(network, &bytes);
+        let id = id_of(network, self.expiry, &bytes);
         let signature = sign(&id.message());
         wire::put(&mut bytes, &signature);
         SignedTransaction(Arc::new(Signed { signer: self.signer, signature, id, bytes }))
-    }
-
-    fn id(&self, network: Hash, bytes: &[u8]) -> TransactionId {
-        TransactionId::new(network, self.expiry, digest(Domain::Transaction, &[&network.0, bytes].concat()))
     }
 }
 
@@ -96,15 +92,25 @@ impl SignedTransaction {
     pub const BYTES_MAX: usize = 512 << 10;
 
     pub fn decode(network: Hash, bytes: &[u8]) -> Result<Self, Malformed> {
+        let signed = Self::decode_envelope(network, bytes)?;
+        signed.check_well_formed().map(|()| signed)
+    }
+
+    /// Reads only the signer, the id and the signature, which takes one hash. The statements can take a hundred times
+    /// longer to decode, so a server checks them only once the signature has proved good.
+    pub fn decode_envelope(network: Hash, bytes: &[u8]) -> Result<Self, Malformed> {
         if bytes.len() > Self::BYTES_MAX {
             return Err(Malformed("transaction: it is over 512 KiB, so split it"));
         }
-        let mut reader = Reader(bytes);
-        let (transaction, signed_bytes) = reader.spanned(|reader| reader.get::<Transaction>("transaction"))?;
-        let signature = reader.get("signature")?;
-        reader.finish()?;
-        let id = transaction.id(network, signed_bytes);
-        Ok(Self(Arc::new(Signed { signer: transaction.signer, signature, id, bytes: bytes.to_vec() })))
+        let (signed_bytes, &signature) = bytes.split_last_chunk().ok_or(Malformed("transaction"))?;
+        let (signer, _salt, expiry): (_, [u8; 16], _) = Reader(signed_bytes).get("transaction")?;
+        let id = id_of(network, expiry, signed_bytes);
+        Ok(Self(Arc::new(Signed { signer, signature: Signature(signature), id, bytes: bytes.to_vec() })))
+    }
+
+    /// What [`Self::decode_envelope`] left unchecked.
+    pub fn check_well_formed(&self) -> Result<(), Malformed> {
+        self.try_transaction().map(drop)
     }
 
     pub fn bytes(&self) -> &[u8] {
@@ -121,9 +127,21 @@ impl SignedTransaction {
 
     /// Decodes the bytes again. Drop the result before waiting for anything.
     ///
-    /// It panics only for a transaction that was signed in this process and nests deeper than any server would read.
+    /// One that is not well formed, which no block may include, reads as having no statements.
     pub fn transaction(&self) -> Transaction {
-        Reader(self.bytes()).get("transaction").expect("the bytes were decoded, or encoded, when this was made")
+        let (signer, expiry) = (self.signer(), self.id().expiry);
+        self.try_transaction().unwrap_or(Transaction {
+            signer,
+            salt: [0; 16],
+            expiry,
+            reads: None,
+            statements: Vec::new(),
+        })
+    }
+
+    fn try_transaction(&self) -> Result<Transaction, Malformed> {
+        let (transaction, _): (_, Signature) = wire::decode(self.bytes(), usize::MAX, "transaction")?;
+        Ok(transaction)
     }
 
     pub fn signature(&self) -> &Signature {
@@ -146,4 +164,9 @@ impl SignedTransaction {
         transactions.iter().for_each(|Self(one)| wire::put(&mut bytes, &(one.id.hash, one.signature)));
         digest(Domain::Body, &bytes)
     }
+}
+
+/// `bytes` are the encoded transaction, without its signature.
+fn id_of(network: Hash, expiry: Timestamp, bytes: &[u8]) -> TransactionId {
+    TransactionId::new(network, expiry, digest(Domain::Transaction, &[&network.0, bytes].concat()))
 }

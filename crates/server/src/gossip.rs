@@ -91,7 +91,7 @@ impl Gossip {
                 if is_signed {
                     added.extend((self.pending.add(signer, transaction) == Added::New).then(|| transaction.clone()));
                 } else {
-                    unchecked.disgrace(peer, now, "a forged transaction");
+                    unchecked.disgrace(peer, now, "a forged or malformed transaction");
                 }
             }
             drop(messages);

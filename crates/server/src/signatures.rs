@@ -1,4 +1,7 @@
 //! Checking many transactions' signatures at once.
+//!
+//! A transaction counts as good only if its statements also decode. That is checked second, so a forger cannot make a
+//! server decode anything.
 
 use rand::{CryptoRng, SeedableRng, rngs::StdRng};
 use rayon::prelude::*;
@@ -18,17 +21,19 @@ pub fn check_new(transactions: &[&SignedTransaction], pending: &Pending, random:
     verdicts
 }
 
-/// Whether every signature is good. It stops at the first batch with a forgery, so forgeries cost no more than good ones.
+/// Whether every transaction is good. It stops at the first batch with a forgery, so forgeries cost no more than good ones.
 pub fn all_good(transactions: &[SignedTransaction], random: &mut impl CryptoRng) -> bool {
     let batches: Vec<_> = transactions.chunks(BATCH).map(|batch| (batch, StdRng::from_rng(random))).collect();
     batches.into_par_iter().all(|(batch, random)| SignedTransaction::all_signed(batch, random))
+        && transactions.par_iter().with_min_len(16).all(|transaction| transaction.check_well_formed().is_ok())
 }
 
 fn check_each(transactions: &[&SignedTransaction], random: &mut impl CryptoRng) -> Vec<bool> {
     let batches: Vec<_> = transactions.chunks(BATCH).map(|batch| (batch, StdRng::from_rng(random))).collect();
     let check = |(batch, random): (&[&SignedTransaction], StdRng)| {
         let all_good = batch.len() > 1 && SignedTransaction::all_signed(batch.iter().copied(), random);
-        batch.iter().map(|transaction| all_good || transaction.is_signed()).collect::<Vec<_>>()
+        let is_good = |one: &&SignedTransaction| (all_good || one.is_signed()) && one.check_well_formed().is_ok();
+        batch.iter().map(is_good).collect::<Vec<_>>()
     };
     match batches.len() {
         // The usual gossip need not queue behind a block's execution in the thread pool.
@@ -40,7 +45,7 @@ fn check_each(transactions: &[&SignedTransaction], random: &mut impl CryptoRng) 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::pending::tests::{forged, transaction};
+    use crate::pending::tests::{forged, malformed, transaction};
 
     #[test]
     fn a_signature_that_was_vouched_for_is_not_checked_again_and_excuses_no_other() {
@@ -49,6 +54,17 @@ mod tests {
         pending.vouch(vec![two.clone(), forged(&one)]);
         let verdicts = check_new(&[&forged(&two), &forged(&one), &three, &two], &pending, &mut rand::rng());
         assert_eq!(verdicts, [false, true, true, true]);
+    }
+
+    #[test]
+    fn a_well_signed_transaction_that_does_not_decode_is_not_good() {
+        let sent = [malformed(), transaction(1)];
+        let mut message = Vec::new();
+        crate::write_transactions(&sent, &mut message);
+        let arrived = crate::consensus::read_transactions(Default::default(), &message).unwrap();
+        assert!(arrived == sent && arrived[0].is_signed());
+        assert_eq!(check_each(&[&arrived[0], &arrived[1]], &mut rand::rng()), [false, true]);
+        assert!(!all_good(&arrived, &mut rand::rng()));
     }
 
     #[test]

@@ -97,12 +97,13 @@ pub fn write_transactions(transactions: &[SignedTransaction], out: &mut impl Buf
     }
 }
 
+/// Their statements are checked along with their signatures, by [`crate::signatures`].
 pub fn read_transactions(network: Hash, mut bytes: &[u8]) -> Option<Vec<SignedTransaction>> {
     let mut transactions = Vec::new();
     while !bytes.is_empty() {
         let (len, rest) = bytes.split_first_chunk()?;
         let (transaction, rest) = rest.split_at_checked(u32::from_le_bytes(*len) as usize)?;
-        transactions.push(SignedTransaction::decode(network, transaction).ok()?);
+        transactions.push(SignedTransaction::decode_envelope(network, transaction).ok()?);
         bytes = rest;
     }
     Some(transactions)

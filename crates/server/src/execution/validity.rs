@@ -15,7 +15,7 @@ pub enum Flaw {
     Network,
     #[error("it is not dated after its parent")]
     Time,
-    #[error("a transaction's signature is bad")]
+    #[error("a transaction's signature is bad, or it does not decode")]
     Signature,
     #[error("at position {0}, {1}")]
     Transaction(usize, Inadmissible),

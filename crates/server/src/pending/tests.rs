@@ -1,11 +1,19 @@
 use super::*;
-use troth_model::{Hash, SecretKey, Transaction};
+use troth_model::{Condition, Hash, SecretKey, Statement, TableId, Transaction};
 
 /// Here a transaction goes by its expiry.
 pub fn transaction(expiry: u64) -> SignedTransaction {
     let (key, expiry) = (SecretKey::from_seed([7; 32]), Timestamp(expiry));
     Transaction { signer: key.public(), salt: [0; 16], expiry, reads: None, statements: Vec::new() }
         .sign(Hash::default(), &key)
+}
+
+/// It is well signed, but nests deeper than any server will decode.
+pub fn malformed() -> SignedTransaction {
+    let condition = (0..100).fold(Condition::TRUE, |inner, _| Condition::Not(inner.into()));
+    let statements = vec![Statement::Delete { table: TableId(0), condition }];
+    Transaction { statements, ..transaction(60_000).transaction() }
+        .sign(Hash::default(), &SecretKey::from_seed([7; 32]))
 }
 
 /// The same transaction, with a bad signature.

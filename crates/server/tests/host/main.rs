@@ -14,8 +14,8 @@ use std::{
 };
 use tokio::sync::oneshot;
 use troth_model::{
-    Catalogue, Height, Network, Receipt, Reply, Request, SecretKey, SignedTransaction, Submission, Timestamp,
-    Transaction, system,
+    Catalogue, Condition, Height, Network, Receipt, Reply, Request, SecretKey, SignedTransaction, Statement,
+    Submission, Timestamp, Transaction, system,
 };
 use troth_server::{Addresses, Error, Plan, Status, found, run};
 use troth_verify::Trust;
@@ -144,6 +144,10 @@ fn a_server_answers_refuses_stops_and_carries_on() {
         let stranger = fixture.sign(&SecretKey::from_seed([1; 32]), 600_000);
         let far_ahead = fixture.request(&payment, Height(1 << 40)).encode();
         assert_eq!(fixture.problem("POST /v1/submit", &fixture.submission(&stranger)), "400 inadmissible");
+        let condition = (0..100).fold(Condition::TRUE, |inner, _| Condition::Not(inner.into()));
+        let statements = vec![Statement::Delete { table: system::keys::TABLE, condition }];
+        let too_deep = Transaction { statements, ..payment.transaction() }.sign(fixture.network.id, &member);
+        assert_eq!(fixture.problem("POST /v1/submit", &fixture.submission(&too_deep)), "400 malformed");
         assert_eq!(fixture.problem("POST /v1/submit", b"nonsense"), "400 malformed");
         assert_eq!(fixture.problem("POST /v1/query", b""), "400 malformed");
         assert_eq!(fixture.problem("POST /v1/query", &far_ahead), "503 behind");

@@ -1,7 +1,7 @@
 //! What someone with no key can and cannot do to a server's HTTP port.
 
 use std::io::ErrorKind::WouldBlock;
-use troth_model::{ColumnId, Condition, Freshness, Header, Moment, Nonce, Query, Scan, Signature};
+use troth_model::{ColumnId, Freshness, Header, Moment, Nonce, Query, Scan, Signature};
 
 use super::*;
 

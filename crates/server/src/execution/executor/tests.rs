@@ -11,7 +11,7 @@ use troth_trie::MemoryStore;
 use super::*;
 use crate::{
     PeerKey, peer_keys,
-    pending::tests::{forged, member, transaction},
+    pending::tests::{forged, malformed, member, transaction},
 };
 use commonware_consensus::types::{Epoch, Round, View};
 
@@ -97,6 +97,7 @@ fn a_block_with_any_flaw_gets_no_vote() {
         let where_header = |alter| leader.altered(&block, std::slice::from_ref(&good), alter);
         for (flaw, flawed) in [
             ("a bad signature", leader.altered(&block, &[forged(&good)], |_| {})),
+            ("statements that do not decode", Fixture::new().lead(1, &voter.first, &[malformed()], runtime)),
             ("a repeated transaction", with(good.clone())),
             ("an expired transaction", with(transaction(0))),
             ("a distant expiry", with(transaction(4_000_000))),

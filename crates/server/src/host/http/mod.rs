@@ -173,7 +173,7 @@ async fn submit(State(api): State<Arc<Api>>, admission: Extension<Admission>, bo
 
 fn decode_submission(network: Hash, body: &[u8]) -> Result<(SignedTransaction, EncodedRequest), Refusal> {
     let Submission { transaction, request } = Submission::decode(body)?;
-    let transaction = SignedTransaction::decode(network, &transaction)?;
+    let transaction = SignedTransaction::decode_envelope(network, &transaction)?;
     // Otherwise any query could pass for a write, and so escape load shedding.
     if request.query != Receipt::query(transaction.id()) {
         return Err(Malformed("submission: its request must ask for the transaction's receipt").into());
