@@ -79,6 +79,14 @@ need_postgres_clients() {
     die "The checks need psql, and psycopg 3 for python3. Install them, then run this again."
 }
 
+# The differential tests start a server of their own. Debian keeps its programs off the path.
+need_postgres_server() {
+  if have initdb || compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null; then return; fi
+  say "Installing PostgreSQL"
+  apt_install postgresql ||
+    die "The checks need a PostgreSQL 15 server. Install it, put the folder of its initdb on PATH, then run this again."
+}
+
 # Uses the machine's Node if it is new enough. Debian 12's is not, so its npm fetches a newer one into a cache folder.
 need_node() {
   local own=${XDG_CACHE_HOME:-$HOME/.cache}/troth/node

@@ -10,6 +10,8 @@ mod work;
 
 pub use work::{Shape, Work};
 
+pub use postgres::command as postgres_command;
+
 use crate::{
     Interrupt,
     cluster::{ClusterError, Ports},

@@ -30,6 +30,7 @@ pub enum ErrorKind {
     UnknownTable,
     UnknownColumn,
     UnknownFunction,
+    UnknownOperator,
     UnknownParameter,
     AmbiguousColumn,
     DuplicateColumn,

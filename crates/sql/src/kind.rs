@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use troth_model::{Cell, Datum, Decimal, Type, time};
+use troth_model::{Cell, Datum, Decimal, Type, Undefined, time};
 
 use crate::Operand;
 
@@ -35,7 +35,7 @@ impl Kind {
     }
 
     /// Dates count.
-    pub fn is_time(&self) -> bool {
+    pub(crate) fn is_time(&self) -> bool {
         WIDENINGS[1].contains(self)
     }
 
@@ -77,6 +77,14 @@ impl Kind {
             Kind::Of(kind) => kind.spelling(),
             Kind::Date => "a date, as 2026-03-01".into(),
             Kind::WholeNumeric | Kind::Numeric => "a number of at most 38 digits".into(),
+        }
+    }
+
+    /// Arithmetic can leave the calendar, and [`Self::show`] would give the calendar's last second for such a time.
+    pub fn show_checked(&self, operand: Operand) -> Result<Datum, Undefined> {
+        match operand {
+            Operand::Int(seconds) if self.is_time() && time::checked(seconds).is_none() => Err(Undefined::Overflow),
+            _ => Ok(self.show(operand)),
         }
     }
 

@@ -116,6 +116,10 @@ impl Plan {
         self.sources[0].scan.rows.is_some() && self.sources[0].scan.totals.is_some()
     }
 
+    pub(crate) fn is_window(&self, output: usize) -> bool {
+        self.windows.iter().any(|window| window.output == output)
+    }
+
     /// How many rows, from the first, decide the answer.
     pub fn rows_needed(&self) -> Option<u64> {
         self.limit.map(|limit| limit.saturating_add(self.offset))

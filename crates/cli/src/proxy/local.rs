@@ -21,6 +21,7 @@ use super::{
 use sqlparser::{
     ast,
     dialect::PostgreSqlDialect,
+    keywords::Keyword,
     parser::Parser,
     tokenizer::{Token, TokenWithSpan},
 };
@@ -94,8 +95,13 @@ impl Query {
     /// `None` if it is no query, or reads a table that is not one of PostgreSQL's own.
     pub fn read(tokens: Vec<TokenWithSpan>, declared: &[Oid], sight: &Sight) -> Option<Checked<Self>> {
         let parameters = parameters(&tokens, declared).filter(|_| tokens.len() <= TOKENS_MAX)?;
+        let has_from = has_own_from(&tokens);
         let mut parser = Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokens);
         let tree = parser.parse_query().ok().filter(|_| parser.peek_token() == Token::EOF)?;
+        // The parser takes the FROM of `SELECT a < FROM ledger` for a column, and no table would be read.
+        if has_from && tree.body.as_select().is_some_and(|select| select.from.is_empty()) {
+            return None;
+        }
         let query = Self { parameters, fields: Vec::new(), tree };
         match query.table(None, sight) {
             Err(problem) if problem.code == tables::NOT_OURS => None,
@@ -120,15 +126,25 @@ impl Query {
     }
 }
 
-/// The values of expressions with commas between them.
-pub fn constants(list: &str, sight: &Sight) -> Checked<Row> {
+/// Whether there is a FROM outside all brackets.
+fn has_own_from(tokens: &[TokenWithSpan]) -> bool {
+    let mut depth = 0;
+    tokens.iter().any(|each| {
+        depth += i32::from(each.token == Token::LParen) - i32::from(each.token == Token::RParen);
+        depth == 0 && matches!(&each.token, Token::Word(word) if word.keyword == Keyword::FROM)
+    })
+}
+
+/// The types and values of expressions with commas between them.
+pub fn constants(list: &str, sight: &Sight) -> Checked<Vec<(Oid, Option<String>)>> {
     if list.is_empty() {
         return Ok(Vec::new());
     }
     let tokens = super::control::Words::new(&format!("SELECT {list}")).into_tokens();
     let query =
         Query::read(tokens, &[], sight).unwrap_or_else(|| Err(Problem::new("42601", "these are not constants")))?;
-    Ok(query.run(&[], sight)?.pop().unwrap_or_default())
+    let row = query.run(&[], sight)?.pop().unwrap_or_default();
+    Ok(query.fields.iter().map(|field| field.oid).zip(row).collect())
 }
 
 /// Each is of its declared type, or else of that to which it is cast, or else text.

@@ -10,7 +10,7 @@ use super::{
 use std::{collections::HashMap, rc::Rc};
 use troth_client::Reading;
 use troth_model::{Catalogue, Datum};
-use troth_sql::{Command, Description, Kind};
+use troth_sql::{Command, Constants, Description, ErrorKind, Kind};
 
 /// For all of one client's named statements. Each counts as a kibibyte at least.
 const TEXT_BYTES_MAX: usize = 16 << 20;
@@ -30,6 +30,7 @@ pub enum Body {
         verb: String,
         lists: Vec<List>,
     },
+    Constants(Constants),
     Local(local::Query),
     Control(Control),
     Prepare {
@@ -65,9 +66,37 @@ impl Prepared {
             Ok(prepared) => return Ok(prepared),
             Err(refusal) => refusal,
         };
+        if let Some(constants) = Self::of_constants(text, declared, sight.catalogue) {
+            return constants;
+        }
         let query = local::Query::read(words.into_tokens(), declared, sight).ok_or(refusal)??;
         let (parameters, fields) = (query.parameters.clone(), Some(query.fields.clone()));
         Ok(Self { parameters, fields, ..Self::new(text, Body::Local(query)) })
+    }
+
+    /// `None` unless it is a SELECT without FROM that uses only Troth's own SQL. The interpreter of catalogue queries
+    /// knows more functions, but is lax about types.
+    fn of_constants(text: &str, declared: &[Oid], catalogue: &Catalogue) -> Option<Checked<Self>> {
+        use ErrorKind::*;
+        let is_plain = declared.iter().all(|&oid| types::array::element(oid).is_none() && oid != types::OID);
+        match Constants::describe(text, &declared_kinds(declared).ok().filter(|_| is_plain)?, catalogue) {
+            Ok(constants) => {
+                let kinds = constants.parameters.iter().enumerate();
+                let parameters = kinds.map(|(n, kind)| types::declared(declared, n).unwrap_or(types::of_kind(kind)));
+                let parameters = parameters.collect();
+                let fields = Some(constants.headings.iter().map(Field::from).collect());
+                Some(Ok(Self { parameters, fields, ..Self::new(text, Body::Constants(constants)) }))
+            }
+            Err(error)
+                if matches!(
+                    error.kind,
+                    Syntax | Unsupported | TooComplex | UnknownFunction | UnknownColumn | Grouping
+                ) =>
+            {
+                None
+            }
+            Err(error) => Some(Err(Problem::in_sql(text, error))),
+        }
     }
 
     fn of_ledger(text: &str, words: &Words, declared: &[Oid], catalogue: &Catalogue) -> Checked<Self> {
@@ -76,8 +105,7 @@ impl Prepared {
         if (0..declared.len()).any(|n| types::array::element(declared[n]).is_some() && !is_list(n)) {
             return Err(Problem::unsupported("arrays, except in = ANY($1)"));
         }
-        let kinds = (0..declared.len()).map(|n| types::declared(declared, n).map(kind).transpose());
-        let described = troth_sql::describe(&text, &kinds.collect::<Checked<Vec<_>>>()?, catalogue);
+        let described = troth_sql::describe(&text, &declared_kinds(declared)?, catalogue);
         let Description { parameters, command } = described.map_err(|error| Problem::in_sql(&text, error))?;
         if lists.iter().any(|list| list.parameter >= parameters.len()) {
             return Err(Problem::unsupported("ANY here"));
@@ -135,6 +163,10 @@ impl Statements {
         self.bytes -= size(name, &statement);
         Ok(())
     }
+}
+
+fn declared_kinds(declared: &[Oid]) -> Checked<Vec<Option<Kind>>> {
+    (0..declared.len()).map(|n| types::declared(declared, n).map(kind).transpose()).collect()
 }
 
 /// The type of a parameter, or of the items of a list. To read a float as a NUMERIC would change what it computes.

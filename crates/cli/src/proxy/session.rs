@@ -154,6 +154,14 @@ impl<'a> Session<'a> {
                 self.show_warrant();
                 Ok(progress)
             }
+            Body::Constants(constants) => {
+                self.ledger.warrant = NO_WARRANT.into();
+                let row = constants
+                    .row(values, &self.ledger.catalogue())
+                    .map_err(|error| Problem::in_sql(&statement.text, error))?;
+                let texts = statement.fields.iter().flatten().zip(row).map(|(field, datum)| field.text(datum));
+                Ok(Progress::Rows("SELECT", Rows::of(vec![texts.collect()])?))
+            }
             Body::Local(query) => {
                 self.ledger.warrant = NO_WARRANT.into();
                 Ok(Progress::Rows("SELECT", Rows::of(self.look(|sight| query.run(values, sight))?)?))

@@ -11,7 +11,7 @@ const SETTING_BYTES_MAX: usize = 1024;
 const LEVELS: [&str; 4] = ["read uncommitted", "read committed", "repeatable read", "serializable"];
 
 /// Each with the other spellings of its value. All are told to a client as it connects.
-const FIXED: [(&str, &str, &[&str]); 9] = [
+const FIXED: [(&str, &str, &[&str]); 11] = [
     ("server_version", VERSION, &[]),
     ("server_encoding", "UTF8", &[]),
     ("client_encoding", "UTF8", &["utf-8", "unicode"]),
@@ -21,11 +21,12 @@ const FIXED: [(&str, &str, &[&str]); 9] = [
     ("integer_datetimes", "on", &[]),
     ("standard_conforming_strings", "on", &["true"]),
     ("is_superuser", "off", &[]),
+    ("bytea_output", "hex", &[]),
+    ("transform_null_equals", "off", &["false"]),
 ];
 
-const USUAL: [(&str, &str); 12] = [
+const USUAL: [(&str, &str); 11] = [
     ("application_name", ""),
-    ("bytea_output", "hex"),
     ("client_min_messages", "notice"),
     ("default_transaction_isolation", "read committed"),
     ("default_transaction_read_only", "off"),

@@ -10,7 +10,7 @@ pub fn of_error(kind: ErrorKind) -> &'static str {
         ErrorKind::TooComplex => "54001",
         ErrorKind::UnknownTable => "42P01",
         ErrorKind::UnknownColumn => "42703",
-        ErrorKind::UnknownFunction => "42883",
+        ErrorKind::UnknownFunction | ErrorKind::UnknownOperator => "42883",
         ErrorKind::UnknownParameter => "42P02",
         ErrorKind::AmbiguousColumn => "42702",
         ErrorKind::DuplicateColumn => "42701",

@@ -100,7 +100,8 @@ impl Postgres {
     }
 }
 
-fn command(program: &str, dir: &Path) -> Result<Command, CompareError> {
+/// One of PostgreSQL's programs, for a database in `dir`. It runs as another user if this one is root.
+pub fn command(program: &str, dir: &Path) -> Result<Command, CompareError> {
     let mut command = Command::new(programs()?.join(program));
     command.current_dir(dir).args(["-D", "data"]);
     if geteuid().is_root() {

@@ -25,8 +25,13 @@ impl Binder<'_> {
         let (first, second) = if is_swapped { (right, left) } else { (left, right) };
         let first = self.typed(first)?;
         let adds_seconds = operator == Operator::Add && first.1.is_time() && first.1 != Kind::Date;
-        let second = self.value(second, if adds_seconds { &Kind::INTEGER } else { &first.1 })?;
-        if is_swapped { combined(operator, second, first, span) } else { combined(operator, first, second, span) }
+        let hint = if adds_seconds { &Kind::INTEGER } else { &first.1 };
+        if is_swapped {
+            combined(operator, self.deferred(second, hint)?, first, span)
+        } else {
+            let second = self.value(second, hint)?;
+            combined(operator, first, second, span)
+        }
     }
 }
 
@@ -62,7 +67,7 @@ fn combined(operator: Operator, (left, left_kind): Typed, (right, right_kind): T
         _ => {
             let problem = format!("this arithmetic is not defined for {left_kind} and {right_kind}");
             let mend = "use two numbers, or move a date by an INTEGER of days, as in at::date + n::int";
-            return Err(span.mistake(problem, mend).of(ErrorKind::UnknownFunction));
+            return Err(span.mistake(problem, mend).of(ErrorKind::UnknownOperator));
         }
     })
 }

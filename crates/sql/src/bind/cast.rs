@@ -46,10 +46,11 @@ impl Binder<'_> {
         })
     }
 
-    /// An enumeration is known by the column that it is meant for, or by one in sight.
+    /// An enumeration is known by the column that it is meant for, or by any other.
     fn kind_named(&self, to: &TypeName, hint: &Kind) -> Checked<Kind> {
         let meant = if let Kind::Of(kind) = hint { Some(kind) } else { None };
-        let in_sight = self.tables.iter().flat_map(|named| &named.table.columns).map(|column| &column.kind);
+        let tables = self.tables.iter().map(|named| named.table).chain(self.all_tables);
+        let known = tables.flat_map(|table| &table.columns).map(|column| &column.kind);
         let is_named = |kind: &&Type| matches!(kind, Type::Enum { name, .. } if *name == to.name.text);
         Ok(match (to.name.text.as_str(), &to.modifiers[..]) {
             ("date", []) if to.is_bare => Kind::Date,
@@ -58,7 +59,7 @@ impl Binder<'_> {
             {
                 Kind::Numeric
             }
-            (_, []) if let Some(enumeration) = meant.into_iter().chain(in_sight).find(is_named) => {
+            (_, []) if let Some(enumeration) = meant.into_iter().chain(known).find(is_named) => {
                 Kind::Of(enumeration.clone())
             }
             _ => Kind::Of(schema::built_in_type(to)?),

@@ -4,6 +4,7 @@ mod arithmetic;
 mod call;
 mod cast;
 mod claim;
+pub mod constants;
 mod group;
 mod heading;
 mod literal;
@@ -18,16 +19,23 @@ use troth_model::{Catalogue, Column, ColumnId, Datum, Table, TableId};
 
 use crate::error::{Checked, ErrorKind, one_of};
 use crate::syntax::{Name, Statement};
-use crate::{Aggregate, Command, Kind};
+use crate::{Aggregate, Command, Description, Kind};
 
 pub use call::{period, period_name};
-pub use parameter::describe;
 
 pub fn command(statement: &Statement, parameters: &[Datum], kinds: &[Kind], catalogue: &Catalogue) -> Checked<Command> {
     bind(Binder { kinds, ..Binder::new(parameters) }, statement, catalogue)
 }
 
+pub fn describe(statement: &Statement, declared: &[Option<Kind>], catalogue: &Catalogue) -> Checked<Description> {
+    let (command, parameters) = parameter::describe(declared, |unbound| {
+        bind(Binder { unbound: Some(unbound), ..Binder::new(&[]) }, statement, catalogue)
+    })?;
+    Ok(Description { parameters, command })
+}
+
 fn bind<'a>(binder: Binder<'a>, statement: &'a Statement, catalogue: &'a Catalogue) -> Checked<Command> {
+    let binder = Binder { all_tables: catalogue.tables(), ..binder };
     Ok(match statement {
         Statement::Select(select) => Command::Select(binder.select(select, catalogue)?),
         Statement::Explain(select) => Command::Explain(binder.select(select, catalogue)?),
@@ -54,6 +62,8 @@ pub struct Binder<'a> {
     /// Present if the statement is only being described.
     unbound: Option<&'a parameter::Unbound>,
     tables: Vec<Named<'a>>,
+    /// All that the catalogue has, whose enumerations a cast may name.
+    all_tables: &'a [Table],
     /// An ON cannot see the tables before the last comma of FROM.
     hidden_tables: usize,
     /// Those met so far, or `None` where none is allowed. Each has a slot after the tables' own.
@@ -72,6 +82,7 @@ struct Named<'a> {
     slots: Range<usize>,
     /// Whether its `_since` has been named.
     is_dated: bool,
+    is_aliased: bool,
 }
 
 impl<'a> Binder<'a> {
@@ -81,6 +92,7 @@ impl<'a> Binder<'a> {
             kinds: &[],
             unbound: None,
             tables: Vec::new(),
+            all_tables: &[],
             hidden_tables: 0,
             aggregates: None,
             subqueries: None,
@@ -91,13 +103,13 @@ impl<'a> Binder<'a> {
 
     /// One that has the same parameters, and sees no table.
     fn blank(&self) -> Binder<'a> {
-        Binder { kinds: self.kinds, unbound: self.unbound, ..Binder::new(self.parameters) }
+        Binder { all_tables: self.all_tables, kinds: self.kinds, unbound: self.unbound, ..Binder::new(self.parameters) }
     }
 
     /// Makes the table's columns visible, and returns their slots.
     pub fn see(&mut self, name: &'a str, table: &'a Table) -> Range<usize> {
         let slots = self.width()..self.width() + table.columns.len();
-        self.tables.push(Named { name, table, slots: slots.clone(), is_dated: false });
+        self.tables.push(Named { name, table, slots: slots.clone(), is_dated: false, is_aliased: false });
         slots
     }
 

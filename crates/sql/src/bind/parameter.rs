@@ -3,14 +3,14 @@
 
 use std::cell::RefCell;
 
-use troth_model::{Catalogue, Datum, Type};
+use troth_model::{Datum, Type};
 
+use super::Binder;
 use super::literal::literal;
-use super::value::Typed;
-use super::{Binder, bind};
+use super::value::{Typed, mismatch};
 use crate::error::{Checked, ErrorKind, Span};
-use crate::syntax::Statement;
-use crate::{Command, Description, Kind};
+use crate::syntax::{Expr, Form, Statement};
+use crate::{Command, Kind};
 
 /// As many as PostgreSQL's protocol can count.
 const PARAMETERS_MAX: usize = u16::MAX as usize;
@@ -18,14 +18,15 @@ const PARAMETERS_MAX: usize = u16::MAX as usize;
 /// The types that are known so far.
 pub struct Unbound(RefCell<Vec<Option<Kind>>>);
 
-pub fn describe(statement: &Statement, declared: &[Option<Kind>], catalogue: &Catalogue) -> Checked<Description> {
+/// Returns what `bind` makes of a statement whose parameters have no values, and the parameters' types.
+pub fn describe<T>(declared: &[Option<Kind>], bind: impl FnOnce(&Unbound) -> Checked<T>) -> Checked<(T, Vec<Kind>)> {
     let unbound = Unbound(RefCell::new(declared.to_vec()));
-    let command = bind(Binder { unbound: Some(&unbound), ..Binder::new(&[]) }, statement, catalogue)?;
+    let bound = bind(&unbound)?;
     let kinds = unbound.0.into_inner().into_iter().zip(1..).map(|(kind, number)| {
         let unused = || Span::default().mistake(format!("${number} is not used"), "count from $1, without gaps");
         kind.ok_or_else(|| unused().of(ErrorKind::UnknownParameter))
     });
-    Ok(Description { parameters: kinds.collect::<Checked<_>>()?, command })
+    Ok((bound, kinds.collect::<Checked<_>>()?))
 }
 
 impl Unbound {
@@ -44,12 +45,16 @@ impl Unbound {
         if known.len() < number {
             known.resize(number, None);
         }
-        let met = match hint {
-            Kind::WholeNumeric => Kind::Numeric,
-            _ if hint.is_text() => Kind::TEXT,
-            _ => hint.clone(),
-        };
-        Ok(known[number - 1].get_or_insert(met).clone())
+        Ok(known[number - 1].get_or_insert(as_parameter(hint)).clone())
+    }
+}
+
+/// A parameter's value may have any length, and any number of decimal places.
+fn as_parameter(kind: &Kind) -> Kind {
+    match kind {
+        Kind::WholeNumeric => Kind::Numeric,
+        _ if kind.is_text() => Kind::TEXT,
+        _ => kind.clone(),
     }
 }
 
@@ -65,6 +70,23 @@ impl Binder<'_> {
             Some(kind) => Ok((literal(datum, &kind, span)?.0, kind)),
             None => literal(datum, hint, span),
         }
+    }
+
+    pub(super) fn is_untyped_parameter(&self, expr: &Expr) -> bool {
+        matches!((&expr.form, self.unbound), (Form::Parameter(number), Some(all)) if all.known(*number).is_none())
+    }
+
+    /// Binds an expression that had no type where it stands, and was left until what follows it had been bound.
+    /// If it is a parameter, what follows must not have given it another type than `hint`.
+    pub(super) fn deferred(&mut self, expr: &Expr, hint: &Kind) -> Checked<Typed> {
+        let (formula, kind) = self.value(expr, hint)?;
+        if self.unbound.is_some()
+            && matches!(expr.form, Form::Parameter(_))
+            && as_parameter(&kind) != as_parameter(hint)
+        {
+            return Err(mismatch(expr.span, &kind, hint));
+        }
+        Ok((formula, kind))
     }
 
     pub(super) fn parameter_has_own_type(&self, number: usize) -> bool {

@@ -133,6 +133,7 @@ impl<'a> Binder<'a> {
             }
         }
         let slots = self.see(&name.text, table);
+        self.tables[plan.sources.len()].is_aliased = written.alias.is_some();
         let join = Join { keys: Vec::new(), on: Formula::TRUE, left: false };
         plan.sources.push(Source { name: table.name.clone(), scan, slots, join, reads_versions: false });
         Ok(())
@@ -143,7 +144,13 @@ impl<'a> Binder<'a> {
     fn results(&mut self, select: &Select, plan: &mut Plan) -> Checked<()> {
         self.aggregates = Some(Vec::new());
         let mut spans = Vec::new();
+        let mut untyped = Vec::new();
         for item in &select.items {
+            if let Item::Value { value, .. } = item
+                && self.is_untyped_parameter(value)
+            {
+                untyped.push(value);
+            }
             let span = self.item(item, plan)?;
             spans.resize(plan.outputs.len(), span);
             if plan.outputs.len().max(select.group_by.len()).max(select.order_by.len()) > LIST_MAX {
@@ -156,11 +163,13 @@ impl<'a> Binder<'a> {
         plan.filter = self.on_rows(select.filter.as_ref())?;
         let mut having = self.optional(select.having.as_ref())?;
         for order in &select.order_by {
-            let by = match output_named(&order.by, plan)? {
+            let output = output_named(&order.by, plan)?;
+            let by = match output {
                 Some(output) => plan.outputs[output].clone(),
                 None => self.value(&order.by, &Kind::TEXT)?.0,
             };
-            if select.distinct && !plan.outputs.contains(&by) {
+            let is_by = |(n, output): (usize, &Formula)| *output == by && !plan.is_window(n);
+            if select.distinct && output.is_none() && !plan.outputs.iter().enumerate().any(is_by) {
                 return Err(order
                     .by
                     .span
@@ -170,6 +179,7 @@ impl<'a> Binder<'a> {
             let nulls_first = order.nulls_first.unwrap_or(order.descending);
             plan.order.push(SortKey { by, descending: order.descending, nulls_first });
         }
+        untyped.into_iter().try_for_each(|parameter| self.deferred(parameter, &Kind::TEXT).map(drop))?;
         let aggregates = self.aggregates.take().unwrap_or_default();
         if aggregates.is_empty() && select.group_by.is_empty() && select.having.is_none() {
             // Such rows come in the order that a server chooses, so it would decide whether 1.0 or 1.00 is shown.
@@ -218,6 +228,7 @@ impl<'a> Binder<'a> {
                 plan.windows.push(Window { output: plan.outputs.len(), aggregate });
                 (Formula::Constant(Operand::Null), kind)
             }
+            _ if self.is_untyped_parameter(value) => (Formula::Constant(Operand::Null), Kind::TEXT),
             _ => self.value(value, &Kind::TEXT)?,
         };
         let name = alias.as_ref().map_or_else(|| heading::of(value, &kind), |alias| &alias.text);
@@ -230,10 +241,8 @@ impl<'a> Binder<'a> {
     fn group_key(&mut self, key: &Expr, plan: &Plan) -> Checked<Formula> {
         let has_column = |name: &str| self.tables.iter().any(|named| named.table.column(name).is_some());
         let is_column = matches!(&key.form, Form::Column { name, .. } if has_column(&name.text));
-        let is_plain = |output: usize| {
-            plan.outputs[output].reads_only(&|slot| slot < self.width())
-                && plan.windows.iter().all(|window| window.output != output)
-        };
+        let is_plain =
+            |output: usize| plan.outputs[output].reads_only(&|slot| slot < self.width()) && !plan.is_window(output);
         match if is_column { None } else { output_named(key, plan)? } {
             Some(output) if is_plain(output) => Ok(plan.outputs[output].clone()),
             Some(_) => Err(key

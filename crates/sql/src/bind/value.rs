@@ -36,9 +36,7 @@ impl Binder<'_> {
 
     /// An expression whose type does not matter. A parameter must have one all the same.
     pub fn of_any_kind(&mut self, expr: &Expr) -> Checked<Formula> {
-        let is_undeclared =
-            matches!((&expr.form, self.unbound), (Form::Parameter(n), Some(all)) if all.known(*n).is_none());
-        Ok(if is_undeclared { self.typed(expr) } else { self.value(expr, &Kind::TEXT) }?.0)
+        Ok(if self.is_untyped_parameter(expr) { self.typed(expr) } else { self.value(expr, &Kind::TEXT) }?.0)
     }
 
     pub fn constant(&mut self, expr: &Expr, wanted: &Kind) -> Checked<Operand> {
@@ -53,14 +51,9 @@ impl Binder<'_> {
 
     /// `hint` is the type to give it if it has none of its own.
     pub fn value(&mut self, expr: &Expr, hint: &Kind) -> Checked<Typed> {
-        (self.depth, self.work) = (self.depth + 1, self.work + 1);
+        self.depth += 1;
         expr.span.check_depth(self.depth)?;
-        if self.work > TEXT_BYTES_MAX {
-            return Err(expr
-                .span
-                .mistake("the statement is too intricate", "nest BETWEEN and IN less")
-                .of(ErrorKind::TooComplex));
-        }
+        self.charge(1, expr.span)?;
         let (formula, kind) = self.form(expr, hint)?;
         // A text is copied each time that it is bound, and wasm traps once it is out of addresses.
         if let Formula::Constant(Operand::Bytes(bytes)) = &formula {
@@ -68,6 +61,16 @@ impl Binder<'_> {
         }
         self.depth -= 1;
         Ok((folded(formula, expr.span)?, kind))
+    }
+
+    fn charge(&mut self, work: usize, span: Span) -> Checked<()> {
+        self.work += work;
+        if self.work > TEXT_BYTES_MAX {
+            return Err(span
+                .mistake("the statement is too intricate", "nest BETWEEN and IN less")
+                .of(ErrorKind::TooComplex));
+        }
+        Ok(())
     }
 
     fn form(&mut self, Expr { form, span }: &Expr, hint: &Kind) -> Checked<Typed> {
@@ -82,13 +85,13 @@ impl Binder<'_> {
             }
             Form::Bytes(_) => {
                 let problem = "this is a string of bits, which Troth does not have";
-                return Err(span.mistake(problem, r"write bytes as '\x01ff'::bytea").of(ErrorKind::Unsupported));
+                return Err(span.mistake(problem, r"write bytes as '\x01ff'::bytea").of(ErrorKind::TypeMismatch));
             }
             Form::Text(text) => return quoted(text, hint, *span),
             Form::Parameter(number) => return self.parameter(*number, hint, *span),
             Form::Column { table, name, in_schema } => {
                 if let Some(alias) = table.as_ref().filter(|_| *in_schema)
-                    && self.tables_called(Some(alias))?[0].table.name != alias.text
+                    && self.tables_called(Some(alias))?[0].is_aliased
                 {
                     return Err(span.mistake("an alias is in no schema", "drop `public.`").of(ErrorKind::UnknownTable));
                 }
@@ -132,8 +135,10 @@ impl Binder<'_> {
         let untyped = Vec::from_iter(order.extract_if(.., |(_, expr)| !self.has_own_type(expr)));
         let mut all = vec![(Formula::TRUE, Kind::TEXT); exprs.len()];
         let mut shared: Option<Kind> = None;
-        for (n, expr) in order.into_iter().chain(untyped) {
-            let typed = self.value(expr, shared.as_ref().unwrap_or(&Kind::TEXT))?;
+        let first_untyped = order.len();
+        for (turn, (n, expr)) in order.into_iter().chain(untyped).enumerate() {
+            let hint = shared.as_ref().unwrap_or(&Kind::TEXT);
+            let typed = if turn < first_untyped { self.value(expr, hint) } else { self.deferred(expr, hint) }?;
             let so_far = shared.unwrap_or_else(|| typed.1.clone());
             let has_unix_time =
                 (so_far.is_time() && typed.1.is_integer()) || (so_far.is_integer() && typed.1.is_time());
@@ -176,13 +181,15 @@ impl Binder<'_> {
             Form::Parameter(number) => self.parameters.get(number.wrapping_sub(1)) == Some(&Datum::Null),
             _ => matches!(expr.form, Form::Null),
         };
-        let has_untyped = exprs.iter().any(|expr| !self.has_own_type(expr) && !is_null(expr));
+        let untyped = exprs.iter().filter(|expr| !self.has_own_type(expr) && !is_null(expr)).count();
+        let is_typed = self.has_own_type(value);
         let (mut items, shared) = self.alike(&exprs)?;
-        // PostgreSQL then types the untyped items by some of the others only.
+        // If the list has columns, PostgreSQL types its untyped items by only some of the others.
         let has_columns = items[1..].iter().any(|(item, _)| !matches!(item, Formula::Constant(_)));
-        if has_untyped && has_columns && items.iter().any(|(_, kind)| *kind != shared && !kind.is_text()) {
-            let problem = "this list mixes quoted text with values of several types";
-            return Err(value.span.mistake(problem, "cast them to one type").of(ErrorKind::Unsupported));
+        let is_mixed = items.iter().any(|(_, kind)| *kind != shared && !kind.is_text());
+        if has_columns && ((untyped > 0 && is_mixed) || (untyped > 1 && !is_typed && !shared.is_text())) {
+            let problem = "the types in this list are not clear";
+            return Err(value.span.mistake(problem, "cast its values to one type").of(ErrorKind::Unsupported));
         }
         let tested = items.remove(0).0;
         let mut constants = Vec::new();
@@ -215,6 +222,10 @@ impl Binder<'_> {
                 .mistake("this pattern's escape is wrong", "an escape is one character, and another must follow it")
                 .of(ErrorKind::InvalidEscape)
         })?;
+        // A constant is matched here and now, and at worst the whole pattern is tried at each of its bytes.
+        if let Formula::Constant(Operand::Bytes(bytes)) = &text {
+            self.charge(bytes.len().saturating_mul(pattern.len()) / 1024, value.span)?;
+        }
         match kind {
             Kind::Of(Type::Enum { labels, .. }) => {
                 let matching = (0..).zip(labels).filter(|(_, label)| like::matches(&pattern, label.as_bytes()));

@@ -8,7 +8,7 @@ use winnow::stream::Stream;
 use super::statement::select;
 use super::token::Kind;
 use super::{Input, Parsed, Stop, bracketed, eat, label, list, name, need, next, of_kind, since, symbol};
-use crate::error::excerpt;
+use crate::error::{ErrorKind, excerpt};
 use crate::syntax::{Call, Expr, Form, Name, TypeName};
 
 /// An expression that must come next.
@@ -220,9 +220,12 @@ fn named(input: &mut Input) -> Parsed<Form> {
         let name = need(label, "a column's name").parse_next(input)?;
         return Ok(Form::Column { table: Some(first), name, in_schema });
     }
-    // COALESCE is a keyword and not a function, so it cannot be quoted.
-    if (is_quoted && first.text == "coalesce") || !eat(input, "(") {
+    if !eat(input, "(") {
         return Ok(Form::Column { table: None, name: first, in_schema });
+    }
+    if is_quoted && first.text == "coalesce" {
+        let mistake = first.span.mistake("COALESCE is a keyword, and not a function", "drop the quotes");
+        return Err(mistake.of(ErrorKind::UnknownOperator).into());
     }
     let distinct = eat(input, "distinct");
     let arguments = match next(input).text {

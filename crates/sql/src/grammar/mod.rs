@@ -11,7 +11,7 @@ mod statement;
 mod token;
 
 use winnow::Parser;
-use winnow::combinator::{opt, preceded, terminated};
+use winnow::combinator::{delimited, opt, preceded, terminated};
 use winnow::error::ParserError;
 use winnow::stream::{Stateful, Stream, TokenSlice};
 use winnow::token::any;
@@ -21,7 +21,7 @@ pub use self::token::is_in_word;
 use self::token::{Kind, Token};
 use crate::TEXT_BYTES_MAX;
 use crate::error::{Checked, Mistake, Span, excerpt};
-use crate::syntax::{Definition, Expr, Name, Statement};
+use crate::syntax::{Definition, Expr, Item, Name, Statement};
 
 /// PostgreSQL's limit.
 const NAME_BYTES_MAX: usize = 63;
@@ -34,6 +34,11 @@ pub fn statement(text: &str) -> Checked<Statement> {
         );
         terminated(one, opt(";")).parse_next(input)
     })
+}
+
+/// A SELECT that has nothing after its list.
+pub fn select_list(text: &str) -> Checked<Vec<Item>> {
+    whole(text, |input| delimited("select", list(statement::item), opt(";")).parse_next(input))
 }
 
 pub fn definitions(text: &str) -> Checked<Vec<Definition>> {

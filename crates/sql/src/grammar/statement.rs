@@ -9,7 +9,7 @@ use super::{
     table_name,
 };
 use crate::syntax::{
-    Assigned, Delete, Expr, Insert, Item, Join, Name, Order, Select, Source, Statement, SystemTime, Update,
+    Assigned, Delete, Expr, Form, Insert, Item, Join, Name, Order, Select, Source, Statement, SystemTime, Update,
 };
 
 pub fn statement(input: &mut Input) -> Parsed<Statement> {
@@ -75,13 +75,15 @@ pub fn select(input: &mut Input) -> Parsed<Select> {
     })
 }
 
-fn item(input: &mut Input) -> Parsed<Item> {
+pub fn item(input: &mut Input) -> Parsed<Item> {
     let start = next(input).span;
     if let Some(table) = opt(terminated(opt(terminated(name, ".")), "*")).parse_next(input)? {
         return Ok(Item::Star { table, span: since(start, input) });
     }
     let value = value(input)?;
-    if keyword::needs_as(next(input)) {
+    // After an operator, PostgreSQL takes these for the start of AT TIME ZONE or for a LIKE's ESCAPE.
+    let may_continue = !matches!(value.form, Form::Column { .. } | Form::Call(_) | Form::Cast(..));
+    if keyword::needs_as(next(input)) || (may_continue && ["at", "escape"].iter().any(|word| next(input) == word)) {
         return Err(next(input).span.mistake("this word cannot be an alias by itself", "write AS before it").into());
     }
     let alias = opt(alt((preceded("as", need(label, "a name")), name))).parse_next(input)?;

@@ -4,8 +4,8 @@ use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::mem;
 
-use troth_model::{Cursor, Datum, Group, Undefined, time};
-use troth_sql::{Heading, Operand, Plan, SortKey};
+use troth_model::{Cursor, Datum, Group, Undefined};
+use troth_sql::{Operand, Plan, SortKey};
 
 use super::groups::{Total, bytes_of};
 
@@ -93,7 +93,7 @@ impl Output {
         }
         let mut shown = Vec::with_capacity(plan.headings.len());
         for (value, heading) in values.zip(&plan.headings) {
-            shown.push(show(heading, value?)?);
+            shown.push(heading.kind.show_checked(value?)?);
         }
         let sort_keys = plan.order.iter().map(|key| key.by.evaluate(row)).collect::<Result<_, _>>()?;
         Ok(self.held.push_mut(Held { sort_keys, row: shown, place }).bytes())
@@ -108,7 +108,7 @@ impl Output {
     /// Makes the trimmed rows final. The caller knows that the totals are whole, and that no later row sorts earlier.
     pub fn release(&mut self, plan: &Plan) -> Result<(), Undefined> {
         let totals = plan.windows.iter().zip(&self.totals).map(|(window, total)| {
-            Ok((window.output, show(&plan.headings[window.output], total.result(&window.aggregate)?)?))
+            Ok((window.output, plan.headings[window.output].kind.show_checked(total.result(&window.aggregate)?)?))
         });
         let totals: Vec<_> = totals.collect::<Result<_, _>>()?;
         for Held { mut row, place, .. } in self.held.drain(..) {
@@ -154,14 +154,6 @@ fn row_bytes(row: &[Datum]) -> usize {
         _ => 0,
     };
     mem::size_of_val(row) + row.iter().map(text).sum::<usize>()
-}
-
-/// Arithmetic can leave the calendar, and such a time would be printed as the calendar's last second.
-fn show(heading: &Heading, value: Operand) -> Result<Datum, Undefined> {
-    match value {
-        Operand::Int(seconds) if heading.kind.is_time() && time::checked(seconds).is_none() => Err(Undefined::Overflow),
-        value => Ok(heading.kind.show(value)),
-    }
 }
 
 fn compare(order: &[SortKey], a: &[Operand], b: &[Operand]) -> Ordering {

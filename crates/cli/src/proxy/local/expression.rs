@@ -3,7 +3,7 @@
 use super::{Scope, functions, name, qualified, value::Value};
 use crate::proxy::{
     problem::{Checked, Problem},
-    types::{self, BOOL, INT4, INT8, NUMERIC, Oid, TEXT, array},
+    types::{self, BOOL, INT2, INT4, INT8, NUMERIC, Oid, TEXT, array},
 };
 use regex::RegexBuilder;
 use sqlparser::ast::{
@@ -54,6 +54,13 @@ impl Scope<'_> {
                     "operators on decimal numbers, in a query on no table of the ledger's",
                 ));
             }
+            Expr::BinaryOp { left, op, right } if is_arithmetic(op) => {
+                // Finding the type takes as long as the expression is, and a small number fits in any.
+                match self.apply(&self.value(left)?, &sign(op), &self.value(right)?)? {
+                    Value::Int(n) if i16::try_from(n).is_err() => Value::Int(n).cast(self.type_of(expr))?,
+                    small => small,
+                }
+            }
             Expr::BinaryOp { left, op, right } => self.apply(&self.value(left)?, &sign(op), &self.value(right)?)?,
             Expr::Between { expr, negated, low, high } => {
                 let bounds = [(">=", low), ("<=", high)].into_iter();
@@ -82,7 +89,8 @@ impl Scope<'_> {
             }
             Expr::Like { negated, expr: text, pattern, escape_char, .. }
             | Expr::ILike { negated, expr: text, pattern, escape_char, .. } => {
-                let fold = |text: String| if matches!(expr, Expr::ILike { .. }) { text.to_lowercase() } else { text };
+                let fold =
+                    |text: String| if matches!(expr, Expr::ILike { .. }) { text.to_ascii_lowercase() } else { text };
                 let escape =
                     escape_char.as_ref().map(|escape| self.value(escape)).transpose()?.and_then(|escape| escape.text());
                 let pattern = self
@@ -132,7 +140,7 @@ impl Scope<'_> {
 
     /// Such a number is only passed through, as text or as an integer, so an operator would get it wrong.
     fn is_decimal(&self, expr: &Expr) -> bool {
-        matches!(expr, Expr::Value(_) | Expr::Cast { .. } | Expr::UnaryOp { .. } | Expr::Nested(_))
+        !matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_) | Expr::BinaryOp { .. })
             && types::is_decimal(self.type_of(expr))
     }
 
@@ -192,6 +200,9 @@ impl Scope<'_> {
             {
                 parameter.clone()
             }
+            ast::Value::HexStringLiteral(_) | ast::Value::SingleQuotedByteStringLiteral(_) => {
+                return Err(Problem::unsupported("strings of bits"));
+            }
             other => (TEXT, other.clone().into_string().ok_or_else(|| Problem::unsupported(other))?.into()),
         })
     }
@@ -200,6 +211,13 @@ impl Scope<'_> {
         let to = to.to_string().to_lowercase();
         match (to.trim_start_matches("pg_catalog."), types::named(&to)) {
             _ if value == Value::Null => Ok(value),
+            // These would cut, pad or round the value.
+            (name, _)
+                if ["(", "float", "real", "double"].iter().any(|part| name.contains(part))
+                    || ["char", "character"].contains(&name) =>
+            {
+                Err(Problem::unsupported(format!("a cast to {to} here")))
+            }
             (_, Some(oid)) => value.cast(oid),
             ("regproc", _) => value.cast(TEXT),
             (class @ ("regclass" | "regtype" | "regnamespace"), _) => {
@@ -289,8 +307,11 @@ impl Scope<'_> {
                 FunctionArguments::Subquery(query) => array::of(of_query(query)),
                 _ => self.type_of_call(&qualified(&call.name).1, &functions::arguments(call)),
             },
+            Expr::BinaryOp { left, op, right } if is_arithmetic(op) => {
+                let sides = [self.type_of(left), self.type_of(right)];
+                [INT8, INT4, INT2].into_iter().find(|widest| sides.contains(widest)).unwrap_or(INT8)
+            }
             Expr::BinaryOp { left, op, right } => match &*sign(op) {
-                "+" | "-" | "*" | "/" | "%" | "&" => INT8,
                 "||" => Some(self.type_of_any([&**left, &**right]))
                     .filter(|&oid| array::element(oid).is_some())
                     .unwrap_or(TEXT),
@@ -305,6 +326,10 @@ impl Scope<'_> {
     pub fn type_of_any<'q>(&self, exprs: impl IntoIterator<Item = &'q Expr>) -> Oid {
         exprs.into_iter().map(|expr| self.type_of(expr)).find(|&oid| oid != TEXT).unwrap_or(TEXT)
     }
+}
+
+fn is_arithmetic(operator: &BinaryOperator) -> bool {
+    matches!(&*sign(operator), "+" | "-" | "*" | "/" | "%" | "&")
 }
 
 /// `OPERATOR(pg_catalog.~)` is `~`.

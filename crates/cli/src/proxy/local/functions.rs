@@ -114,8 +114,8 @@ impl Scope<'_> {
                 array.clone().items()?.filter(|items| !items.is_empty()).map(|items| before + items.len() as i64).into()
             }
             ("quote_ident", [Value::Text(name)]) => quoted(name).into(),
-            ("lower", [Value::Text(text)]) => text.to_lowercase().into(),
-            ("upper", [Value::Text(text)]) => text.to_uppercase().into(),
+            ("lower", [Value::Text(text)]) => text.to_ascii_lowercase().into(),
+            ("upper", [Value::Text(text)]) => text.to_ascii_uppercase().into(),
             ("length", [Value::Text(text)]) => text.chars().count().into(),
             ("replace", [Value::Text(text), Value::Text(from), Value::Text(to)]) if !from.is_empty() => {
                 self.joined(text.split(from).map(String::from).collect(), to)?

@@ -6,11 +6,12 @@ use super::{
 };
 use crate::proxy::{
     problem::{Checked, Problem},
-    types::Field,
+    types::{self, Field},
 };
 use sqlparser::ast::{
-    AccessExpr, Distinct, Expr, GroupByExpr, Ident, LimitClause, OrderByExpr, OrderByKind, OrderBySort, Query, Select,
-    SelectItem, SelectItemQualifiedWildcardKind, SetExpr, SetOperator, SetQuantifier, WindowType,
+    AccessExpr, DataType, Distinct, Expr, GroupByExpr, Ident, LimitClause, OrderByExpr, OrderByKind, OrderBySort,
+    Query, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr, SetOperator, SetQuantifier, TypedString,
+    WindowType,
 };
 use std::{
     borrow::Cow,
@@ -22,6 +23,8 @@ use std::{
 
 /// PostgreSQL's limit.
 const FIELDS_MAX: usize = 1664;
+
+const UNNAMED: &str = "?column?";
 
 type Rows = Vec<Vec<Option<usize>>>;
 
@@ -237,14 +240,35 @@ fn place(expr: &Expr, fields: &[Field]) -> Option<usize> {
 }
 
 fn heading(expr: &Expr) -> String {
+    inner_name(expr).unwrap_or_else(|| match expr {
+        Expr::Cast { data_type, .. } | Expr::TypedString(TypedString { data_type, .. }) => type_heading(data_type),
+        Expr::Nested(inner) | Expr::Collate { expr: inner, .. } => heading(inner),
+        Expr::Case { .. } => "case".into(),
+        _ => UNNAMED.into(),
+    })
+}
+
+/// The name of a column or a function shows through casts, and through the ELSE of a CASE.
+fn inner_name(expr: &Expr) -> Option<String> {
     match expr {
-        Expr::Identifier(ident) => name(ident),
-        Expr::CompoundIdentifier(parts) => name(&parts[parts.len() - 1]),
+        Expr::Identifier(ident) => Some(name(ident)),
+        Expr::CompoundIdentifier(parts) => parts.last().map(name),
         Expr::CompoundFieldAccess { access_chain, .. } if let Some(AccessExpr::Dot(last)) = access_chain.last() => {
-            heading(last)
+            inner_name(last)
         }
-        Expr::Function(call) => qualified(&call.name).1,
-        Expr::Nested(inner) | Expr::Cast { expr: inner, .. } | Expr::Collate { expr: inner, .. } => heading(inner),
-        _ => "?column?".into(),
+        Expr::Function(call) => Some(qualified(&call.name).1),
+        Expr::Nested(inner)
+        | Expr::Cast { expr: inner, .. }
+        | Expr::Collate { expr: inner, .. }
+        | Expr::Case { else_result: Some(inner), .. } => inner_name(inner),
+        _ => None,
+    }
+}
+
+fn type_heading(kind: &DataType) -> String {
+    match (kind, types::named(&kind.to_string()).and_then(types::find)) {
+        (_, Some(known)) => known.name.into(),
+        (DataType::Custom(name, _), None) => qualified(name).1,
+        _ => UNNAMED.into(),
     }
 }

@@ -9,6 +9,7 @@ use crate::proxy::{
     types::{self, Field, Oid},
 };
 use std::rc::Rc;
+use troth_model::{Datum, Type, time};
 
 impl Session<'_> {
     pub fn prepare(&mut self, text: &str, declared: &[Oid]) -> Checked<Prepared> {
@@ -21,8 +22,7 @@ impl Session<'_> {
         let (mut parameters, mut fields) = (Vec::new(), None);
         let body = match control {
             Control::Prepare { name, types, body } => {
-                let declared: Vec<_> =
-                    types.iter().map(|name| types::named(name).unwrap_or(types::UNSPECIFIED)).collect();
+                let declared = types.iter().map(|name| self.type_named(name)).collect::<Checked<Vec<_>>>()?;
                 Body::Prepare { name, statement: inner(self, body, &declared)? }
             }
             Control::Declare { name, is_held, body } => {
@@ -35,7 +35,7 @@ impl Session<'_> {
                 let (statement, given) =
                     (self.statements.get(&name)?, self.look(|sight| local::constants(&arguments, sight))?);
                 statement.check_count(given.len())?;
-                let values = statement.parameters.iter().zip(given).map(|(&oid, text)| types::datum(oid, text));
+                let values = statement.parameters.iter().zip(given).map(|(&oid, given)| argument(oid, given));
                 fields.clone_from(&statement.fields);
                 Body::Execute { values: values.collect::<Checked<_>>()?, statement }
             }
@@ -51,11 +51,39 @@ impl Session<'_> {
         Ok(Prepared { parameters, fields, ..Prepared::new(text, body) })
     }
 
+    /// A parameter of an unknown type must not take the type that it meets: `n / $1` differs for a float.
+    fn type_named(&self, name: &str) -> Checked<Oid> {
+        let catalogue = self.ledger.catalogue();
+        let mut kinds = catalogue.tables().iter().flat_map(|table| &table.columns).map(|column| &column.kind);
+        let is_enumeration = kinds.any(|kind| matches!(kind, Type::Enum { name: known, .. } if known == name));
+        let oid = types::named(name).or(is_enumeration.then_some(types::TEXT));
+        oid.or((name == "unknown").then_some(types::UNSPECIFIED))
+            .ok_or_else(|| Problem::unsupported(format!("the type {name}")))
+    }
+
     fn prepare_sql(&self, text: &str, words: Words, declared: &[Oid]) -> Checked<Prepared> {
         if text.is_empty() {
             return Ok(Prepared::new(text, Body::Empty));
         }
         self.check_not_failed()?;
         self.look(|sight| Prepared::of_sql(text, words, declared, sight))
+    }
+}
+
+/// An argument of EXECUTE, as a value of its parameter's type. Its text alone would make the integer 20260301 a date.
+fn argument(wanted: Oid, (given, text): (Oid, Option<String>)) -> Checked<Datum> {
+    use types::{DATE, INT2, INT4, INT8, NUMERIC, TEXT, TIMESTAMP, TIMESTAMPTZ};
+    let are_both = |family: &[Oid]| family.contains(&wanted) && family.contains(&given);
+    let mismatch = || Problem::new("42804", "an argument of EXECUTE is not of its parameter's type").hint("cast it");
+    match (wanted, given) {
+        (TIMESTAMP | TIMESTAMPTZ, INT4 | INT8) if let Some(seconds) = &text => {
+            time::parse(seconds).map(Datum::Time).ok_or_else(mismatch)
+        }
+        _ if wanted == given || given == TEXT => types::datum(wanted, text),
+        _ if are_both(&[INT2, INT4, INT8, NUMERIC]) || are_both(&[DATE, TIMESTAMP, TIMESTAMPTZ]) => {
+            types::datum(wanted, text)
+        }
+        _ if types::array::element(wanted).and(types::array::element(given)).is_some() => types::datum(wanted, text),
+        _ => Err(mismatch()),
     }
 }

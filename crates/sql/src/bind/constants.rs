@@ -1,0 +1,57 @@
+//! A SELECT without FROM. Nothing about it needs proof, but it must mean what it would with a table.
+
+use troth_model::{Catalogue, Datum};
+
+use super::{Binder, heading, parameter};
+use crate::error::{Checked, ErrorKind};
+use crate::syntax::Item;
+use crate::{Formula, Heading, Kind, SqlError, grammar};
+
+/// A SELECT of constants and parameters.
+#[derive(Debug)]
+pub struct Constants {
+    pub parameters: Vec<Kind>,
+    pub headings: Vec<Heading>,
+    text: String,
+    items: Vec<Item>,
+}
+
+impl Constants {
+    /// A parameter that is not `declared` takes the type of what it meets.
+    pub fn describe(text: &str, declared: &[Option<Kind>], catalogue: &Catalogue) -> Result<Constants, SqlError> {
+        let described = grammar::select_list(text).and_then(|items| {
+            let (columns, parameters) = parameter::describe(declared, |unbound| {
+                Binder { all_tables: catalogue.tables(), unbound: Some(unbound), ..Binder::new(&[]) }.constants(&items)
+            })?;
+            let headings = columns.into_iter().map(|(heading, _)| heading).collect();
+            Ok(Constants { parameters, headings, text: text.to_owned(), items })
+        });
+        described.map_err(|mistake| mistake.within(text))
+    }
+
+    pub fn row(&self, parameters: &[Datum], catalogue: &Catalogue) -> Result<Vec<Datum>, SqlError> {
+        let columns = Binder { all_tables: catalogue.tables(), kinds: &self.parameters, ..Binder::new(parameters) }
+            .constants(&self.items);
+        Ok(columns.map_err(|mistake| mistake.within(&self.text))?.into_iter().map(|(_, value)| value).collect())
+    }
+}
+
+impl Binder<'_> {
+    fn constants(mut self, items: &[Item]) -> Checked<Vec<(Heading, Datum)>> {
+        let column = |item: &Item| {
+            let (value, alias) = match item {
+                Item::Value { value, alias } => (value, alias),
+                Item::Star { span, .. } => return Err(span.mistake("there is no table here", "add FROM")),
+            };
+            let (Formula::Constant(constant), kind) = self.value(value, &Kind::TEXT)? else {
+                unreachable!("what reads no column is folded")
+            };
+            let datum = kind.show_checked(constant).map_err(|undefined| {
+                value.span.mistake(undefined.to_string(), "change the numbers").of(ErrorKind::Arithmetic(undefined))
+            })?;
+            let name = alias.as_ref().map_or_else(|| heading::of(value, &kind), |alias| &alias.text).to_owned();
+            Ok((Heading { name, kind }, datum))
+        };
+        items.iter().map(column).collect()
+    }
+}
