@@ -252,3 +252,6 @@ async fn read(body: Body, bytes_max: usize) -> Result<Bytes, Refusal> {
     // The body is in memory already, so nothing else can fail.
     axum::body::to_bytes(body, bytes_max).await.map_err(|_| Refusal::TooLarge(bytes_max))
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,73 @@
+//! The endpoints, called directly, over a state with one member and no chain.
+
+use troth_database::{Database, Genesis};
+use troth_model::{Catalogue, Committee, Founding, Header, system};
+use troth_trie::MemoryStore;
+
+use super::*;
+use crate::{
+    feed::Feed,
+    pending::{Pending, tests::transaction},
+    shared_proofs::SharedProofs,
+};
+
+const NOW: Timestamp = Timestamp(1000);
+
+/// The state sync lane of validator 0 has no room.
+fn api(threads: &Threads) -> Arc<Api> {
+    let store = Arc::new(MemoryStore::default());
+    let folder = tempfile::tempdir().unwrap();
+    let catalogue = Catalogue::new(system::tables().to_vec());
+    let mut genesis = Genesis::new(store.clone(), catalogue.clone(), folder.path()).unwrap();
+    genesis.add_key(0, transaction(0).signer()).unwrap();
+    let tries = genesis.finish().unwrap().tries();
+    let committee = Committee(vec![transaction(0).signer()]);
+    let header = Founding { time: NOW, committee, catalogue: catalogue.hash(), tries }.header();
+    let (service, _) =
+        Service::new(Hash::default(), Pending::new(1 << 20, usize::MAX), Feed::new(0), SharedProofs::new(0));
+    service.publish(header, &[], Database::open(store, 1 << 20).unwrap().1);
+    Arc::new(Api {
+        service,
+        meter: Meter::start(&tokio::runtime::Handle::current(), folder.path()),
+        lanes: Lanes::new(&threads.handles()),
+        state_sync: [0, 1].map(|places| Lane::new(&threads.handles().state_sync, places)).into(),
+        log_turn: Arc::default(),
+        server: Some(0),
+        floor_wait: Duration::ZERO,
+        receipt_wait: Duration::ZERO,
+    })
+}
+
+fn with_api(story: impl AsyncFnOnce(Arc<Api>)) {
+    let threads = Threads::start(1).unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(async { story(api(&threads)).await });
+}
+
+#[test]
+fn an_overload_sheds_the_replay_of_a_settled_transaction_but_no_new_write() {
+    with_api(async |api| {
+        let send = async |transaction: SignedTransaction, is_overdue| {
+            let request = Request::new(Height(0), Hash::default(), Receipt::query(transaction.id()));
+            let body = Submission { transaction: transaction.bytes().into(), request }.encode();
+            submit(State(api.clone()), Extension(Admission { validator: None, is_overdue }), body.into()).await
+        };
+        let [expired, new] = [NOW.0 - 1, NOW.0 + 1].map(transaction);
+        assert!(send(expired.clone(), false).await.is_ok());
+        assert!(matches!(send(expired, true).await, Err(Refusal::Overloaded { .. })));
+        assert!(send(new, true).await.is_ok());
+        assert_eq!(api.service.pending(), 1);
+    });
+}
+
+#[test]
+fn a_validator_whose_lane_is_full_holds_up_no_other() {
+    with_api(async |api| {
+        let ask = async |validator| {
+            let body = Request::new(Height(0), Hash::default(), Header::query(Height(0))).encode();
+            query(State(api.clone()), Extension(Admission { validator, is_overdue: false }), body.into()).await
+        };
+        assert!(matches!(ask(Some(0)).await, Err(Refusal::Busy)));
+        assert!(ask(Some(1)).await.is_ok() && ask(None).await.is_ok());
+    });
+}
