@@ -10,7 +10,9 @@ We repeated it on real processes, with a preloaded library that shifts one proce
 
 1. **The rate limiters of the peer network ran on the wall clock.** A limiter stores the time at which the next message is
    due. One message that is sent while the clock is fast puts that time in the future, and after the correction the validator
-   sends nothing until then. The consensus engine's deadlines, and several of ours, used the same clock.
+   sends nothing until then. The consensus engine's deadlines, and several of ours, used the same clock, but
+   they were not the cause. With only the limiters put back on the wall clock, the chain made no block in the 30 s after the
+   steps. With only the deadlines and the dates of blocks put back, it made 120, and its longest gap was 2.7 s.
 2. **A server compared block dates with the wall time at which it had started,** to know that it had caught up. State sync and
    mirrors did the same. One that started a day fast was not ready for a day. One that started a day slow answered at once
    from its old state.
@@ -64,10 +66,14 @@ These were reasoned about, and not built.
 | a server starts a day fast, and is corrected | silent, and not ready 100 s later | warns after 0.4 s; ready 0.1 s after the correction |
 | a server starts a day slow | silent, and "ready" with an old state and no peers | warns, follows the chain; ready 0.1 s after the correction |
 
+Under load, 12 real servers had three random clocks stepped 12 times, by 3 s to a day either way, for 3 s each time. 16 clients
+committed 67,200 rows in 51 s and counted their own rows after each write. None of 6,736 requests failed or was wrong, the
+slowest took 0.3 s, and every server was ready within 0.22 s of its correction.
+
 Storms now step up to f clocks at a time by 3 s to 30 days, either way. Each storm ends with such steps on a healed network,
 with its traitors still at work, and restarts some of those servers while their clocks are wrong. Each must report the error,
-and must be ready and vote to finalise a block within 5 s of the correction. In 600 storms of 4 servers and 100 of 12, the
-slowest took under 3 s of simulated time, and 652 took under 1 s.
+and must be ready and vote to finalise a block within 5 s of the correction. In 1,000 storms of 4 servers and 150 of 12, the
+slowest took under 4 s of simulated time, and 1,098 took under 1 s.
 
 ## Not covered
 

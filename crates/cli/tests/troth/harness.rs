@@ -164,6 +164,8 @@ impl Site {
 impl Drop for Site {
     fn drop(&mut self) {
         self.processes.iter().for_each(|process| signal(process.id(), Signal::TERM));
+        // A test that fails may leave a process paused, and the wait for it would never end.
+        self.processes.iter().for_each(|process| signal(process.id(), Signal::CONT));
         self.processes.iter_mut().for_each(|process| drop(process.wait()));
     }
 }
