@@ -34,8 +34,8 @@ The limit was 504 bytes. `VARCHAR(255)` of ASCII still fits. Other indexes keep 
 
 ## State sync always uses the primary index, and cuts parts by counts
 
-State sync refuses a cursor in any other order, and the choice of index depends on what writers store. So the prover does not choose
-for a scan of every version in a range of the primary key.
+State sync refuses a cursor in any other order, so nothing that writers store may steer its scans to another index. I first gave the prover a special
+case for them, and removed it when no test could tell: the choice of index settles on the primary one for such a scan from the schema alone. A test keeps that so.
 
 Parts were equal ranges of ids, so one extreme id put a table into one part. That does not stop a sync, since a part is streamed to a file, but it
 takes away seven eighths of its parallelism. Ranges are now halved until proven counts say that they are small, at most 192 times. A table whose key starts

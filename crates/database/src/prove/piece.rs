@@ -3,7 +3,7 @@
 use super::{Budget, ProveError, frontier::Survey, prune::Pruning, search};
 use crate::{State, choose};
 use troth_model::{
-    ColumnId, Demand, Era, Layout, Malformed, Order, Scan, Sort, Summary, Table, Value, Versions,
+    Demand, Era, Layout, Malformed, Order, Sort, Summary, Value,
     proof::{PieceHead, ProofWriter},
     wire::{self, Reader},
 };
@@ -34,7 +34,7 @@ impl<'a> Piece<'a> {
         // A large scan costs more at every node and at every byte of text, so it gets fewer of both.
         let size = scan.size().max(32);
         let budget = Budget { nodes: budget.nodes * 32 / size, bytes: budget.bytes * 32 / size };
-        let index = if is_primary_key_range(scan, table) { 0 } else { choose::index(state, &self.demand)? };
+        let index = choose::index(state, &self.demand)?;
 
         let is_limited = scan.rows.as_ref().is_some_and(|rows| rows.limit.is_some());
         if scan.after.is_empty() || is_limited {
@@ -105,17 +105,6 @@ impl<'a> Piece<'a> {
         };
         self.demand.eras().iter().map(open).collect()
     }
-}
-
-/// Whether the scan asks for every version in a range of the primary key, in order, as state sync does. Only the primary
-/// index is sure to give such a scan pages in its own order, so nothing that writers store may steer it to another.
-fn is_primary_key_range(scan: &Scan, table: &Table) -> bool {
-    let mut others = (0..table.columns.len()).map(|n| ColumnId(n as u8)).filter(|id| *id != table.primary_key[0]);
-    scan.versions == Versions::All
-        && scan.links.is_empty()
-        && scan.totals.is_none()
-        && scan.rows.as_ref().is_some_and(|rows| rows.order == Order::total([], table, scan.versions))
-        && !others.any(|column| scan.condition.mentions(column))
 }
 
 /// One of the tries that a piece covers.

@@ -4,8 +4,8 @@ use proptest::prelude::*;
 use troth_database::{Budget, Genesis};
 use troth_lab::{Solo, hostile_keys};
 use troth_model::{
-    Catalogue, Cell, ColumnId, Condition, Cursor, Ending, Moment, Order, Query, Reason, Rows, Scan, Statement, TableId,
-    Value, Versions, system,
+    Catalogue, Cell, ColumnId, Comparison, Condition, Cursor, Ending, Moment, Order, Query, Reason, Rows, Scan,
+    Statement, TableId, Value, Versions, system,
 };
 
 use crate::commit;
@@ -116,7 +116,9 @@ fn state_sync_is_served_by_the_primary_index_even_where_another_would_be_cheaper
     solo.commit(&early);
     let as_of = Moment::Height(solo.header().height);
     solo.commit(&late);
-    let found = solo.ask(&Query { as_of, scans: vec![every_version(solo.catalogue(), system::receipts::TABLE)] });
+    let condition = Condition::Compare(system::receipts::EXPIRY_MS, Comparison::GreaterOrEqual, 1.into());
+    let part = Scan { condition, ..every_version(solo.catalogue(), system::receipts::TABLE) };
+    let found = solo.ask(&Query { as_of, scans: vec![part] });
     assert_eq!((found.pieces[0].cost.index, found.pieces[0].rows.len()), (0, 20));
 }
 
