@@ -146,7 +146,11 @@ export class Phone {
   }
 
   /** It never throws, since the transaction may have been sent before, or be found later in the outbox. */
-  async #submit({ id, bytes }: Signed, began: number, signal?: AbortSignal): Promise<{ outcome: Outcome; retryAfterMs?: number }> {
+  async #submit(
+    { id, bytes }: Signed,
+    began: number,
+    signal?: AbortSignal,
+  ): Promise<{ outcome: Outcome; retryAfterMs?: number }> {
     const unknown = (error: unknown) => ({ outcome: { status: "unknown", id, error } as Outcome });
     const keep = (kept: Uint8Array | null) =>
       unless(signal, () => this.#host.storage.update(this.#outbox(id), () => kept, { advice: !kept }));
