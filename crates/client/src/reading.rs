@@ -137,7 +137,7 @@ impl Reading {
     /// The errand for the next page, whose result goes to [`Self::accept`]. The answer must not be complete.
     pub fn next_errand(&mut self, timeout: Duration, client: &Client, now: Now) -> Result<Errand<Query>, Error> {
         let timeout = self.time.begin_page(timeout, now.steady)?;
-        let turns = self.shares.turns(client.choice.servers())?;
+        let turns = self.shares.turns(client.choice.servers(), client.certifier.trust().committee().faults())?;
         let route = |(server, turn)| {
             let question = self.attempt_of(server).and_then(|attempt| attempt.answer.next_query().cloned());
             Route { question, turn }

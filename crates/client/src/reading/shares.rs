@@ -41,6 +41,8 @@ pub(super) struct Shares {
     /// Of the attempts that were given up.
     failed_bytes: u64,
     servers: Vec<Share>,
+    /// How many validators may be faulty.
+    faults: usize,
     /// Why an attempt was last given up.
     failure: Option<AnswerError>,
 }
@@ -59,7 +61,8 @@ struct Share {
 
 impl Shares {
     /// Each server's place in the errand for the next page. It is an error if every attempt has been given up.
-    pub fn turns(&mut self, servers: usize) -> Result<Vec<Turn>, AnswerError> {
+    pub fn turns(&mut self, servers: usize, faults: usize) -> Result<Vec<Turn>, AnswerError> {
+        self.faults = faults;
         self.servers.resize(servers, Share::default());
         let is_out = |share: &Share| share.has_lied || share.is_given_up;
         if let Some(failure) = self.failure.clone().filter(|_| self.servers.iter().all(is_out)) {
@@ -145,12 +148,12 @@ impl Shares {
         self.failure = Some(error);
     }
 
-    /// A query that is too costly fails with every server. So once failed attempts have taken a whole budget, the rest
-    /// split a second one. Each still gets a reply, so no number of liars can have a small answer refused.
+    /// A query that is too costly fails with every server, and a whole budget for each would be gigabytes. So once failed
+    /// attempts have taken more budgets than there can be faulty validators, the remaining servers split one more.
     pub fn may_go_on(&mut self, server: usize) -> bool {
         let budget = AnswerBudget::default().proof_bytes;
         let most = LARGEST_REPLY.max(budget / self.servers.len() as u64);
-        let is_spent = self.failed_bytes >= budget && self.servers[server].attempt_bytes > most;
+        let is_spent = self.failed_bytes / budget > self.faults as u64 && self.servers[server].attempt_bytes > most;
         if let Some(failure) = self.failure.clone().filter(|_| is_spent) {
             self.give_up(server, failure);
         }

@@ -46,10 +46,9 @@ fn cursor(sorts: usize) -> Option<Cursor> {
 
 fn wide_table() -> Table {
     let mut table = Table::new("t");
-    table.columns = vec![Column::required("c", Type::Bytes); 128];
-    for name in ["first", "second"] {
-        table.add_index(name, &[], &Vec::from_iter((0..128).map(ColumnId)));
-    }
+    let columns = Vec::from_iter((0..Table::COLUMNS_MAX).map(|_| table.add_column(Column::required("c", Type::Bytes))));
+    table.set_primary_key(&columns[..1], &columns);
+    table.add_index("second", &[], &columns);
     table
 }
 

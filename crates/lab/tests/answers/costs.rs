@@ -149,3 +149,17 @@ fn explain_says_when_rows_lie_scattered_or_are_checked_on_the_phone() {
     let on = "SELECT 1 FROM t a LEFT JOIN t b ON a.id = b.id AND a.mixed <= b.mixed WHERE a.id = 1";
     assert!(why(on).contains("checked on the client"));
 }
+
+/// 1,500 rows with one key make over two million pairs, from a reply of 20 KB. None of them meets the condition.
+#[test]
+fn one_reply_is_not_joined_with_itself_for_long() {
+    let mut solo = troth_lab::Solo::new("CREATE TABLE t (id BIGINT PRIMARY KEY, n BIGINT)");
+    let rows = Vec::from_iter((0..1500).map(|id| format!("({id}, 0)")));
+    solo.write(0, &format!("INSERT INTO t VALUES {}", rows.join(", ")));
+    let sql = "SELECT a.id, b.id FROM t a LEFT JOIN t b ON a.n = b.n AND a.id + b.id < 0";
+
+    let mut answer = solo.answer(sql, Default::default());
+    answer.accept(solo.ask(answer.next_query().unwrap())).unwrap();
+    assert!(answer.take_rows().len() < 200, "each row that came out was tried with 1,500 others");
+    assert_eq!(solo.select(sql).rows.len(), 1500);
+}

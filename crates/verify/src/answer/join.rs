@@ -11,6 +11,11 @@ use troth_sql::{Plan, Source};
 use super::{AnswerBudget, AnswerError, Row};
 use crate::Piece;
 
+/// Pairs that fail the join's condition take no memory, but there can be as many as the square of the reply's rows. So
+/// one piece is good for this many bytes of pairs, and for a few pairs for each row in hand.
+const TRIED_BYTES_FREE: usize = 32 << 20;
+const TRIES_PER_ROW: usize = 4;
+
 /// Joined rows that await their partners in one table.
 #[derive(Clone, Debug)]
 pub struct Batch {
@@ -54,10 +59,13 @@ impl Batch {
 
         let (mut joined, mut joined_bytes) = (Vec::new(), 0usize);
         let bytes_in_hand = self.rows.iter().chain(&partners).map(Row::bytes).sum();
+        let mut tried_bytes = 0usize;
         for n in 0..self.rows.len() {
             // A row is copied for each of its partners, which can multiply far beyond the size of the reply.
-            // The rows that there is no room for will ask for this piece again.
-            if joined_bytes.saturating_sub(bytes_in_hand) > budget.memory_bytes / 4 {
+            // The rows that there is no room or no time for will ask for this piece again.
+            if joined_bytes.saturating_sub(bytes_in_hand) > budget.memory_bytes / 4
+                || tried_bytes.saturating_sub(TRIED_BYTES_FREE) / TRIES_PER_ROW > bytes_in_hand
+            {
                 waiting.push(self.split_off(n));
                 break;
             }
@@ -66,10 +74,12 @@ impl Batch {
             let pairs =
                 key.and_then(|key| by_key.get(&key)).into_iter().flatten().map(|partner| row.beside(partner, source));
             for pair in pairs {
+                let bytes = pair.bytes();
+                tried_bytes = tried_bytes.saturating_add(bytes);
                 if !source.join.on.holds(&pair.values)? {
                     continue;
                 }
-                joined_bytes += pair.bytes();
+                joined_bytes += bytes;
                 budget.allow_memory(joined_bytes.saturating_sub(bytes_in_hand))?;
                 *matched = true;
                 joined.push(pair);

@@ -12,7 +12,7 @@ fn cost(servers: usize, liars: usize, liars_page: Option<u64>, honest_bytes: u64
     loop {
         let first =
             |(server, turn)| if let Turn::First { bytes_max } = turn { Some((server, bytes_max)) } else { None };
-        let (server, room) = shares.turns(servers).unwrap().into_iter().enumerate().find_map(first).unwrap();
+        let (server, room) = shares.turns(servers, 3).unwrap().into_iter().enumerate().find_map(first).unwrap();
         let is_liar = server < liars;
         let bytes = if is_liar { liars_page.unwrap_or(room as u64) } else { MIB.min(honest_bytes - sent[server]) };
         sent[server] += bytes;
@@ -47,4 +47,33 @@ fn an_honest_attempt_needs_no_second_opinion_until_it_is_large_and_few_after_tha
             "{extra} on top of {honest}"
         );
     }
+}
+
+/// The bytes received until the answer is complete or refused. The `liars` go on until their budgets are spent.
+fn within_budgets(liars: usize, honest_bytes: u64) -> Result<u64, u64> {
+    let budget = AnswerBudget::default().proof_bytes;
+    let mut shares = Shares::default();
+    let mut sent = [0; 12];
+    while let Ok(turns) = shares.turns(sent.len(), 3) {
+        let server = turns.iter().position(|turn| matches!(turn, Turn::First { .. })).unwrap();
+        sent[server] += MIB;
+        shares.count(server, MIB, false);
+        if server >= liars && sent[server] >= honest_bytes {
+            return Ok(sent.iter().sum());
+        } else if sent[server] > budget {
+            shares.give_up(server, AnswerError::TooCostly(budget));
+        } else {
+            shares.may_go_on(server);
+        }
+    }
+    Err(sent.iter().sum())
+}
+
+#[test]
+fn liars_that_spend_their_budgets_do_not_spend_that_of_an_honest_server() {
+    assert!(within_budgets(3, 250 * MIB).is_ok());
+    assert!(within_budgets(11, 20 * MIB).is_ok());
+    let too_costly = within_budgets(0, u64::MAX).unwrap_err();
+    println!("a query that is too costly was refused after {} MiB", too_costly / MIB);
+    assert!(too_costly < 6 * AnswerBudget::default().proof_bytes);
 }
