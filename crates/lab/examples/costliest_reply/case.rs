@@ -23,6 +23,8 @@ pub enum Gene {
     Index,
     /// How many sorts the reply's cursor has. They all tie.
     Sorts,
+    /// Whether the cursor lies before every row, so that any seal may stay sealed.
+    Empty,
     /// How many leaves a forged trie has.
     Leaves,
     /// Whether they are seals, and not rows.
@@ -37,7 +39,7 @@ pub enum Gene {
 }
 
 /// Each gene's name, and the most that it may be.
-const GENES: [(&str, usize); 17] = [
+const GENES: [(&str, usize); 18] = [
     ("rows", 60_000),
     ("columns", 120),
     ("filled", 1),
@@ -49,6 +51,7 @@ const GENES: [(&str, usize); 17] = [
     ("reply", KINDS.len() - 1),
     ("index", 1),
     ("sorts", 500),
+    ("empty", 1),
     ("leaves", 65_000),
     ("sealed", 1),
     ("top", 1),
@@ -61,8 +64,8 @@ impl Gene {
     #[rustfmt::skip]
     pub const ALL: [Self; GENES.len()] = [
         Self::Rows, Self::Columns, Self::Filled, Self::Summarised, Self::Text, Self::Key, Self::Groups, Self::Query,
-        Self::Reply, Self::Index, Self::Sorts, Self::Leaves, Self::Sealed, Self::Top, Self::LeafText, Self::FirstBound,
-        Self::Shape,
+        Self::Reply, Self::Index, Self::Sorts, Self::Empty, Self::Leaves, Self::Sealed, Self::Top, Self::LeafText,
+        Self::FirstBound, Self::Shape,
     ];
     /// Those that leave the table as it is.
     pub const OF_REPLY: &[Self] = Self::ALL.split_at(Self::Query as usize).1;

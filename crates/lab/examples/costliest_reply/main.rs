@@ -40,8 +40,8 @@ const SCORES: [&str; 4] = ["CPU time per byte", "CPU time", "memory per byte", "
 
 /// The search starts from the attacks that are known, and from random cases.
 const KNOWN: [&str; 6] = [
-    "rows=100 reply=3 leaves=15000 sealed=1 top=1 shape=1",
-    "rows=100 key=1 reply=2 leaves=60000 first_bound=60000 shape=1",
+    "rows=100 reply=3 empty=1 leaves=15000 sealed=1 top=1 shape=1",
+    "rows=100 key=1 reply=2 empty=1 leaves=60000 first_bound=60000 shape=1",
     "rows=100 query=4 reply=2 leaves=100 leaf_text=60000",
     "rows=30000 columns=120 reply=1",
     "rows=30000 reply=1 sorts=400",

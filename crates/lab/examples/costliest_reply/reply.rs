@@ -25,7 +25,7 @@ pub fn make(insider: &Insider, query: &Query, case: &Case) -> Option<Vec<u8>> {
     // With nothing sealed, it is true whatever its cursors are.
     let head = PieceHead { index: case[Gene::Index] as u8, end: None, last: None };
     let mut reply = insider.opened(&insider.prove(query, |_| head.clone()));
-    reply.pieces.iter_mut().for_each(|piece| piece.head.end = cursor(case[Gene::Sorts]));
+    reply.pieces.iter_mut().for_each(|piece| piece.head.end = cursor(case));
     if case[Gene::Reply] == 3 {
         let tables = vec![wide.clone(); usize::from(TABLE.0) + 1];
         reply.catalogue = [&solo.state().tries().0[..], &wire::encode(&tables)].concat();
@@ -39,9 +39,11 @@ pub fn make(insider: &Insider, query: &Query, case: &Case) -> Option<Vec<u8>> {
 }
 
 /// `_until` is NULL in every live row, so each sort ties and the next is looked at.
-fn cursor(sorts: usize) -> Option<Cursor> {
-    let order = Order(vec![Sort::ascending(ColumnId::UNTIL); sorts]);
-    (sorts > 0).then(|| Cursor { order, position: vec![Value::Null; sorts] })
+fn cursor(case: &Case) -> Option<Cursor> {
+    let mut position = vec![Value::Null; case[Gene::Sorts]];
+    position.extend((case[Gene::Empty] > 0).then_some(Value::Int(0)));
+    let order = Order(vec![Sort::ascending(ColumnId::UNTIL); position.len()]);
+    (!position.is_empty()).then_some(Cursor { order, position })
 }
 
 fn wide_table() -> Table {
