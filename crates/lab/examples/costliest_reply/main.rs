@@ -30,8 +30,8 @@ use troth_verify::AnswerBudget;
 #[global_allocator]
 static ALLOCATOR: PeakAlloc = PeakAlloc;
 
-/// The widest rows that a schema allows come to about half of this in a debug build.
-const NANOSECONDS_PER_BYTE_MAX: f64 = 20_000.0;
+/// The worst that has been found comes to under half of this in a debug build.
+const NANOSECONDS_PER_BYTE_MAX: f64 = 10_000.0;
 /// Ratios count a reply as at least this long, or the fixed costs would hide all else.
 const BYTES_MIN: usize = 16 << 10;
 /// Building a table takes far longer than checking a reply, so each table is used for several.

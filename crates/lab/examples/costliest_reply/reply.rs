@@ -17,13 +17,13 @@ pub const KINDS: [&str; 4] =
 /// `None` if it cannot be sent.
 pub fn make(insider: &Insider, query: &Query, case: &Case) -> Option<Vec<u8>> {
     let solo = insider.solo;
-    let honest = solo.reply(query).ok()?;
     if case[Gene::Reply] == 0 {
-        return Some(honest);
+        return solo.reply(query).ok();
     }
     let wide = wide_table();
-    // With nothing sealed, it is true whatever its cursors are.
-    let head = PieceHead { index: case[Gene::Index] as u8, end: None, last: None };
+    // An empty page is quick to prove. Once nothing in it is sealed, it is true whatever its cursors are.
+    let before_all = Cursor { order: Order(vec![Sort::ascending(ColumnId::SINCE)]), position: vec![Value::Int(-1)] };
+    let head = PieceHead { index: case[Gene::Index] as u8, end: Some(before_all), last: None };
     let mut reply = insider.opened(&insider.prove(query, |_| head.clone()));
     reply.pieces.iter_mut().for_each(|piece| piece.head.end = cursor(case));
     if case[Gene::Reply] == 3 {
