@@ -52,7 +52,7 @@ numbers, what failed, and the limits of what was measured.
 | [bindings.md](bindings.md) | Kotlin, Swift and Python: threads, cancelled calls, and what they add to a build |
 | [web.md](web.md) | One CORS header; an OpenAPI description from the routes; how the demo serves the app |
 | [app.md](app.md) | The phone app: when a view is current, how a payment is sent once, and the time to the first answer |
-| [attacks.md](attacks.md) | What an independent review, forgeries, fuzzing and mutation found; an answer that liars spoil is started over |
+| [attacks.md](attacks.md) | What an independent review, forgeries, fuzzing and mutation found |
 | [benchmark.md](benchmark.md) | Open-loop load from a seed, with a sample of answers checked by plain loops |
 | [peers.md](peers.md) | Queries a core beside PostgreSQL and GroveDB, on the same rows and queries |
 | [peak.md](peak.md) | The peak on separate machines: where the cores go, what was tried, and what stands in the way |
@@ -65,6 +65,8 @@ numbers, what failed, and the limits of what was measured.
 | [2027-01-05-evidence-names-its-query-and-date.md](2027-01-05-evidence-names-its-query-and-date.md) | Saved answers show their query and the date of their rows; transaction ids have a checksum |
 | [2027-01-05-every-table-pages-by-its-primary-key.md](2027-01-05-every-table-pages-by-its-primary-key.md) | Whole keys in summaries, and a limit on their length, so that no writer can stop state sync |
 | [2027-01-05-a-grant-needs-proof-of-possession.md](2027-01-05-a-grant-needs-proof-of-possession.md) | A new key signs for its member and network; at most 1,000 for each member |
+| [2027-01-05-nothing-in-a-reply-is-used-before-it-is-proven.md](2027-01-05-nothing-in-a-reply-is-used-before-it-is-proven.md) | The catalogue and each root are checked first; a server that hung a client is asked last; the search for costly replies |
+| [2027-01-05-a-costly-cursor-stays-with-its-server.md](2027-01-05-a-costly-cursor-stays-with-its-server.md) | Each server has its own attempt and a share of the bytes; deadlines for whole answers and writes |
 
 A claim is *measured* (we ran it), *computed* (arithmetic or a model), *read* (in the source named), *second-hand*, or
 *recalled* (from memory, and not checked).

@@ -29,7 +29,7 @@ All came from reading. Fuzzing added nothing, and could not have: each needs a l
 The tests are `forgeries/costly.rs`, `hostile.rs` and `spoilers.rs`. Budgeting the search for a page's last row by bytes was
 at first too strict: it made a query on 4 KB rows unanswerable, which the comparison with SQLite caught.
 
-**Starting over.** No rule on cursors can stop the two attacks with true pieces: a cut that suits one index is bound to be dear in
+**Starting over** has since been [replaced](2027-01-05-a-costly-cursor-stays-with-its-server.md). No rule on cursors can stop the two attacks with true pieces: a cut that suits one index is bound to be dear in
 another. Nor can a phone tell which piece did the harm. So an answer that fails after it has begun is tried f + 1 more times, each
 with one server and 1 / (f + 1) of the budget. A query that is truly too costly now takes twice the budget to be refused, and
 liars can still spoil one that needs more than that share.

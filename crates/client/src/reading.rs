@@ -211,10 +211,12 @@ impl Reading {
 
     /// Makes `attempt` the shared state, or leaves it to `server`, or gives it up.
     fn place(&mut self, server: usize, attempt: Attempt, catalogue: &Catalogue) {
-        let memory_bytes = AnswerBudget::default().memory_bytes;
+        let AnswerBudget { memory_bytes, proof_bytes } = AnswerBudget::default();
         let yield_bytes = attempt.answer.final_bytes();
         let is_shared = attempt.answer.next_query().is_none()
             || match attempt.answer.handover(catalogue) {
+                // Otherwise liars could spend the budget on padding, and leave honest servers none.
+                Handover::Harmless if attempt.answer.fruitless_bytes() > proof_bytes / 4 => false,
                 Handover::Harmless => self.attempts.is_empty() || yield_bytes >= YIELD_BYTES_MIN,
                 // Its rows cannot wait any longer. An honest export can get here, by changing its order halfway.
                 Handover::Costly => yield_bytes > memory_bytes,

@@ -170,6 +170,11 @@ impl Answer {
         }
     }
 
+    /// How much of the budget for proofs is spent.
+    pub fn fruitless_bytes(&self) -> u64 {
+        self.fruitless_bytes
+    }
+
     /// Roughly the memory of the rows that [`Self::take_rows`] would return.
     pub fn final_bytes(&self) -> usize {
         self.output.ready_bytes()
