@@ -11,7 +11,7 @@ f + 1 times, which lying mirrors could use up. The timeout was for each page, so
 | Totals of 20 funds at 1M rows, with one empty page | 4.6 KB became 26 MB | 4.5 KB becomes 5.6 KB, in 2 replies |
 | The same, if the liar pads its pages and never stops | not tried | 4.6 MB from the liar, and 4 KB from honest servers |
 | 3 faulty servers, 5 lying mirrors, 1 honest server | 11 of 20 answers refused | 0 of 10; also answered among 500 mirrors that send empty pages |
-| Only a liar that sends empty pages | 431,989 pages, or 70 days | a timeout after 20.05 s, with a timeout of 20 s |
+| Only a liar that sends empty pages | 431,989 pages, or 70 days | a timeout within 23.1 s, with a timeout of 20 s |
 | A write that is held at each step, with a timeout of 20 s | up to 49.8 s | 20 s |
 
 ## The options
@@ -43,6 +43,8 @@ An answer is no longer started over, since rows leave only the shared state. Tha
 - Every cursor of a join looked harmless. But a liar could cut the first table after each row, and leave a scan of the second to others each time.
 - The size of a page looked like a measure of progress, but a liar can pad a page with true rows. Only what lies between the cursors counts now.
 - A harmless cursor can still come on a padded page, and the padding spent a budget that all servers shared. Sharing now stops at a quarter of it.
+- At first only each server's first page was free of the deadline. A test with 500 mirrors then timed out in some runs, and one slow liar could have spent
+  the whole timeout within its share of bytes. Wasted time is now counted for each server.
 - Dropping the restart also dropped a retry that a test relied on, for a lone server that refuses one page. That page is now asked for once more.
 
 ## Deadlines and nonces

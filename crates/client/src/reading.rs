@@ -175,8 +175,8 @@ impl Reading {
             return Err(AnswerError::NotAsked);
         }
         let is_cut = reply.value.pieces.iter().any(|piece| piece.end.is_some());
-        let took = self.time.end_page(&reply, now);
-        self.shares.record(&reply, took);
+        let timing = self.time.end_page(&reply, now);
+        self.shares.record(&reply, timing);
 
         let own = self.attempts.iter().position(|(owner, _)| *owner == server);
         let mut attempt = own.map(|place| self.attempts.swap_remove(place).1);

@@ -3,6 +3,9 @@
 //! An answer starts with the client's timeout, and waiting for a page uses that up. Progress earns time back, up to the
 //! timeout again. So an export of any length finishes, and pages that get nowhere end in a timeout. The time that the
 //! caller takes between pages does not count.
+//!
+//! Each server may waste two turns free of charge, and is passed over once it has wasted one. Otherwise enough lying
+//! mirrors could use up the time before an honest server is asked.
 
 use crate::{Accepted, Error, Failure, Failures, Fault, errand::TURN};
 use std::time::Duration;
@@ -10,43 +13,58 @@ use troth_verify::{Findings, Verified};
 
 /// The slowest progress that keeps an answer alive. It is less than a 2G link carries.
 const PROGRESS_BYTES_PER_SECOND: u64 = 4 << 10;
+/// With a short timeout, turns are short too.
+const TURNS_PER_TIMEOUT_MIN: u32 = 8;
 
 #[derive(Debug, Default)]
 pub(super) struct TimeAllowance {
     /// How much of the timeout is gone.
     used: Duration,
     page_began: Duration,
-    /// The servers that have sent a page that they cut short.
-    senders: Vec<usize>,
+    turn: Duration,
+    /// Each server that has sent a page, and how much longer its pages took than they earned.
+    wasted: Vec<(usize, Duration)>,
+}
+
+/// How one page went.
+pub(super) struct Timing {
+    pub took: Duration,
+    /// Whether its server has now wasted a whole turn.
+    pub is_stalling: bool,
 }
 
 impl TimeAllowance {
     /// Returns how long the page may take.
     pub fn begin_page(&mut self, timeout: Duration, now: Duration) -> Result<Duration, Error> {
         self.page_began = now;
+        self.turn = TURN.min(timeout / TURNS_PER_TIMEOUT_MIN);
         if self.used >= timeout {
-            let stalled = |&server| Failure { server, fault: Fault::Stalled };
-            return Err(Error::Timeout(Failures(self.senders.iter().map(stalled).collect())));
+            let stalled = |&(server, _): &(usize, Duration)| Failure { server, fault: Fault::Stalled };
+            return Err(Error::Timeout(Failures(self.wasted.iter().map(stalled).collect())));
         }
         Ok(timeout - self.used)
     }
 
-    /// Returns how long the page took.
-    pub fn end_page(&mut self, reply: &Accepted<Verified<Findings>>, now: Duration) -> Duration {
+    pub fn end_page(&mut self, reply: &Accepted<Verified<Findings>>, now: Duration) -> Timing {
         let took = now.saturating_sub(self.page_began);
+        let server = reply.warrant.server;
         let pieces = &reply.value.pieces;
-        let earned = if pieces.iter().all(|piece| piece.end.is_none()) {
-            Duration::MAX
-        } else if self.senders.contains(&reply.warrant.server) {
-            time_for(pieces.iter().map(|piece| piece.cost.progress_bytes as u64).sum())
-        } else {
-            // Each server's first page is free if it comes within its turn. Otherwise enough lying mirrors could use up
-            // the time before an honest server is asked.
-            self.senders.push(reply.warrant.server);
-            took.min(TURN + time_for(reply.warrant.wire_bytes))
+        let place = self.wasted.iter().position(|(sender, _)| *sender == server);
+        let earned = match place {
+            _ if pieces.iter().all(|piece| piece.end.is_none()) => Duration::MAX,
+            Some(_) => time_for(pieces.iter().map(|piece| piece.cost.progress_bytes as u64).sum()),
+            // An honest first page may be spent on finding out that the index does not suit the order.
+            None => time_for(reply.warrant.wire_bytes),
         };
-        self.used = self.used.saturating_add(took).saturating_sub(earned);
-        took
+
+        let wasted = match place {
+            Some(place) => &mut self.wasted[place].1,
+            None => &mut self.wasted.push_mut((server, Duration::ZERO)).1,
+        };
+        let free = (2 * self.turn).saturating_sub(*wasted).min(took.saturating_sub(earned));
+        *wasted = wasted.saturating_add(took).saturating_sub(earned);
+        self.used = self.used.saturating_add(took - free).saturating_sub(earned);
+        Timing { took, is_stalling: *wasted > self.turn }
     }
 }
 

@@ -12,11 +12,11 @@
 //! While that leaves room for a reply it goes on with the deepest attempt, so that honest servers do no work twice.
 //! Otherwise it asks the server ranked j + 1. `docs/guarantees.md` has the bound that follows.
 
+use super::allowance::Timing;
 use crate::{
     Accepted, Fault,
     errand::{TURN, Turn},
 };
-use std::time::Duration;
 use troth_model::Reply;
 use troth_verify::{AnswerBudget, AnswerError, Findings, Verified};
 
@@ -98,8 +98,8 @@ impl Shares {
         Ok(self.servers.iter().map(turn).collect())
     }
 
-    /// Counts a page, which `took` that long, and the failures on the way to it.
-    pub fn record(&mut self, reply: &Accepted<Verified<Findings>>, took: Duration) {
+    /// Counts a page, and the failures on the way to it.
+    pub fn record(&mut self, reply: &Accepted<Verified<Findings>>, Timing { took, is_stalling }: Timing) {
         self.bytes += reply.wasted_bytes;
         // A server that merely lost to a hedged request within its turn has not failed.
         for failure in reply.warrant.failures.iter().filter(|failure| failure.fault != Fault::Silent || took >= TURN) {
@@ -112,23 +112,30 @@ impl Shares {
             let reduction = pieces.len() * scan.size().max(PLAIN_SCAN_SIZE) / PLAIN_SCAN_SIZE;
             piece.cost.bytes < SCANT_BYTES / reduction
         });
-        self.count(reply.warrant.server, bytes, is_scant);
+        self.count(reply.warrant.server, bytes);
+        if is_scant || is_stalling {
+            self.strike(reply.warrant.server, STRIKES);
+        }
     }
 
-    fn count(&mut self, server: usize, bytes: u64, is_scant: bool) {
+    fn count(&mut self, server: usize, bytes: u64) {
         self.bytes += bytes;
         let share = self.of(server);
         share.attempt_bytes += bytes;
         share.depth = share.depth.max(share.shared_bytes + share.attempt_bytes);
-        share.strikes = if is_scant { STRIKES } else { 0 };
+        share.strikes = 0;
     }
 
     fn fail(&mut self, server: usize, fault: &Fault) {
+        self.of(server).has_lied |= fault.is_lie();
+        self.strike(server, if *fault == Fault::OverShare { STRIKES } else { 1 });
+    }
+
+    fn strike(&mut self, server: usize, strikes: u32) {
         let bytes = self.bytes;
         let share = self.of(server);
-        share.has_lied |= fault.is_lie();
-        share.strikes += if *fault == Fault::OverShare { STRIKES } else { 1 };
-        // One that does not answer counts as faulty. It is called for again once the answer has grown severalfold.
+        share.strikes += strikes;
+        // One that is passed over counts as faulty. It is called for again once the answer has grown severalfold.
         if share.strikes >= STRIKES {
             share.depth = share.depth.max(bytes);
         }

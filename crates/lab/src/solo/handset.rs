@@ -77,7 +77,8 @@ impl Handset {
         self.run(Errand::new(question, &self.client, self.now), servers)
     }
 
-    fn run<Q: Question>(
+    /// The same, for an errand that is made already.
+    pub fn run<Q: Question>(
         &mut self,
         mut errand: Errand<Q>,
         mut servers: impl FnMut(usize, &Request, Timestamp) -> Vec<u8>,

@@ -19,7 +19,7 @@ fn cost(servers: usize, liars: usize, liars_page: Option<u64>, honest_bytes: u64
         if !is_liar && sent[server] == honest_bytes {
             return sent.iter().sum();
         }
-        shares.count(server, bytes.max(PAGE_BYTES_MIN), false);
+        shares.count(server, bytes.max(PAGE_BYTES_MIN));
     }
 }
 
@@ -57,7 +57,7 @@ fn within_budgets(liars: usize, honest_bytes: u64) -> Result<u64, u64> {
     while let Ok(turns) = shares.turns(sent.len(), 3) {
         let server = turns.iter().position(|turn| matches!(turn, Turn::First { .. })).unwrap();
         sent[server] += MIB;
-        shares.count(server, MIB, false);
+        shares.count(server, MIB);
         if server >= liars && sent[server] >= honest_bytes {
             return Ok(sent.iter().sum());
         } else if sent[server] > budget {
