@@ -16,7 +16,7 @@ use tokio::sync::oneshot;
 use tracing_subscriber::EnvFilter;
 
 /// These log a failed disk, or the stop that follows it, in their own words. The server's last error says it better.
-const ECHOES: &str = "commonware_runtime::utils::handle=off,lsm_tree::compaction=off,\
+const ECHOES: &str = "commonware_runtime::utils::handle=off,\
     commonware_broadcast::buffered::engine=off,commonware_resolver::p2p::engine=off";
 
 #[derive(clap::Args)]

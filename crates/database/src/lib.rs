@@ -8,6 +8,8 @@ mod database;
 mod execute;
 mod genesis;
 mod prove;
+mod repair;
+mod saved;
 mod schema;
 mod state;
 
@@ -15,5 +17,6 @@ pub use database::Database;
 pub use execute::{Allowance, Executed, Inadmissible, Signer, work};
 pub use genesis::{Genesis, GenesisError};
 pub use prove::{Budget, ProveError};
+pub use repair::{Damage, Repair};
 pub use state::State;
-pub use troth_trie::StoreError;
+pub use troth_trie::{MemoryBudget, StoreError, Usage};

@@ -2,19 +2,8 @@
 
 use crate::schema::Schema;
 use std::sync::Arc;
-use troth_model::{
-    Catalogue, Hash, Height, Malformed, Summary, Tree, seal, state,
-    wire::{self, Reader},
-};
-use troth_trie::{Pages, Root, Snapshot, StoreError, Walk};
-
-/// Where the store keeps what is not a page. No page's address starts so.
-pub(crate) const ANCHOR_KEY: &[u8] = b"\xff\xffanchor";
-pub(crate) const CATALOGUE_KEY: &[u8] = b"\xff\xffcatalogue";
-pub(crate) const HEAD_KEY: &[u8] = b"\xff\xffhead";
-
-/// The version of the store's format.
-const FORMAT: u8 = 3;
+use troth_model::{Catalogue, Cell, Era, Hash, Height, Summary, TableId, Tree, seal, state};
+use troth_trie::{Root, Storage, StoreError, Walk};
 
 /// It never changes, and cloning it is cheap.
 #[derive(Clone)]
@@ -26,22 +15,21 @@ pub(crate) struct Inner {
     /// One for each of the schema's shapes.
     pub roots: Vec<Root>,
     pub tries: Tree,
-    pub pages: Pages,
-    /// For each of the pages' unsaved layers, the root of the state that it led to.
-    pub lineage: Vec<Hash>,
+    pub storage: Arc<Storage>,
+    /// About how much memory this state's block took, which a save frees.
+    pub new_bytes: usize,
 }
 
 impl State {
     pub(crate) fn new(
         height: Height,
         schema: Arc<Schema>,
+        storage: Arc<Storage>,
         roots: Vec<Root>,
-        pages: Pages,
-        mut lineage: Vec<Hash>,
+        new_bytes: usize,
     ) -> Self {
         let tries = state::tries(&roots.iter().map(|root| state::trie_hash(root.seal())).collect::<Vec<_>>());
-        lineage.resize(pages.unsaved().len(), state::root(schema.catalogue.hash(), tries.hash()));
-        Self(Arc::new(Inner { height, schema, roots, tries, pages, lineage }))
+        Self(Arc::new(Inner { height, schema, roots, tries, storage, new_bytes }))
     }
 
     pub fn height(&self) -> Height {
@@ -70,24 +58,13 @@ impl State {
     }
 
     pub(crate) fn walk(&self, position: usize) -> Walk<'_> {
-        Walk::new(&self.0.schema.shapes[position], &self.0.pages)
+        Walk::new(&self.0.schema.shapes[position], &self.0.storage)
     }
 
-    /// The record that names this state. It is saved in the same batch as the pages.
-    pub(crate) fn head(&self) -> Vec<u8> {
-        let mut head = wire::encode(&(FORMAT, self.height(), self.root()));
-        self.0.roots.iter().for_each(|root| wire::put_bytes(&mut head, &root.encode()));
-        head
-    }
-
-    pub(crate) fn load(saved: Arc<dyn Snapshot>, cache_bytes: u64) -> Result<Self, StoreError> {
-        let record = |key| saved.get(key)?.ok_or_else(|| StoreError::Damaged("it holds no state".into()));
-        let head = record(HEAD_KEY)?;
-        let mut head = Reader(head.strip_prefix(&[FORMAT]).ok_or(StoreError::Unknown("its format".into()))?);
-        let (height, root) = head.get::<(Height, Hash)>("state")?;
-        let schema = Schema::new(Catalogue::decode(&record(CATALOGUE_KEY)?)?)?;
-        let roots = schema.shapes.iter().map(|shape| Root::decode(shape, head.bytes()?)).collect::<Result<_, _>>()?;
-        let state = Self::new(height, schema.into(), roots, Pages::new(saved, cache_bytes), Vec::new());
-        if state.root() == root { Ok(state) } else { Err(Malformed("state: its parts do not make its root").into()) }
+    /// The live row that has the primary key of `like`.
+    pub(crate) fn find(&self, table: TableId, like: &[Cell]) -> Result<Option<Arc<[u8]>>, StoreError> {
+        let position = self.0.schema.primary(table);
+        let shape = &self.0.schema.shapes[position];
+        self.0.roots[position].find(shape, &self.0.storage, &shape.key.of(like, Era::Live))
     }
 }

@@ -17,7 +17,7 @@ use troth_model::{
     SignedTransaction, Stamp, StampDomain, Statement, TimeReading, Timestamp, Transaction, TransactionId, wire,
 };
 use troth_sql::{Command, Schema};
-use troth_trie::{MemoryStore, Store, StoreError};
+use troth_trie::{MemoryBudget, MemoryStore, Store, StoreError};
 use troth_verify::{Answer, AnswerBudget, Certified, Findings, Rejection, Trust, Verified};
 
 /// A clone stays at its height, and shares the database.
@@ -69,7 +69,7 @@ impl Solo {
         rows: impl FnOnce(&mut Genesis) -> Result<(), E>,
     ) -> Result<Self, E> {
         Self::load(catalogue, store.clone(), scratch, rows)?;
-        Ok(Self::open(store, cache_bytes).map_err(GenesisError::from)?)
+        Ok(Self::open(store, MemoryBudget::of_cache(cache_bytes)).map_err(GenesisError::from)?)
     }
 
     /// Fills an empty store with the members' keys and `rows`.
@@ -87,8 +87,8 @@ impl Solo {
     }
 
     /// Starts from a store that [`Self::load`] filled. If its state is above height 0, a header is made up for it.
-    pub fn open(store: Arc<dyn Store>, cache_bytes: u64) -> Result<Self, StoreError> {
-        let (database, state) = Database::open(store, cache_bytes)?;
+    pub fn open(store: Arc<dyn Store>, budget: MemoryBudget) -> Result<Self, StoreError> {
+        let (database, state) = Database::open(store, budget)?;
         let catalogue = state.catalogue();
 
         let mut servers: Vec<_> = (0..Self::SERVERS).map(|n| SecretKey::from_seed([200 + n; 32])).collect();

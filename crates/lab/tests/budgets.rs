@@ -148,14 +148,42 @@ fn the_documented_limit_is_the_real_one() {
     }
 }
 
-/// The search for costly transactions found that such rows took twice as long as they were charged for.
-#[test]
-fn integer_keys_that_make_many_tall_subtrees_are_charged_for_them() {
-    let mut solo = Solo::with_rows("CREATE TABLE t (id BIGINT PRIMARY KEY)", |genesis| {
-        let mut ids = (0..1000i64).flat_map(|chain| (0..42).map(move |bit| chain << 43 | 1 << bit));
+/// A table of 100 segments, each of which has `rows` rows with even ids.
+fn segments_of(rows: i64) -> Solo {
+    Solo::with_rows("CREATE TABLE t (id BIGINT PRIMARY KEY)", |genesis| {
+        let mut ids = (0..100).flat_map(|segment| (0..rows).map(move |n| segment << 20 | (2 * n)));
         ids.try_for_each(|id| genesis.insert(FIRST_TABLE, [id.into()]))
     })
-    .unwrap();
-    let rows = (0..1000i64).map(|chain| vec![(chain << 43).into()]).collect();
-    assert!(work_of(&mut solo, vec![Statement::Insert { table: FIRST_TABLE, rows }]) > 1000 * 42 * 2);
+    .unwrap()
+}
+
+#[test]
+fn inserts_that_are_aimed_at_full_tails_or_full_segments_are_charged_for_them() {
+    let rows = Vec::from_iter((0..100i64).map(|segment| vec![(segment << 20 | 1).into()]));
+    let [appending, folding, splitting] = [478, 479, 511].map(|segment_rows| {
+        work_of(&mut segments_of(segment_rows), vec![Statement::Insert { table: FIRST_TABLE, rows: rows.clone() }])
+    });
+    assert!(appending < 100 * 40 && folding > 100 * 300 && splitting > 100 * 1300, "{appending} {folding} {splitting}");
+}
+
+#[test]
+fn deletes_are_charged_for_each_segment_that_they_rebuild() {
+    let mut solo = segments_of(478);
+    let mut delete = |ids: Vec<i64>| {
+        work_of_sql(&mut solo, &String::from_iter(ids.iter().map(|id| format!("DELETE FROM t WHERE id = {id};"))))
+    };
+    let together = delete((0..100).map(|n| 2 * n).collect());
+    let apart = delete((0..100).map(|segment| segment << 20).collect());
+    assert!(apart > 100 * 150 && together < apart / 2, "{together} {apart}");
+}
+
+/// In a tall subtree nearly every row is a page of its own, so any change to the base hashes all of it again.
+#[test]
+fn a_change_below_a_tall_subtree_is_charged_for_all_of_it() {
+    let mut solo = chains(10, 500);
+    let delete = |chain| {
+        let condition = Condition::equal(ColumnId(2), Value::Bytes(deep_key(chain, 499)));
+        Statement::Delete { table: FIRST_TABLE, condition }
+    };
+    assert!(work_of(&mut solo, (1..=10).map(delete).collect()) > 10 * 500);
 }

@@ -7,7 +7,7 @@ use troth_model::{
     ColumnId, Condition, Ending, Expression, Height, Moment, Order, Query, Rows, Scan, SecretKey, Statement, TableId,
     Transaction, Value, Version, Versions, system,
 };
-use troth_trie::{DiskStore, MemoryStore};
+use troth_trie::{DiskStore, MemoryBudget, MemoryStore};
 
 const SCHEMA: &str = "
     CREATE TABLE accounts (
@@ -170,7 +170,7 @@ fn a_restart_finds_the_last_save_and_reaches_the_same_root() {
     }
     drop(solo);
 
-    let (database, mut state) = Database::open(open(), 0).unwrap();
+    let (database, mut state) = Database::open(open(), MemoryBudget::of_cache(0)).unwrap();
     assert_eq!((unsaved.len(), state.root()), (5, unsaved[0].0.state));
     for (parent, transaction, header) in unsaved {
         state = database.execute(&state, &parent, header.time, &[transaction]).unwrap().state;

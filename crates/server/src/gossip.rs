@@ -28,7 +28,7 @@ use unchecked::Batch;
 /// A batch is closed once it reaches this size.
 const BATCH_BYTES: usize = 1 << 20;
 
-/// Pages are read ahead for this many transactions at a time, in up to this many jobs.
+/// Segments are read ahead for this many transactions at a time, in up to this many jobs.
 const READ_TOGETHER: usize = 16;
 const READINGS_MAX: usize = 128;
 /// A row costs about three reads, and each thread waits for one at a time.

@@ -70,7 +70,7 @@ impl Server {
         timing.check()?;
         limits.check()?;
         let mut seat = Seat::new(founding, key, timing, limits)?;
-        let (database, saved) = Database::open(store, limits.cache_size())?;
+        let (database, saved) = Database::open(store, limits.memory_budget())?;
         let pending = Pending::new(limits.pending_bytes, limits.member_bytes_per_s);
         let (service, inbox) = Service::new(
             founding.id(),
@@ -78,7 +78,7 @@ impl Server {
             Feed::new(limits.feed_bytes),
             SharedProofs::new(limits.shared_proof_bytes),
         );
-        let anchor = database.anchor()?.map(|(header, certificate)| seat.anchor_at(certificate).map(|()| header));
+        let anchor = database.anchor().map(|(header, certificate)| seat.anchor_at(certificate).map(|()| header));
         let anchor = anchor.transpose()?.filter(|header| header.height == saved.height());
         let timekeeper = Timekeeper::new(founding, seat.number, key, seat.clock_check.clone())?;
         let notary = Notary::new(founding, seat.number, key, service.overload().clone());

@@ -3,6 +3,7 @@
 use commonware_utils::NZU64;
 use serde::{Deserialize, Serialize};
 use std::{num::NonZeroU64, time::Duration};
+use troth_database::MemoryBudget;
 use troth_model::SignedTransaction;
 
 use crate::consensus::BODY_BYTES_MAX;
@@ -72,11 +73,11 @@ pub struct Limits {
     /// What this server may use of its machine. It is found out, not set.
     #[serde(skip)]
     pub memory_bytes: u64,
-    /// The pages kept in memory for reading.
+    /// The cache of segments, for reading.
     pub cache_bytes: CacheBytes,
     /// The proofs that are kept under the newest header, for phones that ask the same. With 0, each is made anew.
     pub shared_proof_bytes: usize,
-    /// Changed pages are saved early once they reach this, and execution waits for the disk at twice this.
+    /// Changed segments are saved early once they reach this, and execution waits for the disk at twice this.
     /// With under 2 GiB of memory it is held to a 16th of that, and `feed_bytes` to a 32nd.
     pub unsaved_bytes: usize,
     /// The block log keeps at least this many blocks, or all if this is unset. No row, receipt or header depends on it.
@@ -150,13 +151,19 @@ impl Timing {
 }
 
 impl Limits {
-    /// Most memory is left to the system, whose cache of the files holds more pages in the same room.
+    /// Most memory is left to the system, whose cache of the files holds more rows in the same room.
     pub fn cache_size(&self) -> u64 {
         const FOR_ALL_ELSE: u64 = 1 << 30;
         match self.cache_bytes {
             CacheBytes::Auto => (self.memory_bytes.saturating_sub(FOR_ALL_ELSE) / 4).max(64 << 20),
             CacheBytes::Exactly(bytes) => bytes,
         }
+    }
+
+    /// What the database may use. A system that does not say how much memory it has sets no limit.
+    pub fn memory_budget(&self) -> MemoryBudget {
+        let server_bytes = if self.memory_bytes == 0 { u64::MAX } else { self.memory_bytes };
+        MemoryBudget { cache_bytes: self.cache_size(), server_bytes }
     }
 
     pub(crate) fn check(&self) -> Result<(), BadSetting> {

@@ -10,11 +10,10 @@ pub fn fork(a: &[u8], b: &[u8]) -> usize {
     differing.map_or(usize::MAX, |byte| 8 * byte + (a[byte] ^ b[byte]).leading_zeros() as usize)
 }
 
-/// The first `bits` bits, padded with zeros.
-pub fn prefix(key: &[u8], bits: usize) -> Vec<u8> {
-    let mut prefix = key[..bits.div_ceil(8)].to_vec();
-    if let Some(last) = prefix.last_mut() {
-        *last &= 0xff << ((8 - bits % 8) % 8);
+/// Appends the first `bits` bits of `key`, padded with zeros to a whole byte.
+pub fn push_prefix(key: &[u8], bits: usize, out: &mut Vec<u8>) {
+    out.extend_from_slice(&key[..bits / 8]);
+    if !bits.is_multiple_of(8) {
+        out.push(key[bits / 8] & !(0xff >> (bits % 8)));
     }
-    prefix
 }

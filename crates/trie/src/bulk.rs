@@ -1,55 +1,48 @@
 //! Building a whole trie from sorted rows, in bounded memory.
 //!
-//! Rows go through the same merge as any block's, a chunk at a time. A chunk touches only the trie's right edge, so a
-//! page that one chunk wrote and the next left alone is finished. Within a level, pages finish in the order of their
-//! addresses, and the store can take them without ever sorting or rewriting them.
+//! Rows go through the same merge as any block's, a chunk at a time. A chunk touches only the trie's right edge. Its
+//! segments are then written to the file, and only the crown stays in memory.
 
-use crate::{Change, Draft, Layer, Load, Pages, Root, Shape, Store, StoreError, page};
-use std::{
-    collections::{BTreeMap, btree_map::Entry},
-    sync::Arc,
+use crate::{
+    Change, Root, Shape, Storage, StoreError, bits, crown::Label, merge::merge, storage::Access, waiting::NetChange,
 };
+use rayon::prelude::*;
 
 pub struct Bulk<'a> {
-    shape: &'a Shape,
-    store: &'a dyn Store,
+    access: Access<'a>,
     root: Root,
-    /// What the last chunk wrote.
-    unfinished: Arc<Layer>,
-    /// One for each level.
-    loads: BTreeMap<u8, Box<dyn Load + 'a>>,
 }
 
 impl<'a> Bulk<'a> {
-    pub fn new(shape: &'a Shape, store: &'a dyn Store) -> Self {
-        Self { shape, store, root: Root::default(), unfinished: Arc::default(), loads: BTreeMap::new() }
+    pub fn new(shape: &'a Shape, storage: &'a Storage) -> Self {
+        Self { access: Access { shape, storage }, root: Root::default() }
     }
 
     /// The keys of `rows` are sorted and distinct, and come after all before them.
     pub fn append(&mut self, rows: Vec<Change>) -> Result<(), StoreError> {
-        let saved = self.store.snapshot();
-        let pages = Pages::new(saved.clone(), 0).with(saved, vec![self.unfinished.clone()]);
-        let (root, log) = Draft::new(self.shape, &pages, &self.root).seal_with(rows)?;
-        self.root = root;
-        self.move_on_to(Layer::from_iter([log]))
+        let changes = Vec::from_iter(rows.into_iter().map(NetChange::first));
+        let Some(first) = changes.first() else { return Ok(()) };
+        // Apart from new segments, the chunk can change only the one that its first key leads to.
+        let reached = self.root.descend(&first.key).map(|segment| segment.label().prefix.to_vec());
+        let start = reached.unwrap_or_default().min(first.key.clone());
+        self.root = Root(merge(self.access, self.root.0.as_ref(), &changes)?);
+
+        // A subtree whose keys all sort before `start` was finished by an earlier chunk.
+        let is_recent = |label: Label| {
+            let fork = bits::fork(label.prefix, &start);
+            fork >= label.prefix_bits || bits::is_set(label.prefix, fork)
+        };
+        Vec::from_iter(self.root.segments_where(is_recent)).into_par_iter().try_for_each(|segment| {
+            // A segment that is only a tail would take a whole block of the file, so it stays in memory.
+            if segment.with_contents(|contents| contents.image.is_some()) {
+                segment.park(self.access)?;
+            }
+            Ok(())
+        })
     }
 
-    pub fn finish(mut self) -> Result<Root, StoreError> {
-        self.move_on_to(Layer::default())?;
-        self.loads.into_values().try_for_each(Load::finish)?;
-        Ok(self.root)
-    }
-
-    fn move_on_to(&mut self, next: Layer) -> Result<(), StoreError> {
-        let before = std::mem::replace(&mut self.unfinished, next.into());
-        for (address, page) in Layer::net_writes([before.as_ref()]) {
-            let Some(page) = page.filter(|_| !self.unfinished.writes.contains_key(address)) else { continue };
-            let load = match self.loads.entry(page::level_in(address)) {
-                Entry::Occupied(load) => load.into_mut(),
-                Entry::Vacant(place) => place.insert(self.store.load()?),
-            };
-            load.put(address, page)?;
-        }
-        Ok(())
+    /// The trie is durable only after a [`crate::Journal`] has saved it.
+    pub fn finish(self) -> Root {
+        self.root
     }
 }

@@ -1,102 +1,84 @@
-//! A version of a trie, and the making of the next.
+//! Making the next version of a trie.
 
 use crate::{
-    Finder, Log, Node, Pages, Shape, StoreError,
-    merge::{Change, Edit},
-    page::Page,
-    tree::Tree,
+    Effort, LookUpEffort, Node, Root, Shape, Storage, StoreError, effort::Forecast, merge::merge, storage::Access,
     waiting::Waiting,
 };
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
-/// One version of a trie: a link to its top page, or nothing if it is empty.
-#[derive(Clone, Debug, Default)]
-pub struct Root(Option<Page>);
+/// A key, with the row to insert or `None` to delete its row.
+pub type Change = (Vec<u8>, Option<Arc<[u8]>>);
 
-impl Root {
-    /// Empty if the trie is.
-    pub fn seal(&self) -> &[u8] {
-        self.0.as_ref().map_or(&[], |link| link.root().seal())
-    }
+/// About how much memory a change holds until it is saved: a new tail and its share of a new path through the crown.
+const BYTES_PER_CHANGE: usize = 2048;
+const BYTES_PER_REHASHED_WEIGHT: usize = 96;
 
-    pub fn node(&self) -> Option<Node<'_>> {
-        self.0.as_ref().map(|link| link.root().into())
-    }
-
-    pub fn encode(&self) -> Vec<u8> {
-        self.0.as_ref().map_or_else(Vec::new, |link| link.encode())
-    }
-
-    pub fn decode(shape: &Shape, bytes: &[u8]) -> Result<Self, StoreError> {
-        Ok(Self(if bytes.is_empty() { None } else { Some(Page::decode(shape, bytes)?) }))
-    }
-}
-
-/// A trie that is being changed. Changes wait until something scans it, which for most tries is never: they are then
-/// all applied together at the end, in parallel. After an error, drop it.
+/// A trie that is being changed. Changes wait until the trie is scanned or finished. After an error, drop it.
 pub struct Draft<'a> {
-    shape: &'a Shape,
-    pages: &'a Pages,
-    tree: Option<Tree>,
+    access: Access<'a>,
+    root: Root,
     waiting: Waiting,
-    log: Mutex<Log>,
-    finder: Finder<'a>,
+    forecast: Forecast,
+    new_bytes: usize,
 }
 
 impl<'a> Draft<'a> {
-    pub fn new(shape: &'a Shape, pages: &'a Pages, root: &Root) -> Self {
-        let (tree, finder) = (root.0.clone().map(Tree::whole), Finder::new(shape, pages));
-        Self { shape, pages, tree, finder, waiting: Waiting::default(), log: Mutex::default() }
+    pub fn new(shape: &'a Shape, storage: &'a Storage, root: &Root) -> Self {
+        Self {
+            access: Access { shape, storage },
+            root: root.clone(),
+            waiting: Waiting::default(),
+            forecast: Forecast::default(),
+            new_bytes: 0,
+        }
     }
 
-    /// Puts `row` under `key`, which must be its key in this trie, or deletes what is there.
+    /// Inserts `row` under `key`, which must be its key in this trie, or deletes the row that has that key.
+    ///
+    /// An insert's key must be free, and a delete's must be taken. To replace a row, delete it first. The trie trusts
+    /// its caller in this, because checking would take the very read that tails avoid.
     pub fn set(&mut self, key: Vec<u8>, row: Option<Arc<[u8]>>) {
+        self.new_bytes += BYTES_PER_CHANGE + row.as_ref().map_or(0, |row| row.len());
         self.waiting.add((key, row));
     }
 
+    /// Says what it will cost to insert `row`, or with `deletes` to delete it. Call it just before [`Self::set`].
+    pub fn forecast_change(&mut self, key: &[u8], row: &[u8], deletes: bool) -> Effort {
+        let effort = self.forecast.change(self.access, &self.root, key, row, deletes);
+        self.new_bytes += BYTES_PER_REHASHED_WEIGHT * effort.rehashed_weight as usize;
+        effort
+    }
+
+    /// Says what [`Self::get`] will cost.
+    pub fn forecast_look_up(&mut self, key: &[u8]) -> LookUpEffort {
+        self.forecast.look_up(&self.root, key)
+    }
+
     pub fn get(&mut self, key: &[u8]) -> Result<Option<Arc<[u8]>>, StoreError> {
-        if let Some(row) = self.waiting.get(key) {
-            return Ok(row.clone());
+        match self.waiting.get(key) {
+            Some(row) => Ok(row.clone()),
+            None => self.root.find(self.access.shape, self.access.storage, key),
         }
-        self.finder.find(self.tree.as_ref().map(Node::from), key)
     }
 
-    /// The longest path to a row, not counting changes that still wait. A writer can make it thousands of nodes.
-    pub fn height(&self) -> u16 {
-        self.tree.as_ref().map_or(0, |tree| tree.weight().height)
-    }
-
-    /// The top of the trie with every change so far. Its summaries are current, but new nodes have no hashes yet.
+    /// The top of the trie with every change so far.
     pub fn node(&mut self) -> Result<Option<Node<'_>>, StoreError> {
-        self.catch_up()?;
-        Ok(self.tree.as_ref().map(Node::from))
+        self.apply_waiting()?;
+        Ok(self.root.node())
     }
 
-    /// The top of the trie without the changes that still wait.
-    pub fn applied(&self) -> Option<Node<'_>> {
-        self.tree.as_ref().map(Node::from)
+    /// Returns the new version, and about how many bytes of memory it holds until it is saved.
+    pub fn finish(mut self) -> Result<(Root, usize), StoreError> {
+        self.apply_waiting()?;
+        Ok((self.root, self.new_bytes))
     }
 
-    pub fn seal(mut self) -> Result<(Root, Log), StoreError> {
+    fn apply_waiting(&mut self) -> Result<(), StoreError> {
         let changes = self.waiting.take();
-        self.seal_with(changes)
-    }
-
-    /// No changes wait. The keys of these are sorted and distinct.
-    pub(crate) fn seal_with(self, mut changes: Vec<Change>) -> Result<(Root, Log), StoreError> {
-        let edit = Edit { shape: self.shape, pages: self.pages, log: &self.log, is_last: true };
-        let mut tree = edit.merge(self.tree, &mut changes, 0)?;
-        tree.iter_mut().try_for_each(|tree| edit.pack(tree))?;
-        // The root keeps a link of its own, not a place in the page that the link happened to be in.
-        let root =
-            tree.as_ref().and_then(Tree::link).map(|link| Page::link_to(self.shape, link, link.body(), link.bit()));
-        Ok((Root(root), self.log.into_inner().expect("no holder panics")))
-    }
-
-    fn catch_up(&mut self) -> Result<(), StoreError> {
-        let mut changes = self.waiting.take();
-        let edit = Edit { shape: self.shape, pages: self.pages, log: &self.log, is_last: false };
-        self.tree = edit.merge(self.tree.take(), &mut changes, 0)?;
+        if !changes.is_empty() {
+            self.root = Root(merge(self.access, self.root.0.as_ref(), &changes)?);
+            self.forecast = Forecast::default();
+        }
         Ok(())
     }
 }

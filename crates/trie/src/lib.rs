@@ -1,41 +1,56 @@
-//! Binary Patricia tries whose nodes commit to a summary of the rows below them.
+//! Merkle tries whose nodes commit to a summary of the rows below them, and the file that stores them.
 //!
-//! A trie's shape depends only on its keys. So nothing is ever rebalanced, a bulk load equals the same rows inserted
-//! one by one, and subtrees can be changed and hashed side by side.
+//! A trie is a binary Patricia trie down to its *segments*, which hold a few hundred rows each. Everything above the
+//! segments (the *crown*) stays in memory. A segment keeps its newest rows in a small *tail*, also in memory, and the
+//! rest in a *base* on disk. Most inserts therefore read and write nothing but the journal. [`rule`] defines the shape,
+//! which depends only on the rows, and `docs/storage.md` explains the design and the file's format.
 //!
-//! A [`Root`] names one immutable version of a trie, whose pages are found through [`Pages`]. A [`Walk`] reads it,
-//! and a [`Finder`] looks up its keys.
-//! A [`Draft`] changes it, and is sealed into a new root and a [`Log`] of pages. A block's logs make a [`Layer`],
-//! which in time reaches a [`Store`].
+//! - A [`Root`] is one immutable version of a trie. Versions share the nodes that they have in common.
+//! - A [`Walk`] reads a version node by node, and [`Root::find`] looks up a key.
+//! - A [`Draft`] makes the next version, and a [`Bulk`] builds a first one from sorted rows.
+//! - A [`Journal`] saves versions to a [`Store`], and a [`Recovery`] reads the last saved one back.
 
-mod bare;
 mod bits;
 mod bulk;
-mod disk;
+mod crown;
 mod draft;
-mod finder;
-mod log;
+mod effort;
+mod error;
+mod expanded;
+mod file;
+mod find;
+mod journal;
 mod merge;
-mod pack;
-mod page;
-mod pages;
 mod ration;
+mod repair;
+pub mod rule;
+mod run;
+mod segment;
 mod shape;
+mod storage;
 mod store;
-mod tree;
 mod waiting;
 mod walk;
-mod weight;
 
 pub use bulk::Bulk;
-pub use disk::DiskStore;
-pub use draft::{Draft, Root};
-pub use finder::Finder;
-pub use log::Log;
-pub use merge::Change;
-pub use page::trie_in;
-pub use pages::{Layer, Pages};
+pub use crown::Root;
+pub use draft::{Change, Draft};
+pub use effort::{Effort, LookUpEffort};
+pub use error::StoreError;
+pub use journal::{Journal, Recovery, Usage};
 pub use ration::{Ration, Shortage, Spent};
+pub use repair::DamagedSegment;
 pub use shape::Shape;
-pub use store::{Load, MemoryStore, Snapshot, Store, StoreError, Write};
+pub use storage::{MemoryBudget, Storage};
+pub use store::{DiskStore, Fault, MemoryStore, Store};
 pub use walk::{Node, Opened, Walk};
+
+/// A writer chooses keys, and so can make a path thousands of nodes long. Recursion along a path goes through here.
+fn with_stack<T>(recurse: impl FnOnce() -> T) -> T {
+    stacker::maybe_grow(128 << 10, 2 << 20, recurse)
+}
+
+/// A mutex is poisoned only after a panic, which stops the server anyway.
+fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+}

@@ -1,81 +1,97 @@
-//! Applying sorted changes to a tree. The two sides of a branch go side by side, and so do the page reads they need.
+//! Applying sorted changes to a trie. The two sides of a branch are changed in parallel.
 
 use crate::{
-    Pages, Shape, StoreError, bits,
-    log::Log,
-    page::At,
-    tree::{Tree, with_stack},
+    StoreError, bits,
+    crown::Tree,
+    rule::SEGMENT_WEIGHT,
+    run,
+    segment::{self, Segment},
+    storage::Access,
+    waiting::NetChange,
+    with_stack,
 };
-use std::sync::{Arc, Mutex};
-use troth_model::seal;
 
-/// A key, with its new row or `None` to delete it.
-pub type Change = (Vec<u8>, Option<Arc<[u8]>>);
+/// Fewer changes than this on one side are not worth another thread's attention.
+const PARALLEL_CHANGES_MIN: usize = 8;
 
-/// Fewer changes than this are not worth another thread's attention.
-const CHANGES_SHARED_MIN: usize = 8;
-
-/// One trie while it is being changed.
-pub struct Edit<'a> {
-    pub shape: &'a Shape,
-    pub pages: &'a Pages,
-    pub log: &'a Mutex<Log>,
-    /// No changes follow these. So each page is packed as soon as it is merged, while the processor's cache holds it.
-    pub is_last: bool,
+/// A subtree whose parent is not yet known.
+enum Merged {
+    Tree(Tree),
+    /// Neighbouring segments that have become light enough to be one. Their parent may add more to them, so they are
+    /// united only when it does not, and a delete under a long chain of small segments rebuilds them once.
+    Light(Vec<Segment>),
 }
 
-impl Edit<'_> {
-    /// The keys of `changes` are sorted and distinct. They agree with all of `tree`'s in the first `agreed` bits.
-    pub fn merge(&self, tree: Option<Tree>, changes: &mut [Change], agreed: usize) -> Result<Option<Tree>, StoreError> {
-        let (Some((first, _)), Some((last, _))) = (changes.first(), changes.last()) else { return Ok(tree) };
-        let Some(tree) = tree else {
-            return match changes {
-                [(key, row)] => Ok(row.take().map(|row| Tree::row(std::mem::take(key), row))),
-                _ => self.split(bits::fork(&changes[0].0, &changes[changes.len() - 1].0), None, None, changes),
-            };
-        };
+/// The trie after `changes`, whose keys are sorted and distinct.
+pub fn merge(access: Access, tree: Option<&Tree>, changes: &[NetChange]) -> Result<Option<Tree>, StoreError> {
+    merge_subtree(access, tree, changes)?.map(|merged| merged.into_tree(access)).transpose()
+}
 
-        // A change that strays from the bits the tree's keys share needs a new branch above the tree.
-        let shared = tree.shared_bits().unwrap_or(usize::MAX);
-        if agreed < shared {
-            let sample = tree.sample_key(self.shape)?;
-            let fork = bits::fork(&sample, first).min(bits::fork(&sample, last));
-            if fork < shared {
-                let (left, right) = if bits::is_set(&sample, fork) { (None, Some(tree)) } else { (Some(tree), None) };
-                return self.split(fork, left, right, changes);
-            }
+fn merge_subtree(access: Access, tree: Option<&Tree>, changes: &[NetChange]) -> Result<Option<Merged>, StoreError> {
+    let (Some(first), Some(last)) = (changes.first(), changes.last()) else {
+        return Ok(tree.cloned().map(Merged::Tree));
+    };
+    let branch = match tree {
+        Some(Tree::Branch(branch)) => branch,
+        Some(Tree::Segment(segment)) => return Ok(change_segment(access, segment, changes)?.map(Merged::Tree)),
+        None => {
+            let items = run::apply(access.shape, &[], changes.iter().map(NetChange::edit))?;
+            return Ok(segment::build(access.shape, &items)?.map(Merged::Tree));
         }
-        let tree = if let Some(link) = tree.link() { self.unlink(link)? } else { tree };
-        match tree.into_children() {
-            Some((left, right)) => self.split(shared, Some(left), Some(right), changes),
-            // It is a row with this very key, so the change takes its place.
-            None => self.merge(None, changes, agreed),
+    };
+
+    // A key that strays from the branch's prefix needs a new branch above it.
+    let label = branch.label();
+    let bit = label.agreement(&first.key).min(label.agreement(&last.key));
+    let (left, right) = match &**branch {
+        [left, right] if bit == label.prefix_bits => (Some(left), Some(right)),
+        _ if bits::is_set(label.prefix, bit) => (None, tree),
+        _ => (tree, None),
+    };
+    let (for_left, for_right) = changes.split_at(changes.partition_point(|change| !bits::is_set(&change.key, bit)));
+    let merge_left = || with_stack(|| merge_subtree(access, left, for_left));
+    let merge_right = || with_stack(|| merge_subtree(access, right, for_right));
+    let (left, right) = if for_left.len().min(for_right.len()) >= PARALLEL_CHANGES_MIN {
+        rayon::join(merge_left, merge_right)
+    } else {
+        (merge_left(), merge_right())
+    };
+    match (left?, right?) {
+        (Some(left), Some(right)) => join(access, left, right).map(Some),
+        (left, right) => Ok(left.or(right)),
+    }
+}
+
+fn change_segment(access: Access, segment: &Segment, changes: &[NetChange]) -> Result<Option<Tree>, StoreError> {
+    match segment.change_tail(access, changes)? {
+        Some(changed) => Ok(Some(Tree::Segment(changed))),
+        None => segment::rebuild(access, segment, changes),
+    }
+}
+
+fn join(access: Access, left: Merged, right: Merged) -> Result<Merged, StoreError> {
+    if let (Some(left), Some(right)) = (left.segments(), right.segments())
+        && left.iter().chain(right).map(|segment| segment.weight).sum::<u32>() < SEGMENT_WEIGHT
+    {
+        return Ok(Merged::Light([left, right].concat()));
+    }
+    Ok(Merged::Tree(Tree::branch(access.shape, left.into_tree(access)?, right.into_tree(access)?)?))
+}
+
+impl Merged {
+    /// `None` for a branch, which is always too heavy to be a segment.
+    fn segments(&self) -> Option<&[Segment]> {
+        match self {
+            Self::Tree(Tree::Branch(_)) => None,
+            Self::Tree(Tree::Segment(segment)) => Some(std::slice::from_ref(segment)),
+            Self::Light(segments) => Some(segments),
         }
     }
 
-    fn split(
-        &self,
-        bit: usize,
-        left: Option<Tree>,
-        right: Option<Tree>,
-        changes: &mut [Change],
-    ) -> Result<Option<Tree>, StoreError> {
-        let (for_left, for_right) = changes.split_at_mut(changes.partition_point(|(key, _)| !bits::is_set(key, bit)));
-        let is_worth_sharing = for_left.len().min(for_right.len()) >= CHANGES_SHARED_MIN / 2;
-        let left = || with_stack(|| self.merge(left, for_left, bit + 1));
-        let right = || with_stack(|| self.merge(right, for_right, bit + 1));
-        let (left, right) = if is_worth_sharing { rayon::join(left, right) } else { (left(), right()) };
-        let mut tree = Tree::join(bit, left?, right?);
-        tree.iter_mut().filter(|_| self.is_last).try_for_each(|tree| self.settle(tree))?;
-        Ok(tree)
-    }
-
-    /// The page that `link` names. It is then gone from the store, unless it is written again.
-    pub fn unlink(&self, link: At) -> Result<Tree, StoreError> {
-        let (page, address) = (self.pages.follow(self.shape, link)?, link.address(self.shape.id));
-        // Nearly all of it will be copied.
-        page.root().prefetch();
-        self.log.lock().expect("no holder panics").opened.push((address, (self.shape.id, seal::hash(link.seal()))));
-        Ok(Tree::whole(page))
+    fn into_tree(self, access: Access) -> Result<Tree, StoreError> {
+        match self {
+            Self::Tree(tree) => Ok(tree),
+            Self::Light(segments) => Ok(Tree::Segment(segment::unite(access, &segments)?)),
+        }
     }
 }

@@ -10,7 +10,8 @@ use std::{
 
 #[derive(Clone, Copy, Debug)]
 pub struct Ration {
-    /// Cached or not. A page counts each time that it is entered.
+    /// A page is about 20 rows, 16 branches of a crown, or the top of a segment. It counts each time that it is entered,
+    /// whether or not it is cached.
     pub pages: usize,
     /// No read of the store is begun once the earlier ones have taken this long.
     pub reading: Duration,

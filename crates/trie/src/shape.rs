@@ -1,7 +1,12 @@
-//! What makes one trie differ from another.
+//! What makes one trie differ from another: its table, its key and the columns that it summarises.
 
-use crate::StoreError;
-use troth_model::{Key, Layout, Table, TrieId, row};
+use smallvec::SmallVec;
+use troth_model::{
+    Key, Layout, Malformed, Table, TrieId,
+    row::{self, Cells},
+    seal,
+    wire::Reader,
+};
 
 #[derive(Clone, Debug)]
 pub struct Shape {
@@ -16,8 +21,36 @@ impl Shape {
         self.table.indexes[usize::from(self.id.index)].layout(self.id.era)
     }
 
-    /// Keys are not stored: a row's key follows from the row.
-    pub(crate) fn key_of(&self, row: &[u8]) -> Result<Vec<u8>, StoreError> {
+    /// Keys are not stored, because a row's key follows from the row.
+    pub fn key_of(&self, row: &[u8]) -> Result<Vec<u8>, Malformed> {
         Ok(self.key.of(&row::decode(&self.table, row)?, self.id.era))
+    }
+
+    /// Appends the seal of a leaf to `out`.
+    pub(crate) fn seal_row(&self, row: &[u8], out: &mut Vec<u8>) -> Result<(), Malformed> {
+        let mut cells = Cells::new();
+        row::read(&self.table, &mut Reader(row), &mut cells)?;
+        seal::leaf(self.layout(), row, &cells, out);
+        Ok(())
+    }
+
+    /// Appends the seal of a branch to `out`.
+    pub(crate) fn seal_branch(&self, children: &Children, out: &mut Vec<u8>) -> Result<(), Malformed> {
+        seal::branch(self.layout(), &children.seals, children.left_length, out)
+    }
+}
+
+/// A copy of the two seals that a branch hashes, so that the branch's own seal can go into the buffer that they came from.
+pub(crate) struct Children {
+    seals: SmallVec<[u8; 256]>,
+    left_length: usize,
+}
+
+impl Children {
+    #[inline]
+    pub fn new(left: &[u8], right: &[u8]) -> Self {
+        let mut seals = SmallVec::from_slice(left);
+        seals.extend_from_slice(right);
+        Self { seals, left_length: left.len() }
     }
 }

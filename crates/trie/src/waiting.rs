@@ -1,19 +1,42 @@
 //! The changes that a draft has yet to apply.
 //!
-//! Statements run one at a time, and read few of the tries that they change. So a change is only noted, and all are put
-//! in order at the block's end, when the tries go side by side.
+//! Statements run one at a time, and scan few of the tries that they change. So a change is only noted, and all are
+//! applied at the end of the block, when the tries and their subtrees can be changed in parallel.
 
-use crate::merge::Change;
+use crate::{Change, run::Edit};
 use foldhash::HashMap;
 use rayon::prelude::*;
 use std::{mem, sync::Arc};
 
+/// A row's bytes, or `None` if it is deleted.
+type Row = Option<Arc<[u8]>>;
+
+/// What a series of changes comes to for one key.
+#[derive(Debug, PartialEq)]
+pub struct NetChange {
+    pub key: Vec<u8>,
+    pub row: Row,
+    /// Whether the trie has a row with this key. Knowing that it has none saves an insert from reading the base.
+    pub existed: bool,
+}
+
 #[derive(Default)]
 pub struct Waiting {
-    /// Those that came before the last look-up.
-    by_key: HashMap<Vec<u8>, Option<Arc<[u8]>>>,
-    /// Those since, oldest first.
+    /// The changes that came before the last look-up: the newest row of each key, and whether the key existed.
+    by_key: HashMap<Vec<u8>, (Row, bool)>,
+    /// The changes since then, oldest first.
     noted: Vec<Change>,
+}
+
+impl NetChange {
+    /// A key's changes alternate between inserts and deletes, so the first one tells whether the key existed.
+    pub fn first((key, row): Change) -> Self {
+        Self { key, existed: row.is_none(), row }
+    }
+
+    pub fn edit(&self) -> Edit<'_, '_> {
+        (&self.key, self.row.as_deref())
+    }
 }
 
 impl Waiting {
@@ -22,27 +45,45 @@ impl Waiting {
     }
 
     /// The last change under `key`.
-    pub fn get(&mut self, key: &[u8]) -> Option<&Option<Arc<[u8]>>> {
-        self.by_key.extend(self.noted.drain(..));
-        self.by_key.get(key)
+    pub fn get(&mut self, key: &[u8]) -> Option<&Row> {
+        for NetChange { key, row, existed } in self.noted.drain(..).map(NetChange::first) {
+            self.by_key.entry(key).or_insert((None, existed)).0 = row;
+        }
+        self.by_key.get(key).map(|(row, _)| row)
     }
 
-    /// The last change under each key, sorted by key.
-    pub fn take(&mut self) -> Vec<Change> {
+    /// The net change under each key, sorted by key.
+    pub fn take(&mut self) -> Vec<NetChange> {
         let Self { by_key, noted } = mem::take(self);
-        let mut newest_first = Vec::from_iter(noted.into_iter().rev().chain(by_key));
-        newest_first.par_sort_by(|(one, _), (other, _)| one.cmp(other));
-        newest_first.dedup_by(|(older, _), (newer, _)| older == newer);
-        newest_first
+        let earlier = by_key.into_iter().map(|(key, (row, existed))| NetChange { key, row, existed });
+        let mut changes = Vec::from_iter(earlier.chain(noted.into_iter().map(NetChange::first)));
+        // The sort is stable, so the changes to one key stay in their order.
+        changes.par_sort_by(|one, other| one.key.cmp(&other.key));
+        changes.dedup_by(|later, first| {
+            let is_same_key = later.key == first.key;
+            if is_same_key {
+                first.row = later.row.take();
+            }
+            is_same_key
+        });
+        changes.retain(|change| change.existed || change.row.is_some());
+        changes
     }
 }
 
 #[test]
-fn the_last_change_under_a_key_counts_whether_or_not_a_look_up_came_between() {
-    let (mut waiting, change) = (Waiting::default(), |key: u8, row: u8| (vec![key], Some(Arc::from([row]))));
-    [change(3, 0), change(1, 0), change(1, 1), change(4, 0)].into_iter().for_each(|change| waiting.add(change));
-    assert_eq!(waiting.get(&[1]), Some(&change(1, 1).1));
-    [change(2, 0), (vec![3], None), change(2, 1)].into_iter().for_each(|change| waiting.add(change));
-    assert_eq!(waiting.take(), [change(1, 1), change(2, 1), (vec![3], None), change(4, 0)]);
+fn the_first_change_tells_whether_a_key_existed_and_the_last_what_it_holds() {
+    let put = |key: u8, row: u8| (vec![key], Some(Arc::from([row])));
+    let delete = |key: u8| (vec![key], None);
+    let mut waiting = Waiting::default();
+    for change in [put(3, 0), delete(1), put(1, 1), put(4, 0)] {
+        waiting.add(change);
+    }
+    assert_eq!(waiting.get(&[1]), Some(&put(1, 1).1));
+    for change in [delete(2), delete(3), delete(4), put(4, 1)] {
+        waiting.add(change);
+    }
+    let net = |(key, row), existed| NetChange { key, row, existed };
+    assert_eq!(waiting.take(), [net(put(1, 1), true), net(delete(2), true), net(put(4, 1), false)]);
     assert_eq!(waiting.take(), []);
 }

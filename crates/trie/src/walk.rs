@@ -1,166 +1,151 @@
-//! Reading a trie, a node at a time, without seeing where its pages end.
+//! Reading a trie a node at a time. A reader sees only branches and rows, and not where the segments begin.
 
 use crate::{
-    Pages, Shape, StoreError,
-    bare::Bare,
-    page::{At, Kind, Page},
-    pages::Kept,
-    tree::{New, Parts, Tree},
+    Root, Shape, Storage, StoreError,
+    crown::Tree,
+    expanded::{Expanded, Kind},
+    ration,
+    run::BASE_PAGE_ROWS,
+    segment::Segment,
+    storage::Access,
 };
-use smallvec::SmallVec;
-use std::cell::OnceCell;
+use smallvec::{SmallVec, smallvec};
+use std::{cell::Cell, sync::Arc};
 use troth_model::{proof, seal};
 use typed_arena::Arena;
 
-/// Keeps alive the pages that one reader has touched, so that nodes can be plain references.
+/// A ration counts this many branches of the crown as one page.
+const BRANCHES_PER_PAGE: usize = 16;
+
+/// Keeps alive the parts of segments that one reader has opened, so that nodes can be plain references.
 pub struct Walk<'a> {
-    shape: &'a Shape,
-    pages: &'a Pages,
-    sealed: Arena<Page>,
-    bare: OnceCell<Arena<Bare>>,
+    access: Access<'a>,
+    opened: Arena<Arc<Expanded>>,
+    branches_opened: Cell<usize>,
 }
 
 #[derive(Clone, Copy)]
-pub struct Node<'a>(pub(crate) Place<'a>);
+pub struct Node<'a>(Place<'a>);
 
 #[derive(Clone, Copy)]
-pub(crate) enum Place<'a> {
-    Stored(At<'a>),
-    New(&'a New),
+enum Place<'a> {
+    Crown(&'a Tree),
+    InSegment { segment: &'a Segment, part: &'a Expanded, node: u16 },
 }
 
 pub enum Opened<'a> {
     Row(&'a [u8]),
-    Branch { bit: usize, left: Node<'a>, right: Node<'a> },
+    Branch { left: Node<'a>, right: Node<'a> },
+}
+
+impl Root {
+    /// The top of the trie, or `None` if it has no rows.
+    pub fn node(&self) -> Option<Node<'_>> {
+        self.0.as_ref().map(|tree| Node(Place::Crown(tree)))
+    }
+}
+
+impl<'a> Node<'a> {
+    /// The node's hash and summary. Knowing them takes no read.
+    #[inline]
+    pub fn seal(self) -> &'a [u8] {
+        match self.0 {
+            Place::Crown(tree) => tree.label().seal,
+            Place::InSegment { part, node, .. } => part.seal(node),
+        }
+    }
+
+    /// The bit of the keys that tells the node's left side from its right, if it is a branch of the crown. Those are the
+    /// nodes that are always in memory.
+    pub fn crown_bit(self) -> Option<usize> {
+        match self.0 {
+            Place::Crown(Tree::Branch(branch)) => Some(branch.label().prefix_bits),
+            _ => None,
+        }
+    }
+
+    /// Whether the node is a segment, so that going below it may take a read. This follows from the rows alone, and not
+    /// from what this server has in memory, so execution may charge for it.
+    #[inline]
+    pub fn is_segment(self) -> bool {
+        matches!(self.0, Place::Crown(Tree::Segment(_)))
+    }
 }
 
 impl<'a> Walk<'a> {
-    pub fn new(shape: &'a Shape, pages: &'a Pages) -> Self {
-        Self { shape, pages, sealed: Arena::with_capacity(32), bare: OnceCell::new() }
+    pub fn new(shape: &'a Shape, storage: &'a Storage) -> Self {
+        Self { access: Access { shape, storage }, opened: Arena::with_capacity(32), branches_opened: Cell::new(0) }
     }
 
     pub fn shape(&self) -> &'a Shape {
-        self.shape
+        self.access.shape
     }
 
-    /// Known without reading the node's page.
     #[inline]
     pub fn summary<'n>(&self, node: Node<'n>) -> &'n [u8] {
-        match node.0 {
-            Place::Stored(node) => seal::summary(node.seal()),
-            Place::New(new) => new.summary(self.shape),
-        }
+        seal::summary(node.seal())
     }
 
-    #[inline(always)]
-    pub fn open<'n>(&'n self, node: Node<'n>) -> Result<Opened<'n>, StoreError> {
-        let node = match node.0 {
-            Place::Stored(link) if link.kind() == Kind::Link => self.follow(link)?,
-            Place::Stored(node) => node,
-            Place::New(New { parts: Parts::Row { row, .. }, .. }) => return Ok(Opened::Row(row)),
-            Place::New(New { parts: Parts::Branch { bit, left, right }, .. }) => {
-                return Ok(Opened::Branch { bit: *bit, left: left.into(), right: right.into() });
+    #[inline]
+    pub fn open<'n>(&'n self, mut node: Node<'n>) -> Result<Opened<'n>, StoreError> {
+        loop {
+            match node.0 {
+                Place::Crown(Tree::Branch(branch)) => {
+                    if self.branches_opened.replace(self.branches_opened.get() + 1).is_multiple_of(BRANCHES_PER_PAGE) {
+                        ration::enter_page()?;
+                    }
+                    let [left, right] = branch.each_ref().map(|child| Node(Place::Crown(child)));
+                    return Ok(Opened::Branch { left, right });
+                }
+                Place::Crown(Tree::Segment(segment)) => node = self.keep(segment, self.access.open_segment(segment)?),
+                Place::InSegment { segment, part, node: at } => match part.kind(at) {
+                    Kind::Row => return Ok(Opened::Row(part.row(at))),
+                    Kind::Branch { left } => {
+                        let [left, right] = [left, at - 1].map(|node| Node(Place::InSegment { segment, part, node }));
+                        return Ok(Opened::Branch { left, right });
+                    }
+                    Kind::Page => node = self.keep(segment, self.access.open_page(part, at)?),
+                    Kind::Base => node = self.keep(segment, self.access.open_base(segment, part.seal(at))?),
+                },
             }
-        };
-        if node.kind() == Kind::Row {
-            return Ok(Opened::Row(node.body()));
         }
-        let (left, right) = node.children();
-        Ok(Opened::Branch { bit: node.bit(), left: left.into(), right: right.into() })
     }
 
-    /// Visits a sealed subtree in pre-order: each node's [`proof::weight`], with its row if it is a leaf.
+    /// Visits a subtree in pre-order, giving each node's [`proof::weight`], and its row if it is a leaf.
     #[inline]
     pub fn visit_all<'n, E: From<StoreError>>(
         &'n self,
         top: Node<'n>,
         mut visit: impl FnMut(usize, Option<&'n [u8]>) -> Result<(), E>,
     ) -> Result<(), E> {
-        let (mut node, mut ahead) = (top.stored(), SmallVec::<[At; 32]>::new());
-        loop {
-            match node.kind() {
-                Kind::Branch => {
-                    visit(proof::weight(node.seal()), None)?;
-                    let (left, right) = node.children();
-                    ahead.push(right);
-                    node = left;
-                    continue;
+        // If every node weighs 1, no seal is needed, and pages need not be hashed.
+        let is_light = proof::is_always_light(self.shape().layout());
+        let mut ahead: SmallVec<[Node; 16]> = smallvec![top];
+        while let Some(node) = ahead.pop() {
+            if is_light
+                && let Place::InSegment { part, node, .. } = node.0
+                && let Some(rows) = part.pre_order(node)
+            {
+                (0..rows.len() / BASE_PAGE_ROWS).try_for_each(|_| ration::enter_page())?;
+                for (branches, row) in rows {
+                    (0..branches).try_for_each(|_| visit(1, None))?;
+                    visit(1, Some(row))?;
                 }
-                Kind::Row => visit(proof::weight(node.seal()), Some(node.body()))?,
-                Kind::Link if node.weight().level() > 0 || !proof::is_always_light(self.shape.layout()) => {
-                    node = self.follow(node)?;
-                    continue;
-                }
-                Kind::Link => match self.pages.follow_for_rows(self.shape, node)? {
-                    Kept::Sealed(page) => {
-                        node = self.sealed.alloc(page).root();
-                        node.prefetch();
-                        continue;
-                    }
-                    Kept::Bare(page) => {
-                        for &(branches, row) in &self
-                            .bare
-                            .get_or_init(|| Arena::with_capacity(16))
-                            .alloc(page)
-                            .rows()
-                            .map_err(StoreError::from)?
-                        {
-                            (0..branches).try_for_each(|_| visit(1, None))?;
-                            visit(1, Some(row))?;
-                        }
-                    }
-                },
+                continue;
             }
-            let Some(next) = ahead.pop() else { return Ok(()) };
-            node = next;
+            match self.open(node)? {
+                Opened::Row(row) => visit(proof::weight(node.seal()), Some(row))?,
+                Opened::Branch { left, right } => {
+                    visit(proof::weight(node.seal()), None)?;
+                    ahead.extend([right, left]);
+                }
+            }
         }
+        Ok(())
     }
 
-    fn follow(&self, link: At) -> Result<At<'_>, StoreError> {
-        let root = self.sealed.alloc(self.pages.follow(self.shape, link)?).root();
-        // Higher pages are more often in the processor's cache, and less of each is read.
-        if link.weight().level() == 0 {
-            root.prefetch();
-        }
-        Ok(root)
-    }
-}
-
-impl<'a> Node<'a> {
-    /// The longest path from here to a row. It is known without reading the node's page.
-    pub fn height(self) -> u16 {
-        match self.0 {
-            Place::Stored(node) => node.weight().height,
-            Place::New(new) => new.weight.height,
-        }
-    }
-
-    /// # Panics
-    /// If the node is new in a draft. Proofs are made from sealed tries only.
-    #[inline]
-    pub fn seal(self) -> &'a [u8] {
-        self.stored().seal()
-    }
-
-    #[inline]
-    pub(crate) fn stored(self) -> At<'a> {
-        let Place::Stored(node) = self.0 else { panic!("a draft's new nodes have no hashes yet") };
-        node
-    }
-}
-
-impl<'a> From<At<'a>> for Node<'a> {
-    #[inline]
-    fn from(node: At<'a>) -> Self {
-        Self(Place::Stored(node))
-    }
-}
-
-impl<'a> From<&'a Tree> for Node<'a> {
-    fn from(tree: &'a Tree) -> Self {
-        match tree {
-            Tree::Stored(held) => held.node().into(),
-            Tree::New(new) => Self(Place::New(new)),
-        }
+    fn keep<'n>(&'n self, segment: &'n Segment, part: Arc<Expanded>) -> Node<'n> {
+        let part = self.opened.alloc(part);
+        Node(Place::InSegment { segment, part, node: part.root() })
     }
 }

@@ -14,7 +14,6 @@ use std::{
     path::{Path, PathBuf},
     process::{Command, Stdio},
 };
-use troth_trie::{DiskStore, Store};
 
 /// Each of the log's files begins with a head, and what the engine stores comes after it.
 const HEAD: Range<usize> = 0..4096;
@@ -178,38 +177,14 @@ fn servers_that_are_all_ahead_of_their_logs_say_so_and_lose_nothing() {
 }
 
 #[test]
-fn damage_that_only_a_compaction_meets_is_mended() {
-    let mut site = site();
-    site.kill([0]);
-    let state = site.path(DATA).join("state");
-    // No query reads these keys. Loads that overlap must be compacted together.
-    let load = |keys: u32, bytes: usize| {
-        let store = DiskStore::open(&state).unwrap();
-        let mut load = store.load().unwrap();
-        for key in (0..keys).chain([u32::MAX]) {
-            let incompressible = Vec::from_iter((0..bytes).map(|_| rand::random::<u8>()));
-            load.put(&[b"\xff\xffunused".as_slice(), &key.to_be_bytes()].concat(), &incompressible).unwrap();
-        }
-        load.finish().unwrap();
-    };
-    load(100, 4096);
-    let is_unused = |file: &_| fs::read(file).unwrap().windows(8).any(|all| all == b"\xff\xffunused");
-    let unused = files_in(&state).into_iter().find(is_unused).unwrap();
-    damage(&unused, 100_000..200_000);
-    (0..16).for_each(|_| load(1, 1));
-
-    site.serve_aloud(0);
-    until("server 0 has a new state", || site.read("said-0").contains("installed the snapshot"));
-    assert_server_0_is_whole_and_votes(&site);
-}
-
-#[test]
 fn a_full_disk_stops_the_server_with_one_error_and_it_resumes() {
     let mut site = site();
     write_some(&site, 1);
     site.kill([0]);
     // No file may grow past this many blocks of 512 bytes. The log meets the first limit, and the state the second.
-    for (blocks, error) in [(1, "error: the disk of net/server-0/data/log failed"), (2048, "error: the store failed")] {
+    for (blocks, error) in
+        [(1, "error: the disk of net/server-0/data/log failed"), (2048, "error: the store has run out of disk space")]
+    {
         let script = format!("trap '' XFSZ; ulimit -f {blocks}; exec \"$0\" serve net/server-0 --tethered");
         let mut serve = Command::new("sh");
         serve.args(["-c", &script, env!("CARGO_BIN_EXE_troth")]).current_dir(site.path("")).env_clear();

@@ -119,10 +119,8 @@ fn a_mirror_survives_a_crash_and_mends_a_damaged_state() {
     kill(&site, 4);
     for file in files_in(&site.path("net/mirror-4/data/state")) {
         let mut bytes = fs::read(&file).unwrap();
-        if file.parent().unwrap().ends_with("tables") {
-            bytes.iter_mut().step_by(50).for_each(|byte| *byte ^= 1);
-            fs::write(file, bytes).unwrap();
-        }
+        bytes.iter_mut().step_by(50).for_each(|byte| *byte ^= 1);
+        fs::write(file, bytes).unwrap();
     }
     site.mirror(4, &[]);
     until("it has a new state", || said(&site, 4).contains("installed the snapshot"));

@@ -1,8 +1,8 @@
-//! The schema and the rows that a case describes, in a database whose pages are all cached.
+//! The schema and the rows that a case describes, in a database whose segments are all cached.
 
 use crate::case::{Case, Gene::*};
 use std::{sync::Arc, time::Duration};
-use troth_database::{Database, Genesis, State};
+use troth_database::{Database, Genesis, MemoryBudget, State};
 use troth_model::{
     ColumnId, Committee, Founding, Header, Reads, SecretKey, SignedTransaction, Statement, TableId, Timestamp,
     Transaction, Value,
@@ -61,7 +61,7 @@ impl World {
         }
         genesis.finish().expect("the rows meet every rule");
 
-        let (database, state) = Database::open(store, 4 << 30).expect("the store works");
+        let (database, state) = Database::open(store, MemoryBudget::of_cache(4 << 30)).expect("the store works");
         let committee = Committee(vec![key.public()]);
         let catalogue = state.catalogue().hash();
         let header = Founding { time: Timestamp(0), committee, catalogue, tries: state.tries() }.header();

@@ -119,7 +119,9 @@ impl<'w, E: From<StoreError>, P: FnMut(&Shape) -> Result<(), E>> Descent<'w, P> 
         let mut ahead = Vec::from_iter(self.reach(top, 1.0)?.map(|top| (top, all_paths)));
         for _ in 0..OPENED_MAX * 32 / self.goal.size().max(32) {
             let Some((open, paths)) = ahead.pop() else { break };
-            let Opened::Branch { bit, left, right } = self.walk.open(open.node)? else { continue };
+            let Opened::Branch { left, right } = self.walk.open(open.node)? else { continue };
+            // Only a small table is opened below its crown, and there any number that all servers share will do.
+            let bit = open.node.crown_bit().unwrap_or(open.rows as usize);
             match (self.reach(left, paths.weight)?, self.reach(right, paths.weight)?) {
                 (Some(left), Some(right)) => {
                     let sides = [left, right].into_iter().zip(paths.split(bit, left.rows, right.rows));

@@ -1,6 +1,5 @@
 //! Which transactions a block may include. One that may not leaves no receipt, so strangers cannot fill the state.
 
-use super::lookups::Lookups;
 use crate::State;
 use troth_model::{
     Cell, PublicKey, SignedTransaction, Timestamp, Transaction, TransactionId, row,
@@ -42,20 +41,6 @@ impl State {
         transaction: &SignedTransaction,
         time: Timestamp,
     ) -> Result<Result<Signer, Inadmissible>, StoreError> {
-        Lookups::new(self).admits(transaction, time)
-    }
-
-    pub fn has_receipt(&self, id: TransactionId) -> Result<bool, StoreError> {
-        Lookups::new(self).has_receipt(id)
-    }
-}
-
-impl Lookups<'_> {
-    pub fn admits(
-        &mut self,
-        transaction: &SignedTransaction,
-        time: Timestamp,
-    ) -> Result<Result<Signer, Inadmissible>, StoreError> {
         let id = transaction.id();
         Ok(if id.expiry < time {
             Err(Inadmissible::Expired)
@@ -68,12 +53,16 @@ impl Lookups<'_> {
         })
     }
 
-    fn has_receipt(&mut self, id: TransactionId) -> Result<bool, StoreError> {
-        let row = [Cell::Null, Cell::Null, Cell::Int(id.expiry.int()), Cell::Bytes(&id.hash.0)];
-        Ok(self.row(receipts::TABLE, &row, |_, _| Some(()))?.is_some())
+    pub fn has_receipt(&self, id: TransactionId) -> Result<bool, StoreError> {
+        let like = [Cell::Null, Cell::Null, Cell::Int(id.expiry.int()), Cell::Bytes(&id.hash.0)];
+        Ok(self.find(receipts::TABLE, &like)?.is_some())
     }
 
-    fn signer(&mut self, key: &PublicKey) -> Result<Option<Signer>, StoreError> {
-        self.row(keys::TABLE, &[Cell::Null, Cell::Null, Cell::Bytes(&key.0)], |_, row| Signer::from_row(row))
+    fn signer(&self, key: &PublicKey) -> Result<Option<Signer>, StoreError> {
+        let Some(bytes) = self.find(keys::TABLE, &[Cell::Null, Cell::Null, Cell::Bytes(&key.0)])? else {
+            return Ok(None);
+        };
+        let table = &self.catalogue().tables()[usize::from(keys::TABLE.0)];
+        Ok(Signer::from_row(&row::decode(table, &bytes)?))
     }
 }

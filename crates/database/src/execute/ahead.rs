@@ -1,15 +1,12 @@
-//! Bringing into the cache the pages that a transaction will need, so that a block need not wait for the disk.
+//! Reading what a transaction will need before its turn comes, so that a block need not wait for the disk.
 //!
 //! None of this is charged, and none of it can change a result.
 
 use super::{
-    lookups::Lookups,
     tables::pinned_primary_key,
     work::{self, Work},
 };
 use crate::State;
-use rayon::prelude::*;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use troth_model::{
     Cell, Era, SignedTransaction, Statement, TableId, Transaction,
     row::{self, Cells},
@@ -22,49 +19,32 @@ const ROWS_MAX: usize = 64;
 const WAITING_ROWS_MAX: usize = 4;
 
 impl State {
-    /// Reads the places in every index that `transactions` plainly will change. Call it while they wait.
+    /// Asks the disk for the segments that `transactions` plainly will rebuild. Call it while they wait in the mempool.
     pub fn read_ahead(&self, transactions: &[SignedTransaction]) -> Result<(), StoreError> {
-        let mut lookups = Lookups::new(self);
         for transaction in transactions.iter().map(SignedTransaction::transaction) {
             for (table, row) in inserted(self, &transaction).take(WAITING_ROWS_MAX) {
-                lookups.reach_places(table, &row)?;
+                self.prefetch(table, &row, false);
             }
             for (table, like) in replaced(self, &transaction).take(WAITING_ROWS_MAX) {
-                lookups.row(table, &like, |lookups, old| Some(lookups.reach_places(table, old)))?.transpose()?;
+                if let Some(old) = self.find(table, &like)? {
+                    self.prefetch(table, &row::decode(&self.catalogue().tables()[usize::from(table.0)], &old)?, true);
+                }
             }
         }
         Ok(())
     }
-}
 
-/// Does `work`, which takes one thread. Until it ends, the others read the places that `transactions` will add rows to.
-pub fn read_beside<T>(state: &State, transactions: &[Transaction], work: impl FnOnce() -> T) -> T {
-    let is_over = AtomicBool::new(false);
-    // A page that cannot be read is left for the block to meet.
-    let read = |lookups: &mut Lookups, transaction| {
-        let mut rows = inserted(state, transaction).take(WAITING_ROWS_MAX);
-        rows.try_for_each(|(table, row)| lookups.reach_places(table, &row)).ok()?;
-        (!is_over.load(Relaxed)).then_some(())
-    };
-    // On a thread of the pool, `work` could be handed a reader's job while it waits, and so never end the reading.
-    rayon::in_place_scope(|scope| {
-        scope.spawn(|_| _ = transactions.par_iter().with_min_len(16).try_for_each_init(|| Lookups::new(state), read));
-        let done = work();
-        is_over.store(true, Relaxed);
-        done
-    })
-}
-
-impl Lookups<'_> {
-    /// Reads only what the statements themselves look at. They run one at a time, whereas indexes change side by side.
-    pub fn reach_primary_keys(&mut self, transaction: &Transaction) -> Result<(), StoreError> {
-        let state = self.state;
-        let mut rows = inserted(state, transaction).chain(replaced(state, transaction));
-        rows.try_for_each(|(table, row)| self.reach(state.0.schema.primary(table), &row))
+    /// Caches the rows that a transaction's updates and deletes name. Statements run one at a time, but this can be done
+    /// for a whole block in parallel.
+    pub(super) fn cache_replaced_rows(&self, transaction: &Transaction) -> Result<(), StoreError> {
+        replaced(self, transaction).try_for_each(|(table, like)| self.find(table, &like).map(drop))
     }
 
-    fn reach_places(&mut self, table: TableId, row: &[Cell]) -> Result<(), StoreError> {
-        self.state.0.schema.indexes(table, Era::Live).try_for_each(|position| self.reach(position, row))
+    fn prefetch(&self, table: TableId, row: &[Cell], deletes: bool) {
+        for position in self.0.schema.indexes(table, Era::Live) {
+            let key = self.0.schema.shapes[position].key.of(row, Era::Live);
+            self.0.roots[position].prefetch(&self.0.storage, &key, deletes);
+        }
     }
 }
 

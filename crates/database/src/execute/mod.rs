@@ -4,10 +4,8 @@ mod admit;
 mod ahead;
 mod claims;
 mod conflict;
-mod deep_look_ups;
+mod effort;
 mod keys;
-mod lookups;
-mod paths;
 pub(crate) mod price;
 pub(crate) mod rules;
 mod search;
@@ -20,7 +18,6 @@ pub use work::Allowance;
 
 use crate::State;
 use claims::Balances;
-use lookups::Lookups;
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use tables::Tables;
@@ -54,28 +51,24 @@ pub fn block(
     time: Timestamp,
     candidates: &[SignedTransaction],
     allowance: &Allowance,
-    is_read_ahead: bool,
 ) -> Result<Executed, StoreError> {
     let height = parent.height().next();
     let decoded: Vec<_> = candidates.par_iter().with_min_len(16).map(SignedTransaction::transaction).collect();
     let likely = ahead::affordable(parent, candidates, &decoded);
-    let admit = |lookups: &mut Lookups, (n, candidate)| {
+    let admit = |(n, candidate)| {
         if let Some(transaction) = likely.get::<usize>(n) {
-            lookups.reach_primary_keys(transaction)?;
+            parent.cache_replaced_rows(transaction)?;
         }
-        lookups.admits(candidate, time)
+        parent.admits(candidate, time)
     };
     let numbered = candidates.par_iter().enumerate().with_min_len(16);
-    let (signers, balances) = rayon::join(
-        || numbered.map_init(|| Lookups::new(parent), admit).collect::<Result<Vec<_>, _>>(),
-        || Balances::foresee(parent, likely),
-    );
+    let (signers, balances) =
+        rayon::join(|| numbered.map(admit).collect::<Result<Vec<_>, _>>(), || Balances::foresee(parent, likely));
 
     let (mut tables, mut spending, signers) = (Tables::new(parent), Spending::within(allowance), signers?);
     tables.network = parent_header.network;
     tables.balances = balances;
-    let run = || run_in_turn(&mut tables, &mut spending, height, time, candidates, &decoded, signers);
-    let left_out = if is_read_ahead { run() } else { ahead::read_beside(parent, likely, run) }?;
+    let left_out = run_in_turn(&mut tables, &mut spending, height, time, candidates, &decoded, signers)?;
 
     // A header cannot be in the state that it commits to, so each block adds its parent's.
     let (since, bytes) = (Version::new(height, 0), wire::encode(parent_header));
@@ -118,12 +111,12 @@ fn run_in_turn(
         };
         match ending {
             Ending::Committed => revoked.extend(transaction.statements.iter().filter_map(revoked_key)),
-            _ => tables.roll_back()?,
+            _ => tables.roll_back(),
         }
         included.insert(candidate.id());
-        spending.add(signer.member, work::least(candidate) + tables.work.done());
         let receipt = Receipt { id: candidate.id(), version, member: signer.member, key: transaction.signer, ending };
-        tables.record(receipts::TABLE, &receipt.to_row(time, &mut Vec::new()));
+        let receipt_work = tables.record(receipts::TABLE, &receipt.to_row(time, &mut Vec::new()));
+        spending.add(signer.member, work::least(candidate) + tables.work.done() + receipt_work);
     }
     Ok(left_out)
 }

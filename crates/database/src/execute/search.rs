@@ -1,6 +1,6 @@
 //! The scans that execution makes. Summaries prune them just as they prune a proof.
 
-use super::{Failure, price::Price, rules, work::Work};
+use super::{Failure, effort, price::Price, rules, work::Work};
 use crate::{
     State,
     choose::{self, Sought},
@@ -123,8 +123,11 @@ impl Search<'_> {
             if meet(Met::Subtree(&mut summary))? != Next::Open {
                 continue;
             }
+            if node.is_segment() {
+                self.work.charge(effort::UNITS_TO_ENTER)?;
+            }
             match self.walk.open(node)? {
-                Opened::Branch { left, right, .. } => ahead.extend([right, left]),
+                Opened::Branch { left, right } => ahead.extend([right, left]),
                 Opened::Row(bytes) => {
                     // Rows are most of what a scan waits for, and nothing of a scan is shared among cores.
                     let reading = 3 + shape.table.columns.len() as u64 / 32 + Work::of_bytes(bytes.len());

@@ -3,8 +3,7 @@
 use super::{
     Failure,
     claims::Balances,
-    deep_look_ups::DeepLookUps,
-    paths::Paths,
+    effort,
     price::Price,
     rules,
     search::{self, Search},
@@ -12,13 +11,13 @@ use super::{
 };
 use crate::{State, choose::Sought, schema::Schema};
 use rayon::prelude::*;
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 use troth_model::{
     Cell, ColumnId, Comparison, Condition, Era, Hash, KEY_BYTES_MAX, Reason, Table, TableId, Version,
     reason::Name,
     row::{self, Cells},
 };
-use troth_trie::{Change, Draft, Layer, Shape, StoreError};
+use troth_trie::{Change, Draft, Shape, StoreError};
 
 pub struct Tables<'a> {
     parent: &'a State,
@@ -29,8 +28,8 @@ pub struct Tables<'a> {
     version: Version,
     /// For each change of the current transaction: the trie, and the change that reverses it.
     undo: Vec<(usize, Change)>,
-    paths: Paths,
-    deep_look_ups: DeepLookUps,
+    /// By trie, the price of the transaction's changes that no scan has applied yet.
+    unapplied: BTreeMap<usize, u64>,
     pub work: Work,
     pub balances: Balances,
 }
@@ -38,15 +37,14 @@ pub struct Tables<'a> {
 impl<'a> Tables<'a> {
     pub fn new(parent: &'a State) -> Self {
         let shapes = parent.0.schema.shapes.iter().zip(&parent.0.roots);
-        let drafts = shapes.map(|(shape, root)| Draft::new(shape, &parent.0.pages, root)).collect();
+        let drafts = shapes.map(|(shape, root)| Draft::new(shape, &parent.0.storage, root)).collect();
         Self {
             parent,
             network: Hash::default(),
             drafts,
             version: Version::default(),
             undo: Vec::new(),
-            paths: Paths::new(),
-            deep_look_ups: DeepLookUps::default(),
+            unapplied: BTreeMap::new(),
             work: Work::default(),
             balances: Balances::default(),
         }
@@ -64,8 +62,7 @@ impl<'a> Tables<'a> {
         (self.version, self.work) = (version, Work::up_to(work_max));
         self.balances.forget_changes();
         self.undo.clear();
-        self.paths = Paths::new();
-        self.deep_look_ups = DeepLookUps::default();
+        self.unapplied.clear();
     }
 
     pub fn version(&self) -> Version {
@@ -74,74 +71,67 @@ impl<'a> Tables<'a> {
 
     /// Checks the rules over sums, which a transaction may break on its way but not at its end.
     pub fn end(&mut self) -> Result<(), Failure> {
-        self.pay_for_due_paths(true)?;
         self.balances.settle(self.parent, &mut self.work)
     }
 
-    pub fn roll_back(&mut self) -> Result<(), StoreError> {
-        // The paths are redone even so. If the budget runs out here, the transaction has paid all that it can.
-        if let Err(Failure::Store(error)) = self.pay_for_due_paths(true) {
-            return Err(error);
-        }
+    pub fn roll_back(&mut self) {
         while let Some((position, (key, row))) = self.undo.pop() {
             self.drafts[position].set(key, row);
         }
-        Ok(())
     }
 
     /// Adds a row whose primary key is free.
     pub fn add(&mut self, table: TableId, row: &[Cell]) -> Result<(), Failure> {
         self.balances.note(table, self.table(table)?, row, 1);
-        self.change(table, Era::Live, row, None, Some(row::encode(row).into()))
+        self.change(table, Era::Live, row, &row::encode(row).into(), false)
     }
 
     /// Moves a live row to the history. A version that its own transaction replaces was never seen, and is not kept.
     pub fn remove(&mut self, table: TableId, bytes: &Arc<[u8]>) -> Result<(), Failure> {
         let mut row = row::decode(self.table(table)?, bytes)?;
         self.balances.note(table, self.table(table)?, &row, -1);
-        self.change(table, Era::Live, &row, Some(bytes), None)?;
+        self.change(table, Era::Live, &row, bytes, true)?;
         if row::cell(&row, ColumnId::SINCE) == Cell::Int(self.version.0) {
             return Ok(());
         }
         row[ColumnId::UNTIL.index()] = Cell::Int(self.version.0);
-        self.change(table, Era::History, &row, None, Some(row::encode(&row).into()))
+        self.change(table, Era::History, &row, &row::encode(&row).into(), false)
     }
 
-    /// Adds a row of the network's own, for good.
-    pub fn record(&mut self, table: TableId, row: &[Cell]) {
+    /// Adds a row of the network's own, for good. Returns the work that it took beyond that of an ordinary row.
+    pub fn record(&mut self, table: TableId, row: &[Cell]) -> u64 {
         let bytes = Arc::<[u8]>::from(row::encode(row));
+        let mut extra_work = 0;
         for position in self.schema().indexes(table, Era::Live) {
-            let key = self.schema().shapes[position].key.of(row, Era::Live);
+            let shape = &self.schema().shapes[position];
+            let key = shape.key.of(row, Era::Live);
+            let forecast = self.drafts[position].forecast_change(&key, &bytes, false);
+            extra_work += effort::of_change(shape, &key, bytes.len(), forecast) - Work::of_change(shape, bytes.len());
             self.drafts[position].set(key, Some(bytes.clone()));
         }
+        extra_work
     }
 
+    /// Inserts a row, given both decoded and as `bytes`, into every index of one era. With `deletes`, it deletes the row.
     fn change(
         &mut self,
         table: TableId,
         era: Era,
         row: &[Cell],
-        old: Option<&Arc<[u8]>>,
-        new: Option<Arc<[u8]>>,
+        bytes: &Arc<[u8]>,
+        deletes: bool,
     ) -> Result<(), Failure> {
         for position in self.schema().indexes(table, era) {
             let shape = &self.schema().shapes[position];
-            self.work.charge(Work::of_change(shape, new.as_ref().map_or(0, |bytes| bytes.len())))?;
             let key = key_within_bounds(shape, row).map_err(Failure::Rejected)?;
-            self.paths.note(position, shape, self.drafts[position].height(), self.undo.len());
-            self.undo.push((position, (key.clone(), old.cloned())));
-            self.drafts[position].set(key, new.clone());
+            let forecast = self.drafts[position].forecast_change(&key, bytes, deletes);
+            let price = effort::of_change(shape, &key, if deletes { 0 } else { bytes.len() }, forecast);
+            self.work.charge(price)?;
+            *self.unapplied.entry(position).or_default() += price;
+            self.undo.push((position, (key.clone(), deletes.then(|| bytes.clone()))));
+            self.drafts[position].set(key, (!deletes).then(|| bytes.clone()));
         }
-        self.pay_for_due_paths(false)
-    }
-
-    fn pay_for_due_paths(&mut self, is_ending: bool) -> Result<(), Failure> {
-        self.paths.due(is_ending).into_iter().try_for_each(|position| self.pay_for_paths(position))
-    }
-
-    fn pay_for_paths(&mut self, position: usize) -> Result<(), Failure> {
-        let key_of = |change: usize| self.undo[change].1.0.as_slice();
-        self.paths.pay(position, || self.parent.walk(position), self.drafts[position].applied(), key_of, &mut self.work)
+        Ok(())
     }
 
     /// Pays for applying the table's rules to a row that comes or goes.
@@ -154,11 +144,10 @@ impl<'a> Tables<'a> {
     pub fn get(&mut self, table: TableId, like: &[Cell]) -> Result<Option<Arc<[u8]>>, Failure> {
         let position = self.schema().primary(table);
         let key = self.schema().shapes[position].key.of(like, Era::Live);
-        self.work.charge(Work::LOOK_UP + Work::of_bytes(key.len()))?;
-        let top = self.drafts[position].applied();
-        self.deep_look_ups.pay(position, || self.parent.walk(position), top, &key, &mut self.work)?;
+        let forecast = self.drafts[position].forecast_look_up(&key);
+        self.work.charge(effort::of_look_up(&key, forecast))?;
         let found = self.drafts[position].get(&key)?;
-        self.work.charge(found.as_ref().map_or(0, |row| Work::of_bytes(row.len())))?;
+        self.work.charge(found.as_ref().map_or(0, |row| effort::of_found_row(row, forecast)))?;
         Ok(found)
     }
 
@@ -178,20 +167,24 @@ impl<'a> Tables<'a> {
     pub fn search(&mut self, id: TableId, era: Era, sought: Sought) -> Result<Search<'_>, Failure> {
         self.table(id)?;
         let (position, price) = search::plan(self.parent, id, era, sought, &mut self.work)?;
-        // Bringing the trie up to date redoes the changed paths. Earlier transactions have paid for their own.
-        self.pay_for_paths(position)?;
-        self.paths.forget(position);
+        // The scan applies the waiting changes, which are paid for. But a rollback must then apply this transaction's
+        // changes in reverse, when it may have no work left to pay with, so it pays for that now.
+        self.work.charge(self.unapplied.remove(&position).unwrap_or(0))?;
         Ok(Search { walk: self.parent.walk(position), top: self.drafts[position].node()?, work: &mut self.work, price })
     }
 
     /// Hashes what the block changed, and makes the state after it.
     pub fn seal(self) -> Result<State, StoreError> {
-        let sealed = self.drafts.into_par_iter().map(Draft::seal).collect::<Result<Vec<_>, _>>()?;
-        let (roots, logs): (_, Vec<_>) = sealed.into_iter().unzip();
-        let layer = Layer::from_iter(logs);
+        let sealed = self.drafts.into_par_iter().map(Draft::finish).collect::<Result<Vec<_>, _>>()?;
+        let (roots, new_bytes): (_, Vec<usize>) = sealed.into_iter().unzip();
         let parent = &self.parent.0;
-        let pages = parent.pages.with(parent.pages.saved().clone(), [parent.pages.unsaved(), &[layer.into()]].concat());
-        Ok(State::new(parent.height.next(), parent.schema.clone(), roots, pages, parent.lineage.clone()))
+        Ok(State::new(
+            parent.height.next(),
+            parent.schema.clone(),
+            parent.storage.clone(),
+            roots,
+            new_bytes.iter().sum(),
+        ))
     }
 }
 

@@ -1,4 +1,4 @@
-//! Budgets. Work is counted in nodes and bytes, never in pages or time, which differ between servers.
+//! Budgets. Work is counted in nodes and bytes, never in disk reads or time, which differ between servers.
 //!
 //! Visiting a node costs 1. Nothing but these charges bounds how long a block takes, so everything that execution does
 //! is charged, before or as it is done. `examples/costliest` searches for whatever is charged too little, and

@@ -10,8 +10,8 @@ use crate::{
         Failure, rules,
         tables::{self, Tables},
     },
+    saved,
     schema::Schema,
-    state::{ANCHOR_KEY, CATALOGUE_KEY, HEAD_KEY},
 };
 use rayon::prelude::*;
 use sorter::{Rows, Sorter};
@@ -30,9 +30,8 @@ use troth_model::{
     Catalogue, Cell, ColumnId, Era, Header, Height, PublicKey, Reason, RuleKind, TableId, Value, Version,
     row::{self, Cells},
     system::keys,
-    wire,
 };
-use troth_trie::{Bulk, Change, Pages, Root, Store, StoreError};
+use troth_trie::{Bulk, Change, MemoryBudget, Root, Storage, Store, StoreError};
 
 /// Rows are sorted in memory, and spilled, once they and their keys take about this much.
 const HELD_BYTES_MAX: usize = 192 << 20;
@@ -44,7 +43,7 @@ const TRIES_AT_ONCE: usize = 12;
 const CACHE_BYTES: u64 = 64 << 20;
 
 pub struct Genesis {
-    store: Arc<dyn Store>,
+    storage: Arc<Storage>,
     schema: Arc<Schema>,
     scratch: PathBuf,
     /// For each table and era, the rows not yet sorted.
@@ -81,7 +80,8 @@ impl Genesis {
         let held = schema.catalogue.tables().iter().map(|_| Default::default()).collect();
         let sorters = schema.shapes.iter().map(|_| Sorter::default()).collect();
         let (schema, scratch, report) = (schema.into(), scratch.into(), Box::new(|_, _| ()));
-        Ok(Self { store, schema, scratch, held, held_bytes: 0, sorters, entries: 0, height: Height(0), report })
+        let storage = Storage::new(store, MemoryBudget::of_cache(CACHE_BYTES));
+        Ok(Self { storage, schema, scratch, held, held_bytes: 0, sorters, entries: 0, height: Height(0), report })
     }
 
     pub fn catalogue(&self) -> &Catalogue {
@@ -150,7 +150,7 @@ impl Genesis {
     pub fn finish(mut self) -> Result<State, GenesisError> {
         let state = self.build_all(self.height)?;
         self.check_between_rows(&state)?;
-        self.store.commit(&[(CATALOGUE_KEY, Some(state.catalogue().bytes())), (HEAD_KEY, Some(&state.head()))])?;
+        saved::create(&state, None)?;
         Ok(state)
     }
 
@@ -161,12 +161,7 @@ impl Genesis {
         if state.root() != header.state {
             return Err(GenesisError::Rule(format!("the rows are not the state at height {}", header.height)));
         }
-        let (anchor, catalogue) = (wire::encode(&(header, certificate)), state.catalogue().bytes());
-        self.store.commit(&[
-            (ANCHOR_KEY, Some(&anchor)),
-            (CATALOGUE_KEY, Some(catalogue)),
-            (HEAD_KEY, Some(&state.head())),
-        ])?;
+        saved::create(&state, Some((header.clone(), certificate.to_vec())))?;
         Ok(state)
     }
 
@@ -181,14 +176,13 @@ impl Genesis {
                 roots.extend(builds.into_iter().map(|build| build.join().expect("a build does not panic")));
             });
         }
-        let (roots, pages) =
-            (roots.into_iter().collect::<Result<_, _>>()?, Pages::new(self.store.snapshot(), CACHE_BYTES));
-        Ok(State::new(height, self.schema.clone(), roots, pages, Vec::new()))
+        let roots = roots.into_iter().collect::<Result<_, _>>()?;
+        Ok(State::new(height, self.schema.clone(), self.storage.clone(), roots, 0))
     }
 
     fn build(&self, position: usize, done: &AtomicU64) -> Result<Root, GenesisError> {
         let shape = &self.schema.shapes[position];
-        let (mut bulk, mut last_key) = (Bulk::new(shape, self.store.as_ref()), Vec::new());
+        let (mut bulk, mut last_key) = (Bulk::new(shape, &self.storage), Vec::new());
         self.for_each_chunk(position, |chunk| {
             // Only a primary key can repeat: every other key ends in it.
             let keys_before = [&last_key].into_iter().chain(chunk.iter().map(|(key, _)| key));
@@ -203,7 +197,7 @@ impl Genesis {
             (self.report)(done.fetch_add(count, Ordering::Relaxed) + count, self.entries);
             Ok(())
         })?;
-        Ok(bulk.finish()?)
+        Ok(bulk.finish())
     }
 
     fn check_between_rows(&self, state: &State) -> Result<(), GenesisError> {

@@ -2,7 +2,7 @@
 
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use std::sync::Arc;
-use troth_database::{Database, Genesis, State};
+use troth_database::{Database, Genesis, MemoryBudget, State};
 use troth_model::Catalogue;
 use troth_trie::MemoryStore;
 
@@ -17,7 +17,7 @@ impl Validator {
     pub fn new(catalogue: &Catalogue, threads: usize, cache_bytes: u64, build: impl FnOnce(Genesis)) -> Self {
         let store = Arc::new(MemoryStore::default());
         build(Genesis::new(store.clone(), catalogue.clone(), &std::env::temp_dir()).unwrap());
-        let (database, state) = Database::open(store, cache_bytes).unwrap();
+        let (database, state) = Database::open(store, MemoryBudget::of_cache(cache_bytes)).unwrap();
         Self { database, state, threads: ThreadPoolBuilder::new().num_threads(threads).build().unwrap() }
     }
 

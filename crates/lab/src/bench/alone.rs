@@ -109,8 +109,8 @@ impl Alone {
         let mut limits = troth_server::fit_to_memory(Limits::default(), 1);
         limits.cache_bytes = cache_bytes.map_or(limits.cache_bytes, CacheBytes::Exactly);
         let began = Instant::now();
-        let store = Arc::new(DiskStore::open(folder)?.with_memory(limits.memory_bytes));
-        let solo = Solo::open(store, limits.cache_size())?;
+        let store = Arc::new(DiskStore::open(folder)?);
+        let solo = Solo::open(store, limits.memory_budget())?;
         let seconds = began.elapsed().as_secs_f64();
 
         // Writes are executed in order and each leaves a receipt, so this holds even if the last run was killed.

@@ -10,6 +10,7 @@ use troth_model::{
     Cell, ColumnId, Condition, Cursor, Demand, Era, Group, Height, Moment, Need, Order, Query, Rows, Scan, Summary,
     TableId, Value, Version, Versions, proof::PieceHead, row, seal, state, system::headers, wire::Reader,
 };
+use troth_trie::rule;
 use troth_verify::{Findings, Piece, Rejection, Verified};
 
 /// For tables small enough that one reply holds each.
@@ -40,7 +41,9 @@ impl<'a> Insider<'a> {
             let key = key.expect("the database has read it");
             let rows = rows[usize::from(id.table.0)].iter().map(|values| row::cells(values));
             let rows = rows.filter(|row| (row::cell(row, ColumnId::UNTIL) == Cell::Null) == (id.era == Era::Live));
-            let mut keyed: Vec<_> = rows.map(|row| (key.of(&row, id.era), row::encode(&row))).collect();
+            let entered = if id.era == Era::Live { ColumnId::SINCE } else { ColumnId::UNTIL };
+            let version = |row: &[Cell]| row::cell(row, entered).int().expect("every row has a version");
+            let mut keyed: Vec<_> = rows.map(|row| (key.of(&row, id.era), version(&row), row::encode(&row))).collect();
             keyed.sort();
             grow(&keyed, &mut trie.nodes);
             tries.push(trie);
@@ -178,18 +181,50 @@ fn rows_to_link(scan: &Scan, piece: Piece) -> Vec<Vec<Value>> {
     scan.only_totals().map_or(piece.rows, |totals| piece.groups.keys().map(|key| totals.key_as_row(key)).collect())
 }
 
-/// Appends the Patricia trie of rows that are sorted by key: each branch is the first bit at which its keys differ.
-fn grow(keyed: &[(Vec<u8>, Vec<u8>)], nodes: &mut Vec<Node>) {
+/// A row after its key and the version at which it entered its trie.
+type Keyed = (Vec<u8>, i64, Vec<u8>);
+
+/// Appends the trie of rows that are sorted by key, in the shape that [`troth_trie::rule`] lays down.
+fn grow(keyed: &[Keyed], nodes: &mut Vec<Node>) {
+    let weight: u32 = keyed.iter().map(|(_, _, row)| rule::weight(row)).sum();
+    if weight >= rule::SEGMENT_WEIGHT {
+        return branch(keyed, nodes, grow);
+    }
+    let mut by_arrival = keyed.to_vec();
+    by_arrival.sort_by_key(|&(_, version, _)| version);
+    let mut missing = i64::from(weight - weight % rule::FOLD_WEIGHT);
+    let has_base = missing > 0;
+    let (mut base, mut tail): (Vec<_>, Vec<_>) = by_arrival.into_iter().partition(|(_, version, row)| {
+        let is_in_base = missing > 0 || (has_base && *version == 0);
+        missing -= i64::from(rule::weight(row));
+        is_in_base
+    });
+    if base.is_empty() || tail.is_empty() {
+        return patricia(keyed, nodes);
+    }
+    nodes.push(Node::Branch);
+    for part in [&mut base, &mut tail] {
+        part.sort();
+        patricia(part, nodes);
+    }
+}
+
+fn patricia(keyed: &[Keyed], nodes: &mut Vec<Node>) {
     match keyed {
         [] => nodes.push(Node::Empty),
-        [(_, row)] => nodes.push(Node::Row(row.clone())),
-        [(first, _), .., (last, _)] => {
-            let byte = first.iter().zip(last).position(|(a, b)| a != b).expect("no key is a prefix of another");
-            let bit = 1 << (first[byte] ^ last[byte]).ilog2();
-            let (left, right) = keyed.split_at(keyed.partition_point(|(key, _)| key[byte] & bit == 0));
-            nodes.push(Node::Branch);
-            grow(left, nodes);
-            grow(right, nodes);
-        }
+        [(_, _, row)] => nodes.push(Node::Row(row.clone())),
+        _ => branch(keyed, nodes, patricia),
     }
+}
+
+/// Splits two or more rows at the first bit in which their keys differ.
+fn branch(keyed: &[Keyed], nodes: &mut Vec<Node>, grow_side: fn(&[Keyed], &mut Vec<Node>)) {
+    let first = &keyed[0].0;
+    let last = &keyed[keyed.len() - 1].0;
+    let byte = first.iter().zip(last).position(|(a, b)| a != b).expect("no key is a prefix of another");
+    let bit = 1 << (first[byte] ^ last[byte]).ilog2();
+    let (left, right) = keyed.split_at(keyed.partition_point(|(key, ..)| key[byte] & bit == 0));
+    nodes.push(Node::Branch);
+    grow_side(left, nodes);
+    grow_side(right, nodes);
 }

@@ -7,15 +7,14 @@ use troth_model::{
     Catalogue, Column, ColumnId, Committee, Comparison, Condition, Founding, Network, SecretKey, SignedTransaction,
     Statement, Table, TableId, Timestamp, Transaction, Type, system,
 };
-
-use super::disk::StateStore;
+use troth_trie::MemoryStore;
 
 const NOTE_LIFE: Duration = Duration::from_secs(120);
 
 pub struct Founded {
     pub network: Network,
     pub server_keys: Vec<SecretKey>,
-    pub first_state: Arc<StateStore>,
+    pub first_state: Arc<MemoryStore>,
     member: SecretKey,
     notes: TableId,
     id: ColumnId,
@@ -33,7 +32,7 @@ impl Founded {
         let catalogue = Catalogue::new(system::tables().into_iter().chain([table]).collect());
         let (notes, _) = catalogue.find("notes").expect("it was just added");
 
-        let (first_state, scratch) = (Arc::new(StateStore::default()), tempfile::tempdir().expect("a scratch folder"));
+        let (first_state, scratch) = (Arc::new(MemoryStore::default()), tempfile::tempdir().expect("a scratch folder"));
         let mut genesis =
             Genesis::new(first_state.clone(), catalogue.clone(), scratch.path()).expect("the table is sound");
         genesis.add_key(0, member.public()).expect("the key is sound");

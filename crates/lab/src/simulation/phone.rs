@@ -7,9 +7,10 @@ use troth_model::{
     Versions, row,
 };
 use troth_server::Refusal;
+use troth_trie::MemoryStore;
 use troth_verify::{Certified, Verified};
 
-use super::{Simulation, disk::StateStore};
+use super::Simulation;
 
 impl Simulation {
     pub fn receipt(&self, server: usize, id: TransactionId) -> Result<Verified<Option<Receipt>>, Refusal> {
@@ -40,7 +41,7 @@ impl Simulation {
     /// Replaces a stopped server's state with `peer`'s newest, as its host would over HTTP.
     pub fn take_snapshot(&mut self, server: usize, peer: usize) {
         let (newest, _) = self.ask(peer, Receipt::query(self.note(0).id())).expect("the peer answers");
-        let (state, catalogue) = (Arc::new(StateStore::default()), (**self.trust.catalogue()).clone());
+        let (state, catalogue) = (Arc::new(MemoryStore::default()), (**self.trust.catalogue()).clone());
         let mut genesis = Genesis::new(state.clone(), catalogue, &std::env::temp_dir()).expect("the tables are sound");
         for (table, rows) in (0..).map(TableId).zip(self.everything(peer, newest.header().height)) {
             let restore = |values: &Vec<Value>| genesis.restore(table, &row::encode(&row::cells(values)));

@@ -137,7 +137,7 @@ impl Storm<'_> {
         self.simulation.wait(moment).await;
         for server in 0..self.servers.len() {
             match self.simulation.take_failure(server) {
-                Some(Error::Store(StoreError::Failed(_))) => self.count("stopped by a full disk"),
+                Some(Error::Store(StoreError::Full(_))) => self.count("stopped by a full disk"),
                 Some(Error::Disk { .. }) => self.count("stopped by the disk of its log"),
                 Some(failure @ Error::Mismatched(_)) => {
                     let may_have = self.servers[server].forgetful_since.is_some();

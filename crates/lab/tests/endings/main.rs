@@ -10,7 +10,7 @@ use history::History;
 use std::collections::BTreeSet;
 use troth_model::{Ending, Reason, Receipt, Timestamp, reason::Name, system::receipts, wire};
 
-const ROOT: &str = "cea840a6b40d4b4cfc465fb64e4213ca34ec4fcb8bc6e5b0a365e3f9a5d34ebe";
+const ROOT: &str = "b7acc57206945732239f301cd7db3380cf080f35bc476a50d1866063270a6398";
 
 #[test]
 fn the_root_of_a_history_with_every_ending_is_as_pinned() {

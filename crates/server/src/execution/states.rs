@@ -13,7 +13,7 @@ pub struct Executed {
     pub transactions: Vec<TransactionId>,
 }
 
-/// A tree of executed blocks, by their headers' hashes, whose root is final. States share all unchanged pages.
+/// A tree of executed blocks, by their headers' hashes, whose root is final. States share all unchanged nodes.
 pub struct States {
     blocks: BTreeMap<Hash, Executed>,
     root: Hash,

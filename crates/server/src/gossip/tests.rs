@@ -1,13 +1,13 @@
 use commonware_cryptography::{Signer, ed25519::PrivateKey};
 use commonware_runtime::{Runner, deterministic};
 use parking_lot::RwLock;
-use std::{sync::mpsc as sync, thread};
+use std::{io, sync::mpsc as sync, thread};
 use troth_database::{Database, Genesis};
 use troth_model::{
-    Catalogue, Column, Committee, Founding, Hash, SecretKey, Statement, Table, TableId, Timestamp, Transaction, Type,
-    system,
+    Catalogue, Column, ColumnId, Committee, Condition, Founding, Hash, SecretKey, Statement, Table, TableId, Timestamp,
+    Transaction, Type, system,
 };
-use troth_trie::{MemoryStore, Snapshot, Store, StoreError, Write};
+use troth_trie::{MemoryBudget, MemoryStore, Store};
 
 use super::*;
 use crate::{
@@ -30,27 +30,25 @@ struct Disk {
 }
 
 impl Store for Disk {
-    fn commit(&self, writes: &[Write]) -> Result<(), StoreError> {
-        self.store.commit(writes)
-    }
-
-    fn snapshot(&self) -> Arc<dyn Snapshot> {
-        Arc::new(self.clone())
-    }
-}
-
-impl Snapshot for Disk {
-    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
+    fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         if thread::current().name() == Some("reader") {
             let _ = self.reads.send(());
             drop(self.hold.read());
         }
-        self.store.snapshot().get(key)
+        self.store.read(offset, buffer)
+    }
+
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.store.write(offset, bytes)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.store.sync()
     }
 }
 
-fn insert(key: &SecretKey, table: TableId, id: i64) -> SignedTransaction {
-    let statements = vec![Statement::Insert { table, rows: vec![vec![id.into()]] }];
+fn delete(key: &SecretKey, table: TableId, column: ColumnId, id: i64) -> SignedTransaction {
+    let statements = vec![Statement::Delete { table, condition: Condition::equal(column, id.into()) }];
     Transaction { signer: key.public(), salt: [0; 16], expiry: Timestamp(60_000), reads: None, statements }
         .sign(Hash::default(), key)
 }
@@ -70,12 +68,13 @@ fn reading_ahead_that_is_stuck_holds_up_neither_gossip_nor_a_block() {
     let header = Founding { time: Timestamp(0), committee, catalogue: catalogue.hash(), tries }.header();
 
     let (hold, (reads, read)) = (Arc::new(RwLock::new(())), sync::channel());
-    let (database, state) = Database::open(Arc::new(Disk { store, hold: hold.clone(), reads }), 1 << 20).unwrap();
+    let (database, state) =
+        Database::open(Arc::new(Disk { store, hold: hold.clone(), reads }), MemoryBudget::of_cache(1 << 20)).unwrap();
     let pending = Pending::new(1 << 20, usize::MAX);
     let service = Service::new(Hash::default(), pending.clone(), Feed::new(0), SharedProofs::new(0)).0;
     service.publish(header.clone(), &[], state.clone());
     let gossip = Gossip { service, pending, interval: Duration::ZERO };
-    let block = Vec::from_iter((0..ROWS).step_by(10).map(|n| insert(&key, notes, 2 * n + 1)));
+    let block = Vec::from_iter((0..ROWS).step_by(10).map(|n| delete(&key, notes, id, 2 * n)));
 
     let (_stuck, (done, ended)) = (hold.write(), sync::channel());
     thread::spawn(move || {
@@ -84,7 +83,7 @@ fn reading_ahead_that_is_stuck_holds_up_neither_gossip_nor_a_block() {
         read.recv().unwrap();
         // Counted now, since the block fills the cache, and so lets a reader that starts late run on.
         let readings = Arc::strong_count(&under_way);
-        // It needs the very page that a reader is waiting for.
+        // It needs the very segment that a reader is waiting for.
         let executed = database.execute(&state, &header, Timestamp(1), &block).unwrap();
         done.send((readings, executed.left_out.len())).unwrap();
     });

@@ -161,11 +161,11 @@ impl<'a> Draft<'a> {
     }
 }
 
-/// Folders that are bound for other machines share the store's sorted files, which never change, so that founding needs
-/// room for one state and not for twelve. Servers that will run here get their own, or one bad sector would harm them all.
+/// Folders that are bound for other machines share the store's file by hard links, so that genesis needs room for one
+/// state and not for twelve. A store makes its own copy of a shared file when it is opened.
 pub fn copy_tree(from: &Path, to: &Path, is_local: bool) -> io::Result<()> {
     if !from.is_dir() {
-        let may_share = !is_local && from.parent().is_some_and(|folder| folder.ends_with("tables"));
+        let may_share = !is_local && from.ends_with(DiskStore::FILE_NAME);
         return if may_share && fs::hard_link(from, to).is_ok() { Ok(()) } else { fs::copy(from, to).map(drop) };
     }
     fs::create_dir_all(to)?;

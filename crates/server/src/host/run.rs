@@ -127,7 +127,7 @@ fn serve(
     TcpListener::bind(settings.peer_listen).map_err(taken("peer_listen", settings.peer_listen))?;
 
     let limits = super::fit_to_memory(settings.limits, servers_here(&settings.peers));
-    let store = Arc::new(DiskStore::open(&dir.join(folder::STATE))?.with_memory(limits.memory_bytes));
+    let store = Arc::new(DiskStore::open(&dir.join(folder::STATE))?);
     let server = Server::open(&network.founding, key, store, settings.timing, limits)?;
     let meter = Meter::start(phones.handle(), dir);
     phones.spawn(http::serve(

@@ -6,7 +6,7 @@ use commonware_runtime::{
 use std::sync::Arc;
 use troth_database::{Genesis, work};
 use troth_model::{Catalogue, Committee, Founding, SecretKey, Statement, Transaction, system};
-use troth_trie::MemoryStore;
+use troth_trie::{MemoryBudget, MemoryStore};
 
 use super::*;
 use crate::{
@@ -48,7 +48,7 @@ impl Fixture {
         let leader = peer_keys(&committee).unwrap()[0].clone();
         let header = Founding { time: Timestamp(0), committee, catalogue: catalogue.hash(), tries }.header();
 
-        let (database, state) = Database::open(store, 1 << 20).unwrap();
+        let (database, state) = Database::open(store, MemoryBudget::of_cache(1 << 20)).unwrap();
         let block_size = BlockSize::new(1 << 20, Duration::from_secs(1), 0);
         let (pending, shares) = (Pending::new(1 << 24, usize::MAX), Shares::new(work::least(&costly(0)) / 8));
         let executor = Executor::new(0, database, header.clone(), state, pending, block_size, shares);

@@ -104,8 +104,8 @@ impl Mirror {
                 Either::Right(_) => return Ok(()),
             }
         }
-        let store = DiskStore::open(&dir.join(STATE))?.with_memory(limits.memory_bytes);
-        let (database, saved) = Database::open(Arc::new(store), limits.cache_size())?;
+        let store = DiskStore::open(&dir.join(STATE))?;
+        let (database, saved) = Database::open(Arc::new(store), limits.memory_budget())?;
         let (header, started) = match phones.block_on(future::select(pin!(upstreams.header(saved.height())), &mut stop))
         {
             Either::Left((header, _)) => header?,

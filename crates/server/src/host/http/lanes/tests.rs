@@ -2,10 +2,10 @@
 
 use futures::{FutureExt, executor::block_on, future::join_all};
 use parking_lot::RwLock;
-use std::{pin::pin, thread};
+use std::{io, pin::pin, thread};
 use troth_database::{Database, Genesis, State};
 use troth_model::{Catalogue, Condition, Moment, Order, Rows, SecretKey, Sort, Timestamp, system};
-use troth_trie::{MemoryStore, Snapshot, Store, StoreError, Write};
+use troth_trie::{MemoryBudget, MemoryStore, Store};
 
 use super::{super::Threads, *};
 use crate::pending::tests::transaction;
@@ -17,22 +17,18 @@ struct Disk {
     delay: Arc<RwLock<Duration>>,
 }
 
-struct Reader(Arc<dyn Snapshot>, Arc<RwLock<Duration>>);
-
 impl Store for Disk {
-    fn commit(&self, writes: &[Write]) -> Result<(), StoreError> {
-        self.store.commit(writes)
+    fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        thread::sleep(*self.delay.read());
+        self.store.read(offset, buffer)
     }
 
-    fn snapshot(&self) -> Arc<dyn Snapshot> {
-        Arc::new(Reader(self.store.snapshot(), self.delay.clone()))
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.store.write(offset, bytes)
     }
-}
 
-impl Snapshot for Reader {
-    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
-        thread::sleep(*self.1.read());
-        self.0.get(key)
+    fn sync(&self) -> io::Result<()> {
+        self.store.sync()
     }
 }
 
@@ -61,7 +57,7 @@ impl Fixture {
 
     /// It has a cache of its own, with nothing in it.
     fn cold_state(&self) -> State {
-        Database::open(self.disk.clone(), 1 << 24).unwrap().1
+        Database::open(self.disk.clone(), MemoryBudget::of_cache(1 << 24)).unwrap().1
     }
 
     /// Looks up one key so many times, and says on which thread that was finished.

@@ -1,0 +1,72 @@
+//! The prices of changing a trie and of looking up a key in it.
+//!
+//! An ordinary insert only joins a tail. But a writer chooses keys, and so can aim every row at a tail that is about to be
+//! folded, delete from many segments, or make paths thousands of nodes long. The trie forecasts all of that from its rows,
+//! and the change that causes the work pays for it. Nodes that several changes share are paid for once.
+
+use super::work::Work;
+use troth_model::{KEY_BYTES_MAX, seal::HASH_BYTES};
+use troth_trie::{Effort, LookUpEffort, Shape};
+
+/// Steps are about a nanosecond each. These forecasts are close to the truth, so they need less of a margin than other
+/// charges, and more of them make a unit.
+const STEPS_PER_UNIT: u64 = 640;
+/// The nodes of a tail that an insert hashes again.
+const NODES_IN_TAIL: u64 = 12;
+const STEPS_TO_PASS_A_BRANCH: u64 = 24;
+/// Reading, decompressing and copying a segment: a fixed part, and a part for each unit of its weight.
+const STEPS_TO_READ: u64 = 10_000;
+const STEPS_TO_READ_PER_WEIGHT: u64 = 56;
+/// A writer can arrange that a segment splits into hundreds of tiny ones.
+const UNITS_TO_SPLIT: u64 = 1_000;
+/// No path to an integer key is longer, and [`Work::LOOK_UP`] covers one this long.
+const DEPTH_COVERED: u32 = 64;
+
+/// Entering a segment, which may have to be read and decompressed.
+pub const UNITS_TO_ENTER: u64 = 12;
+
+/// `inserted_bytes` is 0 for a delete.
+pub fn of_change(shape: &Shape, key: &[u8], inserted_bytes: usize, effort: Effort) -> u64 {
+    let seal_bytes = u64::from(effort.segment_seal_bytes).max(seal_bytes_near(shape, key));
+    let node_steps = steps_to_hash(1, seal_bytes);
+    let path_steps = NODES_IN_TAIL * node_steps
+        + steps_to_hash(effort.branches.into(), effort.branch_seal_bytes.into())
+        + STEPS_TO_PASS_A_BRANCH * u64::from(effort.depth);
+    let read_steps = match u64::from(effort.read_weight) {
+        0 => 0,
+        weight => {
+            // The nodes above the pages are all hashed again, and finding each may take a pass over the rows.
+            let page_steps = u64::from(effort.read_pages) * (node_steps + weight);
+            STEPS_TO_READ + STEPS_TO_READ_PER_WEIGHT * weight + page_steps
+        }
+    };
+    let base_steps = read_steps + u64::from(effort.rehashed_weight) * node_steps;
+    Work::of_change(shape, inserted_bytes).max(path_steps / STEPS_PER_UNIT)
+        + base_steps / STEPS_PER_UNIT
+        + if effort.splits { UNITS_TO_SPLIT } else { 0 }
+}
+
+/// Each look-up pays for its own path. Were it charged by the trie's longest, one writer could make everybody's dear.
+pub fn of_look_up(key: &[u8], effort: LookUpEffort) -> u64 {
+    // Most of a path's cost is the wait for memory.
+    let deep_nodes = u64::from(effort.depth.saturating_sub(DEPTH_COVERED));
+    Work::LOOK_UP + Work::of_bytes(key.len()) + if effort.repeats_path { deep_nodes / 16 } else { deep_nodes }
+}
+
+/// What a look-up costs in addition if it finds a row. A trie that is a single segment stays cached.
+pub fn of_found_row(row: &[u8], effort: LookUpEffort) -> u64 {
+    let may_have_read = effort.is_first_in_segment && effort.depth > 0;
+    Work::of_bytes(row.len()) + if may_have_read { 2 * UNITS_TO_ENTER } else { 0 }
+}
+
+/// Merging the summaries of so many nodes, hashing them, and storing the results.
+fn steps_to_hash(nodes: u64, seal_bytes: u64) -> u64 {
+    128 * nodes + 4 * seal_bytes
+}
+
+/// About how long the seals are near a key. Only the primary key's bounds are kept whole.
+fn seal_bytes_near(shape: &Shape, key: &[u8]) -> u64 {
+    let of_text = |kept| if usize::from(kept) < KEY_BYTES_MAX { usize::from(kept) } else { 2 * key.len() };
+    let summary_bytes: usize = shape.layout().slots.iter().map(|slot| slot.bytes_kept.map_or(6, of_text)).sum();
+    (HASH_BYTES + summary_bytes) as u64
+}

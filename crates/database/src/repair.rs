@@ -1,0 +1,102 @@
+//! Repairing a saved state whose file has a few damaged segments, with rows that other servers prove.
+//!
+//! A damaged segment's seal is still known. Its summary bounds the lost rows, so an ordinary query can fetch them, and its
+//! hash tells whether they are the right ones.
+
+use crate::{State, saved};
+use std::sync::Arc;
+use troth_model::{Cell, ColumnId, Comparison, Condition, Era, Height, Summary, TableId, Version, row, wire::Reader};
+use troth_trie::{DamagedSegment, Journal, MemoryBudget, Shape, Store, StoreError};
+
+/// A saved state that is open for repair. The store does not change until [`Self::save`].
+pub struct Repair {
+    journal: Journal,
+    state: State,
+}
+
+/// One segment that cannot be read.
+pub struct Damage {
+    pub table: TableId,
+    /// Every lost row meets this, among all the versions of the table's rows as of [`Repair::height`]. Others may too.
+    pub condition: Condition,
+    position: usize,
+    segment: DamagedSegment,
+}
+
+impl Repair {
+    /// Fails with [`StoreError::Damaged`] if the journal is damaged, which only a whole state sync can repair.
+    pub fn open(store: Arc<dyn Store>, budget: MemoryBudget) -> Result<Self, StoreError> {
+        let saved::Saved { journal, state, .. } = saved::open(store, budget)?;
+        Ok(Self { journal, state })
+    }
+
+    pub fn height(&self) -> Height {
+        self.state.height()
+    }
+
+    /// How many rows all the tables hold, counting every version.
+    pub fn versions(&self) -> Result<u64, StoreError> {
+        self.state.versions()
+    }
+
+    /// Reads the whole file, and returns every segment that fails its checksum.
+    pub fn scrub(&self) -> Result<Vec<Damage>, StoreError> {
+        let state = &self.state.0;
+        let mut found = Vec::new();
+        for (position, (shape, root)) in state.schema.shapes.iter().zip(&state.roots).enumerate() {
+            for segment in root.scrub(&state.storage)? {
+                let condition = bounds_of(shape, segment.summary())?;
+                found.push(Damage { table: shape.id.table, condition, position, segment });
+            }
+        }
+        Ok(found)
+    }
+
+    /// Whether a row that meets the damage's condition is one of the lost ones. Its `_until` is as of [`Self::height`].
+    pub fn is_lost(&self, damage: &Damage, row: &[Cell]) -> bool {
+        let shape = &self.state.0.schema.shapes[damage.position];
+        let until = row::cell(row, ColumnId::UNTIL).int().filter(|&until| until <= Version::end_of(self.height()).0);
+        let era = if until.is_some() { Era::History } else { Era::Live };
+        era == shape.id.era && damage.segment.holds(&shape.key.of(row, era))
+    }
+
+    /// Builds the segment again from its encoded `rows`. It returns false unless they are exactly the lost ones.
+    pub fn restore(&mut self, damage: &Damage, rows: &[Vec<u8>]) -> bool {
+        let old = &self.state.0;
+        let shape = &old.schema.shapes[damage.position];
+        let Some(root) = old.roots[damage.position].repaired(shape, &damage.segment, rows) else { return false };
+        let mut roots = old.roots.clone();
+        roots[damage.position] = root;
+        self.state = State::new(old.height, old.schema.clone(), old.storage.clone(), roots, 0);
+        true
+    }
+
+    /// Makes the repairs so far durable.
+    pub fn save(&mut self) -> Result<(), StoreError> {
+        saved::save(&mut self.journal, &self.state)
+    }
+}
+
+/// A condition that every row under `summary` meets.
+fn bounds_of(shape: &Shape, bytes: &[u8]) -> Result<Condition, StoreError> {
+    let mut summary = Summary::default();
+    shape.layout().read(&mut Reader(bytes), &mut summary)?;
+    let mut parts = Vec::new();
+    for slot in &shape.layout().slots {
+        let Some(bounds) = summary.bounds(slot.column).filter(|bounds| bounds.least != Cell::Null) else {
+            parts.push(Condition::IsNull(slot.column));
+            continue;
+        };
+        let limits = [(Comparison::GreaterOrEqual, bounds.least), (Comparison::LessOrEqual, bounds.greatest)];
+        // A bound that was cut short can be as long as a row, and is no value of the column.
+        let exact = limits.into_iter().filter(|&(_, bound)| slot.is_exact(bound));
+        let within = exact.map(|(comparison, bound)| Condition::Compare(slot.column, comparison, bound.to_value()));
+        let within = Condition::And(within.collect());
+        parts.push(if bounds.nulls == 0 {
+            within
+        } else {
+            Condition::Or(vec![within, Condition::IsNull(slot.column)])
+        });
+    }
+    Ok(Condition::And(parts))
+}

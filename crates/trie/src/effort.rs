@@ -1,0 +1,140 @@
+//! Forecasting what a draft's waiting changes will cost, as each is made.
+//!
+//! Most inserts are cheap, but a writer who aims at full tails, deletes widely or makes long paths causes far more work.
+//! The forecast follows from the rows alone, and not from what this server has in memory, so execution can charge for it.
+
+use crate::{
+    Root, Storage,
+    crown::Branch,
+    rule::{self, SEGMENT_WEIGHT},
+    segment::{Segment, Tail},
+    storage::Access,
+};
+use foldhash::{HashMap, HashSet};
+use smallvec::SmallVec;
+
+/// The work that one change adds to that of the changes which wait already.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Effort {
+    /// The branches above the change's segment.
+    pub depth: u32,
+    /// Those of them that no other waiting change lies below, and which must be hashed again for this one.
+    pub branches: u32,
+    /// The length of those branches' seals, in all.
+    pub branch_seal_bytes: u32,
+    /// The length of the segment's seal.
+    pub segment_seal_bytes: u32,
+    /// The segment's weight if this is the first change that needs its base to be read. Otherwise 0.
+    pub read_weight: u32,
+    /// The number of pages in the base in that case. A writer can choose keys that make each row a page.
+    pub read_pages: u32,
+    /// About how much of the base's weight must be hashed again for this change.
+    pub rehashed_weight: u32,
+    /// Whether this is the change that makes the segment split.
+    pub splits: bool,
+}
+
+/// The work of one look-up.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LookUpEffort {
+    /// The branches above the key's segment. A writer can make them thousands.
+    pub depth: u32,
+    /// Whether the look-up before this one took the same path, which is then in the processor's cache.
+    pub repeats_path: bool,
+    /// Whether no earlier look-up has reached this segment, so that finding a row may take a read.
+    pub is_first_in_segment: bool,
+}
+
+/// A change to a base alters its own page, and that of the row which moves between the base and the tail in its place.
+const REHASHED_PER_WEIGHT: u32 = 32;
+
+/// What has been asked of one version of a trie. Nodes are known by their addresses.
+#[derive(Default)]
+pub struct Forecast {
+    changed: HashMap<usize, Changed>,
+    branches: HashSet<usize>,
+    looked_in: HashSet<usize>,
+    last_looked_in: usize,
+}
+
+/// What the waiting changes do to one segment.
+struct Changed {
+    weight: u32,
+    is_read: bool,
+    rehashed_weight: u32,
+    has_split: bool,
+}
+
+impl Forecast {
+    /// Also asks the disk for any image that the change will need, so that it is read while the statements go on.
+    pub fn change(&mut self, access: Access, root: &Root, key: &[u8], row: &[u8], deletes: bool) -> Effort {
+        let mut path = SmallVec::<[&Branch; 48]>::new();
+        let Some(segment) = root.descend_past(key, |branch| path.push(branch)) else { return Effort::default() };
+        let mut effort = Effort { depth: path.len() as u32, ..Effort::default() };
+        effort.segment_seal_bytes = segment.label().seal.len() as u32;
+        for branch in path.iter().rev().take_while(|branch| self.branches.insert(branch.address())) {
+            effort.branches += 1;
+            effort.branch_seal_bytes += branch.label().seal.len() as u32;
+        }
+
+        let changed = self.changed.entry(segment.address()).or_insert_with(|| {
+            if segment.is_parked() {
+                segment.prefetch(access.storage);
+            }
+            Changed { weight: segment.weight, is_read: false, rehashed_weight: 0, has_split: false }
+        });
+        let weight = rule::weight(row);
+        changed.weight = if deletes { changed.weight.saturating_sub(weight) } else { changed.weight + weight };
+        effort.splits = !changed.has_split && changed.weight >= SEGMENT_WEIGHT;
+        changed.has_split |= effort.splits;
+
+        // A delete is taken to reach the base, as nearly all do.
+        let is_new =
+            !deletes && rule::version(access.shape.id.era, row).is_ok_and(|own| own > segment.base.newest_version);
+        let rehashed = match (rule::is_within_one_fold(segment.weight, changed.weight), is_new) {
+            (true, true) => return effort,
+            (true, false) => weight * REHASHED_PER_WEIGHT,
+            (false, _) => segment.weight,
+        };
+        effort.rehashed_weight = rehashed.min(segment.weight - changed.rehashed_weight);
+        changed.rehashed_weight += effort.rehashed_weight;
+        if !changed.is_read {
+            changed.is_read = true;
+            effort.read_weight = segment.weight;
+            effort.read_pages = segment.base.pages.into();
+            segment.prefetch(access.storage);
+        }
+        effort
+    }
+
+    pub fn look_up(&mut self, root: &Root, key: &[u8]) -> LookUpEffort {
+        let mut depth = 0;
+        let Some(segment) = root.descend_past(key, |_| depth += 1) else { return LookUpEffort::default() };
+        let repeats_path = std::mem::replace(&mut self.last_looked_in, segment.address()) == segment.address();
+        LookUpEffort { depth, repeats_path, is_first_in_segment: self.looked_in.insert(segment.address()) }
+    }
+}
+
+impl Root {
+    /// Asks the disk for the image that inserting `key` would need, if any, without waiting for it. With `deletes`, it
+    /// asks for the image that deleting `key` would need.
+    pub fn prefetch(&self, storage: &Storage, key: &[u8], deletes: bool) {
+        if let Some(segment) = self.descend(key)
+            && (deletes || !rule::is_within_one_fold(segment.weight, segment.weight + 1) || segment.is_parked())
+        {
+            segment.prefetch(storage);
+        }
+    }
+}
+
+impl Segment {
+    fn is_parked(&self) -> bool {
+        self.with_contents(|contents| matches!(contents.tail, Tail::Parked))
+    }
+
+    fn prefetch(&self, storage: &Storage) {
+        if let Some(location) = self.image_location() {
+            storage.file.prefetch(location);
+        }
+    }
+}

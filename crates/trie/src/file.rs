@@ -1,0 +1,124 @@
+//! The store's file as a heap of immutable, checksummed *extents*.
+//!
+//! An extent is written once, into free blocks, and is never changed. Its checksum is kept by whatever points to it, not
+//! beside it, so a lost or misplaced write is noticed just as a flipped bit is. Its blocks are used again only after it
+//! has been dropped *and* a later save has become durable, so a crash always finds the last save intact.
+
+mod space;
+
+use crate::{Store, StoreError, lock};
+use borsh::{BorshDeserialize, BorshSerialize};
+use space::FreeSpace;
+use std::{
+    mem,
+    ops::Range,
+    sync::{Arc, Mutex},
+};
+use xxhash_rust::xxh3::xxh3_64;
+
+pub const BLOCK_BYTES: usize = 4096;
+/// The file starts with the two copies of the journal's superblock.
+pub const RESERVED_BLOCKS: u32 = 2;
+
+pub struct File {
+    pub store: Arc<dyn Store>,
+    free: Mutex<FreeSpace>,
+    dropped: Dropped,
+}
+
+/// The blocks of extents that were dropped since the last save. The state on disk may still need them.
+type Dropped = Arc<Mutex<Vec<Range<u32>>>>;
+
+/// A pointer to an extent, in the form that is saved.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Location {
+    first_block: u32,
+    length: u32,
+    checksum: u64,
+}
+
+/// Ownership of an extent. Its blocks are not reused while this exists.
+pub struct Extent {
+    pub location: Location,
+    dropped: Dropped,
+}
+
+impl File {
+    pub fn new(store: Arc<dyn Store>) -> Self {
+        Self { store, free: Mutex::new(FreeSpace::after(RESERVED_BLOCKS)), dropped: Dropped::default() }
+    }
+
+    /// The new extent is durable after the next sync.
+    pub fn write(&self, mut bytes: Vec<u8>) -> Result<Extent, StoreError> {
+        let length = u32::try_from(bytes.len()).expect("an extent takes a few megabytes at most");
+        let checksum = xxh3_64(&bytes);
+        bytes.resize(bytes.len().next_multiple_of(BLOCK_BYTES), 0);
+        let first_block = lock(&self.free).take(length.div_ceil(BLOCK_BYTES as u32))?;
+        let location = Location { first_block, length, checksum };
+        self.store.write(location.offset(), &bytes).map_err(StoreError::of_write)?;
+        Ok(self.adopt(location))
+    }
+
+    /// Returns exactly the bytes that were written, or an error.
+    pub fn read(&self, location: Location) -> Result<Vec<u8>, StoreError> {
+        let mut bytes = vec![0; location.length as usize];
+        self.store.read(location.offset(), &mut bytes).map_err(StoreError::of_read)?;
+        if xxh3_64(&bytes) != location.checksum {
+            let offset = location.offset();
+            return Err(StoreError::Damaged(format!("the bytes at offset {offset} do not match their checksum")));
+        }
+        Ok(bytes)
+    }
+
+    pub fn sync(&self) -> Result<(), StoreError> {
+        self.store.sync().map_err(StoreError::of_sync)
+    }
+
+    pub fn prefetch(&self, location: Location) {
+        self.store.prefetch(location.offset(), location.padded_bytes());
+    }
+
+    pub fn evict(&self, location: Location) {
+        self.store.evict(location.offset(), location.padded_bytes());
+    }
+
+    /// Takes ownership of an extent that recovery has found.
+    pub fn adopt(&self, location: Location) -> Extent {
+        Extent { location, dropped: self.dropped.clone() }
+    }
+
+    /// Ends recovery. Every block outside `used` is free.
+    pub fn free_all_but(&self, used: &[Location]) -> Result<(), StoreError> {
+        *lock(&self.free) = FreeSpace::around(RESERVED_BLOCKS, used.iter().map(Location::blocks).collect())?;
+        Ok(())
+    }
+
+    /// Frees the blocks of dropped extents. Call it just after a save has become durable.
+    pub fn reuse_dropped(&self) {
+        let dropped = mem::take(&mut *lock(&self.dropped));
+        let mut free = lock(&self.free);
+        for blocks in dropped {
+            free.give_back(blocks);
+        }
+    }
+}
+
+impl Location {
+    fn offset(&self) -> u64 {
+        u64::from(self.first_block) * BLOCK_BYTES as u64
+    }
+
+    pub fn padded_bytes(&self) -> u64 {
+        u64::from(self.length).next_multiple_of(BLOCK_BYTES as u64)
+    }
+
+    fn blocks(&self) -> Range<u32> {
+        self.first_block..self.first_block + self.length.div_ceil(BLOCK_BYTES as u32)
+    }
+}
+
+impl Drop for Extent {
+    fn drop(&mut self) {
+        lock(&self.dropped).push(self.location.blocks());
+    }
+}

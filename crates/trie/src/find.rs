@@ -1,0 +1,57 @@
+//! Looking up a row by its key.
+
+use crate::{
+    Root, Shape, Storage, StoreError,
+    expanded::Kind,
+    run,
+    segment::{Contents, Segment, Tail},
+    storage::Access,
+};
+use std::sync::Arc;
+
+impl Root {
+    /// The row with this key. In the index of a primary key, a key that is absent seldom takes a read.
+    pub fn find(&self, shape: &Shape, storage: &Storage, key: &[u8]) -> Result<Option<Arc<[u8]>>, StoreError> {
+        match self.descend(key) {
+            Some(segment) if segment.label().covers(key) => find_in(Access { shape, storage }, segment, key),
+            _ => Ok(None),
+        }
+    }
+}
+
+fn find_in(access: Access, segment: &Segment, key: &[u8]) -> Result<Option<Arc<[u8]>>, StoreError> {
+    let if_wanted = |row: &[u8]| Ok::<_, StoreError>((access.shape.key_of(row)? == key).then(|| Arc::from(row)));
+    let contents = segment.contents();
+    let mut base_seal = segment.label().seal;
+    if let Some(tail) = contents.tail.resident() {
+        let (seal, items) = tail.read()?;
+        let nearest = items.get(run::descend(items.iter().map(|item| item.fork), key));
+        let found = nearest.map_or(Ok(None), |item| if_wanted(item.row))?;
+        if found.is_some() || seal.is_empty() {
+            return Ok(found);
+        }
+        base_seal = seal;
+    }
+    if !may_be_stored(access.shape, &contents, key)? {
+        return Ok(None);
+    }
+
+    let top;
+    if matches!(contents.tail, Tail::Parked) {
+        top = access.open_segment(segment)?;
+        let found = if_wanted(top.candidate(key))?;
+        if found.is_some() || !matches!(top.kind(0), Kind::Base) {
+            return Ok(found);
+        }
+        base_seal = top.seal(0);
+    }
+    if_wanted(access.open_base(segment, base_seal)?.candidate(key))
+}
+
+/// Whether the key could be in the base or in a parked tail.
+fn may_be_stored(shape: &Shape, contents: &Contents, key: &[u8]) -> Result<bool, StoreError> {
+    if contents.image.as_ref().is_some_and(|image| image.filter.may_hold(key)) {
+        return Ok(true);
+    }
+    Ok(contents.patch.as_ref().map_or(Ok(false), |patch| patch.adds(shape, key))?)
+}

@@ -1,0 +1,144 @@
+//! Making the tries durable.
+//!
+//! The crown is never saved, since a start can hash it again. What is saved is a [`record`] for each segment, which says
+//! where its image is and holds its tail and its patch. A save
+//!
+//! 1. writes the new images, and appends to the [`log`] how the segments differ from the last save's;
+//! 2. lets the [`cleaner`] copy the oldest records forward, so that the start of the log can be dropped;
+//! 3. syncs, and only then writes the [`superblock`], which points to the end of the log.
+//!
+//! Nothing that the old superblock leads to is overwritten before the new one is durable. So a save is atomic, the log has
+//! no torn end to allow for, and any checksum that fails during [`Recovery`] is damage.
+
+mod cleaner;
+mod log;
+mod record;
+mod recovery;
+mod superblock;
+mod usage;
+
+pub use recovery::Recovery;
+pub use usage::Usage;
+
+use crate::{Root, Shape, Storage, StoreError, file::Extent, segment::Segment};
+use cleaner::Cleaner;
+use foldhash::HashMap;
+use log::Log;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+use superblock::{Recovered, Superblock};
+
+/// The mark of a node that has been saved. Each save also has a greater mark of its own.
+const SAVED: u32 = 1;
+
+pub struct Journal {
+    storage: Arc<Storage>,
+    /// The caller's bytes that never change.
+    metadata: Extent,
+    log: Log,
+    cleaner: Cleaner,
+    /// The tries of the last save. Holding them keeps their images from being overwritten.
+    saved: Vec<Root>,
+    usage: Usage,
+    /// The number of the last save.
+    sequence: u64,
+    /// The superblock that recovery found, until the first save has made sure of it.
+    recovered: Option<Recovered>,
+    /// After a failure, memory and disk may disagree, so every later save fails too.
+    failure: Option<StoreError>,
+}
+
+impl Journal {
+    /// Starts a journal in an empty store. The store holds no state until the first save.
+    pub fn create(storage: Arc<Storage>, metadata: Vec<u8>) -> Result<Self, StoreError> {
+        Ok(Self {
+            metadata: storage.file.write(metadata)?,
+            storage,
+            log: Log::default(),
+            cleaner: Cleaner::default(),
+            saved: Vec::new(),
+            usage: Usage::default(),
+            sequence: 0,
+            recovered: None,
+            failure: None,
+        })
+    }
+
+    /// Makes `roots` durable, together with a short `note`, or changes nothing that a recovery would see.
+    ///
+    /// There is one root for each of `shapes`. They are the roots of the last save, or were made from those.
+    pub fn save(&mut self, shapes: &[Shape], roots: &[Root], note: &[u8]) -> Result<(), StoreError> {
+        if self.failure.is_none() {
+            self.failure = self.try_save(shapes, roots, note).err();
+        }
+        self.failure.clone().map_or(Ok(()), Err)
+    }
+
+    /// What the last save takes.
+    pub fn usage(&self) -> Usage {
+        self.usage
+    }
+
+    fn try_save(&mut self, shapes: &[Shape], roots: &[Root], note: &[u8]) -> Result<(), StoreError> {
+        let storage = self.storage.clone();
+        if let Some(recovered) = self.recovered.take() {
+            recovered.make_durable(&storage.file)?;
+        }
+        self.sequence += 1;
+
+        let written_before = self.log.written_bytes();
+        let mut old_roots = std::mem::replace(&mut self.saved, roots.to_vec());
+        old_roots.resize(roots.len(), Root::default());
+        for (trie, (old, new)) in (0..).zip(old_roots.iter().zip(roots)) {
+            self.log_difference(trie, old, new)?;
+        }
+        drop(old_roots);
+        self.clean(shapes, self.log.written_bytes() - written_before)?;
+        self.log.flush(&storage.file)?;
+
+        storage.file.sync()?;
+        let superblock = Superblock {
+            sequence: self.sequence,
+            metadata: self.metadata.location,
+            log: self.log.end(),
+            usage: self.usage,
+            note: note.to_vec(),
+        };
+        superblock.commit(&storage.file)?;
+        storage.file.reuse_dropped();
+        self.log.evict_flushed(&storage.file);
+        self.usage.check_fits(storage.budget)
+    }
+
+    /// Visits only the paths that changed, since a node that was saved before is shared by both versions.
+    fn log_difference(&mut self, trie: u32, old: &Root, new: &Root) -> Result<(), StoreError> {
+        let shared = SAVED + 1 + (self.sequence % u64::from(u32::MAX - SAVED)) as u32;
+        let added = Vec::from_iter(new.segments_where(|label| {
+            let is_new = label.mark() == 0;
+            label.set_mark(if is_new { SAVED } else { shared });
+            is_new
+        }));
+        let mut removed = Vec::from_iter(old.segments_where(|label| label.mark() != shared).map(Some));
+
+        // A segment that only gained rows in its tail still has the image of the segment that it replaces.
+        let image_of = |segment: &Segment| segment.with_contents(|contents| contents.image.as_ref().map(Arc::as_ptr));
+        let mut by_image = HashMap::default();
+        for (n, segment) in removed.iter().flatten().enumerate() {
+            self.usage.subtract(segment);
+            by_image.extend(image_of(segment).map(|image| (image, n)));
+        }
+
+        let file = &self.storage.file;
+        for segment in added {
+            self.usage.add(segment);
+            if let Some(n) = image_of(segment).and_then(|image| by_image.remove(&image))
+                && let Some(before) = removed[n]
+                && self.log.append_gained_rows(file, before, segment)?
+            {
+                removed[n] = None;
+            } else {
+                self.log.put(file, trie, segment)?;
+            }
+        }
+        removed.into_iter().flatten().try_for_each(|segment| self.log.remove(file, segment.record.load(Relaxed)))
+    }
+}

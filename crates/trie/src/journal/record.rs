@@ -1,0 +1,143 @@
+//! The records of the log. Replaying them gives a map from record numbers to segments.
+//!
+//! ```text
+//! record = 0 varint(number) bytes(segment)    Put: a segment, under a new number
+//!        | 1 varint(number) bytes(row)        Append: one more row in that segment's tail
+//!        | 2 varint(number)                   Remove: that segment is gone
+//! segment = borsh(Fields) bytes(seal) bytes(prefix) bytes(filter) bytes(patch) bytes(tail)
+//! ```
+
+use crate::{
+    file::{File, Location},
+    segment::{BaseFacts, Contents, Image, Patch, Segment, SegmentBody, Tail, TailBytes},
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::sync::Arc;
+use troth_model::{
+    Malformed,
+    wire::{self, Reader},
+};
+
+const PUT: u8 = 0;
+const APPEND: u8 = 1;
+const REMOVE: u8 = 2;
+
+pub enum Record<'a> {
+    /// The segment is decoded only if no later record removes it.
+    Put(&'a [u8]),
+    Append(&'a [u8]),
+    Remove,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Fields {
+    /// The position of the segment's trie among all the tries.
+    trie: u32,
+    prefix_bits: u16,
+    weight: u32,
+    base: BaseFacts,
+    image: Option<Location>,
+    tail: TailKind,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum TailKind {
+    Empty,
+    Parked,
+    Clean,
+    Dirty,
+}
+
+pub fn write_put(
+    out: &mut Vec<u8>,
+    number: u64,
+    trie: u32,
+    segment: &Segment,
+    contents: &Contents,
+    image: Option<Location>,
+) {
+    let label = segment.label();
+    let tail = match contents.tail {
+        Tail::Empty => TailKind::Empty,
+        Tail::Parked => TailKind::Parked,
+        Tail::Clean(_) => TailKind::Clean,
+        Tail::Dirty(_) => TailKind::Dirty,
+    };
+    let prefix_bits = label.prefix_bits as u16;
+    let fields = Fields { trie, prefix_bits, weight: segment.weight, base: segment.base, image, tail };
+    let filter = contents.image.as_ref().map_or(&[][..], |image| &image.filter.0);
+    let patch = contents.patch.as_ref().map_or(&[][..], |patch| &patch.0);
+    let tail = contents.tail.resident().map_or(&[][..], |tail| &tail.0);
+
+    let mut body = wire::encode(&fields);
+    for part in [label.seal, label.prefix, filter, patch, tail] {
+        wire::put_bytes(&mut body, part);
+    }
+    write_head(out, PUT, number);
+    wire::put_bytes(out, &body);
+}
+
+pub fn write_append(out: &mut Vec<u8>, number: u64, row: &[u8]) {
+    write_head(out, APPEND, number);
+    wire::put_bytes(out, row);
+}
+
+pub fn write_remove(out: &mut Vec<u8>, number: u64) {
+    write_head(out, REMOVE, number);
+}
+
+fn write_head(out: &mut Vec<u8>, kind: u8, number: u64) {
+    out.push(kind);
+    wire::put_varint(out, number);
+}
+
+/// The records of one frame with their numbers, oldest first.
+pub fn read_all(bytes: &[u8]) -> Result<Vec<(u64, Record<'_>)>, Malformed> {
+    let mut reader = Reader(bytes);
+    let mut records = Vec::new();
+    while !reader.0.is_empty() {
+        let kind = reader.byte()?;
+        let number = reader.varint()?;
+        let record = match kind {
+            PUT => Record::Put(reader.bytes()?),
+            APPEND => Record::Append(reader.bytes()?),
+            REMOVE => Record::Remove,
+            _ => return Err(Malformed("journal record")),
+        };
+        records.push((number, record));
+    }
+    Ok(records)
+}
+
+/// Decodes the body of a `Put`, and returns the position of its trie with the segment.
+pub fn read_segment(file: &File, body: &[u8]) -> Result<(usize, Segment), Malformed> {
+    let mut reader = Reader(body);
+    let fields: Fields = reader.get("journal record")?;
+    let [seal, prefix, filter, patch, tail] = std::array::from_fn(|_| reader.bytes());
+    let tail = match fields.tail {
+        TailKind::Empty => Tail::Empty,
+        TailKind::Parked => Tail::Parked,
+        TailKind::Clean => Tail::Clean(TailBytes(tail?.into())),
+        TailKind::Dirty => Tail::Dirty(TailBytes(tail?.into())),
+    };
+    let patch = Some(patch?).filter(|patch| !patch.is_empty()).map(|patch| Patch(patch.into()));
+    let filter = filter?;
+    let image = fields.image.map(|location| Image::on_disk(file.adopt(location), filter));
+    let body = SegmentBody::new(fields.weight, fields.base, Contents { image, patch, tail });
+    Ok((fields.trie as usize, Segment::new(body, seal?.to_vec(), prefix?, fields.prefix_bits.into())))
+}
+
+/// The rows that `after` has gained in its tail, if that is all that tells it from `before`. They share an image.
+pub fn gained_rows<'a>(before: &Contents, after: &'a Contents) -> Result<Option<Vec<&'a [u8]>>, Malformed> {
+    let patch_of = |contents: &Contents| contents.patch.as_ref().map(|patch| Arc::as_ptr(&patch.0));
+    // Replaying an append to a parked tail would have to read the image.
+    let can_append = patch_of(before) == patch_of(after) && !matches!(before.tail, Tail::Parked);
+    let (true, Tail::Dirty(tail)) = (can_append, &after.tail) else { return Ok(None) };
+
+    let (_, old) = before.tail.resident().map_or(Ok((&[][..], Vec::new())), TailBytes::read)?;
+    let mut old = old.iter().map(|item| item.row).peekable();
+    let (_, new) = tail.read()?;
+    let gained = Vec::from_iter(new.iter().map(|item| item.row).filter(|row| old.next_if(|old| old == row).is_none()));
+    // Without a gained row the replayed tail could stay `Clean`, and `after` must be exactly what recovery makes.
+    Ok((old.peek().is_none() && !gained.is_empty()).then_some(gained))
+}

@@ -1,0 +1,150 @@
+//! Reading the last save back.
+//!
+//! The log is read backwards. A segment's removal is then seen before its record, so only live segments are ever decoded.
+
+use super::{
+    Journal, SAVED, Usage,
+    cleaner::Cleaner,
+    log::Log,
+    record::{self, Record},
+    superblock::{Recovered, Superblock},
+};
+use crate::{
+    MemoryBudget, Root, Shape, Storage, Store, StoreError, bits, crown::Tree, segment::Segment, storage::Access,
+    waiting::NetChange, with_stack,
+};
+use foldhash::{HashMap, HashSet};
+use rayon::prelude::*;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+use troth_model::Malformed;
+
+/// A store that is being opened. The caller needs its metadata to know the shapes of its tries. It writes nothing.
+pub struct Recovery {
+    storage: Arc<Storage>,
+    superblock: Superblock,
+    recovered: Recovered,
+}
+
+/// What the frames that have been read so far say about records that are still to come.
+#[derive(Default)]
+struct Later {
+    removed: HashSet<u64>,
+    appended: HashMap<u64, Vec<Arc<[u8]>>>,
+}
+
+/// A record that nothing removes: its number, its body and the rows that were appended to it.
+type Live<'a> = (u64, &'a [u8], Vec<Arc<[u8]>>);
+
+impl Recovery {
+    /// Fails at once if the saved tries would not fit in `budget`.
+    pub fn begin(store: Arc<dyn Store>, budget: MemoryBudget) -> Result<Self, StoreError> {
+        let storage = Storage::new(store, budget);
+        let (superblock, recovered) = Superblock::read(&storage.file)?;
+        superblock.usage.check_fits(budget)?;
+        Ok(Self { storage, superblock, recovered })
+    }
+
+    pub fn storage(&self) -> Arc<Storage> {
+        self.storage.clone()
+    }
+
+    /// What was given to [`Journal::create`].
+    pub fn metadata(&self) -> Result<Vec<u8>, StoreError> {
+        self.storage.file.read(self.superblock.metadata)
+    }
+
+    /// What was given to the last [`Journal::save`].
+    pub fn note(&self) -> &[u8] {
+        &self.superblock.note
+    }
+
+    /// Returns a root for each of `shapes`. The caller should compare their hashes with those that it saved.
+    pub fn finish(self, shapes: &[Shape]) -> Result<(Journal, Vec<Root>), StoreError> {
+        let Self { storage, superblock, recovered } = self;
+        let mut tries = vec![Vec::new(); shapes.len()];
+        let mut later = Later::default();
+        let log = Log::read(&storage.file, superblock.log, |frame| {
+            let replayed = later.live_in(frame)?.into_par_iter().map(|live| replay(&storage, shapes, live));
+            for (trie, segment) in replayed.collect::<Result<Vec<_>, _>>()? {
+                tries[trie].push(segment);
+            }
+            Ok(())
+        })?;
+
+        let mut usage = Usage::default();
+        let mut used = Vec::from_iter(log.locations().chain([superblock.metadata]));
+        for segment in tries.iter().flatten() {
+            usage.add(segment);
+            used.extend(segment.image_location());
+        }
+        storage.file.free_all_but(&used)?;
+
+        let roots = shapes.par_iter().zip(tries).map(|(shape, mut segments)| {
+            segments.par_sort_unstable_by(|one, other| one.label().prefix.cmp(other.label().prefix));
+            (!segments.is_empty()).then(|| build_crown(shape, &segments)).transpose().map(Root)
+        });
+        let roots = roots.collect::<Result<Vec<_>, _>>()?;
+        let journal = Journal {
+            metadata: storage.file.adopt(superblock.metadata),
+            storage,
+            log,
+            cleaner: Cleaner::default(),
+            saved: roots.clone(),
+            usage,
+            sequence: superblock.sequence,
+            recovered: Some(recovered),
+            failure: None,
+        };
+        Ok((journal, roots))
+    }
+}
+
+impl Later {
+    fn live_in<'a>(&mut self, frame: &'a [u8]) -> Result<Vec<Live<'a>>, Malformed> {
+        let mut live = Vec::new();
+        for (number, record) in record::read_all(frame)?.into_iter().rev() {
+            match record {
+                Record::Remove => {
+                    self.removed.insert(number);
+                }
+                Record::Append(_) if self.removed.contains(&number) => {}
+                Record::Append(row) => self.appended.entry(number).or_default().push(row.into()),
+                Record::Put(_) if self.removed.remove(&number) => {}
+                Record::Put(body) => live.push((number, body, self.appended.remove(&number).unwrap_or_default())),
+            }
+        }
+        Ok(live)
+    }
+}
+
+fn replay(storage: &Storage, shapes: &[Shape], (number, body, appended): Live) -> Result<(usize, Segment), StoreError> {
+    let (trie, mut segment) = record::read_segment(&storage.file, body)?;
+    let shape = shapes.get(trie).ok_or(Malformed("journal: a segment belongs to no trie"))?;
+    if !appended.is_empty() {
+        let insert = |row: Arc<[u8]>| Ok(NetChange::first((shape.key_of(&row)?, Some(row))));
+        let mut changes = appended.into_iter().map(insert).collect::<Result<Vec<_>, Malformed>>()?;
+        changes.sort_unstable_by(|one, other| one.key.cmp(&other.key));
+        let changed = segment.change_tail(Access { shape, storage }, &changes)?;
+        segment = changed.ok_or(Malformed("journal: rows do not fit in their tail"))?;
+    }
+    segment.record.store(number, Relaxed);
+    Ok((trie, segment))
+}
+
+/// The segments are in key order.
+fn build_crown(shape: &Shape, segments: &[Segment]) -> Result<Tree, Malformed> {
+    let tree = if let [first, .., last] = segments {
+        let bit = bits::fork(first.label().prefix, last.label().prefix);
+        if segments.iter().any(|segment| segment.label().prefix_bits <= bit) {
+            return Err(Malformed("journal: two segments overlap"));
+        }
+        let middle = segments.partition_point(|segment| !bits::is_set(segment.label().prefix, bit));
+        let build_side = |segments| with_stack(|| build_crown(shape, segments));
+        let (left, right) = rayon::join(|| build_side(&segments[..middle]), || build_side(&segments[middle..]));
+        Tree::branch(shape, left?, right?)?
+    } else {
+        Tree::Segment(segments[0].clone())
+    };
+    tree.label().set_mark(SAVED);
+    Ok(tree)
+}

@@ -1,0 +1,64 @@
+//! How much memory and journal the saved tries take.
+
+use crate::{MemoryBudget, StoreError, segment::Segment};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// A segment's node, the branch above it and its image's handle, apart from their seals and prefixes.
+const NODES_BYTES: usize = 272;
+/// A record's fixed fields and lengths.
+const RECORD_BYTES: usize = 48;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Usage {
+    /// The memory of the crowns and the filters, which cannot be given up.
+    pub fixed_bytes: u64,
+    /// The memory of tails and patches, which can be moved to the disk at the cost of later reads.
+    pub resident_bytes: u64,
+    /// The size that the log would have with one record for each segment.
+    pub record_bytes: u64,
+}
+
+impl Usage {
+    fn of(segment: &Segment) -> Self {
+        let label = segment.label();
+        let label_bytes = label.seal.len() + label.prefix.len();
+        let (filter_bytes, resident_bytes) = segment.with_contents(|contents| {
+            (contents.image.as_ref().map_or(0, |image| image.filter.0.len()), contents.resident_bytes())
+        });
+        Self {
+            fixed_bytes: (NODES_BYTES + 2 * label_bytes + filter_bytes) as u64,
+            resident_bytes: resident_bytes as u64,
+            record_bytes: (RECORD_BYTES + label_bytes + filter_bytes + resident_bytes) as u64,
+        }
+    }
+
+    pub(super) fn add(&mut self, segment: &Segment) {
+        let more = Self::of(segment);
+        self.fixed_bytes += more.fixed_bytes;
+        self.resident_bytes += more.resident_bytes;
+        self.record_bytes += more.record_bytes;
+    }
+
+    pub(super) fn subtract(&mut self, segment: &Segment) {
+        let less = Self::of(segment);
+        self.fixed_bytes -= less.fixed_bytes;
+        self.resident_bytes -= less.resident_bytes;
+        self.record_bytes -= less.record_bytes;
+    }
+
+    /// Whether tails and patches should leave memory.
+    pub(super) fn is_over(self, budget: MemoryBudget) -> bool {
+        self.resident_bytes > budget.index_bytes().saturating_sub(self.fixed_bytes)
+    }
+
+    /// A store that was saved under a larger budget can still start if it fits in twice its share, since the first save
+    /// moves the excess to the disk.
+    pub(super) fn check_fits(self, budget: MemoryBudget) -> Result<(), StoreError> {
+        let needed = self.fixed_bytes.max((self.fixed_bytes + self.resident_bytes) / 2);
+        if needed <= budget.index_bytes() {
+            return Ok(());
+        }
+        let needed_bytes = needed * MemoryBudget::SERVER_BYTES_PER_INDEX_BYTE;
+        Err(StoreError::TooLittleMemory { needed_bytes, available_bytes: budget.server_bytes })
+    }
+}

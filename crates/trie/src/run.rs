@@ -1,0 +1,165 @@
+//! A small Patricia trie in a flat form. A segment's base and its tail are both *runs*.
+//!
+//! A run holds rows in key order, each with its *fork*: the first bit in which its key differs from the key before. The
+//! forks determine the trie, since every subtree splits at its least fork. A seal for every node would take more room
+//! than the rows, so a run keeps only those of its *pages*, the largest subtrees with at most a given number of rows.
+//!
+//! ```text
+//! run  = page*
+//! page = varint(rows) bytes(seal) (varint(fork) bytes(row))*
+//! ```
+
+mod edit;
+
+pub use edit::{Edit, Selection, apply, insert};
+
+use crate::{Shape, bits, rule, shape::Children, with_stack};
+use troth_model::{
+    Malformed,
+    wire::{self, Reader},
+};
+
+/// The most rows in a page of a base. Smaller pages would mean less hashing when one is opened, and a larger file.
+pub const BASE_PAGE_ROWS: usize = 24;
+/// The same for a tail, where every insert hashes one page again.
+pub const TAIL_PAGE_ROWS: usize = 4;
+
+/// One row of a run that is being read or changed.
+#[derive(Clone, Copy)]
+pub struct Item<'a> {
+    pub row: &'a [u8],
+    /// The first row's fork has no meaning.
+    pub fork: u16,
+    /// The row's position in the run that it was read from, or `None` if it is new.
+    pub origin: Option<u16>,
+    /// The same before a patch was applied to that run.
+    pub stored_at: Option<u16>,
+    /// If the row began a page of that run, the page's rows and its seal. Otherwise 0 and nothing.
+    pub page_rows: u16,
+    pub page_seal: &'a [u8],
+}
+
+impl<'a> Item<'a> {
+    pub fn new(row: &'a [u8], fork: u16) -> Self {
+        Self { row, fork, origin: None, stored_at: None, page_rows: 0, page_seal: &[] }
+    }
+}
+
+pub fn read(run: &[u8]) -> Result<Vec<Item<'_>>, Malformed> {
+    let mut reader = Reader(run);
+    let mut items = Vec::with_capacity(run.len() / 64);
+    while !reader.0.is_empty() {
+        let page_rows = reader.varint()? as u16;
+        let page_seal = reader.bytes()?;
+        for n in 0..page_rows {
+            let fork = reader.varint()? as u16;
+            let origin = Some(items.len() as u16);
+            let item = Item { origin, stored_at: origin, ..Item::new(reader.bytes()?, fork) };
+            items.push(if n == 0 { Item { page_rows, page_seal, ..item } } else { item });
+        }
+    }
+    Ok(items)
+}
+
+pub struct Written {
+    /// The seal of the run's root, which is empty if the run is.
+    pub seal: Vec<u8>,
+    pub pages: u16,
+}
+
+/// Appends a run to `out`.
+pub fn write(shape: &Shape, items: &[Item], page_rows: usize, out: &mut Vec<u8>) -> Result<Written, Malformed> {
+    let mut writer = Writer { shape, page_rows, out, seals: Vec::with_capacity(512), pages: 0 };
+    if !items.is_empty() {
+        writer.write_pages(items)?;
+    }
+    Ok(Written { seal: writer.seals, pages: writer.pages })
+}
+
+pub fn weight(items: &[Item]) -> u32 {
+    items.iter().map(|item| rule::weight(item.row)).sum()
+}
+
+/// Splits a subtree of two or more rows into its children.
+pub fn split<'s, 'a>(items: &'s [Item<'a>]) -> (&'s [Item<'a>], &'s [Item<'a>]) {
+    let right = (1..items.len()).min_by_key(|&n| items[n].fork);
+    items.split_at(right.expect("a branch has two or more rows"))
+}
+
+/// The stored seal of a subtree, if the subtree is exactly one unchanged page of the run that it was read from.
+pub fn stored_seal<'a>(subtree: &[Item<'a>]) -> Option<&'a [u8]> {
+    let first = subtree.first().filter(|first| usize::from(first.page_rows) == subtree.len())?;
+    let is_unchanged = subtree.iter().zip(first.origin?..).all(|(item, origin)| item.origin == Some(origin));
+    is_unchanged.then_some(first.page_seal)
+}
+
+/// The position of the row that a descent by the bits of `key` ends at. If any row has that key, it is this one.
+pub fn descend(forks: impl Iterator<Item = u16>, key: &[u8]) -> usize {
+    let mut position = 0;
+    // Every later row that forks at or after this bit lies to the right of a left turn, and is out of reach.
+    let mut left_turn = u16::MAX;
+    for (n, fork) in forks.enumerate().skip(1) {
+        if fork >= left_turn {
+            continue;
+        }
+        if bits::is_set(key, fork.into()) {
+            position = n;
+            left_turn = u16::MAX;
+        } else {
+            left_turn = fork;
+        }
+    }
+    position
+}
+
+struct Writer<'w> {
+    shape: &'w Shape,
+    page_rows: usize,
+    out: &'w mut Vec<u8>,
+    /// A stack with the seals of the subtrees that still lack a parent.
+    seals: Vec<u8>,
+    pages: u16,
+}
+
+impl Writer<'_> {
+    /// Writes the pages of a subtree, and pushes its seal.
+    fn write_pages(&mut self, items: &[Item]) -> Result<(), Malformed> {
+        if items.len() > self.page_rows {
+            return with_stack(|| self.push_branch(items, Self::write_pages));
+        }
+        let start = self.seals.len();
+        self.push_seal(items)?;
+        self.pages += 1;
+        wire::put_varint(self.out, items.len() as u64);
+        wire::put_bytes(self.out, &self.seals[start..]);
+        for item in items {
+            wire::put_varint(self.out, item.fork.into());
+            wire::put_bytes(self.out, item.row);
+        }
+        Ok(())
+    }
+
+    fn push_seal(&mut self, items: &[Item]) -> Result<(), Malformed> {
+        match (stored_seal(items), items) {
+            (Some(seal), _) => self.seals.extend_from_slice(seal),
+            (None, [only]) => self.shape.seal_row(only.row, &mut self.seals)?,
+            (None, _) => self.push_branch(items, Self::push_seal)?,
+        }
+        Ok(())
+    }
+
+    fn push_branch(
+        &mut self,
+        items: &[Item],
+        push_child: impl Fn(&mut Self, &[Item]) -> Result<(), Malformed>,
+    ) -> Result<(), Malformed> {
+        let (left, right) = split(items);
+        let start = self.seals.len();
+        push_child(self, left)?;
+        let middle = self.seals.len();
+        push_child(self, right)?;
+        let children = Children::new(&self.seals[start..middle], &self.seals[middle..]);
+        self.seals.truncate(start);
+        self.shape.seal_branch(&children, &mut self.seals)
+    }
+}

@@ -1,0 +1,122 @@
+//! A segment: a few hundred rows under one leaf of the crown, and where this server keeps them.
+//!
+//! [`crate::rule`] says which rows are in a segment's base and which in its tail. How they are stored is each server's own
+//! affair: the base is an [`Image`] on disk with perhaps a small [`Patch`] in memory, and the [`Tail`] is in memory while
+//! rows are being added to it.
+
+mod build;
+mod filter;
+mod image;
+mod patch;
+mod tail;
+
+pub use build::{build, rebuild, unite};
+pub use image::{Image, ImageBytes};
+pub use patch::Patch;
+pub use tail::{Tail, TailBytes};
+
+use crate::{
+    Shape, StoreError,
+    crown::CrownNode,
+    file::Location,
+    lock,
+    run::{self, Item},
+    storage::Access,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::sync::{Arc, Mutex, atomic::AtomicU64};
+use troth_model::Malformed;
+
+pub type Segment = CrownNode<SegmentBody>;
+
+pub struct SegmentBody {
+    pub weight: u32,
+    pub base: BaseFacts,
+    /// The journal record that describes the segment, once it is saved.
+    pub record: AtomicU64,
+    /// The journal may change where the rows are kept, but never what they are.
+    contents: Mutex<Contents>,
+}
+
+/// What a write must know of a base without reading it.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct BaseFacts {
+    /// A new row with a later version than this belongs to the tail.
+    pub newest_version: i64,
+    pub pages: u16,
+}
+
+#[derive(Clone)]
+pub struct Contents {
+    /// A segment that is only a tail needs no image while the tail is in memory.
+    pub image: Option<Arc<Image>>,
+    /// How the base differs from the one in the image.
+    pub patch: Option<Patch>,
+    pub tail: Tail,
+}
+
+impl SegmentBody {
+    pub fn new(weight: u32, base: BaseFacts, contents: Contents) -> Self {
+        Self { weight, base, record: 0.into(), contents: Mutex::new(contents) }
+    }
+
+    pub fn contents(&self) -> Contents {
+        lock(&self.contents).clone()
+    }
+
+    /// Looks at the contents without the cost of cloning them. `look` must be quick, since it holds a lock.
+    pub fn with_contents<T>(&self, look: impl FnOnce(&Contents) -> T) -> T {
+        look(&lock(&self.contents))
+    }
+
+    /// Where the image is, if there is one and it has been written.
+    pub fn image_location(&self) -> Option<Location> {
+        self.with_contents(|contents| contents.image.as_ref()?.location())
+    }
+
+    /// `contents` must hold the same rows as before.
+    pub fn relocate(&self, contents: Contents) {
+        *lock(&self.contents) = contents;
+    }
+}
+
+impl Contents {
+    /// The memory that parking the segment would free.
+    pub fn resident_bytes(&self) -> usize {
+        self.patch.as_ref().map_or(0, |patch| patch.0.len()) + self.tail.resident().map_or(0, |tail| tail.0.len())
+    }
+
+    /// Reads the image, if there is one.
+    pub fn load(self, access: Access) -> Result<Loaded, StoreError> {
+        let image = self.image.as_ref().map(|image| image.read(&access.storage.file)).transpose()?;
+        Ok(Loaded { contents: self, image })
+    }
+}
+
+/// A segment with all of its bytes in memory.
+pub struct Loaded {
+    pub contents: Contents,
+    image: Option<ImageBytes>,
+}
+
+impl Loaded {
+    /// The base as the image has it, without the patch.
+    fn stored_base(&self) -> Result<Vec<Item<'_>>, Malformed> {
+        self.image.as_ref().map_or(Ok(Vec::new()), |image| run::read(image.base()?))
+    }
+
+    fn patched<'a>(&'a self, shape: &Shape, stored: &[Item<'a>]) -> Result<Vec<Item<'a>>, Malformed> {
+        self.contents.patch.as_ref().map_or_else(|| Ok(stored.to_vec()), |patch| patch.apply(shape, stored))
+    }
+
+    pub fn base(&self, shape: &Shape) -> Result<Vec<Item<'_>>, Malformed> {
+        self.patched(shape, &self.stored_base()?)
+    }
+
+    pub fn tail(&self) -> Result<Option<TailBytes>, StoreError> {
+        match (&self.contents.tail, &self.image) {
+            (Tail::Parked, Some(image)) => Ok(Some(image.tail()?)),
+            (tail, _) => Ok(tail.resident().cloned()),
+        }
+    }
+}

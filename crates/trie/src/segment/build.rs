@@ -1,0 +1,136 @@
+//! Making segments from all of their rows. This is how a tail is folded, a base is changed, and segments split and unite.
+
+use super::{BaseFacts, Contents, Image, ImageBytes, Patch, Segment, SegmentBody, Tail, TailBytes, filter::Filter};
+use crate::{
+    Shape, StoreError, bits,
+    crown::Tree,
+    rule::{self, SEGMENT_WEIGHT},
+    run::{self, BASE_PAGE_ROWS, Item, Selection},
+    storage::Access,
+    waiting::NetChange,
+    with_stack,
+};
+use std::sync::Arc;
+use troth_model::Malformed;
+
+/// An image that a new segment may keep, with a patch, and the base that is in that image.
+type Reusable<'a> = Option<(&'a Arc<Image>, &'a [Item<'a>])>;
+
+/// The trie of `items`, which may be too heavy for one segment.
+pub fn build(shape: &Shape, items: &[Item]) -> Result<Option<Tree>, Malformed> {
+    (!items.is_empty()).then(|| build_tree(shape, items, None)).transpose()
+}
+
+/// Reads a segment, and makes what it becomes after `changes`.
+pub fn rebuild(access: Access, segment: &Segment, changes: &[NetChange]) -> Result<Option<Tree>, StoreError> {
+    let loaded = segment.contents().load(access)?;
+    let tail = loaded.tail()?;
+    let stored = loaded.stored_base()?;
+    let items = with_tail(access.shape, loaded.patched(access.shape, &stored)?, tail.as_ref())?;
+    let items = run::apply(access.shape, &items, changes.iter().map(NetChange::edit))?;
+    let reusable = loaded.contents.image.as_ref().map(|image| (image, stored.as_slice()));
+    Ok((!items.is_empty()).then(|| build_tree(access.shape, &items, reusable)).transpose()?)
+}
+
+/// Makes one segment, with an image of its own, of neighbours that together are light enough.
+pub fn unite(access: Access, segments: &[Segment]) -> Result<Segment, StoreError> {
+    let load = |segment: &Segment| {
+        let loaded = segment.contents().load(access)?;
+        Ok((loaded.tail()?, loaded))
+    };
+    let parts = segments.iter().map(load).collect::<Result<Vec<_>, StoreError>>()?;
+    let mut items = Vec::new();
+    for (n, (tail, loaded)) in parts.iter().enumerate() {
+        let first = items.len();
+        let rows = with_tail(access.shape, loaded.base(access.shape)?, tail.as_ref())?;
+        items.extend(rows.iter().map(|item| Item::new(item.row, item.fork)));
+        if n > 0 {
+            items[first].fork = bits::fork(segments[n - 1].label().prefix, segments[n].label().prefix) as u16;
+        }
+    }
+    Ok(build_segment(access.shape, &items, None)?)
+}
+
+impl Segment {
+    /// Moves the tail and the patch out of memory, into an image on disk.
+    pub fn park(&self, access: Access) -> Result<(), StoreError> {
+        let contents = self.parked_contents(access)?;
+        if let Some(image) = &contents.image {
+            image.write(&access.storage.file)?;
+        }
+        self.relocate(contents);
+        Ok(())
+    }
+
+    fn parked_contents(&self, access: Access) -> Result<Contents, StoreError> {
+        let contents = self.contents();
+        if contents.patch.is_none() {
+            match contents.tail {
+                Tail::Empty | Tail::Parked => return Ok(contents),
+                Tail::Clean(_) => return Ok(Contents { tail: Tail::Parked, ..contents }),
+                Tail::Dirty(_) => {}
+            }
+        }
+        let loaded = contents.load(access)?;
+        let tail = loaded.tail()?;
+        let mut base = Vec::new();
+        let items = loaded.base(access.shape)?;
+        run::write(access.shape, &items, BASE_PAGE_ROWS, &mut base)?;
+        let filter = Filter::of(access.shape, &with_tail(access.shape, items, tail.as_ref())?)?;
+        let image = Image::in_memory(ImageBytes::new(&base, tail.as_ref()), filter);
+        Ok(Contents { image: Some(image), patch: None, tail: tail.map_or(Tail::Empty, |_| Tail::Parked) })
+    }
+}
+
+/// The rows of the base and of the tail together.
+fn with_tail<'a>(shape: &Shape, base: Vec<Item<'a>>, tail: Option<&'a TailBytes>) -> Result<Vec<Item<'a>>, Malformed> {
+    let Some(tail) = tail else { return Ok(base) };
+    let (_, tail_items) = tail.read()?;
+    run::insert(shape, &base, tail_items.iter().map(|item| item.row))
+}
+
+fn build_tree(shape: &Shape, items: &[Item], reusable: Reusable) -> Result<Tree, Malformed> {
+    if items.len() < SEGMENT_WEIGHT as usize && run::weight(items) < SEGMENT_WEIGHT {
+        return Ok(Tree::Segment(build_segment(shape, items, reusable)?));
+    }
+    let (left, right) = run::split(items);
+    let build_side = |items| with_stack(|| build_tree(shape, items, None));
+    let (left, right) = rayon::join(|| build_side(left), || build_side(right));
+    Tree::branch(shape, left?, right?)
+}
+
+fn build_segment(shape: &Shape, items: &[Item], reusable: Reusable) -> Result<Segment, Malformed> {
+    let mut arrivals = Vec::with_capacity(items.len());
+    for (position, item) in items.iter().enumerate() {
+        arrivals.push(((rule::version(shape.id.era, item.row)?, position), rule::weight(item.row)));
+    }
+    let last_in_base = rule::last_in_base(arrivals.clone());
+    let mut base = Selection::with_capacity(items.len());
+    let mut tail = Selection::with_capacity(rule::FOLD_WEIGHT as usize);
+    for (&item, (arrival, _)) in items.iter().zip(arrivals) {
+        base.offer(item, arrival <= last_in_base);
+        tail.offer(Item::new(item.row, item.fork), arrival > last_in_base);
+    }
+
+    let mut base_run = Vec::with_capacity(base.items.iter().map(|item| item.row.len() + 12).sum());
+    let written = run::write(shape, &base.items, BASE_PAGE_ROWS, &mut base_run)?;
+    let (tail, seal) = TailBytes::write(shape, &written.seal, &tail.items)?;
+
+    let patched = match reusable {
+        Some((image, stored)) => Patch::between(stored, &base.items, &base_run)?.map(|patch| (image, patch)),
+        None => None,
+    };
+    let contents = if base.items.is_empty() {
+        Contents { image: None, patch: None, tail: tail.map_or(Tail::Empty, Tail::Dirty) }
+    } else if let Some((image, patch)) = patched {
+        Contents { image: Some(image.clone()), patch: Some(patch), tail: tail.map_or(Tail::Empty, Tail::Dirty) }
+    } else {
+        let image = Image::in_memory(ImageBytes::new(&base_run, tail.as_ref()), Filter::of(shape, items)?);
+        Contents { image: Some(image), patch: None, tail: tail.map_or(Tail::Empty, Tail::Clean) }
+    };
+
+    let key = shape.key_of(items[0].row)?;
+    let prefix_bits = items[1..].iter().map(|item| item.fork.into()).min().unwrap_or(8 * key.len());
+    let base = BaseFacts { newest_version: last_in_base.0, pages: written.pages };
+    Ok(Segment::new(SegmentBody::new(run::weight(items), base, contents), seal, &key, prefix_bits))
+}

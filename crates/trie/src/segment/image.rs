@@ -1,0 +1,95 @@
+//! A segment as it is written to disk, compressed, in one extent.
+//!
+//! ```text
+//! image = bytes(the base's run) tail?
+//! ```
+
+use super::{TailBytes, filter::Filter};
+use crate::{
+    StoreError,
+    file::{Extent, File, Location},
+    lock, ration,
+};
+use std::sync::{Arc, Mutex};
+use troth_model::{
+    Malformed,
+    wire::{self, Reader},
+};
+
+/// An image never changes. Successive versions of a segment share it until too many of its rows have changed.
+pub struct Image {
+    /// Only the index of the primary key is searched by whole keys, so the others have an empty filter.
+    pub filter: Filter,
+    place: Mutex<Place>,
+}
+
+enum Place {
+    /// Execution never writes to the disk. Images that are replaced before the next save never reach it.
+    Memory(ImageBytes),
+    Disk(Extent),
+}
+
+/// An uncompressed image.
+#[derive(Clone)]
+pub struct ImageBytes(pub Arc<Vec<u8>>);
+
+impl Image {
+    pub fn in_memory(bytes: ImageBytes, filter: Filter) -> Arc<Self> {
+        Arc::new(Self { filter, place: Mutex::new(Place::Memory(bytes)) })
+    }
+
+    pub fn on_disk(extent: Extent, filter_bits: &[u8]) -> Arc<Self> {
+        Arc::new(Self { filter: Filter(filter_bits.into()), place: Mutex::new(Place::Disk(extent)) })
+    }
+
+    /// The checksum is in the same journal record as the segment's seal, so what this returns is what was sealed.
+    pub fn read(&self, file: &File) -> Result<ImageBytes, StoreError> {
+        let location = match &*lock(&self.place) {
+            Place::Memory(bytes) => return Ok(bytes.clone()),
+            Place::Disk(extent) => extent.location,
+        };
+        let compressed = ration::read(|| file.read(location))?;
+        let bytes = lz4_flex::decompress_size_prepended(&compressed).map_err(|_| Malformed("image"))?;
+        Ok(ImageBytes(bytes.into()))
+    }
+
+    /// Moves the image from memory to the file, unless it is there already. Only one thread at a time may call this.
+    pub fn write(&self, file: &File) -> Result<Location, StoreError> {
+        let bytes = match &*lock(&self.place) {
+            Place::Memory(bytes) => bytes.clone(),
+            Place::Disk(extent) => return Ok(extent.location),
+        };
+        let extent = file.write(lz4_flex::compress_prepend_size(&bytes.0))?;
+        let location = extent.location;
+        *lock(&self.place) = Place::Disk(extent);
+        Ok(location)
+    }
+
+    /// `None` until the image is written.
+    pub fn location(&self) -> Option<Location> {
+        match &*lock(&self.place) {
+            Place::Memory(_) => None,
+            Place::Disk(extent) => Some(extent.location),
+        }
+    }
+}
+
+impl ImageBytes {
+    pub fn new(base: &[u8], tail: Option<&TailBytes>) -> Self {
+        let tail = tail.map_or(&[][..], |tail| &tail.0);
+        let mut bytes = Vec::with_capacity(base.len() + tail.len() + 4);
+        wire::put_bytes(&mut bytes, base);
+        bytes.extend_from_slice(tail);
+        Self(bytes.into())
+    }
+
+    pub fn base(&self) -> Result<&[u8], Malformed> {
+        Reader(&self.0).bytes()
+    }
+
+    pub fn tail(&self) -> Result<TailBytes, Malformed> {
+        let mut reader = Reader(&self.0);
+        reader.bytes()?;
+        Ok(TailBytes(reader.0.into()))
+    }
+}

@@ -1,0 +1,106 @@
+//! A small difference between a segment's base and the one in its image. It saves an update or a delete from writing a
+//! whole image for each index. It includes the seals of the pages that differ, so that applying it takes no hashing.
+//!
+//! ```text
+//! patch = varint(count) varint(position of a removed row)*
+//!         varint(count) bytes(added row)*
+//!         (varint(position) varint(rows) bytes(seal))*
+//! ```
+
+use crate::{
+    Shape, rule,
+    run::{self, Item, Selection},
+};
+use std::sync::Arc;
+use troth_model::{
+    Malformed,
+    wire::{self, Reader},
+};
+
+/// A patch stays in memory, and is journaled whole at each change. Beyond these limits the image is written again.
+const ADDED_WEIGHT_MAX: u32 = 12;
+const REMOVED_ROWS_MAX: usize = 32;
+
+#[derive(Clone)]
+pub struct Patch(pub Arc<[u8]>);
+
+struct Parts<'a> {
+    /// Positions in the image's base.
+    removed: Vec<u64>,
+    added: Vec<&'a [u8]>,
+    changed_pages: Reader<'a>,
+}
+
+impl Patch {
+    /// The patch that turns an image's `stored` base into `base`, or `None` if it would be too large. `base_run` is `base`
+    /// as it has just been written.
+    pub fn between(stored: &[Item], base: &[Item], base_run: &[u8]) -> Result<Option<Self>, Malformed> {
+        let added = Vec::from_iter(base.iter().filter(|item| item.stored_at.is_none()).map(|item| item.row));
+        let added_weight: u32 = added.iter().map(|row| rule::weight(row)).sum();
+        let removed_rows = stored.len() - (base.len() - added.len());
+        if removed_rows > REMOVED_ROWS_MAX || added_weight > ADDED_WEIGHT_MAX {
+            return Ok(None);
+        }
+
+        let mut bytes = Vec::new();
+        wire::put_varint(&mut bytes, removed_rows as u64);
+        let mut kept = base.iter().filter_map(|item| item.stored_at).peekable();
+        for position in 0..stored.len() as u16 {
+            if kept.next_if_eq(&position).is_none() {
+                wire::put_varint(&mut bytes, position.into());
+            }
+        }
+        wire::put_varint(&mut bytes, added.len() as u64);
+        for row in added {
+            wire::put_bytes(&mut bytes, row);
+        }
+        for (position, first) in run::read(base_run)?.iter().enumerate().filter(|(_, item)| item.page_rows > 0) {
+            let stored_first = base[position].stored_at.map(|stored_at| &stored[usize::from(stored_at)]);
+            if stored_first.is_none_or(|stored_first| stored_first.page_seal != first.page_seal) {
+                wire::put_varint(&mut bytes, position as u64);
+                wire::put_varint(&mut bytes, first.page_rows.into());
+                wire::put_bytes(&mut bytes, first.page_seal);
+            }
+        }
+        Ok(Some(Self(bytes.into())))
+    }
+
+    /// Returns the patched base as if it had been read from a run of its own.
+    pub fn apply<'a>(&'a self, shape: &Shape, stored: &[Item<'a>]) -> Result<Vec<Item<'a>>, Malformed> {
+        let Parts { removed, added, mut changed_pages } = self.parts()?;
+        let mut removed = removed.into_iter().peekable();
+        let mut kept = Selection::with_capacity(stored.len());
+        for (position, &item) in (0..).zip(stored) {
+            kept.offer(item, removed.next_if_eq(&position).is_none());
+        }
+        let mut items = run::insert(shape, &kept.items, added)?;
+
+        for (position, item) in (0..).zip(&mut items) {
+            item.origin = Some(position);
+        }
+        while !changed_pages.0.is_empty() {
+            let position = changed_pages.varint()? as u16 as usize;
+            let rows = changed_pages.varint()? as u16;
+            let Some([first, rest @ ..]) = items.get_mut(position..position + usize::from(rows)) else {
+                return Err(Malformed("patch"));
+            };
+            first.page_rows = rows;
+            first.page_seal = changed_pages.bytes()?;
+            for item in rest {
+                item.page_rows = 0;
+            }
+        }
+        Ok(items)
+    }
+
+    pub fn adds(&self, shape: &Shape, key: &[u8]) -> Result<bool, Malformed> {
+        self.parts()?.added.into_iter().try_fold(false, |found, row| Ok(found || shape.key_of(row)? == key))
+    }
+
+    fn parts(&self) -> Result<Parts<'_>, Malformed> {
+        let mut reader = Reader(&self.0);
+        let removed = (0..reader.varint()?).map(|_| reader.varint()).collect::<Result<_, _>>()?;
+        let added = (0..reader.varint()?).map(|_| reader.bytes()).collect::<Result<_, _>>()?;
+        Ok(Parts { removed, added, changed_pages: reader })
+    }
+}

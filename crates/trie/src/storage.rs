@@ -1,0 +1,149 @@
+//! The file and the cache that all versions of all tries share.
+//!
+//! The cache is keyed by hash, so nothing in it is ever stale. Whatever enters it has been hashed up to that key.
+
+use crate::{
+    Shape, Store, StoreError,
+    expanded::Expanded,
+    file::File,
+    ration,
+    segment::{Loaded, Segment, Tail},
+};
+use quick_cache::{OptionsBuilder, Weighter, sync::Cache};
+use std::sync::Arc;
+use troth_model::{Hash, TrieId, seal};
+
+/// The share of the cache for parts that were asked for twice. A part that a block changes gets a new hash, so newcomers
+/// need far more room than the usual 3%.
+const PROVEN_SHARE: f64 = 0.6;
+const USUAL_PART_BYTES: u64 = 8 << 10;
+
+pub struct Storage {
+    pub(crate) file: File,
+    pub(crate) budget: MemoryBudget,
+    cache: Cache<(TrieId, Part, Hash), Arc<Expanded>, ByMemory>,
+}
+
+/// How much memory the tries may use.
+#[derive(Clone, Copy, Debug)]
+pub struct MemoryBudget {
+    pub cache_bytes: u64,
+    /// All the memory of the server. The crowns, tails and patches are kept within a third of it.
+    pub server_bytes: u64,
+}
+
+/// One trie's view of the storage.
+#[derive(Clone, Copy)]
+pub(crate) struct Access<'a> {
+    pub shape: &'a Shape,
+    pub storage: &'a Storage,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Part {
+    Top,
+    Base,
+    Page,
+}
+
+impl MemoryBudget {
+    /// The rest is for the cache, unsaved blocks, connections and the operating system's cache of the file.
+    pub(crate) const SERVER_BYTES_PER_INDEX_BYTE: u64 = 3;
+
+    /// A budget that limits nothing but the cache.
+    pub fn of_cache(cache_bytes: u64) -> Self {
+        Self { cache_bytes, server_bytes: u64::MAX }
+    }
+
+    pub(crate) fn index_bytes(self) -> u64 {
+        self.server_bytes / Self::SERVER_BYTES_PER_INDEX_BYTE
+    }
+}
+
+impl Storage {
+    /// Treats the store as empty. A [`crate::Recovery`] opens one that is not.
+    pub fn new(store: Arc<dyn Store>, budget: MemoryBudget) -> Arc<Self> {
+        let options = OptionsBuilder::new()
+            .estimated_items_capacity((budget.cache_bytes / USUAL_PART_BYTES).max(1) as usize)
+            .weight_capacity(budget.cache_bytes)
+            .hot_allocation(PROVEN_SHARE)
+            .build()
+            .expect("the options are complete");
+        let cache = Cache::with_options(options, ByMemory, Default::default(), Default::default());
+        Arc::new(Self { file: File::new(store), budget, cache })
+    }
+}
+
+impl Access<'_> {
+    /// The part that holds a segment's root: its top, or its base if it has no tail.
+    pub fn open_segment(self, segment: &Segment) -> Result<Arc<Expanded>, StoreError> {
+        let seal = segment.label().seal;
+        if segment.with_contents(|contents| matches!(contents.tail, Tail::Empty)) {
+            return self.open_base(segment, seal);
+        }
+        self.cached(Part::Top, seal, || {
+            let contents = segment.contents();
+            if let Some(tail) = contents.tail.resident() {
+                let (base_seal, items) = tail.read()?;
+                return Ok(Expanded::top(self.shape, base_seal, &items)?);
+            }
+            let loaded = contents.load(self)?;
+            let tail = loaded.tail()?.ok_or_else(|| self.damaged())?;
+            let (base_seal, items) = tail.read()?;
+            // A reader nearly always goes on to the base, which would otherwise be read a second time.
+            if !base_seal.is_empty() {
+                self.cached(Part::Base, base_seal, || self.expand_base(&loaded))?;
+            }
+            Ok(Expanded::top(self.shape, base_seal, &items)?)
+        })
+    }
+
+    pub fn open_base(self, segment: &Segment, base_seal: &[u8]) -> Result<Arc<Expanded>, StoreError> {
+        self.cached(Part::Base, base_seal, || self.expand_base(&segment.contents().load(self)?))
+    }
+
+    pub fn open_page(self, base: &Expanded, page: u16) -> Result<Arc<Expanded>, StoreError> {
+        self.cached(Part::Page, base.seal(page), || Ok(base.page(self.shape, page)?))
+    }
+
+    fn expand_base(self, loaded: &Loaded) -> Result<Expanded, StoreError> {
+        let items = loaded.base(self.shape)?;
+        if items.is_empty() {
+            return Err(self.damaged());
+        }
+        Ok(Expanded::base(self.shape, &items)?)
+    }
+
+    #[inline]
+    fn cached(
+        self,
+        part: Part,
+        seal: &[u8],
+        expand: impl FnOnce() -> Result<Expanded, StoreError>,
+    ) -> Result<Arc<Expanded>, StoreError> {
+        ration::enter_page()?;
+        let key = (self.shape.id, part, seal::hash(seal));
+        if let Some(expanded) = self.storage.cache.get(&key) {
+            return Ok(expanded);
+        }
+        let expanded = Arc::new(expand()?);
+        if expanded.seal(expanded.root()) != seal {
+            return Err(self.damaged());
+        }
+        self.storage.cache.insert(key, expanded.clone());
+        Ok(expanded)
+    }
+
+    fn damaged(self) -> StoreError {
+        StoreError::Damaged(format!("a segment of table {} does not match its seal", self.shape.table.name))
+    }
+}
+
+#[derive(Clone)]
+struct ByMemory;
+
+impl<K> Weighter<K, Arc<Expanded>> for ByMemory {
+    fn weight(&self, _: &K, expanded: &Arc<Expanded>) -> u64 {
+        (size_of::<K>() + expanded.memory_bytes()) as u64
+    }
+}

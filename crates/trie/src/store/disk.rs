@@ -1,0 +1,88 @@
+//! The store as a real file.
+
+use crate::{Store, StoreError};
+#[cfg(target_os = "linux")]
+use rustix::fs::{Advice, fadvise};
+use std::{
+    fs::{self, File},
+    io,
+    os::unix::fs::{FileExt, MetadataExt},
+    path::Path,
+};
+
+/// One file in a folder. Only one `DiskStore` can have a folder open at a time.
+pub struct DiskStore {
+    file: File,
+    /// The folder, which holds the lock.
+    folder: File,
+}
+
+impl DiskStore {
+    pub const FILE_NAME: &str = "segments";
+
+    /// Creates the folder and the file if they are missing.
+    pub fn open(folder: &Path) -> Result<Self, StoreError> {
+        Self::try_open(folder).map_err(StoreError::of_write)
+    }
+
+    fn try_open(folder_path: &Path) -> io::Result<Self> {
+        fs::create_dir_all(folder_path)?;
+        let folder = File::open(folder_path)?;
+        folder.try_lock()?;
+
+        let path = folder_path.join(Self::FILE_NAME);
+        unshare(&path)?;
+        let file = File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
+        // The names of the file and of its folder must be as durable as what is saved in it.
+        folder.sync_all()?;
+        File::open(folder_path.join(".."))?.sync_all()?;
+
+        // Neighbouring segments are unrelated, so the system's read-ahead would only push out what is useful.
+        #[cfg(target_os = "linux")]
+        let _ = fadvise(&file, 0, None, Advice::Random);
+        Ok(Self { file, folder })
+    }
+}
+
+/// Replaces a hard link by a private copy, since the file is changed in place. The folders of a new network share their
+/// genesis state by hard links until they are moved to their own machines.
+fn unshare(path: &Path) -> io::Result<()> {
+    if fs::metadata(path).is_ok_and(|metadata| metadata.nlink() > 1) {
+        let copy = path.with_extension("copy");
+        fs::copy(path, &copy)?;
+        File::open(&copy)?.sync_all()?;
+        fs::rename(copy, path)?;
+    }
+    Ok(())
+}
+
+impl Drop for DiskStore {
+    /// Closing the folder is not enough while a child process is being started, since the child shares all open files.
+    fn drop(&mut self) {
+        let _ = self.folder.unlock();
+    }
+}
+
+impl Store for DiskStore {
+    fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.file.read_exact_at(buffer, offset)
+    }
+
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(bytes, offset)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.file.sync_data()
+    }
+
+    #[cfg(target_os = "linux")]
+    fn prefetch(&self, offset: u64, length: u64) {
+        let _ = fadvise(&self.file, offset, length.try_into().ok(), Advice::WillNeed);
+    }
+
+    #[cfg(target_os = "linux")]
+    fn evict(&self, offset: u64, length: u64) {
+        let _ = fadvise(&self.file, offset, length.try_into().ok(), Advice::DontNeed);
+    }
+}

@@ -1,0 +1,22 @@
+//! The tries and their store, against a plain sorted map and a direct transcription of the rule for a trie's shape.
+//!
+//! Random tests run a fixed range of seeds. `SEEDS=10000 cargo test -p troth-trie` runs more.
+
+mod crashes;
+mod damage;
+mod effort;
+mod model;
+mod reference;
+mod resources;
+mod shape;
+mod world;
+
+use rayon::prelude::*;
+
+/// Runs `test` for each seed, and names the seed if it fails.
+fn for_each_seed(usual_count: u64, test: impl Fn(u64) + Sync + std::panic::RefUnwindSafe) {
+    let count = std::env::var("SEEDS").map_or(usual_count, |count| count.parse().expect("SEEDS is a number"));
+    (0..count).into_par_iter().for_each(|seed| {
+        assert!(std::panic::catch_unwind(|| test(seed)).is_ok(), "seed {seed} failed");
+    });
+}

@@ -1,0 +1,104 @@
+//! Tables to test with, and random changes to them.
+
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use std::collections::BTreeMap;
+use troth_model::{Cell, Column, ColumnId, Era, Key, Table, TableId, TrieId, Type, row};
+use troth_trie::{Change, Shape};
+
+/// A trie's rows by their keys.
+pub type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
+
+const ID: ColumnId = ColumnId(2);
+const AMOUNT: ColumnId = ColumnId(3);
+
+/// Three tries of rows `(id, amount, padding)`: live rows with integer ids, a history, and live rows with long ids.
+pub fn shapes() -> Vec<Shape> {
+    let shape = |number, id_type, era| {
+        let mut table = Table::new("t");
+        table.add_column(Column::required("id", id_type));
+        table.add_column(Column::optional("amount", Type::Integer));
+        table.add_column(Column::required("padding", Type::Bytes));
+        table.set_primary_key(&[ID], &[AMOUNT]);
+        let key = Key::new(&table, Vec::new());
+        Shape { id: TrieId { table: TableId(number), index: 0, era }, table, key }
+    };
+    vec![shape(3, Type::Integer, Era::Live), shape(3, Type::Integer, Era::History), shape(4, Type::Bytes, Era::Live)]
+}
+
+/// The key and the bytes of a row that enters its trie at `version`.
+pub fn entry(shape: &Shape, id: Cell, version: i64, padding: &[u8]) -> (Vec<u8>, Vec<u8>) {
+    let [since, until] = match shape.id.era {
+        Era::Live => [Cell::Int(version), Cell::Null],
+        Era::History => [Cell::Int(version % 3), Cell::Int(version)],
+    };
+    let amount = if version % 7 == 0 { Cell::Null } else { Cell::Int(version.wrapping_mul(0x9e37_79b9) % 100_000) };
+    let cells = [since, until, id, amount, Cell::Bytes(padding)];
+    (shape.key.of(&cells, shape.id.era), row::encode(&cells))
+}
+
+/// Makes changes that reach folds, patches, splits, unions and chains of tiny segments within a few dozen blocks.
+pub struct Writer {
+    pub random: StdRng,
+    version: i64,
+    large_row_share: f64,
+}
+
+impl Writer {
+    pub fn new(seed: u64) -> Self {
+        let mut random = StdRng::seed_from_u64(seed);
+        let large_row_share = *[0.0, 0.0, 0.002, 0.05].choose(&mut random).unwrap();
+        Self { random, version: 0, large_row_share }
+    }
+
+    /// One block's changes to a trie. They are applied to `rows` as well.
+    pub fn changes(&mut self, shape: &Shape, rows: &mut Rows) -> Vec<Change> {
+        let count = *[0, 1, 1, 2, 5, 5, 20, 40, 150, 600].choose(&mut self.random).unwrap();
+        let delete_share = *[0.0, 0.0, 0.0, 0.1, 0.5, 0.95].choose(&mut self.random).unwrap();
+        let new_version_share = *[1.0, 1.0, 0.3, 0.0].choose(&mut self.random).unwrap();
+        // Version 0 stands for the genesis state, which the rule treats apart.
+        let new_version_share = if self.version == 0 && self.random.random_bool(0.8) { 0.0 } else { new_version_share };
+        let mut keys = Vec::from_iter(rows.keys().cloned());
+        let mut changes = Vec::new();
+        let mut deleted = Vec::new();
+        for _ in 0..count {
+            self.version += i64::from(self.random.random_bool(new_version_share));
+            if !keys.is_empty() && self.random.random_bool(delete_share) {
+                // The last keys are the newest, which are likely to be in a tail.
+                let position =
+                    if self.random.random_bool(0.3) { keys.len() - 1 } else { self.random.random_range(0..keys.len()) };
+                let key = keys.swap_remove(position);
+                deleted.push((key.clone(), rows.remove(&key).unwrap()));
+                changes.push((key, None));
+                continue;
+            }
+            // A rollback puts an old row back, with its old version.
+            let restored = deleted.pop_if(|_| self.random.random_bool(0.1));
+            let (key, row) = restored.unwrap_or_else(|| self.new_entry(shape));
+            match rows.insert(key.clone(), row.clone()) {
+                Some(_) => changes.push((key.clone(), None)),
+                None => keys.push(key.clone()),
+            }
+            changes.push((key, Some(row.into())));
+        }
+        changes
+    }
+
+    fn new_entry(&mut self, shape: &Shape) -> (Vec<u8>, Vec<u8>) {
+        let is_large = self.random.random_bool(self.large_row_share);
+        let padding_bytes =
+            if is_large { *[100, 500, 3000, 20_000, 65_000].choose(&mut self.random).unwrap() } else { 20 };
+        let padding = Vec::from_iter((0..self.random.random_range(padding_bytes / 2..padding_bytes)).map(|n| n as u8));
+        let id: i64 = match self.random.random_range(0..8) {
+            0 => 1 << self.random.random_range(0..63),
+            1 => self.random.random(),
+            2 | 3 => 10_000 + self.version,
+            _ => self.random.random_range(0..3000),
+        };
+        if shape.table.columns[ID.index()].kind.holds_bytes() {
+            let mut name = vec![0xff; (id as usize % 5) * 12];
+            name.extend(&id.to_be_bytes()[id as usize % 3 * 3..]);
+            return entry(shape, Cell::Bytes(&name), self.version, &padding);
+        }
+        entry(shape, Cell::Int(id), self.version, &padding)
+    }
+}

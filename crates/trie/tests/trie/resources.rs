@@ -1,0 +1,71 @@
+//! What the store reads, and how much memory and disk it keeps.
+
+use crate::world::World;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use std::time::Duration;
+use troth_trie::{MemoryBudget, Ration, Recovery, StoreError};
+
+/// Inserts rows with random ids, a hundred in each block, and saves after each.
+fn grow(world: &mut World, random: &mut StdRng, blocks: u64) {
+    for _ in 0..blocks {
+        let first_version = world.state.height as i64 * 1000;
+        world.block(Vec::from_iter((0..100).map(|n| world.insert(random.random_range(0..1 << 48), first_version + n))));
+        world.save().unwrap();
+    }
+}
+
+fn count_reads(work: impl FnOnce()) -> u32 {
+    Ration { pages: usize::MAX, reading: Duration::MAX }.run(work).1.reads
+}
+
+#[test]
+fn most_inserts_and_most_searches_for_an_absent_key_read_nothing() {
+    let mut world = World::new(MemoryBudget::of_cache(0));
+    let mut random = StdRng::seed_from_u64(1);
+    grow(&mut world, &mut random, 200);
+    let mut search_reads = 0;
+    let mut insert_reads = 0;
+    for version in 1_000_000..1_002_000 {
+        let (key, row) = world.insert(random.random_range(0..1 << 48), version);
+        let search = || assert_eq!(world.state.roots[0].find(&world.shapes[0], &world.storage, &key), Ok(None));
+        search_reads += count_reads(search);
+        insert_reads += count_reads(|| world.block([(key, row)]));
+        world.save().unwrap();
+    }
+    assert!(search_reads < 2000 / 50, "{search_reads}");
+    assert!((1..2000 / 16).contains(&insert_reads), "{insert_reads}");
+}
+
+#[test]
+fn tails_stay_within_the_memory_budget_and_the_crown_must_fit_in_it() {
+    let budget = MemoryBudget { cache_bytes: 0, server_bytes: 300_000 };
+    let mut unlimited = World::new(MemoryBudget::of_cache(0));
+    let mut limited = World::new(budget);
+    for world in [&mut unlimited, &mut limited] {
+        grow(world, &mut StdRng::seed_from_u64(2), 300);
+    }
+    let index_bytes = |world: &World| world.journal.usage().fixed_bytes + world.journal.usage().resident_bytes;
+    assert!(index_bytes(&limited) <= 100_000 && index_bytes(&unlimited) > 120_000, "{}", index_bytes(&unlimited));
+    limited.read_all(&limited.state).unwrap();
+
+    let begin = |server_bytes| Recovery::begin(limited.store.clone(), MemoryBudget { cache_bytes: 0, server_bytes });
+    let Err(StoreError::TooLittleMemory { needed_bytes, .. }) = begin(100_000) else { panic!("it must refuse") };
+    assert!(begin(needed_bytes).is_ok() && begin(needed_bytes - 1).is_err());
+}
+
+#[test]
+fn the_file_stops_growing_when_the_rows_do() {
+    let mut world = World::new(MemoryBudget::of_cache(0));
+    let mut random = StdRng::seed_from_u64(3);
+    world.block(Vec::from_iter((0..20_000).map(|id| world.insert(id, id))));
+    let mut sizes = Vec::new();
+    for version in 100_000..103_000 {
+        let (key, row) = world.insert(random.random_range(0..20_000), version);
+        world.block([(key.clone(), None), (key, row)]);
+        world.save().unwrap();
+        sizes.push(world.store.size_bytes());
+    }
+    assert!(sizes[2999] <= sizes[1500] + sizes[1500] / 10, "{} bytes became {}", sizes[1500], sizes[2999]);
+    assert!(sizes[2999] <= 2 * sizes[0], "{} bytes became {}", sizes[0], sizes[2999]);
+    world.restart().assert_right_roots();
+}
