@@ -12,7 +12,8 @@ const NAME: ColumnId = ColumnId(3);
 fn the_client_refuses_it_in_a_literal_and_in_a_parameter() {
     let solo = Solo::new(SCHEMA);
     let key = Solo::key(99).public();
-    for sql in ["INSERT INTO t VALUES (1, $1)", "UPDATE t SET name = $1", &format!("GRANT KEY '{key}' TO $1")] {
+    let grant = format!("GRANT KEY '{key}' TO $1 WITH PROOF '{}'", "00".repeat(64));
+    for sql in ["INSERT INTO t VALUES (1, $1)", "UPDATE t SET name = $1", &grant] {
         let as_parameter = troth_sql::parse(sql, &[Datum::Text("a\0b".into())], solo.catalogue());
         let as_literal = troth_sql::parse(&sql.replace("$1", "'a\0b'"), &[], solo.catalogue());
         for error in [as_parameter.unwrap_err(), as_literal.unwrap_err()] {

@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 use tokio::{runtime::Runtime, sync::mpsc};
-use troth_database::{Allowance, Database, Genesis, State};
+use troth_database::{Allowance, Database, Genesis, MemoryBudget, State};
 use troth_model::{
     Committee, FORMAT, Founding, Freshness, Hash, Header, Height, Nonce, Receipt, Request, SecretKey, Signature,
     SignedTransaction, Submission, Timestamp, Transaction, Value, wire,
@@ -88,7 +88,7 @@ impl Victim {
             genesis.insert(table, row).unwrap();
         }
         let founding = Founding { catalogue: catalogue.hash(), tries: genesis.finish().unwrap().tries(), ..founding() };
-        let (database, state) = Database::open(store, 256 << 20).unwrap();
+        let (database, state) = Database::open(store, MemoryBudget::of_cache(256 << 20)).unwrap();
 
         let pending = Pending::new(Limits::default().pending_bytes, usize::MAX);
         let (service, inbox) = Service::new(founding.id(), pending.clone(), Feed::new(0), SharedProofs::new(0));

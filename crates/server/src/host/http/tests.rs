@@ -1,6 +1,6 @@
 //! The endpoints, called directly, over a state with one member and no chain.
 
-use troth_database::{Database, Genesis};
+use troth_database::{Database, Genesis, MemoryBudget};
 use troth_model::{Catalogue, Committee, Founding, Header, system};
 use troth_trie::MemoryStore;
 
@@ -25,7 +25,7 @@ fn api(threads: &Threads) -> Arc<Api> {
     let header = Founding { time: NOW, committee, catalogue: catalogue.hash(), tries }.header();
     let (service, _) =
         Service::new(Hash::default(), Pending::new(1 << 20, usize::MAX), Feed::new(0), SharedProofs::new(0));
-    service.publish(header, &[], Database::open(store, 1 << 20).unwrap().1);
+    service.publish(header, &[], Database::open(store, MemoryBudget::of_cache(1 << 20)).unwrap().1);
     Arc::new(Api {
         service,
         meter: Meter::start(&tokio::runtime::Handle::current(), folder.path()),
