@@ -29,10 +29,12 @@ CREATE TABLE entries (
 
 -- "Every payment over 1,000 from fund 7 last March". A fund, a month and a round amount each fall on the edge of
 -- a subtree, so the proof is little more than the rows. See journal/index.md.
-CREATE INDEX entries_audit ON entries (fund, kind, month(at), interleave(magnitude(amount), at));
+-- A fund has one charity and often few categories, so their summaries rule out most subtrees. For countries, see
+-- countries.sql.
+CREATE INDEX entries_audit ON entries (fund, kind, month(at), interleave(magnitude(amount), at)) INCLUDE (charity, category);
 
--- "My gifts, newest first".
-CREATE INDEX entries_by_party ON entries (party, at);
+-- "My gifts, newest first", and their total.
+CREATE INDEX entries_by_party ON entries (party, at) INCLUDE (amount);
 
 -- The phone app's list of funds, by charity.
 CREATE INDEX funds_by_charity ON funds (charity);

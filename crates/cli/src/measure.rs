@@ -90,7 +90,7 @@ struct RunArgs {
     /// Queries of each class whose replies are measured, with no writes
     #[arg(long, value_name = "N", default_value_t = 2_000, value_parser = value_parser!(u64).range(..=1 << 20))]
     questions: u64,
-    /// Also measure the replies to the queries in this file
+    /// Also measure the replies to the queries in this file, such as examples/openhand/audits.sql
     #[arg(long, value_name = "FILE")]
     sql: Option<PathBuf>,
 }

@@ -111,7 +111,7 @@ fn a_rule_over_sums_gets_an_index_unless_one_suits() {
     };
     assert_eq!(keys(include_str!("../../../examples/openhand/solvency.sql")), [""; 0]);
     assert_eq!(keys("ALTER TABLE entries ADD FOR EACH (party) CHECK (count(*) < 9)"), [""; 0]);
-    assert_eq!(keys("ALTER TABLE entries ADD FOR EACH (party) CHECK (sum(amount) BETWEEN 0 AND 9)"), ["party"]);
+    assert_eq!(keys("ALTER TABLE entries ADD FOR EACH (party) CHECK (sum(category) BETWEEN 0 AND 9)"), ["party"]);
     let filtered = "ALTER TABLE entries ADD FOR EACH (fund) CHECK (count(*) FILTER (WHERE country = 3) < 9)";
     assert_eq!(keys(filtered), ["fund, country"]);
 }

@@ -1,5 +1,6 @@
 //! SELECTs from text to final rows, against a real database and through the real verifier.
 
+mod audits;
 mod claims;
 mod costs;
 mod history;

@@ -20,7 +20,7 @@ fn ledger() -> Solo {
         }
         (0..ENTRIES).try_for_each(|id| {
             let at = time::parse("2026-01-01").unwrap() + id * 7919 % 2160 * 3600;
-            let numbers = [id, 0, id % 9, id / 9 % 2, id * 31 % 101 * 100, at, id % 500, id % 12, 0].map(Value::Int);
+            let numbers = [id, 0, id % 9, id / 9 % 2, id * 31 % 101 * 100, at, id % 500, 0, id % 12].map(Value::Int);
             genesis.insert(entries, [&numbers[..], &[Value::from(&*format!("memo {}", id * 17 % 1000))]].concat())
         })
     };
@@ -37,11 +37,11 @@ fn neither_pages_nor_little_memory_nor_writes_meanwhile_change_an_answer() {
         "SELECT * FROM entries ORDER BY id",
         "SELECT * FROM entries ORDER BY memo DESC, at",
         "SELECT id FROM entries WHERE fund > 2 ORDER BY amount DESC LIMIT 1500 OFFSET 1000",
-        "SELECT id FROM entries ORDER BY category LIMIT 20",
+        "SELECT id FROM entries ORDER BY country LIMIT 20",
         "SELECT id FROM entries ORDER BY amount % 700, memo LIMIT 20",
         "SELECT id FROM entries WHERE abs(party - 7) < 1 ORDER BY at DESC LIMIT 9",
-        "SELECT id, count(*) OVER (), avg(category) OVER () FROM entries WHERE memo LIKE '%1%' ORDER BY at",
-        "SELECT category, month(at), count(DISTINCT fund), sum(amount), min(memo) FROM entries GROUP BY 1, 2",
+        "SELECT id, count(*) OVER (), avg(country) OVER () FROM entries WHERE memo LIKE '%1%' ORDER BY at",
+        "SELECT country, month(at), count(DISTINCT fund), sum(amount), min(memo) FROM entries GROUP BY 1, 2",
         "SELECT e.id, name FROM entries e JOIN funds f ON f.id = fund ORDER BY e.memo",
         "SELECT e.id, name FROM funds f JOIN entries e ON f.id = fund ORDER BY e.memo LIMIT 50",
         "SELECT name, count(e.id), max(memo) FROM funds f LEFT JOIN entries e ON f.id = fund GROUP BY name",
@@ -134,7 +134,7 @@ fn summaries_answer_in_one_small_reply() {
 fn a_reply_to_an_earlier_page_is_not_counted_twice() {
     let mut solo = ledger();
     solo.budget = SMALL_PAGES;
-    let mut answer = begin(&solo, "SELECT sum(category) FROM entries");
+    let mut answer = begin(&solo, "SELECT sum(country) FROM entries");
     while let Some(query) = answer.next_query() {
         let findings = solo.ask(query);
         assert_eq!(answer.accept(findings.clone()), Ok(()));
@@ -211,10 +211,10 @@ fn explain_names_the_index_and_why_a_proof_is_large() {
     };
     assert_eq!(explained(&solo, PAGE), ["entries by entries_audit: the index suits the query"]);
     assert_eq!(
-        explained(&solo, "SELECT sum(category) FROM funds f JOIN entries ON fund = f.id WHERE f.id = 1"),
+        explained(&solo, "SELECT sum(country) FROM funds f JOIN entries ON fund = f.id WHERE f.id = 1"),
         [
             "funds by funds_pkey: the index suits the query",
-            "entries by entries_audit: entries_audit does not summarise category, so rows are sent to be added up"
+            "entries by entries_audit: entries_audit does not summarise country, so rows are sent to be added up"
         ]
     );
     solo.budget = SMALL_PAGES;
