@@ -74,6 +74,8 @@ fn what_postgresql_refuses_or_needs_a_missing_type_is_refused() {
         ("SELECT round(n) / 7 FROM t", "floating-point"),
         ("SELECT id FROM t WHERE b = '01'", r"\x01ff"),
         ("SELECT x'ff' FROM t", "bits"),
+        ("SELECT n / 2 operator FROM t", "write AS"),
+        ("SELECT id FROM t WHERE at > n", "TIMESTAMPTZ is needed"),
         ("SELECT 2147483647 + 1 FROM t", "overflows"),
         ("SELECT id FROM t ORDER BY 'n'", "double quotes"),
         ("UPDATE t SET small = 2147483648", "32 bits"),

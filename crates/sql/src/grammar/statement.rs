@@ -81,9 +81,11 @@ pub fn item(input: &mut Input) -> Parsed<Item> {
         return Ok(Item::Star { table, span: since(start, input) });
     }
     let value = value(input)?;
-    // After an operator, PostgreSQL takes these for the start of AT TIME ZONE or for a LIKE's ESCAPE.
+    // After an operator, PostgreSQL takes these words for more of the expression, as in AT TIME ZONE.
     let may_continue = !matches!(value.form, Form::Column { .. } | Form::Call(_) | Form::Cast(..));
-    if keyword::needs_as(next(input)) || (may_continue && ["at", "escape"].iter().any(|word| next(input) == word)) {
+    if keyword::needs_as(next(input))
+        || (may_continue && ["at", "escape", "operator"].iter().any(|word| next(input) == word))
+    {
         return Err(next(input).span.mistake("this word cannot be an alias by itself", "write AS before it").into());
     }
     let alias = opt(alt((preceded("as", need(label, "a name")), name))).parse_next(input)?;
