@@ -1,6 +1,6 @@
 import type { TrothError } from "./error.js";
 
-/** Integers are exact at any size. An average is a decimal, written as text. */
+/** Integers are exact at any size. A decimal, such as an average, and a date are written as text. */
 export type Value = bigint | string | boolean | Date | Uint8Array | null;
 export type AnyRow = Record<string, Value>;
 
