@@ -39,6 +39,7 @@ numbers, what failed, and the limits of what was measured.
 | [previews.md](previews.md) | A leader says what it is executing, so that voters execute it at the same time; blocks are sized by measured pace |
 | [relay.md](relay.md) | Previews and blocks name the transactions that gossip has brought, so each crosses the network once |
 | [pending-transactions.md](pending-transactions.md) | A transaction is sent once to every server, and its signature is checked once on each |
+| [2027-01-05-postgresql-decides-what-sql-means.md](2027-01-05-postgresql-decides-what-sql-means.md) | Decimals, integer widths and dates with PostgreSQL's meaning; PostgreSQL as a second oracle |
 | [agreement.md](agreement.md) | 100,000 random queries and a real ledger, compared with SQLite |
 | [isolation.md](isolation.md) | Hermitage, random transactions against SQLite, and a conflict check after 600,000 blocks |
 | [fair-shares.md](fair-shares.md) | What a unit of work takes; each member's share of the queue and the block; a flood |

@@ -288,7 +288,7 @@ class BadInput(WithPhone):
                 await self.rows(by_time, inexact)
 
     async def test_extreme_parameters(self):
-        extremes = [-(2**127), 2**127 - 1, -1, Decimal(f"{-(2**127)}e-19"), Decimal(f"{2**127 - 1}e-100")]
+        extremes = [-(2**127), 2**127 - 1, LARGEST, -1, Decimal(f"{-(2**127)}e-19"), Decimal(f"{2**127 - 1}e-100")]
         shapes = ["-$1", "abs($1)", "round($1)", "$1 / -1", "$1 % -1", "$1 * amount", "at + $1", "month(at + $1)"]
         queries = [f"SELECT {shape} FROM entries WHERE id = 1000" for shape in shapes]
         conditions = ["amount > $1", "amount < $1", "at <= $1", "month(at) >= $1", "height(_since) > $1", "id IN ($1)"]
@@ -303,7 +303,7 @@ class BadInput(WithPhone):
         # A height that has not come yet is waited for.
         hasty, future = await connect(timeout=0.5), "SELECT id FROM funds FOR SYSTEM_TIME AS OF HEIGHT $1"
         for extreme in extremes:
-            error = TrothError.Timeout if extreme == 2**127 - 1 else TrothError.Invalid
+            error = TrothError.Timeout if extreme == LARGEST else TrothError.Invalid
             await self.refuses(hasty.query(future, [extreme]), "", error)
 
     async def test_keys_ids_and_signed_transactions(self):
