@@ -5,7 +5,10 @@
 
 use crate::{State, saved};
 use std::sync::Arc;
-use troth_model::{Cell, ColumnId, Comparison, Condition, Era, Height, Summary, TableId, Version, row, wire::Reader};
+use troth_model::{
+    Cell, ColumnId, Comparison, Condition, Era, Height, Order, Rows, Scan, Summary, TrieId, Version, Versions, row,
+    wire::Reader,
+};
 use troth_trie::{DamagedSegment, Journal, MemoryBudget, Shape, Store, StoreError};
 
 /// A saved state that is open for repair. The store does not change until [`Self::save`].
@@ -16,9 +19,9 @@ pub struct Repair {
 
 /// One segment that cannot be read.
 pub struct Damage {
-    pub table: TableId,
-    /// Every lost row meets this, among all the versions of the table's rows as of [`Repair::height`]. Others may too.
-    pub condition: Condition,
+    pub trie: TrieId,
+    /// As of [`Repair::height`], this finds every lost row. It may find others too.
+    pub scan: Scan,
     position: usize,
     segment: DamagedSegment,
 }
@@ -45,8 +48,10 @@ impl Repair {
         let mut found = Vec::new();
         for (position, (shape, root)) in state.schema.shapes.iter().zip(&state.roots).enumerate() {
             for segment in root.scrub(&state.storage)? {
+                let rows = Some(Rows { order: Order::total([], &shape.table, Versions::All), limit: None });
                 let condition = bounds_of(shape, segment.summary())?;
-                found.push(Damage { table: shape.id.table, condition, position, segment });
+                let scan = Scan { versions: Versions::All, rows, ..Scan::new(shape.id.table, condition) };
+                found.push(Damage { trie: shape.id, scan, position, segment });
             }
         }
         Ok(found)

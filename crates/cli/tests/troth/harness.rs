@@ -206,6 +206,11 @@ pub fn signal(pid: u32, signal: Signal) {
     kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
 }
 
+pub fn kill(pid: u32) {
+    signal(pid, Signal::KILL);
+    until("the process is dead", || !is_running(pid));
+}
+
 /// A process that has ended and waits to be reaped is not running.
 pub fn is_running(pid: u32) -> bool {
     if cfg!(target_os = "linux") {

@@ -69,7 +69,7 @@ pub(super) fn keep_running(
         let threads = http::Threads::start(cores - cores / 4).map_err(Error::System)?;
         match serve(&phones, &threads, trouble.as_ref()) {
             Err(failure) if failure.calls_for_snapshot() => {
-                tracing::warn!("{failure}; replacing the state");
+                tracing::warn!("{failure}; fetching from peers");
                 trouble = Some(failure);
             }
             ended => {
@@ -101,6 +101,7 @@ fn serve(
     mut stop: Pin<&mut impl Future<Output = ()>>,
 ) -> Result<(), Error> {
     let Folder { settings, key, network } = folder;
+    let limits = super::fit_to_memory(settings.limits, servers_here(&settings.peers));
     let validators = http::Validators::new(&network.founding, key)?;
     let signer = validators.clone();
     let peers = Servers::new(network)?.authorised(move |recipient| signer.credential(recipient));
@@ -111,8 +112,8 @@ fn serve(
         }
         let fetch = pin!(async {
             match trouble {
-                Some(Error::LongReplay(replay)) => shortcut::take(dir, &peers, *replay).await,
-                _ => snapshot::fetch(dir, &peers, trouble).await,
+                Some(Error::LongReplay(replay)) => shortcut::take(dir, &peers, &limits, *replay).await,
+                _ => snapshot::fetch(dir, &peers, &limits, trouble).await,
             }
         });
         match phones.block_on(future::select(fetch, &mut stop)) {
@@ -126,7 +127,6 @@ fn serve(
     // The engine would panic on a port in use, so try it first.
     TcpListener::bind(settings.peer_listen).map_err(taken("peer_listen", settings.peer_listen))?;
 
-    let limits = super::fit_to_memory(settings.limits, servers_here(&settings.peers));
     let store = Arc::new(DiskStore::open(&dir.join(folder::STATE))?);
     let server = Server::open(&network.founding, key, store, settings.timing, limits)?;
     let meter = Meter::start(phones.handle(), dir);

@@ -98,7 +98,7 @@ impl Mirror {
 
         let upstreams = Upstreams::new(&self.network)?;
         if trouble.is_some() || dir.join(SNAPSHOT).exists() || !dir.join(STATE).exists() {
-            let fetch = pin!(snapshot::fetch(dir, &upstreams.servers, trouble));
+            let fetch = pin!(snapshot::fetch(dir, &upstreams.servers, &limits, trouble));
             match phones.block_on(future::select(fetch, &mut stop)) {
                 Either::Left((fetched, _)) => fetched?,
                 Either::Right(_) => return Ok(()),

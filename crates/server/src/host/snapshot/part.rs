@@ -4,22 +4,22 @@ mod edges;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{
-    fs::{File, OpenOptions},
-    io::{BufReader, Seek, Write},
-    path::{Path, PathBuf},
+    path::PathBuf,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
     },
     time::Duration,
 };
-use troth_client::{Limits, Phone, Servers};
+use tokio::{sync::mpsc, task::block_in_place};
+use troth_client::{Accepted, Limits, Phone, Servers};
 use troth_model::{
     Catalogue, ColumnId, Comparison, Condition, Cursor, Height, Measure, Moment, Order, Query, Rows, Scan, TableId,
-    Tally, Totals, Value, Versions, row, wire,
+    Tally, Totals, Value, Versions, row,
 };
 use troth_verify::{Findings, Verified};
 
+use super::frames::FrameFile;
 use crate::{Error, host::folder::cannot};
 use edges::Extent;
 
@@ -33,16 +33,19 @@ pub struct Part {
     order: Order,
 }
 
-/// A part's file is its pieces, one after another.
+/// A part's file is its pieces, one in each frame.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Piece {
     pub rows: Vec<Vec<u8>>,
     end: Option<Cursor>,
-    /// Tells a whole piece from the zeros that a power loss can leave.
-    mark: u8,
 }
 
-const MARK: u8 = 0xa5;
+/// Where the pieces of all parts go, whether they come from a file or from a peer.
+#[derive(Clone)]
+pub struct Sink {
+    pub pieces: mpsc::Sender<(TableId, Piece)>,
+    pub rows: Arc<AtomicU64>,
+}
 
 impl Part {
     /// Parts that cover every table, and about how many rows they hold. Cuts in poor places cost only time.
@@ -77,58 +80,64 @@ impl Part {
         Ok((parts, rows))
     }
 
-    /// Carries on from the last whole piece in the file at `path`.
+    /// Hands `sink` the pieces that the file at `path` holds, and then fetches the rest.
     pub async fn fetch(
         self,
         peers: Servers,
         height: Height,
         path: PathBuf,
-        fetched: Arc<AtomicU64>,
+        seed: u64,
+        sink: Sink,
     ) -> Result<(), Error> {
         let rows = Some(Rows { order: self.order.clone(), limit: None });
-        let mut scan = Scan { versions: Versions::All, rows, ..Scan::new(self.table, self.condition) };
-        let note = |piece: Piece, scan: &mut Scan| {
-            fetched.fetch_add(piece.rows.len() as u64, Ordering::Relaxed);
-            piece.end.map(|end| scan.resume(end)).is_none()
-        };
+        let mut scan = Scan { versions: Versions::All, rows, ..Scan::new(self.table, self.condition.clone()) };
+        let mut file = block_in_place(|| FrameFile::open(&path, seed)).map_err(cannot("open", &path))?;
+        let mut phone = Phone::new(&peers, Limits::default());
+        loop {
+            let stored = block_in_place(|| file.read()).map_err(cannot("read", &path))?;
+            let mut piece = match stored {
+                Some(piece) => piece,
+                None => {
+                    let piece = self.next_piece(&peers, &mut phone, height, &scan).await?;
+                    block_in_place(|| file.append(&piece)).map_err(cannot("write", &path))?;
+                    piece
+                }
+            };
+            let end = piece.end.take();
+            sink.rows.fetch_add(piece.rows.len() as u64, Ordering::Relaxed);
+            // The receiver is gone only if it has failed, and it then says why.
+            let is_wanted = sink.pieces.send((self.table, piece)).await.is_ok();
+            match end.filter(|_| is_wanted) {
+                Some(end) => scan.resume(end),
+                None => return block_in_place(|| file.sync()).map_err(cannot("sync", &path)),
+            }
+        }
+    }
 
-        let mut file = OpenOptions::new().append(true).create(true).open(&path).map_err(cannot("open", &path))?;
-        let (mut phone, mut done) = (Phone::new(&peers, Limits::default()), false);
-        let whole_bytes = read(&path, |piece| {
-            done = note(piece, &mut scan);
-            Ok(())
-        })?;
-        file.set_len(whole_bytes).map_err(cannot("shorten", &path))?;
-        while !done {
-            let found = ask(&phone, Moment::Height(height), scan.clone()).await?.into_inner().pieces.remove(0);
+    async fn next_piece(
+        &self,
+        peers: &Servers,
+        phone: &mut Phone,
+        height: Height,
+        scan: &Scan,
+    ) -> Result<Piece, Error> {
+        loop {
+            let found = ask(phone, Moment::Height(height), scan.clone()).await?.into_inner().pieces.remove(0);
             // An honest peer cuts along the primary key, and beyond the last cursor. Any other cursor would make every
             // later piece costlier, so another peer is drawn.
             let is_next = |end: &Cursor| end.order == self.order && scan.after.iter().all(|last| end.passes(last));
             if !found.end.iter().all(is_next) {
-                phone = Phone::new(&peers, Limits::default());
+                *phone = Phone::new(peers, Limits::default());
                 continue;
             }
-            let rows: Vec<_> = found.rows.iter().map(|values| row::encode(&row::cells(values))).collect();
+            let rows: Vec<_> = found.rows.into_iter().map(|values| row::encode(&row::cells(&values))).collect();
             // Otherwise one peer could hold up the part with pieces that are true but nearly empty.
             if rows.iter().map(Vec::len).sum::<usize>() < PIECE_BYTES_MIN && found.end.is_some() {
-                phone = Phone::new(&peers, Limits::default());
+                *phone = Phone::new(peers, Limits::default());
             }
-            let piece = Piece { rows, end: found.end, mark: MARK };
-            file.write_all(&wire::encode(&piece)).map_err(cannot("write", &path))?;
-            done = note(piece, &mut scan);
+            return Ok(Piece { rows, end: found.end });
         }
-        Ok(())
     }
-}
-
-/// Hands over each whole piece of a part's file, and returns how many bytes they take.
-pub fn read(path: &Path, mut take: impl FnMut(Piece) -> Result<(), Error>) -> Result<u64, Error> {
-    let (mut file, mut whole_bytes) = (BufReader::new(File::open(path).map_err(cannot("open", path))?), 0);
-    while let Some(piece) = Piece::deserialize_reader(&mut file).ok().filter(|piece| piece.mark == MARK) {
-        take(piece)?;
-        whole_bytes = file.stream_position().map_err(cannot("read", path))?;
-    }
-    Ok(whole_bytes)
 }
 
 /// How many versions a table has, and the range of `column` among them.
@@ -145,12 +154,14 @@ fn extent(found: &Findings) -> Option<Extent> {
     Some(Extent { rows: all.rows, least, greatest })
 }
 
-/// Asks until some peer proves an answer.
 pub async fn ask(phone: &Phone, as_of: Moment, scan: Scan) -> Result<Verified<Findings>, Error> {
-    let query = Query { as_of, scans: vec![scan] };
+    Ok(ask_until_proven(phone, &Query { as_of, scans: vec![scan] }).await?.value)
+}
+
+pub async fn ask_until_proven(phone: &Phone, query: &Query) -> Result<Accepted<Verified<Findings>>, Error> {
     loop {
-        match phone.ask(&query).await {
-            Ok(accepted) => return Ok(accepted.value),
+        match phone.ask(query).await {
+            Ok(accepted) => return Ok(accepted),
             Err(troth_client::Error::Fork(fork)) => return Err(Error::Failed(fork.to_string())),
             Err(error) => tracing::warn!("the snapshot waits for peers: {error}"),
         }

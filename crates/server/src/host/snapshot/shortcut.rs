@@ -17,9 +17,9 @@ use tokio::time::{sleep, timeout};
 use troth_client::Servers;
 use troth_model::Height;
 
-use super::{Plan, file_of, install, remove, sync};
+use super::{Plan, install, remove};
 use crate::{
-    Error, Position, Service,
+    Error, Limits, Position, Service,
     host::folder::{SHORTCUT, SNAPSHOT, cannot},
 };
 
@@ -81,9 +81,9 @@ fn needless_replay(here: Position, there: Position, gain: Duration) -> Option<Du
 }
 
 /// Carries out the plan, or else leaves the server as it was.
-pub async fn take(dir: &Path, peers: &Servers, replay: Duration) -> Result<(), Error> {
+pub async fn take(dir: &Path, peers: &Servers, limits: &Limits, replay: Duration) -> Result<(), Error> {
     let (began, work) = (Instant::now(), dir.join(SHORTCUT));
-    match prepare(&work, peers, replay).await {
+    match prepare(&work, peers, limits, replay).await {
         Ok(height) => {
             // From here on, a server that is interrupted finishes the snapshot. It needs no peer for that.
             fs::rename(&work, dir.join(SNAPSHOT)).map_err(cannot("rename", &work))?;
@@ -96,21 +96,18 @@ pub async fn take(dir: &Path, peers: &Servers, replay: Duration) -> Result<(), E
     }
 }
 
-async fn prepare(work: &Path, peers: &Servers, replay: Duration) -> Result<Height, Error> {
+async fn prepare(work: &Path, peers: &Servers, limits: &Limits, replay: Duration) -> Result<Height, Error> {
     let plan = Plan::load(work).ok_or(Error::Failed("the plan of a snapshot is gone".into()))?;
     let fetched = Arc::<AtomicU64>::default();
-    tokio::select! {
-        done = plan.download(peers, work, fetched.clone()) => done?,
+    let rows = tokio::select! {
+        done = plan.download(peers, work, limits, fetched.clone()) => done?,
         // The chain may have stopped, and be waiting for this very server.
         () = stalled(&fetched) => return Err(Error::SlowSnapshot),
         // Liars can keep it going with tiny pieces.
         () = sleep(replay + PATIENCE) => return Err(Error::SlowSnapshot),
-    }
-    // After a loss of power, the state must be built again from these without a peer.
-    let parts = (0..plan.parts.len()).map(|part| file_of(work, part));
-    parts.chain([work.join("plan"), work.into()]).try_for_each(|path| sync(&path))?;
+    };
     let height = plan.header.height;
-    plan.rebuild(work.into()).await?;
+    plan.build(rows, work.into()).await?;
     Ok(height)
 }
 

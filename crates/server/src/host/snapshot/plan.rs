@@ -1,0 +1,167 @@
+//! What a state sync is to fetch, and the steps that carry it out.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+use tokio::{
+    sync::{Semaphore, mpsc},
+    task::JoinSet,
+};
+use troth_client::{Phone, Servers};
+use troth_database::{Genesis, GenesisError};
+use troth_model::{Catalogue, Header, Moment, wire};
+use troth_trie::DiskStore;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{
+    blocking,
+    frames::FrameFile,
+    part::{self, Part, Sink},
+    remove, sync,
+};
+use crate::{Error, Limits, host::folder::cannot};
+
+/// How many parts are fetched at once, if memory allows. Each draws its own peer.
+const PARTS_AT_ONCE: u64 = 8;
+/// A part holds about a quarter of this while it verifies a piece.
+const MEMORY_PER_PART_BYTES: u64 = 96 << 20;
+const REPORT_EVERY: Duration = Duration::from_secs(2);
+const FILE_NAME: &str = "plan";
+
+/// It is decided once, so that an interruption loses nothing.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Plan {
+    pub header: Header,
+    certificate: Vec<u8>,
+    catalogue: Vec<u8>,
+    parts: Vec<Part>,
+    pub rows: u64,
+}
+
+impl Plan {
+    pub async fn make(peers: &Servers) -> Result<Self, Error> {
+        // A block dated after this moment is later than any that this server's log has delivered. The peers
+        // say what time it is, since this machine's clock may be wrong.
+        let phone = Phone::new(peers, troth_client::Limits::default());
+        let mut began = None;
+        let certified = loop {
+            let found = part::ask(&phone, Moment::Now, part::survey(troth_model::system::keys::TABLE, None)).await?;
+            if began.is_none() {
+                began = phone.time().await.ok();
+            }
+            if began.is_some_and(|began| found.header().header().time > began) {
+                break found.header().clone();
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        };
+
+        let (header, catalogue) = (certified.header().clone(), phone.catalogue());
+        let (parts, rows) = Part::all(&phone, &catalogue, header.height).await?;
+        Ok(Self {
+            header,
+            certificate: certified.certificate().into(),
+            catalogue: catalogue.bytes().into(),
+            parts,
+            rows,
+        })
+    }
+
+    /// Empties the folder `work`, and makes the plan durable in it.
+    pub fn save(&self, work: &Path) -> Result<(), Error> {
+        remove(work)?;
+        fs::create_dir_all(work).map_err(cannot("create", work))?;
+        let path = work.join(FILE_NAME);
+        let write = |mut file: FrameFile| file.append(self).and_then(|()| file.sync());
+        FrameFile::open(&path, 0).and_then(write).map_err(cannot("write", &path))?;
+        // The data folder may be new as well.
+        sync(&work.join(".."))?;
+        sync(&work.join("../.."))
+    }
+
+    pub fn load(work: &Path) -> Option<Self> {
+        FrameFile::open(&work.join(FILE_NAME), 0).ok()?.read().ok()?
+    }
+
+    /// Fetches what the files in `work` lack, makes it durable there, and sorts all the rows as they come.
+    /// It counts the rows in `fetched`. Dropping this ends the fetching of every part.
+    pub async fn download(
+        &self,
+        peers: &Servers,
+        work: &Path,
+        limits: &Limits,
+        fetched: Arc<AtomicU64>,
+    ) -> Result<Genesis, Error> {
+        tracing::info!(height = %self.header.height, rows = self.rows, "fetching a snapshot from peers");
+        let mut genesis = self.empty_state(work)?;
+        let (pieces, mut received) = mpsc::channel(1);
+        let sink = Sink { pieces, rows: fetched.clone() };
+        let sorting = blocking(move || {
+            while let Some((table, piece)) = received.blocking_recv() {
+                piece.rows.iter().try_for_each(|row| genesis.restore(table, row))?;
+            }
+            Ok(genesis)
+        });
+        let at_once = (limits.memory_budget().server_bytes / MEMORY_PER_PART_BYTES).clamp(2, PARTS_AT_ONCE);
+        let both = async { tokio::try_join!(sorting, self.fetch_parts(peers, work, at_once as usize, sink)) };
+        let report = async {
+            loop {
+                tokio::time::sleep(REPORT_EVERY).await;
+                tracing::info!("fetched {} of about {} rows", fetched.load(Ordering::Relaxed), self.rows);
+            }
+        };
+        tokio::select! { done = both => done.map(|(genesis, ())| genesis), never = report => never }
+    }
+
+    fn empty_state(&self, work: &Path) -> Result<Genesis, Error> {
+        let built = work.join("state");
+        remove(&built)?;
+        let catalogue = Catalogue::decode(&self.catalogue).map_err(|damage| GenesisError::Rule(damage.to_string()))?;
+        Ok(Genesis::new(Arc::new(DiskStore::open(&built)?), catalogue, work)?)
+    }
+
+    async fn fetch_parts(&self, peers: &Servers, work: &Path, at_once: usize, sink: Sink) -> Result<(), Error> {
+        let plan_checksum = xxh3_64(&wire::encode(self));
+        let turns = Arc::new(Semaphore::new(at_once));
+        let mut tasks = JoinSet::new();
+        for (n, part) in (0..).zip(&self.parts) {
+            let path = work.join(format!("part-{n}"));
+            let fetch = part.clone().fetch(peers.clone(), self.header.height, path, plan_checksum ^ n, sink.clone());
+            let turn = turns.clone().acquire_owned();
+            tasks.spawn(async {
+                let _turn = turn.await;
+                fetch.await
+            });
+        }
+        while let Some(ended) = tasks.join_next().await {
+            ended.map_err(|panic| Error::Failed(panic.to_string()))??;
+        }
+        Ok(())
+    }
+
+    /// Builds and saves the state in `work`, from what [`Self::download`] returned.
+    pub async fn build(self, mut genesis: Genesis, work: PathBuf) -> Result<(), Error> {
+        tracing::info!("fetched all rows");
+        let tenths_told = AtomicU64::new(0);
+        genesis.on_progress(move |done, all| {
+            if tenths_told.fetch_max(10 * done / all, Ordering::Relaxed) < 10 * done / all {
+                tracing::info!("built {}% of the indexes", 100 * done / all);
+            }
+        });
+        blocking(move || {
+            let outcome = genesis.finish_as(&self.header, &self.certificate);
+            // The rows were proven when they came, so they must have been damaged since. They can be fetched again.
+            if matches!(outcome, Err(GenesisError::Rule(_))) {
+                remove(&work.join(FILE_NAME))?;
+            }
+            Ok(outcome.map(drop)?)
+        })
+        .await
+    }
+}
