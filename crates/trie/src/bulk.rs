@@ -4,7 +4,8 @@
 //! segments are then written to the file, and only the crown stays in memory.
 
 use crate::{
-    Change, Root, Shape, Storage, StoreError, bits, crown::Label, merge::merge, storage::Access, waiting::NetChange,
+    Change, Root, Shape, Storage, StoreError, Usage, bits, crown::Label, merge::merge, storage::Access,
+    waiting::NetChange,
 };
 use rayon::prelude::*;
 
@@ -19,30 +20,40 @@ impl<'a> Bulk<'a> {
     }
 
     /// The keys of `rows` are sorted and distinct, and come after all before them.
-    pub fn append(&mut self, rows: Vec<Change>) -> Result<(), StoreError> {
+    /// It returns about how much more memory the trie now takes.
+    pub fn append(&mut self, rows: Vec<Change>) -> Result<Usage, StoreError> {
         let changes = Vec::from_iter(rows.into_iter().map(NetChange::first));
-        let Some(first) = changes.first() else { return Ok(()) };
+        let Some(first) = changes.first() else { return Ok(Usage::default()) };
         // Apart from new segments, the chunk can change only the one that its first key leads to.
         let reached = self.root.descend(&first.key).map(|segment| segment.label().prefix.to_vec());
         let start = reached.unwrap_or_default().min(first.key.clone());
         self.root = Root(merge(self.access, self.root.0.as_ref(), &changes)?);
 
         // A subtree whose keys all sort before `start` was finished by an earlier chunk.
-        let is_recent = |label: Label| {
-            let fork = bits::fork(label.prefix, &start);
-            fork >= label.prefix_bits || bits::is_set(label.prefix, fork)
-        };
-        Vec::from_iter(self.root.segments_where(is_recent)).into_par_iter().try_for_each(|segment| {
+        let recent = Vec::from_iter(self.root.segments_where(|label| reaches(label, &start)));
+        recent.into_par_iter().try_for_each(|segment| {
             // A segment that is only a tail would take a whole block of the file, so it stays in memory.
-            if segment.with_contents(|contents| contents.image.is_some()) {
-                segment.park(self.access)?;
-            }
-            Ok(())
-        })
+            let has_base = segment.with_contents(|contents| contents.image.is_some());
+            if has_base { segment.park(self.access) } else { Ok(()) }
+        })?;
+        let mut added = Usage::default();
+        self.root.segments_where(|label| reaches(label, &first.key)).for_each(|segment| added.add(segment));
+        Ok(added)
+    }
+
+    /// Waits until the images so far have reached the disk.
+    pub fn sync(&self) -> Result<(), StoreError> {
+        self.access.storage.file.sync()
     }
 
     /// The trie is durable only after a [`crate::Journal`] has saved it.
     pub fn finish(self) -> Root {
         self.root
     }
+}
+
+/// Whether a subtree may have keys at or after `key`.
+fn reaches(label: Label, key: &[u8]) -> bool {
+    let fork = bits::fork(label.prefix, key);
+    fork >= label.prefix_bits || bits::is_set(label.prefix, fork)
 }

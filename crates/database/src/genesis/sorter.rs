@@ -1,135 +1,139 @@
-//! Sorting more rows than fit in memory: sorted runs in one file, merged at the end.
+//! Sorting more rows than fit in memory: each batch becomes a sorted run, and the runs are merged at the end.
 //!
 //! Runs hold only rows. Their keys are as long again, and cheaper to work out twice than to store.
 
-use super::GenesisError;
+use super::{GenesisError, spill::Run};
+use crate::execute::tables;
 use rayon::prelude::*;
 use std::{
     cmp::Reverse,
     collections::{BinaryHeap, binary_heap::PeekMut},
-    fs::File,
-    io::{self, BufReader, Read, Write},
-    ops::Range,
-    os::unix::fs::FileExt,
-    path::Path,
     sync::Arc,
 };
-use troth_trie::Change;
+use troth_model::{KEY_BYTES_MAX, row};
+use troth_trie::{Change, Shape, StoreError};
 
-/// Rows, end to end.
+/// Byte strings, end to end.
 #[derive(Default)]
-pub struct Rows {
+pub struct Packed {
     bytes: Vec<u8>,
-    spans: Vec<Range<usize>>,
+    ends: Vec<usize>,
 }
 
-impl Rows {
-    pub fn push(&mut self, row: &[u8]) {
-        self.spans.push(self.bytes.len()..self.bytes.len() + row.len());
-        self.bytes.extend_from_slice(row);
+impl Packed {
+    pub fn push(&mut self, string: &[u8]) {
+        self.bytes.extend_from_slice(string);
+        self.ends.push(self.bytes.len());
+    }
+
+    pub fn slices(&self) -> Vec<&[u8]> {
+        let starts = [0].iter().chain(&self.ends);
+        starts.zip(&self.ends).map(|(&start, &end)| &self.bytes[start..end]).collect()
     }
 }
 
-/// A run is rows in the order of their keys, each after its length.
-#[derive(Default)]
-pub struct Sorter {
-    file: Option<File>,
-    spilled: Vec<Range<u64>>,
-    last_run: Vec<u8>,
+/// The rows in the order of their keys in `shape`.
+pub fn sort<'a>(shape: &Shape, rows: &[&'a [u8]]) -> Result<Vec<&'a [u8]>, GenesisError> {
+    let keys_of = |rows: &[&[u8]]| {
+        let mut keys = Packed::default();
+        for bytes in rows {
+            let row = row::decode(&shape.table, bytes).map_err(|_| GenesisError::misfit())?;
+            keys.push(&tables::key_within_bounds(shape, &row)?);
+        }
+        Ok(keys)
+    };
+    let packed = rows.par_chunks(4096).map(keys_of).collect::<Result<Vec<_>, GenesisError>>()?;
+    let keys = Vec::from_iter(packed.iter().flat_map(Packed::slices));
+    Ok(order_of(&keys).map(|position| rows[position]).collect())
 }
 
-impl Sorter {
-    /// The run goes to a file in `scratch`. Without one it stays in memory, and must be the last.
-    pub fn add_run(
-        &mut self,
-        rows: &Rows,
-        key: impl Fn(&[u8]) -> Result<Vec<u8>, GenesisError> + Sync,
-        scratch: Option<&Path>,
-    ) -> Result<(), GenesisError> {
-        let keyed = rows.spans.par_iter().map(|span| &rows.bytes[span.clone()]).map(|row| Ok((key(row)?, row)));
-        let mut keyed = keyed.collect::<Result<Vec<_>, GenesisError>>()?;
-        keyed.par_sort_unstable_by(|(a, _), (b, _)| a.cmp(b));
-        let mut run = Vec::with_capacity(rows.bytes.len() + 4 * keyed.len());
-        for (_, row) in keyed {
-            run.extend_from_slice(&(row.len() as u32).to_le_bytes());
-            run.extend_from_slice(row);
-        }
-        match scratch {
-            None => self.last_run = run,
-            Some(_) if run.is_empty() => {}
-            Some(scratch) => {
-                let file = self.file.take().map_or_else(|| tempfile::tempfile_in(scratch), Ok)?;
-                self.file.insert(file).write_all(&run)?;
-                let start = self.spilled.last().map_or(0, |before| before.end);
-                self.spilled.push(start..start + run.len() as u64);
-            }
-        }
-        Ok(())
-    }
-
-    pub fn sorted<K: Fn(&[u8]) -> io::Result<Vec<u8>>>(&self, key: K) -> io::Result<Sorted<'_, K>> {
-        let mut runs: Vec<Run> = vec![Box::new(self.last_run.as_slice())];
-        if let Some(file) = &self.file {
-            let open = |range: &Range<u64>| BufReader::with_capacity(64 << 10, Section { file, range: range.clone() });
-            runs.extend(self.spilled.iter().map(|range| Box::new(open(range)) as Run));
-        }
-        let mut firsts = BinaryHeap::new();
-        for (n, run) in runs.iter_mut().enumerate() {
-            firsts.extend(read(run, n, &key)?);
-        }
-        Ok(Sorted { runs, firsts, key })
-    }
+/// The positions of `keys`, in the order of the keys.
+///
+/// It sorts *abbreviated keys*, as PostgreSQL does, so that few comparisons have to follow a pointer. Most bytes of a key
+/// are the same in every row of a batch, such as the high bytes of integers, so an abbreviation holds only the others.
+fn order_of(keys: &[&[u8]]) -> impl Iterator<Item = usize> + use<> {
+    let places = varying_places(keys);
+    let abbreviate = |key: &[u8]| {
+        let mut bytes = [0; 16];
+        bytes.iter_mut().zip(&places).for_each(|(byte, &place)| *byte = key.get(place).copied().unwrap_or(0));
+        let whole = u128::from_be_bytes(bytes);
+        ((whole >> 64) as u64, whole as u64)
+    };
+    let mut entries: Vec<_> = keys.par_iter().enumerate().map(|(position, key)| (abbreviate(key), position)).collect();
+    entries.par_sort_unstable_by(|one, other| one.0.cmp(&other.0).then_with(|| keys[one.1].cmp(keys[other.1])));
+    entries.into_iter().map(|(_, position)| position)
 }
 
-type Run<'a> = Box<dyn io::BufRead + Send + 'a>;
+/// The places at which some two keys differ, if all are padded with zeros.
+fn varying_places(keys: &[&[u8]]) -> Vec<usize> {
+    let mut any_set = [0; KEY_BYTES_MAX];
+    let mut any_clear = [0; KEY_BYTES_MAX];
+    let mut shortest = KEY_BYTES_MAX;
+    for key in keys {
+        shortest = shortest.min(key.len());
+        for ((set, clear), byte) in any_set.iter_mut().zip(&mut any_clear).zip(*key) {
+            *set |= byte;
+            *clear |= !byte;
+        }
+    }
+    any_clear[shortest..].fill(0xff);
+    (0..KEY_BYTES_MAX).filter(|&place| any_set[place] & any_clear[place] != 0).collect()
+}
+
 /// A key, its row, and the run that they came from.
 type First = Reverse<(Vec<u8>, Arc<[u8]>, usize)>;
 
-pub struct Sorted<'a, K> {
+pub struct Merge<'a> {
+    shape: &'a Shape,
     runs: Vec<Run<'a>>,
     firsts: BinaryHeap<First>,
-    key: K,
 }
 
-impl<K: Fn(&[u8]) -> io::Result<Vec<u8>>> Sorted<'_, K> {
+impl<'a> Merge<'a> {
+    pub fn new(shape: &'a Shape, mut runs: Vec<Run<'a>>) -> Result<Self, GenesisError> {
+        let mut firsts = BinaryHeap::new();
+        for (number, run) in runs.iter_mut().enumerate() {
+            firsts.extend(read(shape, run, number)?);
+        }
+        Ok(Self { shape, runs, firsts })
+    }
+
     /// Empty at the end.
-    pub fn next_chunk(&mut self, bytes_max: usize) -> io::Result<Vec<Change>> {
-        let (mut chunk, mut bytes) = (Vec::new(), 0);
+    pub fn next_chunk(&mut self, bytes_max: usize) -> Result<Vec<Change>, GenesisError> {
+        let mut chunk = Vec::new();
+        let mut bytes = 0;
         while let Some(mut first) = self.firsts.peek_mut().filter(|_| bytes < bytes_max) {
             let run = first.0.2;
-            let Reverse((key, row, _)) = match read(&mut self.runs[run], run, &self.key)? {
+            let Reverse((key, row, _)) = match read(self.shape, &mut self.runs[run], run)? {
                 Some(next) => std::mem::replace(&mut *first, next),
                 None => PeekMut::pop(first),
             };
-            bytes += key.len() + row.len() + size_of::<Change>();
+            bytes += key.capacity() + row.len() + size_of::<Change>();
             chunk.push((key, Some(row)));
         }
         Ok(chunk)
     }
 }
 
-fn read(run: &mut Run, number: usize, key: impl Fn(&[u8]) -> io::Result<Vec<u8>>) -> io::Result<Option<First>> {
-    if run.fill_buf()?.is_empty() {
-        return Ok(None);
-    }
-    let mut length = [0; 4];
-    run.read_exact(&mut length)?;
-    let mut row = vec![0; u32::from_le_bytes(length) as usize];
-    run.read_exact(&mut row)?;
-    Ok(Some(Reverse((key(&row)?, row.into(), number))))
+fn read(shape: &Shape, run: &mut Run, number: usize) -> Result<Option<First>, GenesisError> {
+    let Some(row) = run.next_row()? else { return Ok(None) };
+    Ok(Some(Reverse((shape.key_of(row).map_err(StoreError::from)?, row.into(), number))))
 }
 
-/// Part of a file, read without moving the file's own position.
-struct Section<'a> {
-    file: &'a File,
-    range: Range<u64>,
-}
-
-impl Read for Section<'_> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let most = buffer.len().min((self.range.end - self.range.start) as usize);
-        let read = self.file.read_at(&mut buffer[..most], self.range.start)?;
-        self.range.start += read as u64;
-        Ok(read)
+#[test]
+fn abbreviations_keep_the_order_of_keys_of_any_length() {
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+    for seed in 0..300 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let model: Vec<u8> = (0..40).map(|_| [0, 1, 0xff][random.random_range(0..3)]).collect();
+        let changes = random.random_range(0.0..0.2);
+        let mut vary = || {
+            let length = random.random_range(seed as usize % 40..=40);
+            let mut change = |byte: u8| if random.random_bool(changes) { !byte } else { byte };
+            Vec::from_iter(model[..length].iter().map(|&byte| change(byte)))
+        };
+        let keys = Vec::from_iter((0..2 + seed % 50).map(|_| vary()));
+        let keys = Vec::from_iter(keys.iter().map(Vec::as_slice));
+        assert!(order_of(&keys).map(|position| keys[position]).is_sorted(), "seed {seed}");
     }
 }

@@ -32,7 +32,7 @@ impl Usage {
         }
     }
 
-    pub(super) fn add(&mut self, segment: &Segment) {
+    pub(crate) fn add(&mut self, segment: &Segment) {
         let more = Self::of(segment);
         self.fixed_bytes += more.fixed_bytes;
         self.resident_bytes += more.resident_bytes;
@@ -53,7 +53,7 @@ impl Usage {
 
     /// A store that was saved under a larger budget can still start if it fits in twice its share, since the first save
     /// moves the excess to the disk.
-    pub(super) fn check_fits(self, budget: MemoryBudget) -> Result<(), StoreError> {
+    pub fn check_fits(self, budget: MemoryBudget) -> Result<(), StoreError> {
         let needed = self.fixed_bytes.max((self.fixed_bytes + self.resident_bytes) / 2);
         if needed <= budget.index_bytes() {
             return Ok(());

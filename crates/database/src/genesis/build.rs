@@ -1,0 +1,101 @@
+//! The second half of a load. Each trie's runs are merged on one thread, while others build the trie from left to right.
+
+use super::{GenesisError, sizes::Sizes, sorter::Merge, spill::Spill};
+use crate::execute::rules;
+use std::{
+    iter,
+    sync::{Mutex, mpsc},
+    thread,
+};
+use troth_model::row;
+use troth_trie::{Bulk, Change, Root, Shape, Storage, StoreError, Usage};
+
+/// Half of them are histories, which are mostly small.
+const TRIES_AT_ONCE: usize = 12;
+
+pub struct Build<'a> {
+    pub storage: &'a Storage,
+    pub sizes: Sizes,
+    /// How many rows all the tries will hold.
+    pub entries: u64,
+    pub report: &'a (dyn Fn(u64, u64) + Send + Sync),
+    pub progress: Mutex<Progress>,
+}
+
+#[derive(Default)]
+pub struct Progress {
+    entries: u64,
+    usage: Usage,
+    unsynced_bytes: usize,
+}
+
+impl Build<'_> {
+    pub fn all(&self, shapes: &[Shape], spills: Vec<Spill>) -> Result<Vec<Root>, GenesisError> {
+        let mut tries = shapes.iter().zip(spills);
+        let mut roots = Vec::new();
+        while roots.len() < shapes.len() {
+            let built = thread::scope(|scope| {
+                let group = tries.by_ref().take(TRIES_AT_ONCE);
+                let builds = Vec::from_iter(group.map(|(shape, spill)| scope.spawn(move || self.one(shape, spill))));
+                Vec::from_iter(builds.into_iter().map(|build| build.join().expect("a build does not panic")))
+            });
+            roots.extend(built.into_iter().collect::<Result<Vec<_>, _>>()?);
+        }
+        Ok(roots)
+    }
+
+    fn one(&self, shape: &Shape, mut spill: Spill) -> Result<Root, GenesisError> {
+        let mut merge = Merge::new(shape, spill.take_runs())?;
+        let chunks = iter::from_fn(move || {
+            Some(merge.next_chunk(self.sizes.chunk_bytes)).filter(|chunk| !chunk.as_ref().is_ok_and(Vec::is_empty))
+        });
+        let mut bulk = Bulk::new(shape, self.storage);
+        let mut last_key = Vec::new();
+        thread::scope(|scope| {
+            let (sender, receiver) = mpsc::sync_channel(0);
+            scope.spawn(move || chunks.map(|chunk| sender.send(chunk)).take_while(Result::is_ok).count());
+            for chunk in receiver {
+                let chunk = chunk?;
+                // Only a primary key can repeat: every other key ends in it.
+                check_distinct(shape, &last_key, &chunk)?;
+                last_key = chunk.last().map(|(key, _)| key.clone()).unwrap_or_default();
+                let entries = chunk.len() as u64;
+                let usage = bulk.append(chunk)?;
+                self.note(&bulk, entries, usage)?;
+            }
+            Ok(bulk.finish())
+        })
+    }
+
+    /// Other tries wait while this syncs, so that they cannot outrun a slow disk.
+    fn note(&self, bulk: &Bulk, entries: u64, usage: Usage) -> Result<(), StoreError> {
+        let mut progress = self.progress.lock().expect("no holder panics");
+        progress.entries += entries;
+        progress.usage.fixed_bytes += usage.fixed_bytes;
+        progress.usage.resident_bytes += usage.resident_bytes;
+        (self.report)(progress.entries, self.entries);
+
+        if progress.usage.check_fits(self.sizes.budget).is_err() {
+            // The message should say what the whole state needs, and not only the part that is built.
+            let whole = |bytes: u64| (bytes as f64 * (self.entries as f64 / progress.entries as f64)).ceil() as u64;
+            let Usage { fixed_bytes, resident_bytes, record_bytes } = progress.usage;
+            Usage { fixed_bytes: whole(fixed_bytes), resident_bytes: whole(resident_bytes), record_bytes }
+                .check_fits(self.sizes.budget)?;
+        }
+        progress.unsynced_bytes += self.sizes.chunk_bytes;
+        if progress.unsynced_bytes >= self.sizes.unsynced_bytes {
+            progress.unsynced_bytes = 0;
+            bulk.sync()?;
+        }
+        Ok(())
+    }
+}
+
+fn check_distinct(shape: &Shape, last_key: &Vec<u8>, chunk: &[Change]) -> Result<(), GenesisError> {
+    let keys_before = [last_key].into_iter().chain(chunk.iter().map(|(key, _)| key));
+    if let Some((_, (_, Some(bytes)))) = keys_before.zip(chunk).find(|(before, (key, _))| *before == key) {
+        let row = row::decode(&shape.table, bytes).map_err(StoreError::from)?;
+        return Err(rules::repeated_primary_key(&shape.table, &row).into());
+    }
+    Ok(())
+}

@@ -1,0 +1,122 @@
+//! The first half of a load. Rows gather in a batch, while another thread sorts and spills the batch before.
+
+use super::{
+    GenesisError,
+    between_rows::Sample,
+    sizes::Sizes,
+    sorter::{self, Packed},
+    spill::{Destination, Spill},
+};
+use crate::schema::Schema;
+use std::{
+    mem,
+    path::{Path, PathBuf},
+    sync::Arc,
+    thread::{self, JoinHandle},
+};
+use troth_model::{Era, TableId};
+
+/// What sorting takes for each row, apart from the row itself.
+const SORTING_BYTES_PER_ROW: usize = 128;
+
+pub struct Intake {
+    schema: Arc<Schema>,
+    scratch: PathBuf,
+    batch: Batch,
+    /// The thread that has the runs, if they are not in `runs`.
+    spilling: Option<JoinHandle<Result<Runs, GenesisError>>>,
+    runs: Option<Runs>,
+}
+
+/// All the rows that have been sorted.
+pub struct Runs {
+    /// One for each of the schema's shapes.
+    pub by_trie: Vec<Spill>,
+    /// One for each table.
+    pub samples: Vec<Sample>,
+}
+
+struct Batch {
+    /// For each table and era.
+    rows: Vec<[Packed; 2]>,
+    bytes: usize,
+    needs_checks: bool,
+}
+
+impl Intake {
+    pub fn new(schema: Arc<Schema>, scratch: &Path) -> Self {
+        let by_trie = schema.shapes.iter().map(|_| Spill::default()).collect();
+        let samples = schema.catalogue.tables().iter().map(Sample::new).collect();
+        let runs = Some(Runs { by_trie, samples });
+        Self { batch: Batch::new(&schema), schema, scratch: scratch.into(), spilling: None, runs }
+    }
+
+    /// Notes that the next row has yet to be checked against the others.
+    pub fn require_checks(&mut self) {
+        self.batch.needs_checks = true;
+    }
+
+    pub fn add(&mut self, table: TableId, era: Era, row: &[u8], sizes: &Sizes) -> Result<(), GenesisError> {
+        self.batch.rows[usize::from(table.0)][era as usize].push(row);
+        self.batch.bytes += row.len() + SORTING_BYTES_PER_ROW;
+        if self.batch.bytes > sizes.batch_bytes {
+            let runs = self.take_runs()?;
+            let batch = mem::replace(&mut self.batch, Batch::new(&self.schema));
+            let schema = self.schema.clone();
+            let scratch = self.scratch.clone();
+            let sizes = *sizes;
+            let spill = move || batch.sort_into(runs, &schema, Some(&scratch), &sizes);
+            self.spilling = Some(thread::Builder::new().name("sorter".into()).spawn(spill)?);
+        }
+        Ok(())
+    }
+
+    /// A load that fits in one batch never touches the scratch folder.
+    pub fn finish(mut self, sizes: &Sizes) -> Result<Runs, GenesisError> {
+        let scratch = self.spilling.is_some().then(|| self.scratch.clone());
+        let runs = self.take_runs()?;
+        self.batch.sort_into(runs, &self.schema, scratch.as_deref(), sizes)
+    }
+
+    fn take_runs(&mut self) -> Result<Runs, GenesisError> {
+        match self.spilling.take() {
+            Some(thread) => thread.join().expect("sorting does not panic"),
+            None => self.runs.take().ok_or_else(|| GenesisError::Rule("the load has already failed".into())),
+        }
+    }
+}
+
+impl Batch {
+    fn new(schema: &Schema) -> Self {
+        let rows = schema.catalogue.tables().iter().map(|_| Default::default()).collect();
+        Self { rows, bytes: 0, needs_checks: false }
+    }
+
+    fn sort_into(
+        self,
+        mut runs: Runs,
+        schema: &Schema,
+        folder: Option<&Path>,
+        sizes: &Sizes,
+    ) -> Result<Runs, GenesisError> {
+        let to = Destination { folder, block_bytes: sizes.block_bytes };
+        let rows = Vec::from_iter(self.rows.iter().map(|eras| eras.each_ref().map(Packed::slices)));
+        // One index at a time, so that memory does not grow with their number.
+        let sort = || {
+            schema.shapes.iter().zip(&mut runs.by_trie).try_for_each(|(shape, spill)| {
+                let rows = &rows[usize::from(shape.id.table.0)][shape.id.era as usize];
+                Ok::<_, GenesisError>(spill.add_run(&sorter::sort(shape, rows)?, to)?)
+            })
+        };
+        let sample = || {
+            let tables = schema.catalogue.tables().iter().zip(&rows).filter(|_| self.needs_checks);
+            tables.zip(&mut runs.samples).try_for_each(|((table, rows), sample)| {
+                sample.add(table, &rows[Era::Live as usize], to, sizes.chunk_bytes)
+            })
+        };
+        let (sorted, sampled) = rayon::join(sort, sample);
+        sorted?;
+        sampled?;
+        Ok(runs)
+    }
+}
