@@ -45,6 +45,12 @@ pub enum Error {
     Upstreams(#[from] troth_client::SetupError),
     #[error("the state here is not this network's at height {0}")]
     Foreign(Height),
+    #[error(
+        "a server needs at least {} MB of memory, and this one has {} MB; raise its limit",
+        needed_bytes / 1_000_000,
+        available_bytes / 1_000_000
+    )]
+    TooLittleMemory { needed_bytes: u64, available_bytes: u64 },
     #[error("the system refused threads or signals: {0}")]
     System(io::Error),
     #[error("the first state cannot be built: {0}")]

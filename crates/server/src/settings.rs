@@ -58,7 +58,7 @@ impl Default for Timing {
     }
 }
 
-/// How much may be held and done.
+/// How much may be held and done. A server lowers each limit on memory to its share: see [`crate::fit_to_memory`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
@@ -78,7 +78,6 @@ pub struct Limits {
     /// The proofs that are kept under the newest header, for phones that ask the same. With 0, each is made anew.
     pub shared_proof_bytes: usize,
     /// Changed segments are saved early once they reach this, and execution waits for the disk at twice this.
-    /// With under 2 GiB of memory it is held to a 16th of that, and `feed_bytes` to a 32nd.
     pub unsaved_bytes: usize,
     /// The block log keeps at least this many blocks, or all if this is unset. No row, receipt or header depends on it.
     pub blocks_kept: Option<u64>,
@@ -90,7 +89,6 @@ pub struct Limits {
     /// Clients' connections, as far as the limit on open files allows. One more evicts the one that has been idle longest.
     pub connections: usize,
     /// All the large requests and replies that are on their way. One more evicts the slowest.
-    /// With under 2 GiB of memory, this and `connections` are each held to about an 8th of it.
     pub large_message_bytes: usize,
 }
 
@@ -118,7 +116,7 @@ impl Default for Limits {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase", expecting = "give a number of bytes, or \"auto\"")]
 pub enum CacheBytes {
-    /// A quarter of what is left of the memory after 1 GiB.
+    /// Its whole share of the memory.
     Auto,
     #[serde(untagged)]
     Exactly(u64),
@@ -151,19 +149,17 @@ impl Timing {
 }
 
 impl Limits {
-    /// Most memory is left to the system, whose cache of the files holds more rows in the same room.
+    /// The size is `Auto` only in limits that were never fitted to a machine, as in a simulation.
     pub fn cache_size(&self) -> u64 {
-        const FOR_ALL_ELSE: u64 = 1 << 30;
         match self.cache_bytes {
-            CacheBytes::Auto => (self.memory_bytes.saturating_sub(FOR_ALL_ELSE) / 4).max(64 << 20),
+            CacheBytes::Auto => 256 << 20,
             CacheBytes::Exactly(bytes) => bytes,
         }
     }
 
-    /// What the database may use. A system that does not say how much memory it has sets no limit.
+    /// What the database may use.
     pub fn memory_budget(&self) -> MemoryBudget {
-        let server_bytes = if self.memory_bytes == 0 { u64::MAX } else { self.memory_bytes };
-        MemoryBudget { cache_bytes: self.cache_size(), server_bytes }
+        MemoryBudget { cache_bytes: self.cache_size(), server_bytes: self.memory_bytes }
     }
 
     pub(crate) fn check(&self) -> Result<(), BadSetting> {
@@ -185,12 +181,9 @@ pub(crate) fn millis(setting_ms: u32) -> Duration {
 }
 
 #[test]
-fn the_cache_fits_the_memory_unless_its_size_is_given() {
-    let mebibytes = |setting: &str, memory: u64| {
-        toml::from_str::<Limits>(setting)
-            .map(|limits| Limits { memory_bytes: memory << 20, ..limits }.cache_size() >> 20)
-    };
-    assert_eq!([512, 2048, 16_384].map(|memory| mebibytes("cache_bytes = 'auto'", memory)), [64, 256, 3840].map(Ok));
-    assert_eq!(mebibytes("cache_bytes = 1048576", 16_384), Ok(1));
-    assert!(mebibytes("cache_bytes = '1 GB'", 0).unwrap_err().to_string().contains("a number of bytes"));
+fn the_cache_is_set_in_bytes_or_left_to_the_server() {
+    let read = |setting: &str| toml::from_str::<Limits>(setting).map(|limits| limits.cache_bytes);
+    assert_eq!(read("cache_bytes = 'auto'"), Ok(CacheBytes::Auto));
+    assert_eq!(read("cache_bytes = 1048576"), Ok(CacheBytes::Exactly(1 << 20)));
+    assert!(read("cache_bytes = '1 GB'").unwrap_err().to_string().contains("a number of bytes"));
 }

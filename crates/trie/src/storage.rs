@@ -55,7 +55,8 @@ impl MemoryBudget {
         Self { cache_bytes, server_bytes: u64::MAX }
     }
 
-    pub(crate) fn index_bytes(self) -> u64 {
+    /// What the crowns, filters, tails and patches may take.
+    pub fn index_bytes(self) -> u64 {
         self.server_bytes / Self::SERVER_BYTES_PER_INDEX_BYTE
     }
 }

@@ -27,7 +27,7 @@ use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
-use troth_database::StoreError;
+use troth_database::{Genesis, StoreError};
 use troth_model::{Catalogue, Datum, Height, Version};
 use troth_server::{CacheBytes, Limits};
 use troth_trie::DiskStore;
@@ -53,6 +53,8 @@ pub enum AloneError {
     Openhand(#[from] OpenhandError),
     #[error(transparent)]
     Store(#[from] StoreError),
+    #[error(transparent)]
+    Server(#[from] troth_server::Error),
     #[error("the database did not take the workload's writes, so the figures mean nothing: {0}")]
     NotWritten(String),
     #[error("interrupted")]
@@ -93,7 +95,11 @@ impl Alone {
     ) -> Result<Loaded, AloneError> {
         let began = Instant::now();
         let version = |n| Version::new(Height(1 + n / PEAK_BLOCK_ROWS), (n % PEAK_BLOCK_ROWS) as u16);
-        let fill = |genesis: &mut _| openhand::fill(genesis, ledger, version, interrupt);
+        let limits = troth_server::fit_to_memory(Limits::default(), 1)?;
+        let fill = |genesis: &mut Genesis| {
+            genesis.limit_memory(limits.memory_bytes);
+            openhand::fill(genesis, ledger, version, interrupt)
+        };
         Solo::load(catalogue, Arc::new(DiskStore::open(folder)?), folder, fill)?;
         let rows = ledger.scale().rows as f64;
         Ok(Loaded {
@@ -106,7 +112,7 @@ impl Alone {
 
     /// Opens what [`Self::load`] or an earlier run left in `folder`, with the limits that a server would choose here.
     pub fn open(ledger: Ledger, folder: &Path, cache_bytes: Option<u64>) -> Result<(Self, Started), AloneError> {
-        let mut limits = troth_server::fit_to_memory(Limits::default(), 1);
+        let mut limits = troth_server::fit_to_memory(Limits::default(), 1)?;
         limits.cache_bytes = cache_bytes.map_or(limits.cache_bytes, CacheBytes::Exactly);
         let began = Instant::now();
         let store = Arc::new(DiskStore::open(folder)?);

@@ -107,6 +107,7 @@ fn first_state<E: From<Error>>(
     }
     let store = Arc::new(DiskStore::open(&state).map_err(Error::from)?);
     let mut genesis = Genesis::new(store, plan.catalogue.clone(), draft.temporary.path()).map_err(Error::from)?;
+    genesis.limit_memory(super::fit_to_memory(Limits::default(), 1)?.memory_bytes);
     for member in 0..plan.members {
         let key = new_key();
         folder::write_key(&keys.join(format!("{}-{member}.key", plan.member_name)), &key)?;

@@ -101,7 +101,7 @@ fn serve(
     mut stop: Pin<&mut impl Future<Output = ()>>,
 ) -> Result<(), Error> {
     let Folder { settings, key, network } = folder;
-    let limits = super::fit_to_memory(settings.limits, servers_here(&settings.peers));
+    let limits = super::fit_to_memory(settings.limits, servers_here(&settings.peers))?;
     let validators = http::Validators::new(&network.founding, key)?;
     let signer = validators.clone();
     let peers = Servers::new(network)?.authorised(move |recipient| signer.credential(recipient));

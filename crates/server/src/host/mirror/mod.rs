@@ -67,7 +67,7 @@ impl Mirror {
         }
         Upstreams::new(&self.network)?; // Before anything is written.
         let (mut settings, mut stop) = (Settings::read(dir)?, pin!(stop));
-        settings.limits = super::fit_to_memory(settings.limits, run::servers_here(&listed));
+        settings.limits = super::fit_to_memory(settings.limits, run::servers_here(&listed))?;
         run::keep_running(dir, cores, |phones, threads, trouble| {
             self.serve(dir, &settings, phones, threads, trouble, stop.as_mut())
         })

@@ -100,8 +100,7 @@ impl Plan {
     ) -> Result<Genesis, Error> {
         tracing::info!(height = %self.header.height, rows = self.rows, "fetching a snapshot from peers");
         let mut genesis = self.empty_state(work)?;
-        let memory_bytes = limits.memory_budget().server_bytes;
-        genesis.limit_memory(memory_bytes);
+        genesis.limit_memory(limits.memory_bytes);
         let (pieces, mut received) = mpsc::channel(1);
         let sink = Sink { pieces, rows: fetched.clone() };
         let sorting = blocking(move || {
@@ -110,7 +109,7 @@ impl Plan {
             }
             Ok(genesis)
         });
-        let at_once = (memory_bytes / MEMORY_PER_PART_BYTES).clamp(2, PARTS_AT_ONCE);
+        let at_once = (limits.memory_bytes / MEMORY_PER_PART_BYTES).clamp(2, PARTS_AT_ONCE);
         let both = async { tokio::try_join!(sorting, self.fetch_parts(peers, work, at_once as usize, sink)) };
         let report = async {
             loop {
