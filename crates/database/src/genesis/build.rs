@@ -60,19 +60,21 @@ impl Build<'_> {
                 check_distinct(shape, &last_key, &chunk)?;
                 last_key = chunk.last().map(|(key, _)| key.clone()).unwrap_or_default();
                 let entries = chunk.len() as u64;
-                let usage = bulk.append(chunk)?;
-                self.note(&bulk, entries, usage)?;
+                let before = bulk.usage();
+                bulk.append(chunk)?;
+                self.note(&bulk, entries, before)?;
             }
             Ok(bulk.finish())
         })
     }
 
     /// Other tries wait while this syncs, so that they cannot outrun a slow disk.
-    fn note(&self, bulk: &Bulk, entries: u64, usage: Usage) -> Result<(), StoreError> {
+    fn note(&self, bulk: &Bulk, entries: u64, before: Usage) -> Result<(), StoreError> {
         let mut progress = self.progress.lock().expect("no holder panics");
         progress.entries += entries;
-        progress.usage.fixed_bytes += usage.fixed_bytes;
-        progress.usage.resident_bytes += usage.resident_bytes;
+        let after = bulk.usage();
+        progress.usage.fixed_bytes = progress.usage.fixed_bytes + after.fixed_bytes - before.fixed_bytes;
+        progress.usage.resident_bytes = progress.usage.resident_bytes + after.resident_bytes - before.resident_bytes;
         (self.report)(progress.entries, self.entries);
 
         if progress.usage.check_fits(self.sizes.budget).is_err() {

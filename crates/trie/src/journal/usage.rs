@@ -39,7 +39,7 @@ impl Usage {
         self.record_bytes += more.record_bytes;
     }
 
-    pub(super) fn subtract(&mut self, segment: &Segment) {
+    pub(crate) fn subtract(&mut self, segment: &Segment) {
         let less = Self::of(segment);
         self.fixed_bytes -= less.fixed_bytes;
         self.resident_bytes -= less.resident_bytes;

@@ -1,0 +1,66 @@
+//! A load gives the same state, and finds the same faults, however little memory it has.
+
+use std::sync::Arc;
+use troth_database::{Database, Genesis, GenesisError, MemoryBudget, StoreError};
+use troth_model::{Hash, Value};
+use troth_trie::MemoryStore;
+
+const SCHEMA: &str = "CREATE TABLE parents (id BIGINT PRIMARY KEY);
+    CREATE TABLE children (id BIGINT PRIMARY KEY, parent BIGINT REFERENCES parents (id), name TEXT UNIQUE, n BIGINT);
+    CREATE INDEX by_n ON children (n, parent)";
+const ROWS: i64 = 20_000;
+/// With this much, the rows make about forty runs.
+const TIGHT: u64 = 900_000;
+
+fn child(id: i64, parent: i64, name: i64) -> [Value; 4] {
+    let n = if id % 5 == 0 { Value::Null } else { Value::Int(id % 1000) };
+    [id.into(), parent.into(), format!("child {name}").as_str().into(), n]
+}
+
+/// `odd_row` comes in the middle of the load.
+fn load(memory_bytes: u64, odd_row: Option<[Value; 4]>) -> Result<Hash, GenesisError> {
+    let mut schema = troth_sql::Schema::new();
+    schema.read(SCHEMA).unwrap();
+    let catalogue = schema.finish();
+    let [parents, children] = ["parents", "children"].map(|name| catalogue.find(name).unwrap().0);
+    let store = Arc::new(MemoryStore::default());
+    let scratch = tempfile::tempdir().unwrap();
+    let mut genesis = Genesis::new(store.clone(), catalogue, scratch.path())?;
+    genesis.limit_memory(memory_bytes);
+    for n in 0..ROWS {
+        genesis.insert(children, child(n * 7919 % 1_000_003, n % 50, n))?;
+        if let Some(row) = odd_row.as_ref().filter(|_| n == ROWS / 2) {
+            genesis.insert(children, row)?;
+        }
+    }
+    (0..50).try_for_each(|id: i64| genesis.insert(parents, [id.into()]))?;
+    genesis.finish()?;
+    let (_, state) = Database::open(store, MemoryBudget { cache_bytes: 0, server_bytes: memory_bytes })?;
+    Ok(state.root())
+}
+
+#[test]
+fn the_state_does_not_depend_on_the_memory() {
+    assert_eq!(load(TIGHT, None).unwrap(), load(u64::MAX, None).unwrap());
+}
+
+#[test]
+fn rules_are_checked_across_runs() {
+    for (fault, row) in [
+        ("a repeated primary key", child(0, 1, -1)),
+        ("a missing parent", child(-1, 50, -1)),
+        ("a repeated name", child(-1, 1, 0)),
+    ] {
+        let outcome = load(TIGHT, Some(row));
+        assert!(matches!(outcome, Err(GenesisError::Rule(_))), "{fault}: {outcome:?}");
+    }
+}
+
+#[test]
+fn a_state_that_would_not_fit_is_refused_with_about_the_memory_that_it_needs() {
+    let Err(GenesisError::Store(StoreError::TooLittleMemory { needed_bytes, .. })) = load(100_000, None) else {
+        panic!("the load was not refused");
+    };
+    assert!(needed_bytes > 200_000, "{needed_bytes}");
+    load(2 * needed_bytes, None).unwrap();
+}
