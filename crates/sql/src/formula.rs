@@ -20,7 +20,7 @@ pub enum Formula {
     Within(RangeInclusive<i128>, Box<Formula>),
     /// The date itself, or an overflow if it is outside the years that Troth knows.
     InCalendar(Box<Formula>),
-    /// A divisor in a condition on rows. See [`Formula::ignore_errors_of_rows`].
+    /// A divisor in a condition on rows. See `Formula::ignore_errors_of_rows`.
     NullIfZero(Box<Formula>),
     StartOf(Period, Box<Formula>),
     Absolute(Box<Formula>),

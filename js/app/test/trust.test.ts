@@ -51,7 +51,9 @@ test("one phone learns from a file, and the next from the first one's QR code", 
   await page.goto(`${site}/app/#/network`);
   await expect(page.locator(".qr path")).toHaveAttribute("d", /M/);
   await look(page, "network");
-  const photo = { name: "photo.png", mimeType: "image/png", buffer: await page.screenshot({ fullPage: true }) };
+  // With wider fonts the code starts partly under the navigation bar, so scroll to it as a person would.
+  await page.locator(".qr").evaluate((code) => code.scrollIntoView({ block: "center" }));
+  const photo = { name: "photo.png", mimeType: "image/png", buffer: await page.screenshot() };
   const next = await browser.newPage();
   await next.goto(`${site}/bare/`);
   await next.getByLabel("Photograph a QR code").setInputFiles(photo);
