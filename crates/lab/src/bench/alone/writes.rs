@@ -9,6 +9,7 @@ use crate::{
 };
 use serde::Serialize;
 use std::{ops::Range, sync::LazyLock, time::Duration};
+use troth_database::Inadmissible;
 use troth_model::{Ending, PublicKey, Signature, SignedTransaction, Statement, Timestamp, Transaction};
 
 /// Milliseconds for a block of [`Self::ROWS`] rows that nothing has read ahead for, with no queries beside it.
@@ -53,9 +54,16 @@ impl Alone {
 
     /// Executes the ledger's next writes, and returns how long that took. It checks the receipt of one.
     pub(super) fn commit(&mut self, block: &[SignedTransaction]) -> Result<Duration, AloneError> {
-        let (left_out, took) = timed(|| self.solo.commit(block));
-        if let Some((_, why)) = left_out.first() {
-            return Err(AloneError::NotWritten(why.to_string()));
+        let mut took = Duration::ZERO;
+        let mut rest = block;
+        // Writes that need more work than one block may do take several, as they would in a network.
+        while !rest.is_empty() {
+            let (left_out, block_took) = timed(|| self.solo.commit(rest));
+            took += block_took;
+            if let Some((_, why)) = left_out.iter().find(|(_, why)| *why != Inadmissible::BlockFull) {
+                return Err(AloneError::NotWritten(why.to_string()));
+            }
+            rest = &rest[rest.len() - left_out.len()..];
         }
         let ending = self.solo.receipt(block[0].id()).map(|receipt| receipt.ending);
         if ending != Some(Ending::Committed) {
