@@ -33,7 +33,7 @@ impl WallClock for deterministic::Context {
     }
 }
 
-/// The date by the wall clock. Never subtract two of these to measure a duration: use [`elapsed`].
+/// The date by the wall clock. Never subtract two of these to measure a duration: use `elapsed`.
 pub fn now(clock: &impl WallClock) -> Timestamp {
     Timestamp(0).after(clock.wall_time().duration_since(UNIX_EPOCH).unwrap_or_default())
 }
