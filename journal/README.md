@@ -19,6 +19,7 @@ numbers, what failed, and the limits of what was measured.
 | [2027-01-05-disk-errors-are-caught-below-the-engine.md](2027-01-05-disk-errors-are-caught-below-the-engine.md) | Errors of the block log's disk are caught by type below the consensus engine, and never taken for damage |
 | [replay.md](replay.md) | Replay is bound by the processor, so a server that is far behind takes a snapshot while the chain moves |
 | [simulation.md](simulation.md) | The real server in storms of faults and traitors, from a seed, and the bugs that they found |
+| [2027-01-05-the-simulation-charges-for-execution.md](2027-01-05-the-simulation-charges-for-execution.md) | Unequal machines and slow spells in simulated time; a load of writes, and how many of them fail |
 | [store.md](store.md) | fjall, for its build, though RocksDB ran better in a soak; reads that wait for no compaction |
 | [compaction.md](compaction.md) | fjall's tree without fjall: every save goes into files, and hot pages die in a level of their own |
 | [memory.md](memory.md) | Where a server's memory goes, and what it gives up when there is little |

@@ -17,9 +17,9 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use troth_model::Timestamp;
 
 /// A [`Context`], or in a unit test the engine's deterministic runtime.
-pub trait Runtime: Spawner + WallClock + Storage + Metrics + CryptoRng {}
+pub trait Runtime: Spawner + WallClock + Processor + Storage + Metrics + CryptoRng {}
 
-impl<T: Spawner + WallClock + Storage + Metrics + CryptoRng> Runtime for T {}
+impl<T: Spawner + WallClock + Processor + Storage + Metrics + CryptoRng> Runtime for T {}
 
 /// A monotonic clock that has a wall clock beside it.
 pub trait WallClock: Clock {
@@ -30,6 +30,18 @@ pub trait WallClock: Clock {
 impl WallClock for deterministic::Context {
     fn wall_time(&self) -> SystemTime {
         self.current()
+    }
+}
+
+/// What computing costs on this machine.
+pub trait Processor: Clock {
+    /// See [`Machine::execution_delay`].
+    fn execution_delay(&self, work: u64) -> Duration;
+}
+
+impl Processor for deterministic::Context {
+    fn execution_delay(&self, _: u64) -> Duration {
+        Duration::ZERO
     }
 }
 

@@ -38,6 +38,12 @@ pub struct Executed {
     pub work: BTreeMap<i64, u64>,
 }
 
+impl Executed {
+    pub fn total_work(&self) -> u64 {
+        self.work.values().sum()
+    }
+}
+
 /// Why a transaction stopped. A reason goes into its receipt, so it must be the same on every server.
 pub enum Failure {
     Aborted(Reason),

@@ -9,12 +9,15 @@ use troth_model::{
 };
 use troth_trie::MemoryStore;
 
+use super::ballast::Ballast;
+
 const NOTE_LIFE: Duration = Duration::from_secs(120);
 
 pub struct Founded {
     pub network: Network,
     pub server_keys: Vec<SecretKey>,
     pub first_state: Arc<MemoryStore>,
+    pub ballast: Ballast,
     member: SecretKey,
     notes: TableId,
     id: ColumnId,
@@ -29,13 +32,14 @@ impl Founded {
         let mut table = Table::new("notes");
         let id = table.add_column(Column::required("id", Type::Integer));
         table.set_primary_key(&[id], &[]);
-        let catalogue = Catalogue::new(system::tables().into_iter().chain([table]).collect());
+        let catalogue = Catalogue::new(system::tables().into_iter().chain([table, Ballast::table()]).collect());
         let (notes, _) = catalogue.find("notes").expect("it was just added");
 
         let (first_state, scratch) = (Arc::new(MemoryStore::default()), tempfile::tempdir().expect("a scratch folder"));
         let mut genesis =
             Genesis::new(first_state.clone(), catalogue.clone(), scratch.path()).expect("the table is sound");
         genesis.add_key(0, member.public()).expect("the key is sound");
+        Ballast::add_members(&mut genesis);
         let founding = Founding {
             time: Timestamp(0),
             committee: Committee(server_keys.iter().map(SecretKey::public).collect()),
@@ -43,7 +47,8 @@ impl Founded {
             tries: genesis.finish().expect("memory does not fail").tries(),
         };
         let network = Network { id: founding.id(), servers: Vec::new(), founding, catalogue: catalogue.bytes().into() };
-        Self { network, server_keys, first_state, member, notes, id }
+        let ballast = Ballast::new(&network.founding, &catalogue, &first_state);
+        Self { network, server_keys, first_state, ballast, member, notes, id }
     }
 
     pub fn note(&self, id: i64, now: Timestamp) -> SignedTransaction {

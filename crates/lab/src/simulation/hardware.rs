@@ -1,22 +1,29 @@
-//! The machine that one server sees: a wall clock and files of its own.
+//! The machine that one server sees: a wall clock, a processor and files of its own.
 
 use commonware_runtime::{BlobVersion, Clock, Error, Storage, Supervisor, deterministic::Context};
+use parking_lot::Mutex;
+use rand::{SeedableRng, rngs::StdRng};
 use std::{
     ops::RangeInclusive,
     sync::{
         Arc,
         atomic::{AtomicI64, Ordering},
     },
-    time::{Duration, SystemTime},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 use troth_server::Machine;
 
-use super::files::{Drive, Files, OpenFile};
+use super::{
+    START, Speed,
+    files::{Drive, Files, OpenFile},
+};
 
 pub struct Hardware {
     skew: Skew,
     files: Arc<Files>,
     drive: Arc<Drive>,
+    /// With its source of noise. Without it, execution takes no time.
+    speed: Option<(Speed, Mutex<StdRng>)>,
 }
 
 /// How far a clock is ahead. It can be set while the clock runs.
@@ -39,8 +46,15 @@ impl Skew {
 }
 
 impl Hardware {
-    pub fn new(context: &Context, skew: Skew, files: Arc<Files>, sync_time: Duration) -> Self {
-        Self { skew, files, drive: Arc::new(Drive { context: context.child("drive"), sync_time }) }
+    pub fn new(
+        context: &mut Context,
+        skew: Skew,
+        files: Arc<Files>,
+        sync_time: Duration,
+        speed: Option<Speed>,
+    ) -> Self {
+        let speed = speed.map(|speed| (speed, StdRng::from_rng(context).into()));
+        Self { skew, files, drive: Arc::new(Drive { context: context.child("drive"), sync_time }), speed }
     }
 }
 
@@ -53,6 +67,12 @@ impl Machine for Hardware {
 
     fn wall_time(&self) -> SystemTime {
         self.skew.apply(self.monotonic_time())
+    }
+
+    fn execution_delay(&self, work: u64) -> Duration {
+        let Some((speed, random)) = &self.speed else { return Duration::ZERO };
+        let age = self.monotonic_time().duration_since(UNIX_EPOCH + START).expect("simulated time only advances");
+        speed.block_time(work, age, &mut *random.lock())
     }
 
     fn disk(&self) -> &Self {

@@ -15,7 +15,7 @@ use commonware_cryptography::{blake3::Digest, ed25519::PrivateKey};
 use commonware_p2p::{Channel, Recipients, simulated::SplitOrigin};
 use std::time::Duration;
 use troth_model::{Founding, Header, SecretKey, Timestamp, wire};
-use troth_server::PeerKey;
+use troth_server::{Limits, PeerKey, Timing};
 
 use super::{
     watch::Vote,
@@ -35,6 +35,8 @@ pub enum Treachery {
     FalseRoots,
     /// It dates its blocks before their parents, or an hour ahead.
     FalseTimes,
+    /// It neither hears nor sends gossip, and fills its blocks to the limit with whatever it is offered.
+    CostlyBlocks,
 }
 
 pub struct Traitor {
@@ -45,6 +47,20 @@ pub struct Traitor {
 impl Treachery {
     pub const ALL: [Self; 6] =
         [Self::Equivocates, Self::Twins, Self::Censors, Self::Stalls, Self::FalseRoots, Self::FalseTimes];
+
+    /// The settings that its honest code runs with.
+    pub(super) fn settings(self, limits: Limits) -> (Timing, Limits) {
+        let timing = Timing::default();
+        match self {
+            Self::Censors => (timing, Limits { pending_bytes: 0, ..limits }),
+            // A leader fits its blocks to its own timeout, so a long one makes it propose full blocks.
+            Self::CostlyBlocks => (
+                Timing { leader_timeout_ms: 20_000, round_timeout_ms: 21_000, silence_timeout_ms: 22_000, ..timing },
+                Limits { member_work: u64::MAX, ..limits },
+            ),
+            _ => (timing, limits),
+        }
+    }
 }
 
 impl Traitor {
@@ -56,6 +72,10 @@ impl Traitor {
 
     pub fn has_twin(&self) -> bool {
         self.treachery == Treachery::Twins
+    }
+
+    pub fn hears_gossip(&self) -> bool {
+        self.treachery != Treachery::CostlyBlocks
     }
 
     /// Who is to get the honest message. Any forgery goes out meanwhile.
@@ -72,7 +92,7 @@ impl Traitor {
         let is_own_vote = channel == VOTES && Vote::decode(bytes.to_vec()).is_ok_and(leads);
         match (self.treachery, channel) {
             (Twins, _) => Some(tap.on_side(twin == SplitOrigin::Primary, to)),
-            (Censors, GOSSIP) => None,
+            (Censors | CostlyBlocks, GOSSIP) => None,
             (Stalls, _) => matches!(channel, VOTES | PREVIEWS | BLOCKS).then(|| tap.on_side(true, to)),
             (Equivocates, BLOCKS) => {
                 self.propose(tap, tap.on_side(false, to), bytes);

@@ -2,7 +2,7 @@
 
 use crate::{SECOND, assert_kept, commit, committed, height};
 use std::time::Duration;
-use troth_lab::simulation::{Disk, LastVote, Meddling, Misdeed, Simulation};
+use troth_lab::simulation::{Disk, LOAD_MEMBERS, LastVote, Meddling, Misdeed, Simulation};
 use troth_model::Height;
 use troth_server::{Error, Limits, Refusal};
 
@@ -204,7 +204,10 @@ fn trimming_loses_no_row_version_receipt_or_header_and_a_server_further_behind_t
             let tables = simulation.everything(3, as_of);
             assert_eq!(tables, simulation.everything(0, as_of));
             let [receipts, headers, keys, notes] = [0, 1, 2, 3].map(|table| tables[table].len() as u64);
-            assert_eq!([receipts, headers, keys, notes], [versions + 1, as_of.0, 1, versions]);
+            assert_eq!(
+                [receipts, headers, keys, notes],
+                [versions + 1, as_of.0, 1 + u64::from(LOAD_MEMBERS), versions]
+            );
         }
     });
 }

@@ -1,7 +1,6 @@
 //! Judges, builds and applies blocks. It never waits.
 
 use commonware_cryptography::Digested;
-use commonware_runtime::Clock;
 use std::time::Duration;
 use troth_database::{Database, Inadmissible, State};
 use troth_model::{CLOCK_SKEW_MAX, Hash, Header, Height, SignedTransaction, Timestamp};
@@ -16,7 +15,7 @@ use crate::{
     Error, Position, Runtime,
     consensus::{Block, Slot},
     pending::Pending,
-    runtime::{elapsed, now},
+    runtime::{Processor, elapsed, now},
     signatures,
 };
 
@@ -37,6 +36,8 @@ pub struct Executor {
     foreseen: Option<Tried>,
     /// This server's next block, begun before its round: the plan, what of it was included, and what that came to.
     prepared: Option<(Preview, Vec<SignedTransaction>, Tried)>,
+    /// The part of the time for the blocks executed so far that the clock has yet to show.
+    delay: Duration,
 }
 
 /// A plan that was executed. Any block with this parent, time and body has this outcome.
@@ -82,7 +83,13 @@ impl Executor {
             final_view,
             foreseen: None,
             prepared: None,
+            delay: Duration::ZERO,
         }
+    }
+
+    /// The caller waits this long before it acts on any result. See [`crate::Machine::execution_delay`].
+    pub fn take_delay(&mut self) -> Duration {
+        std::mem::take(&mut self.delay)
     }
 
     pub fn final_height(&self) -> Height {
@@ -156,9 +163,8 @@ impl Executor {
     }
 
     /// Executes what has just been planned early. Nothing comes of it unless the engine asks for a block on that parent.
-    pub fn prepare(&mut self, plan: Preview, clock: &impl Clock) -> Result<(), Error> {
-        let parent = self.states.get(plan.parent).expect("it was there for the plan");
-        let (transactions, tried) = self.try_out(parent, &plan, clock)?;
+    pub fn prepare(&mut self, plan: Preview, clock: &impl Processor) -> Result<(), Error> {
+        let (transactions, tried) = self.try_out(&plan, clock)?;
         self.prepared = Some((plan, transactions, tried));
         Ok(())
     }
@@ -172,13 +178,13 @@ impl Executor {
     }
 
     /// Makes the block that has just been planned.
-    pub fn build(&mut self, slot: Slot, plan: Preview, clock: &impl Clock) -> Result<Digested<Block>, Error> {
-        let parent = self.states.get(plan.parent).expect("it was there for the plan");
+    pub fn build(&mut self, slot: Slot, plan: Preview, clock: &impl Processor) -> Result<Digested<Block>, Error> {
         let is_prepared = self.is_prepared(&plan);
         let (transactions, tried) = match self.prepared.take() {
             Some((_, included, tried)) if is_prepared => (included, tried),
-            _ => self.try_out(parent, &plan, clock)?,
+            _ => self.try_out(&plan, clock)?,
         };
+        let parent = self.states.get(plan.parent).expect("it was there for the plan");
         let hopeless = tried.outcome.left_out.iter().filter(|(_, why)| *why != Inadmissible::BlockFull);
         self.pending.remove(hopeless.map(|&(place, _)| &plan.candidates[place]));
         let header = Header {
@@ -204,31 +210,36 @@ impl Executor {
     /// invention, in any member's name, and leave no receipt.
     pub fn foresee(&mut self, preview: Preview, runtime: &mut impl Runtime) -> Result<Option<Flaw>, Error> {
         let is_wanted = self.states.newest_view() < preview.view && preview.time.since(now(runtime)) <= CLOCK_SKEW_MAX;
-        let Some(parent) = self.states.get(preview.parent).filter(|_| is_wanted) else { return Ok(None) };
+        if !is_wanted || self.states.get(preview.parent).is_none() {
+            return Ok(None);
+        }
         if !self.are_signed(&preview.candidates, runtime) {
             return Ok(Some(Flaw::Signature));
         }
-        self.foreseen = Some(self.try_out(parent, &preview, runtime)?.1);
+        self.foreseen = Some(self.try_out(&preview, runtime)?.1);
         Ok(None)
     }
 
     /// Also returns the candidates that were not left out.
     fn try_out(
-        &self,
-        parent: &Executed,
-        Preview { time, allowance, candidates, .. }: &Preview,
-        clock: &impl Clock,
+        &mut self,
+        Preview { parent, time, allowance, candidates, .. }: &Preview,
+        clock: &impl Processor,
     ) -> Result<(Vec<SignedTransaction>, Tried), Error> {
+        let parent = self.states.get(*parent).expect("the caller has found it");
         let began = clock.current();
         let outcome = self.database.propose(&parent.state, &parent.header, *time, candidates, allowance)?;
         let is_in = |&(n, _): &(usize, _)| outcome.left_out.binary_search_by_key(&n, |&(place, _)| place).is_err();
         let included = Vec::from_iter(candidates.iter().enumerate().filter(is_in).map(|(_, one)| one.clone()));
-        let (body, took) = (SignedTransaction::body_hash(&included), elapsed(clock, began));
+        let body = SignedTransaction::body_hash(&included);
+        let delay = clock.execution_delay(outcome.total_work());
+        self.delay += delay;
+        let took = elapsed(clock, began) + delay;
         Ok((included, Tried { parent: parent.header.hash(), time: *time, body, outcome, took }))
     }
 
     /// Applies the next final block, whose signatures a quorum has checked, and returns the state after it.
-    pub fn apply(&mut self, block: &Block, clock: &impl Clock) -> Result<Option<State>, Error> {
+    pub fn apply(&mut self, block: &Block, clock: &impl Processor) -> Result<Option<State>, Error> {
         let (header, applied) = (block.header(), self.states.last_final().header.height);
         if header.height <= applied {
             return Ok(None); // It was saved, but the server stopped before the log had noted that.
@@ -252,7 +263,7 @@ impl Executor {
     }
 
     /// Keeps the state after `block`, unless it has a flaw.
-    fn execute(&mut self, block: &Block, clock: &impl Clock) -> Result<Option<Flaw>, Error> {
+    fn execute(&mut self, block: &Block, clock: &impl Processor) -> Result<Option<Flaw>, Error> {
         let Some(parent) = self.states.get(block.header().parent) else { return Ok(Some(Flaw::Parent)) };
         let (header, began) = (block.header(), clock.current());
         let is_this =
@@ -263,13 +274,18 @@ impl Executor {
                     validity::follows(&parent.header, header).and_then(|()| validity::leads_to(header, outcome));
                 (checked, took)
             }
-            None => (validity::execute(&self.database, parent, block)?, elapsed(clock, began)),
+            None => {
+                let checked = validity::execute(&self.database, parent, block)?;
+                let delay = clock.execution_delay(checked.as_ref().map_or(0, troth_database::Executed::total_work));
+                self.delay += delay;
+                (checked, elapsed(clock, began) + delay)
+            }
         };
         Ok(outcome.map(|outcome| self.keep(block, outcome, took)).err())
     }
 
     fn keep(&mut self, block: &Block, outcome: troth_database::Executed, took: Duration) {
-        let work = outcome.work.values().sum::<u64>();
+        let work = outcome.total_work();
         let block = Executed::new(block, outcome.state);
         tracing::debug!(height = %block.header.height, transactions = block.transactions.len(), work, ?took, "executed");
         self.block_size.observe(work, took);

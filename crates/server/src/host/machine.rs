@@ -32,6 +32,10 @@ impl Machine for RealMachine {
         SystemTime::now()
     }
 
+    fn execution_delay(&self, _: u64) -> Duration {
+        Duration::ZERO
+    }
+
     fn disk(&self) -> &engine::Context {
         &self.disk
     }

@@ -18,14 +18,14 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use super::{LogFailure, WallClock};
+use super::{LogFailure, Processor, WallClock};
 
 /// What a [`Context`] takes from the engine's real or deterministic runtime. Of its clock, only `sleep` is used.
 pub trait Engine: Spawner + Clock + Metrics + CryptoRng {}
 
 impl<T: Spawner + Clock + Metrics + CryptoRng> Engine for T {}
 
-/// The clocks and the disk of a real or a simulated machine.
+/// The clocks, the processor and the disk of a real or a simulated machine.
 pub trait Machine: Send + Sync + 'static {
     type Disk: Storage;
 
@@ -33,6 +33,10 @@ pub trait Machine: Send + Sync + 'static {
     fn monotonic_time(&self) -> SystemTime;
 
     fn wall_time(&self) -> SystemTime;
+
+    /// How much longer a block of `work` units keeps the executor busy, once the call that executes it has returned.
+    /// A real clock has run during that call, so the answer is zero. A simulated clock has stood still.
+    fn execution_delay(&self, work: u64) -> Duration;
 
     /// Holds the block log and the engine's other journals.
     fn disk(&self) -> &Self::Disk;
@@ -92,6 +96,12 @@ impl<E: Engine, M: Machine> governor::clock::ReasonablyRealtime for Context<E, M
 impl<E: Engine, M: Machine> WallClock for Context<E, M> {
     fn wall_time(&self) -> SystemTime {
         self.machine.wall_time()
+    }
+}
+
+impl<E: Engine, M: Machine> Processor for Context<E, M> {
+    fn execution_delay(&self, work: u64) -> Duration {
+        self.machine.execution_delay(work)
     }
 }
 

@@ -1,6 +1,6 @@
 use commonware_cryptography::{Digestible, blake3::Digest};
 use commonware_runtime::{
-    Runner,
+    Clock, Runner,
     deterministic::{self, Context},
 };
 use std::sync::Arc;
