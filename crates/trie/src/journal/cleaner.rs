@@ -23,6 +23,7 @@ pub struct Cleaner {
     /// Every live record before `horizon`, oldest first. Some may have been removed since they were queued.
     queue: VecDeque<Queued>,
     horizon: u64,
+    resident_bytes_max: Option<u64>,
 }
 
 struct Queued {
@@ -33,12 +34,19 @@ struct Queued {
 }
 
 impl Journal {
+    /// Parks tails and patches once they take this much, even if the budget has room for more. Tests need it: a budget
+    /// that is sure to hold a small trie's crown holds its tails too.
+    pub fn limit_resident_bytes(&mut self, bytes: u64) {
+        self.cleaner.resident_bytes_max = Some(bytes);
+    }
+
     /// Copies at most about as many bytes as the save has written, unless memory is over its budget.
     pub(super) fn clean(&mut self, shapes: &[Shape], new_bytes: u64) -> Result<(), StoreError> {
         let written_max = self.log.written_bytes() + new_bytes + SLACK_BYTES;
         let first_copy = self.log.next_record();
         loop {
-            let is_over_budget = self.usage.is_over(self.storage.budget);
+            let is_over_budget = self.usage.is_over(self.storage.budget)
+                || self.cleaner.resident_bytes_max.is_some_and(|most| self.usage.resident_bytes > most);
             let is_too_long = self.log.size_bytes() > GROWTH_MAX * self.usage.record_bytes + SLACK_BYTES;
             if !is_over_budget && (!is_too_long || self.log.written_bytes() >= written_max) {
                 return Ok(());

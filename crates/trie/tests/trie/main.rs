@@ -9,14 +9,18 @@ mod model;
 mod reference;
 mod resources;
 mod shape;
+mod threads;
 mod world;
 
 use rayon::prelude::*;
 
 /// Runs `test` for each seed, and names the seed if it fails.
 fn for_each_seed(usual_count: u64, test: impl Fn(u64) + Sync + std::panic::RefUnwindSafe) {
-    let count = std::env::var("SEEDS").map_or(usual_count, |count| count.parse().expect("SEEDS is a number"));
-    (0..count).into_par_iter().for_each(|seed| {
+    (0..seed_count(usual_count)).into_par_iter().for_each(|seed| {
         assert!(std::panic::catch_unwind(|| test(seed)).is_ok(), "seed {seed} failed");
     });
+}
+
+fn seed_count(usual_count: u64) -> u64 {
+    std::env::var("SEEDS").map_or(usual_count, |count| count.parse().expect("SEEDS is a number"))
 }

@@ -37,7 +37,7 @@ fn versions_before_and_after_the_saved_one_stay_whole() {
             world.random_block(&mut writer);
             let saved = world.state.clone();
             world.random_block(&mut writer);
-            world.journal.save(&world.shapes, &saved.roots, &saved.height.to_le_bytes()).unwrap();
+            world.save_state(&saved).unwrap();
             World::recover(world.store.clone(), world.budget, &[&saved]).unwrap();
             states.extend(writer.random.random_bool(0.1).then_some(saved));
         }

@@ -28,8 +28,9 @@ pub struct State {
     pub rows: Vec<Rows>,
 }
 
-/// With so little memory, nearly every tail and patch is parked at each save.
+/// With this budget, a world parks nearly every tail and patch at each save.
 pub const TIGHT: MemoryBudget = MemoryBudget { cache_bytes: 0, server_bytes: 900_000 };
+const TIGHT_RESIDENT_BYTES: u64 = 3000;
 
 impl World {
     /// The tries are empty, and saved.
@@ -72,7 +73,16 @@ impl World {
     }
 
     pub fn save(&mut self) -> Result<(), StoreError> {
-        self.journal.save(&self.shapes, &self.state.roots, &self.state.height.to_le_bytes())
+        self.save_state(&self.state.clone())
+    }
+
+    pub fn save_state(&mut self, state: &State) -> Result<(), StoreError> {
+        let resident_bytes_max =
+            if self.budget.server_bytes == TIGHT.server_bytes { TIGHT_RESIDENT_BYTES } else { u64::MAX };
+        self.journal.limit_resident_bytes(resident_bytes_max);
+        self.journal.save(&self.shapes, &state.roots, &state.height.to_le_bytes())?;
+        assert!(self.journal.usage().resident_bytes <= resident_bytes_max);
+        Ok(())
     }
 
     /// Changes every trie, and now and then scans or looks up a key in the middle of the block.
