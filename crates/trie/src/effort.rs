@@ -5,7 +5,7 @@
 
 use crate::{
     Root, Storage,
-    crown::Branch,
+    crown::{Branch, Tree},
     rule::{self, SEGMENT_WEIGHT},
     segment::{Segment, Tail},
     storage::Access,
@@ -24,11 +24,11 @@ pub struct Effort {
     pub branch_seal_bytes: u32,
     /// The length of the segment's seal.
     pub segment_seal_bytes: u32,
-    /// The segment's weight if this is the first change that needs its base to be read. Otherwise 0.
+    /// The weight of the segments that no earlier change needed to read: its own, and any that a delete unites with it.
     pub read_weight: u32,
-    /// The number of pages in the base in that case. A writer can choose keys that make each row a page.
+    /// The number of pages in their bases. A writer can choose keys that make each row a page.
     pub read_pages: u32,
-    /// About how much of the base's weight must be hashed again for this change.
+    /// About how much of the segments' weight must be hashed again for this change.
     pub rehashed_weight: u32,
     /// Whether this is the change that makes the segment split.
     pub splits: bool,
@@ -53,6 +53,8 @@ const REHASHED_PER_WEIGHT: u32 = 32;
 pub struct Forecast {
     changed: HashMap<usize, Changed>,
     branches: HashSet<usize>,
+    /// The branches that deletes may turn into segments, each with the least that it may weigh.
+    light_branches: HashMap<usize, u32>,
     looked_in: HashSet<usize>,
     last_looked_in: usize,
 }
@@ -60,6 +62,8 @@ pub struct Forecast {
 /// What the waiting changes do to one segment.
 struct Changed {
     weight: u32,
+    /// The weight if only deletes count. An insert may be rolled back, or stray from the segment's prefix.
+    least_weight: u32,
     is_read: bool,
     rehashed_weight: u32,
     has_split: bool,
@@ -77,14 +81,14 @@ impl Forecast {
             effort.branch_seal_bytes += branch.label().seal.len() as u32;
         }
 
-        let changed = self.changed.entry(segment.address()).or_insert_with(|| {
-            if segment.is_parked() {
-                segment.prefetch(access.storage);
-            }
-            Changed { weight: segment.weight, is_read: false, rehashed_weight: 0, has_split: false }
-        });
+        let changed = self.changed(access.storage, segment);
         let weight = rule::weight(row);
-        changed.weight = if deletes { changed.weight.saturating_sub(weight) } else { changed.weight + weight };
+        if deletes {
+            changed.weight = changed.weight.saturating_sub(weight);
+            changed.least_weight = changed.least_weight.saturating_sub(weight);
+        } else {
+            changed.weight += weight;
+        }
         effort.splits = !changed.has_split && changed.weight >= SEGMENT_WEIGHT;
         changed.has_split |= effort.splits;
 
@@ -96,15 +100,47 @@ impl Forecast {
             (true, false) => weight * REHASHED_PER_WEIGHT,
             (false, _) => segment.weight,
         };
-        effort.rehashed_weight = rehashed.min(segment.weight - changed.rehashed_weight);
-        changed.rehashed_weight += effort.rehashed_weight;
-        if !changed.is_read {
-            changed.is_read = true;
-            effort.read_weight = segment.weight;
-            effort.read_pages = segment.base.pages.into();
-            segment.prefetch(access.storage);
+        changed.rebuild(access.storage, segment, rehashed, &mut effort);
+        if deletes {
+            self.unite(access.storage, &path, &mut effort);
         }
         effort
+    }
+
+    /// Adds the work of uniting the segments below those branches of `path` that have become too light. A union hashes
+    /// every row again, so deleting from a tiny segment can cost as much as its largest neighbour.
+    fn unite(&mut self, storage: &Storage, path: &[&Branch], effort: &mut Effort) {
+        for branch in path.iter().rev() {
+            let weight = branch.iter().map(|child| self.least_weight(child)).sum();
+            if weight >= SEGMENT_WEIGHT {
+                return;
+            }
+            self.light_branches.insert(branch.address(), weight);
+            for child in branch.iter() {
+                if let Tree::Segment(segment) = child {
+                    self.changed(storage, segment).rebuild(storage, segment, segment.weight, effort);
+                }
+            }
+        }
+    }
+
+    fn least_weight(&self, tree: &Tree) -> u32 {
+        match tree {
+            Tree::Branch(branch) => self.light_branches.get(&branch.address()).copied().unwrap_or(SEGMENT_WEIGHT),
+            Tree::Segment(segment) => {
+                self.changed.get(&segment.address()).map_or(segment.weight, |changed| changed.least_weight)
+            }
+        }
+    }
+
+    fn changed(&mut self, storage: &Storage, segment: &Segment) -> &mut Changed {
+        self.changed.entry(segment.address()).or_insert_with(|| {
+            if segment.is_parked() {
+                segment.prefetch(storage);
+            }
+            let weight = segment.weight;
+            Changed { weight, least_weight: weight, is_read: false, rehashed_weight: 0, has_split: false }
+        })
     }
 
     pub fn look_up(&mut self, root: &Root, key: &[u8]) -> LookUpEffort {
@@ -112,6 +148,21 @@ impl Forecast {
         let Some(segment) = root.descend_past(key, |_| depth += 1) else { return LookUpEffort::default() };
         let repeats_path = std::mem::replace(&mut self.last_looked_in, segment.address()) == segment.address();
         LookUpEffort { depth, repeats_path, is_first_in_segment: self.looked_in.insert(segment.address()) }
+    }
+}
+
+impl Changed {
+    /// Adds the work of reading `segment` and of hashing this much of it again, as far as no earlier change has.
+    fn rebuild(&mut self, storage: &Storage, segment: &Segment, rehashed_weight: u32, effort: &mut Effort) {
+        let rehashed_weight = rehashed_weight.min(segment.weight - self.rehashed_weight);
+        self.rehashed_weight += rehashed_weight;
+        effort.rehashed_weight += rehashed_weight;
+        if !self.is_read {
+            self.is_read = true;
+            effort.read_weight += segment.weight;
+            effort.read_pages += u32::from(segment.base.pages);
+            segment.prefetch(storage);
+        }
     }
 }
 
