@@ -21,6 +21,7 @@ const BRANCHES_PER_PAGE: usize = 16;
 pub struct Walk<'a> {
     access: Access<'a>,
     opened: Arena<Arc<Expanded>>,
+    opened_bytes: Cell<usize>,
     branches_opened: Cell<usize>,
 }
 
@@ -74,7 +75,20 @@ impl<'a> Node<'a> {
 
 impl<'a> Walk<'a> {
     pub fn new(shape: &'a Shape, storage: &'a Storage) -> Self {
-        Self { access: Access { shape, storage }, opened: Arena::with_capacity(32), branches_opened: Cell::new(0) }
+        let access = Access { shape, storage };
+        Self { access, opened: Arena::with_capacity(32), opened_bytes: Cell::new(0), branches_opened: Cell::new(0) }
+    }
+
+    /// Another walk of the same trie, whose parts are released when it ends.
+    #[must_use]
+    pub fn detour(&self) -> Self {
+        Self::new(self.access.shape, self.access.storage)
+    }
+
+    /// The memory that this walk keeps alive, even if the cache evicts it. Opening a segment keeps all of its rows,
+    /// however few of them are visited, so a reader that opens many segments must limit this.
+    pub fn opened_bytes(&self) -> usize {
+        self.opened_bytes.get()
     }
 
     pub fn shape(&self) -> &'a Shape {
@@ -145,6 +159,7 @@ impl<'a> Walk<'a> {
     }
 
     fn keep<'n>(&'n self, segment: &'n Segment, part: Arc<Expanded>) -> Node<'n> {
+        self.opened_bytes.set(self.opened_bytes.get() + part.memory_bytes());
         let part = self.opened.alloc(part);
         Node(Place::InSegment { segment, part, node: part.root() })
     }

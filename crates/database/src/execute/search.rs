@@ -114,31 +114,57 @@ impl Search<'_> {
         Ok(found)
     }
 
-    fn visit(self, mut meet: impl FnMut(Met) -> Result<Next, Failure>) -> Result<(), Failure> {
-        let (shape, step) = (self.walk.shape(), Work::of_visit(self.walk.shape(), self.price));
-        let (mut ahead, mut summary, mut row) = (Vec::from_iter(self.top), Summary::default(), Cells::new());
+    fn visit(self, meet: impl FnMut(Met) -> Result<Next, Failure>) -> Result<(), Failure> {
+        let step = Work::of_visit(self.walk.shape(), self.price);
+        let mut visitor = Visitor { work: self.work, price: self.price, step, meet };
+        self.top.map_or(Ok(()), |top| visitor.visit(&self.walk, top).map(drop))
+    }
+}
+
+struct Visitor<'w, M> {
+    work: &'w mut Work,
+    price: Price,
+    /// The work of judging one node.
+    step: u64,
+    meet: M,
+}
+
+impl<M: FnMut(Met) -> Result<Next, Failure>> Visitor<'_, M> {
+    /// Returns [`Next::Stop`] if the scan is over.
+    fn visit(&mut self, walk: &Walk, top: Node) -> Result<Next, Failure> {
+        let shape = walk.shape();
+        let mut ahead = vec![top];
+        let mut summary = Summary::default();
+        let mut row = Cells::new();
         while let Some(node) = ahead.pop() {
-            self.work.charge(step)?;
-            shape.layout().read(&mut Reader(self.walk.summary(node)), &mut summary)?;
-            if meet(Met::Subtree(&mut summary))? != Next::Open {
+            // A scan can afford to open gigabytes of segments, so it releases each before it goes on to the next.
+            if node.is_segment() && !top.is_segment() {
+                if self.visit(&walk.detour(), node)? == Next::Stop {
+                    return Ok(Next::Stop);
+                }
+                continue;
+            }
+            self.work.charge(self.step)?;
+            shape.layout().read(&mut Reader(walk.summary(node)), &mut summary)?;
+            if (self.meet)(Met::Subtree(&mut summary))? != Next::Open {
                 continue;
             }
             if node.is_segment() {
                 self.work.charge(effort::UNITS_TO_ENTER)?;
             }
-            match self.walk.open(node)? {
+            match walk.open(node)? {
                 Opened::Branch { left, right } => ahead.extend([right, left]),
                 Opened::Row(bytes) => {
                     // Rows are most of what a scan waits for, and nothing of a scan is shared among cores.
                     let reading = 3 + shape.table.columns.len() as u64 / 32 + Work::of_bytes(bytes.len());
                     self.work.charge(reading + self.price.per_row(bytes.len()))?;
                     row::read(&shape.table, &mut Reader(bytes), &mut row)?;
-                    if meet(Met::Row(bytes, &row))? == Next::Stop {
-                        break;
+                    if (self.meet)(Met::Row(bytes, &row))? == Next::Stop {
+                        return Ok(Next::Stop);
                     }
                 }
             }
         }
-        Ok(())
+        Ok(Next::Pass)
     }
 }

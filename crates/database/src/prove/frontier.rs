@@ -87,7 +87,7 @@ impl<'t: 'a, 'a> Frontier<'t, 'a> {
 
     pub fn open(&mut self, place: usize) -> Result<(), Stop> {
         let Reached { trie, node, in_piece, .. } = self.survey.0[place];
-        match self.tries[trie].walk.open(node)? {
+        match self.tries[trie].open(node)? {
             Opened::Row(bytes) => self.spent.bytes += bytes.len(),
             Opened::Branch { left, right, .. } => {
                 self.survey.0[place].finding = Finding::Opened(self.survey.0.len());

@@ -7,7 +7,11 @@ use troth_model::{
     proof::{PieceHead, ProofWriter},
     wire::{self, Reader},
 };
-use troth_trie::{Node, StoreError, Walk};
+use troth_trie::{Node, Opened, StoreError, Walk};
+
+/// How much of one trie's segments an attempt at a piece may hold in memory. The budget does not bound this, since a
+/// segment of 100 KB may add only two seals to the proof.
+pub const OPENED_BYTES_MAX: usize = 128 << 20;
 
 /// Why one attempt at a piece ended early.
 pub enum Stop {
@@ -117,6 +121,14 @@ pub struct Trie<'a> {
 }
 
 impl Trie<'_> {
+    #[inline]
+    pub fn open<'n>(&'n self, node: Node<'n>) -> Result<Opened<'n>, Stop> {
+        if self.walk.opened_bytes() > OPENED_BYTES_MAX {
+            return Err(Stop::OverBudget);
+        }
+        Ok(self.walk.open(node)?)
+    }
+
     #[inline]
     pub fn read<'n>(&self, node: Node<'n>, demand: &Demand, summary: &mut Summary<'n>) -> Result<(), Malformed> {
         self.layout.read(&mut Reader(self.walk.summary(node)), summary)?;

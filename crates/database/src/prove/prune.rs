@@ -67,7 +67,7 @@ impl<'a> Pruning<'a> {
                     self.seal(node, &summary)?;
                 }
                 Need::Everything => trie.walk.visit_all(node, |weight, row| self.show(weight, row))?,
-                Need::Open => match trie.walk.open(node)? {
+                Need::Open => match trie.open(node)? {
                     Opened::Row(row) => self.show(proof::weight(node.seal()), Some(row))?,
                     Opened::Branch { left, right, .. } => {
                         self.show(proof::weight(node.seal()), None)?;

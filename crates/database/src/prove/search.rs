@@ -3,7 +3,7 @@
 use super::{
     Budget,
     frontier::{Finding, Frontier, Ranks, Survey},
-    piece::{Stop, Trie},
+    piece::{OPENED_BYTES_MAX, Stop, Trie},
 };
 use std::collections::BinaryHeap;
 use troth_model::{
@@ -128,8 +128,13 @@ pub fn end_of_piece(
     while let Some((ranks, place, _)) = frontier.pop() {
         let spent = frontier.spent;
         if seen.is_none_or(|seen| ranks.all.iter().copied().gt(seen.ranks())) {
-            let before = *spent_catching_up.get_or_insert(spent);
-            if 2 * (spent.nodes - before.nodes) > budget.nodes || 2 * (spent.bytes - before.bytes) > budget.bytes {
+            let opened_bytes: usize = tries.iter().map(|trie| trie.walk.opened_bytes()).sum();
+            let (before, opened_before) = *spent_catching_up.get_or_insert((spent, opened_bytes));
+            // The piece's segments are opened twice more: to find its last row, and to write it.
+            if 2 * (spent.nodes - before.nodes) > budget.nodes
+                || 2 * (spent.bytes - before.bytes) > budget.bytes
+                || 4 * (opened_bytes - opened_before) > OPENED_BYTES_MAX
+            {
                 return Some(ranks.cursor(order)).filter(Cursor::is_well_formed).map(Some).ok_or(Stop::OverBudget);
             }
         } else if 2 * spent.nodes > limit.nodes || 2 * spent.bytes > limit.bytes {
