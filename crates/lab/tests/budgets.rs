@@ -128,7 +128,7 @@ fn a_look_up_is_charged_for_its_own_path_and_not_for_the_longest() {
     assert!(shallow < 30 && deep > 1500, "{shallow} {deep}");
 }
 
-/// These are the figures in docs/sql.md, under "The limit on work".
+/// These are the figures for a small table in docs/sql.md, under "The limit on work".
 #[test]
 fn the_documented_limit_is_the_real_one() {
     let mut solo = Solo::new(&[SCHEMA, SOLVENCY].concat());

@@ -1,6 +1,7 @@
 //! The file and the cache that all versions of all tries share.
 //!
-//! The cache is keyed by hash, so nothing in it is ever stale. Whatever enters it has been hashed up to that key.
+//! The cache is keyed by hash, so nothing in it is ever stale. Whatever enters it has been hashed up to that key,
+//! except that a base is hashed from the stored seals of its pages. Until a page is opened, its rows have only a checksum.
 
 use crate::{
     Shape, Store, StoreError,
