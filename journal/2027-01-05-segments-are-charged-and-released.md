@@ -17,6 +17,9 @@ are hashed again. The search for costly transactions had not found this, because
 The forecast now follows a delete up the crown for as long as a branch may have become light. It ignores inserts in this, since an
 insert that is rolled back would otherwise hide the union.
 
+A delete that was rolled back could hide a split in the same way. A block of such deletes, followed by 6,000 inserts into the same full
+segments, was charged 1.4M units and took 2.1 s. A rollback now gives the segment its weight back.
+
 ## A reader held every segment that it opened
 
 A segment whose bounds include the value sought must be opened, though the proof may then show only two seals. The table here has

@@ -209,3 +209,13 @@ fn a_delete_that_unites_two_segments_is_charged_for_both() {
         assert!(apart < 150 && united > 300, "{apart} {united}");
     }
 }
+
+#[test]
+fn a_delete_that_is_rolled_back_does_not_hide_a_later_split() {
+    let mut solo = segments_of(511);
+    let block = [(2, "DELETE FROM t WHERE id = 0; INSERT INTO t VALUES (2)"), (1, "INSERT INTO t VALUES (1)")]
+        .map(|(member, sql)| solo.sign(&Solo::key(member), solo.statements(sql)));
+    let time = solo.header().time.after(Solo::BLOCK_INTERVAL);
+    let work = solo.database.execute(solo.state(), solo.header(), time, &block).unwrap().work[&1];
+    assert!(work > 1200, "{work}");
+}

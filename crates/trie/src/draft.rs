@@ -42,6 +42,14 @@ impl<'a> Draft<'a> {
         self.waiting.add((key, row));
     }
 
+    /// The same as [`Self::set`], for a change that reverses an earlier one and so has no forecast of its own.
+    pub fn undo(&mut self, key: Vec<u8>, row: Option<Arc<[u8]>>) {
+        if let Some(row) = &row {
+            self.forecast.restore(self.access.storage, &self.root, &key, row);
+        }
+        self.set(key, row);
+    }
+
     /// Says what it will cost to insert `row`, or with `deletes` to delete it. Call it just before [`Self::set`].
     pub fn forecast_change(&mut self, key: &[u8], row: &[u8], deletes: bool) -> Effort {
         let effort = self.forecast.change(self.access, &self.root, key, row, deletes);

@@ -107,6 +107,13 @@ impl Forecast {
         effort
     }
 
+    /// Notes that a deleted row is back. Otherwise its segment would seem to have room, and could be split for nothing.
+    pub fn restore(&mut self, storage: &Storage, root: &Root, key: &[u8], row: &[u8]) {
+        if let Some(segment) = root.descend(key) {
+            self.changed(storage, segment).weight += rule::weight(row);
+        }
+    }
+
     /// Adds the work of uniting the segments below those branches of `path` that have become too light. A union hashes
     /// every row again, so deleting from a tiny segment can cost as much as its largest neighbour.
     fn unite(&mut self, storage: &Storage, path: &[&Branch], effort: &mut Effort) {

@@ -76,7 +76,7 @@ impl<'a> Tables<'a> {
 
     pub fn roll_back(&mut self) {
         while let Some((position, (key, row))) = self.undo.pop() {
-            self.drafts[position].set(key, row);
+            self.drafts[position].undo(key, row);
         }
     }
 
