@@ -1,10 +1,16 @@
 //! How a validator proves over HTTP who it is, so that its state sync does not compete with strangers.
 //!
-//! It signs the network, the recipient's key and the time. The credential buys only a share of the recipient's
-//! resources, never trust. A faulty recipient cannot use it elsewhere, and an eavesdropper only for a few minutes.
+//! It signs the network, the recipient's key, the time and a nonce. The credential buys only a share of the recipient's
+//! resources, never trust. A faulty recipient cannot use it elsewhere. It counts only once, or an eavesdropper could
+//! replay it on many connections, and so evict the validator from its own share.
 
 use axum::http::{HeaderMap, header::AUTHORIZATION};
-use std::time::{Duration, UNIX_EPOCH};
+use parking_lot::Mutex;
+use std::{
+    collections::BTreeSet,
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
 use troth_model::{Committee, Founding, Hash, PublicKey, SecretKey, Signature, Timestamp, wire};
 
 use crate::Error;
@@ -12,6 +18,11 @@ use crate::Error;
 const SCHEME: &str = "Validator ";
 /// Either way. A validator whose clock is further out is served as a stranger.
 const AGE_MAX: Duration = Duration::from_secs(300);
+/// How many used credentials are remembered for each validator. One that is older than all of those does not count.
+const USED_MAX: usize = 1024;
+
+/// A credential's time and nonce.
+type Serial = (Timestamp, u64);
 
 /// The committee, as one of its validators sees it.
 #[derive(Clone)]
@@ -20,13 +31,16 @@ pub struct Validators {
     committee: Committee,
     pub own: u16,
     key: SecretKey,
+    /// For each validator, the newest credentials that it has used here.
+    used: Arc<[Mutex<BTreeSet<Serial>>]>,
 }
 
 impl Validators {
     pub fn new(founding: &Founding, key: &SecretKey) -> Result<Self, Error> {
         let committee = founding.committee.clone();
         let own = committee.0.iter().position(|&member| member == key.public()).ok_or(Error::Outsider(key.public()))?;
-        Ok(Self { network: founding.id(), committee, own: own as u16, key: key.clone() })
+        let used = committee.0.iter().map(|_| Mutex::default()).collect();
+        Ok(Self { network: founding.id(), committee, own: own as u16, key: key.clone(), used })
     }
 
     pub fn count(&self) -> usize {
@@ -38,23 +52,31 @@ impl Validators {
         self.credential_at(recipient, now())
     }
 
-    /// The number of the validator that made a request. `None` if it has no credential, or a bad one.
+    /// The number of the validator that made a request. `None` if it has no credential, or a bad or used one.
     pub fn authenticate(&self, headers: &HeaderMap) -> Option<usize> {
         let credential = hex::decode(headers.get(AUTHORIZATION)?.to_str().ok()?.strip_prefix(SCHEME)?).ok()?;
-        let (sender, time, signature): (u16, Timestamp, Signature) =
+        let (sender, serial, signature): (u16, Serial, Signature) =
             wire::decode(&credential, 128, "credential").ok()?;
-        let is_recent = time.0.abs_diff(now().0) <= AGE_MAX.as_millis() as u64;
-        let message = self.message(self.key.public(), time);
-        (is_recent && self.committee.0.get(usize::from(sender))?.signed(&message, &signature)).then_some(sender.into())
+        let is_recent = serial.0.0.abs_diff(now().0) <= AGE_MAX.as_millis() as u64;
+        let message = self.message(self.key.public(), serial);
+        let sender = usize::from(sender);
+        let is_signed = is_recent && self.committee.0.get(sender)?.signed(&message, &signature);
+        (is_signed && self.use_once(sender, serial)).then_some(sender)
+    }
+
+    fn use_once(&self, sender: usize, serial: Serial) -> bool {
+        let mut used = self.used[sender].lock();
+        used.insert(serial) && (used.len() <= USED_MAX || used.pop_first() != Some(serial))
     }
 
     fn credential_at(&self, recipient: usize, time: Timestamp) -> Option<String> {
-        let signature = self.key.sign(&self.message(*self.committee.0.get(recipient)?, time));
-        Some(format!("{SCHEME}{}", hex::encode(wire::encode(&(self.own, time, signature)))))
+        let serial = (time, rand::random());
+        let signature = self.key.sign(&self.message(*self.committee.0.get(recipient)?, serial));
+        Some(format!("{SCHEME}{}", hex::encode(wire::encode(&(self.own, serial, signature)))))
     }
 
-    fn message(&self, recipient: PublicKey, time: Timestamp) -> Vec<u8> {
-        wire::encode(&(*b"troth state sync ", self.network, recipient, time))
+    fn message(&self, recipient: PublicKey, serial: Serial) -> Vec<u8> {
+        wire::encode(&(*b"troth state sync ", self.network, recipient, serial))
     }
 }
 
@@ -77,14 +99,27 @@ pub mod tests {
             committee: Committee((0..3).map(|n| key(n).public()).collect()),
             own,
             key: key(own),
+            used: (0..3).map(|_| Mutex::default()).collect(),
         }
+    }
+
+    fn check(recipient: &Validators, credential: Option<String>) -> Option<usize> {
+        recipient.authenticate(&HeaderMap::from_iter([(AUTHORIZATION, credential?.parse().unwrap())]))
+    }
+
+    #[test]
+    fn a_credential_counts_only_once_even_after_it_is_forgotten() {
+        let recipient = seen_by(0);
+        let observed = seen_by(1).credential_at(0, Timestamp(now().0 - 1000));
+        assert_eq!([(); 2].map(|()| check(&recipient, observed.clone())), [Some(1), None]);
+        assert!((0..USED_MAX).all(|_| check(&recipient, seen_by(1).credential(0)) == Some(1)));
+        assert_eq!(check(&recipient, observed), None);
+        assert_eq!(recipient.used[1].lock().len(), USED_MAX);
     }
 
     #[test]
     fn a_credential_counts_only_from_its_signer_for_its_recipient_and_network_and_for_a_while() {
-        let check = |credential: Option<String>| {
-            seen_by(0).authenticate(&HeaderMap::from_iter([(AUTHORIZATION, credential?.parse().unwrap())]))
-        };
+        let check = |credential| check(&seen_by(0), credential);
         assert_eq!(check(seen_by(1).credential(0)), Some(1));
         for (fault, credential) in [
             ("another's key", Validators { key: key(2), ..seen_by(1) }.credential(0)),
