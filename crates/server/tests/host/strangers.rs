@@ -38,6 +38,11 @@ fn status_after(mut stream: &TcpStream, bytes: &[u8]) -> Option<u16> {
     str::from_utf8(&status_line[9..]).unwrap().parse().ok()
 }
 
+/// The stream must have a read timeout.
+fn is_closed(stream: &TcpStream) -> bool {
+    !stream.peek(&mut [0]).is_err_and(|error| error.kind() == WouldBlock)
+}
+
 #[test]
 fn a_full_table_evicts_the_longest_idle_connection_and_never_the_newcomer() {
     let fixture = Fixture::with_limits(&[("connections = 16384", "connections = 8")]);
@@ -65,13 +70,31 @@ fn room_is_charged_as_bytes_arrive_and_is_taken_from_whoever_stalls() {
         let stalled = [150_000; 2].map(|bytes| fixture.promise_a_body(bytes));
         stalled.iter().for_each(|mut stream| _ = stream.write_all(&[0; 149_999]));
         stalled.iter().for_each(|stream| stream.set_read_timeout(Some(Duration::from_millis(10))).unwrap());
-        let is_closed = |stream: &TcpStream| !stream.peek(&mut [0]).is_err_and(|error| error.kind() == WouldBlock);
         while !stalled.iter().any(is_closed) {}
         assert_eq!(fixture.problem("POST /v1/query", b"small"), "400 malformed");
         assert_eq!(status_after(&empty[1], &[0; 190_000]), Some(400), "older requests have not timed out yet");
 
         // The request that never sent its body is cut off in the end.
         assert_eq!(status_after(&empty[2], &[]), None);
+    });
+}
+
+#[test]
+fn many_connections_hold_no_long_heads_and_no_uncharged_bodies_of_middling_size() {
+    let fixture = Fixture::with_limits(&[("large_message_bytes = 268435456", "large_message_bytes = 200000")]);
+    fixture.while_running(|| {
+        let long_head = format!("GET /v1/status HTTP/1.1\r\nx: {}\r\n\r\n", "a".repeat(20_000));
+        assert_ne!(status_after(&fixture.connect(), long_head.as_bytes()), Some(200));
+
+        let stalled = [20_000; 40].map(|bytes| fixture.promise_a_body(bytes));
+        stalled.iter().for_each(|mut stream| _ = stream.write_all(&[0; 19_999]));
+        stalled.iter().for_each(|stream| stream.set_read_timeout(Some(Duration::from_millis(10))).unwrap());
+        while stalled.iter().filter(|stream| !is_closed(stream)).count() > 10 {}
+        let served = stalled.iter().filter(|stream| {
+            stream.set_read_timeout(None).unwrap();
+            status_after(stream, &[0]) == Some(400)
+        });
+        assert_ne!(served.count(), 0, "they were closed by the time limit, and not for want of room");
     });
 }
 

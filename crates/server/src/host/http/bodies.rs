@@ -14,15 +14,17 @@ use troth_model::Submission;
 
 use super::pool::{Lease, WaitingFor};
 
-/// A body no longer than this is not charged, so a flood of large messages never evicts the usual ones.
-pub const STEP_BYTES: usize = 32 << 10;
+/// A body no longer than this is not charged, so a flood of large messages never evicts the usual ones. It also limits a
+/// request's head. A stranger can hold this much several times over on every connection, so it must stay small.
+pub const UNCHARGED_BYTES_MAX: usize = 8 << 10;
+const STEP_BYTES: usize = 32 << 10;
 
 /// Reads a request's body, whatever it says of its length. It stops once the body is too long for any endpoint, and
 /// leaves the refusal to the endpoint. The result keeps its lease until it is dropped.
 pub async fn receive(body: Body, mut lease: Lease) -> Result<Bytes, axum::Error> {
     let mut pieces = body.into_data_stream();
     let mut bytes = Vec::new();
-    let mut charged = STEP_BYTES;
+    let mut charged = UNCHARGED_BYTES_MAX;
     while bytes.len() <= Submission::BYTES_MAX
         && let Some(piece) = pieces.next().await.transpose()?
     {
@@ -34,7 +36,7 @@ pub async fn receive(body: Body, mut lease: Lease) -> Result<Bytes, axum::Error>
         // Pieces are copied as they come. Kept as they are, each byte of a trickle could pin a whole buffer.
         bytes.extend_from_slice(&piece);
     }
-    if charged == STEP_BYTES {
+    if charged == UNCHARGED_BYTES_MAX {
         return Ok(bytes.into());
     }
     lease.renew(charged, WaitingFor::Server);
@@ -43,7 +45,7 @@ pub async fn receive(body: Body, mut lease: Lease) -> Result<Bytes, axum::Error>
 
 /// Charges a reply, which is in memory already, until its last step is taken. `on_progress` is called at each step.
 pub async fn send(body: Body, mut lease: Lease, on_progress: impl Fn() + Send + Unpin + 'static) -> Body {
-    if body.size_hint().lower() <= STEP_BYTES as u64 {
+    if body.size_hint().lower() <= UNCHARGED_BYTES_MAX as u64 {
         return body;
     }
     let bytes = axum::body::to_bytes(body, usize::MAX).await.expect("a reply is in memory already");

@@ -34,7 +34,7 @@ use tokio::{
 use troth_model::Excess;
 
 use super::{
-    bodies::{self, STEP_BYTES},
+    bodies::{self, UNCHARGED_BYTES_MAX},
     cors,
     listener::Listener,
     pool::{Lease, Pool, WaitingFor},
@@ -171,7 +171,7 @@ impl Door {
         let stream = TokioIo::new(tokio::net::TcpStream::from_std(stream)?);
         let pass = service_fn(|request| async { timeout(STALL_TIME_MAX, self.judge(&connection, request)).await? });
         let mut http = http1::Builder::new();
-        http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIME_MAX).max_buf_size(STEP_BYTES);
+        http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIME_MAX).max_buf_size(UNCHARGED_BYTES_MAX);
         http.auto_date_header(false).serve_connection(stream, pass).await.map_err(io::Error::other)
     }
 
