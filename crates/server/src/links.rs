@@ -63,16 +63,18 @@ pub fn peer_keys(committee: &Committee) -> Result<Set<PeerKey>, Error> {
 }
 
 /// Bounds the bytes that each peer can make this server hold on each channel. The future must run from the start.
-pub fn bounded<S, R: Receiver<PublicKey = PeerKey>>(
+pub fn bounded<S: Clone, R: Receiver<PublicKey = PeerKey>>(
     channels: [(S, R); CHANNELS.len()],
     chain: &Chain,
+    own: &PeerKey,
 ) -> ([(BoundedSender<S>, BoundedReceiver); CHANNELS.len()], impl Future<Output = ()> + use<S, R>) {
     let bytes_max = channel_bytes_max(chain);
     let mut drains = Vec::new();
     let channels = channels.map(|(sender, receiver)| {
-        let (receiver, drain) = inbound::bounded(receiver, CHANNELS[drains.len()], bytes_max[drains.len()]);
+        let message_bytes_max = bytes_max[drains.len()];
+        let (receiver, drain) = inbound::bounded(receiver, CHANNELS[drains.len()], message_bytes_max);
         drains.push(drain);
-        (BoundedSender::new(sender, chain.servers.iter()), receiver)
+        (BoundedSender::new(sender, chain.servers.iter().filter(|&peer| peer != own), message_bytes_max), receiver)
     });
     // One task drains them all, and lists before outlines. A voter that sees a block's outline overtake the list that
     // was sent just before it asks for the whole block.

@@ -126,7 +126,7 @@ impl Server {
         let Self { seat, anchor, timing, limits, database, saved, pending, service, inbox, timekeeper, notary } = self;
         let Inbox { news, wishes, mut failures } = inbox;
         let Links { channels, peers, blocker } = links;
-        let (channels, drain) = links::bounded(channels, &seat.chain);
+        let (channels, drain) = links::bounded(channels, &seat.chain, &seat.key);
         // Its end closes the receivers, and so ends the parts that read them.
         runtime.child("inbound").spawn(|_| drain);
         let [

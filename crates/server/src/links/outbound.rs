@@ -1,31 +1,39 @@
-//! Bounds the replies that wait to be sent to one peer.
+//! Bounds the messages that wait to be sent to one peer.
 //!
-//! A few bytes ask for a whole block, and the network library queues 1,024 messages for each peer, whatever their size.
-//! A faulty validator that asks often and reads slowly could otherwise make this server hold gigabytes.
+//! The network library queues 1,024 messages for each peer, whatever their size. A faulty validator that reads slowly
+//! could otherwise make this server hold gigabytes: of blocks that it has asked for, or of gossip that is sent to all.
 
 use bytes::Bytes;
 use commonware_actor::{Feedback, Unreliable};
 use commonware_p2p::{CheckedSender, LimitedSender, Recipients};
 use commonware_runtime::{IoBuf, IoBufs};
-use std::{collections::BTreeMap, sync::Arc, time::SystemTime};
+use std::{sync::Arc, time::SystemTime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::PeerKey;
 
-/// Further replies are dropped. An honest peer then asks again, or asks another.
+/// Further messages to that peer are dropped. An honest peer then asks for what it lacks.
 const PEER_BYTES_MAX: usize = 32 << 20;
-
-type Budgets = BTreeMap<PeerKey, Arc<Semaphore>>;
+/// The library's limit on their number is enough for a channel whose messages are no longer than this.
+const SMALL_MESSAGE_BYTES_MAX: usize = PEER_BYTES_MAX / 1024;
 
 #[derive(Clone)]
-pub struct BoundedSender<S> {
-    network: S,
-    budgets: Arc<Budgets>,
+pub enum BoundedSender<S> {
+    Small(S),
+    /// Each peer is sent its own handle on a broadcast's one buffer, so that a slow peer uses up only its own budget.
+    Large(Vec<PeerSender<S>>),
 }
 
-pub struct Checked<'a, C> {
-    network: C,
-    budgets: &'a Budgets,
+#[derive(Clone)]
+pub struct PeerSender<S> {
+    peer: PeerKey,
+    network: S,
+    budget: Arc<Semaphore>,
+}
+
+pub enum Checked<'a, C> {
+    Small(C),
+    Large(Vec<(C, &'a Arc<Semaphore>)>),
 }
 
 /// A message that counts against its recipient until the network has sent or dropped it.
@@ -34,10 +42,17 @@ struct Charged {
     _charge: OwnedSemaphorePermit,
 }
 
-impl<S> BoundedSender<S> {
-    pub fn new<'a>(network: S, peers: impl IntoIterator<Item = &'a PeerKey>) -> Self {
-        let budgets = peers.into_iter().map(|peer| (peer.clone(), Arc::new(Semaphore::new(PEER_BYTES_MAX))));
-        Self { network, budgets: Arc::new(budgets.collect()) }
+impl<S: Clone> BoundedSender<S> {
+    pub fn new<'a>(network: S, peers: impl IntoIterator<Item = &'a PeerKey>, message_bytes_max: usize) -> Self {
+        if message_bytes_max <= SMALL_MESSAGE_BYTES_MAX {
+            return Self::Small(network);
+        }
+        let sender = |peer: &PeerKey| PeerSender {
+            peer: peer.clone(),
+            network: network.clone(),
+            budget: Arc::new(Semaphore::new(PEER_BYTES_MAX)),
+        };
+        Self::Large(peers.into_iter().map(sender).collect())
     }
 }
 
@@ -46,7 +61,27 @@ impl<S: LimitedSender<PublicKey = PeerKey>> LimitedSender for BoundedSender<S> {
     type Checked<'a> = Checked<'a, S::Checked<'a>>;
 
     fn check(&mut self, recipients: Recipients<PeerKey>) -> Result<Self::Checked<'_>, SystemTime> {
-        Ok(Checked { network: self.network.check(recipients)?, budgets: &self.budgets })
+        let senders = match self {
+            Self::Small(network) => return network.check(recipients).map(Checked::Small),
+            Self::Large(senders) => senders,
+        };
+        let is_recipient = |peer: &PeerKey| match &recipients {
+            Recipients::All => true,
+            Recipients::Some(some) => some.contains(peer),
+            Recipients::One(one) => one == peer,
+        };
+        let mut allowed = Vec::new();
+        let mut retry_at = None;
+        for PeerSender { peer, network, budget } in senders.iter_mut().filter(|sender| is_recipient(&sender.peer)) {
+            match network.check(Recipients::One(peer.clone())) {
+                Ok(checked) => allowed.push((checked, &*budget)),
+                Err(time) => retry_at = retry_at.max(Some(time)),
+            }
+        }
+        match retry_at {
+            Some(time) if allowed.is_empty() => Err(time),
+            _ => Ok(Checked::Large(allowed)),
+        }
     }
 }
 
@@ -54,16 +89,27 @@ impl<C: CheckedSender<PublicKey = PeerKey>> CheckedSender for Checked<'_, C> {
     type PublicKey = PeerKey;
 
     fn recipients(&self) -> Vec<PeerKey> {
-        self.network.recipients()
+        match self {
+            Self::Small(network) => network.recipients(),
+            Self::Large(peers) => peers.iter().flat_map(|(network, _)| network.recipients()).collect(),
+        }
     }
 
     fn send(self, message: impl Into<IoBufs> + Send, priority: bool) -> Unreliable<Feedback> {
-        // A broadcast is one buffer for all. Charging it would let the slowest peer use up the others' budgets.
-        let [peer] = &self.recipients()[..] else { return self.network.send(message, priority) };
+        let peers = match self {
+            Self::Small(network) => return network.send(message, priority),
+            Self::Large(peers) => peers,
+        };
         let bytes = message.into().coalesce();
-        let charge = |budget: &Arc<Semaphore>| budget.clone().try_acquire_many_owned(bytes.len() as u32).ok();
-        let Some(charge) = self.budgets.get(peer).and_then(charge) else { return Unreliable::Rejected };
-        self.network.send(Bytes::from_owner(Charged { bytes, _charge: charge }), priority)
+        let mut outcome = Unreliable::Rejected;
+        for (network, budget) in peers {
+            let Ok(charge) = budget.clone().try_acquire_many_owned(bytes.len() as u32) else { continue };
+            let sent = network.send(Bytes::from_owner(Charged { bytes: bytes.clone(), _charge: charge }), priority);
+            if !outcome.accepted() {
+                outcome = sent;
+            }
+        }
+        outcome
     }
 }
 
@@ -84,7 +130,7 @@ mod tests {
     #[derive(Clone, Default)]
     struct Stalled {
         recipients: Vec<PeerKey>,
-        unsent: Arc<Mutex<Vec<IoBufs>>>,
+        unsent: Arc<Mutex<Vec<(PeerKey, IoBufs)>>>,
     }
 
     impl LimitedSender for Stalled {
@@ -92,7 +138,9 @@ mod tests {
         type Checked<'a> = Self;
 
         fn check(&mut self, recipients: Recipients<PeerKey>) -> Result<Self, SystemTime> {
-            let Recipients::One(peer) = recipients else { unreachable!("the test sends only replies") };
+            let Recipients::One(peer) = recipients else {
+                unreachable!("large messages are sent to one peer at a time")
+            };
             Ok(Self { recipients: vec![peer], ..self.clone() })
         }
     }
@@ -105,7 +153,7 @@ mod tests {
         }
 
         fn send(self, message: impl Into<IoBufs> + Send, _: bool) -> Unreliable<Feedback> {
-            self.unsent.lock().push(message.into());
+            self.unsent.lock().push((self.recipients[0].clone(), message.into()));
             Unreliable::new(Feedback::Ok)
         }
     }
@@ -114,7 +162,7 @@ mod tests {
     fn a_peer_that_does_not_read_is_sent_no_more_until_it_does() {
         let [slow, honest] = [1, 2].map(|seed| PrivateKey::from_seed(seed).public_key());
         let network = Stalled::default();
-        let mut sender = BoundedSender::new(network.clone(), [&slow, &honest]);
+        let mut sender = BoundedSender::new(network.clone(), [&slow, &honest], 4 << 20);
         let block = Bytes::from(vec![0; 4 << 20]);
         let mut accepted = |peer: &PeerKey| {
             (0..100).flat_map(|_| sender.send(Recipients::One(peer.clone()), block.clone(), false)).count()
@@ -122,5 +170,18 @@ mod tests {
         assert_eq!([&slow, &slow, &honest].map(&mut accepted), [8, 0, 8]);
         network.unsent.lock().clear();
         assert_eq!(accepted(&slow), 8);
+    }
+
+    #[test]
+    fn broadcasts_wait_for_a_slow_peer_only_within_its_budget_and_still_reach_the_others() {
+        let [slow, honest] = [1, 2].map(|seed| PrivateKey::from_seed(seed).public_key());
+        let network = Stalled::default();
+        let mut sender = BoundedSender::new(network.clone(), [&slow, &honest], 1 << 20);
+        let gossip = Bytes::from(vec![0; 1 << 20]);
+        for _ in 0..100 {
+            sender.send(Recipients::All, gossip.clone(), false);
+            assert_eq!(network.unsent.lock().extract_if(.., |(peer, _)| *peer == honest).count(), 1);
+        }
+        assert_eq!(network.unsent.lock().len(), 32);
     }
 }
