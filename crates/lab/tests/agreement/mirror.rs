@@ -3,15 +3,15 @@
 use crate::{exact, schema::Table, strict};
 use rusqlite::{Connection, Error, ErrorCode, functions::FunctionFlags, params_from_iter, types::Value};
 use std::sync::{
-    Arc,
-    atomic::{AtomicBool, AtomicI64, Ordering::Relaxed},
+    Arc, Mutex,
+    atomic::{AtomicI64, Ordering::Relaxed},
 };
 
 pub struct Mirror {
     sqlite: Connection,
     /// What SQL's `version()` gives: that of the running transaction.
     version: Arc<AtomicI64>,
-    met_overflow: Arc<AtomicBool>,
+    met_overflow: Arc<Mutex<strict::Overflow>>,
 }
 
 impl Mirror {
@@ -50,7 +50,7 @@ impl Mirror {
     /// Returns how many rows the statements put in and took out, unless one breaks a rule. Call [`Self::end`] next.
     pub fn attempt(&self, version: i64, member: u8, statements: &[&str]) -> Option<u64> {
         self.version.store(version, Relaxed);
-        self.met_overflow.store(false, Relaxed);
+        *self.met_overflow.lock().unwrap() = strict::Overflow::None;
         // An UPDATE is several statements here, so foreign keys are checked after the last of them.
         self.run(&format!("PRAGMA foreign_keys = OFF; INSERT INTO receipts VALUES ({version}, {member}); BEGIN"));
         let changes_before = self.sqlite.total_changes();
@@ -61,10 +61,9 @@ impl Mirror {
         statements.iter().all(succeeds).then(|| self.sqlite.total_changes() - changes_before)
     }
 
-    /// Whether the last attempt passed over a row for which a WHERE overflows. Troth must then do the same, which it
-    /// does if other comparisons rule the row out, or else reject the transaction.
-    pub fn met_overflow(&self) -> bool {
-        self.met_overflow.load(Relaxed)
+    /// Whether the last attempt passed over a row for which a WHERE overflows.
+    pub fn met_overflow(&self) -> strict::Overflow {
+        *self.met_overflow.lock().unwrap()
     }
 
     pub fn end(&self, commits: bool) {
