@@ -142,9 +142,14 @@ fn the_deepest_tries_that_the_longest_keys_allow_can_be_paged() {
             })
         };
         let mut solo = Solo::with_rows(&schema, load).unwrap();
+        // The deepest rows must still be within the limit on work, and their new versions must be paged too.
+        for foot in &keys[..2] {
+            let update = format!("UPDATE t SET a = b WHERE k = x'{}'", hex::encode(foot));
+            assert_eq!(solo.write(0, &update), Ending::Committed);
+        }
 
         let mut scan = every_version(solo.catalogue(), T);
-        assert_eq!(pages(&solo, Moment::Now, scan.clone()).concat().len(), 2 * keys.len());
+        assert_eq!(pages(&solo, Moment::Now, scan.clone()).concat().len(), 2 * keys.len() + 2);
         // The worst page has one end at the foot of each spine.
         let order = scan.rows.clone().unwrap().order;
         scan.resume(Cursor { order, position: vec![Value::Bytes(keys[0].clone()), Value::Int(0)] });
