@@ -72,6 +72,7 @@ numbers, what failed, and the limits of what was measured.
 | [2027-01-05-nothing-in-a-reply-is-used-before-it-is-proven.md](2027-01-05-nothing-in-a-reply-is-used-before-it-is-proven.md) | The catalogue and each root are checked first; a server that hung a client is asked last; the search for costly replies |
 | [2027-01-05-a-costly-cursor-stays-with-its-server.md](2027-01-05-a-costly-cursor-stays-with-its-server.md) | Each server has its own attempt and a share of the bytes; deadlines for whole answers and writes |
 | [2027-01-05-segments-are-charged-and-released.md](2027-01-05-segments-are-charged-and-released.md) | A review of the segment store: unions are charged, readers release segments, and what large tables cost in work units |
+| [2027-01-05-bound-small-bodies-broadcasts-and-credentials.md](2027-01-05-bound-small-bodies-broadcasts-and-credentials.md) | A review of the server's bounds: what was only estimated is measured, and three gaps are closed |
 
 A claim is *measured* (we ran it), *computed* (arithmetic or a model), *read* (in the source named), *second-hand*, or
 *recalled* (from memory, and not checked).
