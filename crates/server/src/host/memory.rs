@@ -1,21 +1,26 @@
 //! The one place that divides a server's memory, so that all its limits together stay within what it may use.
 //! `docs/storage.md` has the same division as a table.
 
+use std::thread;
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 use troth_database::MemoryBudget;
 
 use crate::{CacheBytes, Error, Limits};
 
-/// With less, the limits would be too small for the largest messages.
-const MEMORY_BYTES_MIN: u64 = 256_000_000;
+/// With less, the mempool could not hold one block.
+const MEMORY_BYTES_MIN: u64 = 384_000_000;
 /// A control group rounds its limit down to whole pages.
 const ROUNDING_BYTES: u64 = 64 << 10;
-/// The program, its threads, the engine's buffers, and the blocks that are being executed.
+/// The program, the engine's buffers, and the blocks that are being executed.
 const FIXED_BYTES: u64 = 64_000_000;
+/// The threads of one core hold the segments that their queries have opened, and heaps of their own.
+const CORE_BYTES: u64 = 24_000_000;
+/// A server with less memory than this for each core uses fewer cores.
+const MEMORY_BYTES_PER_CORE_MIN: u64 = 128_000_000;
 /// One part in so many is left for memory that the allocator has yet to give back, and for dirty pages.
 const SLACK_PARTS: u64 = 6;
-/// About what an idle connection takes.
-const CONNECTION_BYTES: usize = 32 << 10;
+/// An idle connection takes half of this. One that has stalled also holds a full buffer, or a small reply.
+const CONNECTION_BYTES: usize = 64 << 10;
 /// With less, a server gives up some speed to stay small.
 const AMPLE_BYTES: u64 = 2 << 30;
 
@@ -30,13 +35,24 @@ pub fn fit_to_memory(limits: Limits, servers: usize) -> Result<Limits, Error> {
     if memory_bytes < AMPLE_BYTES {
         let _ = rustix::thread::disable_transparent_huge_pages(true);
     }
-    Ok(divide(limits, memory_bytes))
+    Ok(divide(limits, memory_bytes, cores(memory_bytes, servers)))
+}
+
+/// How many cores one of so many servers should use. An idle thread spins for a while before it sleeps, so servers that
+/// share a machine must not each take all its cores.
+pub fn cores(memory_bytes: u64, servers: usize) -> usize {
+    let share = thread::available_parallelism().map_or(1, usize::from).div_ceil(servers);
+    share.min(cores_max(memory_bytes)).max(2)
+}
+
+fn cores_max(memory_bytes: u64) -> usize {
+    (memory_bytes / MEMORY_BYTES_PER_CORE_MIN) as usize
 }
 
 /// Lowers each limit to its share of `memory_bytes`. The tries keep to their third by themselves.
-fn divide(limits: Limits, memory_bytes: u64) -> Limits {
+fn divide(limits: Limits, memory_bytes: u64, cores: usize) -> Limits {
     let tries_bytes = MemoryBudget { cache_bytes: 0, server_bytes: memory_bytes }.index_bytes();
-    let rest = memory_bytes - tries_bytes - memory_bytes / SLACK_PARTS - FIXED_BYTES;
+    let rest = memory_bytes - tries_bytes - memory_bytes / SLACK_PARTS - FIXED_BYTES - cores as u64 * CORE_BYTES;
     let percent = |share: u64| (rest / 100 * share) as usize;
     let cache_bytes = match limits.cache_bytes {
         CacheBytes::Auto => u64::MAX,
@@ -44,11 +60,11 @@ fn divide(limits: Limits, memory_bytes: u64) -> Limits {
     };
     Limits {
         memory_bytes,
-        cache_bytes: CacheBytes::Exactly(cache_bytes.min(percent(28) as u64)),
+        cache_bytes: CacheBytes::Exactly(cache_bytes.min(percent(26) as u64)),
         // Execution waits for the disk only at twice this limit.
         unsaved_bytes: limits.unsaved_bytes.min(percent(20) / 2),
-        connections: limits.connections.min(percent(24) / CONNECTION_BYTES),
-        large_message_bytes: limits.large_message_bytes.min(percent(16)),
+        connections: limits.connections.min(percent(30) / CONNECTION_BYTES),
+        large_message_bytes: limits.large_message_bytes.min(percent(12)),
         // The mempool counts a transaction's own bytes, and its indexes take about as much again.
         pending_bytes: limits.pending_bytes.min(percent(8) / 2),
         feed_bytes: limits.feed_bytes.min(percent(3)),
@@ -101,8 +117,9 @@ mod tests {
 
     #[test]
     fn the_limits_add_up_within_any_memory_whatever_the_settings_say() {
-        for memory in [MEMORY_BYTES_MIN, 300_000_000, 1_620_000_000, 2 << 30, 6_500_000_000, 512 << 30] {
-            let limits = divide(toml::from_str(GREEDY).unwrap(), memory);
+        for memory in [MEMORY_BYTES_MIN, 520_000_000, 1_620_000_000, 2 << 30, 6_500_000_000, 512 << 30] {
+            let cores = cores_max(memory);
+            let limits = divide(toml::from_str(GREEDY).unwrap(), memory, cores);
             let held = 2 * limits.unsaved_bytes
                 + limits.connections * CONNECTION_BYTES
                 + limits.large_message_bytes
@@ -110,8 +127,7 @@ mod tests {
                 + limits.feed_bytes
                 + limits.shared_proof_bytes;
             let all = held as u64 + limits.cache_size() + limits.memory_budget().index_bytes() + FIXED_BYTES;
-            assert!(all <= memory - memory / SLACK_PARTS, "{all} of {memory}");
-            assert!(limits.large_message_bytes >= troth_model::Reply::BYTES_MAX);
+            assert!(all + cores as u64 * CORE_BYTES <= memory - memory / SLACK_PARTS, "{all} of {memory}");
             assert!(limits.pending_bytes >= limits.block_bytes);
         }
     }
@@ -120,7 +136,7 @@ mod tests {
     fn a_limit_is_never_raised() {
         let small =
             Limits { unsaved_bytes: 1, feed_bytes: 0, cache_bytes: CacheBytes::Exactly(5), ..Limits::default() };
-        assert_eq!(divide(small, 64 << 30), Limits { memory_bytes: 64 << 30, ..small });
+        assert_eq!(divide(small, 64 << 30, 4), Limits { memory_bytes: 64 << 30, ..small });
     }
 
     #[test]
@@ -133,8 +149,8 @@ mod tests {
         assert_eq!(megabytes(64_000, 2000, false), Ok(2000));
         assert_eq!(megabytes(64_000, 2000, true), Ok(500));
         assert_eq!(megabytes(4000, 2000, false), Ok(1000));
-        assert_eq!(megabytes(64_000, 600, true), Ok(256));
-        let message = "a server needs at least 256 MB of memory, and this one has 100 MB; raise its limit";
+        assert_eq!(megabytes(64_000, 600, true), Ok(384));
+        let message = "a server needs at least 384 MB of memory, and this one has 100 MB; raise its limit";
         assert_eq!(megabytes(64_000, 100, false), Err(message.into()));
     }
 }

@@ -8,7 +8,6 @@ use std::{
     path::Path,
     pin::{Pin, pin},
     sync::Arc,
-    thread,
     time::Duration,
 };
 use troth_client::Servers;
@@ -18,7 +17,7 @@ use super::{
     address::Address,
     diagnosis,
     folder::{self, Claim, Folder},
-    http, machine, peers,
+    http, machine, memory, peers,
     snapshot::{self, shortcut},
     usage::Meter,
 };
@@ -37,8 +36,10 @@ pub fn run(dir: &Path, stop: impl Future<Output = ()>) -> Result<(), Error> {
         stop.await;
         tracing::info!("stopping");
     });
-    let folder = Folder::read(dir)?;
-    let cores = share_of_cores(&folder.settings.peers);
+    let mut folder = Folder::read(dir)?;
+    let servers = servers_here(&folder.settings.peers);
+    folder.settings.limits = memory::fit_to_memory(folder.settings.limits, servers)?;
+    let cores = memory::cores(folder.settings.limits.memory_bytes, servers);
     keep_running(dir, cores, |phones, threads, trouble| serve(dir, &folder, phones, threads, trouble, stop.as_mut()))
 }
 
@@ -82,11 +83,6 @@ pub(super) fn keep_running(
     }
 }
 
-/// An idle thread spins for a while before it sleeps, so servers that share a machine must not each take all its cores.
-pub(super) fn share_of_cores(peers: &[Address]) -> usize {
-    thread::available_parallelism().map_or(1, usize::from).div_ceil(servers_here(peers)).max(2)
-}
-
 pub(super) fn servers_here(peers: &[Address]) -> usize {
     peers.iter().filter(|peer| peer.listen().ip().is_loopback()).count().max(1)
 }
@@ -101,7 +97,7 @@ fn serve(
     mut stop: Pin<&mut impl Future<Output = ()>>,
 ) -> Result<(), Error> {
     let Folder { settings, key, network } = folder;
-    let limits = super::fit_to_memory(settings.limits, servers_here(&settings.peers))?;
+    let limits = settings.limits;
     let validators = http::Validators::new(&network.founding, key)?;
     let signer = validators.clone();
     let peers = Servers::new(network)?.authorised(move |recipient| signer.credential(recipient));

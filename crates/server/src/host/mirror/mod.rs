@@ -33,7 +33,7 @@ use troth_trie::DiskStore;
 use super::{
     address::Address,
     folder::{SNAPSHOT, STATE},
-    http, run, snapshot,
+    http, memory, run, snapshot,
     usage::Meter,
 };
 use crate::{
@@ -59,7 +59,7 @@ impl Mirror {
     pub fn run(mut self, dir: &Path, stop: impl Future<Output = ()>) -> Result<(), Error> {
         let listed = self.network.servers.iter().filter_map(|server| server.url.strip_prefix("http://")?.parse().ok());
         let listed: Vec<Address> = listed.collect();
-        let cores = run::share_of_cores(&listed);
+        let servers = run::servers_here(&listed);
         if self.follow.is_empty() {
             self.network.servers.truncate(self.network.founding.committee.0.len());
         } else {
@@ -67,7 +67,8 @@ impl Mirror {
         }
         Upstreams::new(&self.network)?; // Before anything is written.
         let (mut settings, mut stop) = (Settings::read(dir)?, pin!(stop));
-        settings.limits = super::fit_to_memory(settings.limits, run::servers_here(&listed))?;
+        settings.limits = memory::fit_to_memory(settings.limits, servers)?;
+        let cores = memory::cores(settings.limits.memory_bytes, servers);
         run::keep_running(dir, cores, |phones, threads, trouble| {
             self.serve(dir, &settings, phones, threads, trouble, stop.as_mut())
         })
