@@ -2,7 +2,7 @@
 
 use crate::{
     harness::{Site, until},
-    rejoining::{DATA, assert_server_0_is_whole_and_votes, site, write_some},
+    rejoining::{DATA, assert_server_0_is_whole_and_votes, from_server_0, site, write_some},
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use std::{fs, path::PathBuf, thread, time::Duration};
@@ -84,4 +84,21 @@ fn a_kill_during_the_build_needs_no_peer_afterwards() {
     until("the state is built", || site.read("said-0").contains("installed the snapshot"));
     (1..4).for_each(|server| site.serve(server));
     assert_server_0_is_whole_and_votes(&site);
+}
+
+#[test]
+fn a_table_with_text_keys_is_fetched_in_several_parts() {
+    let mut site = Site::new();
+    site.write("schema.sql", "CREATE TABLE users (name TEXT PRIMARY KEY)");
+    site.write(
+        "users.csv",
+        String::from_iter((0..160_000).map(|n| format!("customer-é-{n}\n"))).replacen("customer-é-0", "name", 1),
+    );
+    site.up(&["--servers", "4", "--schema", "schema.sql", "--load", "users=users.csv"]);
+    site.kill([0]);
+    begin_sync(&mut site);
+    assert_eq!(from_server_0(&site, "SELECT count(*) FROM users"), serde_json::json!([[159_999]]));
+    // Three of the parts are the system's tables.
+    let said = site.read("said-0");
+    assert!(said.contains("parts=6") || said.contains("parts=5"), "{said}");
 }

@@ -19,8 +19,8 @@ const CORE_BYTES: u64 = 24_000_000;
 const MEMORY_BYTES_PER_CORE_MIN: u64 = 128_000_000;
 /// One part in so many is left for memory that the allocator has yet to give back, and for dirty pages.
 const SLACK_PARTS: u64 = 6;
-/// An idle connection takes half of this. One that has stalled also holds a full buffer, or a small reply.
-const CONNECTION_BYTES: usize = 64 << 10;
+/// What a connection takes that has stalled within a request. An idle one takes about half as much.
+const CONNECTION_BYTES: usize = 48 << 10;
 /// With less, a server gives up some speed to stay small.
 const AMPLE_BYTES: u64 = 2 << 30;
 

@@ -1,9 +1,11 @@
 //! One range of one table, fetched piece by piece into a file.
 
 mod edges;
+mod scale;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{
+    ops::RangeInclusive,
     path::PathBuf,
     sync::{
         Arc,
@@ -22,6 +24,7 @@ use troth_verify::{Findings, Verified};
 use super::frames::FrameFile;
 use crate::{Error, host::folder::cannot};
 use edges::Extent;
+use scale::Scale;
 
 /// A piece that an honest peer cuts nearly always holds far more rows than this.
 const PIECE_BYTES_MIN: usize = 64 << 10;
@@ -52,28 +55,28 @@ impl Part {
     pub async fn all(phone: &Phone, catalogue: &Catalogue, height: Height) -> Result<(Vec<Self>, u64), Error> {
         let (mut parts, mut rows) = (Vec::new(), 0);
         for (id, table) in (0..).map(TableId).zip(catalogue.tables()) {
-            let column =
-                table.primary_key.first().copied().filter(|key| !table.columns[key.index()].kind.holds_bytes());
-            let found = ask(phone, Moment::Height(height), survey(id, column)).await?;
+            let column = table.primary_key[0];
+            let found = ask(phone, Moment::Height(height), survey(id, Some(column))).await?;
             rows += found.pieces[0].groups.values().map(|all| all.rows).sum::<u64>();
-            let edges = match column.zip(extent(&found)) {
+            let scale =
+                &extremes(&found).map_or(Scale::Integers, |(_, least, greatest)| Scale::between(least, greatest));
+            let range = |from: Option<i64>, before: Option<i64>| {
+                let bound = |comparison, edge| Condition::Compare(column, comparison, scale.value_at(edge));
+                let from = from.map(|edge| bound(Comparison::GreaterOrEqual, edge));
+                Condition::And(from.into_iter().chain(before.map(|edge| bound(Comparison::Less, edge))).collect())
+            };
+            let measure = |ids: RangeInclusive<i64>| {
+                let condition = range(Some(*ids.start()), ids.end().checked_add(1));
+                let scan = Scan { condition, ..survey(id, Some(column)) };
+                async move { ask(phone, Moment::Height(height), scan).await.map(|found| extent(&found, scale)) }
+            };
+            let edges = match extent(&found, scale) {
                 None => Vec::new(),
-                Some((column, whole)) => {
-                    edges::find(whole, |ids| async move {
-                        let from = Condition::Compare(column, Comparison::GreaterOrEqual, Value::Int(*ids.start()));
-                        let to = Condition::Compare(column, Comparison::LessOrEqual, Value::Int(*ids.end()));
-                        let scan = Scan { condition: Condition::And(vec![from, to]), ..survey(id, Some(column)) };
-                        ask(phone, Moment::Height(height), scan).await.map(|found| extent(&found))
-                    })
-                    .await?
-                }
+                Some(whole) => edges::find(whole, measure).await?,
             };
             let order = Order::total([], table, Versions::All);
             parts.extend((0..=edges.len()).map(|n| {
-                let bound =
-                    |edge: Option<&i64>, comparison| Some(Condition::Compare(column?, comparison, Value::Int(*edge?)));
-                let from = bound(n.checked_sub(1).map(|before| &edges[before]), Comparison::GreaterOrEqual);
-                let condition = Condition::And(from.into_iter().chain(bound(edges.get(n), Comparison::Less)).collect());
+                let condition = range(n.checked_sub(1).map(|before| edges[before]), edges.get(n).copied());
                 Self { table: id, condition, order: order.clone() }
             }));
         }
@@ -147,11 +150,16 @@ pub fn survey(table: TableId, column: Option<ColumnId>) -> Scan {
     Scan { versions: Versions::All, totals, ..Scan::new(table, Condition::TRUE) }
 }
 
-/// What a [`survey`] of a column found, unless it found no row.
-fn extent(found: &Findings) -> Option<Extent> {
+/// How many rows a [`survey`] of a column found, and its least and greatest values, unless it found no row.
+fn extremes(found: &Findings) -> Option<(u64, &Value, &Value)> {
     let all = found.pieces[0].groups.values().next()?;
-    let [Tally::Min(Value::Int(least)), Tally::Max(Value::Int(greatest))] = all.tallies[..] else { return None };
-    Some(Extent { rows: all.rows, least, greatest })
+    let [Tally::Min(least), Tally::Max(greatest)] = &all.tallies[..] else { return None };
+    Some((all.rows, least, greatest))
+}
+
+fn extent(found: &Findings, scale: &Scale) -> Option<Extent> {
+    let (rows, least, greatest) = extremes(found)?;
+    Some(Extent { rows, least: scale.position_of(least)?, greatest: scale.position_of(greatest)? })
 }
 
 pub async fn ask(phone: &Phone, as_of: Moment, scan: Scan) -> Result<Verified<Findings>, Error> {

@@ -98,7 +98,7 @@ impl Plan {
         limits: &Limits,
         fetched: Arc<AtomicU64>,
     ) -> Result<Genesis, Error> {
-        tracing::info!(height = %self.header.height, rows = self.rows, "fetching a snapshot from peers");
+        tracing::info!(height = %self.header.height, rows = self.rows, parts = self.parts.len(), "fetching a snapshot from peers");
         let mut genesis = self.empty_state(work)?;
         genesis.limit_memory(limits.memory_bytes);
         let (pieces, mut received) = mpsc::channel(1);
