@@ -27,6 +27,10 @@ same request could still be replayed.
 have to answer "ask another" in the library's private wire format, or else make an honest validator that is catching up wait for timeouts.
 [docs/guarantees.md](../docs/guarantees.md#what-one-party-can-still-cost-the-others) lists this as open.
 
+**The last server in reach may exceed its share of an answer.** A client cuts off a page at 4 MiB once its server has sent more than the
+others. But a member's keys can make honest pages of 6 MiB, and with only one server in reach the client cut off the same page until it timed out.
+The limit is now lifted once every other server has failed or had its turn, which is outside what the bound on liars assumes.
+
 **Handshakes without timestamps are safe** (*read*, in the network library). The listener's reply has a fresh key, so a replayed third message fails.
 A peer's place is reserved only after that message, so a replay cannot displace a live connection. It holds one of 1,024 places for
 handshakes for up to 5 s, as a silent connection does. A flood of those from 32 addresses did not keep two restarted validators out.

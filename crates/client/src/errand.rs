@@ -225,6 +225,10 @@ impl<Q: Question> Errand<Q> {
         let shared = may_share.then(|| client.shared_target(&request, &mut terms)).flatten();
         let earlier = self.attempts.extract_if(.., |attempt| attempt.server == server).next();
         let (tries, fault) = earlier.map_or((0, None), |earlier| (earlier.tries, earlier.fault));
+        // An honest page can exceed its server's share. Once all others have had their turns, only that server is left.
+        let has_had_its_turn = |other: &Attempt| other.fault.is_some() || other.called_at + TURN <= now.steady;
+        let is_last_left = fault == Some(Fault::OverShare) && !is_spare && self.attempts.iter().all(has_had_its_turn);
+        let bytes_max = if is_last_left { Reply::BYTES_MAX } else { self.turn_of(server).bytes_max() };
         let detour = terms.detour();
         let state = State::Called(terms);
         self.attempts.push(Attempt { server, tries: tries + 1, is_spare, called_at: now.steady, state, fault });
@@ -242,7 +246,7 @@ impl<Q: Question> Errand<Q> {
             Some(target) => (target, Vec::new()),
             None => ([Q::PATH, mark].concat(), self.question_for(server).encode(request)),
         };
-        Some(Call { server, target, body, bytes_max: self.turn_of(server).bytes_max() })
+        Some(Call { server, target, body, bytes_max })
     }
 
     fn accept(
