@@ -1,5 +1,6 @@
 //! Holds a record to the five promises.
 
+mod freshness;
 mod headers;
 mod plain;
 mod progress;
@@ -41,6 +42,7 @@ pub struct Verdict {
 pub fn check(events: &[Event]) -> Result<Verdict, ChaosError> {
     let mut verdict = Verdict::default();
     headers::check(events, &mut verdict)?;
+    freshness::check(events, &mut verdict);
     replay::check(events, &mut verdict)?;
     progress::check(events, &mut verdict);
     Ok(verdict)

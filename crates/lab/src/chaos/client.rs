@@ -28,6 +28,8 @@ use troth_client::{Action, Limits, Outcome, Phone, Servers, Session};
 use troth_model::{Datum, Network, SignedTransaction, TransactionId};
 
 const PAUSE_MS_MAX: u64 = 200;
+/// A strict read waits for a new block, so more of them would thin out the load.
+const STRICT_PERCENT: u64 = 5;
 
 /// Every transaction that was signed, and whether any client has been told its outcome.
 pub type Sent = BTreeMap<TransactionId, bool>;
@@ -52,6 +54,7 @@ struct Shared {
 pub struct Witness {
     client: u64,
     phone: Phone,
+    strict: bool,
     recorder: Arc<Recorder>,
 }
 
@@ -132,9 +135,10 @@ impl Shared {
     /// It turns to any server, whatever it has learnt of them, so that liars keep being asked.
     fn open(&self, client: u64, dice: &mut Dice) -> io::Result<Witness> {
         let home: PathBuf = self.homes.path().join(client.to_string());
-        let phone = Witness::new(&self.servers, &self.recorder).phone.with_home(&home).map_err(io::Error::other)?;
+        let strict = dice.percent(STRICT_PERCENT);
+        let phone = Phone::new(&self.servers, limits(strict)).with_home(&home).map_err(io::Error::other)?;
         phone.prefer(dice.below(self.servers.urls().len() as u64) as usize);
-        Ok(Witness { client, phone, recorder: self.recorder.clone() })
+        Ok(Witness { client, phone, strict, recorder: self.recorder.clone() })
     }
 
     /// `None` if it was never signed.
@@ -160,7 +164,8 @@ impl Shared {
             }
             Err(failure) => {
                 let (client, span, result) = (witness.client, self.recorder.since(from_us), Err(failure.to_string()));
-                self.recorder.note(&Event::Read(Read { client, span, sql: "COMMIT".into(), pinned: None, result }));
+                let read = Read { client, span, sql: "COMMIT".into(), pinned: None, strict: false, result };
+                self.recorder.note(&Event::Read(read));
                 None
             }
         }
@@ -206,8 +211,8 @@ impl Shared {
 impl Witness {
     /// A client of its own, with no home.
     pub fn new(servers: &Servers, recorder: &Arc<Recorder>) -> Self {
-        let phone = Phone::new(servers, Limits { timeout: TIMEOUT, ..Limits::default() });
-        Self { client: rand::random(), phone, recorder: recorder.clone() }
+        let phone = Phone::new(servers, limits(false));
+        Self { client: rand::random(), phone, strict: false, recorder: recorder.clone() }
     }
 
     pub fn phone(&self) -> &Phone {
@@ -224,7 +229,8 @@ impl Witness {
         let found = self.select(session, sent).await;
         let result = found.as_ref().map(|(answer, _)| answer.clone()).map_err(Failure::to_string);
         let span = self.recorder.since(from_us);
-        self.recorder.note(&Event::Read(Read { client: self.client, span, sql: sql.into(), pinned, result }));
+        let read = Read { client: self.client, span, sql: sql.into(), pinned, strict: self.strict, result };
+        self.recorder.note(&Event::Read(read));
         found.ok()
     }
 
@@ -244,6 +250,10 @@ impl Witness {
         let lies = warrant.failures.iter().filter(|failure| failure.fault.is_lie()).count();
         Ok((Answer { as_of: warrant.as_of.0, pages, rows: Rows::new(&rows), lies }, rows))
     }
+}
+
+fn limits(strict: bool) -> Limits {
+    Limits { timeout: TIMEOUT, strict, ..Limits::default() }
 }
 
 /// As SQLite holds it.

@@ -73,6 +73,9 @@ pub struct Read {
     pub sql: String,
     /// The height that the query named, or that its transaction had read before.
     pub pinned: Option<u64>,
+    /// Whether the client had to see every write that was confirmed before it asked.
+    #[serde(default)]
+    pub strict: bool,
     pub result: Result<Answer, String>,
 }
 

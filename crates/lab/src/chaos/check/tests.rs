@@ -46,7 +46,7 @@ fn write(height: u64, read_height: Option<u64>, sql: &[&str], ending: Ending) ->
 fn read(second: u64, height: u64, rows: &[[&str; 2]]) -> Read {
     let rows = Rows::new(&Vec::from_iter(rows.iter().map(|row| row.map(String::from).into())));
     let answer = Answer { as_of: height, pages: vec![seen(height)], rows, lies: 0 };
-    Read { client: 2, span: during(second), sql: QUESTION.into(), pinned: None, result: Ok(answer) }
+    Read { client: 2, span: during(second), sql: QUESTION.into(), pinned: None, strict: false, result: Ok(answer) }
 }
 
 const BOTH: [[&str; 2]; 2] = [["1", "10"], ["2", "90"]];
@@ -126,6 +126,16 @@ fn a_true_answer_that_is_older_than_its_client_had_seen() {
     assert_eq!(broken_by([Event::Read(Read { pinned: Some(2), ..past.clone() })]), []);
     assert_eq!(broken_by([Event::Read(Read { pinned: Some(1), ..past.clone() })]), [Promise::RightAnswers]);
     assert_eq!(broken_by([Event::Read(past)]), [Promise::RightAnswers]);
+}
+
+#[test]
+fn a_true_answer_that_lags_too_far_behind_other_clients() {
+    // Height 3 was confirmed to the first client at 3.5 s.
+    let old = |second, strict| Event::Read(Read { client: 3, strict, ..read(second, 2, &BOTH[..1]) });
+    assert_eq!(broken_by([old(15, false)]), []);
+    assert_eq!(broken_by([old(16, false)]), [Promise::RightAnswers]);
+    assert_eq!(broken_by([old(3, true)]), []);
+    assert_eq!(broken_by([old(4, true)]), [Promise::RightAnswers]);
 }
 
 #[test]
