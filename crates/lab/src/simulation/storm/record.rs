@@ -2,11 +2,14 @@
 
 use std::{collections::BTreeMap, time::Duration};
 use troth_model::{Hash, Header, Height, Receipt, Timestamp, TransactionId, Value, system::headers, wire};
+use troth_server::Refusal;
 
 use super::{Counts, Simulation, faults::SKEW_MAX_MS};
 
 /// No block is dated further from the true time: the worst clock, and the half second that a voter allows.
 const DATE_ERROR_MAX: Duration = Duration::from_millis(SKEW_MAX_MS as u64 + 500);
+/// A server that holds no more writes than this has no excuse to refuse one.
+const BACKLOG_MIN: usize = 32;
 
 #[derive(Default)]
 pub struct Record {
@@ -29,7 +32,14 @@ impl Record {
         let write =
             if self.writes % 4 == 0 { simulation.erasure(self.writes - 3) } else { simulation.note(self.writes) };
         let id = write.id();
-        service.offer(write).expect("an honest server takes a sound write");
+        let offered = service.offer(write);
+        // A server that cannot get its writes into blocks, as when it is cut off, refuses more once they have piled up.
+        let is_backed_up =
+            service.pending() > BACKLOG_MIN && self.unconfirmed.iter().any(|&(_, taker)| taker == server);
+        if is_backed_up && matches!(offered, Err(Refusal::Overloaded { .. })) {
+            return None;
+        }
+        offered.expect("an honest server takes a sound write");
         self.unconfirmed.push((id, server));
         Some(id)
     }
