@@ -1,12 +1,12 @@
 //! Keeping the log short and memory within its budget. Both are done by writing the oldest records again.
 //!
 //! A segment gets a new record at every fold, so the oldest records are those of the segments that change least. Copying
-//! them to the end of the log lets its start be dropped. When memory is short, the same segments are parked on the way.
+//! them to the end of the log lets its start be dropped. When memory is short, the oldest of those that hold some are parked.
 
 use super::Journal;
 use crate::{
     Root, Shape, StoreError,
-    segment::{Segment, Tail},
+    segment::{Contents, Segment, Tail},
     storage::Access,
 };
 use std::{collections::VecDeque, sync::atomic::Ordering::Relaxed};
@@ -15,15 +15,23 @@ use std::{collections::VecDeque, sync::atomic::Ordering::Relaxed};
 const GROWTH_MAX: u64 = 2;
 /// A small log may grow by this much more, and a save may always copy this much.
 const SLACK_BYTES: u64 = 64 << 10;
-/// Finding the oldest records takes a pass over every segment, so this share of them is queued at once.
+/// Finding the oldest records takes a pass over every segment, so this share of them is queued at once, or this many.
 const QUEUED_SHARE: usize = 8;
+const QUEUED_MIN: usize = 64;
 
 #[derive(Default)]
 pub struct Cleaner {
-    /// Every live record before `horizon`, oldest first. Some may have been removed since they were queued.
+    all: OldestRecords,
+    /// Only the segments that have a tail or a patch in memory.
+    resident: OldestRecords,
+    resident_bytes_max: Option<u64>,
+}
+
+#[derive(Default)]
+struct OldestRecords {
+    /// The live records before `horizon`, oldest first. Some may have been removed since they were queued.
     queue: VecDeque<Queued>,
     horizon: u64,
-    resident_bytes_max: Option<u64>,
 }
 
 struct Queued {
@@ -40,39 +48,52 @@ impl Journal {
         self.cleaner.resident_bytes_max = Some(bytes);
     }
 
-    /// Copies at most about as many bytes as the save has written, unless memory is over its budget.
+    /// `new_bytes` is how much the save has added to the log.
     pub(super) fn clean(&mut self, shapes: &[Shape], new_bytes: u64) -> Result<(), StoreError> {
-        let written_max = self.log.written_bytes() + new_bytes + SLACK_BYTES;
-        let first_copy = self.log.next_record();
-        loop {
-            let is_over_budget = self.usage.is_over(self.storage.budget)
-                || self.cleaner.resident_bytes_max.is_some_and(|most| self.usage.resident_bytes > most);
-            let is_too_long = self.log.size_bytes() > GROWTH_MAX * self.usage.record_bytes + SLACK_BYTES;
-            if !is_over_budget && (!is_too_long || self.log.written_bytes() >= written_max) {
-                return Ok(());
-            }
-            if self.cleaner.queue.is_empty() {
-                self.cleaner.refill(&self.saved, self.log.next_record());
-            }
-            let oldest = self.cleaner.queue.pop_front_if(|oldest| oldest.record < first_copy);
-            if let Some(oldest) = &oldest {
-                self.copy_forward(shapes, oldest, is_over_budget)?;
-            }
-            self.log.truncate(self.cleaner.oldest_live());
-            if oldest.is_none() {
-                return Ok(());
-            }
+        let written_before = self.log.written_bytes();
+        while self.is_over_budget() {
+            let holds_memory = |segment: &Segment| segment.with_contents(Contents::resident_bytes) > 0;
+            let Some(oldest) = self.cleaner.resident.pop(&self.saved, self.log.next_record(), holds_memory) else {
+                break;
+            };
+            self.write_again(shapes, &oldest, |_| true)?;
         }
+
+        // Copying as much as the save has added keeps the log from growing, and spreads the work over many saves.
+        let written_max =
+            self.log.written_bytes() + (self.log.written_bytes() - written_before) + new_bytes + SLACK_BYTES;
+        let first_copy = self.log.next_record();
+        while self.log.size_bytes() > GROWTH_MAX * self.usage.record_bytes + SLACK_BYTES
+            && self.log.written_bytes() < written_max
+            && self.cleaner.all.least_live() < first_copy
+        {
+            if let Some(oldest) = self.cleaner.all.pop(&self.saved, self.log.next_record(), |_| true) {
+                // A clean tail has not changed since its record was written, and parking it takes no write.
+                self.write_again(shapes, &oldest, |contents| matches!(contents.tail, Tail::Clean(_)))?;
+            }
+            self.log.truncate(self.cleaner.all.least_live());
+        }
+        Ok(())
     }
 
-    fn copy_forward(&mut self, shapes: &[Shape], queued: &Queued, is_over_budget: bool) -> Result<(), StoreError> {
+    fn is_over_budget(&self) -> bool {
+        self.usage.is_over(self.storage.budget)
+            || self.cleaner.resident_bytes_max.is_some_and(|most| self.usage.resident_bytes > most)
+    }
+
+    /// Gives the segment a new record, unless the queued one has been removed already.
+    fn write_again(
+        &mut self,
+        shapes: &[Shape],
+        queued: &Queued,
+        should_park: impl FnOnce(&Contents) -> bool,
+    ) -> Result<(), StoreError> {
         let trie = queued.trie as usize;
         let found = self.saved[trie].descend(&queued.prefix);
         let Some(segment) = found.filter(|segment| segment.record.load(Relaxed) == queued.record) else {
             return Ok(());
         };
-        // A clean tail has not changed since its record was written, and parking it takes no write.
-        if is_over_budget || segment.with_contents(|contents| matches!(contents.tail, Tail::Clean(_))) {
+        if segment.with_contents(should_park) {
             self.usage.subtract(segment);
             segment.park(Access { shape: &shapes[trie], storage: &self.storage })?;
             self.usage.add(segment);
@@ -82,25 +103,27 @@ impl Journal {
     }
 }
 
-impl Cleaner {
-    /// No live record has a lesser number.
-    fn oldest_live(&self) -> u64 {
+impl OldestRecords {
+    /// No live record that was wanted has a lesser number.
+    fn least_live(&self) -> u64 {
         self.queue.front().map_or(self.horizon, |oldest| oldest.record)
     }
 
-    fn refill(&mut self, roots: &[Root], next_record: u64) {
-        let mut live = Vec::new();
-        for (trie, root) in (0..).zip(roots) {
-            live.extend(root.segments().map(|segment| (segment.record.load(Relaxed), trie, segment)));
+    /// Takes the oldest record among the segments that are `wanted`.
+    fn pop(&mut self, roots: &[Root], next_record: u64, wanted: impl Fn(&Segment) -> bool) -> Option<Queued> {
+        if self.queue.is_empty() {
+            let mut live = Vec::new();
+            for (trie, root) in (0..).zip(roots) {
+                let segments = root.segments().filter(|segment| wanted(segment));
+                live.extend(segments.map(|segment| (segment.record.load(Relaxed), trie, segment)));
+            }
+            live.sort_unstable_by_key(|&(record, ..)| record);
+            let (oldest, others) = live.split_at((live.len() / QUEUED_SHARE).max(QUEUED_MIN).min(live.len()));
+            self.horizon = others.first().map_or(next_record, |&(record, ..)| record);
+            for &(record, trie, segment) in oldest {
+                self.queue.push_back(Queued { record, trie, prefix: segment.label().prefix.into() });
+            }
         }
-        live.sort_unstable_by_key(|&(record, ..)| record);
-        let (oldest, others) = live.split_at(live.len().div_ceil(QUEUED_SHARE));
-        self.horizon = others.first().map_or(next_record, |&(record, ..)| record);
-        let queue = |&(record, trie, segment): &(u64, u32, &Segment)| Queued {
-            record,
-            trie,
-            prefix: segment.label().prefix.into(),
-        };
-        self.queue.extend(oldest.iter().map(queue));
+        self.queue.pop_front()
     }
 }

@@ -102,7 +102,9 @@ impl Segment {
         }
 
         let (tail, seal) = TailBytes::write(shape, base_seal, &new)?;
-        let contents = Contents { tail: tail.map_or(Tail::Empty, Tail::Dirty), ..contents };
+        // Without a base, the image held only the parked tail.
+        let image = contents.image.clone().filter(|_| !base_seal.is_empty());
+        let contents = Contents { image, tail: tail.map_or(Tail::Empty, Tail::Dirty), ..contents };
         // A removal might allow a longer prefix, but only the base could tell, and a shorter one does no harm.
         let prefix_bits = changes.iter().map(|change| label.agreement(&change.key)).fold(label.prefix_bits, usize::min);
         Ok(Some(Self::new(SegmentBody::new(weight, self.base, contents), seal, label.prefix, prefix_bits)))
