@@ -163,7 +163,10 @@ fn inserts_that_are_aimed_at_full_tails_or_full_segments_are_charged_for_them() 
     let [appending, folding, splitting] = [478, 479, 511].map(|segment_rows| {
         work_of(&mut segments_of(segment_rows), vec![Statement::Insert { table: FIRST_TABLE, rows: rows.clone() }])
     });
-    assert!(appending < 100 * 40 && folding > 100 * 300 && splitting > 100 * 1300, "{appending} {folding} {splitting}");
+    assert!(
+        appending < 100 * 40 && folding > 100 * 300 && splitting > folding + 100 * 150,
+        "{appending} {folding} {splitting}"
+    );
 }
 
 #[test]
@@ -217,5 +220,5 @@ fn a_delete_that_is_rolled_back_does_not_hide_a_later_split() {
         .map(|(member, sql)| solo.sign(&Solo::key(member), solo.statements(sql)));
     let time = solo.header().time.after(Solo::BLOCK_INTERVAL);
     let work = solo.database.execute(solo.state(), solo.header(), time, &block).unwrap().work[&1];
-    assert!(work > 1200, "{work}");
+    assert!(work > 450, "{work}");
 }

@@ -30,8 +30,8 @@ pub struct Effort {
     pub read_pages: u32,
     /// About how much of the segments' weight must be hashed again for this change.
     pub rehashed_weight: u32,
-    /// Whether this is the change that makes the segment split.
-    pub splits: bool,
+    /// If this is the change that makes the segment split, the number of pages in its base.
+    pub split_pages: Option<u16>,
 }
 
 /// The work of one look-up.
@@ -89,8 +89,10 @@ impl Forecast {
         } else {
             changed.weight += weight;
         }
-        effort.splits = !changed.has_split && changed.weight >= SEGMENT_WEIGHT;
-        changed.has_split |= effort.splits;
+        if !changed.has_split && changed.weight >= SEGMENT_WEIGHT {
+            changed.has_split = true;
+            effort.split_pages = Some(segment.base.pages);
+        }
 
         // A delete is taken to reach the base, as nearly all do.
         let is_new =

@@ -2,10 +2,7 @@
 //!
 //! None of this is charged, and none of it can change a result.
 
-use super::{
-    tables::pinned_primary_key,
-    work::{self, Work},
-};
+use super::{tables::pinned_primary_key, work};
 use crate::State;
 use troth_model::{
     Cell, Era, SignedTransaction, Statement, TableId, Transaction,
@@ -13,6 +10,8 @@ use troth_model::{
 };
 use troth_trie::StoreError;
 
+/// What a row that is read ahead is reckoned to cost.
+const UNITS_PER_ROW: u64 = 20;
 /// Of one transaction.
 const ROWS_MAX: usize = 64;
 /// Of those that are read for a transaction that may expire, or fail at once, and so pay no more than its least charge.
@@ -59,7 +58,7 @@ pub fn affordable<'a>(
     let mut all = 0;
     let fits = |&(candidate, transaction): &(&SignedTransaction, &Transaction)| {
         let rows = inserted(state, transaction).chain(replaced(state, transaction)).count() as u64;
-        all += work::least(candidate) + rows * Work::LOOK_UP;
+        all += work::least(candidate) + rows * UNITS_PER_ROW;
         all <= work::BLOCK_MAX
     };
     &decoded[..candidates.iter().zip(decoded).take_while(fits).count()]
@@ -108,6 +107,6 @@ mod tests {
         };
         assert_eq!(affordable_of_5000(1), 5000);
         let look_ups = affordable_of_5000(ROWS_MAX) * ROWS_MAX;
-        assert!((1..=work::BLOCK_MAX / Work::LOOK_UP).contains(&(look_ups as u64)), "{look_ups}");
+        assert!((1..=work::BLOCK_MAX / UNITS_PER_ROW).contains(&(look_ups as u64)), "{look_ups}");
     }
 }

@@ -17,10 +17,13 @@ const STEPS_TO_PASS_A_BRANCH: u64 = 24;
 /// Reading, decompressing and copying a segment: a fixed part, and a part for each unit of its weight.
 const STEPS_TO_READ: u64 = 10_000;
 const STEPS_TO_READ_PER_WEIGHT: u64 = 56;
-/// A writer can arrange that a segment splits into hundreds of tiny ones.
-const UNITS_TO_SPLIT: u64 = 1_000;
-/// No path to an integer key is longer, and [`Work::LOOK_UP`] covers one this long.
-const DEPTH_COVERED: u32 = 64;
+/// A split makes two or three segments as a rule, but can make one of each page.
+const UNITS_TO_SPLIT: u64 = 64;
+const UNITS_TO_SPLIT_PER_PAGE: u64 = 4;
+/// Searching a tail and a filter, or a cached base.
+const UNITS_TO_LOOK_UP: u64 = 8;
+/// No path to an integer key is longer. The top of such a path is in the processor's cache.
+const USUAL_DEPTH_MAX: u32 = 64;
 
 /// Entering a segment, which may have to be read and decompressed.
 pub const UNITS_TO_ENTER: u64 = 12;
@@ -43,14 +46,16 @@ pub fn of_change(shape: &Shape, key: &[u8], inserted_bytes: usize, effort: Effor
     let base_steps = read_steps + u64::from(effort.rehashed_weight) * node_steps;
     Work::of_change(shape, inserted_bytes).max(path_steps / STEPS_PER_UNIT)
         + base_steps / STEPS_PER_UNIT
-        + if effort.splits { UNITS_TO_SPLIT } else { 0 }
+        + effort.split_pages.map_or(0, |pages| UNITS_TO_SPLIT + UNITS_TO_SPLIT_PER_PAGE * u64::from(pages))
 }
 
 /// Each look-up pays for its own path. Were it charged by the trie's longest, one writer could make everybody's dear.
 pub fn of_look_up(key: &[u8], effort: LookUpEffort) -> u64 {
     // Most of a path's cost is the wait for memory.
-    let deep_nodes = u64::from(effort.depth.saturating_sub(DEPTH_COVERED));
-    Work::LOOK_UP + Work::of_bytes(key.len()) + if effort.repeats_path { deep_nodes / 16 } else { deep_nodes }
+    let deep_nodes = u64::from(effort.depth.saturating_sub(USUAL_DEPTH_MAX));
+    let usual_nodes = u64::from(effort.depth.min(USUAL_DEPTH_MAX));
+    let path_units = usual_nodes / 8 + if effort.repeats_path { deep_nodes / 16 } else { deep_nodes };
+    UNITS_TO_LOOK_UP + Work::of_bytes(key.len()) + path_units
 }
 
 /// What a look-up costs in addition if it finds a row. A trie that is a single segment stays cached.

@@ -71,8 +71,6 @@ pub(crate) struct Work {
 impl Work {
     /// What is much smaller than a unit is added up in steps, each of about a nanosecond.
     pub const STEPS_PER_UNIT: u64 = 256;
-    /// Finding a row by its primary key, which may be far from any that was found before.
-    pub const LOOK_UP: u64 = 20;
 
     /// Changing one row in one trie. Its neighbours' summaries are redone too, so a wide table costs more.
     pub fn of_change(shape: &Shape, row_bytes: usize) -> u64 {

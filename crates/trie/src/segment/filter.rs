@@ -1,15 +1,17 @@
 //! A Bloom filter of the keys in an image. Every insert must check that its primary key is free, and with this filter
 //! about 99 in 100 of those checks need no read.
 //!
-//! The hash needs no secret. A writer who aims at false positives costs a server one read for each look-up, as it could
-//! by looking up keys that exist.
+//! A filter starts with the secret seed of its hash. Otherwise a writer could choose keys that pass it, and have a read
+//! made for each look-up that is charged as if it found nothing.
 
 use crate::{Shape, run::Item};
 use troth_model::{Era, Malformed};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const BITS_PER_KEY: usize = 10;
 const PROBES: u32 = 7;
+
+type Seed = [u8; 8];
 
 pub struct Filter(pub Box<[u8]>);
 
@@ -18,24 +20,26 @@ impl Filter {
         if shape.id.index != 0 || shape.id.era != Era::Live {
             return Ok(Self(Box::default()));
         }
+        let seed: Seed = rand::random();
         let mut bits = vec![0; (items.len() * BITS_PER_KEY).div_ceil(8)];
         for item in items {
-            for (byte, mask) in probes(bits.len(), &shape.key_of(item.row)?) {
+            for (byte, mask) in probes(seed, bits.len(), &shape.key_of(item.row)?) {
                 bits[byte] |= mask;
             }
         }
-        Ok(Self(bits.into()))
+        Ok(Self([&seed[..], &bits].concat().into()))
     }
 
     /// An empty filter rules nothing out.
     pub fn may_hold(&self, key: &[u8]) -> bool {
-        self.0.is_empty() || probes(self.0.len(), key).all(|(byte, mask)| self.0[byte] & mask != 0)
+        let Some((&seed, bits)) = self.0.split_first_chunk() else { return true };
+        probes(seed, bits.len(), key).all(|(byte, mask)| bits[byte] & mask != 0)
     }
 }
 
 /// Double hashing, with each probe scaled to the filter's length.
-fn probes(filter_bytes: usize, key: &[u8]) -> impl Iterator<Item = (usize, u8)> + use<> {
-    let hash = xxh3_64(key);
+fn probes(seed: Seed, filter_bytes: usize, key: &[u8]) -> impl Iterator<Item = (usize, u8)> + use<> {
+    let hash = xxh3_64_with_seed(key, u64::from_le_bytes(seed));
     (0..PROBES).map(move |n| {
         let probe = (hash as u32).wrapping_add(n.wrapping_mul((hash >> 32) as u32));
         let bit = (u64::from(probe) * 8 * filter_bytes as u64) >> 32;

@@ -52,7 +52,7 @@ fn an_insert_is_forecast_to_rebuild_its_segment_exactly_when_it_reads_the_base()
         // From 512 on, the rows stray from the crown's prefix and start a segment of their own.
         if id < 512 {
             assert_eq!(effort.read_weight > 0, spent.reads > 0, "row {id}");
-            splits += u32::from(effort.splits);
+            splits += u32::from(effort.split_pages.is_some());
         }
     }
     assert_eq!(splits, 1);
