@@ -73,6 +73,9 @@ numbers, what failed, and the limits of what was measured.
 | [2027-01-05-a-costly-cursor-stays-with-its-server.md](2027-01-05-a-costly-cursor-stays-with-its-server.md) | Each server has its own attempt and a share of the bytes; deadlines for whole answers and writes |
 | [2027-01-05-segments-are-charged-and-released.md](2027-01-05-segments-are-charged-and-released.md) | A review of the segment store: unions are charged, readers release segments, and what large tables cost in work units |
 | [2027-01-05-bound-small-bodies-broadcasts-and-credentials.md](2027-01-05-bound-small-bodies-broadcasts-and-credentials.md) | A review of the server's bounds: what was only estimated is measured, and three gaps are closed |
+| [2027-01-05-damaged-segments-are-fetched-by-queries.md](2027-01-05-damaged-segments-are-fetched-by-queries.md) | A damaged segment is rebuilt from a verified query, and checked against its seal |
+| [2027-01-05-state-sync-sorts-as-it-fetches-and-resumes.md](2027-01-05-state-sync-sorts-as-it-fetches-and-resumes.md) | Chained checksums for a state sync's files; the time, memory and disk of a bulk load |
+| [2027-01-05-memory-is-divided-in-one-place.md](2027-01-05-memory-is-divided-in-one-place.md) | Each limit is a share of the container's memory; which capped servers were killed, and why |
 
 A claim is *measured* (we ran it), *computed* (arithmetic or a model), *read* (in the source named), *second-hand*, or
 *recalled* (from memory, and not checked).

@@ -7,16 +7,17 @@ use troth_database::MemoryBudget;
 
 use crate::{CacheBytes, Error, Limits};
 
-/// With less, the mempool could not hold one block.
-const MEMORY_BYTES_MIN: u64 = 384_000_000;
+/// A flood of scans and connections killed a server that had 384 MB, once its tries had filled their share.
+const MEMORY_BYTES_MIN: u64 = 512_000_000;
 /// A control group rounds its limit down to whole pages.
 const ROUNDING_BYTES: u64 = 64 << 10;
 /// The program, the engine's buffers, and the blocks that are being executed.
 const FIXED_BYTES: u64 = 64_000_000;
 /// The threads of one core hold the segments that their queries have opened, and heaps of their own.
-const CORE_BYTES: u64 = 24_000_000;
+const CORE_BYTES: u64 = 40_000_000;
 /// A server with less memory than this for each core uses fewer cores.
-const MEMORY_BYTES_PER_CORE_MIN: u64 = 128_000_000;
+const MEMORY_BYTES_PER_CORE_MIN: u64 = 160_000_000;
+const MEMORY_BYTES_PER_COLD_THREAD: u64 = 64_000_000;
 /// One part in so many is left for memory that the allocator has yet to give back, and for dirty pages.
 const SLACK_PARTS: u64 = 6;
 /// What a connection takes that has stalled within a request. An idle one takes about half as much.
@@ -43,6 +44,11 @@ pub fn fit_to_memory(limits: Limits, servers: usize) -> Result<Limits, Error> {
 pub fn cores(memory_bytes: u64, servers: usize) -> usize {
     let share = thread::available_parallelism().map_or(1, usize::from).div_ceil(servers);
     share.min(cores_max(memory_bytes)).max(2)
+}
+
+/// How many threads may wait for the disk on behalf of queries. Each keeps a heap of about 5 MB, out of the cores' share.
+pub fn cold_threads_max(memory_bytes: u64) -> usize {
+    (memory_bytes / MEMORY_BYTES_PER_COLD_THREAD).max(1) as usize
 }
 
 fn cores_max(memory_bytes: u64) -> usize {
@@ -117,7 +123,7 @@ mod tests {
 
     #[test]
     fn the_limits_add_up_within_any_memory_whatever_the_settings_say() {
-        for memory in [MEMORY_BYTES_MIN, 520_000_000, 1_620_000_000, 2 << 30, 6_500_000_000, 512 << 30] {
+        for memory in [MEMORY_BYTES_MIN, 640_000_000, 1_620_000_000, 2 << 30, 6_500_000_000, 512 << 30] {
             let cores = cores_max(memory);
             let limits = divide(toml::from_str(GREEDY).unwrap(), memory, cores);
             let held = 2 * limits.unsaved_bytes
@@ -147,10 +153,10 @@ mod tests {
             allowed.for_one_of(4).map(|bytes| bytes / 1_000_000).map_err(|error| error.to_string())
         };
         assert_eq!(megabytes(64_000, 2000, false), Ok(2000));
-        assert_eq!(megabytes(64_000, 2000, true), Ok(500));
+        assert_eq!(megabytes(64_000, 2400, true), Ok(600));
         assert_eq!(megabytes(4000, 2000, false), Ok(1000));
-        assert_eq!(megabytes(64_000, 600, true), Ok(384));
-        let message = "a server needs at least 384 MB of memory, and this one has 100 MB; raise its limit";
+        assert_eq!(megabytes(64_000, 600, true), Ok(512));
+        let message = "a server needs at least 512 MB of memory, and this one has 100 MB; raise its limit";
         assert_eq!(megabytes(64_000, 100, false), Err(message.into()));
     }
 }

@@ -39,16 +39,19 @@ pub fn run(dir: &Path, stop: impl Future<Output = ()>) -> Result<(), Error> {
     let mut folder = Folder::read(dir)?;
     let servers = servers_here(&folder.settings.peers);
     folder.settings.limits = memory::fit_to_memory(folder.settings.limits, servers)?;
-    let cores = memory::cores(folder.settings.limits.memory_bytes, servers);
-    keep_running(dir, cores, |phones, threads, trouble| serve(dir, &folder, phones, threads, trouble, stop.as_mut()))
+    keep_running(dir, folder.settings.limits.memory_bytes, servers, |phones, threads, trouble| {
+        serve(dir, &folder, phones, threads, trouble, stop.as_mut())
+    })
 }
 
 /// Claims `dir`, and calls `serve` again after each failure that a snapshot can mend.
 pub(super) fn keep_running(
     dir: &Path,
-    cores: usize,
+    memory_bytes: u64,
+    servers: usize,
     mut serve: impl FnMut(&tokio::runtime::Runtime, &http::Threads, Option<&Error>) -> Result<(), Error>,
 ) -> Result<(), Error> {
+    let cores = memory::cores(memory_bytes, servers);
     let _claim = Claim::take(dir)?;
     super::make_room_for_sockets().map_err(Error::System)?;
     crate::scheduling::take_short_turns();
@@ -67,7 +70,8 @@ pub(super) fn keep_running(
             .build();
         let phones = phones.map_err(Error::System)?;
         // A quarter of the cores is left to the chain, whatever phones do.
-        let threads = http::Threads::start(cores - cores / 4).map_err(Error::System)?;
+        let threads =
+            http::Threads::start(cores - cores / 4, memory::cold_threads_max(memory_bytes)).map_err(Error::System)?;
         match serve(&phones, &threads, trouble.as_ref()) {
             Err(failure) if failure.calls_for_snapshot() => {
                 tracing::warn!("{failure}; fetching from peers");

@@ -51,10 +51,10 @@ impl Usage {
         self.resident_bytes > budget.index_bytes().saturating_sub(self.fixed_bytes)
     }
 
-    /// A store that was saved under a larger budget can still start if it exceeds its share by no more than half, since the
-    /// first save moves the excess to the disk.
+    /// A store that was saved under a larger budget can still start if it is only a little over its share, since the
+    /// first save moves the excess to the disk. The memory that this frees is too scattered to go back to the system.
     pub fn check_fits(self, budget: MemoryBudget) -> Result<(), StoreError> {
-        let needed = self.fixed_bytes.max((self.fixed_bytes + self.resident_bytes) * 2 / 3);
+        let needed = self.fixed_bytes.max((self.fixed_bytes + self.resident_bytes) * 7 / 8);
         if needed <= budget.index_bytes() {
             return Ok(());
         }

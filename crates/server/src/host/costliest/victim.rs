@@ -96,7 +96,7 @@ impl Victim {
         let acceptor = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let listener = acceptor.block_on(async { http::Listener::bind(([127, 0, 0, 1], 0).into()) }).unwrap();
         let address = listener.address();
-        let threads = http::Threads::start(1).unwrap();
+        let threads = http::Threads::start(1, usize::MAX).unwrap();
         let meter = Meter::start(acceptor.handle(), folder.path());
         let timing = Timing { floor_wait_ms: 0, ..Timing::default() };
         acceptor.spawn(http::serve(

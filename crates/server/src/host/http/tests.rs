@@ -39,7 +39,7 @@ fn api(threads: &Threads) -> Arc<Api> {
 }
 
 fn with_api(story: impl AsyncFnOnce(Arc<Api>)) {
-    let threads = Threads::start(1).unwrap();
+    let threads = Threads::start(1, usize::MAX).unwrap();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     runtime.block_on(async { story(api(&threads)).await });
 }

@@ -43,14 +43,14 @@ pub struct Handles {
 }
 
 impl Threads {
-    pub fn start(cores: usize) -> io::Result<Self> {
+    pub fn start(cores: usize, cold_threads_max: usize) -> io::Result<Self> {
         let cores = cores.min(thread::available_parallelism().map_or(1, usize::from));
         let pool = |name, threads, begin: fn()| {
             Builder::new_current_thread().max_blocking_threads(threads).thread_name(name).on_thread_start(begin).build()
         };
         Ok(Self {
             desks: (0..cores).map(|_| Desk::start()).collect::<Result<_, _>>()?,
-            cold: pool("cold", COLD_THREADS, || ())?,
+            cold: pool("cold", COLD_THREADS.min(cold_threads_max), || ())?,
             costly: pool("costly", cores, || scheduling::give_way(COSTLY_NICENESS))?,
             state_sync: pool("state-sync", cores, || scheduling::give_way(COSTLY_NICENESS))?,
         })

@@ -68,8 +68,7 @@ impl Mirror {
         Upstreams::new(&self.network)?; // Before anything is written.
         let (mut settings, mut stop) = (Settings::read(dir)?, pin!(stop));
         settings.limits = memory::fit_to_memory(settings.limits, servers)?;
-        let cores = memory::cores(settings.limits.memory_bytes, servers);
-        run::keep_running(dir, cores, |phones, threads, trouble| {
+        run::keep_running(dir, settings.limits.memory_bytes, servers, |phones, threads, trouble| {
             self.serve(dir, &settings, phones, threads, trouble, stop.as_mut())
         })
     }

@@ -50,7 +50,7 @@ impl Fixture {
         genesis.add_key(0, transaction(0).signer()).unwrap();
         (1..2000).for_each(|member| genesis.add_key(member, SecretKey::from_seed(rand::random()).public()).unwrap());
         genesis.finish().unwrap();
-        let threads = Threads::start(1).unwrap();
+        let threads = Threads::start(1, usize::MAX).unwrap();
         let lanes = Lanes { has_read_disk, ..Arc::into_inner(Lanes::new(&threads.handles())).unwrap() };
         Self { disk, lanes: lanes.into(), _threads: threads }
     }
@@ -149,7 +149,7 @@ fn a_query_with_no_small_limit_or_with_a_large_scan_is_found_costly_sooner() {
 #[cfg(target_os = "linux")]
 fn only_costly_requests_give_way_to_other_threads() {
     let niceness = || rustix::process::getpriority_process(None).unwrap();
-    let (own, threads) = (niceness(), Threads::start(1).unwrap());
+    let (own, threads) = (niceness(), Threads::start(1, usize::MAX).unwrap());
     let Handles { desks, cold, costly, .. } = threads.handles();
     let tasks =
         [desks[0].spawn(async move { niceness() }), cold.spawn_blocking(niceness), costly.spawn_blocking(niceness)];
