@@ -17,9 +17,10 @@ whole table, and up to 1,000 new connections a second that stall within a reques
 | 574 | | the flood | 529 MB at most |
 | 384 | | the flood, with the tries at their whole share | **killed** |
 | 470 | | the same | 455 MB, of which 70 came with 15 more threads that wait for the disk |
+| 512 | the last, as below | the flood, with the tries at three quarters of their share, and no writes | 366 MB at most |
 
-So those threads are now fewer with little memory, a core counts as 40 MB, the least memory is 512 MB, and a start allows the tries only a seventh more than their share. These last shares are
-stricter than any in the table, but were not run under a cap themselves.
+So those threads are now fewer with little memory, a core counts as 40 MB, the least memory is 512 MB, and a start allows the tries only a seventh more than their share.
+These last shares were not run under a cap with writes.
 
 We had guessed that a sixth of the memory would cover the allocator's waste. The tries alone take about 1.3 times what they count, which uses most of it.
 Giving memory back at once (`MIMALLOC_PURGE_DELAY=0`) saved 19 MB of 388, and the server then fell behind.
