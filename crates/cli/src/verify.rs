@@ -94,7 +94,7 @@ fn check(lines: &mut Lines, trust: &Trust, args: &Args, expected: Option<&str>) 
     let mut sheet = Sheet::new(args.format, reading.columns().iter().map(|column| &column.name));
     while !reading.is_complete() {
         let page = page(reading.next_query(0)?, reply, trust)?;
-        reading.accept(page, &catalogue, Duration::ZERO)?.rows.iter().try_for_each(|row| sheet.push(row))?;
+        reading.accept(page, &catalogue)?.rows.iter().try_for_each(|row| sheet.push(row))?;
         reply = if reading.is_complete() { Vec::new() } else { lines.next_reply()? };
     }
     let warrant = reading.finish();

@@ -21,6 +21,8 @@ pub(crate) struct Terms {
     /// The header at the floor, if the reply must show that it descends from it.
     left_at: Option<Certified>,
     wakings: u32,
+    /// Whether other servers may be sending pages of the same answer meanwhile.
+    pub may_overlap: bool,
 }
 
 impl Terms {
@@ -47,7 +49,7 @@ impl Client {
         let (floor, left_at) = (self.memory.floor(), self.memory.newest.as_ref().filter(was_away).cloned());
         let (catching_up, catalogue) = (left_at.is_some(), self.memory.catalogue.hash());
         let request = Request { floor, catching_up, freshness, catalogue, query: question.query() };
-        (request, Terms { sent: now, freshness, floor, left_at, wakings: self.clock.wakings })
+        (request, Terms { sent: now, freshness, floor, left_at, wakings: self.clock.wakings, may_overlap: false })
     }
 
     /// The target of a GET that every phone with this question would make, if there is one and it is wanted.
@@ -80,12 +82,21 @@ impl Client {
         };
         self.check_history(&header, terms, &catalogue, reply.lineage)?;
         let answer = question.check(&header, &catalogue, reply.proofs)?;
+        // An answer of many pages shows the height of its first, so it may end after a newer header anyway. If its pages
+        // could overtake each other, every second opinion might cost the leading attempt a round trip.
+        let is_overtaken = header.header().height < self.memory.floor();
+        if is_overtaken && question.is_about_now() && !Q::is_cut_short(&answer) {
+            return Err(Fault::Overtaken);
+        }
         let max_age = if Q::is_timeless(&answer) { Duration::MAX } else { self.limits.max_age };
         let (fix, age) = self.check_age(&header, terms, reply.reading.as_ref(), max_age, now)?;
 
         // Only now, or a liar could hand out the newest header with a bad proof, and so shut out every honest
         // server that is one block behind.
-        (self.memory.newest, self.memory.catalogue, self.clock.fix) = (Some(header), catalogue, Some(fix));
+        if !is_overtaken {
+            (self.memory.newest, self.memory.catalogue) = (Some(header), catalogue);
+        }
+        self.clock.fix = Some(fix);
         Ok((answer, age))
     }
 
@@ -108,7 +119,7 @@ impl Client {
         }
         match self.memory.fork {
             Some(_) => Err(Fault::Forked),
-            None if got < seen => Err(Fault::Overtaken),
+            None if got < seen && !terms.may_overlap => Err(Fault::Overtaken),
             None => Ok(()),
         }
     }

@@ -30,6 +30,8 @@ pub struct Errand<Q> {
     question: Q,
     /// One for each server, or none if all are alike.
     routes: Vec<Route<Q>>,
+    /// Whether other errands for the same answer may run alongside it.
+    may_overlap: bool,
     began: Duration,
     bytes_heard: u64,
     tempo: Tempo,
@@ -119,6 +121,7 @@ impl<Q: Question> Errand<Q> {
         Self {
             question,
             routes: Vec::new(),
+            may_overlap: false,
             began: now.steady,
             bytes_heard: 0,
             tempo,
@@ -128,9 +131,9 @@ impl<Q: Question> Errand<Q> {
         }
     }
 
-    pub(crate) fn routed(self, routes: Vec<Route<Q>>) -> Self {
+    pub(crate) fn routed(self, routes: Vec<Route<Q>>, may_overlap: bool) -> Self {
         let refusals_max = routes.iter().filter(|route| !matches!(route.turn, Turn::Never)).count();
-        Self { routes, refusals_max, ..self }
+        Self { routes, may_overlap, refusals_max, ..self }
     }
 
     fn question_for(&self, server: usize) -> &Q {
@@ -220,6 +223,7 @@ impl<Q: Question> Errand<Q> {
         };
 
         let (request, mut terms) = client.request(self.question_for(server), now);
+        terms.may_overlap = self.may_overlap;
         // A cache gets one chance, since it would only give the same reply again.
         let may_share = self.attempts.is_empty() && self.question_for(server).is_about_now();
         let shared = may_share.then(|| client.shared_target(&request, &mut terms)).flatten();

@@ -47,6 +47,6 @@ pub use memory::Memory;
 pub use native::{Native, Phone, ServerStatus, Servers, SetupError, Sighting, Transacted, Transaction};
 pub use phone::{PhoneOn, Selected};
 pub use question::{Outcome, Question};
-pub use reading::{KeptReply, Page, Reading};
+pub use reading::{KeptReply, Page, PageRequest, Reading};
 pub use session::{Action, Invalid, Session};
 pub use warrant::{Accepted, Warrant};

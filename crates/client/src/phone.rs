@@ -1,8 +1,8 @@
 //! A client at work on a [`Device`]: the loop that carries errands, and the pages of an answer.
 
 use crate::{
-    Accepted, Backoff, Certifier, Client, Device, Errand, Error, Event, Limits, Now, Page, Question, Reading,
-    SharedClient, Step, Warrant, clock::Fix,
+    Accepted, Backoff, Certifier, Client, Device, Errand, Error, Event, Limits, Now, Page, PageRequest, Question,
+    Reading, SharedClient, Step, Warrant, clock::Fix,
 };
 use futures_util::{
     StreamExt,
@@ -10,6 +10,7 @@ use futures_util::{
     stream::FuturesUnordered,
 };
 use std::{
+    mem,
     pin::pin,
     sync::{
         Arc, Mutex, MutexGuard,
@@ -129,16 +130,29 @@ impl<D: Device> PhoneOn<D> {
         Ok(rows)
     }
 
-    /// Asks for one more reply towards `reading`, which must not be complete.
+    /// Asks for at least one more reply towards `reading`, which must not be complete.
     pub async fn next_page(&self, reading: &mut Reading) -> Result<Page, Error> {
-        let timeout = self.limits().timeout;
-        let errand = reading.next_errand(timeout, &self.client(), self.now())?;
-        // The server stays on record while the query is evaluated on its reply, too.
-        let mut called = Called { phone: self, servers: Vec::new() };
-        match self.carry(errand, &mut called).await {
-            Ok(reply) => Ok(reading.accept(reply, &self.catalogue(), self.now().steady)?),
-            Err(error) => reading.recover(error),
+        reading.forget_errands();
+        let mut errands = FuturesUnordered::new();
+        loop {
+            while let Some((request, errand)) = self.next_errand(reading)? {
+                errands.push(async move {
+                    let mut called = Called { phone: self, servers: Vec::new() };
+                    let result = self.carry(errand, &mut called, &request.heard).await;
+                    (request, result, called)
+                });
+            }
+            // The server stays on record while the query is evaluated on its reply, too.
+            let (request, result, _called) = errands.next().await.expect("a reading always has an errand under way");
+            if let Some(page) = reading.end_errand(request, result, &self.catalogue(), self.now().steady)? {
+                return Ok(page);
+            }
         }
+    }
+
+    fn next_errand(&self, reading: &mut Reading) -> Result<Option<(PageRequest, Errand<Query>)>, Error> {
+        let timeout = self.limits().timeout;
+        reading.next_errand(timeout, &mut self.client(), self.now())
     }
 
     /// For saved evidence: a reply that proves the date of the state that an answer shows. None is needed if that is the
@@ -175,18 +189,20 @@ impl<D: Device> PhoneOn<D> {
     }
 
     pub(crate) async fn run<Q: Question>(&self, errand: Errand<Q>) -> Result<Accepted<Verified<Q::Answer>>, Error> {
-        self.carry(errand, &mut Called { phone: self, servers: Vec::new() }).await
+        self.carry(errand, &mut Called { phone: self, servers: Vec::new() }, &AtomicUsize::new(0)).await
     }
 
     async fn carry<Q: Question>(
         &self,
         mut errand: Errand<Q>,
         called: &mut Called<'_, D>,
+        heard: &AtomicUsize,
     ) -> Result<Accepted<Verified<Q::Answer>>, Error> {
-        let heard = AtomicUsize::new(0);
+        let mut heard_before = 0;
         let (mut calls, mut event) = (FuturesUnordered::new(), Event::Wake);
         loop {
-            errand.hear(heard.swap(0, Ordering::Relaxed));
+            let heard_now = heard.load(Ordering::Relaxed);
+            errand.hear(heard_now - mem::replace(&mut heard_before, heard_now));
             let step = |client: &mut Client| {
                 let now = self.now();
                 client.clock.reseed(self.device.random());
@@ -203,7 +219,7 @@ impl<D: Device> PhoneOn<D> {
             if let Some(call) = call {
                 called.add(call.server);
                 calls.push(async {
-                    Event::Returned { server: call.server, result: self.device.call(call, &heard).await }
+                    Event::Returned { server: call.server, result: self.device.call(call, heard).await }
                 });
             }
             let sleep = pin!(self.device.sleep_until(until));

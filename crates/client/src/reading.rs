@@ -6,15 +6,18 @@
 //! attempt to get past its cursors becomes the shared state. Rows are handed over only from that state, so an answer is
 //! never taken back.
 //!
-//! [`shares`] decides whose turn it is, and [`allowance`] how long the whole answer may take.
+//! [`shares`] decides whose turn it is, [`requests`] keeps track of the pages that are on their way, and [`allowance`]
+//! says how long the whole answer may take.
 
 mod allowance;
+mod requests;
 mod shares;
 
-use crate::{Accepted, Client, Errand, Error, Failure, Failures, Fault, Now, Warrant, errand::Route};
+use crate::{Accepted, Failure, Warrant};
 use allowance::TimeAllowance;
+pub use requests::PageRequest;
 use shares::Shares;
-use std::{mem, time::Duration};
+use std::{mem, ops::Range, time::Duration};
 use troth_model::{Catalogue, Datum, Hash, Height, Query, Reads, Statement, Timestamp};
 use troth_sql::{Heading, Plan};
 use troth_verify::{Answer, AnswerBudget, AnswerError, Findings, Handover, Verified};
@@ -31,6 +34,10 @@ pub struct Reading {
     attempts: Vec<(usize, Attempt)>,
     shares: Shares,
     time: TimeAllowance,
+    /// Those that are under way.
+    requests: Vec<PageRequest>,
+    /// What has yet to be handed over with a [`Page`].
+    failures: Vec<Failure>,
     /// Covers every page, also those of attempts that came to nothing.
     warrant: Option<Warrant>,
     /// Whether a page has been asked for again, after every server had refused it.
@@ -48,14 +55,14 @@ struct Attempt {
     replies: Vec<KeptReply>,
 }
 
-/// What one reply has added to an answer, which may be nothing.
+/// What one or more replies have added to an answer, which may be nothing.
 #[derive(Debug, Default)]
 pub struct Page {
     /// The rows that have become final. They are not the whole answer until that is complete.
     pub rows: Vec<Vec<Datum>>,
     /// The replies that have become part of the answer, if it is keeping them. See [`Reading::keep_replies`].
     pub replies: Vec<KeptReply>,
-    /// The servers that lied or failed on the way to this reply.
+    /// The servers that lied or failed on the way to this page.
     pub failures: Vec<Failure>,
 }
 
@@ -82,6 +89,8 @@ impl Reading {
             attempts: Vec::new(),
             shares: Shares::default(),
             time: TimeAllowance::default(),
+            requests: Vec::new(),
+            failures: Vec::new(),
             warrant: None,
             has_retried: false,
             first_catalogue: None,
@@ -134,48 +143,25 @@ impl Reading {
         Ok(self.attempt_of(server).unwrap_or(&self.shared).answer.next_query().expect("the answer is not complete"))
     }
 
-    /// The errand for the next page, whose result goes to [`Self::accept`]. The answer must not be complete.
-    pub fn next_errand(&mut self, timeout: Duration, client: &Client, now: Now) -> Result<Errand<Query>, Error> {
-        let timeout = self.time.begin_page(timeout, now.steady)?;
-        let turns = self.shares.turns(client.choice.servers(), client.certifier.trust().committee().faults())?;
-        let route = |(server, turn)| {
-            let question = self.attempt_of(server).and_then(|attempt| attempt.answer.next_query().cloned());
-            Route { question, turn }
-        };
-        let routes = turns.into_iter().enumerate().map(route).collect();
-        let query = self.shared.answer.next_query().expect("the answer is not complete").clone();
-        Ok(Errand::within(timeout, query, client, now).routed(routes))
-    }
-
-    /// Takes the error in which that errand ended. Servers that took a query's first page have no reason to refuse a later
-    /// one, so the first time that happens the answer goes on, and does not lose all its pages.
-    pub fn recover(&mut self, error: Error) -> Result<Page, Error> {
-        let is_refusal = |failure: &Failure| matches!(failure.fault, Fault::Refused { .. });
-        match (error, &mut self.warrant) {
-            (Error::Refused(Failures(failures)), Some(warrant))
-                if !self.has_retried && failures.iter().any(is_refusal) =>
-            {
-                self.has_retried = true;
-                warrant.recall(failures.clone());
-                Ok(Page { failures, ..Page::default() })
-            }
-            (error, _) => Err(error),
+    /// Takes a reply to [`Self::next_query`] for its server that came by no errand of this reading, such as a saved one.
+    pub fn accept(&mut self, reply: Accepted<Verified<Findings>>, catalogue: &Catalogue) -> Result<Page, AnswerError> {
+        if self.is_complete() || *self.next_query(reply.warrant.server)? != reply.value.asked {
+            return Err(AnswerError::NotAsked);
         }
+        self.add(reply, catalogue, Duration::ZERO..Duration::ZERO)?;
+        Ok(self.take_page())
     }
 
-    /// Takes the reply to [`Self::next_query`] for its server. `now` is by the steady clock.
-    pub fn accept(
+    /// Adds a reply that was awaited `during` that time. Returns whether the shared state has moved on.
+    fn add(
         &mut self,
         mut reply: Accepted<Verified<Findings>>,
         catalogue: &Catalogue,
-        now: Duration,
-    ) -> Result<Page, AnswerError> {
+        during: Range<Duration>,
+    ) -> Result<bool, AnswerError> {
         let server = reply.warrant.server;
-        if self.is_complete() || *self.next_query(server)? != reply.value.asked {
-            return Err(AnswerError::NotAsked);
-        }
         let is_cut = reply.value.pieces.iter().any(|piece| piece.end.is_some());
-        let timing = self.time.end_page(&reply, now);
+        let timing = self.time.end_page(&reply, during);
         self.shares.record(&reply, timing);
 
         let own = self.attempts.iter().position(|(owner, _)| *owner == server);
@@ -191,26 +177,33 @@ impl Reading {
         advanced.replies.extend(self.first_catalogue.map(keep));
         let ending = advanced.answer.accept(reply.value);
 
-        let failures = reply.warrant.failures.clone();
+        self.failures.extend_from_slice(&reply.warrant.failures);
         self.warrant = Some(match self.warrant.take() {
             Some(earlier) => earlier.followed_by(reply.warrant),
             None => reply.warrant,
         });
         match (attempt, ending) {
-            (None, ending) => ending.map(|()| self.shares.share(server))?,
-            (Some(attempt), Ok(())) => self.place(server, attempt, catalogue),
+            (None, Ok(())) => {
+                self.shares.share(server);
+                Ok(true)
+            }
+            (Some(attempt), Ok(())) => Ok(self.place(server, attempt, catalogue)),
             // This server's cursors may be to blame.
             (Some(_), Err(error @ (AnswerError::TooCostly(_) | AnswerError::TooLarge(_)))) => {
-                self.shares.give_up(server, error)
+                self.shares.give_up(server, error);
+                Ok(false)
             }
-            (Some(_), Err(error)) => return Err(error),
+            (_, Err(error)) => Err(error),
         }
-        let rows = self.shared.answer.take_rows();
-        Ok(Page { rows, replies: mem::take(&mut self.shared.replies), failures })
     }
 
-    /// Makes `attempt` the shared state, or leaves it to `server`, or gives it up.
-    fn place(&mut self, server: usize, attempt: Attempt, catalogue: &Catalogue) {
+    fn take_page(&mut self) -> Page {
+        let rows = self.shared.answer.take_rows();
+        Page { rows, replies: mem::take(&mut self.shared.replies), failures: mem::take(&mut self.failures) }
+    }
+
+    /// Makes `attempt` the shared state and returns true, or leaves it to `server`, or gives it up.
+    fn place(&mut self, server: usize, attempt: Attempt, catalogue: &Catalogue) -> bool {
         let AnswerBudget { memory_bytes, proof_bytes } = AnswerBudget::default();
         let yield_bytes = attempt.answer.final_bytes();
         let is_shared = attempt.answer.next_query().is_none()
@@ -231,6 +224,7 @@ impl Reading {
         } else if self.shares.may_go_on(server) {
             self.attempts.push((server, attempt));
         }
+        is_shared
     }
 
     fn attempt_of(&self, server: usize) -> Option<&Attempt> {

@@ -8,7 +8,7 @@
 //! mirrors could use up the time before an honest server is asked.
 
 use crate::{Accepted, Error, Failure, Failures, Fault, errand::TURN};
-use std::time::Duration;
+use std::{mem, ops::Range, time::Duration};
 use troth_verify::{Findings, Verified};
 
 /// The slowest progress that keeps an answer alive. It is less than a 2G link carries.
@@ -20,7 +20,8 @@ const TURNS_PER_TIMEOUT_MIN: u32 = 8;
 pub(super) struct TimeAllowance {
     /// How much of the timeout is gone.
     used: Duration,
-    page_began: Duration,
+    /// When the latest page came.
+    charged_until: Duration,
     turn: Duration,
     /// Each server that has sent a page, and how much longer its pages took than they earned.
     wasted: Vec<(usize, Duration)>,
@@ -35,8 +36,7 @@ pub(super) struct Timing {
 
 impl TimeAllowance {
     /// Returns how long the page may take.
-    pub fn begin_page(&mut self, timeout: Duration, now: Duration) -> Result<Duration, Error> {
-        self.page_began = now;
+    pub fn begin_page(&mut self, timeout: Duration) -> Result<Duration, Error> {
         self.turn = TURN.min(timeout / TURNS_PER_TIMEOUT_MIN);
         if self.used >= timeout {
             let stalled = |&(server, _): &(usize, Duration)| Failure { server, fault: Fault::Stalled };
@@ -45,8 +45,10 @@ impl TimeAllowance {
         Ok(timeout - self.used)
     }
 
-    pub fn end_page(&mut self, reply: &Accepted<Verified<Findings>>, now: Duration) -> Timing {
-        let took = now.saturating_sub(self.page_began);
+    pub fn end_page(&mut self, reply: &Accepted<Verified<Findings>>, Range { start, end }: Range<Duration>) -> Timing {
+        let took = end.saturating_sub(start);
+        // Pages may overlap, and the same moment must not be charged twice.
+        let waited = end.saturating_sub(start.max(mem::replace(&mut self.charged_until, end)));
         let server = reply.warrant.server;
         let pieces = &reply.value.pieces;
         let place = self.wasted.iter().position(|(sender, _)| *sender == server);
@@ -63,7 +65,7 @@ impl TimeAllowance {
         };
         let free = (2 * self.turn).saturating_sub(*wasted).min(took.saturating_sub(earned));
         *wasted = wasted.saturating_add(took).saturating_sub(earned);
-        self.used = self.used.saturating_add(took - free).saturating_sub(earned);
+        self.used = self.used.saturating_add(waited.saturating_sub(free)).saturating_sub(earned);
         Timing { took, is_stalling: *wasted > self.turn }
     }
 }

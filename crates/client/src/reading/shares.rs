@@ -10,21 +10,29 @@
 //! ```
 //!
 //! While that leaves room for a reply it goes on with the deepest attempt, so that honest servers do no work twice.
-//! Otherwise it asks the server ranked j + 1. `docs/guarantees.md` has the bound that follows.
+//! Before the room runs out, it asks the server ranked j + 1 for a *second opinion*, alongside that attempt. So the
+//! attempt waits only if a second opinion is late. `docs/guarantees.md` has the bound that follows.
 
 use super::allowance::Timing;
 use crate::{
-    Accepted, Fault,
+    Accepted, Failure, Fault,
     errand::{TURN, Turn},
 };
+use std::time::Duration;
 use troth_model::Reply;
-use troth_verify::{AnswerBudget, AnswerError, Findings, Verified};
+use troth_verify::{AnswerBudget, AnswerError, Findings, Piece, Verified};
 
 const LARGEST_REPLY: u64 = Reply::BYTES_MAX as u64;
 /// A higher figure lets a liar cost more. A lower one asks more often for second opinions on a large honest answer.
 const MULTIPLE: u64 = 8;
 /// No server is asked with less room than this. Honest pages are about a quarter of it.
 const ROOM_MIN: u64 = LARGEST_REPLY / 2;
+/// What a page that is on its way is expected to take.
+const USUAL_PAGE: u64 = ROOM_MIN / 4;
+/// The room that is kept for each further server that may be sending at the same time.
+const OVERLAP_ROOM: u64 = 5 * USUAL_PAGE / 2;
+/// The longer an answer is, the more second opinions can fall due at once. Room is kept for this fraction of its bytes.
+const BURST_DIVISOR: u64 = 24;
 /// A page that is cut short counts as at least this, so that the rule limits round trips as well as bytes.
 const PAGE_BYTES_MIN: u64 = 256 << 10;
 /// No honest server cuts a page as small as this, except for a query with hundreds of conditions.
@@ -55,56 +63,132 @@ struct Share {
     /// The most that those two have come to.
     depth: u64,
     strikes: u32,
+    /// Whether less than half of its latest page lay between that page's cursors.
+    is_padding: bool,
     has_lied: bool,
     is_given_up: bool,
+    /// The most that its reply may take, if one is on its way. Otherwise several liars could each fill the same room.
+    reserved_bytes: Option<u64>,
+}
+
+impl Share {
+    fn is_out(&self) -> bool {
+        self.has_lied || self.is_given_up
+    }
+
+    /// A server that is out ranks first, as the faulty one that it is, so that the rule never calls for it.
+    fn depth(&self) -> u64 {
+        if self.is_out() { u64::MAX } else { self.depth }
+    }
+
+    fn is_busy(&self) -> bool {
+        self.reserved_bytes.is_some()
+    }
+
+    /// The least that its depth will be once the reply that is on its way has come.
+    fn expected_depth(&self) -> u64 {
+        self.depth().saturating_add(if self.is_busy() { PAGE_BYTES_MIN } else { 0 })
+    }
+
+    /// The least of these belongs to the leading attempt.
+    fn lead(&self) -> (bool, u32, u64) {
+        (self.is_out(), self.strikes / STRIKES, u64::MAX - self.attempt_bytes)
+    }
 }
 
 impl Shares {
-    /// Each server's place in the errand for the next page. It is an error if every attempt has been given up.
-    pub fn turns(&mut self, servers: usize, faults: usize) -> Result<Vec<Turn>, AnswerError> {
+    /// Each server's place in the next errand, or `None` if those under way are enough. It is an error if every attempt
+    /// has been given up.
+    pub fn turns(&mut self, servers: usize, faults: usize) -> Result<Option<Vec<Turn>>, AnswerError> {
         self.faults = faults;
         self.servers.resize(servers, Share::default());
-        let is_out = |share: &Share| share.has_lied || share.is_given_up;
-        if let Some(failure) = self.failure.clone().filter(|_| self.servers.iter().all(is_out)) {
+        if let Some(failure) = self.failure.clone().filter(|_| self.servers.iter().all(Share::is_out)) {
             return Err(failure);
         }
 
-        // A server that is out ranks first, as the faulty one that it is, so that the rule never calls for it.
-        let depth = |share: &Share| if is_out(share) { u64::MAX } else { share.depth };
+        let depths = self.ranked(Share::depth);
+        let rank = |share: &Share| depths.partition_point(|&deeper| deeper >= share.depth());
+        let busy = Vec::from_iter(self.servers.iter().filter_map(|share| Some((rank(share), share.reserved_bytes?))));
+        let room = |j: usize| {
+            let reserved: u64 = busy.iter().filter(|&&(rank, _)| rank <= j).map(|(_, bytes)| bytes).sum();
+            limit(j, &depths).saturating_sub(self.bytes + reserved)
+        };
+        let room_of = |share: &Share| (rank(share)..servers).map(room).min().unwrap_or(u64::MAX);
+
+        let leading = self.servers.iter().map(Share::lead).min();
+        let is_leading = |share: &Share| Some(share.lead()) == leading;
+        let lagging = match (1..servers).rev().find(|&j| room(j) < ROOM_MIN) {
+            None if !self.servers.iter().any(|share| is_leading(share) && share.is_busy()) => None,
+            Some(j) if busy.is_empty() => Some(depths[j]),
+            // Early second opinions cost honest servers more bytes, and an attempt that pads is not worth that.
+            _ if self.servers.iter().any(|share| is_leading(share) && share.is_padding) => return Ok(None),
+            _ => match self.lagging_soon(busy.len(), |share| room_of(share) >= ROOM_MIN) {
+                None => return Ok(None),
+                depth => depth,
+            },
+        };
+
+        let turn = |share: &Share| {
+            // The other half of the room is left for replies that overlap this one.
+            let bytes_max = (room_of(share) / 2).clamp(ROOM_MIN, LARGEST_REPLY) as usize;
+            match lagging {
+                _ if share.is_out() => Turn::Never,
+                _ if share.is_busy() => Turn::LastResort { bytes_max },
+                Some(lagging) if share.depth > lagging => Turn::LastResort { bytes_max },
+                Some(lagging) if share.depth == lagging => Turn::First { bytes_max },
+                None if is_leading(share) => Turn::First { bytes_max },
+                _ => Turn::Next { bytes_max },
+            }
+        };
+        Ok(Some(self.servers.iter().map(turn).collect()))
+    }
+
+    /// The depth of a server that should be asked now, so that the leading attempt will not have to wait for it.
+    ///
+    /// The j deepest servers can only be asked while the limit for j has room, and several may be asked at once. So the
+    /// larger j is, the earlier its second opinion is asked for.
+    fn lagging_soon(&self, busy: usize, has_room: impl Fn(&Share) -> bool) -> Option<u64> {
+        let depths = self.ranked(Share::expected_depth);
+        // The replies under way, and the leading attempt's page after them.
+        let expected_bytes = self.bytes + self.bytes / BURST_DIVISOR + (busy as u64 + 1) * USUAL_PAGE;
+        let is_due = |j: usize| limit(j, &depths) < expected_bytes + ROOM_MIN + (j as u64 - 1) * OVERLAP_ROOM;
+        let can_ask = |j: usize| {
+            self.servers.iter().any(|share| share.depth() == depths[j] && !share.is_busy() && has_room(share))
+        };
+        (1..depths.len()).rev().find(|&j| is_due(j) && can_ask(j)).map(|j| depths[j])
+    }
+
+    /// The servers' depths, deepest first.
+    fn ranked(&self, depth: fn(&Share) -> u64) -> Vec<u64> {
         let mut depths = Vec::new();
         for depth in self.servers.iter().map(depth) {
             // A sort of its own would add kilobytes to the wasm build.
             depths.insert(depths.partition_point(|&deeper| deeper > depth), depth);
         }
-        let room = |j: usize| {
-            let each = depths[j].saturating_mul(MULTIPLE).saturating_add(LARGEST_REPLY);
-            each.saturating_mul(j as u64).saturating_sub(self.bytes)
-        };
-        let lagging = (1..servers).rev().find(|&j| room(j) < ROOM_MIN).map(|j| depths[j]);
-        let lead = |share: &Share| (share.strikes / STRIKES, u64::MAX - share.attempt_bytes);
-        let leading = self.servers.iter().filter(|share| !is_out(share)).map(lead).min();
+        depths
+    }
 
-        let turn = |share: &Share| {
-            let rank = depths.partition_point(|&deeper| deeper >= depth(share));
-            let bytes_max = (rank..servers).map(room).fold(LARGEST_REPLY, u64::min).max(ROOM_MIN) as usize;
-            match lagging {
-                _ if is_out(share) => Turn::Never,
-                Some(lagging) if share.depth > lagging => Turn::LastResort { bytes_max },
-                Some(lagging) if share.depth == lagging => Turn::First { bytes_max },
-                None if Some(lead(share)) == leading => Turn::First { bytes_max },
-                _ => Turn::Next { bytes_max },
-            }
-        };
-        Ok(self.servers.iter().map(turn).collect())
+    /// Holds room for a reply from `server`, until [`Self::release`].
+    pub fn reserve(&mut self, server: usize, bytes: usize) {
+        self.servers[server].reserved_bytes = Some(bytes as u64);
+    }
+
+    pub fn release(&mut self, server: usize) {
+        self.servers[server].reserved_bytes = None;
+    }
+
+    /// Counts bytes that added to no attempt, and the failures that came with them.
+    pub fn waste(&mut self, bytes: u64, failures: &[Failure], took: Duration) {
+        self.bytes += bytes;
+        // A server that merely lost to a hedged request within its turn has not failed.
+        for failure in failures.iter().filter(|failure| failure.fault != Fault::Silent || took >= TURN) {
+            self.fail(failure.server, &failure.fault);
+        }
     }
 
     /// Counts a page, and the failures on the way to it.
     pub fn record(&mut self, reply: &Accepted<Verified<Findings>>, Timing { took, is_stalling }: Timing) {
-        self.bytes += reply.wasted_bytes;
-        // A server that merely lost to a hedged request within its turn has not failed.
-        for failure in reply.warrant.failures.iter().filter(|failure| failure.fault != Fault::Silent || took >= TURN) {
-            self.fail(failure.server, &failure.fault);
-        }
+        self.waste(reply.wasted_bytes, &reply.warrant.failures, took);
         let Findings { asked, pieces, .. } = &*reply.value;
         let mut cut = pieces.iter().zip(&asked.scans).filter(|(piece, _)| piece.end.is_some()).peekable();
         let bytes = reply.warrant.wire_bytes.max(if cut.peek().is_some() { PAGE_BYTES_MIN } else { 0 });
@@ -113,6 +197,8 @@ impl Shares {
             piece.cost.bytes < SCANT_BYTES / reduction
         });
         self.count(reply.warrant.server, bytes);
+        let is_padded = |piece: &Piece| piece.end.is_some() && piece.cost.progress_bytes < piece.cost.bytes / 2;
+        self.of(reply.warrant.server).is_padding = pieces.iter().any(is_padded);
         if is_scant || is_stalling {
             self.strike(reply.warrant.server, STRIKES);
         }
@@ -177,6 +263,11 @@ impl Shares {
         self.servers.resize(self.servers.len().max(server + 1), Share::default());
         &mut self.servers[server]
     }
+}
+
+/// The most bytes that may be received in all, if the j deepest servers are liars.
+fn limit(j: usize, depths: &[u64]) -> u64 {
+    depths[j].saturating_mul(MULTIPLE).saturating_add(LARGEST_REPLY).saturating_mul(j as u64)
 }
 
 #[cfg(test)]

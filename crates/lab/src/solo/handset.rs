@@ -2,10 +2,10 @@
 
 use super::Solo;
 use crate::twin::{self, Phone};
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 use troth_client::{
-    Accepted, Action, Certifier, Client, Delivery, Errand, Error, Event, Fault, Limits, Memory, Now, Question, Session,
-    Step,
+    Accepted, Action, Call, Certifier, Client, Delivery, Errand, Error, Event, Fault, Limits, Memory, Now, Page,
+    Question, Reading, Session, Step,
 };
 use troth_model::{Datum, Request, Timestamp};
 use troth_verify::Verified;
@@ -92,21 +92,28 @@ impl Handset {
                     self.wait(until.saturating_sub(self.now.steady));
                     Event::Wake
                 }
-                Step::Wait { call: Some(call), .. } => {
-                    let request = Request::decode(&call.body).expect("it is a query");
-                    let body = servers(call.server, &request, self.time);
-                    self.requests.push(request);
-                    self.wait(Self::ROUND_TRIP);
-                    let result = if body.len() > call.bytes_max {
-                        Err(Fault::Endless)
-                    } else {
-                        errand.hear(body.len());
-                        Ok(Delivery { wire_bytes: body.len() as u64, body: body.into() })
-                    };
-                    Event::Returned { server: call.server, result }
-                }
+                Step::Wait { call: Some(call), .. } => self.exchange(&mut errand, call, &mut servers),
             };
         }
+    }
+
+    fn exchange<Q: Question>(
+        &mut self,
+        errand: &mut Errand<Q>,
+        call: Call,
+        mut servers: impl FnMut(usize, &Request, Timestamp) -> Vec<u8>,
+    ) -> Event {
+        let request = Request::decode(&call.body).expect("it is a query");
+        let body = servers(call.server, &request, self.time);
+        self.requests.push(request);
+        self.wait(Self::ROUND_TRIP);
+        let result = if body.len() > call.bytes_max {
+            Err(Fault::Endless)
+        } else {
+            errand.hear(body.len());
+            Ok(Delivery { wire_bytes: body.len() as u64, body: body.into() })
+        };
+        Event::Returned { server: call.server, result }
     }
 
     /// The whole of a SELECT. Its twin has the same seed, clocks and memory, so it must send the very same bytes. Given the
@@ -146,14 +153,49 @@ impl Handset {
         let Ok(Action::Read(mut reading)) = action else { panic!("{sql} is not a query") };
         let mut rows = Vec::new();
         while !reading.is_complete() {
-            let errand = reading.next_errand(self.timeout, &self.client, self.now)?;
-            let page = match self.run(errand, &mut servers) {
-                Ok(reply) => reading.accept(reply, self.client.memory().catalogue(), self.now.steady)?,
-                Err(error) => reading.recover(error)?,
-            };
-            rows.extend(page.rows);
+            rows.extend(self.next_page(&mut reading, &mut servers)?.rows);
         }
         Ok(rows)
+    }
+
+    /// As in the twin, calls that overlap are answered one at a time and in order, and no timer fires while one is open.
+    fn next_page(
+        &mut self,
+        reading: &mut Reading,
+        mut servers: impl FnMut(usize, &Request, Timestamp) -> Vec<u8>,
+    ) -> Result<Page, Error> {
+        reading.forget_errands();
+        self.requests.clear();
+        let mut ready = VecDeque::new();
+        let mut waiting = Vec::new();
+        loop {
+            while let Some((request, errand)) = reading.next_errand(self.timeout, &mut self.client, self.now)? {
+                ready.push_back((request, errand, Event::Wake));
+            }
+            let Some((request, mut errand, event)) = ready.pop_front() else {
+                let due = |(_, _, call, until): &(_, _, Option<Call>, Duration)| call.is_none().then_some(*until);
+                let first = (0..waiting.len()).min_by_key(|&place| due(&waiting[place]));
+                let (request, mut errand, call, until) = waiting.remove(first.expect("an errand is under way"));
+                let event = match call {
+                    Some(call) => self.exchange(&mut errand, call, &mut servers),
+                    None => {
+                        self.wait(until.saturating_sub(self.now.steady));
+                        Event::Wake
+                    }
+                };
+                ready.push_back((request, errand, event));
+                continue;
+            };
+            match errand.step(&mut self.client, self.now, event) {
+                Step::Wait { call, until } => waiting.push((request, errand, call, until)),
+                Step::Done(result) => {
+                    let catalogue = self.client.memory().catalogue();
+                    if let Some(page) = reading.end_errand(request, result, catalogue, self.now.steady)? {
+                        return Ok(page);
+                    }
+                }
+            }
+        }
     }
 
     /// Every server answers truthfully from `solo`.

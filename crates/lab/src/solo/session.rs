@@ -40,7 +40,7 @@ impl Solo {
                 failures,
             };
             let reply = Accepted { value, warrant, proofs: Default::default(), wasted_bytes: 0 };
-            rows.append(&mut reading.accept(reply, self.catalogue(), Duration::ZERO)?.rows);
+            rows.append(&mut reading.accept(reply, self.catalogue())?.rows);
         }
         Ok(Ran::Rows { rows, as_of: session.finish(reading).as_of })
     }

@@ -25,7 +25,7 @@ fn the_only_server_in_reach_may_send_pages_that_exceed_its_share() {
     let mut rows = 0;
     let mut replies_cut_off = 0;
     while !reading.is_complete() {
-        let mut errand = reading.next_errand(limits.timeout, &phone.client, phone.now).unwrap();
+        let (request, mut errand) = reading.next_errand(limits.timeout, &mut phone.client, phone.now).unwrap().unwrap();
         let mut event = Event::Wake;
         let reply = loop {
             event = match errand.step(&mut phone.client, phone.now, event) {
@@ -50,7 +50,7 @@ fn the_only_server_in_reach_may_send_pages_that_exceed_its_share() {
                 }
             };
         };
-        rows += reading.accept(reply, solo.catalogue(), phone.now.steady).unwrap().rows.len();
+        rows += reading.end_errand(request, Ok(reply), solo.catalogue(), phone.now.steady).unwrap().unwrap().rows.len();
     }
     assert_eq!(rows, ROWS);
     assert!(replies_cut_off > 0, "the pages must exceed the server's share");

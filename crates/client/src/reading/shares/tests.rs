@@ -4,22 +4,65 @@ use super::*;
 
 const MIB: u64 = 1 << 20;
 
-/// The bytes received until an honest server has sent `honest_bytes` in pages of 1 MiB. The first `liars` are asked
-/// whenever the rule allows it, and never finish. Their pages take `liars_page`, or else all the room that they have.
-fn cost(servers: usize, liars: usize, liars_page: Option<u64>, honest_bytes: u64) -> u64 {
-    let mut shares = Shares::default();
-    let mut sent = vec![0; servers];
-    loop {
-        let first =
-            |(server, turn)| if let Turn::First { bytes_max } = turn { Some((server, bytes_max)) } else { None };
-        let (server, room) = shares.turns(servers, 3).unwrap().into_iter().enumerate().find_map(first).unwrap();
-        let is_liar = server < liars;
-        let bytes = if is_liar { liars_page.unwrap_or(room as u64) } else { MIB.min(honest_bytes - sent[server]) };
-        sent[server] += bytes;
-        if !is_liar && sent[server] == honest_bytes {
-            return sent.iter().sum();
+/// The order in which overlapping replies come.
+#[derive(Clone, Copy, Debug)]
+enum Arrival {
+    /// Each takes one round trip.
+    InOrder,
+    /// The reply that was asked for last comes first, so that the others hold their room for as long as they can.
+    NewestFirst,
+    LiarsFirst,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Case {
+    servers: usize,
+    /// The first servers are asked whenever the rule allows it, and never finish.
+    liars: usize,
+    /// If there is none, their pages take all the room that they have.
+    liars_page: Option<u64>,
+    honest_page: u64,
+    honest_bytes: u64,
+    arrival: Arrival,
+}
+
+impl Case {
+    fn honest(servers: usize, honest_bytes: u64) -> Self {
+        Self { servers, liars: 0, liars_page: None, honest_page: MIB, honest_bytes, arrival: Arrival::InOrder }
+    }
+
+    /// The bytes of all replies that were asked for until an honest server had sent everything, and how many round trips
+    /// that took.
+    fn cost(self) -> (u64, u64) {
+        let mut shares = Shares::default();
+        let mut sent = vec![0; self.servers];
+        let mut under_way = Vec::new();
+        let mut now = 0;
+        loop {
+            while let Some(turns) = shares.turns(self.servers, 3).unwrap() {
+                let server = turns.iter().position(|turn| matches!(turn, Turn::First { .. })).unwrap();
+                let room = turns[server].bytes_max();
+                let bytes = match server < self.liars {
+                    true => self.liars_page.unwrap_or(room as u64),
+                    false => self.honest_page.min(self.honest_bytes - sent[server]),
+                };
+                shares.reserve(server, room);
+                sent[server] += bytes;
+                under_way.push((server, bytes, now + 1));
+            }
+            let place = match self.arrival {
+                Arrival::InOrder => 0,
+                Arrival::NewestFirst => under_way.len() - 1,
+                Arrival::LiarsFirst => under_way.iter().position(|&(server, ..)| server < self.liars).unwrap_or(0),
+            };
+            let (server, bytes, arrives) = under_way.remove(place);
+            now = arrives;
+            if server >= self.liars && sent[server] == self.honest_bytes {
+                return (sent.iter().sum(), now);
+            }
+            shares.release(server);
+            shares.count(server, bytes.max(PAGE_BYTES_MIN));
         }
-        shares.count(server, bytes.max(PAGE_BYTES_MIN));
     }
 }
 
@@ -30,8 +73,11 @@ fn each_liar_costs_at_most_one_largest_reply_and_sixteen_times_the_honest_bytes(
     for (servers, liars) in [(2, 1), (4, 1), (12, 1), (12, 2), (12, 3), (12, 11), (30, 1), (30, 5), (30, 29)] {
         for page in [None, Some(1000), Some(PAGE_BYTES_MIN), Some(MIB), Some(ROOM_MIN - 1), Some(ROOM_MIN)] {
             for honest in SIZES.into_iter().filter(|&honest| honest * liars as u64 <= 200 * MIB) {
-                let each = (cost(servers, liars, page, honest) - honest) / liars as u64;
-                assert!(each <= LARGEST_REPLY + 16 * honest, "{each} bytes: {servers}, {liars}, {page:?}, {honest}");
+                for arrival in [Arrival::InOrder, Arrival::NewestFirst, Arrival::LiarsFirst] {
+                    let case = Case { liars, liars_page: page, arrival, ..Case::honest(servers, honest) };
+                    let each = (case.cost().0 - honest) / liars as u64;
+                    assert!(each <= LARGEST_REPLY + 16 * honest, "{each} bytes: {case:?}");
+                }
             }
         }
     }
@@ -40,12 +86,21 @@ fn each_liar_costs_at_most_one_largest_reply_and_sixteen_times_the_honest_bytes(
 #[test]
 fn an_honest_attempt_needs_no_second_opinion_until_it_is_large_and_few_after_that() {
     for honest in SIZES {
-        let extra = cost(12, 0, None, honest) - honest;
+        let extra = Case::honest(12, honest).cost().0 - honest;
         println!("{honest} bytes took {extra} more");
-        assert!(
-            if honest <= ROOM_MIN + MIB { extra == 0 } else { 3 * extra <= 2 * honest },
-            "{extra} on top of {honest}"
-        );
+        assert!(if honest <= 2 * MIB { extra == 0 } else { 3 * extra <= 2 * honest }, "{extra} on top of {honest}");
+    }
+}
+
+/// The rule does not know where an answer will end, so the longest answer covers all shorter ones.
+#[test]
+fn an_honest_attempt_never_waits_for_a_second_opinion() {
+    for servers in [2, 3, 4, 7, 12, 14, 20, 30] {
+        for honest_page in (PAGE_BYTES_MIN..=2 * MIB).step_by(64 << 10) {
+            let pages = AnswerBudget::default().proof_bytes / honest_page;
+            let case = Case { honest_page, ..Case::honest(servers, pages * honest_page) };
+            assert_eq!(case.cost().1, pages, "{case:?}");
+        }
     }
 }
 
@@ -54,7 +109,7 @@ fn within_budgets(liars: usize, honest_bytes: u64) -> Result<u64, u64> {
     let budget = AnswerBudget::default().proof_bytes;
     let mut shares = Shares::default();
     let mut sent = [0; 12];
-    while let Ok(turns) = shares.turns(sent.len(), 3) {
+    while let Ok(Some(turns)) = shares.turns(sent.len(), 3) {
         let server = turns.iter().position(|turn| matches!(turn, Turn::First { .. })).unwrap();
         sent[server] += MIB;
         shares.count(server, MIB);

@@ -1,0 +1,147 @@
+//! The requests that a [`Reading`] has under way: one for the leading attempt's next page, and any second opinions.
+//!
+//! Each is an ordinary errand, which goes on to other servers if its own fails or is late.
+
+use super::{Page, Reading};
+use crate::{
+    Accepted, Client, Errand, Error, Failure, Failures, Fault, Now,
+    errand::{Route, Turn},
+};
+use std::{
+    mem,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
+use troth_model::{Catalogue, Query};
+use troth_verify::{Findings, Verified};
+
+/// Identifies an errand from [`Reading::next_errand`].
+#[derive(Clone, Debug)]
+pub struct PageRequest {
+    /// The server that it asks first, if other errands may overlap it.
+    server: Option<usize>,
+    began: Duration,
+    /// How many replies the answer had taken by then.
+    replies_before: u32,
+    /// How many bytes its calls have received.
+    pub(crate) heard: Arc<AtomicUsize>,
+}
+
+impl Reading {
+    /// An errand to start now, alongside those that are under way. Call this until it gives `None`, and again after each
+    /// [`Self::end_errand`]. The answer must not be complete.
+    pub fn next_errand(
+        &mut self,
+        timeout: Duration,
+        client: &mut Client,
+        now: Now,
+    ) -> Result<Option<(PageRequest, Errand<Query>)>, Error> {
+        // Without an attempt every server would be asked the same, and any server's page counts.
+        let may_overlap = !self.attempts.is_empty();
+        if !may_overlap && !self.requests.is_empty() {
+            return Ok(None);
+        }
+        let timeout = self.time.begin_page(timeout)?;
+        let faults = client.certifier.trust().committee().faults();
+        let Some(turns) = self.shares.turns(client.choice.servers(), faults)? else { return Ok(None) };
+
+        // Its first server is chosen here, so that the next errand does not choose the same.
+        let place = |server: usize| Some((0, turns[server].rank(false)?));
+        let first = may_overlap.then(|| client.choice.pick(now.steady, place)).flatten();
+        first.into_iter().for_each(|server| self.shares.reserve(server, turns[server].bytes_max()));
+        let route = |(server, turn)| {
+            let question = self.attempt_of(server).and_then(|attempt| attempt.answer.next_query().cloned());
+            let turn = match turn {
+                Turn::First { bytes_max } if first.is_some_and(|first| first != server) => Turn::Next { bytes_max },
+                turn => turn,
+            };
+            Route { question, turn }
+        };
+        let routes = turns.into_iter().enumerate().map(route).collect();
+        let query = self.shared.answer.next_query().expect("the answer is not complete").clone();
+        let errand = Errand::within(timeout, query, client, now).routed(routes, may_overlap);
+
+        let request =
+            PageRequest { server: first, began: now.steady, replies_before: self.replies(), heard: Arc::default() };
+        self.requests.push(request.clone());
+        Ok(Some((request, errand)))
+    }
+
+    /// Takes the result of an errand. `now` is by the steady clock. It gives a page once no other errand is worth waiting
+    /// for. Drop those that remain then, and call [`Self::forget_errands`].
+    pub fn end_errand(
+        &mut self,
+        request: PageRequest,
+        result: Result<Accepted<Verified<Findings>>, Error>,
+        catalogue: &Catalogue,
+        now: Duration,
+    ) -> Result<Option<Page>, Error> {
+        self.requests.retain(|other| other.server != request.server);
+        request.server.into_iter().for_each(|server| self.shares.release(server));
+        let took = now.saturating_sub(request.began);
+        match result {
+            Ok(reply) if self.next_query(reply.warrant.server) == Ok(&reply.value.asked) => {
+                if self.add(reply, catalogue, request.began..now)? {
+                    return Ok(Some(self.take_page()));
+                }
+            }
+            // Another errand has had this page from the same server meanwhile.
+            Ok(reply) => self.go_on(reply.wasted_bytes + reply.warrant.wire_bytes, reply.warrant.failures, took),
+            Err(error) => {
+                let failures = self.recover(&request, error)?;
+                self.go_on(request.bytes_heard(), failures, took);
+            }
+        }
+        Ok(self.requests.is_empty().then(|| self.take_page()))
+    }
+
+    /// Says that the errands under way have been dropped. What they received still counts, or a liar could send most of a
+    /// reply each time, free of charge.
+    pub fn forget_errands(&mut self) {
+        for request in mem::take(&mut self.requests) {
+            request.server.into_iter().for_each(|server| self.shares.release(server));
+            self.shares.waste(request.bytes_heard(), &[], Duration::ZERO);
+        }
+    }
+
+    /// Returns the failures in `error`, if the answer can go on in spite of it.
+    fn recover(&mut self, request: &PageRequest, error: Error) -> Result<Vec<Failure>, Error> {
+        let is_refusal = |failure: &Failure| matches!(failure.fault, Fault::Refused { .. });
+        match error {
+            // The answer has moved on meanwhile, so it did not depend on this errand.
+            Error::Refused(Failures(failures)) | Error::Timeout(Failures(failures))
+                if self.replies() > request.replies_before =>
+            {
+                Ok(failures)
+            }
+            // Servers that took a query's first page have no reason to refuse a later one, so the first time that happens
+            // the answer does not lose all its pages.
+            Error::Refused(Failures(failures))
+                if self.replies() > 0 && !self.has_retried && failures.iter().any(is_refusal) =>
+            {
+                self.has_retried = true;
+                Ok(failures)
+            }
+            error => Err(error),
+        }
+    }
+
+    fn go_on(&mut self, wasted_bytes: u64, failures: Vec<Failure>, took: Duration) {
+        self.shares.waste(wasted_bytes, &failures, took);
+        self.warrant.iter_mut().for_each(|warrant| warrant.recall(failures.clone()));
+        self.failures.extend(failures);
+    }
+
+    fn replies(&self) -> u32 {
+        self.warrant.as_ref().map_or(0, |warrant| warrant.replies)
+    }
+}
+
+impl PageRequest {
+    fn bytes_heard(&self) -> u64 {
+        self.heard.load(Ordering::Relaxed) as u64
+    }
+}
