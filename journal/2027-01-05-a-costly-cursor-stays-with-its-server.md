@@ -14,6 +14,19 @@ f + 1 times, which lying mirrors could use up. The timeout was for each page, so
 | Only a liar that sends empty pages | 431,989 pages, or 70 days | a timeout within 23.1 s, with a timeout of 20 s |
 | A write that is held at each step, with a timeout of 20 s | up to 49.8 s | 20 s |
 
+The review's own attacks were then repeated with the real clients, against servers on one busy machine. Times here are by the wall clock.
+
+| | The review | Now (*measured*) |
+|---|---|---|
+| `troth sql`, totals of 20 funds at 10M rows, with one empty page | 4.6 KB became 269 MB, in 349 replies | 4.5 KB becomes 5.3 KB, in 2 replies |
+| The same for the largest fund's totals by month (the review's query also joined its name) | 3 KB became 80.5 MB, in 99 replies | 2.1 KB becomes 3.0 KB, in 2 replies |
+| Either, if the liar pads its pages and never stops | not tried | 4.7 MB, of which the liar's 7 pages are all but one small reply |
+| The app in Chromium, given 32 KB that hide a false catalogue and 15,300 seals | dead for 54 s, at every visit | answered within 0.4 s, with no task over 50 ms; the liar is not asked at the next two visits |
+| `troth sql --timeout 20`, 11 writes through liars that delay, trickle or swallow | up to 49.8 s | at most 20.1 s, with the start of the process |
+| The same, 15 writes while 4 of 12 servers are paused for 30 s | up to 28.5 s | at most 20.1 s |
+
+With `--timeout 5`, 25 such writes took at most 5.3 s.
+
 ## The options
 
 Only the last was built. The figures of the others are *computed*.
@@ -27,10 +40,33 @@ Only the last was built. The figures of the others are *computed*.
 | The leader may have 8 times the depth of the shallowest server | Honest answers cost up to 2.4 times as much. |
 | **The same, but the server ranked j + 1 needs only a j-th of that depth** | Chosen. It needs no change to the protocol. [docs/guarantees.md](../docs/guarantees.md#what-one-liar-can-cost-a-client) has the argument. |
 
-We wanted honest answers to gain no round trip at any size. That cannot be had together with the bound. A long honest total and a liar's
-needless full scan look alike, so the client must ask others at some point, and since any number of mirrors may lie, in the end it must ask all.
-With pages of 1 MiB and 12 servers, the rule adds nothing up to 5 MiB, 1 MiB to 10, 16 MiB to 40, and 112 MiB to 200 (*measured* on the rule alone).
-Exports are not affected, because their cursors are harmless and every server's page counts.
+## Second opinions run alongside the leading server
+
+A long honest total and a liar's needless full scan look alike, so the client must ask others at some point, and since any number of mirrors may lie,
+in the end it must ask all. That costs bytes, but it need not cost round trips. At first we asked for second opinions between the leading server's pages,
+and took the two costs for one. Now they are asked for a few pages before they are needed, and the leading server goes on meanwhile.
+
+| *Measured*, among 12 honest servers | Between the pages | Alongside them |
+|---|---|---|
+| Round trips for 200 pages of 1 MiB, on the rule alone | 312 | 200 |
+| Bytes added to 2, 5, 10, 40 and 200 MiB, on the rule alone | 0, 0, 1, 16 and 112 MiB | 0, 1, 3, 26 and 128 MiB |
+| `troth sql`, a total of 48 pages over a link of 400 ms, which takes 21.1 s and 33 MB from a lone server | 26.8 s and 46 MB | 21.3 s and 50 MB |
+
+Exports are not affected, because their cursors are harmless and every server's page counts. The bound on a liar's cost is unchanged, since room is
+reserved for every reply that is on its way.
+
+- We rejected sending second opinions in lockstep with each page, without building it. Either the slowest server would set the pace, or its replies would be thrown away.
+- Asking a fixed few pages early was not enough. With 30 servers and small pages many second opinions fall due together, and they held up the leading server
+  for up to 57 of 1,024 round trips. We blamed the reserved room, and tuned it in vain. Asking earlier by a 24th of the bytes so far cured it.
+- Asking early for a liar that padded its pages made honest servers send 2.2 times the honest bytes, where a test allows 2. A server that pads now waits for each second opinion.
+- A second opinion under a newer header would raise the floor, and so have the leading server's page refused. Such pages are now held to the floor of their request.
+  An answer of one reply about the present is held to the newest floor, as before.
+
+An honest answer can still wait in three cases, which no test covers. A `--strict` query's first page takes over a second from each server. A join whose
+attempts are shared and begun anew many times makes a server repeat its earlier depth before it gains any. And a page over 4 MiB, which only hostile keys cause, may be cut off
+while room is short, so that another server starts again.
+
+## Starting over
 
 An answer is no longer started over, since rows leave only the shared state. That removed the restart from five callers, and the error
 "a server spoilt this answer partway" from the SDKs.
