@@ -19,9 +19,9 @@ The review's own attacks were then repeated with the real clients, against serve
 | | The review | Now (*measured*) |
 |---|---|---|
 | `troth sql`, totals of 20 funds at 10M rows, with one empty page | 4.6 KB became 269 MB, in 349 replies | 4.5 KB becomes 5.3 KB, in 2 replies |
-| The same for the largest fund's totals by month (the review's query also joined its name) | 3 KB became 80.5 MB, in 99 replies | 2.1 KB becomes 3.0 KB, in 2 replies |
-| Either, if the liar pads its pages and never stops | not tried | 4.7 MB, of which the liar's 7 pages are all but one small reply |
-| The app in Chromium, given 32 KB that hide a false catalogue and 15,300 seals | dead for 54 s, at every visit | answered within 0.4 s, with no task over 50 ms; the liar is not asked at the next two visits |
+| The largest fund's page at 10M rows (in `spoilers`, since the review's script cannot forge a join) | 3 KB became 80.5 MB, in 99 replies | 3.3 KB becomes 5.0 KB, in 2 replies |
+| The totals of 20 funds, if the liar pads its pages and never stops | not tried | 4.7 MB, of which the liar's 7 pages are all but one small reply |
+| The app in Chromium, given 32 KB that hide a false catalogue and 15,300 seals | dead for 54 s, at every visit | answered within 0.6 s, with no task over 0.1 s; the liar is not asked at the next two visits |
 | `troth sql --timeout 20`, 11 writes through liars that delay, trickle or swallow | up to 49.8 s | at most 20.1 s, with the start of the process |
 | The same, 15 writes while 4 of 12 servers are paused for 30 s | up to 28.5 s | at most 20.1 s |
 

@@ -4,18 +4,16 @@ use crate::{
     Accepted, Backoff, Certifier, Client, Device, Errand, Error, Event, Limits, Now, Page, PageRequest, Question,
     Reading, SharedClient, Step, Warrant, clock::Fix,
 };
-use futures_util::{
-    StreamExt,
-    future::{Either, select},
-    stream::FuturesUnordered,
-};
+use futures_util::future::{Either, select};
 use std::{
+    future::poll_fn,
     mem,
-    pin::pin,
+    pin::{Pin, pin},
     sync::{
         Arc, Mutex, MutexGuard,
         atomic::{AtomicUsize, Ordering},
     },
+    task::Poll,
     time::Duration,
 };
 use troth_model::{Catalogue, Datum, Hash, Header, Height, Query, Timestamp};
@@ -133,17 +131,17 @@ impl<D: Device> PhoneOn<D> {
     /// Asks for at least one more reply towards `reading`, which must not be complete.
     pub async fn next_page(&self, reading: &mut Reading) -> Result<Page, Error> {
         reading.forget_errands();
-        let mut errands = FuturesUnordered::new();
+        let mut errands = Vec::new();
         loop {
             while let Some((request, errand)) = self.next_errand(reading)? {
-                errands.push(async move {
+                errands.push(Box::pin(async move {
                     let mut called = Called { phone: self, servers: Vec::new() };
                     let result = self.carry(errand, &mut called, &request.heard).await;
                     (request, result, called)
-                });
+                }));
             }
             // The server stays on record while the query is evaluated on its reply, too.
-            let (request, result, _called) = errands.next().await.expect("a reading always has an errand under way");
+            let (request, result, _called) = first_to_finish(&mut errands).await;
             if let Some(page) = reading.end_errand(request, result, &self.catalogue(), self.now().steady)? {
                 return Ok(page);
             }
@@ -199,7 +197,8 @@ impl<D: Device> PhoneOn<D> {
         heard: &AtomicUsize,
     ) -> Result<Accepted<Verified<Q::Answer>>, Error> {
         let mut heard_before = 0;
-        let (mut calls, mut event) = (FuturesUnordered::new(), Event::Wake);
+        let mut calls = Vec::new();
+        let mut event = Event::Wake;
         loop {
             let heard_now = heard.load(Ordering::Relaxed);
             errand.hear(heard_now - mem::replace(&mut heard_before, heard_now));
@@ -218,17 +217,13 @@ impl<D: Device> PhoneOn<D> {
             };
             if let Some(call) = call {
                 called.add(call.server);
-                calls.push(async {
+                calls.push(Box::pin(async {
                     Event::Returned { server: call.server, result: self.device.call(call, heard).await }
-                });
+                }));
             }
             let sleep = pin!(self.device.sleep_until(until));
-            event = match select(calls.next(), sleep).await {
-                Either::Left((Some(returned), _)) => returned,
-                Either::Left((None, sleep)) => {
-                    sleep.await;
-                    Event::Wake
-                }
+            event = match select(first_to_finish(&mut calls), sleep).await {
+                Either::Left((returned, _)) => returned,
                 Either::Right(_) => Event::Wake,
             };
         }
@@ -249,6 +244,20 @@ impl<D: Device> PhoneOn<D> {
     fn now(&self) -> Now {
         self.device.now()
     }
+}
+
+/// Removes the first of `futures` to finish, and gives its output. With none, it never finishes.
+/// There are only a few at a time, and `FuturesUnordered` would add kilobytes to the wasm build.
+fn first_to_finish<F: Future>(futures: &mut Vec<Pin<Box<F>>>) -> impl Future<Output = F::Output> + Unpin {
+    poll_fn(|context| {
+        for place in 0..futures.len() {
+            if let Poll::Ready(output) = futures[place].as_mut().poll(context) {
+                futures.remove(place);
+                return Poll::Ready(output);
+            }
+        }
+        Poll::Pending
+    })
 }
 
 /// The servers that one errand has called. They are on record from before any reply is checked until the errand ends or

@@ -177,7 +177,7 @@ impl Reading {
         advanced.replies.extend(self.first_catalogue.map(keep));
         let ending = advanced.answer.accept(reply.value);
 
-        self.failures.extend_from_slice(&reply.warrant.failures);
+        self.failures.append(&mut reply.warrant.failures.clone());
         self.warrant = Some(match self.warrant.take() {
             Some(earlier) => earlier.followed_by(reply.warrant),
             None => reply.warrant,

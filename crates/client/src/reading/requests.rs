@@ -8,7 +8,6 @@ use crate::{
     errand::{Route, Turn},
 };
 use std::{
-    mem,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
@@ -83,7 +82,7 @@ impl Reading {
         request.server.into_iter().for_each(|server| self.shares.release(server));
         let took = now.saturating_sub(request.began);
         match result {
-            Ok(reply) if self.next_query(reply.warrant.server) == Ok(&reply.value.asked) => {
+            Ok(reply) if self.next_query(reply.warrant.server).is_ok_and(|query| *query == reply.value.asked) => {
                 if self.add(reply, catalogue, request.began..now)? {
                     return Ok(Some(self.take_page()));
                 }
@@ -101,7 +100,7 @@ impl Reading {
     /// Says that the errands under way have been dropped. What they received still counts, or a liar could send most of a
     /// reply each time, free of charge.
     pub fn forget_errands(&mut self) {
-        for request in mem::take(&mut self.requests) {
+        while let Some(request) = self.requests.pop() {
             request.server.into_iter().for_each(|server| self.shares.release(server));
             self.shares.waste(request.bytes_heard(), &[], Duration::ZERO);
         }
@@ -129,10 +128,10 @@ impl Reading {
         }
     }
 
-    fn go_on(&mut self, wasted_bytes: u64, failures: Vec<Failure>, took: Duration) {
+    fn go_on(&mut self, wasted_bytes: u64, mut failures: Vec<Failure>, took: Duration) {
         self.shares.waste(wasted_bytes, &failures, took);
         self.warrant.iter_mut().for_each(|warrant| warrant.recall(failures.clone()));
-        self.failures.extend(failures);
+        self.failures.append(&mut failures);
     }
 
     fn replies(&self) -> u32 {

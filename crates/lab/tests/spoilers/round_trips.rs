@@ -115,8 +115,7 @@ impl Network {
 
         let mut answer = pin!(phone.select(plan));
         loop {
-            // `FuturesUnordered` may yield before it has polled all that are ready.
-            if let Some(selected) = (0..4).find_map(|_| answer.as_mut().now_or_never()) {
+            if let Some(selected) = answer.as_mut().now_or_never() {
                 assert_eq!(selected.unwrap().rows, [[Datum::Integer(rows.into())]]);
                 return (network.steady.get(), network.calls.get());
             }
