@@ -63,7 +63,7 @@ impl Choice {
 
     /// `place` says how often the errand has asked a server and how it ranks it, or `None` if it may not ask that one now.
     /// Every server is asked once before any is asked twice, so the one honest server is always reached.
-    pub fn pick(&mut self, now: Duration, place: impl Fn(usize) -> Option<(u32, u32)>) -> Option<usize> {
+    pub fn pick(&mut self, now: Duration, place: &dyn Fn(usize) -> Option<(u32, u32)>) -> Option<usize> {
         // Strangers are worth a try until over a third of the servers have been timed, since one of those is honest.
         let has_seen_enough = self.paces().count() * 3 > self.servers();
         let best = self.paces().min().filter(|_| has_seen_enough).unwrap_or_default();
@@ -186,7 +186,7 @@ mod tests {
     fn senders(bytes: impl Fn(usize) -> usize) -> Vec<usize> {
         let mut choice = Choice::new(4, 0);
         let page = |_| {
-            let server = choice.pick(Duration::ZERO, |_| Some((0, 0))).unwrap();
+            let server = choice.pick(Duration::ZERO, &|_| Some((0, 0))).unwrap();
             choice.cut_short(server, bytes(server), Duration::ZERO);
             server
         };

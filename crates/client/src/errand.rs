@@ -214,7 +214,7 @@ impl<Q: Question> Errand<Q> {
         };
         let is_spare = self.tempo.is_spare(now.steady);
         let place = |server| Some((tries(server)?, self.turn_of(server).rank(is_spare)?));
-        let Some(server) = client.choice.pick(now.steady, place) else {
+        let Some(server) = client.choice.pick(now.steady, &place) else {
             let awaits_owed_call = |server| tries(server).and(self.turn_of(server).rank(false)).is_some();
             let owed_at = (0..self.routes.len()).any(awaits_owed_call).then_some(self.tempo.owed_at);
             let pauses = self.attempts.iter().filter_map(Attempt::paused_until);

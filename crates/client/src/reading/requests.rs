@@ -49,7 +49,7 @@ impl Reading {
 
         // Its first server is chosen here, so that the next errand does not choose the same.
         let place = |server: usize| Some((0, turns[server].rank(false)?));
-        let first = may_overlap.then(|| client.choice.pick(now.steady, place)).flatten();
+        let first = may_overlap.then(|| client.choice.pick(now.steady, &place)).flatten();
         first.into_iter().for_each(|server| self.shares.reserve(server, turns[server].bytes_max()));
         let route = |(server, turn)| {
             let question = self.attempt_of(server).and_then(|attempt| attempt.answer.next_query().cloned());
@@ -78,7 +78,8 @@ impl Reading {
         catalogue: &Catalogue,
         now: Duration,
     ) -> Result<Option<Page>, Error> {
-        self.requests.retain(|other| other.server != request.server);
+        let place = self.requests.iter().position(|other| other.server == request.server);
+        self.requests.swap_remove(place.expect("the errand is under way"));
         request.server.into_iter().for_each(|server| self.shares.release(server));
         let took = now.saturating_sub(request.began);
         match result {

@@ -108,12 +108,17 @@ impl Shares {
 
         let depths = self.ranked(Share::depth);
         let rank = |share: &Share| depths.partition_point(|&deeper| deeper >= share.depth());
-        let busy = Vec::from_iter(self.servers.iter().filter_map(|share| Some((rank(share), share.reserved_bytes?))));
+        let mut busy = Vec::new();
+        for share in &self.servers {
+            if let Some(bytes) = share.reserved_bytes {
+                busy.push((rank(share), bytes));
+            }
+        }
         let room = |j: usize| {
             let reserved: u64 = busy.iter().filter(|&&(rank, _)| rank <= j).map(|(_, bytes)| bytes).sum();
             limit(j, &depths).saturating_sub(self.bytes + reserved)
         };
-        let room_of = |share: &Share| (rank(share)..servers).map(room).min().unwrap_or(u64::MAX);
+        let room_of = |share: &Share| (rank(share)..servers).map(room).fold(u64::MAX, u64::min);
 
         let leading = self.servers.iter().map(Share::lead).min();
         let is_leading = |share: &Share| Some(share.lead()) == leading;
