@@ -222,3 +222,18 @@ fn a_delete_that_is_rolled_back_does_not_hide_a_later_split() {
     let work = solo.database.execute(solo.state(), solo.header(), time, &block).unwrap().work[&1];
     assert!(work > 450, "{work}");
 }
+
+/// An independent review made a scan of such segments take 903 ms, since each had to be read for two of its seals.
+#[test]
+fn a_scan_is_charged_for_the_bytes_of_each_segment_that_it_enters() {
+    let work = |memo_bytes: usize| {
+        let schema = "CREATE TABLE t (id BIGINT, n BIGINT, memo TEXT, PRIMARY KEY (id) INCLUDE (n))";
+        let memo = Value::from("a".repeat(memo_bytes).as_str());
+        let mut solo = Solo::with_rows(schema, |genesis| {
+            (0..200).try_for_each(|id| genesis.insert(FIRST_TABLE, [id.into(), (id % 2 * 2).into(), memo.clone()]))
+        })
+        .unwrap();
+        work_of_sql(&mut solo, "DELETE FROM t WHERE n = 1")
+    };
+    assert!(work(30_000) > work(1) + 100 * 50, "{} {}", work(30_000), work(1));
+}

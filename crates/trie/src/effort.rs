@@ -41,8 +41,8 @@ pub struct LookUpEffort {
     pub depth: u32,
     /// Whether the look-up before this one took the same path, which is then in the processor's cache.
     pub repeats_path: bool,
-    /// Whether no earlier look-up has reached this segment, so that finding a row may take a read.
-    pub is_first_in_segment: bool,
+    /// If no earlier look-up has reached this segment, the bytes that finding a row may have to read.
+    pub unread_bytes: Option<u32>,
 }
 
 /// A change to a base alters its own page, and that of the row which moves between the base and the tail in its place.
@@ -156,7 +156,11 @@ impl Forecast {
         let mut depth = 0;
         let Some(segment) = root.descend_past(key, |_| depth += 1) else { return LookUpEffort::default() };
         let repeats_path = std::mem::replace(&mut self.last_looked_in, segment.address()) == segment.address();
-        LookUpEffort { depth, repeats_path, is_first_in_segment: self.looked_in.insert(segment.address()) }
+        LookUpEffort {
+            depth,
+            repeats_path,
+            unread_bytes: self.looked_in.insert(segment.address()).then_some(segment.base.bytes),
+        }
     }
 }
 

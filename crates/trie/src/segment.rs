@@ -44,6 +44,8 @@ pub struct BaseFacts {
     /// A new row with a later version than this belongs to the tail.
     pub newest_version: i64,
     pub pages: u16,
+    /// The length of the base's run before compression.
+    pub bytes: u32,
 }
 
 #[derive(Clone)]

@@ -65,11 +65,19 @@ impl<'a> Node<'a> {
         }
     }
 
-    /// Whether the node is a segment, so that going below it may take a read. This follows from the rows alone, and not
-    /// from what this server has in memory, so execution may charge for it.
+    /// If the node is a segment, the bytes that going below it may have to read. This follows from the rows alone, and
+    /// not from what this server has in memory, so execution may charge for it.
+    #[inline]
+    pub fn segment_bytes(self) -> Option<u32> {
+        match self.0 {
+            Place::Crown(Tree::Segment(segment)) => Some(segment.base.bytes),
+            _ => None,
+        }
+    }
+
     #[inline]
     pub fn is_segment(self) -> bool {
-        matches!(self.0, Place::Crown(Tree::Segment(_)))
+        self.segment_bytes().is_some()
     }
 }
 

@@ -25,8 +25,10 @@ const UNITS_TO_LOOK_UP: u64 = 8;
 /// No path to an integer key is longer. The top of such a path is in the processor's cache.
 const USUAL_DEPTH_MAX: u32 = 64;
 
-/// Entering a segment, which may have to be read and decompressed.
-pub const UNITS_TO_ENTER: u64 = 12;
+/// Entering a segment whose base takes `bytes`. It may have to be read, decompressed and copied into the cache.
+pub fn of_entering(bytes: u32) -> u64 {
+    4 + u64::from(bytes) / 1024
+}
 
 /// `inserted_bytes` is 0 for a delete.
 pub fn of_change(shape: &Shape, key: &[u8], inserted_bytes: usize, effort: Effort) -> u64 {
@@ -60,8 +62,7 @@ pub fn of_look_up(key: &[u8], effort: LookUpEffort) -> u64 {
 
 /// What a look-up costs in addition if it finds a row. A trie that is a single segment stays cached.
 pub fn of_found_row(row: &[u8], effort: LookUpEffort) -> u64 {
-    let may_have_read = effort.is_first_in_segment && effort.depth > 0;
-    Work::of_bytes(row.len()) + if may_have_read { 2 * UNITS_TO_ENTER } else { 0 }
+    Work::of_bytes(row.len()) + effort.unread_bytes.filter(|_| effort.depth > 0).map_or(0, of_entering)
 }
 
 /// Merging the summaries of so many nodes, hashing them, and storing the results.

@@ -149,8 +149,8 @@ impl<M: FnMut(Met) -> Result<Next, Failure>> Visitor<'_, M> {
             if (self.meet)(Met::Subtree(&mut summary))? != Next::Open {
                 continue;
             }
-            if node.is_segment() {
-                self.work.charge(effort::UNITS_TO_ENTER)?;
+            if let Some(bytes) = node.segment_bytes() {
+                self.work.charge(effort::of_entering(bytes))?;
             }
             match walk.open(node)? {
                 Opened::Branch { left, right } => ahead.extend([right, left]),

@@ -131,6 +131,6 @@ fn build_segment(shape: &Shape, items: &[Item], reusable: Reusable) -> Result<Se
 
     let key = shape.key_of(items[0].row)?;
     let prefix_bits = items[1..].iter().map(|item| item.fork.into()).min().unwrap_or(8 * key.len());
-    let base = BaseFacts { newest_version: last_in_base.0, pages: written.pages };
+    let base = BaseFacts { newest_version: last_in_base.0, pages: written.pages, bytes: base_run.len() as u32 };
     Ok(Segment::new(SegmentBody::new(run::weight(items), base, contents), seal, &key, prefix_bits))
 }
