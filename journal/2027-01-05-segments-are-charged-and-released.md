@@ -31,8 +31,10 @@ A segment whose bounds include the value sought must be opened, though the proof
 | One scan in a transaction | under 1 MiB, 14 ms | 3,399 MiB, 928 ms | under 1 MiB, 903 ms |
 
 A scan goes depth first, so it can release each segment. A proof cannot, because it searches by rank and keeps what it found. It ends
-its page instead. We did not try to charge for a segment's bytes, which would bound the scan's time too: every `UNIQUE` check and guard
-opens a segment, and nearly all of those are cached.
+its page instead.
+
+That left the scan's time unbounded by its units. Entering a segment now costs one unit for each KiB of its base, and the same scan
+is rejected after 411 ms. A look-up pays this only if it finds a row, and only once for each segment, because every `UNIQUE` check is a look-up.
 
 ## Changes cost more units than they did
 
@@ -47,3 +49,8 @@ Openhand's `entries` with random ids. The limit is 600,000 units.
 
 With random ids all segments fill at the same pace, so inserts cost the most just before they split, as at 4M rows. The charges are
 close to the real cost, at 400 to 700 ns for each unit, so [the documented limits](../docs/sql.md#the-limit-on-work) were lowered.
+
+A transaction of 5,000 rows must fit, since Openhand's are that large. Look-ups and splits were charged well above their cost, so they were priced again:
+a look-up at 8 units and one for every 8 levels, where it was 20, and a split by its pages, where it was 1,000. At 4M rows, 5,000 inserts with random ids
+now cost 512,000 units. They took 444 to 498 ms with every tail on disk, which is up to 1 µs for each unit. The search for costly transactions was run
+again on this store, and the worst of its 344 cases took 428 ms.
