@@ -25,7 +25,7 @@ same request could still be replayed.
 
 **Requests for old blocks are not limited in bytes.** We expected them to stall the block log, but it serves consensus first. A limit would
 have to answer "ask another" in the library's private wire format, or else make an honest validator that is catching up wait for timeouts.
-[docs/guarantees.md](../docs/guarantees.md#what-one-party-can-still-cost-the-others) lists this as open.
+They [have since been limited](2027-01-05-budget-the-bytes-of-old-blocks.md).
 
 **The last server in reach may exceed its share of an answer.** A client cuts off a page at 4 MiB once its server has sent more than the
 others. But a member's keys can make honest pages of 6 MiB, and with only one server in reach the client cut off the same page until it timed out.

@@ -2,6 +2,7 @@
 
 mod inbound;
 mod outbound;
+mod reply_budget;
 
 use commonware_codec::DecodeExt;
 use commonware_consensus::{
@@ -23,6 +24,7 @@ use crate::{
 };
 use inbound::BoundedReceiver;
 use outbound::BoundedSender;
+pub use reply_budget::limit_replies;
 
 /// A server's public key, as the engine holds it.
 pub type PeerKey = commonware_cryptography::ed25519::PublicKey;

@@ -82,6 +82,7 @@ impl Log {
             priority_requests: false,
             priority_responses: false,
         };
+        let missing = crate::links::limit_replies(runtime.child("reply_budget"), missing);
         let backfill = resolver::p2p::init(runtime.child("backfill"), config, missing);
 
         Ok((Self(mailbox), marshal.start(executor, proposed, backfill)))
