@@ -48,6 +48,7 @@ numbers, what failed, and the limits of what was measured.
 | [2027-01-05-choose-an-index-by-counts.md](2027-01-05-choose-an-index-by-counts.md) | An index is chosen by its key if that is plain, and otherwise by counts in the summaries |
 | [hot-fund.md](hot-fund.md) | One fund takes 80% of the writes: rules and guards against reading first |
 | [chaos.md](chaos.md) | An independent checker of the five promises, planted bugs, and faults on 12 machines |
+| [2027-01-05-an-independent-check-on-12-machines.md](2027-01-05-an-independent-check-on-12-machines.md) | Kills and power losses aimed inside the new store's saves; the checker gains a limit on staleness |
 | [twin.md](twin.md) | How the wasm build is held to the native verdict on every forgery, and what that found |
 | [javascript.md](javascript.md) | One loop for the native client and the wasm one; the size of the package, and the time for a page |
 | [checks.md](checks.md) | What `./check` enforces, and how |

@@ -187,7 +187,7 @@ Seed 3 failed at its first try: the shell that had started it ended, and the sys
 - The whole crowd that returns after an outage: the benchmark left 190,687 requests unsent in the last run. And the load was far below the peak.
 - Whether a request that ended as overloaded had the notes for it. It is simply counted as failed.
 - No server votes, proposes or previews falsely here. Nor is any clock wrong.
-- It checks that answers never go back, but not their age in seconds, nor `--strict`. It uses no `--cached`.
+- It uses no `--cached`. The age of answers and `--strict` are checked only [since a later review](2027-01-05-an-independent-check-on-12-machines.md).
 - Its clients can always turn from a mirror to a server, so it does not show how soon a mirror alone would serve them. Its liars withhold
   and delay blocks and time readings, but only the mirrors' own tests forge them.
 - It does not see votes, so not whether a server voted while behind, or twice.
