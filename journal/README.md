@@ -7,7 +7,7 @@ numbers, what failed, and the limits of what was measured.
 |---|---|
 | [prior-art.md](prior-art.md) | What exists already, how fast it is, and 20 forgeries that a verifier must refuse |
 | [index.md](index.md) | A Patricia trie of summaries, with amount and time interleaved in the key |
-| [pages.md](pages.md) | Pages by weight, with no seals on disk, and a cache keyed by hash |
+| [pages.md](pages.md) | Replaced by segments. Pages by weight, with no seals on disk, and a cache keyed by hash |
 | [executing.md](executing.md) | Where a block's CPU goes; pages packed as they are merged, each in one allocation; what runs on one thread, and what caps the rows a second |
 | [proving.md](proving.md) | Where a warm query's time goes, and what was done about it |
 | [pieces.md](pieces.md) | Large answers in pieces, each ended by a cursor of the server's choice |
@@ -20,8 +20,8 @@ numbers, what failed, and the limits of what was measured.
 | [replay.md](replay.md) | Replay is bound by the processor, so a server that is far behind takes a snapshot while the chain moves |
 | [simulation.md](simulation.md) | The real server in storms of faults and traitors, from a seed, and the bugs that they found |
 | [2027-01-05-the-simulation-charges-for-execution.md](2027-01-05-the-simulation-charges-for-execution.md) | Unequal machines and slow spells in simulated time; a load of writes, and how many of them fail |
-| [store.md](store.md) | fjall, for its build, though RocksDB ran better in a soak; reads that wait for no compaction |
-| [compaction.md](compaction.md) | fjall's tree without fjall: every save goes into files, and hot pages die in a level of their own |
+| [store.md](store.md) | Replaced by segments. fjall, for its build, though RocksDB ran better in a soak; reads that wait for no compaction |
+| [compaction.md](compaction.md) | Replaced by segments. fjall's tree without fjall: every save goes into files, and hot pages die in a level of their own |
 | [memory.md](memory.md) | Where a server's memory goes, and what it gives up when there is little |
 | [sql.md](sql.md) | A small grammar, totals as weighted rows, and order in bounded memory |
 | [proxy.md](proxy.md) | PostgreSQL's protocol: its catalogues, its default isolation, and counts of rows |
@@ -72,6 +72,8 @@ numbers, what failed, and the limits of what was measured.
 | [2027-01-05-a-grant-needs-proof-of-possession.md](2027-01-05-a-grant-needs-proof-of-possession.md) | A new key signs for its member and network; at most 1,000 for each member |
 | [2027-01-05-nothing-in-a-reply-is-used-before-it-is-proven.md](2027-01-05-nothing-in-a-reply-is-used-before-it-is-proven.md) | The catalogue and each root are checked first; a server that hung a client is asked last; the search for costly replies |
 | [2027-01-05-a-costly-cursor-stays-with-its-server.md](2027-01-05-a-costly-cursor-stays-with-its-server.md) | Each server has its own attempt and a share of the bytes; deadlines for whole answers and writes |
+| [2027-01-05-segments-with-tails.md](2027-01-05-segments-with-tails.md) | The top of each trie stays in memory, and leaves buffer their newest rows; one file with its own journal; old and new at 45M rows |
+| [2027-01-05-the-segment-store-at-scale.md](2027-01-05-the-segment-store-at-scale.md) | What each of the store's mechanisms earns; larger sizes, an hour of writes, and the peak on a cluster |
 | [2027-01-05-segments-are-charged-and-released.md](2027-01-05-segments-are-charged-and-released.md) | A review of the segment store: unions are charged, readers release segments, and what large tables cost in work units |
 | [2027-01-05-bound-small-bodies-broadcasts-and-credentials.md](2027-01-05-bound-small-bodies-broadcasts-and-credentials.md) | A review of the server's bounds: what was only estimated is measured, and three gaps are closed |
 | [2027-01-05-damaged-segments-are-fetched-by-queries.md](2027-01-05-damaged-segments-are-fetched-by-queries.md) | A damaged segment is rebuilt from a verified query, and checked against its seal |

@@ -1,5 +1,7 @@
 # Saving and compacting: `lsm-tree` alone, with a hot level
 
+The store that this entry describes has been replaced by [segments with tails](2027-01-05-segments-with-tails.md).
+
 **Decision.** The store uses fjall's tree, `lsm-tree`, without fjall. Every save goes straight into files. We say when files are
 merged, and size the levels from the last one. Beside fjall it writes a fifth less and compacts for a sixth less, which is no cure: **a row still costs about 6 KB
 of saved pages, and each saved byte is written three to four times.**

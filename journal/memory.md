@@ -1,5 +1,7 @@
 # Where a server's memory goes
 
+The store that this entry describes has been replaced by [segments with tails](2027-01-05-segments-with-tails.md).
+
 **Twelve capped servers do not keep pace with 5,000 rows a second: [they write about 3,400](#how-the-pace-is-lost).**
 **With 25M rows and a cap of 1,620 MB, one server now writes 5,000 rows a second, but has too little CPU left to answer all its queries.**
 [Reading less](#reading-less) says what changed; the other sections are from before that.

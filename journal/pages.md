@@ -1,5 +1,7 @@
 # Pages: how a trie lies on disk and in memory
 
+The store that this entry describes has been replaced by [segments with tails](2027-01-05-segments-with-tails.md).
+
 ## The problem
 
 Three indexes hold whole rows of about 62 bytes, and the target is 250 bytes a row on disk. A binary trie has two nodes a

@@ -1,5 +1,7 @@
 # One database at 8M, 25M and 100M rows
 
+The store that this entry describes has been replaced by [segments with tails](2027-01-05-segments-with-tails.md).
+
 **The target for a block is missed at both sizes.** 5,000 rows executed, hashed and stored on 4 cores took 225 ms at 8M (target 150),
 and 553 ms at 100M with memory capped (target 250). At 100M it still took 5,000 rows a second, since a server reads a transaction's
 pages ahead while it waits. **8M rows do not run in a third of their size:** peak writes need about 1 GB.

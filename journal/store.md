@@ -1,6 +1,6 @@
 # The store: fjall, though RocksDB ran better
 
-**Since then** the store has kept only fjall's tree, and writes less: [compaction.md](compaction.md) has today's figures. This is the earlier choice.
+The store that this entry describes has been replaced by [segments with tails](2027-01-05-segments-with-tails.md).
 
 **Decision.** The tries' pages live in fjall, behind a small trait. In a soak of 30 minutes RocksDB wrote 40% less for each
 byte saved, and its disk did not drift, where fjall's did. Waits, memory and CPU were close. fjall stays because it builds in
