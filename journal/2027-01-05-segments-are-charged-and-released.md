@@ -54,3 +54,13 @@ A transaction of 5,000 rows must fit, since Openhand's are that large. Look-ups 
 a look-up at 8 units and one for every 8 levels, where it was 20, and a split by its pages, where it was 1,000. At 4M rows, 5,000 inserts with random ids
 now cost 512,000 units. They took 444 to 498 ms with every tail on disk, which is up to 1 µs for each unit. The search for costly transactions was run
 again on this store, and the worst of its 344 cases took 428 ms.
+
+## The lower price of a split left a gap
+
+A reviewer asked whether the new price covered a split into hundreds of tiny segments, and it did not. If a segment's keys form a chain of
+511 branches, one row of 32 KB at its bottom splits off 256 segments. Fourteen such rows took 240 ms for 173,000 units, which is 1.4 µs for each,
+so a table with several such indexes could have passed 500 ms. The search had no table of that shape.
+
+Each segment that can be split off a chain now costs 160 units, and those fourteen rows are rejected. Our first version counted every page of the base as
+a possible segment. Under it the same transaction just fitted, and took 268 ms. But a balanced base has about 30 pages and splits in two, so ordinary
+inserts would have paid too. Only pages beyond 48 are counted.

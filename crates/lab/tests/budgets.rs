@@ -169,6 +169,16 @@ fn inserts_that_are_aimed_at_full_tails_or_full_segments_are_charged_for_them() 
     );
 }
 
+/// Each of these rows pushes one more row of the chain into a segment of its own.
+#[test]
+fn inserts_below_a_chain_are_charged_for_each_segment_that_they_split_off() {
+    let work = |depth| {
+        let below = (0..200).map(|n| [vec![1], vec![0xff; 64], vec![n]].concat());
+        work_of(&mut chains(1, depth), vec![insert(below)])
+    };
+    assert!(work(511) > work(300) + 200 * 100, "{} {}", work(511), work(300));
+}
+
 #[test]
 fn deletes_are_charged_for_each_segment_that_they_rebuild() {
     let mut solo = segments_of(478);

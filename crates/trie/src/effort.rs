@@ -32,6 +32,8 @@ pub struct Effort {
     pub rehashed_weight: u32,
     /// If this is the change that makes the segment split, the number of pages in its base.
     pub split_pages: Option<u16>,
+    /// How many further segments this change may split off a base that is a long chain of branches.
+    pub chained_segments: u32,
 }
 
 /// The work of one look-up.
@@ -44,6 +46,9 @@ pub struct LookUpEffort {
     /// If no earlier look-up has reached this segment, the bytes that finding a row may have to read.
     pub unread_bytes: Option<u32>,
 }
+
+/// A full base of ordinary keys has about 30 pages.
+const BALANCED_PAGES_MAX: u32 = 48;
 
 /// A change to a base alters its own page, and that of the row which moves between the base and the tail in its place.
 const REHASHED_PER_WEIGHT: u32 = 32;
@@ -67,6 +72,7 @@ struct Changed {
     is_read: bool,
     rehashed_weight: u32,
     has_split: bool,
+    chained_segments: u32,
 }
 
 impl Forecast {
@@ -93,6 +99,11 @@ impl Forecast {
             changed.has_split = true;
             effort.split_pages = Some(segment.base.pages);
         }
+        // At the bottom of a chain, each unit of weight beyond the limit makes one more page a segment of its own.
+        let chained_pages = u32::from(segment.base.pages).saturating_sub(BALANCED_PAGES_MAX);
+        let chained_segments = changed.weight.saturating_sub(SEGMENT_WEIGHT).min(chained_pages);
+        effort.chained_segments = chained_segments.saturating_sub(changed.chained_segments);
+        changed.chained_segments += effort.chained_segments;
 
         // A delete is taken to reach the base, as nearly all do.
         let is_new =
@@ -148,7 +159,7 @@ impl Forecast {
                 segment.prefetch(storage);
             }
             let weight = segment.weight;
-            Changed { weight, least_weight: weight, is_read: false, rehashed_weight: 0, has_split: false }
+            Changed { weight, least_weight: weight, is_read: false, rehashed_weight: 0, has_split: false, chained_segments: 0 }
         })
     }
 

@@ -20,6 +20,8 @@ const STEPS_TO_READ_PER_WEIGHT: u64 = 56;
 /// A split makes two or three segments as a rule, but can make one of each page.
 const UNITS_TO_SPLIT: u64 = 64;
 const UNITS_TO_SPLIT_PER_PAGE: u64 = 4;
+/// A writer can arrange that one insert splits hundreds of tiny segments off a chain.
+const UNITS_PER_CHAINED_SEGMENT: u64 = 160;
 /// Searching a tail and a filter, or a cached base.
 const UNITS_TO_LOOK_UP: u64 = 8;
 /// No path to an integer key is longer. The top of such a path is in the processor's cache.
@@ -49,6 +51,7 @@ pub fn of_change(shape: &Shape, key: &[u8], inserted_bytes: usize, effort: Effor
     Work::of_change(shape, inserted_bytes).max(path_steps / STEPS_PER_UNIT)
         + base_steps / STEPS_PER_UNIT
         + effort.split_pages.map_or(0, |pages| UNITS_TO_SPLIT + UNITS_TO_SPLIT_PER_PAGE * u64::from(pages))
+        + UNITS_PER_CHAINED_SEGMENT * u64::from(effort.chained_segments)
 }
 
 /// Each look-up pays for its own path. Were it charged by the trie's longest, one writer could make everybody's dear.
