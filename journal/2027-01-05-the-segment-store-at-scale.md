@@ -47,3 +47,65 @@ writes of the one before. The second run with random ids was disturbed by the ho
 
 The first run after a bulk load reads far more than later ones. A load leaves every tail on disk, so the first write to each segment must read it.
 A server pays the same after a state sync. Memory after a start was still rising in the last run, since more tails were in memory each time.
+
+## 500M rows
+
+Openhand's full size fitted on one disk, so these figures are not extrapolated. They are from 4 cores with memory capped at 32,500 MB, sequential ids and commit
+`dd2ce0a`. The second run was disturbed by the host. **No run reached a steady state.** Together they wrote 1.7M rows, so most writes were still the
+first to their segment, and reads fell in every lap, from 24 KB a row to 6.5.
+
+| Three runs | | Target at 100M |
+|---|--:|--:|
+| Rows written, of 5,000 a second offered | 4,957; 4,916; 4,957 | all |
+| Most rows a second | 13,790; **5,916; 9,040** | 10,000 |
+| CPU for a row at 5,000 a second, µs | 153; 178; 161 | |
+| Device reads, KB a row | **18.7; 10.7; 7.8** | 3 |
+| Device writes, KB a row | **3.0**; 2.3; 2.2 | 2.5 |
+| A block of 1,250 at p99, ms | **171; 317; 215** | 150 |
+| A query's wait at p99, ms | 8; 18; 13 | |
+| A start after the run, s | 5.8; 7.7; 11.9 | 20 |
+| Memory after that start, GB | 4.0; 4.4; 4.7 | 12.5 at this size |
+| `page`, `free` and `whole` at p99, of their limits, in the first run | **101%**, 97%, **103%** | 100% |
+
+A start took 3 s after the load, and grew with the writes, since it reads the whole journal. Five times the figures at 100M give 20 to 28 s and 7 to 10 GB
+once most tails are in memory (*computed*). The bulk load took 756 s on 32 cores, with 3.7 GB of memory and no more disk than its result of 78 GB.
+On 8 cores, 25M rows loaded at 703,000 a second, where the target is 500,000.
+
+## A soak of 36 minutes, where an hour was planned
+
+One database of 45M rows, capped at 2,925 MB, took 5,000 rows and 4,167 queries a second at commit `965d8bb`. **Its virtual machine was lost after about 55
+minutes, and only the first 36 had been copied off.** Three other machines that ran this benchmark were lost too. We do not know whether their hosts took them back or ran out of memory.
+
+| Minutes | 2 to 4 | 12 to 14 | 22 to 24 | 32 to 34 | 34 to 36 |
+|---|--:|--:|--:|--:|--:|
+| CPU for a row, µs | 110 | 144 | 113 | 69 | 73 |
+| A query's wait at p99, ms | 5 | 25 | 6 | 2 | 2 |
+| Device reads, KB a row | 1.8 | 1.7 | 1.8 | 1.8 | 2.3 |
+| Device writes, KB a row | 1.7 | 1.8 | 1.9 | 1.9 | 2.3 |
+| Resident memory, MB | 1,613 | 1,847 | 1,996 | 2,136 | 2,149 |
+| Disk, bytes a row, with history and receipts | 168 | 181 | 193 | 203 | 204 |
+
+Every lap wrote all its rows, and the times follow the machine's noise. But the run does not show that nothing drifts. Memory was still rising as
+tails filled their share. The last lap's rise in reads and writes is probably the start of parking, and the hour was meant to show where that settles.
+**The soak must be repeated.**
+
+## The peak on a cluster
+
+Twelve machines of 4 cores in three sites 80 ms apart held 45M rows, with each server capped at 2,925 MB. Eight more, 50 ms away, made the load.
+This is one run of commit `5115800`, with no run of the old store beside it. **The cheaper writes alone do not carry the peak.**
+
+| Offered: queries; rows | Servers | Seconds | Answered a second | Query p50; p99, ms | Rows a second | Requests that failed |
+|---|--:|--:|--:|--:|--:|--:|
+| 50,000; 5,000, from a cold start | 12 | 30 | 40,630 | 148; failed | 3,702 | 20% |
+| The same | 12 | 60 | 48,725 | 80; failed | 5,071 | 2.4% |
+| The same, just after 3 were killed | 9 | 10 | 42,876 | 160; failed | 4,018 | 13% |
+| The same | 9 | 80 | 31,607 | 1,686; failed | 3,423 | 35% |
+| 5,000; 5,000, while the 3 return | 9 to 11 | 60 | 5,834 | 54; 2,171 | 5,219 | 0.8% |
+| The same | 11 to 12 | 300 | 4,997 | 53; 134 | 5,002 | none |
+
+None of the 856 answers that were compared with a plain database was wrong. The load generators reached their own limit in most stages, and
+671,000 of the 2.04M failures are requests that they never sent. We did not profile this run.
+
+- **No server ran out of memory.** The largest held 1,862 MiB.
+- **A server that returned after 90 s** with its disk was answering 13 s later.
+- **A server that returned with an empty disk** installed 46.5M rows in 155 s, and was answering after 208 s, while 5,000 rows a second were written. The target was 300 s.
