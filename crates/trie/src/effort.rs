@@ -159,7 +159,14 @@ impl Forecast {
                 segment.prefetch(storage);
             }
             let weight = segment.weight;
-            Changed { weight, least_weight: weight, is_read: false, rehashed_weight: 0, has_split: false, chained_segments: 0 }
+            Changed {
+                weight,
+                least_weight: weight,
+                is_read: false,
+                rehashed_weight: 0,
+                has_split: false,
+                chained_segments: 0,
+            }
         })
     }
 
