@@ -20,6 +20,7 @@ numbers, what failed, and the limits of what was measured.
 | [replay.md](replay.md) | Replay is bound by the processor, so a server that is far behind takes a snapshot while the chain moves |
 | [simulation.md](simulation.md) | The real server in storms of faults and traitors, from a seed, and the bugs that they found |
 | [2027-01-05-the-simulation-charges-for-execution.md](2027-01-05-the-simulation-charges-for-execution.md) | Unequal machines and slow spells in simulated time; a load of writes, and how many of them fail |
+| [2027-01-05-order-first.md](2027-01-05-order-first.md) | Consensus orders transactions and never waits for execution; headers are signed afterwards. Built and simulated, and not yet compared on real machines |
 | [store.md](store.md) | Replaced by segments. fjall, for its build, though RocksDB ran better in a soak; reads that wait for no compaction |
 | [compaction.md](compaction.md) | Replaced by segments. fjall's tree without fjall: every save goes into files, and hot pages die in a level of their own |
 | [memory.md](memory.md) | Where a server's memory goes, and what it gives up when there is little |
