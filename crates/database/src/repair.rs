@@ -6,8 +6,8 @@
 use crate::{State, saved};
 use std::sync::Arc;
 use troth_model::{
-    Cell, ColumnId, Comparison, Condition, Era, Header, Height, Order, Rows, Scan, Summary, TrieId, Version, Versions,
-    row, wire::Reader,
+    Cell, ColumnId, Comparison, Condition, Era, Height, Order, Rows, Scan, Summary, TrieId, Version, Versions, row,
+    wire::Reader,
 };
 use troth_trie::{DamagedSegment, Journal, MemoryBudget, Shape, Store, StoreError};
 
@@ -15,7 +15,6 @@ use troth_trie::{DamagedSegment, Journal, MemoryBudget, Shape, Store, StoreError
 pub struct Repair {
     journal: Journal,
     state: State,
-    header: Option<Header>,
 }
 
 /// One segment that cannot be read.
@@ -30,8 +29,8 @@ pub struct Damage {
 impl Repair {
     /// Fails with [`StoreError::Damaged`] if the journal is damaged, which only a whole state sync can repair.
     pub fn open(store: Arc<dyn Store>, budget: MemoryBudget) -> Result<Self, StoreError> {
-        let saved::Saved { journal, state, header, .. } = saved::open(store, budget)?;
-        Ok(Self { journal, state, header })
+        let saved::Saved { journal, state, .. } = saved::open(store, budget)?;
+        Ok(Self { journal, state })
     }
 
     pub fn height(&self) -> Height {
@@ -79,7 +78,7 @@ impl Repair {
 
     /// Makes the repairs so far durable.
     pub fn save(&mut self) -> Result<(), StoreError> {
-        saved::save(&mut self.journal, &self.state, self.header.as_ref())
+        saved::save(&mut self.journal, &self.state)
     }
 }
 

@@ -1,12 +1,11 @@
 //! What a quorum signs.
 
 use crate::{
-    Condition, Domain, Hash, HeaderId, Height, Moment, Order, Query, Rows, Scan, Timestamp, digest, system::headers,
-    wire,
+    Condition, Domain, Hash, Height, Moment, Order, Query, Rows, Scan, Timestamp, digest, system::headers, wire,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// The result of executing a final block. It is a pure function of the chain of blocks, so honest servers agree on it.
+/// A block's header. Its hash is the block's name in consensus, so one certificate covers all of this.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Header {
     pub network: Hash,
@@ -17,12 +16,12 @@ pub struct Header {
     pub time: Timestamp,
     /// The round of consensus that made the block.
     pub view: u64,
-    /// The number of the server that proposed the block.
+    pub parent_view: u64,
+    /// The number of the server that proposed it.
     pub leader: u16,
-    /// The hash of the header before.
     pub parent: Hash,
-    /// The digest by which consensus knows the block.
-    pub block: Hash,
+    /// See [`crate::SignedTransaction::body_hash`].
+    pub body: Hash,
     /// The root of the state after the block.
     pub state: Hash,
     /// The committee of the next epoch.
@@ -32,10 +31,6 @@ pub struct Header {
 impl Header {
     pub fn hash(&self) -> Hash {
         digest(Domain::Header, &wire::encode(self))
-    }
-
-    pub fn id(&self) -> HeaderId {
-        HeaderId { epoch: self.epoch, height: self.height, time: self.time, hash: self.hash() }
     }
 
     /// Looks up the header at `height`, which every later state holds.

@@ -11,7 +11,6 @@
 
 mod busy;
 mod catalogue;
-mod certificate;
 mod claim;
 mod condition;
 mod datum;
@@ -54,7 +53,6 @@ pub mod wire;
 
 pub use busy::{BusyNote, Excess};
 pub use catalogue::{Catalogue, Era, TableId, TrieId};
-pub use certificate::{HeaderDomain, HeaderId};
 pub use claim::{Balance, Claim, Figure, Guard, Unmet};
 pub use condition::{Comparison, Condition};
 pub use datum::Datum;

@@ -111,9 +111,10 @@ pub async fn serve(
 }
 
 fn kind(target: &Uri) -> Kind {
-    match target.path() {
-        _ if super::has_flag(target.query(), "spare") => Kind::Spare,
-        "/v1/query" | "/v1/blocks" => Kind::Query,
+    match (target.path(), target.query()) {
+        // A client made from the OpenAPI description writes the second.
+        (_, Some("spare" | "spare=")) => Kind::Spare,
+        ("/v1/query" | "/v1/blocks", _) => Kind::Query,
         _ => Kind::Other,
     }
 }
