@@ -1,8 +1,8 @@
 # Order first, then execute
 
 **This is built, but not decided.** It must first win a comparison with the earlier design on separate machines, with queries, which has
-not been run. **So the code is not in the tree.** It is commit `65775d7`, and the commit after that one takes it out again; revert that to go on.
-The paths, documents and tests that this entry names are those of `65775d7`, and the earlier design is `a12380c`.
+not been run. The last commit of the earlier design is the parent of the commit that orders first. This entry says what is built, what
+is tested, and what is left.
 
 ## The problem
 

@@ -76,7 +76,7 @@ network. It has no queries, no competition for cores, and no cost for checking s
 100 µs, and 13-19% with 3 dead, which agrees. It found only 0-2% under costly leaders at 120 µs. We have not traced
 that difference; its costly leaders heard gossip and kept the usual timeouts, and these do neither.
 
-## The storms do not draw costs, because this design does not survive them
+## That design did not survive storms with costs
 
 A storm has four writes a second, so we let it draw 0.1, 10 or 50 ms for a row, with machines up to twice as slow and spells of up
 to four times. Of 340 storms with 4 servers, 13 failed. None broke a promise of safety. In ten the chain made no progress for 60 s after
@@ -84,4 +84,4 @@ the faults healed, and in three a server was late to vote after its clock was co
 
 We traced one halt. A leader never proposes less than 8 KB of what is pending. If that much takes longer than a round may, every
 leader tries the same transactions and runs out of time, for ever. One costly transaction on a slow machine can do the same. Smaller
-costs would have passed, but would only have hidden this. The fix is a change of design: consensus must not wait for execution.
+costs would have passed, but would only have hidden this. The fix is a change of design: [consensus must not wait for execution](2027-01-05-order-first.md).

@@ -6,19 +6,19 @@
 #[path = "../../crates/server/src/consensus/block.rs"]
 mod block;
 
-use block::{Block, Chain};
+use block::{Block, Chain, Head};
 use commonware_codec::{Decode, Encode};
 use std::sync::LazyLock;
 use troth_fuzz::{SOLO, WRITES, seed, signed};
-use troth_model::{Header, SignedTransaction};
+use troth_model::SignedTransaction;
 use troth_server::{Error, PeerKey, peer_keys};
 
 static CHAIN: LazyLock<Chain> = LazyLock::new(|| Chain::new(&SOLO.network.founding).unwrap());
 
 fn honest(writes: usize) -> Vec<u8> {
     let transactions: Vec<_> = WRITES[..writes].iter().map(|sql| signed(SOLO.statements(sql))).collect();
-    let header = Header { body: SignedTransaction::body_hash(&transactions), ..SOLO.header().clone() };
-    Block::new(header, transactions, CHAIN.servers[0].clone()).inner().encode().to_vec()
+    let head = Head { body: SignedTransaction::body_hash(&transactions), ..Head::first(&SOLO.network.founding) };
+    Block::new(head, transactions, CHAIN.servers[0].clone()).inner().encode().to_vec()
 }
 
 libfuzzer_sys::fuzz_target!(init: seed("block", (0..=WRITES.len()).map(honest)), |bytes: &[u8]| {

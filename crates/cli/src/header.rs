@@ -20,7 +20,7 @@ pub struct Args {
     format: Format,
 }
 
-const COLUMNS: [&str; 9] = ["height", "hash", "time", "time_ms", "epoch", "leader", "parent", "body", "state"];
+const COLUMNS: [&str; 9] = ["height", "hash", "time", "time_ms", "epoch", "leader", "parent", "block", "state"];
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let (runtime, phone) =
@@ -51,7 +51,7 @@ fn row(header: &Header) -> [Datum; COLUMNS.len()] {
         number(header.epoch),
         number(header.leader.into()),
         hash(header.parent),
-        hash(header.body),
+        hash(header.block),
         hash(header.state),
     ]
 }

@@ -51,6 +51,7 @@ fn row(server: i128, url: &str, status: &Result<ServerStatus, Fault>) -> [Datum;
         Ok(ServerStatus { height, clock_error_ms: Some(ms), .. }) => {
             (*height, format!("its clock is {} s {}", ms.unsigned_abs() / 1000, if *ms > 0 { "fast" } else { "slow" }))
         }
+        Ok(ServerStatus { ready: false, height, lag_ms: Some(ms), .. }) => (*height, format!("{ms} ms behind")),
         Ok(status) => (status.height, if status.ready { "ready" } else { "catching up" }.into()),
         Err(fault) => (None, fault.to_string()),
     };

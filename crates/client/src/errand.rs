@@ -80,9 +80,11 @@ pub struct Call {
 #[derive(Debug)]
 struct Attempt {
     server: usize,
-    /// A spare call that was refused as busy is none: the server is still owed its turn.
+    /// A spare call that was refused as busy is none, and nor is a first call that was refused as unavailable: the server
+    /// is still owed its turn.
     tries: u32,
     is_spare: bool,
+    is_first: bool,
     /// This and all other times are by the steady clock.
     called_at: Duration,
     state: State,
@@ -228,6 +230,7 @@ impl<Q: Question> Errand<Q> {
         let may_share = self.attempts.is_empty() && self.question_for(server).is_about_now();
         let shared = may_share.then(|| client.shared_target(&request, &mut terms)).flatten();
         let earlier = self.attempts.extract_if(.., |attempt| attempt.server == server).next();
+        let is_first = earlier.is_none();
         let (tries, fault) = earlier.map_or((0, None), |earlier| (earlier.tries, earlier.fault));
         // An honest page can exceed its server's share. Once all others have had their turns, only that server is left.
         let has_had_its_turn = |other: &Attempt| other.fault.is_some() || other.called_at + TURN <= now.steady;
@@ -235,7 +238,15 @@ impl<Q: Question> Errand<Q> {
         let bytes_max = if is_last_left { Reply::BYTES_MAX } else { self.turn_of(server).bytes_max() };
         let detour = terms.detour();
         let state = State::Called(terms);
-        self.attempts.push(Attempt { server, tries: tries + 1, is_spare, called_at: now.steady, state, fault });
+        self.attempts.push(Attempt {
+            server,
+            tries: tries + 1,
+            is_spare,
+            is_first,
+            called_at: now.steady,
+            state,
+            fault,
+        });
 
         let patience = match self.tempo.expected {
             Expected::Short | Expected::Long => {
@@ -244,7 +255,13 @@ impl<Q: Question> Errand<Q> {
             Expected::Held => client.limits.write_patience,
         };
         let unasked = client.choice.servers() - self.attempts.iter().filter(|attempt| attempt.tries > 0).count();
-        let mark = if is_spare { "?spare" } else { "" };
+        // A server that is behind refuses every first call, so that it is used only when no other will do.
+        let mark = match (!is_first, is_spare) {
+            (false, false) => "",
+            (false, true) => "?spare",
+            (true, false) => "?again",
+            (true, true) => "?again&spare",
+        };
         self.tempo.called(&mut client.choice, patience, unasked, now.steady);
         let (target, body) = match shared {
             Some(target) => (target, Vec::new()),
@@ -318,14 +335,19 @@ impl<Q: Question> Errand<Q> {
         {
             self.tempo.pass(now.steady);
         }
+        // It may only be behind, and then serves a second call. Those that have not been asked still come before it.
+        let is_passed_over = attempt.is_first && matches!(fault, Fault::Refused { status: 503, .. });
         if fault.is_blameless() {
+            attempt.state = State::Paused { until: now.steady };
+        } else if is_passed_over {
+            client.choice.failed(server, &fault, now.steady);
             attempt.state = State::Paused { until: now.steady };
         } else {
             client.choice.failed(server, &fault, now.steady);
             let pause = PAUSE.saturating_mul(2u32.saturating_pow(attempt.tries - 1)).min(PAUSE_MAX);
             attempt.state = if fault.may_pass() { State::Paused { until: now.steady + pause } } else { State::GivenUp };
         }
-        attempt.tries -= u32::from(attempt.is_spare && fault.is_busy());
+        attempt.tries -= u32::from(is_passed_over || attempt.is_spare && fault.is_busy());
         attempt.fault = Some(fault);
         let busy = self.attempts.iter().filter(|attempt| attempt.fault.as_ref().is_some_and(Fault::is_busy));
         if self.overload.is_proven || busy.count() >= 3 {

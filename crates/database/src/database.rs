@@ -20,6 +20,7 @@ struct Inner {
 
 struct Progress {
     finalized: State,
+    header: Option<Header>,
     unsaved_bytes: usize,
     usage: Usage,
 }
@@ -27,21 +28,25 @@ struct Progress {
 impl Database {
     /// Also returns the state that was last saved.
     pub fn open(store: Arc<dyn Store>, budget: MemoryBudget) -> Result<(Self, State), StoreError> {
-        let saved::Saved { journal, state, anchor } = saved::open(store, budget)?;
-        let progress = Progress { finalized: state.clone(), unsaved_bytes: 0, usage: journal.usage() };
+        let saved::Saved { journal, state, header, anchor } = saved::open(store, budget)?;
+        let progress = Progress { finalized: state.clone(), header, unsaved_bytes: 0, usage: journal.usage() };
         Ok((Self(Arc::new(Inner { anchor, progress: progress.into(), journal: journal.into() })), state))
     }
 
-    /// The header and certificate that the store began from, if it began from a state sync and not from genesis.
+    /// The header and finalization that the store began from, if it began from a state sync and not from genesis.
     pub fn anchor(&self) -> Option<(Header, Vec<u8>)> {
         self.0.anchor.clone()
+    }
+
+    /// The header of the newest finalised state, unless that is the network's first.
+    pub fn header(&self) -> Option<Header> {
+        self.progress().header.clone()
     }
 
     /// Makes the state after a block dated `time`, whose parent has this state and header. It changes nothing, so the
     /// block need not be final. The caller checks signatures.
     ///
-    /// Leaving a candidate out has no effect on the rest. So a leader drops those that are left out, and a voter refuses
-    /// a block in which any is.
+    /// A candidate that is left out gets no receipt, and has no effect on the rest.
     pub fn execute(
         &self,
         parent: &State,
@@ -64,9 +69,10 @@ impl Database {
         execute::block(parent, parent_header, time, candidates, allowance)
     }
 
-    /// Records that `state` is final. Its parent was the last to be.
-    pub fn finalize(&self, state: &State) {
+    /// Records that `state` is final. Its parent was the last to be. The header is saved with it, since no log has that.
+    pub fn finalize(&self, state: &State, header: &Header) {
         let mut progress = self.progress();
+        progress.header = Some(header.clone());
         assert_eq!(state.height(), progress.finalized.height().next(), "blocks are finalised in order");
         progress.unsaved_bytes += state.0.new_bytes;
         let parent = std::mem::replace(&mut progress.finalized, state.clone());
@@ -93,10 +99,11 @@ impl Database {
         let mut journal = self.0.journal.lock().expect("no holder panics");
         let progress = self.progress();
         let state = progress.finalized.clone();
+        let header = progress.header.clone();
         let bytes = progress.unsaved_bytes;
         drop(progress);
 
-        saved::save(&mut journal, &state)?;
+        saved::save(&mut journal, &state, header.as_ref())?;
         let mut progress = self.progress();
         progress.unsaved_bytes -= bytes;
         progress.usage = journal.usage();

@@ -6,8 +6,8 @@
 use crate::{State, saved};
 use std::sync::Arc;
 use troth_model::{
-    Cell, ColumnId, Comparison, Condition, Era, Height, Order, Rows, Scan, Summary, TrieId, Version, Versions, row,
-    wire::Reader,
+    Cell, ColumnId, Comparison, Condition, Era, Header, Height, Order, Rows, Scan, Summary, TrieId, Version, Versions,
+    row, wire::Reader,
 };
 use troth_trie::{DamagedSegment, Journal, MemoryBudget, Shape, Store, StoreError};
 
@@ -15,6 +15,7 @@ use troth_trie::{DamagedSegment, Journal, MemoryBudget, Shape, Store, StoreError
 pub struct Repair {
     journal: Journal,
     state: State,
+    header: Option<Header>,
 }
 
 /// One segment that cannot be read.
@@ -29,8 +30,8 @@ pub struct Damage {
 impl Repair {
     /// Fails with [`StoreError::Damaged`] if the journal is damaged, which only a whole state sync can repair.
     pub fn open(store: Arc<dyn Store>, budget: MemoryBudget) -> Result<Self, StoreError> {
-        let saved::Saved { journal, state, .. } = saved::open(store, budget)?;
-        Ok(Self { journal, state })
+        let saved::Saved { journal, state, header, .. } = saved::open(store, budget)?;
+        Ok(Self { journal, state, header })
     }
 
     pub fn height(&self) -> Height {
@@ -78,7 +79,7 @@ impl Repair {
 
     /// Makes the repairs so far durable.
     pub fn save(&mut self) -> Result<(), StoreError> {
-        saved::save(&mut self.journal, &self.state)
+        saved::save(&mut self.journal, &self.state, self.header.as_ref())
     }
 }
 

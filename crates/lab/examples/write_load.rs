@@ -26,6 +26,9 @@ struct Arguments {
     /// What is wrong with three of the servers
     #[arg(long)]
     faulty: Option<Fault>,
+    /// Let those three lead one after another. Either way there is one in each site
+    #[arg(long, requires = "faulty")]
+    adjacent: bool,
     /// How many rows each transaction stands for. Fewer are truer, and take longer to simulate
     #[arg(long, default_value_t = Load::default().rows_per_transaction)]
     rows_per_transaction: usize,
@@ -43,6 +46,10 @@ enum Fault {
     Costly,
     /// They propose two blocks in each of their rounds
     Equivocating,
+    /// They sign headers for half of the servers only
+    Withholding,
+    /// They order transactions in blocks that allow no work
+    AllowingNoWork,
 }
 
 fn main() {
@@ -56,11 +63,17 @@ fn main() {
         spell_factor: arguments.spell_factor,
         rows_per_transaction: arguments.rows_per_transaction,
         length: Duration::from_secs(arguments.seconds),
-        faulty_servers: if arguments.faulty.is_some() { 3 } else { 0 },
+        faulty_servers: match (arguments.faulty, arguments.adjacent) {
+            (None, _) => &[],
+            (_, false) => &[1, 5, 9],
+            (_, true) => &[9, 10, 11],
+        },
         treachery: match arguments.faulty {
             None | Some(Fault::Dead) => None,
             Some(Fault::Costly) => Some(Treachery::CostlyBlocks),
             Some(Fault::Equivocating) => Some(Treachery::Equivocates),
+            Some(Fault::Withholding) => Some(Treachery::WithholdsSignatures),
+            Some(Fault::AllowingNoWork) => Some(Treachery::AllowsNoWork),
         },
     };
     print!("{}", load.run());

@@ -187,20 +187,19 @@ impl Solo {
             height: parent.height.next(),
             time,
             view: parent.view + 1,
-            parent_view: parent.view,
             parent: parent.hash(),
-            body: SignedTransaction::body_hash(&included),
+            block: SignedTransaction::body_hash(&included),
             state: executed.state.root(),
             ..parent.clone()
         };
-        self.database.finalize(&executed.state);
+        self.database.finalize(&executed.state, &self.header);
         self.state = executed.state;
         executed.left_out
     }
 
     fn certify(&self, header: &Header) -> Certified {
         self.trust
-            .certify(header.clone(), &self.certificate(header, "_FINALIZE", &Self::QUORUM))
+            .certify(header.clone(), &self.certificate(header, "_HEADER", &Self::QUORUM))
             .expect("a quorum signed")
     }
 
@@ -218,17 +217,14 @@ impl Solo {
         self.verifier.check_receipt(id, header, reply.proofs).expect("an honest proof")
     }
 
-    /// The engine's encoding of the votes of one `kind` by `signers`, who may be too few.
+    /// The signatures of `signers`, who may be too few or repeat, in the domain `kind`. The true one is `_HEADER`.
     pub fn certificate(&self, header: &Header, kind: &str, signers: &[usize]) -> Vec<u8> {
-        let (mut certificate, mut vote) = (Vec::new(), Vec::new());
-        [header.epoch, header.view, header.parent_view].into_iter().for_each(|n| wire::put_varint(&mut certificate, n));
-        certificate.extend(header.hash().0);
-        wire::put_bytes(&mut vote, &[&self.network.founding.namespace(), kind.as_bytes()].concat());
-        vote.extend(&certificate);
-        certificate.extend(u64::from(Self::SERVERS).to_be_bytes());
+        let mut certificate = wire::encode(&header.id());
+        let mut signed = Vec::new();
+        wire::put_bytes(&mut signed, &[&self.network.founding.namespace(), kind.as_bytes()].concat());
+        signed.extend(&certificate);
         certificate.extend(signers.iter().fold(0u16, |bits, signer| bits | 1 << signer).to_le_bytes());
-        wire::put_varint(&mut certificate, signers.len() as u64);
-        certificate.extend(signers.iter().flat_map(|&signer| self.servers[signer].sign(&vote).0));
+        certificate.extend(signers.iter().flat_map(|&signer| self.servers[signer].sign(&signed).0));
         certificate
     }
 

@@ -1,21 +1,17 @@
 //! Servers and phones must accept exactly the same certificates. Otherwise one faulty signer could have servers serve a
 //! header that no phone believes.
 
-use commonware_codec::Decode;
-use commonware_consensus::simplex::{scheme::ed25519::Scheme, types::Finalization};
-use commonware_cryptography::{blake3::Digest, certificate::Verifier as _};
-use commonware_parallel::Sequential;
 use curve25519_dalek::{
     EdwardsPoint, Scalar, constants::EIGHT_TORSION, edwards::CompressedEdwardsY, scalar::clamp_integer,
 };
 use sha2::{Digest as _, Sha512};
 use troth_lab::{simulation::Simulation, twin::Verifier};
-use troth_model::{Height, Network, SecretKey, wire};
-use troth_verify::Certified;
+use troth_model::{HeaderDomain, Height, Network, SecretKey};
+use troth_verify::{Certified, Validators};
 
 const SIGNATURE: usize = 64;
 
-/// A certificate that the real engine made, with the key of its last signer.
+/// A certificate that real servers made, with the key of its last signer.
 struct Sample {
     network: Network,
     certified: Certified,
@@ -32,21 +28,16 @@ impl Sample {
         })
     }
 
-    /// Whether the engine accepts it, and whether a phone does.
+    /// Whether a server accepts it, and whether a phone does.
     fn verdicts(&self, certificate: &[u8]) -> (bool, bool) {
-        let founding = &self.network.founding;
-        let scheme = Scheme::verifier(&founding.namespace(), troth_server::peer_keys(&founding.committee).unwrap());
-        let engine =
-            Finalization::<Scheme, Digest>::decode_cfg(certificate.to_vec(), &scheme.certificate_codec_config())
-                .is_ok_and(|finalization| finalization.verify(&mut rand::rng(), &scheme, &Sequential));
-        (engine, Verifier::new(&self.network).unwrap().certify(self.certified.header().clone(), certificate).is_ok())
+        let server = Validators::first(&self.network.founding)
+            .check_certificate(&self.certified.header().id(), certificate)
+            .is_ok();
+        (server, Verifier::new(&self.network).unwrap().certify(self.certified.header().clone(), certificate).is_ok())
     }
 
     fn signed_message(&self) -> Vec<u8> {
-        let (header, mut message) = (self.certified.header(), Vec::new());
-        wire::put_bytes(&mut message, &[&self.network.founding.namespace(), b"_FINALIZE".as_slice()].concat());
-        [header.epoch, header.view, header.parent_view].into_iter().for_each(|n| wire::put_varint(&mut message, n));
-        [message.as_slice(), &header.hash().0].concat()
+        HeaderDomain::new(&self.network.founding).message(&self.certified.header().id())
     }
 }
 
@@ -60,7 +51,7 @@ fn odd_signature(key: &SecretKey, message: &[u8], torsion: EdwardsPoint) -> Vec<
 }
 
 #[test]
-fn both_accept_the_engines_certificate_and_neither_accepts_a_changed_byte() {
+fn both_accept_a_real_certificate_and_neither_accepts_a_changed_byte() {
     let sample = Sample::new();
     let certificate = sample.certified.certificate();
     assert_eq!(sample.verdicts(certificate), (true, true));

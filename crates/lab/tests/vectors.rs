@@ -71,7 +71,7 @@ fn write() -> String {
     let transaction = json!({ "signed": signed, "id": id, "body": SignedTransaction::body_hash(&[transaction]) });
 
     let insider = Insider::new(&solo);
-    let start = Reply::head(solo.header(), &solo.certificate(solo.header(), "_FINALIZE", &Solo::QUORUM));
+    let start = Reply::head(solo.header(), &solo.certificate(solo.header(), "_HEADER", &Solo::QUORUM));
     let case = |(name, query, forgery): (&str, Query, Forgery)| {
         let (reply, own_start) = (forgery.encode(), Reply::head(&forgery.header, &forgery.certificate));
         let expect = insider.check(&query, &reply).map_or(json!("refused"), |findings| show(&findings));
@@ -121,7 +121,7 @@ fn forks() -> Vec<String> {
     theirs.write(0, "DELETE FROM funds");
     let (mut first, floor, mut cases) = (Vec::new(), ours.header().height, Vec::new());
     wire::put(&mut first, ours.header());
-    wire::put_bytes(&mut first, &ours.certificate(ours.header(), "_FINALIZE", &Solo::QUORUM));
+    wire::put_bytes(&mut first, &ours.certificate(ours.header(), "_HEADER", &Solo::QUORUM));
     for gap in 0..3 {
         for (history, solo) in [("its own", &mut ours), ("another", &mut theirs)] {
             let request = Request { catching_up: true, ..Request::new(floor, Hash::default(), Header::query(floor)) };
@@ -194,9 +194,9 @@ fn lies<'a>(insider: &Insider<'a>) -> Cases<'a> {
         edited("bytes after the end", &|forgery, _| forgery.trie().path.push(Hash::default())),
         edited("a later time", &|forgery, _| forgery.header.time.0 += 1),
         edited("a limit that was not asked for", &|forgery, _| forgery.pieces[0].head.last = Some(vec![9.into()])),
-        signed("eight signers", "_FINALIZE", &Solo::QUORUM[1..]),
-        signed("a signer twice", "_FINALIZE", &[0, 0, 1, 2, 3, 4, 5, 6, 7]),
-        signed("votes that are not final", "_NOTARIZE", &Solo::QUORUM),
+        signed("eight signers", "_HEADER", &Solo::QUORUM[1..]),
+        signed("a signer twice", "_HEADER", &[0, 0, 1, 2, 3, 4, 5, 6, 7]),
+        signed("signatures in the domain of consensus", "_FINALIZE", &Solo::QUORUM),
         other("another table", "SELECT * FROM funds", "SELECT * FROM nothing"),
         other("a short page", "SELECT * FROM entries LIMIT 2", "SELECT * FROM entries LIMIT 1"),
         other("a sum from bounds", "SELECT SUM(id) FROM entries", "SELECT MAX(id) FROM entries"),

@@ -31,6 +31,7 @@ pub enum Domain {
     Busy = 15,
     /// The last bytes of a transaction's id.
     Checksum = 16,
+    Block = 17,
 }
 
 /// The domain goes in BLAKE3's key, where it costs nothing. A prefix would push a branch into another block.

@@ -1,11 +1,12 @@
 //! What a quorum signs.
 
 use crate::{
-    Condition, Domain, Hash, Height, Moment, Order, Query, Rows, Scan, Timestamp, digest, system::headers, wire,
+    Condition, Domain, Hash, HeaderId, Height, Moment, Order, Query, Rows, Scan, Timestamp, digest, system::headers,
+    wire,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// A block's header. Its hash is the block's name in consensus, so one certificate covers all of this.
+/// The result of executing a final block. It is a pure function of the chain of blocks, so honest servers agree on it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Header {
     pub network: Hash,
@@ -16,12 +17,12 @@ pub struct Header {
     pub time: Timestamp,
     /// The round of consensus that made the block.
     pub view: u64,
-    pub parent_view: u64,
-    /// The number of the server that proposed it.
+    /// The number of the server that proposed the block.
     pub leader: u16,
+    /// The hash of the header before.
     pub parent: Hash,
-    /// See [`crate::SignedTransaction::body_hash`].
-    pub body: Hash,
+    /// The digest by which consensus knows the block.
+    pub block: Hash,
     /// The root of the state after the block.
     pub state: Hash,
     /// The committee of the next epoch.
@@ -31,6 +32,10 @@ pub struct Header {
 impl Header {
     pub fn hash(&self) -> Hash {
         digest(Domain::Header, &wire::encode(self))
+    }
+
+    pub fn id(&self) -> HeaderId {
+        HeaderId { epoch: self.epoch, height: self.height, time: self.time, hash: self.hash() }
     }
 
     /// Looks up the header at `height`, which every later state holds.

@@ -11,6 +11,7 @@
 
 mod busy;
 mod catalogue;
+mod certificate;
 mod claim;
 mod condition;
 mod datum;
@@ -53,6 +54,7 @@ pub mod wire;
 
 pub use busy::{BusyNote, Excess};
 pub use catalogue::{Catalogue, Era, TableId, TrieId};
+pub use certificate::{HeaderDomain, HeaderId};
 pub use claim::{Balance, Claim, Figure, Guard, Unmet};
 pub use condition::{Comparison, Condition};
 pub use datum::Datum;

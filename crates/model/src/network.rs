@@ -1,6 +1,6 @@
 //! How a network began, and so all that a phone must take on trust.
 
-use crate::{Domain, Hash, Header, Height, PublicKey, SignedTransaction, Timestamp, digest, wire};
+use crate::{Domain, Hash, Header, Height, PublicKey, Timestamp, digest, wire};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -48,7 +48,7 @@ impl Founding {
         [b"troth/".as_slice(), &self.id().0].concat()
     }
 
-    /// The header at height 0.
+    /// The header at height 0, which no block has made.
     pub fn header(&self) -> Header {
         Header {
             network: self.id(),
@@ -56,10 +56,9 @@ impl Founding {
             height: Height(0),
             time: self.time,
             view: 0,
-            parent_view: 0,
             leader: 0,
             parent: Hash::default(),
-            body: SignedTransaction::body_hash(&[]),
+            block: Hash::default(),
             state: crate::state::root(self.catalogue, self.tries),
             next_committee: self.committee.hash(),
         }

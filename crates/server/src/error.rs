@@ -2,7 +2,7 @@
 
 use std::{io, net::SocketAddr, path::PathBuf, time::Duration};
 use troth_database::GenesisError;
-use troth_model::{Height, PublicKey};
+use troth_model::{Hash, Height, PublicKey};
 use troth_trie::StoreError;
 
 use crate::{BadSetting, DiskError};
@@ -66,8 +66,11 @@ pub enum Error {
          or the disk lost writes that it had called synced"
     )]
     Mismatched(Height),
-    #[error("the network finalised block {height}, but here {problem}; this server's data or version is wrong")]
-    Diverged { height: Height, problem: String },
+    #[error(
+        "a quorum has signed the header {certified} at height {height}, but this server computed {own}; its data, its \
+         memory or its version is wrong"
+    )]
+    Diverged { height: Height, own: Hash, certified: Hash },
     #[error("the server stopped because a part of it failed: {0}")]
     Failed(String),
 }
@@ -81,6 +84,7 @@ impl Error {
                 | Self::DamagedLog(_)
                 | Self::Mismatched(_)
                 | Self::Foreign(_)
+                | Self::Diverged { .. }
                 | Self::FarBehind(_)
                 | Self::LongReplay(_)
         )

@@ -1,7 +1,8 @@
 //! Final blocks for whoever follows this server: what is kept for them, and the message that carries it.
 //!
-//! Not every block has a certificate of its own, but every state holds all earlier headers. So a *run* of blocks comes
-//! with the proof of its last header under the newest certified one, and each header vouches for the one before.
+//! Not every header has a certificate of its own, but every state holds all earlier headers. So a *run* of blocks comes
+//! with the proof of its last block's header under the newest certified one. That header names the block, and each block
+//! names the one before.
 
 use bytes::Bytes;
 use commonware_codec::{Decode, Encode};
@@ -47,6 +48,8 @@ pub struct Excerpt {
 /// Blocks that are proven final, each the parent of the next. There may be none.
 pub struct Run {
     pub blocks: Vec<Block>,
+    /// The header that executing the last block must give.
+    pub last_header: Option<Header>,
     /// The sender's newest header: the last block's, or a later one.
     pub newest: Certified,
 }
@@ -65,7 +68,7 @@ impl Feed {
         {
             recent.bytes -= oldest.len();
         }
-        recent.blocks.push_back((block.header().height, bytes));
+        recent.blocks.push_back((block.head().height, bytes));
     }
 
     /// Empty unless the block at `from` is still in memory.
@@ -117,24 +120,26 @@ impl Run {
 
         let mut blocks = Vec::<Block>::new();
         while !reader.0.is_empty() {
-            // Decoding holds the transactions to the header's `body`.
+            // Decoding holds the transactions to the head's `body`.
             let block = Block::decode_cfg(Bytes::copy_from_slice(reader.bytes()?), chain);
             let block = block.map_err(|_| Malformed("block"))?;
             let follows = match blocks.last() {
-                Some(parent) => block.header().parent == parent.header().hash(),
-                None => block.header().height == from,
+                Some(parent) => block.head().parent == parent.head().hash(),
+                None => block.head().height == from,
             };
             if !follows || blocks.len() == RUN_BLOCKS {
                 return Err(Malformed("run of blocks: they are not those that were asked for").into());
             }
             blocks.push(block);
         }
-        if let Some(last) = blocks.last().map(Block::header) {
-            let proven = troth_verify::past_header(last.height, &newest, certifier.trust().catalogue(), proof.proofs)?;
-            if proven.as_ref() != Some(last) {
+        let mut last_header = None;
+        if let Some(last) = blocks.last().map(Block::head) {
+            let catalogue = certifier.trust().catalogue();
+            last_header = troth_verify::past_header(last.height, &newest, catalogue, proof.proofs)?.into_inner();
+            if last_header.as_ref().is_none_or(|header| header.block != last.hash()) {
                 return Err(Malformed("run of blocks: they are not final").into());
             }
         }
-        Ok(Self { blocks, newest })
+        Ok(Self { blocks, last_header, newest })
     }
 }

@@ -1,13 +1,13 @@
 //! A server: agrees on blocks with its peers, takes transactions, and answers queries with proofs.
 //!
 //! ```text
-//! phones ─▶ Service ─▶ gossip ─▶ pending ─▶ execution ◀─▶ consensus ◀─▶ peers
-//!              ▲                               │  │           │
-//!              └──── newest certified state ───┘  ▼           ▼
-//!                                               store     block log
+//! phones ─▶ Service ─▶ gossip ─▶ pending ─▶ ordering ◀─▶ consensus ─▶ block log
+//!              ▲                               ▲                          │
+//!              │                        window │                          ▼
+//!              └─── certified state ─── certification ◀── headers ── execution ─▶ store
 //! ```
 //!
-//! Beside these a relay carries previews and blocks, and a timekeeper has the peers stamp phones' nonces with the time.
+//! Beside these a relay carries blocks, and a timekeeper has the peers stamp phones' nonces with the time.
 //! A clock check compares the wall clock with the peers' clocks.
 //!
 //! The core, [`Server`], has no threads, files, sockets or clocks of its own. It takes them from a [`Runtime`], its
@@ -15,6 +15,7 @@
 //! writes the folders of a new network, and [`run`] runs the server of one folder. A [`Mirror`] offers the same
 //! [`Service`] without a vote.
 
+mod certification;
 mod clock_check;
 mod consensus;
 mod error;
@@ -23,6 +24,7 @@ mod feed;
 mod gossip;
 mod host;
 mod links;
+mod ordering;
 mod overload;
 mod pending;
 mod relay;
@@ -36,7 +38,8 @@ mod shared_proofs;
 mod signatures;
 mod timekeeper;
 
-pub use consensus::write_transactions;
+pub use certification::HeaderMessage;
+pub use consensus::{Anchor, Head, write_transactions};
 pub use error::Error;
 pub use host::{
     Addresses, Mirror, Plan, Status, Usage, add_mirrors, cors, cpu_time, disk_bytes, fit_to_memory, found,

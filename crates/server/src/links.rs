@@ -17,10 +17,10 @@ use futures::{FutureExt, future};
 use troth_model::{Committee, Founding};
 
 use crate::{
-    Error,
+    Error, HeaderMessage,
     consensus::{Block, Chain, Scheme},
     gossip,
-    relay::{BITMAP_MESSAGE_BYTES_MAX, NAMES_BYTES_MAX},
+    relay::{ASK_BYTES_MAX, NAMES_BYTES_MAX},
 };
 use inbound::BoundedReceiver;
 use outbound::BoundedSender;
@@ -34,12 +34,12 @@ pub const CHANNELS: [(Channel, Quota); 12] = [
     (0, Quota::per_second(NZU32!(256))), // votes
     (1, Quota::per_second(NZU32!(256))), // certificates
     (2, Quota::per_second(NZU32!(256))), // missing certificates
-    (3, Quota::per_second(NZU32!(32))),  // outlines of proposed blocks
+    (3, Quota::per_second(NZU32!(32))),  // proposed blocks
     (4, Quota::per_second(NZU32!(64))),  // missing blocks
     (5, Quota::per_second(NZU32!(128))), // transactions
     (6, Quota::per_second(NZU32!(32))),  // what a restarted server has signed
     (7, Quota::per_second(NZU32!(512))), // time readings
-    (8, Quota::per_second(NZU32!(32))),  // lists of previews
+    (8, Quota::per_second(NZU32!(128))), // signatures of headers
     (9, Quota::per_second(NZU32!(8))),   // busy notes
     (10, Quota::per_second(NZU32!(32))), // asks for listed transactions
     (11, Quota::per_second(NZU32!(32))), // clock probes
@@ -78,9 +78,7 @@ pub fn bounded<S: Clone, R: Receiver<PublicKey = PeerKey>>(
         drains.push(drain);
         (BoundedSender::new(sender, chain.servers.iter().filter(|&peer| peer != own), message_bytes_max), receiver)
     });
-    // One task drains them all, and lists before outlines. A voter that sees a block's outline overtake the list that
-    // was sent just before it asks for the whole block.
-    (channels, future::join_all(drains.into_iter().rev()).map(drop))
+    (channels, future::join_all(drains).map(drop))
 }
 
 /// The longest message that the network must carry: a full block with its certificate, or with its names.
@@ -95,17 +93,17 @@ fn channel_bytes_max(chain: &Chain) -> [usize; CHANNELS.len()] {
     let certificate = simplex::max_payload_size::<Scheme, Digest>(servers);
     let block = marshal::max_payload_size::<Standard<Block>, Scheme>(servers, chain);
     [
-        certificate,                  // votes
-        certificate,                  // certificates
-        certificate,                  // missing certificates
-        BITMAP_MESSAGE_BYTES_MAX,     // outlines of proposed blocks
-        block,                        // missing blocks
-        gossip::MESSAGE_BYTES_MAX,    // transactions
-        4 * certificate + FEW_FIELDS, // what a restarted server has signed
-        FEW_FIELDS,                   // time readings
-        block + NAMES_BYTES_MAX,      // lists of previews
-        FEW_FIELDS,                   // busy notes
-        BITMAP_MESSAGE_BYTES_MAX,     // asks for listed transactions
-        FEW_FIELDS,                   // clock probes
+        certificate,                                   // votes
+        certificate,                                   // certificates
+        certificate,                                   // missing certificates
+        block + NAMES_BYTES_MAX,                       // proposed blocks
+        block,                                         // missing blocks
+        gossip::MESSAGE_BYTES_MAX,                     // transactions
+        4 * certificate + FEW_FIELDS,                  // what a restarted server has signed
+        FEW_FIELDS,                                    // time readings
+        HeaderMessage::bytes_max(chain.servers.len()), // signatures of headers
+        FEW_FIELDS,                                    // busy notes
+        ASK_BYTES_MAX,                                 // asks for listed transactions
+        FEW_FIELDS,                                    // clock probes
     ]
 }

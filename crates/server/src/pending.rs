@@ -1,4 +1,4 @@
-//! The transactions that wait for a block. Each has a good signature, and is held until it is included or expires.
+//! The transactions that wait for a block. Each has a good signature, and is held until its block is final or it expires.
 //!
 //! Each member has two lanes, one for its own key and one for its staff's, and what one lane may take is bounded so
 //! that the others always find room. A thief with a staff key therefore cannot shut out its revocation.
@@ -15,7 +15,7 @@ use std::{
     time::Duration,
 };
 use troth_database::{Allowance, Signer, work};
-use troth_model::{SignedTransaction, Timestamp, TransactionId};
+use troth_model::{Height, SignedTransaction, Timestamp, TransactionId};
 
 /// How often [`Pending::tick`] is to be called.
 pub const TICK: Duration = Duration::from_millis(100);
@@ -23,6 +23,8 @@ pub const TICK: Duration = Duration::from_millis(100);
 const LATE_TICKS: usize = 10;
 /// Gossip that is more blocks behind than this finds its transactions final, and checks nothing.
 const REMEMBERED_BLOCKS: usize = 4;
+/// Only two blocks with transactions can be uncertified, but this server may lag behind the certificates.
+const ORDERED_BLOCKS_MAX: usize = 8;
 
 #[derive(Clone)]
 pub struct Pending(Arc<Mutex<Queue>>);
@@ -36,9 +38,9 @@ struct Queue {
     untold: BTreeSet<TransactionId>,
     /// Of the last few blocks, those whose signatures were checked there. Each block's are sorted by id.
     vouched: VecDeque<Vec<SignedTransaction>>,
-    /// Of the last few blocks, those that became final before they were held. Their gossip may be halfway through its
-    /// checks. If they were added then, this server would propose what no other holds.
-    overtaken: VecDeque<BTreeSet<TransactionId>>,
+    /// The transactions of the last few final blocks that had any, with their places if they were held. No receipt may
+    /// show them yet. If late gossip or an impatient client added them again, they would be proposed again.
+    ordered: VecDeque<(Height, BTreeMap<TransactionId, Option<u64>>)>,
     arrived: u64,
     /// What that was at each of the last few ticks.
     arrived_before: VecDeque<u64>,
@@ -86,19 +88,14 @@ impl Pending {
     /// The caller has checked its signature.
     pub fn add(&self, signer: Signer, transaction: &SignedTransaction) -> Added {
         let queue = &mut *self.0.lock();
-        let id = transaction.id();
-        if queue.places.contains_key(&id) || queue.overtaken.iter().any(|ids| ids.contains(&id)) {
+        if queue.knows(transaction.id()) {
             return Added::AlreadyHeld;
         }
         if !queue.has_room(signer, transaction) {
             return Added::NoRoom;
         }
-        let (lane, bytes) = (queue.lanes.entry(signer).or_default(), transaction.bytes().len());
-        (lane.bytes, lane.intake) = (lane.bytes + bytes, lane.intake + bytes);
-        queue.bytes_free -= bytes;
-        queue.arrived += 1;
-        queue.places.insert(id, (signer, queue.arrived));
-        lane.by_arrival.insert(queue.arrived, transaction.clone());
+        queue.lanes.entry(signer).or_default().intake += transaction.bytes().len();
+        queue.insert(signer, transaction, None);
         Added::New
     }
 
@@ -164,13 +161,15 @@ impl Pending {
         self.0.lock().untold.clone()
     }
 
-    /// What to propose, in order, until `bytes` are passed. The member that has had the least work done goes next, so
-    /// whoever is left out of a full block comes earlier in the one after.
+    /// What to propose, in order, until `bytes` or the allowance are passed. The member that has had the least work done
+    /// goes next, so whoever is left out of a full block comes earlier in the one after. `estimate` gives the work of a
+    /// member's transaction.
     pub fn candidates(
         &self,
         bytes: usize,
         allowance: &Allowance,
         except: &BTreeSet<TransactionId>,
+        estimate: impl Fn(i64, &SignedTransaction) -> u64,
     ) -> Vec<SignedTransaction> {
         let (mut turns, mut used) = (Vec::new(), allowance.used.clone());
         for (signer, lane) in &self.0.lock().lanes {
@@ -179,39 +178,52 @@ impl Pending {
                 if *used >= allowance.member {
                     break;
                 }
-                turns.push(((*used, arrival), transaction.clone()));
-                *used += work::least(transaction);
+                let work = estimate(signer.member, transaction);
+                turns.push(((*used, arrival), work, transaction.clone()));
+                *used += work;
             }
         }
-        turns.sort_unstable_by_key(|(turn, _)| *turn);
-        let mut taken = 0;
-        let is_in_time = |transaction: &SignedTransaction| {
-            let before = taken;
-            taken += crate::consensus::encoded_len(transaction);
-            before < bytes
+        turns.sort_unstable_by_key(|(turn, ..)| *turn);
+        let mut taken_bytes = 0;
+        let mut likely_work = 0;
+        let mut least_work = 0;
+        let fits = |(_, work, transaction): &(_, u64, SignedTransaction)| {
+            let starts_in_time = taken_bytes < bytes && likely_work < allowance.block;
+            taken_bytes += crate::consensus::encoded_len(transaction);
+            likely_work += work;
+            least_work += work::least(transaction);
+            starts_in_time && least_work <= work::BLOCK_MAX
         };
-        turns.into_iter().map(|(_, transaction)| transaction).take_while(is_in_time).collect()
+        turns.into_iter().take_while(fits).map(|(.., transaction)| transaction).collect()
     }
 
-    /// For the transactions of one block.
-    pub fn remove<'a>(&self, transactions: impl IntoIterator<Item = &'a SignedTransaction>) {
+    /// Takes out the transactions of a final block, and keeps them out.
+    pub fn note_final(&self, height: Height, transactions: &[SignedTransaction]) {
         let queue = &mut *self.0.lock();
-        let (mut taken, mut overtaken) = (BTreeMap::<Signer, usize>::new(), BTreeSet::new());
-        for id in transactions.into_iter().map(SignedTransaction::id) {
-            match queue.remove(id) {
-                Some(signer) => *taken.entry(signer).or_default() += 1,
-                None => _ = overtaken.insert(id),
-            }
+        if !transactions.is_empty() {
+            let place = |one: &SignedTransaction| (one.id(), queue.places.get(&one.id()).map(|&(_, arrival)| arrival));
+            queue.ordered.push_front((height, transactions.iter().map(place).collect()));
+            queue.ordered.truncate(ORDERED_BLOCKS_MAX);
         }
-        if !overtaken.is_empty() {
-            queue.overtaken.push_front(overtaken);
-            queue.overtaken.truncate(REMEMBERED_BLOCKS);
+        queue.remove_together(transactions);
+    }
+
+    /// For a transaction that is in the final block at `height`, but got no receipt there. If a later block may still
+    /// include it for `signer`, it goes back to its old place. Otherwise a leader could censor by proposing.
+    pub fn note_left_out(&self, height: Height, transaction: &SignedTransaction, signer: Option<Signer>) {
+        let queue = &mut *self.0.lock();
+        let block = queue.ordered.iter_mut().find(|(other, _)| *other == height);
+        let arrival = block.and_then(|(_, ids)| ids.remove(&transaction.id())).flatten();
+        if let Some(signer) =
+            signer.filter(|&signer| !queue.knows(transaction.id()) && queue.has_space(signer, transaction))
+        {
+            queue.insert(signer, transaction, arrival);
         }
-        let (late, left) = (queue.last_late(), queue.pace.note_block(taken.values().sum(), queue.places.len()));
-        for (signer, count) in taken {
-            let lane = queue.lanes.entry(signer).or_default();
-            lane.backlog.note_block(count, lane.holds_any_up_to(late), left);
-        }
+    }
+
+    /// Takes out transactions that a mirror has finished passing on.
+    pub fn remove<'a>(&self, transactions: impl IntoIterator<Item = &'a SignedTransaction>) {
+        self.0.lock().remove_together(transactions);
     }
 
     /// Forgets all that no block after the one dated `time` may include.
@@ -224,11 +236,43 @@ impl Pending {
 }
 
 impl Queue {
+    fn knows(&self, id: TransactionId) -> bool {
+        self.places.contains_key(&id) || self.ordered.iter().any(|(_, ids)| ids.contains_key(&id))
+    }
+
+    fn has_room(&self, signer: Signer, transaction: &SignedTransaction) -> bool {
+        self.has_space(signer, transaction)
+            && self.lanes.get(&signer).map_or(0, |lane| lane.intake) < self.lane_bytes_per_s
+    }
+
     /// A lane may hold as much as is left free: half of all if it is alone, a third each for two, and so on. So
     /// nothing that was taken ever has to be thrown out for a newcomer.
-    fn has_room(&self, signer: Signer, transaction: &SignedTransaction) -> bool {
-        let (held, intake) = self.lanes.get(&signer).map_or((0, 0), |lane| (lane.bytes, lane.intake));
-        held + 2 * transaction.bytes().len() <= self.bytes_free && intake < self.lane_bytes_per_s
+    fn has_space(&self, signer: Signer, transaction: &SignedTransaction) -> bool {
+        self.lanes.get(&signer).map_or(0, |lane| lane.bytes) + 2 * transaction.bytes().len() <= self.bytes_free
+    }
+
+    /// Without an `arrival` of its own, it goes last.
+    fn insert(&mut self, signer: Signer, transaction: &SignedTransaction, arrival: Option<u64>) {
+        self.arrived += 1;
+        let arrival = arrival.unwrap_or(self.arrived);
+        let lane = self.lanes.entry(signer).or_default();
+        lane.bytes += transaction.bytes().len();
+        lane.by_arrival.insert(arrival, transaction.clone());
+        self.bytes_free -= transaction.bytes().len();
+        self.places.insert(transaction.id(), (signer, arrival));
+    }
+
+    /// They count as one block towards each lane's backlog.
+    fn remove_together<'a>(&mut self, transactions: impl IntoIterator<Item = &'a SignedTransaction>) {
+        let mut taken = BTreeMap::<Signer, usize>::new();
+        for signer in transactions.into_iter().filter_map(|one| self.remove(one.id())) {
+            *taken.entry(signer).or_default() += 1;
+        }
+        let (late, left) = (self.last_late(), self.pace.note_block(taken.values().sum(), self.places.len()));
+        for (signer, count) in taken {
+            let lane = self.lanes.entry(signer).or_default();
+            lane.backlog.note_block(count, lane.holds_any_up_to(late), left);
+        }
     }
 
     /// All that arrived up to this one are late.

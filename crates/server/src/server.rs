@@ -6,16 +6,18 @@ use futures::future;
 use std::{convert::Infallible, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 use troth_database::{Database, State};
-use troth_model::{Founding, Header, SecretKey};
+use troth_model::{Founding, Header, Height, SecretKey};
 use troth_trie::Store;
 
 use crate::{
     Context, Engine, Error, Limits, Links, Machine, PeerKey, Service, Timing,
+    certification::Certifier,
     consensus::{Log, Seat},
-    execution::{self, BlockSize, Executor, Shares, Worker},
+    execution::{self, Executor, Replica},
     feed::Feed,
     gossip::{Gossip, Unchecked},
     links,
+    ordering::Orderer,
     overload::Notary,
     pending::Pending,
     relay::{Assembly, Relay, Shelf, Stock},
@@ -45,8 +47,8 @@ const REASON_WAIT: Duration = Duration::from_secs(5);
 
 pub struct Server {
     seat: Seat,
-    /// The header of `saved`, if that is a snapshot whose block the log may not have yet.
-    anchor: Option<Header>,
+    /// The header of `saved`.
+    header: Header,
     timing: Timing,
     limits: Limits,
     database: Database,
@@ -56,6 +58,7 @@ pub struct Server {
     inbox: Inbox,
     timekeeper: Timekeeper,
     notary: Notary,
+    certifier: Certifier,
 }
 
 impl Server {
@@ -78,11 +81,27 @@ impl Server {
             Feed::new(limits.feed_bytes),
             SharedProofs::new(limits.shared_proof_bytes),
         );
-        let anchor = database.anchor().map(|(header, certificate)| seat.anchor_at(certificate).map(|()| header));
-        let anchor = anchor.transpose()?.filter(|header| header.height == saved.height());
+        if let Some((_, finalization)) = database.anchor() {
+            seat.anchor_at(finalization)?;
+        }
+        let header = database.header().unwrap_or_else(|| founding.header());
         let timekeeper = Timekeeper::new(founding, seat.number, key, seat.clock_check.clone())?;
         let notary = Notary::new(founding, seat.number, key, service.overload().clone());
-        Ok(Self { seat, anchor, timing, limits, database, saved, pending, service, inbox, timekeeper, notary })
+        let certifier = Certifier::new(founding, seat.number, key, service.clone(), seat.clock_check.clone())?;
+        Ok(Self {
+            seat,
+            header,
+            timing,
+            limits,
+            database,
+            saved,
+            pending,
+            service,
+            inbox,
+            timekeeper,
+            notary,
+            certifier,
+        })
     }
 
     pub fn number(&self) -> u16 {
@@ -123,7 +142,20 @@ impl Server {
             impl Blocker<PublicKey = PeerKey>,
         >,
     ) -> Result<Infallible, Error> {
-        let Self { seat, anchor, timing, limits, database, saved, pending, service, inbox, timekeeper, notary } = self;
+        let Self {
+            seat,
+            header,
+            timing,
+            limits,
+            database,
+            saved,
+            pending,
+            service,
+            inbox,
+            timekeeper,
+            notary,
+            certifier,
+        } = self;
         let Inbox { news, wishes, mut failures } = inbox;
         let Links { channels, peers, blocker } = links;
         let (channels, drain) = links::bounded(channels, &seat.chain, &seat.key);
@@ -133,12 +165,12 @@ impl Server {
             votes,
             certificates,
             missing_certificates,
-            outlines,
+            proposals,
             missing_blocks,
             (gossip_out, gossip_in),
             inquiries,
             stamps,
-            lists,
+            header_signatures,
             busy_notes,
             asks,
             clock_probes,
@@ -146,12 +178,17 @@ impl Server {
         let started = runtime.current();
         let clock_check = seat.clock_check.clone();
 
-        let (mailbox, jobs) = execution::mailbox();
+        let (orderer, final_blocks) =
+            Orderer::new(seat.number, &limits, pending.clone(), certifier.watermark(), header.height);
         let (shelf, own) = Shelf::new(seat.key.clone());
         let (log, marshal) =
-            Log::start(&runtime, &seat, mailbox.clone(), peers, blocker.clone(), shelf.clone(), missing_blocks).await?;
-        let header = if anchor.is_some() { anchor } else { log.header(saved.height()).await };
-        let header = header.filter(|header| header.state == saved.root()).ok_or(Error::Mismatched(saved.height()))?;
+            Log::start(&runtime, &seat, orderer.clone(), peers, blocker.clone(), shelf.clone(), missing_blocks).await?;
+        if header.network != seat.chain.network
+            || header.state != saved.root()
+            || !log_has(&log, &header, &database).await
+        {
+            return Err(Error::Mismatched(saved.height()));
+        }
         tracing::info!(server = seat.number, height = %header.height, "started");
         service.note_executed(&header);
         clock_check.note_final_block(header.time);
@@ -160,13 +197,11 @@ impl Server {
         service.feed().log.get_or_init(|| log.clone());
         let channels = [votes, certificates, missing_certificates, inquiries];
         let [simplex, rejoin, noting] =
-            seat.vote(&runtime, &log, mailbox.clone(), service.clone(), blocker, channels).await?;
+            seat.vote(&runtime, &log, orderer.clone(), service.clone(), blocker, channels).await?;
 
         let (saving, saver) = execution::saver(database.clone(), millis(timing.save_interval_ms), limits.unsaved_bytes);
         let gossip =
             Gossip { service: service.clone(), pending: pending.clone(), interval: millis(timing.gossip_interval_ms) };
-        let block_size = BlockSize::new(limits.block_bytes, millis(timing.leader_timeout_ms), seat.faults);
-        let shares = Shares::new(limits.member_work);
         let (unchecked, (checker, heard)) = (Unchecked::default(), mpsc::unbounded_channel());
         let relay = Relay {
             assembly: Assembly::new(
@@ -175,28 +210,27 @@ impl Server {
             ),
             pending: pending.clone(),
             witness: seat.witness.clone(),
-            executor: mailbox,
-            shelf: shelf.clone(),
+            shelf,
             own,
         };
-        let relaying = runtime.child("relay").spawn(|runtime| relay.run(runtime, [lists, outlines, asks]));
+        let relaying = runtime.child("relay").spawn(|runtime| relay.run(runtime, [proposals, asks]));
         let (network, hearer) = (seat.chain.network, unchecked.clone());
         let hearing = runtime.child("hearing").spawn(move |runtime| hearer.hear(runtime, network, gossip_in, checker));
-        let executor = Executor::new(seat.number, database, header, saved, pending, block_size, shares);
-        let (blocks_kept, patience) = (limits.blocks_kept, millis(timing.catch_up_timeout_ms));
-        let worker = Worker {
+        let (to_certifier, executed) = mpsc::channel(1);
+        let executor = Executor {
             server: seat.number,
-            chain: seat.chain.clone(),
-            executor,
-            witness: seat.witness.clone(),
+            final_height: header.height,
+            replica: Replica::new(database, header, saved),
+            orderer,
+            pending,
             log,
+            witness: seat.witness.clone(),
             service,
             saving,
-            shelf,
+            certifier: to_certifier,
             clock_check,
-            started,
-            blocks_kept,
-            patience,
+            blocks_kept: limits.blocks_kept,
+            patience: millis(timing.catch_up_timeout_ms),
             stuck_since: None,
         };
 
@@ -204,9 +238,11 @@ impl Server {
         let telling = runtime.child("telling").spawn(|runtime| teller.tell(runtime, news, gossip_out));
         let intake = runtime.child("intake").spawn(|runtime| timer.keep_time(runtime));
         let signing = runtime.child("notary").spawn(|runtime| notary.run(runtime, busy_notes));
-        // These four block, so each has a thread to itself and none holds up the engine.
+        // These five block, so each has a thread to itself and none holds up the engine.
         let thread = |name| runtime.child(name).dedicated();
-        let executor = thread("executor").spawn(|runtime| worker.run(runtime, jobs));
+        let executor = thread("executor").spawn(|runtime| executor.run(runtime, final_blocks));
+        let certifier =
+            thread("certifier").spawn(move |runtime| certifier.run(runtime, started, executed, header_signatures));
         let saver = thread("saver").spawn(|runtime| saver.run(runtime));
         let listening = thread("peers").spawn(|runtime| gossip.listen(runtime, unchecked, heard));
         let stamping = thread("timekeeper").spawn(|runtime| timekeeper.run(runtime, wishes, stamps));
@@ -226,7 +262,16 @@ impl Server {
             Some(failure) = failures.recv() => Err(failure.into()),
             Ok(Err(failure)) = saver => Err(failure),
             Ok(Err(failure)) = executor => Err(failure),
+            Ok(Err(failure)) = certifier => Err(failure),
             failure = ended => Err(failure),
         }
     }
+}
+
+/// Whether the saved state, whose header this is, belongs with the block log.
+async fn log_has(log: &Log, header: &Header, database: &Database) -> bool {
+    // The first header names no block, and the log may not have fetched that of a snapshot yet.
+    let is_starting_point =
+        header.height == Height(0) || database.anchor().is_some_and(|(anchor, _)| anchor == *header);
+    is_starting_point || log.block(header.height).await.is_some_and(|block| block.inner().head().hash() == header.block)
 }

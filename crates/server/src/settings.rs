@@ -19,7 +19,7 @@ pub struct Timing {
     pub block_interval_ms: u32,
     /// A round is given up if its leader has proposed nothing by then.
     pub leader_timeout_ms: u32,
-    /// A round is given up if its block has not been executed and voted for by then.
+    /// A round is given up if its block has not been voted for by then.
     pub round_timeout_ms: u32,
     /// A leader that has been silent this long is skipped without waiting.
     pub silence_timeout_ms: u32,
@@ -45,7 +45,7 @@ impl Default for Timing {
         Self {
             block_interval_ms: 250,
             leader_timeout_ms: 750,
-            round_timeout_ms: 1500,
+            round_timeout_ms: 1000,
             silence_timeout_ms: 2000,
             fetch_timeout_ms: 2000,
             gossip_interval_ms: 20,
@@ -62,7 +62,7 @@ impl Default for Timing {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
-    /// The transactions in a block that this server proposes.
+    /// The transactions in a block that this server proposes. Less makes the slowest servers lag less, and carries fewer rows.
     pub block_bytes: usize,
     /// The transactions that wait for a block.
     pub pending_bytes: usize,

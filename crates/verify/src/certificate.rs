@@ -1,32 +1,33 @@
 //! From what a phone takes on trust to a header that it can rely on.
 //!
-//! A certificate is the consensus engine's own finalization:
-//!
-//! ```text
-//! proposal    = varint(epoch) varint(view) varint(parent view) header hash
-//! certificate = proposal, u64be(n), one bit for each server (lowest first), varint(signers), their signatures
-//! signed      = varint(length of domain) domain proposal          domain = namespace + "_FINALIZE"
-//! ```
+//! A certificate holds the signatures that a quorum made once each had executed the header's block. [`HeaderId`] has its bytes.
 
 use crate::Rejection;
 use std::sync::Arc;
 use troth_model::{
-    Catalogue, Committee, Hash, Header, Malformed, Network, PublicKey, StampDomain,
-    wire::{self, Reader},
+    Catalogue, Committee, Founding, Hash, Header, HeaderDomain, HeaderId, Malformed, Network, PublicKey, Signature,
+    StampDomain, wire::Reader,
 };
 
 /// A network's founding, checked for consistency. It is all that is believed without proof.
 #[derive(Clone, Debug)]
 pub struct Trust {
     id: Hash,
-    committee: Committee,
+    validators: Validators,
     catalogue: Arc<Catalogue>,
-    /// What precedes a proposal in a vote to finalise it. Any other vote is for a block that may yet be abandoned.
-    vote_prefix: Vec<u8>,
     pub(crate) stamp_domain: StampDomain,
 }
 
-/// A header that a quorum has finalised. Cloning one is cheap.
+/// The committee of one epoch, as the signers of its headers. Servers check each other's signatures with this too, so
+/// no server can be made to serve a certificate that phones refuse.
+#[derive(Clone, Debug)]
+pub struct Validators {
+    epoch: u64,
+    committee: Committee,
+    domain: HeaderDomain,
+}
+
+/// A header that a quorum has signed. Cloning one is cheap.
 #[derive(Clone, Debug)]
 pub struct Certified(Arc<Evidence>);
 
@@ -50,52 +51,17 @@ impl Trust {
         }
         let catalogue = Catalogue::decode(catalogue).ok().filter(|catalogue| catalogue.hash() == founding.catalogue);
         let catalogue = catalogue.ok_or(Rejection::BadNetwork("its catalogue is not the one it was founded with"))?;
-        let mut vote_prefix = Vec::new();
-        wire::put_bytes(&mut vote_prefix, &[&founding.namespace(), b"_FINALIZE".as_slice()].concat());
-        let (committee, stamp_domain) = (founding.committee.clone(), StampDomain::new(founding));
-        Ok(Self { id: *id, committee, catalogue: catalogue.into(), vote_prefix, stamp_domain })
+        let validators = Validators::first(founding);
+        Ok(Self { id: *id, validators, catalogue: catalogue.into(), stamp_domain: StampDomain::new(founding) })
     }
 
     pub fn certify(&self, header: Header, certificate: &[u8]) -> Result<Certified, Rejection> {
         if header.network != self.id {
             return Err(Rejection::OtherNetwork(header.network));
         }
-        if header.epoch != 0 {
-            return Err(Rejection::OtherEpoch(header.epoch));
-        }
-
-        let (mut reader, hash) = (Reader(certificate), header.hash());
-        let (finalised, proposal) = reader.spanned(|reader| {
-            let (epoch, _view, _parent_view) = (reader.varint()?, reader.varint()?, reader.varint()?);
-            Ok((epoch, reader.get::<Hash>("certificate")?))
-        })?;
-        if finalised != (header.epoch, hash) {
-            return Err(Rejection::OtherHeader);
-        }
-
-        let signers = self.read_signers(&mut reader)?;
-        if signers.len() < self.committee.quorum() {
-            return Err(Rejection::TooFewSigners { got: signers.len(), quorum: self.committee.quorum() });
-        }
-        let vote = [&self.vote_prefix, proposal].concat();
-        for &signer in &signers {
-            if !self.committee.0[signer].signed(&vote, &reader.get("certificate")?) {
-                return Err(Rejection::BadSignature(signer));
-            }
-        }
-        reader.finish()?;
-        Ok(Certified(Arc::new(Evidence { header, hash, certificate: certificate.to_vec(), signers })))
-    }
-
-    /// Signers are bits, so none can be counted twice.
-    fn read_signers(&self, reader: &mut Reader) -> Result<Vec<usize>, Malformed> {
-        let servers = self.committee.0.len();
-        let (width, bits) = (reader.take(8)?, reader.take(servers.div_ceil(8))?);
-        let signers: Vec<usize> = (0..8 * bits.len()).filter(|n| bits[n / 8] >> (n % 8) & 1 == 1).collect();
-        let is_sound = width == (servers as u64).to_be_bytes()
-            && signers.iter().all(|&signer| signer < servers)
-            && reader.varint()? == signers.len() as u64;
-        if is_sound { Ok(signers) } else { Err(Malformed("certificate: its list of signers")) }
+        let id = header.id();
+        let signers = self.validators.check_certificate(&id, certificate)?;
+        Ok(Certified(Arc::new(Evidence { header, hash: id.hash, certificate: certificate.to_vec(), signers })))
     }
 
     pub fn id(&self) -> Hash {
@@ -103,12 +69,58 @@ impl Trust {
     }
 
     pub fn committee(&self) -> &Committee {
-        &self.committee
+        self.validators.committee()
     }
 
     /// The first catalogue.
     pub fn catalogue(&self) -> &Arc<Catalogue> {
         &self.catalogue
+    }
+}
+
+impl Validators {
+    pub fn first(founding: &Founding) -> Self {
+        Self { epoch: 0, committee: founding.committee.clone(), domain: HeaderDomain::new(founding) }
+    }
+
+    pub fn committee(&self) -> &Committee {
+        &self.committee
+    }
+
+    pub fn has_signed(&self, server: usize, header: &HeaderId, signature: &Signature) -> bool {
+        let key = self.committee.0.get(server).filter(|_| header.epoch == self.epoch);
+        key.is_some_and(|key| key.signed(&self.domain.message(header), signature))
+    }
+
+    /// Returns the signers' numbers, in order.
+    pub fn check_certificate(&self, header: &HeaderId, certificate: &[u8]) -> Result<Vec<usize>, Rejection> {
+        if header.epoch != self.epoch {
+            return Err(Rejection::OtherEpoch(header.epoch));
+        }
+        let mut reader = Reader(certificate);
+        if reader.get::<HeaderId>("certificate")? != *header {
+            return Err(Rejection::OtherHeader);
+        }
+        let signers = self.read_signers(&mut reader)?;
+        if signers.len() < self.committee.quorum() {
+            return Err(Rejection::TooFewSigners { got: signers.len(), quorum: self.committee.quorum() });
+        }
+        for &signer in &signers {
+            if !self.has_signed(signer, header, &reader.get("certificate")?) {
+                return Err(Rejection::BadSignature(signer));
+            }
+        }
+        Ok(signers)
+    }
+
+    /// Signers are bits, so none can be counted twice. One signature for each must follow, and nothing else.
+    fn read_signers(&self, reader: &mut Reader) -> Result<Vec<usize>, Malformed> {
+        let servers = self.committee.0.len();
+        let bits = reader.take(servers.div_ceil(8))?;
+        let signers: Vec<usize> = (0..8 * bits.len()).filter(|n| bits[n / 8] >> (n % 8) & 1 == 1).collect();
+        let is_sound =
+            signers.iter().all(|&signer| signer < servers) && reader.0.len() == signers.len() * size_of::<Signature>();
+        if is_sound { Ok(signers) } else { Err(Malformed("certificate: its list of signers")) }
     }
 }
 

@@ -142,14 +142,14 @@ fn a_mirror_whose_upstream_has_trimmed_its_blocks_takes_a_snapshot() {
     assert!(said(&site, 4).contains("which they may have trimmed"), "{}", said(&site, 4));
 }
 
-/// Changes the last header's state root, which leaves the blocks a chain, and the proof true of another.
+/// Changes the last block's time, which leaves the blocks a chain, and the proof true of another.
 fn forge(mut response: Response) -> Response {
     let (mut reader, mut last) = (Reader(&response.body), 0);
     reader.bytes().unwrap();
     while !reader.0.is_empty() {
         last = response.body.len() - reader.bytes().unwrap().len() - reader.0.len();
     }
-    response.body[last + 160] ^= 1;
+    response.body[last + 36] ^= 1;
     response
 }
 

@@ -90,6 +90,9 @@ pub struct ServerStatus {
     #[serde(default)]
     pub clock_error_ms: Option<i64>,
     pub height: Option<Height>,
+    /// How far it is behind the newest header that it knows a quorum to have signed.
+    #[serde(default)]
+    pub lag_ms: Option<u64>,
     #[serde(default)]
     pub cpu_ms: u64,
     #[serde(default)]

@@ -291,3 +291,35 @@ fn a_write_that_is_late_everywhere_goes_to_few_servers() {
     });
     assert_eq!(calls[..5], [(0, false), (2000, false), (2000, true), (4000, false), (7500, false)]);
 }
+
+#[test]
+fn a_server_that_is_behind_is_passed_over_at_once_and_asked_again_if_no_other_answers() {
+    let stage = Stage::new();
+    let behind = |call: &crate::Call, now: Now| match call.target.contains("again") {
+        true => soon(stage.reply(Script { time: now.wall, ..Script::at(3) })),
+        false => failing(Fault::refusal(503, "behind")),
+    };
+    for seed in 0..84 {
+        let mut client = stage.client(SERVERS, seed);
+        client.prefer(0);
+        let ran = run(
+            &mut client,
+            short_query(),
+            |call, now| if call.server == 0 { behind(call, now) } else { stage.honest(2) },
+        );
+        assert!(ran.result.is_ok() && ran.took <= 100 * MS, "seed {seed}: {:?}", ran.took);
+
+        let (honest, kind) = (seed as usize % SERVERS, seed as usize / SERVERS);
+        for timeout in [Duration::from_secs(2), Limits::default().timeout] {
+            let mut client =
+                Client::new(stage.certifier().into(), SERVERS, Limits { timeout, ..Limits::default() }, secret(seed));
+            let ran =
+                run(
+                    &mut client,
+                    query(),
+                    |call, now| if call.server == honest { behind(call, now) } else { bad(&stage, kind) },
+                );
+            assert!(ran.result.is_ok(), "seed {seed}, {timeout:?}: {:?}", ran.asked);
+        }
+    }
+}

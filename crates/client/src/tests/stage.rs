@@ -3,8 +3,9 @@
 use crate::{Accepted, Call, Certifier, Client, Delivery, Errand, Error, Event, Fault, Limits, Now, Question, Step};
 use std::{sync::LazyLock, time::Duration};
 use troth_model::{
-    Catalogue, Committee, Condition, Era, Founding, Hash, Header, Moment, Network, Nonce, Order, Query, Reply, Request,
-    Rows, Scan, SecretKey, Stamp, StampDomain, Submission, Table, TableId, TimeReading, Timestamp, Tree, TrieId,
+    Catalogue, Committee, Condition, Era, Founding, Header, HeaderDomain, HeaderId, Moment, Network, Nonce, Order,
+    Query, Reply, Request, Rows, Scan, SecretKey, Stamp, StampDomain, Submission, Table, TableId, TimeReading,
+    Timestamp, Tree, TrieId,
     proof::{Node, PieceHead, ProofWriter},
     state, system, wire,
 };
@@ -72,7 +73,7 @@ impl Stage {
         let position = catalogue.position(TrieId { table, index: 0, era: Era::Live });
         proofs.extend(tries.path(position).flat_map(|hash| hash.0));
 
-        let certificate = self.certificate(header.hash(), signers);
+        let certificate = self.certificate(header.id(), signers);
         let catalogue =
             if catalogue.hash() == founding.catalogue { Vec::new() } else { catalogue.with_proof(tries.hash()) };
         Reply::new(header, &certificate, &catalogue, &proofs).encode()
@@ -95,16 +96,9 @@ impl Stage {
         soon(self.reply(Script::at(height)))
     }
 
-    fn certificate(&self, header: Hash, signers: usize) -> Vec<u8> {
-        let proposal = [[0, 0, 0].as_slice(), &header.0].concat();
-        let mut vote = Vec::new();
-        wire::put_bytes(&mut vote, &[&self.network.founding.namespace(), b"_FINALIZE".as_slice()].concat());
-        vote.extend(&proposal);
-        let bits = (1u16 << signers) - 1;
-        let mut bytes =
-            [&proposal[..], &(SERVERS as u64).to_be_bytes(), &bits.to_le_bytes(), &[signers as u8]].concat();
-        bytes.extend(self.keys[..signers].iter().flat_map(|key| key.sign(&vote).0));
-        bytes
+    fn certificate(&self, header: HeaderId, signers: usize) -> Vec<u8> {
+        let message = HeaderDomain::new(&self.network.founding).message(&header);
+        header.certificate(SERVERS, &self.keys[..signers].iter().map(|key| key.sign(&message)).enumerate().collect())
     }
 }
 

@@ -36,6 +36,8 @@ pub struct Executed {
     pub left_out: Vec<(usize, Inadmissible)>,
     /// What each member's transactions took.
     pub work: BTreeMap<i64, u64>,
+    /// The part of that which was known before they ran: see [`work::least`].
+    pub least_work: BTreeMap<i64, u64>,
 }
 
 impl Executed {
@@ -80,7 +82,7 @@ pub fn block(
     let (since, bytes) = (Version::new(height, 0), wire::encode(parent_header));
     let (parent_height, parent_time) = (Cell::Int(parent_header.height.0 as i64), Cell::Int(parent_header.time.int()));
     tables.record(headers::TABLE, &[Cell::Int(since.0), Cell::Null, parent_height, parent_time, Cell::Bytes(&bytes)]);
-    Ok(Executed { state: tables.seal()?, left_out, work: spending.by_member })
+    Ok(Executed { state: tables.seal()?, left_out, work: spending.by_member, least_work: spending.least_by_member })
 }
 
 /// Runs each candidate that may be included, and records its receipt. Returns the others.
@@ -122,7 +124,7 @@ fn run_in_turn(
         included.insert(candidate.id());
         let receipt = Receipt { id: candidate.id(), version, member: signer.member, key: transaction.signer, ending };
         let receipt_work = tables.record(receipts::TABLE, &receipt.to_row(time, &mut Vec::new()));
-        spending.add(signer.member, work::least(candidate) + tables.work.done() + receipt_work);
+        spending.add(signer.member, work::least(candidate), tables.work.done() + receipt_work);
     }
     Ok(left_out)
 }

@@ -21,7 +21,7 @@ pub fn least(transaction: &SignedTransaction) -> u64 {
 }
 
 /// How much work a leader lets into its block. A transaction that starts within it runs to its end.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Allowance {
     pub block: u64,
     pub member: u64,
@@ -39,11 +39,12 @@ pub(super) struct Spending<'a> {
     allowance: &'a Allowance,
     total: u64,
     pub by_member: BTreeMap<i64, u64>,
+    pub least_by_member: BTreeMap<i64, u64>,
 }
 
 impl<'a> Spending<'a> {
     pub fn within(allowance: &'a Allowance) -> Self {
-        Self { allowance, total: 0, by_member: BTreeMap::new() }
+        Self { allowance, total: 0, by_member: BTreeMap::new(), least_by_member: BTreeMap::new() }
     }
 
     pub fn has_room_for(&self, member: i64) -> bool {
@@ -55,9 +56,10 @@ impl<'a> Spending<'a> {
         self.total < BLOCK_MAX.min(*block) && spent < *share
     }
 
-    pub fn add(&mut self, member: i64, work: u64) {
-        self.total += work;
-        *self.by_member.entry(member).or_default() += work;
+    pub fn add(&mut self, member: i64, least: u64, more: u64) {
+        self.total += least + more;
+        *self.by_member.entry(member).or_default() += least + more;
+        *self.least_by_member.entry(member).or_default() += least;
     }
 }
 

@@ -135,14 +135,14 @@ impl Genesis {
     }
 
     /// The same for restored rows, which must make the very state of `header`. That vouches for every rule.
-    /// The header and its certificate are saved with it: see [`crate::Database::anchor`].
-    pub fn finish_as(mut self, header: &Header, certificate: &[u8]) -> Result<State, GenesisError> {
+    /// The header and the proof that its block is final are saved with it: see [`crate::Database::anchor`].
+    pub fn finish_as(mut self, header: &Header, finalization: &[u8]) -> Result<State, GenesisError> {
         self.height = header.height;
         let (state, _) = self.build()?;
         if state.root() != header.state {
             return Err(GenesisError::Rule(format!("the rows are not the state at height {}", header.height)));
         }
-        saved::create(&state, Some((header.clone(), certificate.to_vec())))?;
+        saved::create(&state, Some((header.clone(), finalization.to_vec())))?;
         Ok(state)
     }
 

@@ -54,8 +54,8 @@ impl Network {
         assert_eq!(executed.work, proposed.work, "at height {height}");
         assert_eq!(executed.state.root(), proposed.state.root(), "at height {height}");
         *parent = Header { height, time, parent: parent.hash(), state: proposed.state.root(), ..parent.clone() };
-        leader.finalize(proposed.state, height.0.is_multiple_of(7));
-        voter.finalize(executed.state, true);
+        leader.finalize(proposed.state, parent, height.0.is_multiple_of(7));
+        voter.finalize(executed.state, parent, true);
         proposed.left_out.len()
     }
 

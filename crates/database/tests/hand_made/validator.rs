@@ -4,6 +4,7 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use std::sync::Arc;
 use troth_database::{Database, Genesis, MemoryBudget, State};
 use troth_model::Catalogue;
+use troth_model::Header;
 use troth_trie::MemoryStore;
 
 pub struct Validator {
@@ -21,8 +22,8 @@ impl Validator {
         Self { database, state, threads: ThreadPoolBuilder::new().num_threads(threads).build().unwrap() }
     }
 
-    pub fn finalize(&mut self, state: State, saves: bool) {
-        self.database.finalize(&state);
+    pub fn finalize(&mut self, state: State, header: &Header, saves: bool) {
+        self.database.finalize(&state, header);
         self.state = state;
         if saves {
             self.database.save().unwrap();

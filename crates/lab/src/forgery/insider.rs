@@ -53,7 +53,7 @@ impl<'a> Insider<'a> {
         tries.iter_mut().enumerate().for_each(|(position, trie)| trie.path = all.path(position).collect());
 
         let header = solo.header().clone();
-        let certificate = solo.certificate(&header, "_FINALIZE", &Solo::QUORUM);
+        let certificate = solo.certificate(&header, "_HEADER", &Solo::QUORUM);
         let (reading, catalogue, lineage, pieces) = Default::default();
         Self { solo, rows, tries, blank: Forgery { reading, header, certificate, catalogue, lineage, pieces } }
     }

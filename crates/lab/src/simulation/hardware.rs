@@ -22,9 +22,13 @@ pub struct Hardware {
     skew: Skew,
     files: Arc<Files>,
     drive: Arc<Drive>,
-    /// With its source of noise. Without it, execution takes no time.
-    speed: Option<(Speed, Mutex<StdRng>)>,
+    speed: SharedSpeed,
+    /// The source of its noise, if it had a speed at its start.
+    random: Option<Mutex<StdRng>>,
 }
+
+/// It can be taken away while the server runs. Without one, execution takes no time.
+pub type SharedSpeed = Arc<Mutex<Option<Speed>>>;
 
 /// How far a clock is ahead. It can be set while the clock runs.
 #[derive(Clone, Default)]
@@ -46,15 +50,9 @@ impl Skew {
 }
 
 impl Hardware {
-    pub fn new(
-        context: &mut Context,
-        skew: Skew,
-        files: Arc<Files>,
-        sync_time: Duration,
-        speed: Option<Speed>,
-    ) -> Self {
-        let speed = speed.map(|speed| (speed, StdRng::from_rng(context).into()));
-        Self { skew, files, drive: Arc::new(Drive { context: context.child("drive"), sync_time }), speed }
+    pub fn new(context: &mut Context, skew: Skew, files: Arc<Files>, sync_time: Duration, speed: SharedSpeed) -> Self {
+        let random = speed.lock().map(|_| StdRng::from_rng(context).into());
+        Self { skew, files, drive: Arc::new(Drive { context: context.child("drive"), sync_time }), speed, random }
     }
 }
 
@@ -70,7 +68,7 @@ impl Machine for Hardware {
     }
 
     fn execution_delay(&self, work: u64) -> Duration {
-        let Some((speed, random)) = &self.speed else { return Duration::ZERO };
+        let Some((speed, random)) = self.speed.lock().zip(self.random.as_ref()) else { return Duration::ZERO };
         let age = self.monotonic_time().duration_since(UNIX_EPOCH + START).expect("simulated time only advances");
         speed.block_time(work, age, &mut *random.lock())
     }

@@ -22,8 +22,6 @@ use report::{History, WRITE_WAIT_MAX, Write};
 
 const SERVERS: usize = 12;
 const SITES: usize = 3;
-/// One in each site, and none leads just after another.
-const FAULTY_SERVERS: [usize; 3] = [1, 5, 9];
 const HONEST_MEMBERS: u8 = 40;
 /// A client gives a write up after this many servers have refused it.
 const REFUSALS_MAX: usize = 7;
@@ -49,8 +47,8 @@ pub struct Load {
     pub rows_per_transaction: usize,
     /// How long is measured, after the warm-up.
     pub length: Duration,
-    /// Up to three servers are dead, or else commit this treachery.
-    pub faulty_servers: usize,
+    /// Up to three servers, which are dead or else commit this treachery. They lead in the order of their numbers.
+    pub faulty_servers: &'static [usize],
     pub treachery: Option<Treachery>,
 }
 
@@ -64,7 +62,7 @@ impl Default for Load {
             spell_factor: 2.0,
             rows_per_transaction: 20,
             length: super::speed::SPELL_PERIOD,
-            faulty_servers: 0,
+            faulty_servers: &[],
             treachery: None,
         }
     }
@@ -84,8 +82,8 @@ impl Load {
         })
     }
 
-    fn faulty(&self) -> &'static [usize] {
-        &FAULTY_SERVERS[..self.faulty_servers]
+    fn honest_servers(&self) -> Vec<usize> {
+        (0..SERVERS).filter(|server| !self.faulty_servers.contains(server)).collect()
     }
 
     async fn start_servers(&self, simulation: &mut Simulation, random: &mut StdRng) -> Vec<Speed> {
@@ -96,27 +94,28 @@ impl Load {
             spell_factor: self.spell_factor,
             spell_phase: Duration::ZERO,
         };
-        // Traitors that tell two sides different things split the servers evenly.
-        *simulation.wires.shared.sides.lock() = (1 << (SERVERS / 2)) - 1;
+        // Traitors that tell two sides different things split the honest servers evenly.
+        let honest = self.honest_servers();
+        *simulation.wires.shared.sides.lock() = honest[..honest.len() / 2].iter().map(|server| 1 << server).sum();
         let mut speeds = Vec::from_iter((0..SERVERS).map(speed));
         speeds.shuffle(random);
         for (server, &speed) in speeds.iter().enumerate() {
-            simulation.machines[server].speed = Some(speed);
-            simulation.machines[server].treachery = self.treachery.filter(|_| self.faulty().contains(&server));
+            simulation.set_speed(server, speed);
+            simulation.machines[server].treachery = self.treachery.filter(|_| self.faulty_servers.contains(&server));
             simulation.start(server).await;
         }
         for server in 0..SERVERS {
             simulation.service(server).reached(Height(4)).await;
         }
         if self.treachery.is_none() {
-            simulation.crash(self.faulty(), 0.0).await;
+            simulation.crash(self.faulty_servers, 0.0).await;
         }
         speeds
     }
 
     /// Writes arrive at random moments, from members whose shares follow Zipf's law.
     async fn offer_writes(&self, simulation: &Simulation, random: &mut StdRng) -> History {
-        let honest = Vec::from_iter((0..SERVERS).filter(|server| !self.faulty().contains(server)));
+        let honest = self.honest_servers();
         let ballast = &simulation.founded.ballast;
         let weight = ballast.weight_of_rows(self.rows_per_transaction);
         let costliest = ballast.costliest();
@@ -137,7 +136,7 @@ impl Load {
                 let transaction = sign(1 + random.sample(&members) as u8, weight);
                 history.writes.push(send(simulation, transaction, &honest, random));
             }
-            for (&server, member) in self.faulty().iter().zip(HONEST_MEMBERS + 1..=ballast::MEMBERS) {
+            for (&server, member) in self.faulty_servers.iter().zip(HONEST_MEMBERS + 1..=ballast::MEMBERS) {
                 if self.treachery == Some(Treachery::CostlyBlocks)
                     && simulation.service(server).pending() < COSTLY_TRANSACTIONS_HELD
                 {

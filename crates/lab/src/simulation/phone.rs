@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use troth_database::Genesis;
 use troth_model::{
-    Condition, Height, Moment, Order, Query, Receipt, Reply, Request, Rows, Scan, TableId, TransactionId, Value,
-    Versions, row,
+    Condition, Header, Height, Moment, Order, Query, Receipt, Reply, Request, Rows, Scan, TableId, TransactionId,
+    Value, Versions, row,
 };
 use troth_server::Refusal;
 use troth_trie::MemoryStore;
@@ -38,16 +38,24 @@ impl Simulation {
         (0..).map(TableId).zip(catalogue.tables()).map(whole).collect()
     }
 
-    /// Replaces a stopped server's state with `peer`'s newest, as its host would over HTTP.
+    /// Replaces a stopped server's state with `peer`'s newest anchor, as its host would over HTTP.
     pub fn take_snapshot(&mut self, server: usize, peer: usize) {
-        let (newest, _) = self.ask(peer, Receipt::query(self.note(0).id())).expect("the peer answers");
+        self.take_altered_snapshot(server, peer, |header| header);
+    }
+
+    /// The same under another header, which makes every later header that the server computes a wrong one.
+    pub fn take_altered_snapshot(&mut self, server: usize, peer: usize, alter: impl FnOnce(Header) -> Header) {
+        let anchor = self.service(peer).anchor().expect("the peer answers");
+        assert!(anchor.is_final(&self.network().founding));
         let (state, catalogue) = (Arc::new(MemoryStore::default()), (**self.trust.catalogue()).clone());
         let mut genesis = Genesis::new(state.clone(), catalogue, &std::env::temp_dir()).expect("the tables are sound");
-        for (table, rows) in (0..).map(TableId).zip(self.everything(peer, newest.header().height)) {
+        for (table, rows) in (0..).map(TableId).zip(self.everything(peer, anchor.header.height)) {
             let restore = |values: &Vec<Value>| genesis.restore(table, &row::encode(&row::cells(values)));
             rows.iter().try_for_each(restore).expect("the rows fit their table");
         }
-        genesis.finish_as(newest.header(), newest.certificate()).expect("the rows are the header's state");
+        genesis
+            .finish_as(&alter(anchor.header.clone()), &anchor.finalization)
+            .expect("the rows are the header's state");
         self.machines[server].disk.state = state;
     }
 
@@ -55,6 +63,8 @@ impl Simulation {
         let bytes = self.service(server).answer(&Request::new(Height(0), self.trust.catalogue().hash(), query))?;
         let reply = Reply::decode(&bytes).expect("the reply is well formed");
         let header = self.trust.certify(reply.header, reply.certificate).expect("the certificate holds");
+        // Servers count signers with the phone's own code, so a mistake there would otherwise pass unseen.
+        assert!(3 * header.signers().len() > 2 * self.machines.len(), "a certificate has too few signers");
         Ok((header, reply.proofs.into()))
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Any number of servers may crash, be cut off, or have a clock that is 2 s off. At most f at once are traitors, or have
 //! lost part of a disk and not yet recovered. At most f more have a clock that is off by up to a month. Traitors go on
-//! lying to the end.
+//! lying to the end. Machines differ in speed, and some cannot keep up during their slow spells.
 
 mod clocks;
 mod faults;
@@ -14,12 +14,16 @@ use troth_model::{Hash, Height, Timestamp};
 use troth_server::{Error, Newest};
 use troth_trie::StoreError;
 
-use super::{Disk, LastVote, Simulation, Treachery, wires::USUAL_LINK};
+use super::{Disk, LastVote, Simulation, Speed, Treachery, ballast::Weight, speed::SPELL_PERIOD, wires::USUAL_LINK};
 use record::Record;
 
 const STORM: Duration = Duration::from_secs(20);
 /// How soon after the storm every honest server must answer, vote, and get a write committed.
 const RECOVERY_MAX: Duration = Duration::from_secs(60);
+/// A storm has only about four writes a second, so each must be far costlier than a real one for execution to lag.
+const ROW_TIMES: [Duration; 3] = [Duration::from_micros(100), Duration::from_millis(10), Duration::from_millis(50)];
+/// What each of a traitor's costly transactions takes on a machine of middling speed. It has one ready for every turn.
+const COSTLY_TRANSACTION_TIME: Duration = Duration::from_millis(100);
 
 /// How often each thing happened.
 pub type Counts = BTreeMap<String, u64>;
@@ -29,6 +33,8 @@ struct Storm<'a> {
     servers: Vec<Condition>,
     record: Record,
     counts: Counts,
+    /// What is offered to traitors that fill their blocks, and how many they have been offered.
+    costly: Option<(Weight, i64)>,
 }
 
 /// What the storm knows of one server.
@@ -46,10 +52,12 @@ struct Condition {
 pub fn storm(seed: u64, servers: usize) -> (Counts, Hash) {
     Simulation::run_unstarted(seed, servers, async |simulation| {
         let conditions = (0..servers).map(|_| Condition::default()).collect();
-        let mut storm = Storm { simulation, servers: conditions, record: Record::default(), counts: Counts::new() };
+        let mut storm =
+            Storm { simulation, servers: conditions, record: Record::default(), counts: Counts::new(), costly: None };
         storm.begin(seed as usize).await;
         storm.rage().await;
         storm.heal().await;
+        storm.end_slow_execution().await;
         storm.step_and_correct_clocks().await;
         let last = storm.record.assert_all_is_kept(storm.simulation, &storm.honest()).await;
         let false_blocks = storm.simulation.watch().false_blocks.len();
@@ -73,10 +81,27 @@ impl Storm<'_> {
             let other = self.draw(&Treachery::ALL);
             treachery = self.draw(&[treachery, other]);
         }
+        let row_time = self.draw(&ROW_TIMES);
+        self.count(format!("a row takes {row_time:?}"));
+        if self.simulation.machines.iter().any(|machine| machine.treachery == Some(Treachery::CostlyBlocks)) {
+            let rows = COSTLY_TRANSACTION_TIME.div_duration_f64(row_time) as usize;
+            self.costly = Some((self.simulation.founded.ballast.weight_of_rows(rows), 0));
+        }
         for server in 0..self.servers.len() {
             self.simulation.machines[server].sync_time = Duration::from_millis(self.draw(&[1, 2, 5, 20]));
+            let speed = self.draw_speed(row_time);
+            self.simulation.set_speed(server, speed);
             self.set_clock_well(server);
             self.start(server).await;
+        }
+    }
+
+    /// Each machine is up to twice as quick or as slow as `row_time`, and has its slow spells at its own times.
+    fn draw_speed(&mut self, row_time: Duration) -> Speed {
+        Speed {
+            row_time: row_time.mul_f64(self.draw(&[0.5, 1.0, 1.0, 2.0])),
+            spell_factor: self.draw(&[1.0, 2.0, 4.0]),
+            spell_phase: self.simulation.runtime.random_range(Duration::ZERO..SPELL_PERIOD),
         }
     }
 
@@ -131,6 +156,21 @@ impl Storm<'_> {
         self.count(format!("recovered within {seconds:2} s"));
     }
 
+    /// The last fault to heal, so that recovery is checked on slow machines. One block can take them longer than a server
+    /// is allowed for its return after a clock's correction. Waits until no honest server is still working on an old block.
+    async fn end_slow_execution(&mut self) {
+        self.simulation.machines.iter().for_each(|machine| *machine.speed.lock() = None);
+        let ended = self.simulation.now();
+        while self
+            .honest()
+            .into_iter()
+            .any(|server| self.newest(server).is_none_or(|newest| newest.header.time <= ended))
+        {
+            assert!(self.simulation.now().since(ended) < RECOVERY_MAX, "a server stays behind on a quick machine");
+            self.tick().await;
+        }
+    }
+
     /// Lets a moment pass, and then does what each server's host would.
     async fn tick(&mut self) {
         let moment = Duration::from_millis(self.simulation.runtime.random_range(1..50));
@@ -149,13 +189,26 @@ impl Storm<'_> {
                 None => {}
             }
             self.try_snapshot(server).await;
+            self.offer_costly_work(server);
             if let Some(newest) = self.newest(server) {
                 self.record.observe(self.simulation, server, &newest.header);
                 let vote = self.simulation.last_vote(server);
                 self.servers[server].forgetful_since.take_if(|since| vote > *since && vote.is_final);
             }
         }
-        assert_eq!(self.simulation.misdeeds(), [], "an honest server cast a vote that it must not");
+        assert_eq!(self.simulation.misdeeds(), [], "an honest server signed what it must not");
+    }
+
+    fn offer_costly_work(&mut self, server: usize) {
+        let machine = &self.simulation.machines[server];
+        if let (Some(Treachery::CostlyBlocks), Some((service, _)), Some((weight, offered))) =
+            (machine.treachery, &machine.running, &mut self.costly)
+            && service.newest().is_ok()
+            && service.pending() == 0
+        {
+            *offered += 1;
+            let _ = service.offer(self.simulation.founded.ballast.sign(1, *offered, *weight, self.simulation.now()));
+        }
     }
 
     /// Does nothing to a server that is running or fetching.
@@ -170,7 +223,8 @@ impl Storm<'_> {
 
     async fn try_snapshot(&mut self, server: usize) {
         let Some(since) = self.servers[server].fetching_since else { return };
-        let is_recent = |&peer: &usize| self.newest(peer).is_some_and(|newest| newest.header.time > since);
+        let anchor = |peer: usize| self.simulation.machines[peer].running.as_ref()?.0.anchor().ok();
+        let is_recent = |&peer: &usize| anchor(peer).is_some_and(|anchor| anchor.header.time > since);
         let Some(peer) = (0..self.servers.len()).find(is_recent) else { return };
         self.simulation.take_snapshot(server, peer);
         (self.servers[server].needs_snapshot, self.servers[server].fetching_since) = (false, None);

@@ -14,12 +14,13 @@ use commonware_consensus::{
 use commonware_cryptography::{blake3::Digest, ed25519::PrivateKey};
 use commonware_p2p::{Channel, Recipients, simulated::SplitOrigin};
 use std::time::Duration;
-use troth_model::{Founding, Header, SecretKey, Timestamp, wire};
-use troth_server::{Limits, PeerKey, Timing};
+use troth_database::Allowance;
+use troth_model::{Founding, Hash, HeaderDomain, HeaderId, Height, SecretKey, Timestamp, wire};
+use troth_server::{Head, HeaderMessage, Limits, PeerKey, now};
 
 use super::{
-    watch::Vote,
-    wires::{BLOCKS, GOSSIP, PREVIEWS, Tap, VOTES},
+    watch::{Vote, signed_header},
+    wires::{BLOCKS, GOSSIP, HEADERS, Tap, VOTES, head_of},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,33 +33,44 @@ pub enum Treachery {
     Censors,
     /// It shows its blocks and votes to one side only, and supplies nothing that a peer has missed.
     Stalls,
+    /// It signs headers that no block leads to, as all of its kind do alike, and offers its signature as a certificate.
     FalseRoots,
-    /// It dates its blocks before their parents, or an hour ahead.
+    /// It dates its blocks before their parents or an hour ahead, or has them claim that the window is open.
     FalseTimes,
     /// It neither hears nor sends gossip, and fills its blocks to the limit with whatever it is offered.
     CostlyBlocks,
+    /// It shows its signatures of headers to one side only, and passes on no certificate.
+    WithholdsSignatures,
+    /// It orders what is pending, in valid blocks that allow no work, so that nothing in them gets a receipt.
+    AllowsNoWork,
 }
 
 pub struct Traitor {
     treachery: Treachery,
     keys: Scheme,
+    header_key: SecretKey,
+    header_domain: HeaderDomain,
 }
 
 impl Treachery {
-    pub const ALL: [Self; 6] =
-        [Self::Equivocates, Self::Twins, Self::Censors, Self::Stalls, Self::FalseRoots, Self::FalseTimes];
+    pub const ALL: [Self; 9] = [
+        Self::Equivocates,
+        Self::Twins,
+        Self::Censors,
+        Self::Stalls,
+        Self::FalseRoots,
+        Self::FalseTimes,
+        Self::CostlyBlocks,
+        Self::WithholdsSignatures,
+        Self::AllowsNoWork,
+    ];
 
-    /// The settings that its honest code runs with.
-    pub(super) fn settings(self, limits: Limits) -> (Timing, Limits) {
-        let timing = Timing::default();
+    /// The limits that its honest code runs with.
+    pub(super) fn limits(self, limits: Limits) -> Limits {
         match self {
-            Self::Censors => (timing, Limits { pending_bytes: 0, ..limits }),
-            // A leader fits its blocks to its own timeout, so a long one makes it propose full blocks.
-            Self::CostlyBlocks => (
-                Timing { leader_timeout_ms: 20_000, round_timeout_ms: 21_000, silence_timeout_ms: 22_000, ..timing },
-                Limits { member_work: u64::MAX, ..limits },
-            ),
-            _ => (timing, limits),
+            Self::Censors => Limits { pending_bytes: 0, ..limits },
+            Self::CostlyBlocks => Limits { member_work: u64::MAX, ..limits },
+            _ => limits,
         }
     }
 }
@@ -66,8 +78,10 @@ impl Treachery {
 impl Traitor {
     pub fn new(treachery: Treachery, founding: &Founding, key: &SecretKey) -> Self {
         let servers = troth_server::peer_keys(&founding.committee).expect("the committee is sound");
+        let header_key = SecretKey::from_seed(key.seed());
         let key = PrivateKey::decode(key.seed().to_vec()).expect("any 32 bytes are a key");
-        Self { treachery, keys: Scheme::signer(&founding.namespace(), servers, key).expect("it is a server's key") }
+        let keys = Scheme::signer(&founding.namespace(), servers, key).expect("it is a server's key");
+        Self { treachery, keys, header_key, header_domain: HeaderDomain::new(founding) }
     }
 
     pub fn has_twin(&self) -> bool {
@@ -93,34 +107,39 @@ impl Traitor {
         match (self.treachery, channel) {
             (Twins, _) => Some(tap.on_side(twin == SplitOrigin::Primary, to)),
             (Censors | CostlyBlocks, GOSSIP) => None,
-            (Stalls, _) => matches!(channel, VOTES | PREVIEWS | BLOCKS).then(|| tap.on_side(true, to)),
+            (Stalls, _) => matches!(channel, VOTES | BLOCKS).then(|| tap.on_side(true, to)),
             (Equivocates, BLOCKS) => {
                 self.propose(tap, tap.on_side(false, to), bytes);
                 Some(tap.on_side(true, to))
             }
             (Equivocates, _) if is_own_vote => Some(tap.on_side(true, to)),
-            (FalseRoots | FalseTimes, BLOCKS) => {
+            (FalseTimes | AllowsNoWork, BLOCKS) => {
                 let block = self.propose(tap, to.clone(), bytes);
-                tap.shared.watch.lock().false_blocks.insert(block);
+                tap.shared.watch.lock().false_blocks.extend((self.treachery == FalseTimes).then_some(block));
                 None
             }
-            (FalseRoots | FalseTimes, _) if is_own_vote => None,
+            (FalseTimes | AllowsNoWork, _) if is_own_vote => None,
+            (FalseRoots, HEADERS) => {
+                signed_header(bytes).into_iter().for_each(|header| self.sign_falsely(tap, header));
+                None
+            }
+            (WithholdsSignatures, HEADERS) => signed_header(bytes).map(|_| tap.on_side(true, to)),
             _ => Some(to.clone()),
         }
     }
 
     /// Sends a changed copy of `block`, with both votes for it.
     fn propose(&self, tap: &Tap, to: Recipients<PeerKey>, block: &[u8]) -> Digest {
-        let mut block = wire::Reader(block);
-        let header = block.bytes().and_then(|header| wire::decode(header, usize::MAX, "header"));
-        let header = self.falsify(header.expect("a block starts with its header"));
+        let (head, rest) = head_of(block);
+        let head = self.falsify(head, now(&tap.true_clock));
+        tap.shared.watch.lock().saw_proposal(&head);
         let mut forgery = Vec::new();
-        wire::put_bytes(&mut forgery, &wire::encode(&header));
-        forgery.extend(block.0);
+        wire::put_bytes(&mut forgery, &wire::encode(&head));
+        forgery.extend(rest);
         tap.send(BLOCKS, to.clone(), forgery);
 
-        let (round, digest) = (Round::new(Epoch::new(header.epoch), View::new(header.view)), Digest(header.hash().0));
-        let proposal = Proposal::new(round, View::new(header.parent_view), digest);
+        let (round, digest) = (Round::new(Epoch::new(head.epoch), View::new(head.view)), Digest(head.hash().0));
+        let proposal = Proposal::new(round, View::new(head.parent_view), digest);
         let first = Notarize::sign(&self.keys, proposal.clone()).map(Vote::Notarize);
         for vote in first.into_iter().chain(Finalize::sign(&self.keys, proposal).map(Vote::Finalize)) {
             tap.send(VOTES, to.clone(), vote.encode().into());
@@ -128,12 +147,26 @@ impl Traitor {
         digest
     }
 
-    fn falsify(&self, header: Header) -> Header {
-        match self.treachery {
-            Treachery::FalseRoots => Header { state: header.parent, ..header },
-            Treachery::FalseTimes if header.height.0.is_multiple_of(2) => Header { time: Timestamp(1), ..header },
-            Treachery::FalseTimes => Header { time: header.time.after(Duration::from_secs(3600)), ..header },
-            _ => Header { time: header.time.after(Duration::from_millis(1)), ..header },
+    fn falsify(&self, head: Head, now: Timestamp) -> Head {
+        match (self.treachery, head.height.0 % 3) {
+            (Treachery::FalseTimes, 0) => Head { time: Timestamp(1), ..head },
+            (Treachery::FalseTimes, 1) if head.last_filled[1] > Height(0) => {
+                Head { last_filled: [Height(0); 2], ..head }
+            }
+            // Slow clocks can hold the honest date back by an hour, and an hour after that would be no lie.
+            (Treachery::FalseTimes, _) => Head { time: head.time.max(now).after(Duration::from_secs(3600)), ..head },
+            (Treachery::AllowsNoWork, _) => Head { allowance: Allowance { block: 0, ..head.allowance }, ..head },
+            _ => Head { time: head.time.after(Duration::from_millis(1)), ..head },
+        }
+    }
+
+    fn sign_falsely(&self, tap: &Tap, header: HeaderId) {
+        let header = HeaderId { hash: Hash(header.hash.0.map(|byte| !byte)), ..header };
+        let signature = self.header_key.sign(&self.header_domain.message(&header));
+        let servers = tap.shared.addresses.len();
+        let in_every_name = header.certificate(servers, &(0..servers).map(|server| (server, signature)).collect());
+        for message in [HeaderMessage::Signature(header, signature), HeaderMessage::Certificate(in_every_name)] {
+            tap.send(HEADERS, Recipients::All, wire::encode(&message));
         }
     }
 }

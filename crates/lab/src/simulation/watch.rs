@@ -1,4 +1,4 @@
-//! Every vote and certificate that an honest server sends, whether or not it arrives.
+//! Every vote, certificate and signature of a header that an honest server sends, whether or not it arrives.
 
 use commonware_codec::{Decode, DecodeExt};
 use commonware_consensus::{
@@ -7,8 +7,8 @@ use commonware_consensus::{
 };
 use commonware_cryptography::blake3::Digest;
 use std::collections::{BTreeMap, BTreeSet};
-use troth_model::{Committee, Timestamp};
-use troth_server::Service;
+use troth_model::{Committee, Hash, HeaderId, Height, Timestamp, wire};
+use troth_server::{Head, HeaderMessage, Service};
 
 use super::knowledge::{Knowledge, Step};
 
@@ -19,6 +19,14 @@ type Certificate = types::Certificate<Scheme, Digest>;
 pub struct Watch {
     /// How many peers a starting server may do without. It hears 2f + 1, or all but f if that is fewer.
     unheard: usize,
+    /// How many honest servers are in any quorum.
+    honest_in_quorum: usize,
+    /// The view of each block that has been proposed, by its height and time.
+    proposals: BTreeMap<(Height, Timestamp), u64>,
+    /// The honest servers that have voted to finalise, by view.
+    finalisers: BTreeMap<u64, BTreeSet<usize>>,
+    /// The first header that an honest server signed at each height.
+    signed_headers: BTreeMap<Height, Hash>,
     /// By server and view.
     votes: BTreeMap<(usize, u64), Vec<Sent>>,
     /// Servers that have not voted since they started.
@@ -29,7 +37,7 @@ pub struct Watch {
     pub knowledge: Knowledge,
     /// Servers that have contradicted a vote of which they could not learn. See `journal/rejoining.md`.
     pub excused: BTreeSet<usize>,
-    /// Blocks with a false root or time.
+    /// Blocks that are not valid.
     pub false_blocks: BTreeSet<Digest>,
     pub misdeeds: Vec<Misdeed>,
 }
@@ -42,9 +50,28 @@ struct Sent {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Misdeed {
-    VotedWhileBehind { server: usize, executed_view: u64, final_view: u64 },
-    VotedTwice { server: usize, view: u64 },
-    FinalisedFalsehood { server: usize, view: u64 },
+    VotedWhileBehind {
+        server: usize,
+        executed_view: u64,
+        final_view: u64,
+    },
+    VotedTwice {
+        server: usize,
+        view: u64,
+    },
+    FinalisedFalsehood {
+        server: usize,
+        view: u64,
+    },
+    SignedBeforeFinal {
+        server: usize,
+        height: Height,
+    },
+    /// It is not the one that it, or another honest server, signed earlier.
+    SignedAnotherHeader {
+        server: usize,
+        height: Height,
+    },
 }
 
 /// How far a server has voted.
@@ -58,7 +85,8 @@ pub struct LastVote {
 impl Watch {
     pub fn new(committee: &Committee) -> Self {
         let (peers, faults) = (committee.0.len() - 1, committee.faults());
-        Self { unheard: peers.saturating_sub(2 * faults + 1).max(faults), ..Self::default() }
+        let unheard = peers.saturating_sub(2 * faults + 1).max(faults);
+        Self { unheard, honest_in_quorum: committee.quorum() - faults, ..Self::default() }
     }
 
     pub fn started(&mut self, server: usize, service: Service, now: Timestamp) {
@@ -93,7 +121,26 @@ impl Watch {
         if matches!(&vote, Vote::Finalize(vote) if self.false_blocks.contains(&vote.proposal.payload)) {
             self.misdeeds.push(Misdeed::FinalisedFalsehood { server, view });
         }
+        if matches!(vote, Vote::Finalize(_)) {
+            self.finalisers.entry(view).or_default().insert(server);
+        }
         earlier.push(Sent { vote, is_untraceable: false });
+    }
+
+    pub fn saw_proposal(&mut self, head: &Head) {
+        self.proposals.entry((head.height, head.time)).or_insert(head.view);
+    }
+
+    /// No block is final before enough honest servers have voted to finalise it, or one in a later view.
+    pub fn saw_header_message(&mut self, server: usize, bytes: &[u8]) {
+        let Some(HeaderId { height, time, hash, .. }) = signed_header(bytes) else { return };
+        let is_final = |&view: &u64| self.finalisers.range(view..).any(|(_, some)| some.len() >= self.honest_in_quorum);
+        if !self.proposals.get(&(height, time)).is_some_and(is_final) {
+            self.misdeeds.push(Misdeed::SignedBeforeFinal { server, height });
+        }
+        if *self.signed_headers.entry(height).or_insert(hash) != hash {
+            self.misdeeds.push(Misdeed::SignedAnotherHeader { server, height });
+        }
     }
 
     fn saw_first_vote(&mut self, server: usize, executed_view: u64) {
@@ -136,6 +183,14 @@ impl Watch {
             view,
             is_final: votes.iter().any(|sent| matches!(sent.vote, Vote::Finalize(_))),
         })
+    }
+}
+
+/// `None` if the message is a certificate.
+pub fn signed_header(message: &[u8]) -> Option<HeaderId> {
+    match wire::decode(message, usize::MAX, "message").expect("honest code has made it") {
+        HeaderMessage::Signature(header, _) => Some(header),
+        HeaderMessage::Certificate(_) => None,
     }
 }
 

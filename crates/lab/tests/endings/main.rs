@@ -10,7 +10,7 @@ use history::History;
 use std::collections::BTreeSet;
 use troth_model::{Ending, Reason, Receipt, Timestamp, reason::Name, system::receipts, wire};
 
-const ROOT: &str = "b7acc57206945732239f301cd7db3380cf080f35bc476a50d1866063270a6398";
+const ROOT: &str = "71c550675f204afb0b830f8727ccd0aea90d6890ace1fcdde7b48f730816fdd4";
 
 #[test]
 fn the_root_of_a_history_with_every_ending_is_as_pinned() {

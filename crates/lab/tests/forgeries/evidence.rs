@@ -25,7 +25,7 @@ fn stamps_that_were_checked_once_cover_only_the_nonces_under_them() {
 #[test]
 fn a_fork_names_its_headers_and_those_who_signed_both() {
     let signed = |header: Header, signers: &[usize]| {
-        SOLO.verifier.certify(header.clone(), &SOLO.certificate(&header, "_FINALIZE", signers)).unwrap()
+        SOLO.verifier.certify(header.clone(), &SOLO.certificate(&header, "_HEADER", signers)).unwrap()
     };
     let first = signed(SOLO.header().clone(), &Solo::QUORUM);
     for (height, words) in [(6, "two different headers at height 6"), (7, "at height 7, which does not descend")] {

@@ -340,14 +340,14 @@ fn no_17_a_wrong_epoch_chain_or_vote_a_stranger_and_a_key_that_anyone_can_sign_f
         SOLO.verifier.certify(header.clone(), &solo.certificate(header, kind, &Solo::QUORUM)).map(drop)
     };
     let header = SOLO.header();
-    assert_eq!(certify(&SOLO, header, "_FINALIZE"), Ok(()));
-    assert_eq!(certify(&SOLO, header, "_NOTARIZE"), Err(Rejection::BadSignature(0)));
-    assert_eq!(certify(&SOLO, &Header { epoch: 1, ..header.clone() }, "_FINALIZE"), Err(Rejection::OtherEpoch(1)));
+    assert_eq!(certify(&SOLO, header, "_HEADER"), Ok(()));
+    assert_eq!(certify(&SOLO, header, "_FINALIZE"), Err(Rejection::BadSignature(0)));
+    assert_eq!(certify(&SOLO, &Header { epoch: 1, ..header.clone() }, "_HEADER"), Err(Rejection::OtherEpoch(1)));
     // The same twelve keys, voting on another network.
-    assert_eq!(certify(&Solo::new(""), header, "_FINALIZE"), Err(Rejection::BadSignature(0)));
+    assert_eq!(certify(&Solo::new(""), header, "_HEADER"), Err(Rejection::BadSignature(0)));
 
-    let mut stranger = SOLO.certificate(header, "_FINALIZE", &Solo::QUORUM);
-    let second_byte_of_signers = stranger.len() - 9 * 64 - 2;
+    let mut stranger = SOLO.certificate(header, "_HEADER", &Solo::QUORUM);
+    let second_byte_of_signers = stranger.len() - 9 * 64 - 1;
     stranger[second_byte_of_signers] = 1 << (12 - 8);
     let refused = SOLO.verifier.certify(header.clone(), &stranger).unwrap_err();
     assert_eq!(refused, Malformed("certificate: its list of signers").into());
@@ -362,7 +362,7 @@ fn no_17_a_wrong_epoch_chain_or_vote_a_stranger_and_a_key_that_anyone_can_sign_f
 /// `every::bit_of_a_header_or_certificate` shows that no field is unsigned.
 #[test]
 fn no_18_a_true_signature_under_another_name_and_an_altered_time() {
-    let swapped = SOLO.certificate(SOLO.header(), "_FINALIZE", &[0, 1, 2, 3, 4, 5, 6, 8, 7]);
+    let swapped = SOLO.certificate(SOLO.header(), "_HEADER", &[0, 1, 2, 3, 4, 5, 6, 8, 7]);
     assert_eq!(refusal_of(AUDIT, |forgery| forgery.certificate = swapped), Rejection::BadSignature(7));
     assert_eq!(refusal_of(AUDIT, |forgery| forgery.header.time.0 += 1), Rejection::OtherHeader);
 }

@@ -118,7 +118,7 @@ fn vouched(solo: &Solo, sql: &str, nodes: Vec<Node>) -> Result<Vec<Vec<Datum>>, 
     let position = catalogue.position(TrieId { table: ONLY_TABLE, index: 0, era: Era::Live });
     let tries = state::climb(state::trie_hash(&forgery.trie().seal_of(0)), position, &forgery.trie().path);
     (forgery.header.height, forgery.header.state) = (Height(WRAP + 1), state::root(catalogue.hash(), tries));
-    forgery.certificate = solo.certificate(&forgery.header, "_FINALIZE", &Solo::QUORUM);
+    forgery.certificate = solo.certificate(&forgery.header, "_HEADER", &Solo::QUORUM);
 
     Handset::new(solo, 1, Limits::default()).select(sql, |_, request, time| {
         let honest = solo.serve(&Request { floor: Height(0), ..request.clone() }, time).unwrap();

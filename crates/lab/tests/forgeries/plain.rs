@@ -22,7 +22,7 @@ fn the_truth_is_believed() {
 #[test]
 fn any_nine_or_more_may_sign() {
     for signers in [Vec::from_iter(3..12), Vec::from_iter(0..12)] {
-        let certificate = SOLO.certificate(SOLO.header(), "_FINALIZE", &signers);
+        let certificate = SOLO.certificate(SOLO.header(), "_HEADER", &signers);
         assert_eq!(SOLO.verifier.certify(SOLO.header().clone(), &certificate).unwrap().signers(), signers);
     }
 }
@@ -82,7 +82,7 @@ fn an_answer_to_another_query_is_refused() {
 
 #[test]
 fn a_certificate_of_eight_signers_is_refused() {
-    let eight = SOLO.certificate(SOLO.header(), "_FINALIZE", &Solo::QUORUM[..8]);
+    let eight = SOLO.certificate(SOLO.header(), "_HEADER", &Solo::QUORUM[..8]);
     assert_eq!(
         refusal_of(AUDIT, |forgery| forgery.certificate = eight),
         Rejection::TooFewSigners { got: 8, quorum: 9 }
@@ -91,7 +91,7 @@ fn a_certificate_of_eight_signers_is_refused() {
 
 #[test]
 fn a_certificate_with_one_signer_repeated_is_refused() {
-    let mut repeated = SOLO.certificate(SOLO.header(), "_FINALIZE", &[0, 1, 2, 3, 4, 5, 6, 7, 7]);
+    let mut repeated = SOLO.certificate(SOLO.header(), "_HEADER", &[0, 1, 2, 3, 4, 5, 6, 7, 7]);
     let unsound = refusal_of(AUDIT, |forgery| forgery.certificate = repeated.clone());
     assert_eq!(unsound, Malformed("certificate: its list of signers").into());
 

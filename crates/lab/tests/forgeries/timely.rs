@@ -67,7 +67,7 @@ fn no_14_a_fork_made_of_one_true_history() {
         let mut evidence = Vec::new();
         for header in headers {
             wire::put(&mut evidence, header);
-            wire::put_bytes(&mut evidence, &solo.certificate(header, "_FINALIZE", &Solo::QUORUM));
+            wire::put_bytes(&mut evidence, &solo.certificate(header, "_HEADER", &Solo::QUORUM));
         }
         parts.into_iter().for_each(|part| wire::put_bytes(&mut evidence, part));
         solo.verifier.check_fork(&evidence).unwrap_err()

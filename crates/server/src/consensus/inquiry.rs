@@ -136,10 +136,12 @@ impl Inquiry {
         }
     }
 
-    /// Whether the engine may start, now that the blocks up to the view `executed` have been executed.
-    pub fn is_over(&self, now: SystemTime, executed: u64) -> bool {
+    /// Whether the engine may start, now that the log has the blocks up to the view `logged`, and those up to `executed`
+    /// have been executed. Only the log need keep pace, or a slow machine would never vote again while the load lasts.
+    pub fn is_over(&self, now: SystemTime, logged: u64, executed: u64) -> bool {
         let fresh = Vec::from_iter(self.answers.values().filter(|answer| now < answer.time + ANSWER_LIFE));
-        let is_caught_up = executed >= self.first_final_view && executed + LAG_VIEWS_MAX >= view_of(self.finalized());
+        let is_caught_up =
+            executed >= self.first_final_view && logged.max(executed) + LAG_VIEWS_MAX >= view_of(self.finalized());
         let has_passed = self.highest_view > self.first_highest_view + 2;
         let stands_still = now >= self.last_news + self.patience;
         // Nobody is left to hear, and too few vote. Liars who claim this falsely could as well stop voting.

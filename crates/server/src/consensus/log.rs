@@ -20,13 +20,13 @@ use commonware_storage::{
 };
 use commonware_utils::{NZDuration, NZU64, NZUsize};
 use std::num::NonZeroUsize;
-use troth_model::{Header, Height};
+use troth_model::Height;
 
 use super::{
     Block, FETCH_RETRY, LARGE_BUFFER_BYTES, MAILBOX_SIZE, SMALL_BUFFER_BYTES, Scheme, Seat, VIEWS_KEPT,
     witness::Finalization,
 };
-use crate::{Context, Engine, Error, Machine, PeerKey, execution, relay::Shelf, settings::millis};
+use crate::{Context, Engine, Error, Machine, PeerKey, ordering::Orderer, relay::Shelf, settings::millis};
 
 /// The log delivers no further block while this many wait for their states to be saved.
 pub const UNSAVED_BLOCKS_MAX: NonZeroUsize = NZUsize!(64);
@@ -37,11 +37,11 @@ type Mailbox = marshal::core::Mailbox<Scheme, Standard<Block>>;
 pub struct Log(Mailbox);
 
 impl Log {
-    /// Opens the log, and starts to deliver final blocks to `executor`, from about where it last saved.
+    /// Opens the log, and starts to deliver final blocks to `follower`, from about where it last saved.
     pub async fn start(
         runtime: &Context<impl Engine, impl Machine>,
         seat: &Seat,
-        executor: execution::Mailbox,
+        follower: Orderer,
         peers: impl Provider<PublicKey = PeerKey>,
         blocker: impl Blocker<PublicKey = PeerKey>,
         proposed: Shelf,
@@ -85,19 +85,15 @@ impl Log {
         let missing = crate::links::limit_replies(runtime.child("reply_budget"), missing);
         let backfill = resolver::p2p::init(runtime.child("backfill"), config, missing);
 
-        Ok((Self(mailbox), marshal.start(executor, proposed, backfill)))
+        Ok((Self(mailbox), marshal.start(follower, proposed, backfill)))
     }
 
     pub async fn block(&self, height: Height) -> Option<Digested<Block>> {
         self.0.get_block(types::Height::new(height.0)).await
     }
 
-    pub async fn header(&self, height: Height) -> Option<Header> {
-        Some(self.block(height).await?.inner().header().clone())
-    }
-
-    /// The certificate as phones read it. A block that became final through a descendant has none of its own.
-    pub async fn certificate(&self, height: Height) -> Option<Vec<u8>> {
+    /// A block that became final through a descendant has none of its own.
+    pub async fn finalization(&self, height: Height) -> Option<Vec<u8>> {
         Some(self.0.get_finalization(types::Height::new(height.0)).await?.encode().into())
     }
 

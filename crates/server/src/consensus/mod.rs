@@ -1,16 +1,21 @@
 //! The engine's wiring. `simplex` agrees on blocks; `marshal` logs them, fetches the missing ones, and
 //! delivers the final ones in order.
 
+mod anchor;
 mod application;
 mod block;
 mod gate;
 mod inquiry;
+mod leaders;
 mod log;
 mod notebook;
 mod rejoin;
 mod witness;
 
-pub use block::{BODY_BYTES_MAX, Block, Chain, Slot, encoded_len, read_transactions, write_transactions};
+pub use anchor::Anchor;
+pub use block::{
+    ALLOWANCE_MEMBERS_MAX, BODY_BYTES_MAX, Block, Chain, Head, Slot, encoded_len, read_transactions, write_transactions,
+};
 pub use log::{Log, UNSAVED_BLOCKS_MAX};
 pub use witness::Witness;
 
@@ -38,11 +43,12 @@ use troth_model::{Founding, Malformed, SecretKey};
 use troth_trie::StoreError;
 
 use crate::{
-    Context, Engine, Error, Limits, Machine, PeerKey, Runtime, Service, Timing, clock_check::ClockCheck, execution,
-    settings::millis,
+    Context, Engine, Error, Limits, Machine, PeerKey, Runtime, Service, Timing, clock_check::ClockCheck,
+    ordering::Orderer, settings::millis,
 };
 use application::Application;
 use inquiry::{Decision, Inquiry};
+use leaders::LeaderWatch;
 use notebook::Notebook;
 use rejoin::Rejoin;
 use witness::Finalization;
@@ -96,7 +102,7 @@ impl Seat {
             anchor: None,
             witness: Witness::default(),
             clock_check: ClockCheck::new(&founding.committee),
-            first_block: Block::new(founding.header(), Vec::new(), chain.servers[0].clone()),
+            first_block: Block::new(Head::first(founding), Vec::new(), chain.servers[0].clone()),
             // The committee cannot change yet, so the first epoch never ends.
             epochs: FixedEpocher::new(NZU64!(1 << 62)),
             pages: CacheRef::new(page_size(4096), NZUsize!(2048)),
@@ -106,10 +112,10 @@ impl Seat {
         })
     }
 
-    /// Starts the log from the block that `certificate` finalises, unless it is past that already.
-    pub fn anchor_at(&mut self, certificate: Vec<u8>) -> Result<(), StoreError> {
-        let anchor = Finalization::decode_cfg(certificate, &self.scheme.certificate_codec_config());
-        self.anchor = Some(anchor.map_err(|_| Malformed("certificate of a snapshot"))?);
+    /// Starts the log from the block that `finalization` finalises, unless it is past that already.
+    pub fn anchor_at(&mut self, finalization: Vec<u8>) -> Result<(), StoreError> {
+        let anchor = Finalization::decode_cfg(finalization, &self.scheme.certificate_codec_config());
+        self.anchor = Some(anchor.map_err(|_| Malformed("finalization of a snapshot"))?);
         Ok(())
     }
 
@@ -118,7 +124,7 @@ impl Seat {
         &self,
         runtime: &Context<impl Engine, impl Machine>,
         log: &Log,
-        executor: execution::Mailbox,
+        orderer: Orderer,
         service: Service,
         blocker: impl Blocker<PublicKey = PeerKey>,
         [votes, certificates, missing, inquiries]: [(impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>);
@@ -128,7 +134,13 @@ impl Seat {
         witness.read_journal(runtime, &self.partition(JOURNAL), &self.scheme, self.pages.clone()).await?;
         let inquiry = Inquiry::new(self, &witness, runtime.current());
         let notebook = Notebook::open(runtime.child("notebook"), self.partition("seen"), witness.clone()).await?;
-        let rejoin = Rejoin { scheme: self.scheme.clone(), witness: witness.clone(), log: log.clone(), service };
+        let rejoin = Rejoin {
+            scheme: self.scheme.clone(),
+            witness: witness.clone(),
+            log: log.clone(),
+            orderer: orderer.clone(),
+            service,
+        };
 
         let ((decide, decision), mut seat, log) = (oneshot::channel(), self.clone(), log.clone());
         let voting = runtime.child("voting").spawn(async move |runtime| {
@@ -141,10 +153,8 @@ impl Seat {
                         return runtime.log_failure().note_damage(format!("the gate cannot be read: {cause}"));
                     }
                 };
-            let (server, chain) = (seat.key.clone(), seat.chain.clone());
-            let block_interval = millis(seat.timing.block_interval_ms);
             let clock_check = seat.clock_check.clone();
-            let application = Application { server, chain, executor, clock_check, block_interval, silent_through };
+            let application = Application { orderer, clock_check, timing: seat.timing, silent_through };
             let _ =
                 seat.start_engine(&runtime, &log, application, witness, blocker, [votes, certificates, missing]).await;
         });
@@ -163,7 +173,7 @@ impl Seat {
         [votes, certificates, missing]: [(impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>); 3],
     ) -> Handle<()> {
         let (timing, scheme) = (self.timing, self.scheme.clone().open_above(application.silent_through));
-        // Deferred executes a block while its first votes gather, and withholds the final vote until that is done.
+        // Deferred checks a block while its first votes gather, and withholds the final vote until that is done.
         let deferred = Deferred::new(runtime.child("application"), application, log.mailbox(), self.epochs.clone());
         let config = simplex::Config {
             scheme,
@@ -171,7 +181,7 @@ impl Seat {
             blocker,
             automaton: deferred.clone(),
             relay: deferred.clone(),
-            reporter: Reporters::from((deferred, witness)),
+            reporter: Reporters::from((Reporters::from((deferred, witness)), LeaderWatch::new(self.chain.clone()))),
             track_historical_votes: false,
             strategy: Sequential,
             partition: self.partition(JOURNAL),

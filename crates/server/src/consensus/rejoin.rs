@@ -17,7 +17,7 @@ use super::{
     inquiry::{Decision, Inquiry},
     witness::{Testimony, Witness},
 };
-use crate::{PeerKey, Runtime, Service};
+use crate::{PeerKey, Runtime, Service, ordering::Orderer};
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
 
@@ -29,6 +29,7 @@ pub struct Rejoin {
     /// It has read all that the disk holds.
     pub witness: Witness,
     pub log: Log,
+    pub orderer: Orderer,
     pub service: Service,
 }
 
@@ -49,7 +50,7 @@ impl Rejoin {
                 biased;
                 () = runtime.sleep_until(next_question), if asking.is_some() => {
                     let (now, executed) = (runtime.current(), self.service.executed_view());
-                    match asking.take_if(|(inquiry, _)| inquiry.is_over(now, executed)) {
+                    match asking.take_if(|(inquiry, _)| inquiry.is_over(now, self.orderer.delivered_view(), executed)) {
                         Some((inquiry, decide)) => drop(decide.send(inquiry.decide())), // The server may be stopping.
                         None => drop(to_peers.send(Recipients::All, Message::encode(&(this_start, None)), true)),
                     }

@@ -1,4 +1,4 @@
-//! Gossip that has arrived, and waits for its signatures to be checked. A leader's preview may name it meanwhile.
+//! Gossip that has arrived, and waits for its signatures to be checked. A leader's block may name it meanwhile.
 
 use commonware_p2p::Receiver;
 use commonware_runtime::Clock;

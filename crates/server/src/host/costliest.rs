@@ -41,13 +41,12 @@ enum Target {
     WaitingQuery,
     /// A transaction that a member has signed, which joins the mempool.
     Write,
-    /// Copies of a transaction from a validator, which has no member's key: as gossip, a preview, or a whole block.
+    /// Copies of a transaction from a validator, which has no member's key: as gossip, a proposal, or a whole block.
     Gossip,
-    Preview,
+    Proposal,
     Block,
-    /// Any bytes as the list of a preview, or as the outline of a block.
+    /// Any bytes as the list of a proposed block.
     List,
-    Outline,
 }
 
 #[derive(Clone)]

@@ -113,7 +113,7 @@ fn serve(
         let fetch = pin!(async {
             match trouble {
                 Some(Error::LongReplay(replay)) => shortcut::take(dir, &peers, &limits, *replay).await,
-                _ => snapshot::fetch(dir, &peers, &limits, trouble).await,
+                _ => snapshot::fetch(dir, &peers, Some(&network.founding), &limits, trouble).await,
             }
         });
         match phones.block_on(future::select(fetch, &mut stop)) {
@@ -143,6 +143,7 @@ fn serve(
     let lookout = shortcut::Lookout {
         dir: dir.into(),
         peers,
+        founding: network.founding.clone(),
         service: server.service(),
         gain: millis(settings.timing.shortcut_gain_ms),
     };

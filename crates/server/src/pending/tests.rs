@@ -38,7 +38,11 @@ fn offer(pending: &Pending, signer: Signer, expiries: impl IntoIterator<Item = u
 
 fn proposed(pending: &Pending, bytes: usize, allowance: &Allowance, except: &[u64]) -> Vec<u64> {
     let except = except.iter().map(|&expiry| transaction(expiry).id()).collect();
-    pending.candidates(bytes, allowance, &except).iter().map(|transaction| transaction.id().expiry.0).collect()
+    pending
+        .candidates(bytes, allowance, &except, |_, one| work::least(one))
+        .iter()
+        .map(|transaction| transaction.id().expiry.0)
+        .collect()
 }
 
 #[test]
@@ -136,7 +140,7 @@ fn a_held_transaction_does_not_vouch_for_another_signature() {
 #[test]
 fn gossip_that_its_block_has_overtaken_is_not_held() {
     let pending = Pending::new(bytes(100), usize::MAX);
-    pending.remove(&[transaction(1)]);
+    pending.note_final(Height(1), &[transaction(1)]);
     offer(&pending, member(1), [1, 2]);
     assert_eq!(proposed(&pending, usize::MAX, &Allowance::WHOLE, &[]), [2]);
 }

@@ -4,8 +4,7 @@ use troth_model::SignedTransaction;
 
 use super::messages::{List, Name, Salt};
 use crate::{
-    consensus::{BODY_BYTES_MAX, encoded_len},
-    execution::Preview,
+    consensus::{BODY_BYTES_MAX, Head, encoded_len},
     gossip::Unchecked,
     pending::Pending,
 };
@@ -32,7 +31,7 @@ pub struct Gathering {
 impl Gathering {
     /// What an `earlier` copy of the list has found is kept.
     pub fn new(mut list: List, earlier: Option<Self>) -> Option<Self> {
-        let carried = std::mem::take(&mut list.preview.candidates);
+        let carried = std::mem::take(&mut list.carried);
         let earlier = earlier.filter(|earlier| earlier.is_of(&list));
         let (found, bytes) =
             earlier.map_or_else(|| (vec![None; list.names.len()], 0), |earlier| (earlier.found, earlier.bytes));
@@ -51,7 +50,7 @@ impl Gathering {
     }
 
     pub fn is_of(&self, list: &List) -> bool {
-        self.list.salt == list.salt && self.list.names == list.names
+        self.list.head == list.head && self.list.salt == list.salt && self.list.names == list.names
     }
 
     pub fn is_whole(&self) -> bool {
@@ -62,13 +61,9 @@ impl Gathering {
         self.found.iter().map(Option::is_none).collect()
     }
 
-    pub fn preview(&self) -> Option<Preview> {
-        Some(Preview { candidates: self.found.iter().cloned().collect::<Option<_>>()?, ..self.list.preview.clone() })
-    }
-
-    /// `None` while any of them is lacking.
-    pub fn body(&self, included: &[bool]) -> Option<Vec<SignedTransaction>> {
-        self.found.iter().zip(included).filter(|&(_, &is_in)| is_in).map(|(found, _)| found.clone()).collect()
+    /// `None` while any transaction is lacking.
+    pub fn parts(&self) -> Option<(Head, Vec<SignedTransaction>)> {
+        Some((self.list.head.clone(), self.found.iter().cloned().collect::<Option<_>>()?))
     }
 
     /// They come in the order of their names, so none is missed however many ids begin alike.

@@ -3,23 +3,20 @@
 use commonware_cryptography::{Blake3, Hasher};
 use std::ops::RangeInclusive;
 use troth_model::{
-    Hash, Header, SignedTransaction, Timestamp, TransactionId,
+    Hash, SignedTransaction, Timestamp, TransactionId,
     wire::{self, Reader},
 };
 
-use crate::{
-    consensus::{read_transactions, write_transactions},
-    execution::Preview,
-};
+use crate::consensus::{Head, read_transactions, write_transactions};
 
 /// More than fit in a block.
 const NAMES_MAX: usize = 1 << 16;
 /// What a [`List`] may take beyond the transactions that it carries.
 pub const NAMES_BYTES_MAX: usize = 16 * NAMES_MAX;
-/// An [`Outline`] or an [`Ask`]: at most a header, and one bit for each name.
-pub const BITMAP_MESSAGE_BYTES_MAX: usize = 1024 + NAMES_MAX / 8;
+/// A view, and one bit for each name.
+pub const ASK_BYTES_MAX: usize = size_of::<u64>() + NAMES_MAX / 8;
 
-/// Drawn for each preview, so that nobody can prepare two transactions with one name.
+/// Drawn for each block, so that nobody can prepare two transactions with one name.
 pub type Salt = [u8; 16];
 
 /// About nine bytes, by which whoever holds a transaction can find it.
@@ -31,25 +28,18 @@ pub struct Name {
     mark: [u8; 4],
 }
 
-/// A preview on the wire.
-#[derive(Clone)]
-pub struct List {
-    /// Its candidates are only those that travel whole.
-    pub preview: Preview,
-    pub salt: Salt,
-    /// Of every candidate, in order.
-    pub names: Vec<Name>,
-}
-
 /// A block on the wire.
 #[derive(Clone)]
-pub struct Outline {
-    pub header: Header,
-    /// Which of its preview's candidates make its body.
-    pub included: Vec<bool>,
+pub struct List {
+    pub head: Head,
+    pub salt: Salt,
+    /// Of every transaction, in order.
+    pub names: Vec<Name>,
+    /// Those that travel whole, in order.
+    pub carried: Vec<SignedTransaction>,
 }
 
-/// A voter's wish to have the list again, with more of its candidates whole.
+/// A voter's wish to have the list again, with more of its transactions whole.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Ask {
     pub view: u64,
@@ -76,53 +66,38 @@ impl Name {
 }
 
 impl List {
+    /// Expiries are written as their distances from the first, which are short.
     pub fn encode(&self) -> Vec<u8> {
-        let Preview { view, parent, time, allowance, candidates } = &self.preview;
-        let mut bytes = wire::encode(&(view, parent, time, allowance, self.salt, self.names.len() as u32));
+        let mut bytes = Vec::new();
+        wire::put_bytes(&mut bytes, &wire::encode(&self.head));
+        let base = self.names.first().map_or(0, |name| name.expiry.0);
+        wire::put(&mut bytes, &(self.salt, base, self.names.len() as u32));
         for Name { expiry, hash_start, mark } in &self.names {
-            wire::put_signed(&mut bytes, expiry.0.wrapping_sub(time.0) as i64);
+            wire::put_signed(&mut bytes, expiry.0.wrapping_sub(base) as i64);
             wire::put(&mut bytes, &(hash_start, mark));
         }
-        write_transactions(candidates, &mut bytes);
+        write_transactions(&self.carried, &mut bytes);
         bytes
     }
 
     pub fn view(bytes: &[u8]) -> Option<u64> {
-        Reader(bytes).get("view").ok()
+        Some(Head::decode(Reader(bytes).bytes().ok()?)?.view)
     }
 
     pub fn decode(network: Hash, bytes: &[u8]) -> Option<Self> {
         let mut reader = Reader(bytes);
-        let (view, parent, time, allowance, salt, count): (_, _, Timestamp, _, _, u32) = reader.get("list").ok()?;
+        let head = Head::decode(reader.bytes().ok()?)?;
+        let (salt, base, count): (_, u64, u32) = reader.get("list").ok()?;
         if count as usize > NAMES_MAX {
             return None;
         }
         let name = |_| {
-            let expiry = Timestamp(time.0.wrapping_add_signed(reader.signed().ok()?));
+            let expiry = Timestamp(base.wrapping_add_signed(reader.signed().ok()?));
             let (hash_start, mark) = reader.get("name").ok()?;
             Some(Name { expiry, hash_start, mark })
         };
         let names = (0..count).map(name).collect::<Option<_>>()?;
-        let candidates = read_transactions(network, reader.0)?;
-        Some(Self { preview: Preview { view, parent, time, allowance, candidates }, salt, names })
-    }
-}
-
-impl Outline {
-    pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = Vec::new();
-        wire::put_bytes(&mut bytes, &wire::encode(&self.header));
-        write_bits(&self.included, &mut bytes);
-        bytes
-    }
-
-    pub fn view(bytes: &[u8]) -> Option<u64> {
-        Some(read_header(&mut Reader(bytes))?.view)
-    }
-
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let mut reader = Reader(bytes);
-        Some(Self { header: read_header(&mut reader)?, included: read_bits(reader.0)? })
+        Some(Self { head, salt, names, carried: read_transactions(network, reader.0)? })
     }
 }
 
@@ -137,10 +112,6 @@ impl Ask {
         let mut reader = Reader(bytes);
         Some(Self { view: reader.get("view").ok()?, lacking: read_bits(reader.0)? })
     }
-}
-
-fn read_header(reader: &mut Reader) -> Option<Header> {
-    wire::decode(reader.bytes().ok()?, usize::MAX, "header").ok()
 }
 
 /// The last byte is filled up with `false`.

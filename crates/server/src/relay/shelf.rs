@@ -14,7 +14,7 @@ use std::{
 };
 use tokio::sync::mpsc;
 
-use crate::{PeerKey, consensus::Block, execution::Preview};
+use crate::{PeerKey, consensus::Block};
 
 /// The log has its own copy of a block from the moment that it is voted for.
 const BLOCKS_OF_EACH_LEADER: usize = 2;
@@ -26,11 +26,8 @@ pub struct Shelf {
     outbox: mpsc::UnboundedSender<Own>,
 }
 
-/// What this server sends when it leads. One queue keeps a preview ahead of its block, and holds two for each turn.
-pub enum Own {
-    Preview(Preview),
-    Block(Digested<Block>, Recipients<PeerKey>),
-}
+/// A block of this server's own, and who is to get it.
+pub type Own = (Digested<Block>, Recipients<PeerKey>);
 
 #[derive(Default)]
 struct Held {
@@ -42,10 +39,6 @@ impl Shelf {
     pub fn new(server: PeerKey) -> (Self, mpsc::UnboundedReceiver<Own>) {
         let (outbox, own) = mpsc::unbounded_channel();
         (Self { server, held: Arc::default(), outbox }, own)
-    }
-
-    pub fn send_preview(&self, preview: Preview) {
-        let _ = self.outbox.send(Own::Preview(preview)); // The server may be stopping.
     }
 
     pub(super) fn put(&self, leader: PeerKey, block: Digested<Block>) {
@@ -93,6 +86,6 @@ impl Buffer<Standard<Block>> for Shelf {
 
     fn send(&self, _: Round, block: Digested<Block>, recipients: Recipients<PeerKey>) {
         self.put(self.server.clone(), block.clone());
-        let _ = self.outbox.send(Own::Block(block, recipients));
+        let _ = self.outbox.send((block, recipients)); // The server may be stopping.
     }
 }

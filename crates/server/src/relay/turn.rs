@@ -1,51 +1,49 @@
 //! This server's own turn as leader: what it sends, and what it sends again.
 
+use commonware_cryptography::Digested;
 use std::collections::BTreeMap;
 use troth_model::SignedTransaction;
 
 use super::{
     ASKS_MAX,
-    messages::{Ask, List, Name, Outline, Salt},
+    messages::{Ask, List, Name, Salt},
 };
-use crate::{PeerKey, consensus::Block, execution::Preview};
+use crate::{
+    PeerKey,
+    consensus::{Block, Head},
+};
 
 pub struct Turn {
-    candidates: Vec<SignedTransaction>,
-    /// It carries nothing.
-    bare: List,
+    block: Digested<Block>,
+    salt: Salt,
+    names: Vec<Name>,
     answers: BTreeMap<PeerKey, u8>,
 }
 
 impl Turn {
-    pub fn new(mut preview: Preview, salt: Salt) -> Self {
-        let candidates = std::mem::take(&mut preview.candidates);
-        let names = candidates.iter().map(|one| Name::of(one, &salt)).collect();
-        Self { candidates, bare: List { preview, salt, names }, answers: BTreeMap::new() }
+    pub fn new(block: Digested<Block>, salt: Salt) -> Self {
+        let names = block.inner().transactions().iter().map(|one| Name::of(one, &salt)).collect();
+        Self { block, salt, names, answers: BTreeMap::new() }
     }
 
-    /// An empty block needs none.
-    pub fn list(&self, is_carried: impl Fn(usize, &SignedTransaction) -> bool) -> Option<List> {
-        let carried = self.candidates.iter().enumerate().filter(|&(place, one)| is_carried(place, one));
-        let mut list = self.bare.clone();
-        list.preview.candidates.extend(carried.map(|(_, one)| one.clone()));
-        (!list.names.is_empty()).then_some(list)
+    pub fn head(&self) -> &Head {
+        self.block.inner().head()
     }
 
-    /// `None` for a block of an earlier turn, whose round is over.
-    pub fn outline(&self, block: &Block) -> Option<Outline> {
-        let mut body = block.transactions().iter().peekable();
-        let included = self.candidates.iter().map(|one| body.next_if(|next| next.id() == one.id()).is_some());
-        let outline = Outline { header: block.header().clone(), included: included.collect() };
-        (outline.header.view == self.bare.preview.view).then_some(outline)
+    pub fn list(&self, is_carried: impl Fn(usize, &SignedTransaction) -> bool) -> List {
+        let numbered = self.block.inner().transactions().iter().enumerate();
+        let carried = numbered.filter(|&(place, one)| is_carried(place, one)).map(|(_, one)| one.clone()).collect();
+        List { head: self.head().clone(), salt: self.salt, names: self.names.clone(), carried }
     }
 
     /// A few bytes ask for a whole block, so each peer is answered only as often as an honest one asks.
     pub fn answer(&mut self, peer: &PeerKey, ask: &Ask) -> Option<List> {
+        let view = self.head().view;
         let answers = self.answers.entry(peer.clone()).or_default();
-        if ask.view != self.bare.preview.view || *answers == ASKS_MAX {
+        if ask.view != view || *answers == ASKS_MAX {
             return None;
         }
         *answers += 1;
-        self.list(|place, _| ask.lacking.get(place) != Some(&false))
+        Some(self.list(|place, _| ask.lacking.get(place) != Some(&false)))
     }
 }

@@ -66,14 +66,13 @@ fn check_quorums(events: &[Event], accepted: &[Acceptance], verdict: &mut Verdic
 
 /// Written from section 3 of `docs/protocol.md`, so that it does not rest on the client's own check.
 fn good_signatures(network: Hash, committee: &[PublicKey], header: Hash, certificate: &[u8]) -> Option<usize> {
-    let after_varint = |bytes| Some(<[u8]>::split_at(bytes, 1 + bytes.iter().position(|&byte| byte < 0x80)?).1);
-    let rest = (0..3).try_fold(certificate, |bytes, _| after_varint(bytes))?.strip_prefix(&header.0)?;
-    let proposal = &certificate[..certificate.len() - rest.len()];
-    let (bits, rest) = rest.get(8..)?.split_at_checked(committee.len().div_ceil(8))?;
-    let (signatures, _) = after_varint(rest)?.as_chunks();
+    // An epoch, a height, a time and the header's hash.
+    let (id, rest) = certificate.split_at_checked(56).filter(|(id, _)| id.ends_with(&header.0))?;
+    let (bits, rest) = rest.split_at_checked(committee.len().div_ceil(8))?;
+    let (signatures, _) = rest.as_chunks();
 
-    let domain = [b"troth/".as_slice(), &network.0, b"_FINALIZE"].concat();
-    let vote = [&[domain.len() as u8], domain.as_slice(), proposal].concat();
+    let domain = [b"troth/".as_slice(), &network.0, b"_HEADER"].concat();
+    let vote = [&[domain.len() as u8], domain.as_slice(), id].concat();
     let signers = committee.iter().enumerate().filter(|(n, _)| bits[n / 8] >> (n % 8) & 1 == 1);
     Some(signers.zip(signatures).filter(|((_, key), signature)| key.signed(&vote, &Signature(**signature))).count())
 }

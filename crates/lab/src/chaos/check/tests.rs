@@ -14,9 +14,9 @@ fn key(server: usize) -> SecretKey {
 
 /// Of servers 0 to 8, the first `honest` sign with their own keys.
 fn certificate(header: Hash, honest: usize) -> Event {
-    let proposal = [[0, 1, 0].as_slice(), &header.0].concat();
-    let vote = [b"\x2ftroth/".as_slice(), &NETWORK.0, b"_FINALIZE", &proposal].concat();
-    let mut bytes = [proposal.as_slice(), &12u64.to_be_bytes(), &[0xff, 1, 9]].concat();
+    let id = [[0; 24].as_slice(), &header.0].concat();
+    let vote = [b"\x2dtroth/".as_slice(), &NETWORK.0, b"_HEADER", &id].concat();
+    let mut bytes = [id.as_slice(), &[0xff, 1]].concat();
     bytes.extend((0..9).flat_map(|server| key(if server < honest { server } else { 0 }).sign(&vote).0));
     Event::Certificate { header, bytes }
 }

@@ -5,7 +5,7 @@ use rand::{RngExt, rngs::StdRng};
 use super::{Input, Target};
 
 const BYTES_MAX: usize = 6 << 20;
-const TAKE_COPIES: [Target; 3] = [Target::Gossip, Target::Preview, Target::Block];
+const TAKE_COPIES: [Target; 3] = [Target::Gossip, Target::Proposal, Target::Block];
 const COPIES_MAX_BITS: u32 = 15;
 
 pub fn mutate(parent: &Input, random: &mut StdRng) -> Input {

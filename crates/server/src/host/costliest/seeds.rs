@@ -1,9 +1,8 @@
 //! Where the search starts: small honest inputs that use every list in the formats, and the attacks that are known.
 
-use troth_database::Allowance;
 use troth_model::{
-    ColumnId, Comparison, Condition, Cursor, Expression, Hash, Link, Measure, Moment, Order, Query, Rows, Scan, Sort,
-    Statement, TableId, Timestamp, Totals, Value, system, wire,
+    ColumnId, Comparison, Condition, Cursor, Expression, Link, Measure, Moment, Order, Query, Rows, Scan, Sort,
+    Statement, TableId, Totals, Value, system, wire,
 };
 
 use super::{
@@ -14,7 +13,7 @@ use super::{
 const ID: ColumnId = ColumnId(2);
 const AMOUNT: ColumnId = ColumnId(4);
 const MEMO: ColumnId = ColumnId(5);
-const TAKE_TRANSACTIONS: [Target; 4] = [Target::Write, Target::Gossip, Target::Preview, Target::Block];
+const TAKE_TRANSACTIONS: [Target; 4] = [Target::Write, Target::Gossip, Target::Proposal, Target::Block];
 
 pub fn all() -> Vec<Input> {
     let mut inputs = bombs();
@@ -37,11 +36,10 @@ pub fn all() -> Vec<Input> {
     }
 
     let one_name = [2, 0, 0, 0, 0, 0, 0u8];
-    let list = wire::encode(&(VIEW, Hash::default(), Timestamp(0), Allowance::WHOLE, [0u8; 16], 1u32, one_name));
+    let mut list = Vec::new();
+    wire::put_bytes(&mut list, &wire::encode(&crate::Head { view: VIEW, ..crate::Head::first(&victim::founding()) }));
+    wire::put(&mut list, &([0u8; 16], 0u64, 1u32, one_name));
     inputs.push(input(Target::List, list));
-    let mut outline = Vec::new();
-    wire::put_bytes(&mut outline, &wire::encode(&troth_model::Header { view: VIEW, ..victim::founding().header() }));
-    inputs.push(input(Target::Outline, [outline, vec![1]].concat()));
     let http = [
         "GET /v1/status HTTP/1.1\r\na: b\r\n\r\n",
         "GET /v1/openapi.json HTTP/1.1\r\n\r\n",

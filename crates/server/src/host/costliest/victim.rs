@@ -12,22 +12,23 @@ use std::{
     time::Duration,
 };
 use tokio::{runtime::Runtime, sync::mpsc};
-use troth_database::{Allowance, Database, Genesis, MemoryBudget, State};
+use troth_database::{Database, Genesis, MemoryBudget, State};
 use troth_model::{
-    Committee, FORMAT, Founding, Freshness, Hash, Header, Height, Nonce, Receipt, Request, SecretKey, Signature,
+    Committee, FORMAT, Founding, Freshness, Hash, Height, Nonce, Receipt, Request, SecretKey, Signature,
     SignedTransaction, Submission, Timestamp, Transaction, Value, wire,
 };
 use troth_trie::MemoryStore;
 
 use super::{ALLOCATOR, Cost, Input, Target};
 use crate::{
-    Limits, PeerKey, Service, Timing,
+    Head, Limits, Service, Timing,
+    certification::Watermark,
     consensus::{Block, Chain, read_transactions},
     cpu_time,
-    execution::{BlockSize, Executor, Preview, Shares},
     feed::Feed,
     gossip::{Gossip, Unchecked},
     host::{http, usage::Meter},
+    ordering::Orderer,
     pending::Pending,
     relay::{
         Assembly, Step, Stock,
@@ -44,9 +45,7 @@ const ROWS: i64 = 50_000;
 const EXPIRY: Timestamp = Timestamp(60_000);
 
 pub struct Victim {
-    database: Database,
     state: State,
-    header: Header,
     chain: Chain,
     pending: Pending,
     service: Service,
@@ -88,7 +87,7 @@ impl Victim {
             genesis.insert(table, row).unwrap();
         }
         let founding = Founding { catalogue: catalogue.hash(), tries: genesis.finish().unwrap().tries(), ..founding() };
-        let (database, state) = Database::open(store, MemoryBudget::of_cache(256 << 20)).unwrap();
+        let (_, state) = Database::open(store, MemoryBudget::of_cache(256 << 20)).unwrap();
 
         let pending = Pending::new(Limits::default().pending_bytes, usize::MAX);
         let (service, inbox) = Service::new(founding.id(), pending.clone(), Feed::new(0), SharedProofs::new(0));
@@ -108,21 +107,8 @@ impl Victim {
             timing,
             Limits::default(),
         ));
-        let header = founding.header();
         let chain = Chain::new(&founding).unwrap();
-        Self {
-            database,
-            state,
-            header,
-            chain,
-            pending,
-            service,
-            inbox,
-            address,
-            threads,
-            _acceptor: acceptor,
-            _folder: folder,
-        }
+        Self { state, chain, pending, service, inbox, address, threads, _acceptor: acceptor, _folder: folder }
     }
 
     pub fn measure(&mut self, input: &Input) -> Cost {
@@ -132,13 +118,9 @@ impl Victim {
             Target::WaitingQuery => self.send(&self.query(Freshness::Strict(Nonce([0; 32])), &input.bytes), false),
             Target::Write => self.send(&self.submission(&input.bytes), false),
             Target::Gossip => self.gossip(forgeries(input, 1 << 20)),
-            Target::Preview => {
-                let candidates = forgeries(input, 4 << 20);
-                self.relay(&self.list(&candidates), Assembly::hear_list)
-            }
+            Target::Proposal => self.relay(&self.list(&forgeries(input, 4 << 20))),
             Target::Block => self.block(&forgeries(input, 4 << 20)),
-            Target::List => self.relay(&input.bytes, Assembly::hear_list),
-            Target::Outline => self.relay(&input.bytes, Assembly::hear_outline),
+            Target::List => self.relay(&input.bytes),
         };
         self.pending.expire(EXPIRY);
         while self.inbox.news.try_recv().is_ok() || self.inbox.wishes.try_recv().is_ok() {}
@@ -207,47 +189,30 @@ impl Victim {
         })
     }
 
-    fn list(&self, candidates: &[u8]) -> Vec<u8> {
-        let candidates = read_transactions(self.chain.network, candidates).unwrap_or_default();
-        let preview = Preview {
-            view: VIEW,
-            parent: self.header.hash(),
-            time: Timestamp(1),
-            allowance: Allowance::WHOLE,
-            candidates,
-        };
-        whole_list(preview)
+    fn list(&self, body: &[u8]) -> Vec<u8> {
+        whole_list(VIEW, &read_transactions(self.chain.network, body).unwrap_or_default())
     }
 
     /// The held memory is what the relay keeps for the leader's turn.
-    fn relay(&self, message: &[u8], hear: fn(&mut Assembly, &PeerKey, &[u8], u64) -> Option<Step>) -> Cost {
+    fn relay(&self, message: &[u8]) -> Cost {
         let stock = Stock { pending: self.pending.clone(), unchecked: Unchecked::default() };
         let mut assembly = Assembly::new(self.chain.clone(), stock);
-        let mut executor = Executor::new(
-            0,
-            self.database.clone(),
-            self.header.clone(),
-            self.state.clone(),
-            self.pending.clone(),
-            BlockSize::new(1 << 20, Duration::from_secs(1), 0),
-            Shares::new(1),
-        );
-        deterministic::Runner::default().start(async |mut runtime| {
-            let start = Start::now(message.len());
-            let step = hear(&mut assembly, self.chain.leader(VIEW), message, VIEW);
-            let held_bytes = start.cost().held_bytes;
-            if let Some(Step::Foresee(preview)) = step {
-                executor.foresee(preview, &mut runtime).unwrap();
-            }
-            Cost { held_bytes, ..start.cost() }
-        })
+        let (orderer, _) = Orderer::new(0, &Limits::default(), self.pending.clone(), Watermark::default(), Height(0));
+        let parent = Block::new(Head::first(&founding()), Vec::new(), self.chain.leader(0).clone());
+        let start = Start::now(message.len());
+        let step = assembly.hear_list(self.chain.leader(VIEW), message, VIEW);
+        let held_bytes = start.cost().held_bytes;
+        if let Some(Step::Deliver(_, block)) = step {
+            orderer.is_valid(block.inner(), parent.inner(), &mut rand::rng());
+        }
+        Cost { held_bytes, ..start.cost() }
     }
 
     /// As the block log or a mirror reads one.
     fn block(&self, body: &[u8]) -> Cost {
         let transactions = read_transactions(self.chain.network, body).unwrap_or_default();
-        let header = Header { body: SignedTransaction::body_hash(&transactions), ..self.header.clone() };
-        let message = Block::new(header, transactions, self.chain.leader(0).clone()).inner().encode();
+        let head = Head { body: SignedTransaction::body_hash(&transactions), ..Head::first(&founding()) };
+        let message = Block::new(head, transactions, self.chain.leader(0).clone()).inner().encode();
         let start = Start::now(message.len());
         let _block = black_box(Block::decode_cfg(message.clone(), &self.chain));
         start.cost()

@@ -48,6 +48,7 @@ pub async fn cacheable_query(State(api): State<Arc<Api>>, RawQuery(query): RawQu
 }
 
 async fn answer(api: &Api, query: Option<String>) -> Result<(&'static str, impl IntoResponse), Refusal> {
+    api.refuse_if_behind(None)?;
     let bytes = query.and_then(|query| hex::decode(query.strip_prefix("request=")?).ok());
     let bytes = bytes.ok_or(Malformed("request: POST it, or GET /v1/query?request=HEX"))?;
     let request = EncodedRequest::check(bytes.into())?;

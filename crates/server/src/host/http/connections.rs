@@ -111,10 +111,9 @@ pub async fn serve(
 }
 
 fn kind(target: &Uri) -> Kind {
-    match (target.path(), target.query()) {
-        // A client made from the OpenAPI description writes the second.
-        (_, Some("spare" | "spare=")) => Kind::Spare,
-        ("/v1/query" | "/v1/blocks", _) => Kind::Query,
+    match target.path() {
+        _ if super::has_flag(target.query(), "spare") => Kind::Spare,
+        "/v1/query" | "/v1/blocks" => Kind::Query,
         _ => Kind::Other,
     }
 }

@@ -83,6 +83,21 @@ pub async fn time(State(api): State<Arc<Api>>, body: Body) -> Result<Vec<u8>, Re
     Ok(wire::encode(&api.service.stamp(leaf).await?))
 }
 
+/// Name a height at which a validator can begin after a state sync
+///
+/// A mirror has none to offer.
+#[utoipa::path(
+    get,
+    path = "/v1/anchor",
+    responses(
+        (status = OK, description = "An `Anchor`: section 10 of docs/protocol.md", body = Binary, content_type = BINARY),
+        Refusal
+    )
+)]
+pub async fn anchor(State(api): State<Arc<Api>>) -> Result<impl IntoResponse, Refusal> {
+    Ok(([(CACHE_CONTROL, "no-store")], wire::encode(&*api.service.anchor()?)))
+}
+
 impl Api {
     async fn read_log(&self, log: Log, from: Height, through: Height) -> Result<Excerpt, Refusal> {
         let turn = timeout(WAIT_MAX, self.log_turn.clone().lock_owned()).await.map_err(|_| Refusal::Busy)?;

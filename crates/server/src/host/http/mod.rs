@@ -20,7 +20,7 @@ mod validators;
 use axum::{
     Extension, Json,
     body::{Body, Bytes},
-    extract::State,
+    extract::{RawQuery, State},
 };
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
@@ -39,7 +39,7 @@ use crate::{Limits, Refusal, Service, Timing, settings::millis};
 use connections::{Admission, VALIDATOR_CONNECTIONS};
 use encoded::EncodedRequest;
 use lanes::{CHEAP_PAGES, Lane, Lanes};
-use openapi::{BINARY, Binary, Busy, Spare};
+use openapi::{BINARY, Binary, Busy, Flags};
 use threads::Handles;
 
 pub use listener::Listener;
@@ -52,8 +52,11 @@ pub struct Status {
     /// Its number in the committee. A mirror has none.
     #[schema(required)]
     pub server: Option<u16>,
-    /// Whether it has caught up since it started, and its clock is not known to be wrong.
+    /// Whether it has caught up since it started, is not behind by over a second, and its clock is not known to be wrong.
     pub ready: bool,
+    /// How much older its newest header is than the newest that it knows a quorum to have signed.
+    #[schema(required)]
+    pub lag_ms: Option<u64>,
     /// How far its clock is ahead of its peers' clocks or of the chain, if by over a second either way. A slow clock's
     /// error is negative.
     #[schema(required)]
@@ -115,6 +118,7 @@ fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(status))
         .routes(routes!(followers::blocks))
         .routes(routes!(followers::time))
+        .routes(routes!(followers::anchor))
         .routes(routes!(openapi::description))
 }
 
@@ -122,14 +126,20 @@ fn routes() -> OpenApiRouter<Arc<Api>> {
 #[utoipa::path(
     post,
     path = "/v1/query",
-    params(Spare),
+    params(Flags),
     request_body(description = "A `Request`: section 5 of docs/protocol.md", content = Binary, content_type = BINARY),
     responses(
         (status = OK, description = "A `Reply`: section 7 of docs/protocol.md", body = Binary, content_type = BINARY),
         Refusal
     )
 )]
-async fn query(State(api): State<Arc<Api>>, admission: Extension<Admission>, body: Body) -> Result<Vec<u8>, Refusal> {
+async fn query(
+    State(api): State<Arc<Api>>,
+    admission: Extension<Admission>,
+    RawQuery(flags): RawQuery,
+    body: Body,
+) -> Result<Vec<u8>, Refusal> {
+    api.refuse_if_behind(flags.as_deref())?;
     let request = EncodedRequest::check(read(body, Request::BYTES_MAX).await?)?;
     api.dated(request.freshness, api.answer(request, admission.validator)).await
 }
@@ -142,14 +152,19 @@ async fn query(State(api): State<Arc<Api>>, admission: Extension<Admission>, bod
 #[utoipa::path(
     post,
     path = "/v1/submit",
-    params(Spare),
+    params(Flags),
     request_body(description = "A `Submission`: section 9 of docs/protocol.md", content = Binary, content_type = BINARY),
     responses(
         (status = OK, description = "A `Reply`: section 7 of docs/protocol.md", body = Binary, content_type = BINARY),
         Refusal
     )
 )]
-async fn submit(State(api): State<Arc<Api>>, admission: Extension<Admission>, body: Body) -> Result<Vec<u8>, Refusal> {
+async fn submit(
+    State(api): State<Arc<Api>>,
+    admission: Extension<Admission>,
+    RawQuery(flags): RawQuery,
+    body: Body,
+) -> Result<Vec<u8>, Refusal> {
     let body = read(body, Submission::BYTES_MAX).await?;
     let (transaction, request) = decode_submission(api.service.network(), &body)?;
     let freshness = request.freshness;
@@ -164,6 +179,8 @@ async fn submit(State(api): State<Arc<Api>>, admission: Extension<Admission>, bo
     };
     api.lanes.run(CHEAP_PAGES, offer).await?;
     drop(body); // Until now its lease stood for the transaction, which the mempool counts from here on.
+    // The transaction is on its way to the others, which will have its receipt first.
+    api.refuse_if_behind(flags.as_deref())?;
     let answer = async {
         timeout(api.receipt_wait, settled).await.unwrap_or(Ok(()))?;
         api.answer(request, None).await
@@ -189,7 +206,8 @@ async fn status(State(api): State<Arc<Api>>) -> Json<Status> {
     let clock_error_ms = api.service.clock_error_ms();
     Json(Status {
         server: api.server,
-        ready: header.is_some() && clock_error_ms.is_none(),
+        ready: header.is_some() && !api.service.is_behind() && clock_error_ms.is_none(),
+        lag_ms: api.service.lag().map(|lag| lag.as_millis() as u64),
         clock_error_ms,
         height: header.map(|header| header.height),
         time_ms: header.map(|header| header.time),
@@ -200,6 +218,15 @@ async fn status(State(api): State<Arc<Api>>) -> Json<Status> {
 }
 
 impl Api {
+    /// Sends a client on at once to the servers that are ahead. One that comes back has found no better, so it is served,
+    /// and judges the answer by its own floor and limit on age.
+    fn refuse_if_behind(&self, flags: Option<&str>) -> Result<(), Refusal> {
+        match self.service.lag() {
+            Some(lag) if self.service.is_behind() && !has_flag(flags, "again") => Err(Refusal::Lagging(lag)),
+            _ => Ok(()),
+        }
+    }
+
     /// Gives `answer` the reading that the phone asked for.
     async fn dated(
         &self,
@@ -246,6 +273,11 @@ impl Api {
             None => self.lanes.run(pages, work).await,
         }
     }
+}
+
+fn has_flag(query: Option<&str>, flag: &str) -> bool {
+    // A client made from the OpenAPI description writes `flag=`.
+    query.is_some_and(|query| query.split('&').any(|part| part.strip_suffix('=').unwrap_or(part) == flag))
 }
 
 async fn read(body: Body, bytes_max: usize) -> Result<Bytes, Refusal> {

@@ -44,8 +44,11 @@ pub const BINARY: &str = "application/octet-stream";
 
 #[derive(IntoParams)]
 #[into_params(parameter_in = Query)]
-#[expect(dead_code, reason = "it is read before the routes, in `connections`")]
-pub struct Spare {
+#[expect(dead_code, reason = "`has_flag` reads these")]
+pub struct Flags {
+    /// Write `?again`, with no value, on a call that this server has had already. A server that is behind serves only these.
+    #[param(max_length = 0)]
+    again: Option<String>,
     /// Write `?spare`, with no value, on a call that is made only because another is late or was refused as busy.
     /// A server in an overload refuses these first.
     #[param(max_length = 0)]

@@ -52,7 +52,7 @@ pub enum Code {
     Busy,
     /// The server has not caught up since it started.
     CatchingUp,
-    /// The request's floor or moment is later than the server's newest header.
+    /// The request's floor or moment is later than the server's newest header, or a quorum is over a second ahead of it.
     Behind,
     /// The server could not get enough voters to stamp the nonce with the time.
     NoReading,
@@ -97,7 +97,7 @@ impl IntoResponse for Refusal {
                 return respond(Code::Busy.status(), body.into());
             }
             Self::CatchingUp => Code::CatchingUp,
-            Self::Behind(_) => Code::Behind,
+            Self::Behind(_) | Self::Lagging(_) => Code::Behind,
             Self::NoReading => Code::NoReading,
             Self::Stopping => Code::Stopping,
         };

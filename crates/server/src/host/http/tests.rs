@@ -50,7 +50,13 @@ fn an_overload_sheds_the_replay_of_a_settled_transaction_but_no_new_write() {
         let send = async |transaction: SignedTransaction, is_overdue| {
             let request = Request::new(Height(0), Hash::default(), Receipt::query(transaction.id()));
             let body = Submission { transaction: transaction.bytes().into(), request }.encode();
-            submit(State(api.clone()), Extension(Admission { validator: None, is_overdue }), body.into()).await
+            submit(
+                State(api.clone()),
+                Extension(Admission { validator: None, is_overdue }),
+                RawQuery(None),
+                body.into(),
+            )
+            .await
         };
         let [expired, new] = [NOW.0 - 1, NOW.0 + 1].map(transaction);
         assert!(send(expired.clone(), false).await.is_ok());
@@ -65,9 +71,42 @@ fn a_validator_whose_lane_is_full_holds_up_no_other() {
     with_api(async |api| {
         let ask = async |validator| {
             let body = Request::new(Height(0), Hash::default(), Header::query(Height(0))).encode();
-            query(State(api.clone()), Extension(Admission { validator, is_overdue: false }), body.into()).await
+            query(
+                State(api.clone()),
+                Extension(Admission { validator, is_overdue: false }),
+                RawQuery(None),
+                body.into(),
+            )
+            .await
         };
         assert!(matches!(ask(Some(0)).await, Err(Refusal::Busy)));
         assert!(ask(Some(1)).await.is_ok() && ask(None).await.is_ok());
+    });
+}
+
+#[test]
+fn a_server_that_is_behind_takes_writes_but_answers_only_those_who_come_back() {
+    with_api(async |api| {
+        let admission = || Extension(Admission { validator: None, is_overdue: false });
+        let ask = async |flags: Option<&str>| {
+            let body = Request::new(Height(0), Hash::default(), Header::query(Height(0))).encode();
+            query(State(api.clone()), admission(), RawQuery(flags.map(String::from)), body.into()).await
+        };
+        api.service.note_certified(NOW.after(Duration::from_millis(1000)));
+        assert!(ask(None).await.is_ok() && status(State(api.clone())).await.ready);
+
+        api.service.note_certified(NOW.after(Duration::from_millis(1001)));
+        assert!(matches!(ask(None).await, Err(Refusal::Lagging(_))));
+        assert!(matches!(ask(Some("spare")).await, Err(Refusal::Lagging(_))));
+        assert!(ask(Some("again")).await.is_ok() && ask(Some("again&spare")).await.is_ok());
+        let Json(status) = status(State(api.clone())).await;
+        assert_eq!((status.ready, status.lag_ms), (false, Some(1001)));
+
+        let write = transaction(NOW.0 + 1);
+        let request = Request::new(Height(0), Hash::default(), Receipt::query(write.id()));
+        let body = Submission { transaction: write.bytes().into(), request }.encode();
+        let reply = submit(State(api.clone()), admission(), RawQuery(None), body.into()).await;
+        assert!(matches!(reply, Err(Refusal::Lagging(_))));
+        assert_eq!(api.service.pending(), 1);
     });
 }

@@ -1,7 +1,7 @@
 //! A mirror: a server without a vote, which follows any server or mirror without its permission or its trust.
 //!
 //! ```text
-//! upstreams ─▶ puller ─▶ replica ─▶ newest certified state ─▶ Service ◀─ phones, and other mirrors
+//! upstreams ─▶ puller ─▶ follower ─▶ newest certified state ─▶ Service ◀─ phones, and other mirrors
 //!     ▲                                                          │
 //!     └──────────── batches of nonces, and transactions ─────────┘
 //! ```
@@ -9,9 +9,9 @@
 //! It keeps no log: all that it has not saved can be pulled again. See `journal/mirrors.md`.
 
 mod folder;
+mod follower;
 mod puller;
 mod readings;
-mod replica;
 mod upstreams;
 mod writes;
 
@@ -41,8 +41,8 @@ use crate::{
     shared_proofs::SharedProofs,
 };
 use folder::Settings;
+use follower::Follower;
 use puller::Puller;
-use replica::Replica;
 use upstreams::Upstreams;
 
 pub struct Mirror {
@@ -98,7 +98,7 @@ impl Mirror {
 
         let upstreams = Upstreams::new(&self.network)?;
         if trouble.is_some() || dir.join(SNAPSHOT).exists() || !dir.join(STATE).exists() {
-            let fetch = pin!(snapshot::fetch(dir, &upstreams.servers, &limits, trouble));
+            let fetch = pin!(snapshot::fetch(dir, &upstreams.servers, None, &limits, trouble));
             match phones.block_on(future::select(fetch, &mut stop)) {
                 Either::Left((fetched, _)) => fetched?,
                 Either::Right(_) => return Ok(()),
@@ -121,9 +121,9 @@ impl Mirror {
         let (runs, pulled) = mpsc::channel(1);
         let chain = Chain::new(&self.network.founding)?;
         let puller = Puller::new(upstreams, chain, header.height, millis(timing.catch_up_timeout_ms));
-        let replica = Replica { database, service, started, timing, limits };
+        let follower = Follower { database, service, started, timing, limits };
         thread::scope(|scope| {
-            let replica = scope.spawn(|| replica.run(header, saved, pulled));
+            let follower = scope.spawn(|| follower.run(header, saved, pulled));
             // On this thread, so that no crowd of phones delays a block. Each side ends when the other does.
             let ended = phones.block_on(async {
                 tokio::select! {
@@ -132,7 +132,7 @@ impl Mirror {
                     () = stop => None,
                 }
             });
-            let followed = replica.join().expect("the replica does not panic");
+            let followed = follower.join().expect("the follower does not panic");
             ended.map_or(Ok(()), |ended| followed.and(ended))
         })
     }

@@ -101,7 +101,7 @@ impl Puller {
         self.free_at[upstream] = Some(Instant::now() + pause);
 
         let mut run = run.inspect_err(|fault| tracing::debug!(url, "no blocks: {fault}")).ok()?;
-        run.blocks.retain(|block| block.header().height > self.height);
+        run.blocks.retain(|block| block.head().height > self.height);
         let Some(last) = run.blocks.last() else {
             // Only a certificate starts this clock, so no liar can send a mirror for a snapshot while the chain is halted.
             if run.newest.header().height > self.height {
@@ -109,7 +109,7 @@ impl Puller {
             }
             return None;
         };
-        (self.height, self.stuck_since) = (last.header().height, None);
+        (self.height, self.stuck_since) = (last.head().height, None);
         self.upstreams.quickest.set(upstream);
         Some(run)
     }

@@ -7,6 +7,7 @@
 //! Work in progress is kept in `data/snapshot/`, and a server that finds that folder carries on with it. Nothing on
 //! the disk changes until peers have proven a state, so a server that waits in vain can be started again as it was.
 
+mod anchor;
 mod frames;
 mod part;
 mod plan;
@@ -22,7 +23,7 @@ use std::{
 };
 use troth_client::Servers;
 use troth_database::StoreError;
-use troth_model::Height;
+use troth_model::{Founding, Height};
 
 use super::folder::{DAMAGED_LOG, LOG, SHORTCUT, SNAPSHOT, STATE, cannot};
 use crate::{Error, Limits};
@@ -38,7 +39,14 @@ pub fn is_needed(dir: &Path) -> bool {
 /// Returns once the server's state is repaired, or replaced by a recent one. It waits for as long as no peer answers.
 ///
 /// The old state stays until the new one is whole. `trouble` is what is wrong with the data, unless it is just missing.
-pub async fn fetch(dir: &Path, peers: &Servers, limits: &Limits, trouble: Option<&Error>) -> Result<(), Error> {
+/// A validator passes its network's `founding`, and a mirror passes none: see [`Plan::make`].
+pub async fn fetch(
+    dir: &Path,
+    peers: &Servers,
+    founding: Option<&Founding>,
+    limits: &Limits,
+    trouble: Option<&Error>,
+) -> Result<(), Error> {
     let (began, work) = (Instant::now(), dir.join(SNAPSHOT));
     if matches!(trouble, Some(Error::Store(StoreError::Damaged(_)))) && !work.exists() {
         match repair::repair(dir, peers, limits.memory_budget()).await {
@@ -50,8 +58,7 @@ pub async fn fetch(dir: &Path, peers: &Servers, limits: &Limits, trouble: Option
     let plan = match Plan::load(&work) {
         Some(plan) => plan,
         None => {
-            let plan =
-                tokio::select! { plan = Plan::make(peers) => plan?, never = complain(trouble) => match never {} };
+            let plan = tokio::select! { plan = Plan::make(peers, founding) => plan?, never = complain(trouble) => match never {} };
             if let Some(Error::DamagedLog(_)) = trouble {
                 set_log_aside(dir)?;
             }

@@ -16,17 +16,17 @@ use tokio::{
 };
 use troth_client::{Phone, Servers};
 use troth_database::{Genesis, GenesisError};
-use troth_model::{Catalogue, Header, Moment, wire};
+use troth_model::{Catalogue, Founding, Header, Moment, wire};
 use troth_trie::DiskStore;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    blocking,
+    anchor, blocking,
     frames::FrameFile,
     part::{self, Part, Sink},
     remove, sync,
 };
-use crate::{Error, Limits, host::folder::cannot};
+use crate::{Anchor, Error, Limits, host::folder::cannot};
 
 /// How many parts are fetched at once, if memory allows. Each draws its own peer.
 const PARTS_AT_ONCE: u64 = 8;
@@ -39,38 +39,38 @@ const FILE_NAME: &str = "plan";
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Plan {
     pub header: Header,
-    certificate: Vec<u8>,
+    /// See [`Anchor`]. It is empty for a mirror, which has no block log.
+    finalization: Vec<u8>,
     catalogue: Vec<u8>,
     parts: Vec<Part>,
     pub rows: u64,
 }
 
 impl Plan {
-    pub async fn make(peers: &Servers) -> Result<Self, Error> {
+    /// With a `founding` to check it by, the plan is for a height at which a validator can begin.
+    pub async fn make(peers: &Servers, founding: Option<&Founding>) -> Result<Self, Error> {
         // A block dated after this moment is later than any that this server's log has delivered. The peers
         // say what time it is, since this machine's clock may be wrong.
         let phone = Phone::new(peers, troth_client::Limits::default());
         let mut began = None;
-        let certified = loop {
+        let newest = loop {
             let found = part::ask(&phone, Moment::Now, part::survey(troth_model::system::keys::TABLE, None)).await?;
             if began.is_none() {
                 began = phone.time().await.ok();
             }
             if began.is_some_and(|began| found.header().header().time > began) {
-                break found.header().clone();
+                break found.header().header().clone();
             }
             tokio::time::sleep(Duration::from_millis(100)).await;
         };
 
-        let (header, catalogue) = (certified.header().clone(), phone.catalogue());
+        let Anchor { header, finalization } = match founding {
+            Some(founding) => anchor::find(peers, &phone, founding, newest.height).await?,
+            None => Anchor { header: newest, finalization: Vec::new() },
+        };
+        let catalogue = phone.catalogue();
         let (parts, rows) = Part::all(&phone, &catalogue, header.height).await?;
-        Ok(Self {
-            header,
-            certificate: certified.certificate().into(),
-            catalogue: catalogue.bytes().into(),
-            parts,
-            rows,
-        })
+        Ok(Self { header, finalization, catalogue: catalogue.bytes().into(), parts, rows })
     }
 
     /// Empties the folder `work`, and makes the plan durable in it.
@@ -156,7 +156,7 @@ impl Plan {
             }
         });
         blocking(move || {
-            let outcome = genesis.finish_as(&self.header, &self.certificate);
+            let outcome = genesis.finish_as(&self.header, &self.finalization);
             // The rows were proven when they came, so they must have been damaged since. They can be fetched again.
             if matches!(outcome, Err(GenesisError::Rule(_))) {
                 remove(&work.join(FILE_NAME))?;

@@ -15,7 +15,7 @@ use std::{
 };
 use tokio::time::{sleep, timeout};
 use troth_client::Servers;
-use troth_model::Height;
+use troth_model::{Founding, Height};
 
 use super::{Plan, install, remove};
 use crate::{
@@ -37,6 +37,7 @@ const PATIENCE: Duration = Duration::from_secs(10);
 pub struct Lookout {
     pub dir: PathBuf,
     pub peers: Servers,
+    pub founding: Founding,
     pub service: Service,
     /// The least that a snapshot must save.
     pub gain: Duration,
@@ -65,7 +66,7 @@ impl Lookout {
     }
 
     async fn plan(&self) -> Result<Option<Duration>, Error> {
-        let plan = Plan::make(&self.peers).await?;
+        let plan = Plan::make(&self.peers, Some(&self.founding)).await?;
         let there = Position { height: plan.header.height, versions: plan.rows };
         let replay = self.service.far_behind().and_then(|here| needless_replay(here, there, self.gain));
         replay.map(|replay| plan.save(&self.dir.join(SHORTCUT)).map(|()| replay)).transpose()

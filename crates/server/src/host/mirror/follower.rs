@@ -7,14 +7,10 @@ use troth_model::{Header, Timestamp};
 use troth_verify::Certified;
 
 use crate::{
-    Error, Limits, Service, Timing,
-    consensus::{Block, UNSAVED_BLOCKS_MAX},
-    execution::{self, Executed},
-    feed::Run,
-    settings::millis,
+    Error, Limits, Service, Timing, consensus::UNSAVED_BLOCKS_MAX, execution::Replica, feed::Run, settings::millis,
 };
 
-pub struct Replica {
+pub struct Follower {
     pub database: Database,
     pub service: Service,
     pub started: Timestamp,
@@ -22,14 +18,14 @@ pub struct Replica {
     pub limits: Limits,
 }
 
-impl Replica {
+impl Follower {
     /// Blocks its thread until there are no more runs. `header` is that of the `saved` state.
     pub fn run(&self, header: Header, saved: State, runs: mpsc::Receiver<Run>) -> Result<(), Error> {
         // It holds nothing, so a save can be asked for only once the last has ended.
         let (saves, wanted) = sync::sync_channel(0);
         thread::scope(|scope| {
             let saver = scope.spawn(|| wanted.into_iter().try_for_each(|()| self.database.save().map(drop)));
-            let followed = self.follow(Executed { header, state: saved, transactions: Vec::new() }, runs, saves);
+            let followed = self.follow(Replica::new(self.database.clone(), header, saved), runs, saves);
             saver.join().expect("the saver does not panic")?;
             followed
         })
@@ -37,15 +33,19 @@ impl Replica {
 
     fn follow(
         &self,
-        mut last: Executed,
+        mut last: Replica,
         mut runs: mpsc::Receiver<Run>,
         saves: sync::SyncSender<()>,
     ) -> Result<(), Error> {
         let (mut saved_at, mut unsaved_blocks, mut ahead) = (Instant::now(), 0, None);
-        while let Some(Run { blocks, newest }) = runs.blocking_recv() {
+        while let Some(Run { blocks, last_header, newest }) = runs.blocking_recv() {
             for block in &blocks {
-                last = self.apply(&last, block)?;
-                self.service.note_included(block.transactions());
+                let included = last.execute(block)?.included;
+                self.compare(last.header(), last_header.as_ref())?;
+                last.finalize();
+                self.service.feed().push(block);
+                self.service.note_certified(newest.header().time);
+                self.service.note_included(included);
                 self.publish(&last, &newest, &mut ahead);
 
                 unsaved_blocks += 1;
@@ -71,24 +71,23 @@ impl Replica {
 
     /// Answers from `last` on, if its certificate is at hand. A mirror that lags gets runs that end short of their
     /// `newest` headers, so it keeps one that is `ahead`, to answer under when it gets there.
-    fn publish(&self, last: &Executed, newest: &Certified, ahead: &mut Option<Certified>) {
-        let certified = [ahead.as_ref(), Some(newest)].into_iter().flatten().find(|one| *one.header() == last.header);
+    fn publish(&self, last: &Replica, newest: &Certified, ahead: &mut Option<Certified>) {
+        let certified =
+            [ahead.as_ref(), Some(newest)].into_iter().flatten().find(|one| *one.header() == *last.header());
         // A stale upstream has no header that is dated after the start.
-        if let Some(certified) = certified.filter(|_| last.header.time > self.started) {
-            self.service.publish(last.header.clone(), certified.certificate(), last.state.clone());
+        if let Some(certified) = certified.filter(|_| last.header().time > self.started) {
+            self.service.publish(last.header().clone(), certified.certificate(), last.state().clone());
         }
-        ahead.take_if(|ahead| ahead.header().height <= last.header.height);
-        if newest.header().height > last.header.height && self.service.newest().is_ok() {
+        ahead.take_if(|ahead| ahead.header().height <= last.header().height);
+        if newest.header().height > last.header().height && self.service.newest().is_ok() {
             ahead.get_or_insert_with(|| newest.clone());
         }
     }
 
-    /// A quorum has checked the signatures. The state root is checked here.
-    fn apply(&self, parent: &Executed, block: &Block) -> Result<Executed, Error> {
-        let diverged = |flaw| Error::Diverged { height: block.header().height, problem: format!("{flaw}") };
-        let state = execution::execute(&self.database, parent, block)?.map_err(diverged)?.state;
-        self.database.finalize(&state);
-        self.service.feed().push(block);
-        Ok(Executed::new(block, state))
+    /// Each header names its parent, so comparing the last of a run compares them all.
+    fn compare(&self, own: &Header, proven: Option<&Header>) -> Result<(), Error> {
+        let Some(proven) = proven.filter(|proven| proven.height == own.height && *proven != own) else { return Ok(()) };
+        self.service.stop_answering();
+        Err(Error::Diverged { height: own.height, own: own.hash(), certified: proven.hash() })
     }
 }

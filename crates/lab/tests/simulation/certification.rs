@@ -1,0 +1,94 @@
+//! Signatures of headers, and the window that ties ordering to them.
+
+use crate::{SECOND, assert_kept, commit, committed, height};
+use std::time::Duration;
+use troth_lab::simulation::{Meddling, Misdeed, Simulation, Speed, Treachery};
+use troth_model::{Hash, Header, Height};
+use troth_server::{Error, Refusal};
+
+#[test]
+fn a_server_that_has_missed_signatures_is_sent_them_again_though_the_chain_has_stopped_for_it() {
+    Simulation::run(40, 4, async |simulation| {
+        commit(simulation, 0, 1).await;
+        simulation.kill(3).await;
+        simulation.meddle(Some(Meddling::NoHeadersTo(2)));
+        // Server 2 cannot vote for a third block with transactions, and the others cannot take back their votes for it.
+        let notes = Vec::from_iter((2..12).map(|id| simulation.note(id)));
+        for note in &notes {
+            simulation.service(0).offer(note.clone()).unwrap();
+            simulation.wait(SECOND).await;
+        }
+        let stuck = height(simulation, 0);
+        simulation.wait(5 * SECOND).await;
+        assert_eq!(height(simulation, 0), stuck);
+
+        simulation.meddle(None);
+        for note in &notes {
+            committed(simulation, 2, note).await;
+        }
+        assert_eq!(simulation.misdeeds(), []);
+    });
+}
+
+#[test]
+fn a_server_that_computes_another_header_stops_answering_and_recovers_by_state_sync() {
+    Simulation::run(41, 4, async |simulation| {
+        let before = commit(simulation, 3, 1).await;
+        simulation.kill(3).await;
+        simulation.wait(SECOND).await;
+        simulation.take_altered_snapshot(3, 0, |header| Header { next_committee: Hash::default(), ..header });
+        simulation.start(3).await;
+        let service = simulation.service(3).clone();
+        let failure = simulation.failure(3).await;
+        assert!(matches!(failure, Error::Diverged { .. }), "{failure}");
+        assert!(matches!(service.newest(), Err(Refusal::CatchingUp)));
+        assert!(simulation.misdeeds().iter().all(|one| matches!(one, Misdeed::SignedAnotherHeader { server: 3, .. })));
+
+        let missed = commit(simulation, 0, 2).await;
+        simulation.wait(SECOND).await;
+        simulation.take_snapshot(3, 0);
+        simulation.start(3).await;
+        assert_kept(simulation, 3..4, &[before, missed]).await;
+        simulation.kill(0).await;
+        commit(simulation, 3, 3).await;
+    });
+}
+
+#[test]
+fn a_transaction_that_a_leader_orders_without_allowing_for_it_is_included_by_the_next() {
+    Simulation::run_unstarted(42, 4, async |simulation| {
+        simulation.start_as(0, Treachery::AllowsNoWork).await;
+        for server in 1..4 {
+            simulation.start(server).await;
+        }
+        simulation.service(1).reached(Height(8)).await;
+        let notes = Vec::from_iter((0..40).map(|id| simulation.note(id)));
+        for note in &notes {
+            simulation.service(1).offer(note.clone()).unwrap();
+            simulation.wait(SECOND / 10).await;
+        }
+        simulation.wait(2 * SECOND).await;
+        assert!(notes.iter().all(|note| simulation.receipt(1, note.id()).unwrap().is_some()));
+    });
+}
+
+#[test]
+fn a_restarted_server_that_cannot_keep_up_still_votes_and_says_that_it_is_behind() {
+    Simulation::run(43, 4, async |simulation| {
+        commit(simulation, 3, 1).await;
+        simulation.kill(3).await;
+        simulation.set_speed(3, Speed { row_time: SECOND, spell_factor: 1.0, spell_phase: Duration::ZERO });
+        let last = simulation.last_vote(3);
+        for id in 2..100 {
+            // By the time that it has executed what it missed, the chain is many rounds further on.
+            if id == 5 {
+                simulation.start(3).await;
+            }
+            simulation.service(0).offer(simulation.note(id)).unwrap();
+            simulation.wait(SECOND / 10).await;
+        }
+        assert!(simulation.last_vote(3).view > last.view + 16);
+        assert!(simulation.service(3).is_behind() && !simulation.service(0).is_behind());
+        assert_eq!(simulation.misdeeds(), []);
+    });
+}

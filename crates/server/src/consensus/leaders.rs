@@ -1,0 +1,84 @@
+//! Tells the operator which leaders keep losing their rounds, and which have signed two conflicting votes.
+//!
+//! The engine skips a leader that is silent. One that talks, but stalls or shows each side another block, costs a timeout
+//! in each of its rounds, and nothing else would say who it is.
+
+use commonware_actor::Feedback;
+use commonware_consensus::{
+    Reporter, Viewable,
+    simplex::types::{Activity, Attributable},
+};
+use commonware_cryptography::blake3::Digest;
+use parking_lot::Mutex;
+use std::{collections::BTreeSet, sync::Arc};
+
+use super::{Chain, Scheme};
+
+/// A leader is named once it has lost this many of its rounds in a row, and again each time that the count has doubled.
+const LOST_ROUNDS_MIN: u64 = 4;
+
+#[derive(Clone)]
+pub struct LeaderWatch {
+    chain: Chain,
+    seen: Arc<Mutex<Seen>>,
+}
+
+struct Seen {
+    /// By leader: the view of its newest round that has ended, and how many in a row it has lost.
+    streaks: Vec<(u64, u64)>,
+    equivocators: BTreeSet<usize>,
+}
+
+impl LeaderWatch {
+    pub fn new(chain: Chain) -> Self {
+        let seen = Seen { streaks: vec![(0, 0); chain.servers.len()], equivocators: BTreeSet::new() };
+        Self { chain, seen: Arc::new(seen.into()) }
+    }
+
+    /// Returns how many rounds in a row the leader of `view` has lost, if it is time to say so.
+    fn note_round(&self, view: u64, is_lost: bool) -> Option<u64> {
+        let mut seen = self.seen.lock();
+        let (newest, lost) = &mut seen.streaks[self.chain.leader_number(view)];
+        if view <= *newest {
+            return None;
+        }
+        *newest = view;
+        *lost = if is_lost { *lost + 1 } else { 0 };
+        Some(*lost).filter(|lost| *lost >= LOST_ROUNDS_MIN && lost.is_power_of_two())
+    }
+
+    fn note_conflict(&self, server: usize, view: u64) {
+        if self.seen.lock().equivocators.insert(server) {
+            tracing::warn!(server, view, "a server has signed two conflicting votes");
+        }
+    }
+}
+
+impl Reporter for LeaderWatch {
+    type Activity = Activity<Scheme, Digest>;
+
+    fn report(&mut self, activity: Self::Activity) -> Feedback {
+        let view = activity.view().get();
+        match activity {
+            Activity::Finalization(_) => drop(self.note_round(view, false)),
+            Activity::Nullification(_) => {
+                if let Some(rounds) = self.note_round(view, true) {
+                    let leader = self.chain.leader_number(view);
+                    tracing::warn!(leader, rounds, "a leader keeps losing its rounds: it is down, cut off or faulty");
+                }
+            }
+            Activity::ConflictingNotarize(evidence) => self.note_conflict(evidence.signer().into(), view),
+            Activity::ConflictingFinalize(evidence) => self.note_conflict(evidence.signer().into(), view),
+            Activity::NullifyFinalize(evidence) => self.note_conflict(evidence.signer().into(), view),
+            _ => {}
+        }
+        Feedback::Ok
+    }
+}
+
+#[test]
+fn a_leader_is_named_ever_more_rarely_until_it_makes_a_block() {
+    let watch = LeaderWatch::new(Chain::new(&crate::relay::tests::founding()).unwrap());
+    let named = (1..100).filter_map(|view| Some((view, watch.note_round(view, view % 4 == 1 && view != 41)?)));
+    assert_eq!(Vec::from_iter(named), [(13, 4), (29, 8), (57, 4), (73, 8)]);
+}

@@ -1,0 +1,141 @@
+//! Executes final blocks, one after another, and hands each header to be signed.
+//!
+//! Consensus never waits for this. Nothing is executed before it is final, so there is only ever one newest state.
+
+mod replica;
+mod saver;
+
+pub use replica::{Outcome, Replica};
+pub use saver::{Saving, saver};
+
+use commonware_consensus::marshal::Update;
+use std::time::{Duration, SystemTime};
+use tokio::sync::mpsc;
+use troth_database::Inadmissible;
+use troth_model::{Height, TransactionId};
+
+use crate::{
+    Error, Position, Runtime, Service,
+    certification::Uncertified,
+    clock_check::ClockCheck,
+    consensus::{Block, Log, Witness},
+    ordering::Orderer,
+    pending::Pending,
+    runtime::elapsed,
+};
+
+/// Up to here a server is only lagging, and a peer that trims its log has the blocks anyway.
+const BLOCKS_BEHIND_MAX: u64 = 256;
+const BLOCKS_BETWEEN_TRIMS: u64 = 64;
+
+pub struct Executor {
+    pub server: u16,
+    pub replica: Replica,
+    pub orderer: Orderer,
+    pub pending: Pending,
+    pub log: Log,
+    pub witness: Witness,
+    pub service: Service,
+    pub saving: Saving,
+    pub certifier: mpsc::Sender<Uncertified>,
+    pub clock_check: ClockCheck,
+    pub blocks_kept: Option<u64>,
+    /// How long to wait for the next block while far behind.
+    pub patience: Duration,
+    /// Of the newest block known to be final, which may be far ahead of the last one executed.
+    pub final_height: Height,
+    /// By the monotonic clock.
+    pub stuck_since: Option<SystemTime>,
+}
+
+impl Executor {
+    /// Blocks its thread while it executes.
+    pub async fn run(
+        mut self,
+        runtime: impl Runtime,
+        mut log: mpsc::UnboundedReceiver<Update<Block>>,
+    ) -> Result<(), Error> {
+        // If all servers have restarted, no other signature may open the window.
+        self.hand_over(Vec::new()).await;
+        while let Some(update) = log.recv().await {
+            match update {
+                Update::Tip(_, height, _) => {
+                    self.final_height = self.final_height.max(Height(height.get()));
+                    self.check_not_stuck(&runtime)?;
+                }
+                Update::Block(block, acknowledgement) => {
+                    self.apply(block.inner(), &runtime).await?;
+                    self.saving.then_acknowledge(acknowledgement, &runtime).await;
+                }
+            }
+            self.report_lag()?;
+        }
+        Ok(())
+    }
+
+    async fn apply(&mut self, block: &Block, runtime: &impl Runtime) -> Result<(), Error> {
+        let height = block.head().height;
+        self.stuck_since = None;
+        if let Some(kept) = self.blocks_kept.filter(|_| height.0.is_multiple_of(BLOCKS_BETWEEN_TRIMS)) {
+            self.log.trim(height, kept);
+        }
+        if height <= self.replica.header().height {
+            return Ok(()); // It was saved, but the server stopped before the log had noted that.
+        }
+        self.clock_check.note_final_block(block.head().time);
+
+        let began = runtime.current();
+        let Outcome { executed, included } = self.replica.execute(block)?;
+        let work = executed.total_work();
+        let delay = runtime.execution_delay(work);
+        if !delay.is_zero() {
+            runtime.sleep(delay).await;
+        }
+        let left_out = executed.left_out.len();
+        tracing::debug!(%height, transactions = included.len(), left_out, work, took = ?elapsed(runtime, began), "executed");
+        self.replica.finalize();
+
+        for &(place, why) in executed.left_out.iter().filter(|(_, why)| *why != Inadmissible::AlreadyIncluded) {
+            let transaction = &block.transactions()[place];
+            let signer = match why {
+                Inadmissible::BlockFull => executed.state.admits(transaction, block.head().time)?.ok(),
+                _ => None,
+            };
+            self.pending.note_left_out(height, transaction, signer);
+        }
+        self.orderer.observe(&executed);
+        self.service.note_executed(self.replica.header());
+        self.service.feed().push(block);
+        self.hand_over(included).await;
+        Ok(())
+    }
+
+    async fn hand_over(&self, included: Vec<TransactionId>) {
+        let header = self.replica.header().clone();
+        let finalization = self.log.finalization(header.height).await;
+        let uncertified = Uncertified { header, state: self.replica.state().clone(), included, finalization };
+        let _ = self.certifier.send(uncertified).await; // A certifier that has failed is already stopping the server.
+    }
+
+    fn check_not_stuck(&mut self, runtime: &impl Runtime) -> Result<(), Error> {
+        if self.is_far_behind() && elapsed(runtime, *self.stuck_since.get_or_insert(runtime.current())) > self.patience
+        {
+            return Err(Error::FarBehind(self.replica.header().height));
+        }
+        Ok(())
+    }
+
+    /// With a snapshot and no vote in its journal, a server takes itself for one that has lost its log. It would sit
+    /// out rounds that may need it, so it had better replay.
+    fn report_lag(&self) -> Result<(), Error> {
+        let may_skip = self.is_far_behind() && self.witness.has_recent_vote(self.server);
+        let state = self.replica.state();
+        let position = || state.versions().map(|versions| Position { height: state.height(), versions });
+        self.service.note_far_behind(may_skip.then(position).transpose()?);
+        Ok(())
+    }
+
+    fn is_far_behind(&self) -> bool {
+        self.final_height.0 > self.replica.header().height.0 + BLOCKS_BEHIND_MAX
+    }
+}

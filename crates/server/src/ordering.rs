@@ -1,0 +1,175 @@
+//! Which transactions go into a block, and which blocks get a vote. It reads no state.
+//!
+//! One rule keeps ordering from outrunning execution: at most two blocks with transactions are uncertified. A block
+//! with transactions waits for that *window* to open. An empty block never waits, so whatever has been ordered can
+//! always become final, and then be executed. See `journal/2027-01-05-order-first.md`.
+
+mod shares;
+mod validity;
+
+pub use shares::Shares;
+
+use commonware_actor::Feedback;
+use commonware_consensus::{
+    Reporter,
+    marshal::{Update, ancestry::Ancestry},
+};
+use commonware_cryptography::Digested;
+use futures::StreamExt;
+use parking_lot::Mutex;
+use rand::CryptoRng;
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+use tokio::sync::mpsc;
+use troth_database::{Allowance, Executed};
+use troth_model::{Hash, Height, SignedTransaction, Timestamp, TransactionId};
+
+use crate::{
+    Limits,
+    certification::Watermark,
+    consensus::{Block, Head, Slot},
+    pending::Pending,
+};
+
+/// A leader whose log is further behind proposes no transactions, since it cannot tell which are in the chain already.
+const UNDELIVERED_BLOCKS_MAX: u64 = 16;
+
+#[derive(Clone)]
+pub struct Orderer(Arc<Shared>);
+
+struct Shared {
+    server: u16,
+    block_bytes: usize,
+    pending: Pending,
+    certified: Watermark,
+    shares: Mutex<Shares>,
+    /// The height up to which the transactions of final blocks have left `pending`.
+    delivered: AtomicU64,
+    delivered_view: AtomicU64,
+    /// It needs no bound of its own, since the log limits how many blocks it delivers ahead of the last save.
+    executor: mpsc::UnboundedSender<Update<Block>>,
+}
+
+impl Orderer {
+    /// `saved` is the height of the state that the server starts from. Also returns the executor's queue of final blocks.
+    pub fn new(
+        server: u16,
+        limits: &Limits,
+        pending: Pending,
+        certified: Watermark,
+        saved: Height,
+    ) -> (Self, mpsc::UnboundedReceiver<Update<Block>>) {
+        let (executor, final_blocks) = mpsc::unbounded_channel();
+        let shares = Shares::new(limits.member_work).into();
+        let block_bytes = limits.block_bytes;
+        let shared = Shared {
+            server,
+            block_bytes,
+            pending,
+            certified,
+            shares,
+            delivered: saved.0.into(),
+            delivered_view: 0.into(),
+            executor,
+        };
+        (Self(Arc::new(shared)), final_blocks)
+    }
+
+    /// Waits until a child of the newest block of `ancestry` may hold transactions. Returns those that it must leave out:
+    /// they are in its ancestors, and stay pending because those may yet be abandoned. `None` calls for an empty block.
+    pub async fn wait_for_room(&self, mut ancestry: impl Ancestry<Block>) -> Option<BTreeSet<TransactionId>> {
+        let parent = ancestry.peek()?.inner();
+        let [older, mut newest_filled] = parent.last_filled_for_child();
+        let parent_height = parent.head().height;
+        self.0.certified.reached(older).await;
+
+        let delivered = Height(self.0.delivered.load(Ordering::Acquire));
+        if newest_filled > delivered && parent_height.0 > delivered.0 + UNDELIVERED_BLOCKS_MAX {
+            return None;
+        }
+        let mut excluded = BTreeSet::new();
+        while newest_filled > delivered {
+            let ancestor = ancestry.next().await?;
+            excluded.extend(ancestor.inner().transactions().iter().map(SignedTransaction::id));
+            newest_filled = ancestor.inner().head().last_filled[1];
+        }
+        Some(excluded)
+    }
+
+    /// Makes a block of all that is pending and fits, but for the `excluded`. Without those it makes an empty one.
+    pub fn build(
+        &self,
+        slot: Slot,
+        parent: &Block,
+        now: Timestamp,
+        excluded: Option<&BTreeSet<TransactionId>>,
+    ) -> Digested<Block> {
+        let shares = self.0.shares.lock().clone();
+        let allowance = shares.allowance();
+        let estimate = |member, transaction: &_| shares.estimate(member, transaction);
+        let choose = |excluded| self.0.pending.candidates(self.0.block_bytes, &allowance, excluded, estimate);
+        let transactions = excluded.map(choose).unwrap_or_default();
+        let head = Head {
+            epoch: slot.round.epoch().get(),
+            view: slot.round.view().get(),
+            parent_view: slot.parent.0.get(),
+            leader: self.0.server,
+            height: parent.head().height.next(),
+            time: now.max(parent.head().time.after(Duration::from_millis(1))),
+            parent: Hash(slot.parent.1.0),
+            body: SignedTransaction::body_hash(&transactions),
+            last_filled: parent.last_filled_for_child(),
+            allowance: if transactions.is_empty() { Allowance::WHOLE } else { allowance },
+        };
+        Block::new(head, transactions, slot.leader)
+    }
+
+    /// Blocks its thread while it checks signatures.
+    pub fn is_valid(&self, block: &Block, parent: &Block, random: &mut impl CryptoRng) -> bool {
+        let Head { leader, view, .. } = block.head();
+        let checked = validity::check(block, parent, &self.0.pending, random);
+        checked.inspect_err(|flaw| tracing::warn!(leader, view, "refused a block: {flaw}")).is_ok()
+    }
+
+    /// If only leaders kept to the window, faulty ones could order any amount of work ahead of honest transactions.
+    pub async fn wait_for_window(&self, block: &Block) {
+        if !block.transactions().is_empty() {
+            self.0.certified.reached(block.head().last_filled[0]).await;
+        }
+    }
+
+    /// Of the newest final block that the log has delivered since the start.
+    pub fn delivered_view(&self) -> u64 {
+        self.0.delivered_view.load(Ordering::Relaxed)
+    }
+
+    /// Learns what members' transactions cost, from a block of any leader.
+    pub fn observe(&self, executed: &Executed) {
+        self.0.shares.lock().observe(&executed.work, &executed.least_work);
+    }
+}
+
+/// The log reports each final block at once, however far behind the executor is.
+impl Reporter for Orderer {
+    type Activity = Update<Block>;
+
+    fn report(&mut self, update: Update<Block>) -> Feedback {
+        if let Update::Block(block, _) = &update {
+            let block = block.inner();
+            self.0.pending.note_final(block.head().height, block.transactions());
+            self.0.pending.expire(block.head().time);
+            self.0.delivered.fetch_max(block.head().height.0, Ordering::Release);
+            self.0.delivered_view.fetch_max(block.head().view, Ordering::Relaxed);
+        }
+        self.0.executor.send(update).map_or(Feedback::Closed, |()| Feedback::Ok)
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,68 @@
+//! How much work a leader lets each member put into its block.
+//!
+//! What a transaction costs is known only once it has run, so a member may overrun its share by one transaction, and
+//! pays for that in the blocks after. Every server executes every block, so all leaders remember much the same. They
+//! need not: a block is valid whoever's transactions fill it. See `journal/fair-shares.md`.
+
+use std::{cmp::Reverse, collections::BTreeMap};
+use troth_database::{Allowance, work};
+use troth_model::SignedTransaction;
+
+use crate::consensus::ALLOWANCE_MEMBERS_MAX;
+
+#[derive(Clone)]
+pub struct Shares {
+    member_work: u64,
+    /// Half of each member's work in the last block, a quarter of that in the one before, and so on.
+    recent: BTreeMap<i64, u64>,
+    /// For each member, its work divided by its [`work::least`], in the last block that had any of its transactions.
+    cost_ratios: BTreeMap<i64, f64>,
+}
+
+impl Shares {
+    /// A member may do `member_work` in every block, and twice that after a rest.
+    pub fn new(member_work: u64) -> Self {
+        Self { member_work, recent: BTreeMap::new(), cost_ratios: BTreeMap::new() }
+    }
+
+    /// Takes each member's work in one block, and the part of it that was known beforehand.
+    pub fn observe(&mut self, work: &BTreeMap<i64, u64>, least: &BTreeMap<i64, u64>) {
+        for (&member, &work) in work {
+            *self.recent.entry(member).or_default() += work;
+            self.cost_ratios.extend(least.get(&member).map(|&least| (member, work as f64 / least as f64)));
+        }
+        self.recent.values_mut().for_each(|recent| *recent /= 2);
+        self.recent.retain(|_, recent| *recent > 0);
+    }
+
+    /// What a transaction will probably cost. One that is proposed and then does not fit takes room in the log for nothing.
+    pub fn estimate(&self, member: i64, transaction: &SignedTransaction) -> u64 {
+        let least = work::least(transaction);
+        let likely = least as f64 * self.cost_ratios.get(&member).copied().unwrap_or(1.0);
+        (likely as u64).clamp(least, least + work::TRANSACTION_MAX)
+    }
+
+    /// It travels in the block, so it names only the members that have done the most.
+    pub fn allowance(&self) -> Allowance {
+        let mut used = Vec::from_iter(self.recent.clone());
+        used.sort_by_key(|&(_, work)| Reverse(work));
+        used.truncate(ALLOWANCE_MEMBERS_MAX);
+        Allowance {
+            block: work::BLOCK_MAX,
+            member: self.member_work.saturating_mul(2),
+            used: BTreeMap::from_iter(used),
+        }
+    }
+}
+
+#[test]
+fn a_member_that_always_takes_all_it_may_settles_at_its_share() {
+    let mut shares = Shares::new(1000);
+    let mut take = |overrun: u64| {
+        let Allowance { member, used, .. } = shares.allowance();
+        let left = member.saturating_sub(used.get(&1).copied().unwrap_or(0));
+        shares.observe(&[(1, left + overrun)].into(), &BTreeMap::new());
+        left
+    };
+    assert_eq!([0, 0, 0, 3000, 0, 0].map(&mut take), [2000, 1000, 1000, 1000, 0, 750]);
+}

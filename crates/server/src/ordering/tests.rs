@@ -1,0 +1,164 @@
+use commonware_consensus::{
+    marshal::ancestry,
+    types::{Epoch, Round, View},
+};
+use commonware_cryptography::Digestible;
+use commonware_utils::{Acknowledgement, acknowledgement::Exact};
+use futures::FutureExt;
+use troth_database::work;
+
+use super::{validity::Flaw, *};
+use crate::{
+    consensus::Chain,
+    pending::{
+        Added,
+        tests::{forged, malformed, member, transaction},
+    },
+    relay::tests::{founding, large},
+};
+
+const SOON: u64 = 60_000;
+
+/// A server, and one branch of blocks that it has proposed, the oldest first.
+struct Fixture {
+    orderer: Orderer,
+    pending: Pending,
+    certified: Watermark,
+    branch: Vec<Digested<Block>>,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let pending = Pending::new(1 << 26, usize::MAX);
+        let certified = Watermark::default();
+        let (orderer, _) = Orderer::new(0, &Limits::default(), pending.clone(), certified.clone(), Height(0));
+        Self { orderer, pending, certified, branch: vec![block(Head::first(&founding()), &[])] }
+    }
+
+    /// Adds `arrivals` to those pending, and leads the next round without waiting for the window.
+    fn lead(&mut self, arrivals: &[SignedTransaction]) -> Vec<SignedTransaction> {
+        arrivals.iter().for_each(|one| _ = self.pending.add(member(0), one));
+        let parent = self.branch.last().unwrap();
+        let view = parent.inner().head().view;
+        let slot = Slot {
+            round: Round::new(Epoch::zero(), View::new(view + 1)),
+            leader: Chain::new(&founding()).unwrap().servers[0].clone(),
+            parent: (View::new(view), parent.digest()),
+        };
+        let room =
+            self.orderer.wait_for_room(ancestry::from_iter(self.branch.iter().rev().cloned().collect::<Vec<_>>()));
+        let block = self.orderer.build(slot, parent.inner(), Timestamp(0), room.now_or_never().flatten().as_ref());
+        assert!(self.orderer.is_valid(block.inner(), parent.inner(), &mut rand::rng()));
+        self.branch.push(block.clone());
+        block.inner().transactions().into()
+    }
+
+    fn finalize(&mut self, height: usize) {
+        let _ = self.orderer.report(Update::Block(self.branch[height].clone(), Exact::handle().0));
+    }
+
+    /// Of a child of the first block.
+    fn flaw(&self, body: &[SignedTransaction], alter: fn(&mut Head)) -> Option<Flaw> {
+        let mut head = Head { height: Height(1), time: Timestamp(1), ..Head::first(&founding()) };
+        alter(&mut head);
+        validity::check(block(head, body).inner(), self.branch[0].inner(), &self.pending, &mut rand::rng()).err()
+    }
+}
+
+fn block(head: Head, body: &[SignedTransaction]) -> Digested<Block> {
+    let leader = Chain::new(&founding()).unwrap().servers[0].clone();
+    Block::new(Head { body: SignedTransaction::body_hash(body), ..head }, body.into(), leader)
+}
+
+fn some<const N: usize>() -> [SignedTransaction; N] {
+    std::array::from_fn(|n| transaction(SOON + n as u64))
+}
+
+#[test]
+fn a_block_with_any_flaw_gets_no_vote() {
+    let voter = Fixture::new();
+    let [good] = some();
+    // The voter has had the true transaction by gossip, which must not excuse the forged one.
+    voter.pending.add(member(0), &good);
+    assert_eq!(voter.flaw(&[forged(&good)], |_| {}), Some(Flaw::Signature));
+    assert_eq!(voter.flaw(&[malformed()], |_| {}), Some(Flaw::Signature));
+    assert_eq!(voter.flaw(&[], |head| head.time = Timestamp(0)), Some(Flaw::Time));
+    assert_eq!(voter.flaw(&[], |head| head.last_filled[1] = Height(1)), Some(Flaw::LastFilled));
+    let most = (work::BLOCK_MAX / work::least(&good)) as usize;
+    assert_eq!(voter.flaw(&vec![good.clone(); most + 1], |_| {}), Some(Flaw::TooMuchWork));
+    assert_eq!(voter.flaw(&vec![good; most], |_| {}), None);
+}
+
+#[test]
+fn signatures_that_were_first_met_in_a_block_are_remembered_if_they_are_good() {
+    let voter = Fixture::new();
+    let [one, two] = some();
+    assert_eq!(voter.flaw(&[one.clone(), forged(&two)], |_| {}), Some(Flaw::Signature));
+    assert!(!voter.pending.is_vouched(&one) && !voter.pending.is_vouched(&forged(&two)));
+    assert_eq!(voter.flaw(std::slice::from_ref(&one), |_| {}), None);
+    assert!(voter.pending.is_vouched(&one));
+}
+
+#[test]
+fn a_third_block_with_transactions_waits_for_the_first_to_be_certified_and_an_empty_one_never_does() {
+    let mut leader = Fixture::new();
+    let [one, two, three] = some().map(|transaction| vec![transaction]);
+    assert_eq!(
+        [&one[..], &[], &two, &three, &[]].map(|arrivals| leader.lead(arrivals)),
+        [one, vec![], two, vec![], vec![]]
+    );
+    let voter = Fixture::new();
+    let gets_vote = |block: &Digested<Block>| voter.orderer.wait_for_window(block.inner()).now_or_never().is_some();
+    assert!(leader.branch.iter().all(gets_vote));
+
+    leader.certified.raise(Height(1));
+    assert_eq!(leader.lead(&[]), three);
+    assert!(!gets_vote(&leader.branch[6]));
+    voter.certified.raise(Height(1));
+    assert!(gets_vote(&leader.branch[6]));
+}
+
+#[test]
+fn a_transaction_is_proposed_once_on_each_branch_and_is_not_taken_again_once_final() {
+    let mut leader = Fixture::new();
+    let all = some::<2>();
+    assert_eq!([leader.lead(&all), leader.lead(&[])], [all.to_vec(), Vec::new()]);
+    leader.branch.truncate(1);
+    assert_eq!(leader.lead(&[]), all);
+    leader.finalize(1);
+    assert_eq!((leader.pending.len(), leader.pending.add(member(0), &all[0])), (0, Added::AlreadyHeld));
+}
+
+#[test]
+fn a_transaction_that_did_not_fit_returns_to_its_place_unless_a_later_block_has_it() {
+    let mut leader = Fixture::new();
+    let [first, repeated, hopeless, newer] = some();
+    leader.lead(&[first.clone(), repeated.clone(), hopeless.clone()]);
+    leader.finalize(1);
+    leader.pending.add(member(0), &newer);
+    leader.pending.note_final(Height(2), std::slice::from_ref(&repeated));
+    for (transaction, signer) in [(&first, Some(member(0))), (&repeated, Some(member(0))), (&hopeless, None)] {
+        leader.pending.note_left_out(Height(1), transaction, signer);
+    }
+    assert_eq!(leader.lead(&[]), [first, newer]);
+}
+
+#[test]
+fn a_leader_whose_log_is_far_behind_proposes_no_transactions() {
+    let mut leader = Fixture::new();
+    let [one, two] = some();
+    leader.lead(&[one]);
+    (0..UNDELIVERED_BLOCKS_MAX).for_each(|_| drop(leader.lead(&[])));
+    assert_eq!(leader.lead(std::slice::from_ref(&two)), []);
+    leader.finalize(1);
+    assert_eq!(leader.lead(&[]), [two]);
+}
+
+#[test]
+fn a_members_transactions_are_proposed_at_what_its_last_ones_cost() {
+    let mut leader = Fixture::new();
+    let all = Vec::from_iter((SOON..SOON + 5).map(large));
+    let least = work::least(&all[0]);
+    leader.orderer.0.shares.lock().observe(&[(0, 4)].into(), &[(0, 1)].into());
+    assert_eq!(leader.lead(&all).len() as u64, (2 * Limits::default().member_work).div_ceil(4 * least));
+}
