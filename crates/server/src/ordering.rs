@@ -51,7 +51,7 @@ struct Shared {
     shares: Mutex<Shares>,
     /// The height up to which the transactions of final blocks have left `pending`.
     delivered: AtomicU64,
-    delivered_view: AtomicU64,
+    logged_view: AtomicU64,
     /// It needs no bound of its own, since the log limits how many blocks it delivers ahead of the last save.
     executor: mpsc::UnboundedSender<Update<Block>>,
 }
@@ -75,7 +75,7 @@ impl Orderer {
             certified,
             shares,
             delivered: saved.0.into(),
-            delivered_view: 0.into(),
+            logged_view: 0.into(),
             executor,
         };
         (Self(Arc::new(shared)), final_blocks)
@@ -144,9 +144,9 @@ impl Orderer {
         }
     }
 
-    /// Of the newest final block that the log has delivered since the start.
-    pub fn delivered_view(&self) -> u64 {
-        self.0.delivered_view.load(Ordering::Relaxed)
+    /// Of the newest final block in the log, which may hold many more than it has delivered to a slow executor.
+    pub fn logged_view(&self) -> u64 {
+        self.0.logged_view.load(Ordering::Relaxed)
     }
 
     /// Learns what members' transactions cost, from a block of any leader.
@@ -155,7 +155,7 @@ impl Orderer {
     }
 }
 
-/// The log reports each final block at once, however far behind the executor is.
+/// The log reports each final block at once, unless too many wait for their states to be saved.
 impl Reporter for Orderer {
     type Activity = Update<Block>;
 
@@ -165,7 +165,9 @@ impl Reporter for Orderer {
             self.0.pending.note_final(block.head().height, block.transactions());
             self.0.pending.expire(block.head().time);
             self.0.delivered.fetch_max(block.head().height.0, Ordering::Release);
-            self.0.delivered_view.fetch_max(block.head().view, Ordering::Relaxed);
+        }
+        if let Update::Tip(round, ..) = &update {
+            self.0.logged_view.fetch_max(round.view().get(), Ordering::Relaxed);
         }
         self.0.executor.send(update).map_or(Feedback::Closed, |()| Feedback::Ok)
     }

@@ -92,3 +92,49 @@ fn a_restarted_server_that_cannot_keep_up_still_votes_and_says_that_it_is_behind
         assert_eq!(simulation.misdeeds(), []);
     });
 }
+
+#[test]
+fn the_chain_resumes_when_the_only_server_with_a_certificate_and_the_newest_finalization_restarts() {
+    Simulation::run(44, 4, async |simulation| {
+        commit(simulation, 0, 1).await;
+        simulation.kill(3).await;
+        // Only server 0 gets a certificate for the first of these blocks, and only it learns that the second is final.
+        simulation.meddle(Some(Meddling::NoHeadersFrom(0)));
+        commit(simulation, 0, 2).await;
+        simulation.meddle(Some(Meddling::NoHeadersOrFinalityFrom(0)));
+        for id in 3..8 {
+            simulation.service(0).offer(simulation.note(id)).unwrap();
+            simulation.wait(2 * SECOND).await;
+        }
+        // It has voted to finalise a third, for which the others' window is shut, so that round cannot be given up.
+        assert!(simulation.service(0).executed_view() > simulation.service(1).executed_view());
+        simulation.kill(0).await;
+        simulation.meddle(None);
+        let stuck = height(simulation, 1);
+        simulation.start(0).await;
+        simulation.wait(20 * SECOND).await;
+        assert!(height(simulation, 1) > stuck + 20, "the chain stands at {}", height(simulation, 1));
+        commit(simulation, 1, 8).await;
+        assert_eq!(simulation.misdeeds(), []);
+    });
+}
+
+#[test]
+fn a_restarted_server_that_is_over_64_blocks_behind_in_execution_still_votes() {
+    Simulation::run(43, 4, async |simulation| {
+        commit(simulation, 3, 1).await;
+        simulation.kill(3).await;
+        simulation.set_speed(3, Speed { row_time: SECOND / 5, spell_factor: 1.0, spell_phase: Duration::ZERO });
+        let last = simulation.last_vote(3);
+        for id in 2..900 {
+            if id == 150 {
+                simulation.start(3).await;
+            }
+            simulation.service(0).offer(simulation.note(id)).unwrap();
+            simulation.wait(SECOND / 10).await;
+        }
+        assert!(simulation.last_vote(3).view > last.view + 16);
+        assert!(simulation.service(3).executed_view() + 64 < simulation.service(0).executed_view());
+        assert_eq!(simulation.misdeeds(), []);
+    });
+}

@@ -97,6 +97,11 @@ impl Log {
         Some(self.0.get_finalization(types::Height::new(height.0)).await?.encode().into())
     }
 
+    pub(super) async fn newest_finalization(&self) -> Option<Finalization> {
+        let (height, _) = self.0.get_info(marshal::Identifier::Latest).await?;
+        self.0.get_finalization(height).await
+    }
+
     /// Takes a certificate that has been verified, and fetches and delivers all blocks up to the one that it makes final.
     pub(super) fn follow(&self, finalization: Finalization) {
         self.mailbox().report(Activity::Finalization(finalization));

@@ -4,6 +4,7 @@
 mod anchor;
 mod application;
 mod block;
+mod finality;
 mod gate;
 mod inquiry;
 mod leaders;
@@ -155,8 +156,15 @@ impl Seat {
                 };
             let clock_check = seat.clock_check.clone();
             let application = Application { orderer, clock_check, timing: seat.timing, silent_through };
-            let _ =
-                seat.start_engine(&runtime, &log, application, witness, blocker, [votes, certificates, missing]).await;
+            let repeating =
+                finality::repeat_while_stalled(runtime.child("finality"), log.clone(), certificates.0.clone());
+            let engine =
+                seat.start_engine(&runtime, &log, application, witness, blocker, [votes, certificates, missing]);
+            tokio::select! {
+                biased;
+                _ = engine => {}
+                () = repeating => {}
+            }
         });
         let rejoining = runtime.child("rejoin").spawn(|runtime| rejoin.run(runtime, inquiries, inquiry, decide));
         let log_failure = runtime.log_failure().clone();

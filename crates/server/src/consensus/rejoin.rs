@@ -50,7 +50,7 @@ impl Rejoin {
                 biased;
                 () = runtime.sleep_until(next_question), if asking.is_some() => {
                     let (now, executed) = (runtime.current(), self.service.executed_view());
-                    match asking.take_if(|(inquiry, _)| inquiry.is_over(now, self.orderer.delivered_view(), executed)) {
+                    match asking.take_if(|(inquiry, _)| inquiry.is_over(now, self.orderer.logged_view(), executed)) {
                         Some((inquiry, decide)) => drop(decide.send(inquiry.decide())), // The server may be stopping.
                         None => drop(to_peers.send(Recipients::All, Message::encode(&(this_start, None)), true)),
                     }
