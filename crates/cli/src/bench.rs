@@ -18,7 +18,7 @@ use std::{
     time::Instant,
 };
 use troth_lab::{
-    Interrupt, Sandbox,
+    Interrupt, Layout, Sandbox,
     bench::{self, Load, Progress, Run, Schedule, Setting, Stage, Stress, Way},
     liar::Role,
     openhand::{self, Keys, Rules},
@@ -42,6 +42,9 @@ pub struct Args {
     /// Mirrors to start beside them
     #[arg(long, value_name = "N", default_value_t = 0, conflicts_with_all = ["found", "network"])]
     mirrors: usize,
+    /// Serve over TLS, with certificates from a private authority. With --network, the URLs there decide
+    #[arg(long, conflicts_with = "network")]
+    tls: bool,
     /// Openhand's peak is 50,000
     #[arg(long, value_name = "N", default_value_t = 2_000, value_parser = value_parser!(u64).range(..=Stage::RATE_MAX))]
     queries_per_s: u64,
@@ -183,14 +186,20 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let run = match args.elsewhere {
         _ if !args.merge.is_empty() => merge(&args.merge)?,
         Elsewhere { found: Some(dir), addresses, mirror_addresses, .. } => {
-            return found(&dir, &ledger, rules, addresses, mirror_addresses, &interrupt);
+            return found(&dir, &ledger, rules, addresses, mirror_addresses, args.tls, &interrupt);
         }
         Elsewhere { network: Some(network), keys: Some(keys), .. } => {
             let (network, keys) = (files::network(&network)?, Keys::read(&keys)?);
             announce(&load);
             bench::remote(&network, keys, ledger, &load, &interrupt, show_progress)?
         }
-        _ => local(ledger, rules, args.servers, args.mirrors, &load, &interrupt)?,
+        _ => local(
+            ledger,
+            rules,
+            Layout { servers: args.servers, mirrors: args.mirrors, tls: args.tls },
+            &load,
+            &interrupt,
+        )?,
     };
     // A run that cannot be saved is still reported.
     let saved = save.map(|file| run.save(file)).transpose().context("cannot save the run");
@@ -249,18 +258,12 @@ impl Args {
     }
 }
 
-fn local(
-    ledger: Ledger,
-    rules: Rules,
-    servers: usize,
-    mirrors: usize,
-    load: &Load,
-    interrupt: &Interrupt,
-) -> Result<Run> {
+fn local(ledger: Ledger, rules: Rules, layout: Layout, load: &Load, interrupt: &Interrupt) -> Result<Run> {
+    let Layout { servers, mirrors, .. } = layout;
     Role::check(&load.setting.liars, servers + mirrors)?;
     let (rows, started) = (show::count(ledger.scale().rows, "row"), Instant::now());
     show::note(&format!("Founding {} with {rows} from seed {}", show::count(servers as u64, "server"), ledger.seed()));
-    let sandbox = Sandbox::with_mirrors(&load.setting.binary, &ledger, rules, servers, mirrors, interrupt)?;
+    let sandbox = Sandbox::with_layout(&load.setting.binary, &ledger, rules, layout, interrupt)?;
     show::note(&format!("Ready in {} after {}", sandbox.dir().display(), show::duration(started.elapsed())));
     announce(load);
     Ok(bench::local(&sandbox, ledger, load, interrupt, show_progress)?)
@@ -302,11 +305,13 @@ fn found(
     rules: Rules,
     addresses: Vec<Addresses>,
     mirrors: Vec<Addresses>,
+    tls: bool,
     interrupt: &Interrupt,
 ) -> Result<ExitCode> {
     openhand::found(dir, ledger, rules, addresses, interrupt)?;
     let mirrors = Vec::from_iter(mirrors.into_iter().map(|mirror| mirror.http));
-    cluster::describe(dir, &troth_server::add_mirrors(dir, &mirrors)?)?;
+    let network = troth_server::add_mirrors(dir, &mirrors)?;
+    cluster::describe(dir, &if tls { troth_server::enable_tls(dir)? } else { network })?;
     let (dir, seed, rows) = (dir.display(), ledger.seed(), ledger.scale().rows);
     let ids = if ledger.scale().ids == Ids::Random { " --ids random" } else { "" };
     show::note(&format!(

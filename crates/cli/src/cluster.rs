@@ -56,6 +56,9 @@ struct Up {
     /// The first of the 100 ports that it may use [default: 7400]
     #[arg(long, value_name = "FIRST")]
     port: Option<u16>,
+    /// Serve over TLS, with certificates from a private authority that network.json names
+    #[arg(long)]
+    tls: bool,
     #[arg(long = "liar", value_name = "SERVER=KIND", value_delimiter = ',', help = liars::help() + ". Phones meet the liars by using DIR/liars.json in place of network.json")]
     liars: Vec<Role>,
     #[command(flatten)]
@@ -69,6 +72,9 @@ struct Init {
     /// Where phones reach a server, on port 7400 unless given. Its peers reach it 50 ports above. Give one for each
     #[arg(long = "server", value_name = "HOST[:PORT]", required = true, value_delimiter = ',', value_parser = addresses)]
     servers: Vec<Addresses>,
+    /// Serve over TLS, with certificates from a private authority that network.json names
+    #[arg(long)]
+    tls: bool,
     #[command(flatten)]
     contents: Contents,
 }
@@ -96,15 +102,19 @@ pub fn run(args: Args) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn up(Up { dir, servers, mirrors, port, liars, contents }: &Up, interrupt: &Interrupt) -> Result<()> {
+fn up(Up { dir, servers, mirrors, port, tls, liars, contents }: &Up, interrupt: &Interrupt) -> Result<()> {
     let network_file = dir.join("network.json");
     if !network_file.exists() {
         let (voters, mirrors) =
             cluster::loopback_with_mirrors(port.unwrap_or(PORT), servers.unwrap_or(SERVERS), mirrors.unwrap_or(0))?;
         found(dir, voters, contents, interrupt)?;
         troth_server::add_mirrors(dir, &mirrors)?;
+        if *tls {
+            troth_server::enable_tls(dir)?;
+        }
     } else if servers.or(*mirrors).is_some()
         || port.is_some()
+        || *tls
         || !contents.schema.is_empty()
         || !contents.load.is_empty()
     {
@@ -138,8 +148,9 @@ fn up(Up { dir, servers, mirrors, port, liars, contents }: &Up, interrupt: &Inte
     Ok(())
 }
 
-fn init(Init { dir, servers, contents }: Init, interrupt: &Interrupt) -> Result<()> {
-    describe(&dir, &found(&dir, servers, &contents, interrupt)?)
+fn init(Init { dir, servers, tls, contents }: Init, interrupt: &Interrupt) -> Result<()> {
+    let network = found(&dir, servers, &contents, interrupt)?;
+    describe(&dir, &if tls { troth_server::enable_tls(&dir)? } else { network })
 }
 
 /// Says what to do with a network that was founded for separate machines.

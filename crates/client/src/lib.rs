@@ -44,7 +44,9 @@ pub use error::{Error, Failure, Failures, Fault, TooLarge, Unsent};
 pub use expected::Expected;
 pub use memory::Memory;
 #[cfg(feature = "native")]
-pub use native::{Native, Phone, ServerStatus, Servers, SetupError, Sighting, Transacted, Transaction};
+pub use native::{
+    HttpClient, Native, Phone, ServerStatus, Servers, SetupError, Sighting, Transacted, Transaction, tls_provider,
+};
 pub use phone::{PhoneOn, Selected};
 pub use question::{Outcome, Question};
 pub use reading::{KeptReply, Page, PageRequest, Reading};

@@ -67,7 +67,7 @@ impl Cluster {
         let network: Network = read().map_err(unusable(&path))?;
         // Otherwise whatever holds a port might be taken for a server that is ready.
         for server in &network.servers {
-            ports::check_free(server.url.trim_start_matches("http://"))?;
+            ports::check_free(server.host_and_port())?;
         }
 
         let processes = network.servers.iter().map(|_| None).collect();
@@ -143,7 +143,7 @@ impl Cluster {
             return vec!["serve".into(), folder];
         }
         let (network, listen) =
-            (self.folder(server).join("network.json"), self.network.servers[server].url.replace("http://", ""));
+            (self.folder(server).join("network.json"), self.network.servers[server].host_and_port());
         vec!["mirror".into(), folder, "--network".into(), network.into(), "--listen".into(), listen.into()]
     }
 

@@ -37,7 +37,7 @@ pub enum LiarError {
 impl Liar {
     /// Listens on a free port of loopback, in front of the server at `honest_url`.
     pub async fn start(lie: Lie, honest_url: &str, catalogue: Arc<Catalogue>) -> io::Result<Self> {
-        Self::listen(0, proxy::Proxy::new(lie, Instant::now(), honest_url, catalogue)?).await
+        Self::listen(0, proxy::Proxy::new(lie, Instant::now(), honest_url, &[], catalogue)?).await
     }
 
     pub fn url(&self) -> &str {
@@ -84,7 +84,7 @@ impl Liars {
             let url = &mut network.servers[server].url;
             let start = async {
                 let catalogue = Catalogue::decode(&honest.catalogue).map_err(io::Error::other)?;
-                let proxy = proxy::Proxy::new(lie, from, url, catalogue.into())?;
+                let proxy = proxy::Proxy::new(lie, from, url, &honest.tls_roots, catalogue.into())?;
                 Liar::listen(first_port.map_or(0, |first| first.saturating_add(n)), proxy).await
             };
             let liar = start.await.map_err(|reason| LiarError::Start { server, reason })?;

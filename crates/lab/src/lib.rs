@@ -30,5 +30,5 @@ pub mod twin;
 pub mod workload;
 
 pub use interrupt::Interrupt;
-pub use sandbox::Sandbox;
+pub use sandbox::{Layout, Sandbox};
 pub use solo::{Handset, Ran, Selected, Solo};

@@ -19,6 +19,14 @@ pub struct Sandbox {
     _ports: Ports,
 }
 
+/// What a sandbox runs. The network lists the mirrors after the servers.
+#[derive(Clone, Copy, Debug)]
+pub struct Layout {
+    pub servers: usize,
+    pub mirrors: usize,
+    pub tls: bool,
+}
+
 impl Sandbox {
     /// Returns once every server answers. `binary` is `troth`. Call it outside any async runtime.
     pub fn start(
@@ -28,22 +36,23 @@ impl Sandbox {
         servers: usize,
         interrupt: &Interrupt,
     ) -> Result<Self, OpenhandError> {
-        Self::with_mirrors(binary, ledger, rules, servers, 0, interrupt)
+        Self::with_layout(binary, ledger, rules, Layout { servers, mirrors: 0, tls: false }, interrupt)
     }
 
-    /// The network lists the mirrors after the servers.
-    pub fn with_mirrors(
+    pub fn with_layout(
         binary: &Path,
         ledger: &Ledger,
         rules: Rules,
-        servers: usize,
-        mirrors: usize,
+        Layout { servers, mirrors, tls }: Layout,
         interrupt: &Interrupt,
     ) -> Result<Self, OpenhandError> {
         let (dir, ports) = (TempDir::with_prefix("troth-").map_err(OpenhandError::Scratch)?, Ports::reserve()?);
         let (voters, mirrors) = cluster::loopback_with_mirrors(ports.first(), servers, mirrors)?;
         openhand::found(dir.path(), ledger, rules, voters, interrupt)?;
         troth_server::add_mirrors(dir.path(), &mirrors)?;
+        if tls {
+            troth_server::enable_tls(dir.path())?;
+        }
         let keys = Keys::read(&dir.path().join("keys"))?;
         let mut cluster = Cluster::start(binary, dir.path())?;
         cluster.wait_until_ready(interrupt)?;

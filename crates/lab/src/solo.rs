@@ -98,8 +98,13 @@ impl Solo {
         let height = state.height();
         let time = Timestamp(Self::FOUNDED.0 + Self::BLOCK_INTERVAL.as_millis() as u64 * height.0);
         let header = Header { height, time, view: height.0, ..founding.header() };
-        let network =
-            Network { id: founding.id(), servers: Vec::new(), founding, catalogue: catalogue.bytes().to_vec() };
+        let network = Network {
+            id: founding.id(),
+            servers: Vec::new(),
+            tls_roots: Vec::new(),
+            founding,
+            catalogue: catalogue.bytes().to_vec(),
+        };
         let verifier = Verifier::new(&network).expect("the founding is sound");
         let (budget, trust, head) = (Budget::DEFAULT, verifier.trust().clone(), Vec::new());
         let mut solo =

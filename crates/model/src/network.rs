@@ -72,6 +72,10 @@ pub struct Network {
     pub id: Hash,
     /// Where to ask. Addresses are not trusted.
     pub servers: Vec<ServerAddress>,
+    /// Certificate authorities, in PEM, that a client accepts for `https://` addresses besides the public ones.
+    /// Like the addresses, they are not part of the id, and no answer depends on them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub tls_roots: Vec<String>,
     pub founding: Founding,
     /// The first catalogue, so that even a phone's first query takes one round trip.
     #[serde(with = "hex")]
@@ -81,4 +85,11 @@ pub struct Network {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ServerAddress {
     pub url: String,
+}
+
+impl ServerAddress {
+    /// Returns the URL without its scheme, which for a server that is reached directly is `HOST:PORT`.
+    pub fn host_and_port(&self) -> &str {
+        self.url.split_once("://").map_or(&*self.url, |(_, rest)| rest).trim_end_matches('/')
+    }
 }

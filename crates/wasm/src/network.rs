@@ -17,7 +17,13 @@ pub fn read(file: &JsValue) -> Option<Network> {
         tries: Hash(bytes(&field(&founding, "tries"))?),
     };
     let catalogue = bytes(&field(file, "catalogue"))?;
-    Some(Network { id: Hash(bytes(&field(file, "id"))?), servers: Vec::new(), founding, catalogue })
+    Some(Network {
+        id: Hash(bytes(&field(file, "id"))?),
+        servers: Vec::new(),
+        tls_roots: Vec::new(),
+        founding,
+        catalogue,
+    })
 }
 
 fn bytes<T: FromHex>(hex: &JsValue) -> Option<T> {

@@ -2,12 +2,14 @@
 
 mod diary;
 mod home;
+mod http;
 mod outbox;
 mod phone;
 mod sending;
 mod servers;
 mod transaction;
 
+pub use http::{HttpClient, tls_provider};
 pub use phone::{Native, Phone};
 pub use servers::{ServerStatus, Servers, SetupError, Sighting};
 pub use transaction::{Transacted, Transaction};

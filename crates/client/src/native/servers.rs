@@ -1,5 +1,6 @@
 //! HTTP to a network's servers, over connections that stay open.
 
+use super::http::{HttpClient, unreachable};
 use crate::{Call, Certifier, Delivery, Fault};
 use bytes::Bytes;
 use futures_util::future::OptionFuture;
@@ -10,13 +11,8 @@ use hyper::{
     header::AUTHORIZATION,
     http::response::Parts,
 };
-use hyper_util::{
-    client::legacy::{self, connect::HttpConnector},
-    rt::{TokioExecutor, TokioTimer},
-};
 use serde::Deserialize;
 use std::{
-    error::Error,
     fmt,
     sync::{
         Arc,
@@ -79,7 +75,7 @@ impl fmt::Debug for Credentials {
 #[derive(Debug)]
 struct Server {
     url: String,
-    pool: legacy::Client<HttpConnector, Full<Bytes>>,
+    pool: HttpClient,
 }
 
 /// What a server says of itself. It is not proven.
@@ -111,8 +107,10 @@ pub enum SetupError {
     Network(#[from] Rejection),
     #[error("there is no server to ask; list at least one")]
     NoServers,
-    #[error("{0:?} is not a server's address; write it as http://HOST:PORT")]
+    #[error("{0:?} is not a server's address; write it as http://HOST:PORT or https://HOST:PORT")]
     Url(String),
+    #[error("entry {0} of the network's `tls_roots` is not a certificate in PEM")]
+    TlsRoot(usize),
 }
 
 /// An RFC 9457 error, as far as it is read.
@@ -129,7 +127,9 @@ impl Servers {
         if network.servers.is_empty() {
             return Err(SetupError::NoServers);
         }
-        let servers = network.servers.iter().map(|address| Server::new(&address.url)).collect::<Result<_, _>>()?;
+        let http = HttpClient::new(&network.tls_roots)?;
+        let servers =
+            network.servers.iter().map(|address| Server::new(&address.url, &http)).collect::<Result<_, _>>()?;
         Ok(Self {
             certifier: Certifier::new(network)?.into(),
             servers,
@@ -163,7 +163,7 @@ impl Servers {
     /// The same, but with connections of its own.
     #[must_use]
     pub fn apart(&self) -> Self {
-        Self { servers: self.urls().map(Server::unconnected).collect(), ..self.clone() }
+        Self { servers: self.servers.iter().map(Server::unconnected).collect(), ..self.clone() }
     }
 
     /// The network's first catalogue.
@@ -216,19 +216,18 @@ impl Servers {
 }
 
 impl Server {
-    fn new(url: &str) -> Result<Self, SetupError> {
-        let is_sound = |uri: Uri| uri.scheme_str() == Some("http") && uri.host().is_some() && uri.query().is_none();
+    fn new(url: &str, http: &HttpClient) -> Result<Self, SetupError> {
+        let is_sound = |uri: Uri| {
+            matches!(uri.scheme_str(), Some("http" | "https")) && uri.host().is_some() && uri.query().is_none()
+        };
         if !url.parse().is_ok_and(is_sound) {
             return Err(SetupError::Url(url.into()));
         }
-        Ok(Self::unconnected(url))
+        Ok(Self { url: url.trim_end_matches('/').into(), pool: http.apart() })
     }
 
-    fn unconnected(url: &str) -> Self {
-        let mut connector = HttpConnector::new();
-        connector.set_nodelay(true);
-        let pool = legacy::Client::builder(TokioExecutor::new()).pool_timer(TokioTimer::new()).build(connector);
-        Self { url: url.trim_end_matches('/').into(), pool }
+    fn unconnected(&self) -> Self {
+        Self { url: self.url.clone(), pool: self.pool.apart() }
     }
 
     async fn exchange(
@@ -240,7 +239,7 @@ impl Server {
     ) -> Result<Delivery, Fault> {
         let exchange = async {
             let request = request.map_err(|error| unreachable(&error))?;
-            let (head, body) = self.pool.request(request).await.map_err(|error| unreachable(&error))?.into_parts();
+            let (head, body) = self.pool.request(request).await?.into_parts();
             let body = receive(body, bytes_max, heard).await?;
             match head.status {
                 StatusCode::OK => Ok(Delivery { wire_bytes: (head_bytes(&head) + body.len()) as u64, body }),
@@ -264,14 +263,6 @@ async fn receive(mut body: Incoming, bytes_max: usize, heard: &AtomicUsize) -> R
         bytes.extend_from_slice(&piece);
     }
     Ok(bytes.into())
-}
-
-/// The innermost cause is the one that says something, such as "Connection refused".
-fn unreachable(mut error: &dyn Error) -> Fault {
-    while let Some(cause) = error.source() {
-        error = cause;
-    }
-    Fault::Unreachable(error.to_string())
 }
 
 fn refusal(status: StatusCode, body: &[u8]) -> Fault {

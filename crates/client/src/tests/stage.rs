@@ -48,7 +48,13 @@ impl Stage {
         let committee = Committee(keys.iter().map(SecretKey::public).collect());
         let founding =
             Founding { time: START, committee, catalogue: catalogue.hash(), tries: tries(&catalogue).hash() };
-        let network = Network { id: founding.id(), servers: Vec::new(), founding, catalogue: catalogue.bytes().into() };
+        let network = Network {
+            id: founding.id(),
+            servers: Vec::new(),
+            tls_roots: Vec::new(),
+            founding,
+            catalogue: catalogue.bytes().into(),
+        };
         Self { network, keys }
     }
 

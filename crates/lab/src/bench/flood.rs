@@ -20,7 +20,7 @@ use std::{
     sync::Arc,
     time::{Duration, SystemTime},
 };
-use troth_client::{Outcome, Phone};
+use troth_client::{HttpClient, Outcome, Phone};
 use troth_model::{
     Datum, Ending, Height, Network, Receipt, Request, SignedTransaction, Statement, Submission, Timestamp, Transaction,
 };
@@ -62,7 +62,7 @@ pub(super) struct Flood {
     network: Network,
     keys: Keys,
     phone: Phone,
-    http: reqwest::Client,
+    http: HttpClient,
     /// Of the transactions that are to be the same whenever they are made.
     expiry: Timestamp,
     costly: Vec<Statement>,
@@ -103,7 +103,7 @@ impl Flood {
         Ok(Arc::new(Self {
             others_funds: others_funds(&phone).await?,
             network: network.clone(),
-            http: reqwest::Client::builder().no_proxy().build().expect("plain HTTP needs nothing"),
+            http: HttpClient::new(&network.tls_roots)?,
             expiry: from_now(Transaction::LIFE_MAX * 9 / 10),
             replies: Mutex::default(),
             keys,
@@ -141,9 +141,8 @@ impl Flood {
         let catalogue = self.phone.catalogue().hash();
         let request = Request::new(Height(0), catalogue, Receipt::query(signed.id()));
         let body = Submission { transaction, request }.encode();
-        let reply = self.http.post(format!("{url}/v1/submit")).body(body).send().await.ok()?;
-        let status = reply.status().as_u16();
-        reply.bytes().await.ok().map(|_| status)
+        let request = axum::http::Request::post(format!("{url}/v1/submit")).body(body.into());
+        Some(self.http.fetch(request).await.ok()?.status().as_u16())
     }
 
     fn transaction(&self, harm: Harm, n: u64) -> SignedTransaction {

@@ -146,7 +146,7 @@ mod tests {
         // In a Poisson process, e^-2 = 13.5% of gaps are over twice the mean.
         let long = times.windows(2).filter(|pair| pair[1] - pair[0] > Duration::from_millis(2)).count();
         assert!((13_000..14_000).contains(&long));
-        assert_eq!(arrivals(&Schedule::steady(0, 10, 0, 5)), []);
+        assert!(arrivals(&Schedule::steady(0, 10, 0, 5)).is_empty());
     }
 
     #[test]

@@ -18,6 +18,7 @@ use std::{
     time::{Duration, Instant},
 };
 use tokio::time::sleep;
+use troth_client::HttpClient;
 use troth_model::{Catalogue, Request, Submission, wire};
 use troth_server::cors;
 
@@ -37,7 +38,7 @@ pub struct Proxy {
     from: Instant,
     honest_url: String,
     catalogue: Arc<Catalogue>,
-    http: reqwest::Client,
+    http: HttpClient,
     first_replies: Mutex<HashMap<Vec<u8>, Bytes>>,
 }
 
@@ -45,8 +46,14 @@ pub struct Proxy {
 type Relayed<T = Bytes> = Result<T, (StatusCode, Bytes)>;
 
 impl Proxy {
-    pub fn new(lie: Lie, from: Instant, honest_url: &str, catalogue: Arc<Catalogue>) -> io::Result<Self> {
-        let http = reqwest::Client::builder().no_proxy().build().map_err(io::Error::other)?;
+    pub fn new(
+        lie: Lie,
+        from: Instant,
+        honest_url: &str,
+        tls_roots: &[String],
+        catalogue: Arc<Catalogue>,
+    ) -> io::Result<Self> {
+        let http = HttpClient::new(tls_roots).map_err(io::Error::other)?;
         let lie = Mutex::new(Some(lie));
         Ok(Self { lie, from, honest_url: honest_url.into(), catalogue, http, first_replies: Mutex::default() })
     }
@@ -132,10 +139,11 @@ impl Proxy {
     }
 
     async fn relay(&self, method: Method, path: &str, body: Bytes) -> Relayed {
-        let unreachable = |error: reqwest::Error| (StatusCode::BAD_GATEWAY, error.to_string().into());
-        let request = self.http.request(method, format!("{}{path}", self.honest_url)).body(body);
-        let response = request.send().await.map_err(unreachable)?;
-        let (status, body) = (response.status(), response.bytes().await.map_err(unreachable)?);
+        let request = axum::http::Request::builder().method(method).uri(format!("{}{path}", self.honest_url));
+        let response = self.http.fetch(request.body(body)).await;
+        let response = response.map_err(|fault| (StatusCode::BAD_GATEWAY, fault.to_string().into()))?;
+        let status = response.status();
+        let body = response.into_body();
         if status.is_success() { Ok(body) } else { Err((status, body)) }
     }
 }

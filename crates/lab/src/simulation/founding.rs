@@ -46,7 +46,13 @@ impl Founded {
             catalogue: catalogue.hash(),
             tries: genesis.finish().expect("memory does not fail").tries(),
         };
-        let network = Network { id: founding.id(), servers: Vec::new(), founding, catalogue: catalogue.bytes().into() };
+        let network = Network {
+            id: founding.id(),
+            servers: Vec::new(),
+            tls_roots: Vec::new(),
+            founding,
+            catalogue: catalogue.bytes().into(),
+        };
         let ballast = Ballast::new(&network.founding, &catalogue, &first_state);
         Self { network, server_keys, first_state, ballast, member, notes, id }
     }

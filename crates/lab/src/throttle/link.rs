@@ -1,6 +1,6 @@
 //! One phone's link: a relay in front of each server, all sharing one delay and one rate in each direction.
 //!
-//! Connecting costs a round trip. TCP's slow start, loss and TLS are not imitated.
+//! Connecting costs a round trip. TLS passes through, and so pays for its own. TCP's slow start and loss are not imitated.
 
 use parking_lot::Mutex;
 use std::{io, net::Ipv4Addr, sync::Arc, time::Duration};
@@ -14,7 +14,7 @@ use tokio::{
     task::JoinSet,
     time::{Instant, sleep_until},
 };
-use troth_model::{Network, ServerAddress};
+use troth_model::Network;
 
 /// Each way, a connection has this many packets under way at most, which is enough to fill the link.
 const PACKETS_MAX: usize = 32;
@@ -49,10 +49,10 @@ impl Link {
     pub async fn start(network: &Network, distance: Duration) -> io::Result<Self> {
         let wires = Arc::new(Wires::new(Self::ROUND_TRIP.saturating_sub(distance)));
         let (mut network, mut relays) = (network.clone(), JoinSet::new());
-        for ServerAddress { url } in &mut network.servers {
+        for address in &mut network.servers {
             let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
-            let server = url.trim_start_matches("http://").trim_end_matches('/').into();
-            *url = format!("http://{}", listener.local_addr()?);
+            let server = Arc::from(address.host_and_port());
+            address.url = address.url.replace(&*server, &listener.local_addr()?.to_string());
             relays.spawn(accept(listener, server, wires.clone()));
         }
         Ok(Self { network, _relays: relays })

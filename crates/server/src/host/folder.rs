@@ -4,6 +4,7 @@
 //! settings.toml   addresses, timing and limits
 //! key             its signing key, which only the owner may read
 //! network.json    the network that it belongs to
+//! tls/            its certificate and that certificate's key, if a private authority issued them
 //! pid             its process id, while it runs
 //! data/state/     the tries
 //! data/log/       the engine's blocks, certificates and votes
@@ -25,7 +26,7 @@ use std::{
 };
 use troth_model::{Network, SecretKey};
 
-use super::address::Address;
+use super::{address::Address, tls};
 use crate::{Error, Limits, Timing};
 
 const DYING_TIME_MAX: Duration = Duration::from_secs(3);
@@ -47,6 +48,8 @@ pub struct Settings {
     pub peer_listen: SocketAddr,
     /// Where each server of the committee is reached, in order, this one included.
     pub peers: Vec<Address>,
+    /// With this, `http_listen` speaks only TLS.
+    pub tls: Option<tls::Files>,
     #[serde(default)]
     pub timing: Timing,
     #[serde(default)]
@@ -141,7 +144,7 @@ pub fn parse<T, P: Display>(path: &Path, parse: impl FnOnce(&str) -> Result<T, P
     parse(&fs::read_to_string(path).map_err(cannot("read", path))?).map_err(bad_file(path))
 }
 
-fn create(path: &Path, text: &str, mode: u32) -> Result<(), Error> {
+pub fn create(path: &Path, text: &str, mode: u32) -> Result<(), Error> {
     let file = OpenOptions::new().write(true).create_new(true).mode(mode).open(path);
     file.and_then(|mut file| file.write_all(text.as_bytes())).map_err(cannot("write", path))
 }

@@ -56,6 +56,7 @@ pub fn found<E: From<Error>>(
     let network = Network {
         id: founding.id(),
         servers: https.iter().map(|address| ServerAddress { url: format!("http://{address}") }).collect(),
+        tls_roots: Vec::new(),
         founding,
         catalogue: plan.catalogue.bytes().to_vec(),
     };
@@ -65,6 +66,7 @@ pub fn found<E: From<Error>>(
             http_listen: https[number].listen(),
             peer_listen: peers[number].listen(),
             peers: peers.clone(),
+            tls: None,
             timing: Timing::default(),
             limits: Limits::default(),
         };

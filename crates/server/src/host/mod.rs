@@ -14,6 +14,7 @@ mod peers;
 mod run;
 mod snapshot;
 mod sockets;
+mod tls;
 mod usage;
 
 pub use found::{Addresses, Plan, found};
@@ -22,4 +23,5 @@ pub use memory::fit_to_memory;
 pub use mirror::{Mirror, add_mirrors};
 pub use run::run;
 pub use sockets::make_room_for_sockets;
+pub use tls::enable_tls;
 pub use usage::{Usage, cpu_time, disk_bytes};

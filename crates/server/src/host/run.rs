@@ -19,6 +19,7 @@ use super::{
     folder::{self, Claim, Folder},
     http, machine, memory, peers,
     snapshot::{self, shortcut},
+    tls,
     usage::Meter,
 };
 use crate::{Error, LogFailure, Server, settings::millis};
@@ -102,6 +103,7 @@ fn serve(
 ) -> Result<(), Error> {
     let Folder { settings, key, network } = folder;
     let limits = settings.limits;
+    let acceptor = tls::Acceptor::start(dir, settings.tls.as_ref(), phones.handle())?;
     let validators = http::Validators::new(&network.founding, key)?;
     let signer = validators.clone();
     let peers = Servers::new(network)?.authorised(move |recipient| signer.credential(recipient));
@@ -123,7 +125,7 @@ fn serve(
     }
 
     let listener = phones.block_on(async { http::Listener::bind(settings.http_listen) });
-    let listener = listener.map_err(taken("http_listen", settings.http_listen))?;
+    let listener = listener.map_err(taken("http_listen", settings.http_listen))?.with_acceptor(acceptor);
     // The engine would panic on a port in use, so try it first.
     TcpListener::bind(settings.peer_listen).map_err(taken("peer_listen", settings.peer_listen))?;
 

@@ -42,7 +42,11 @@ use super::{
     sources::Sources,
     validators::Validators,
 };
-use crate::{Limits, host::sockets, overload::Overload};
+use crate::{
+    Limits,
+    host::{sockets, tls::Acceptor},
+    overload::Overload,
+};
 
 /// Longer than a client keeps an idle connection, so that it is the client that closes it.
 const IDLE_TIME_MAX: Duration = Duration::from_secs(120);
@@ -75,6 +79,7 @@ pub async fn serve(
     let sockets = sockets::available();
     let spare = (sockets / 32 + validator_count * VALIDATOR_CONNECTIONS).min(sockets / 2);
     let shared = Arc::new(Shared {
+        acceptor: listener.acceptor(),
         overload,
         sources: Sources::new(),
         strangers: Allocation::new(limits.connections.min(sockets - spare), limits.large_message_bytes),
@@ -124,6 +129,7 @@ struct Allocation {
 }
 
 struct Shared {
+    acceptor: Acceptor,
     overload: Overload,
     sources: Sources,
     validators: Option<Validators>,
@@ -167,7 +173,7 @@ impl Connection {
 
 impl Door {
     async fn attend(self: Arc<Self>, stream: TcpStream, connection: Arc<Connection>) -> io::Result<()> {
-        let stream = TokioIo::new(tokio::net::TcpStream::from_std(stream)?);
+        let stream = TokioIo::new(self.shared.acceptor.accept(tokio::net::TcpStream::from_std(stream)?).await?);
         let pass = service_fn(|request| async { timeout(STALL_TIME_MAX, self.judge(&connection, request)).await? });
         let mut http = http1::Builder::new();
         http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIME_MAX).max_buf_size(UNCHARGED_BYTES_MAX);
@@ -176,7 +182,7 @@ impl Door {
 
     /// An error closes the connection.
     async fn judge(&self, connection: &Arc<Connection>, request: Request<Incoming>) -> io::Result<Response> {
-        let Shared { overload, sources, validators, strangers, by_validator } = &*self.shared;
+        let Shared { overload, sources, validators, strangers, by_validator, .. } = &*self.shared;
         let Connection { place, source, evicted, .. } = &**connection;
         let (mut head, body) = request.into_parts();
         let validator = validators.as_ref().and_then(|validators| validators.authenticate(&head.headers));

@@ -10,6 +10,7 @@ use tokio::{net::TcpListener, time::sleep};
 
 #[cfg(target_os = "linux")]
 use super::connections::STALL_TIME_MAX;
+use crate::host::tls::Acceptor;
 
 /// When a server dies its phones all turn to the others at once, and a connection that overflows waits a second.
 const BACKLOG: i32 = 4096;
@@ -23,6 +24,7 @@ const UNSENT_BYTES_MAX: u32 = 64 << 10;
 
 pub struct Listener {
     socket: TcpListener,
+    acceptor: Acceptor,
     shortened_at: Option<Instant>,
 }
 
@@ -41,7 +43,16 @@ impl Listener {
         socket.set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
         socket.bind(&address.into())?;
         socket.listen(BACKLOG)?;
-        Ok(Self { socket: TcpListener::from_std(socket.into())?, shortened_at: None })
+        Ok(Self { socket: TcpListener::from_std(socket.into())?, acceptor: Acceptor::Plain, shortened_at: None })
+    }
+
+    pub fn with_acceptor(self, acceptor: Acceptor) -> Self {
+        Self { acceptor, ..self }
+    }
+
+    /// Returns what turns each accepted socket into a stream of HTTP.
+    pub(super) fn acceptor(&self) -> Acceptor {
+        self.acceptor.clone()
     }
 
     #[cfg(test)]

@@ -1,7 +1,7 @@
 //! A mirror's folder. It holds nothing that cannot be fetched again.
 //!
 //! ```text
-//! settings.toml   `[timing]` and `[limits]`, as for a server; it need not exist
+//! settings.toml   `[tls]`, `[timing]` and `[limits]`, as for a server; it need not exist
 //! pid             its process id, while it runs
 //! data/state/     the tries, which may be copied from any server or mirror that is stopped
 //! data/snapshot/  a state that is being fetched
@@ -18,12 +18,14 @@ use crate::{
         address::Address,
         folder::{KEY, NETWORK, SETTINGS, STATE, bad_file, cannot, parse, write_network},
         found::copy_tree,
+        tls,
     },
 };
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
+    pub tls: Option<tls::Files>,
     pub timing: Timing,
     pub limits: Limits,
 }

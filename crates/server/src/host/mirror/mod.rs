@@ -33,7 +33,7 @@ use troth_trie::DiskStore;
 use super::{
     address::Address,
     folder::{SNAPSHOT, STATE},
-    http, memory, run, snapshot,
+    http, memory, run, snapshot, tls,
     usage::Meter,
 };
 use crate::{
@@ -57,7 +57,7 @@ impl Mirror {
     ///
     /// If its state is missing or damaged, or nobody has the blocks that it lacks, it fetches a snapshot and carries on.
     pub fn run(mut self, dir: &Path, stop: impl Future<Output = ()>) -> Result<(), Error> {
-        let listed = self.network.servers.iter().filter_map(|server| server.url.strip_prefix("http://")?.parse().ok());
+        let listed = self.network.servers.iter().filter_map(|server| server.host_and_port().parse().ok());
         let listed: Vec<Address> = listed.collect();
         let servers = run::servers_here(&listed);
         if self.follow.is_empty() {
@@ -77,14 +77,17 @@ impl Mirror {
     fn serve(
         &self,
         dir: &Path,
-        &Settings { timing, limits }: &Settings,
+        settings: &Settings,
         phones: &Runtime,
         threads: &http::Threads,
         trouble: Option<&Error>,
         mut stop: Pin<&mut impl Future<Output = ()>>,
     ) -> Result<(), Error> {
+        let Settings { timing, limits, .. } = *settings;
+        let acceptor = tls::Acceptor::start(dir, settings.tls.as_ref(), phones.handle())?;
         let listener = phones.block_on(async { http::Listener::bind(self.listen) });
-        let listener = listener.map_err(|cause| Error::MirrorListen { address: self.listen, cause })?;
+        let listener =
+            listener.map_err(|cause| Error::MirrorListen { address: self.listen, cause })?.with_acceptor(acceptor);
         let pending = Pending::new(limits.pending_bytes, limits.member_bytes_per_s);
         let (service, inbox) = Service::new(
             self.network.id,

@@ -1,0 +1,153 @@
+//! A pool of HTTP/1.1 connections, which use TLS 1.3 for `https://` URLs.
+//!
+//! TLS keeps queries private and lets a page that was loaded over HTTPS reach a server. No answer is trusted because of it.
+
+use super::SetupError;
+use crate::{Call, Fault};
+use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::{Request, Response, Uri, body::Incoming};
+use hyper_rustls::{HttpsConnector, MaybeHttpsStream};
+use hyper_util::{
+    client::legacy::{self, connect::HttpConnector},
+    rt::{TokioExecutor, TokioIo, TokioTimer},
+};
+use rustls::{
+    CertificateError, ClientConfig, RootCertStore,
+    client::Resumption,
+    crypto::{
+        CryptoProvider,
+        aws_lc_rs::{self, cipher_suite, kx_group},
+    },
+    pki_types::{CertificateDer, pem::PemObject},
+};
+use std::{
+    error::Error,
+    io,
+    sync::Arc,
+    task::{Context, Poll},
+};
+use tokio::{net::TcpStream, time::timeout};
+use tower_service::Service;
+use troth_model::Reply;
+
+/// Clones share their connections.
+#[derive(Clone, Debug)]
+pub struct HttpClient {
+    tls: Arc<ClientConfig>,
+    pool: legacy::Client<Connector, Full<Bytes>>,
+}
+
+impl HttpClient {
+    /// Trusts the public certificate authorities, and also `extra_roots`, each of which is one certificate in PEM.
+    pub fn new(extra_roots: &[String]) -> Result<Self, SetupError> {
+        let mut roots = RootCertStore { roots: webpki_roots::TLS_SERVER_ROOTS.to_vec() };
+        for (index, pem) in extra_roots.iter().enumerate() {
+            let root = CertificateDer::from_pem_slice(pem.as_bytes()).ok();
+            root.and_then(|root| roots.add(root).ok()).ok_or(SetupError::TlsRoot(index))?;
+        }
+        let mut tls = ClientConfig::builder_with_provider(tls_provider().into())
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .expect("the provider supports TLS 1.3")
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        // Resumption saves no round trip in TLS 1.3, and a ticket would let a server link a client's connections.
+        tls.resumption = Resumption::disabled();
+        Ok(Self::with_config(tls.into()))
+    }
+
+    /// Returns a client that trusts the same roots, and has connections of its own.
+    #[must_use]
+    pub fn apart(&self) -> Self {
+        Self::with_config(self.tls.clone())
+    }
+
+    fn with_config(tls: Arc<ClientConfig>) -> Self {
+        let mut tcp = HttpConnector::new();
+        tcp.set_nodelay(true);
+        tcp.enforce_http(false);
+        let connector = Connector(HttpsConnector::from((tcp, tls.clone())));
+        let pool = legacy::Client::builder(TokioExecutor::new()).pool_timer(TokioTimer::new()).build(connector);
+        Self { tls, pool }
+    }
+
+    /// Makes one request and returns the whole response, whatever its status. Nothing in it is checked.
+    pub async fn fetch(&self, request: hyper::http::Result<Request<Bytes>>) -> Result<Response<Bytes>, Fault> {
+        let request = request.map_err(|error| unreachable(&error))?;
+        let (head, body) = self.request(request.map(Full::new)).await?.into_parts();
+        let body = Limited::new(body, Reply::BYTES_MAX).collect().await.map_err(|error| unreachable(&*error))?;
+        Ok(Response::from_parts(head, body.to_bytes()))
+    }
+
+    pub(super) async fn request(&self, request: Request<Full<Bytes>>) -> Result<Response<Incoming>, Fault> {
+        self.pool.request(request).await.map_err(|error| unreachable(&error))
+    }
+}
+
+/// The algorithms that clients and servers offer, cheapest first. P-384 is left out, because a flood would choose it
+/// to make each handshake cost the server more.
+pub fn tls_provider() -> CryptoProvider {
+    CryptoProvider {
+        cipher_suites: vec![
+            cipher_suite::TLS13_AES_128_GCM_SHA256,
+            cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
+            cipher_suite::TLS13_AES_256_GCM_SHA384,
+        ],
+        kx_groups: vec![kx_group::X25519, kx_group::SECP256R1],
+        ..aws_lc_rs::default_provider()
+    }
+}
+
+#[derive(Clone, Debug)]
+struct Connector(HttpsConnector<HttpConnector>);
+
+impl Service<Uri> for Connector {
+    type Response = MaybeHttpsStream<TokioIo<TcpStream>>;
+    type Error = Box<dyn Error + Send + Sync>;
+    type Future = BoxFuture<'static, Result<Self::Response, Self::Error>>;
+
+    fn poll_ready(&mut self, context: &mut Context) -> Poll<Result<(), Self::Error>> {
+        self.0.poll_ready(context)
+    }
+
+    /// The pool goes on connecting after a request has found another connection. Without a time limit, a server that
+    /// never finishes its handshakes could make the client hold any number of sockets.
+    fn call(&mut self, uri: Uri) -> Self::Future {
+        let connecting = timeout(Call::TIME_MAX, self.0.call(uri));
+        Box::pin(async { connecting.await?.map_err(|error| explain_handshake(&*error).map_or(error, Into::into)) })
+    }
+}
+
+/// Says what to do about a failed TLS handshake. Returns `None` for any other error.
+fn explain_handshake(mut error: &(dyn Error + 'static)) -> Option<String> {
+    while let Some(wrapper) = error.downcast_ref::<io::Error>() {
+        error = wrapper.get_ref()?;
+    }
+    let reason = match error.downcast_ref()? {
+        rustls::Error::InvalidCertificate(CertificateError::UnknownIssuer | CertificateError::BadSignature) => {
+            "its certificate is from neither a public authority nor one in the network's `tls_roots`".into()
+        }
+        // The library's own message would repeat names that the server chose, which could hold terminal escapes.
+        rustls::Error::InvalidCertificate(CertificateError::NotValidForNameContext { .. }) => {
+            "its certificate is for another host name".into()
+        }
+        rustls::Error::InvalidCertificate(CertificateError::ExpiredContext { .. }) => {
+            "its certificate has expired, or this device's clock is wrong".into()
+        }
+        rustls::Error::InvalidCertificate(CertificateError::NotValidYetContext { .. }) => {
+            "its certificate is not valid yet, or this device's clock is wrong".into()
+        }
+        rustls::Error::InvalidMessage(_) => "it does not speak TLS, so its URL may need http://".into(),
+        other => format!("{:.200}", other.to_string()),
+    };
+    Some(format!("TLS handshake failed: {reason}"))
+}
+
+/// The innermost cause is the one that says something, such as "Connection refused".
+pub(super) fn unreachable(mut error: &(dyn Error + 'static)) -> Fault {
+    while let Some(cause) = error.source() {
+        error = cause;
+    }
+    Fault::Unreachable(error.to_string())
+}

@@ -1,0 +1,67 @@
+//! TLS 1.3 on the port that clients use. Validators reach each other on another port, which the engine encrypts.
+
+mod authority;
+mod certificate;
+
+pub use authority::enable_tls;
+pub use certificate::Files;
+
+use rustls::{ServerConfig, server::NoServerSessionStorage};
+use std::{io, path::Path, sync::Arc, time::Duration};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::TcpStream,
+    runtime::Handle,
+    time::timeout,
+};
+use tokio_rustls::TlsAcceptor;
+use troth_client::tls_provider;
+
+use crate::Error;
+use certificate::Certificate;
+
+/// A client that starts a handshake and never finishes it holds its connection no longer than this.
+const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
+/// How much of a reply is encrypted ahead of a client that does not read. The limit on large messages does not count it.
+const UNSENT_BYTES_MAX: usize = 16 << 10;
+
+/// Turns an accepted socket into the stream that carries HTTP.
+#[derive(Clone)]
+pub enum Acceptor {
+    Plain,
+    Tls(TlsAcceptor),
+}
+
+pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+
+impl Acceptor {
+    /// Loads the certificate, if `files` names one, and reloads it whenever it changes for as long as `runtime` runs.
+    pub fn start(dir: &Path, files: Option<&Files>, runtime: &Handle) -> Result<Self, Error> {
+        let Some(files) = files else {
+            return Ok(Self::Plain);
+        };
+        let certificate = Certificate::watch(files.relative_to(dir), runtime)?;
+        let mut config = ServerConfig::builder_with_provider(tls_provider().into())
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .expect("the provider supports TLS 1.3")
+            .with_no_client_auth()
+            .with_cert_resolver(certificate);
+        config.alpn_protocols = vec![b"http/1.1".into()];
+        // Resumption saves little CPU and no round trip, and most clients never come back to the same server.
+        config.session_storage = Arc::new(NoServerSessionStorage {});
+        config.send_tls13_tickets = 0;
+        Ok(Self::Tls(Arc::new(config).into()))
+    }
+
+    /// Runs the whole handshake, if there is one.
+    pub async fn accept(&self, socket: TcpStream) -> io::Result<Box<dyn Stream>> {
+        let Self::Tls(tls) = self else {
+            return Ok(Box::new(socket));
+        };
+        // The handshake is boxed so that its state does not stay part of the connection's task.
+        let handshake = Box::pin(tls.accept_with(socket, |session| session.set_buffer_limit(Some(UNSENT_BYTES_MAX))));
+        Ok(Box::new(timeout(HANDSHAKE_TIME_MAX, handshake).await??))
+    }
+}
