@@ -1,10 +1,10 @@
 //! Checks each header's signatures once.
 //!
 //! They cost ten times what a page's proof does, and every reply for a quarter of a second has the same header.
-//! Phones in one process likewise share the stamps on a batch of nonces, and the notes of busy servers.
+//! Phones in one process likewise share the stamps on a batch of nonces, and the notes of a backlog.
 
 use std::sync::RwLock;
-use troth_model::{BusyNote, Header, Height, Network, Nonce, TimeReading, Timestamp};
+use troth_model::{BacklogNote, Header, Height, Network, Nonce, TimeReading, Timestamp};
 use troth_verify::{Certified, Rejection, Stamped, Trust};
 
 /// How many of the latest heights are kept.
@@ -19,7 +19,7 @@ pub struct Certifier {
     trust: Trust,
     recent: [RwLock<Option<Certified>>; RECENT],
     batches: [RwLock<Option<Stamped>>; BATCHES],
-    notes: [RwLock<Option<BusyNote>>; NOTES],
+    notes: [RwLock<Option<BacklogNote>>; NOTES],
 }
 
 impl Certifier {
@@ -58,14 +58,13 @@ impl Certifier {
         Ok(reading.latest())
     }
 
-    pub(crate) fn is_signed(&self, note: &BusyNote) -> bool {
+    pub(crate) fn is_signed(&self, note: &BacklogNote) -> bool {
         let slot = &self.notes[usize::from(note.signature.0[0]) % NOTES];
-        if *slot.read().expect("nothing panics under this lock") != Some(*note) {
-            let key = self.trust.committee().0.get(usize::from(note.server));
-            if !key.is_some_and(|key| key.signed(&note.message(self.trust.id()).0, &note.signature)) {
+        if slot.read().expect("nothing panics under this lock").as_ref() != Some(note) {
+            if !note.is_signed(self.trust.id(), self.trust.committee()) {
                 return false;
             }
-            *slot.write().expect("nothing panics under this lock") = Some(*note);
+            *slot.write().expect("nothing panics under this lock") = Some(note.clone());
         }
         true
     }

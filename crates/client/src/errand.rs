@@ -3,7 +3,6 @@
 //! A server that is late is not given up on, since the fault may lie in the phone's own link, but another is asked as
 //! well. The first acceptable reply wins. [`Tempo`] says when to call, and [`crate::choice`] whom.
 
-mod overload;
 mod route;
 mod tempo;
 
@@ -11,7 +10,6 @@ use crate::{
     Accepted, Client, Error, Expected, Failure, Failures, Fault, Limits, Now, Question, Warrant, current::Terms,
 };
 use bytes::Bytes;
-use overload::Overload;
 pub(crate) use route::{Route, Turn};
 use std::time::Duration;
 pub(crate) use tempo::TURN;
@@ -22,6 +20,8 @@ use troth_verify::{Rejection, Verified};
 /// A server that failed is left alone for about one block, and then for twice as long each time.
 const PAUSE: Duration = Duration::from_millis(250);
 const PAUSE_MAX: Duration = Duration::from_secs(2);
+/// A write that is proven to stand in its member's backlog goes to no further server for this long.
+const BACKLOG_PAUSE: Duration = Duration::from_secs(5);
 /// Calls that start this close together were made at the same moment.
 const TOGETHER: Duration = Duration::from_millis(10);
 
@@ -35,7 +35,8 @@ pub struct Errand<Q> {
     began: Duration,
     bytes_heard: u64,
     tempo: Tempo,
-    overload: Overload,
+    /// Whether the last call that ended proved that the member's writes are backed up.
+    is_backlogged: bool,
     /// One for each server asked so far, in the order of their latest calls.
     attempts: Vec<Attempt>,
     /// It ends once this many servers have lied, or refused for good.
@@ -119,7 +120,6 @@ impl<Q: Question> Errand<Q> {
         let is_strict = client.is_strict_about(&question);
         let expected = if is_strict { Expected::Held } else { question.expected(client.memory().catalogue()) };
         let tempo = Tempo::new(expected, &client.choice, &limits, now.steady);
-        let (overload, refusals_max) = (Overload::new(Q::EXCESS, client), client.choice.servers());
         Self {
             question,
             routes: Vec::new(),
@@ -127,9 +127,9 @@ impl<Q: Question> Errand<Q> {
             began: now.steady,
             bytes_heard: 0,
             tempo,
-            overload,
+            is_backlogged: false,
             attempts: Vec::new(),
-            refusals_max,
+            refusals_max: client.choice.servers(),
         }
     }
 
@@ -184,13 +184,8 @@ impl<Q: Question> Errand<Q> {
             Step::Done(Err(Error::Refused(Failures(self.failures(client, now)))))
         } else if now.steady >= self.tempo.deadline {
             Step::Done(Err(Error::Timeout(Failures(self.failures(client, now)))))
-        } else if self.is_in_vain(client) {
-            match self.attempts.iter().rfind(|attempt| matches!(attempt.state, State::Called(_))) {
-                Some(last) if now.steady < last.called_at + TURN => {
-                    Step::Wait { call: None, until: self.tempo.deadline.min(last.called_at + TURN) }
-                }
-                _ => Step::Done(Err(Error::Busy(Failures(self.failures(client, now))))),
-            }
+        } else if self.is_backlogged && !self.is_waiting() {
+            Step::Done(Err(Error::Busy(Failures(self.failures(client, now)))))
         } else if let Some(until) = client.turns.held_until(self.began, self.tempo.deadline - self.began, now.steady) {
             Step::Wait { call: None, until }
         } else {
@@ -199,17 +194,12 @@ impl<Q: Question> Errand<Q> {
         }
     }
 
-    /// In a proven overload, at most one more server is asked.
-    fn is_in_vain(&self, client: &Client) -> bool {
-        let is_left = |server| !self.overload.rules_out(server);
-        self.overload.is_proven
-            && (self.attempts.iter().any(|attempt| is_left(attempt.server))
-                || !(0..client.choice.servers()).any(is_left))
+    fn is_waiting(&self) -> bool {
+        self.attempts.iter().any(|attempt| matches!(attempt.state, State::Called(_)))
     }
 
     fn call(&mut self, client: &mut Client, now: Now) -> Option<Call> {
         let tries = |server| match self.attempts.iter().find(|attempt| attempt.server == server) {
-            _ if self.overload.rules_out(server) => None,
             None => Some(0),
             Some(&Attempt { tries, state: State::Paused { until }, .. }) if until <= now.steady => Some(tries),
             Some(_) => None,
@@ -229,6 +219,7 @@ impl<Q: Question> Errand<Q> {
         // A cache gets one chance, since it would only give the same reply again.
         let may_share = self.attempts.is_empty() && self.question_for(server).is_about_now();
         let shared = may_share.then(|| client.shared_target(&request, &mut terms)).flatten();
+        let is_hedge = self.is_waiting();
         let earlier = self.attempts.extract_if(.., |attempt| attempt.server == server).next();
         let is_first = earlier.is_none();
         let (tries, fault) = earlier.map_or((0, None), |earlier| (earlier.tries, earlier.fault));
@@ -256,11 +247,11 @@ impl<Q: Question> Errand<Q> {
         };
         let unasked = client.choice.servers() - self.attempts.iter().filter(|attempt| attempt.tries > 0).count();
         // A server that is behind refuses every first call, so that it is used only when no other will do.
-        let mark = match (!is_first, is_spare) {
+        let mark = match (!is_first, is_hedge) {
             (false, false) => "",
-            (false, true) => "?spare",
+            (false, true) => "?hedge",
             (true, false) => "?again",
-            (true, true) => "?again&spare",
+            (true, true) => "?again&hedge",
         };
         self.tempo.called(&mut client.choice, patience, unasked, now.steady);
         let (target, body) = match shared {
@@ -328,16 +319,18 @@ impl<Q: Question> Errand<Q> {
         }
         let attempt = &mut self.attempts[place];
         self.tempo.failed(&fault, now.steady);
-        // Each of these brings the end nearer, so there is no call to spare by waiting.
-        if let Fault::Refused { status: 429, notes, .. } = &fault
-            && self.overload.hear(client, server, notes, now)
-            && !attempt.is_spare
-        {
-            self.tempo.pass(now.steady);
+        self.is_backlogged = match (&fault, self.question.writer()) {
+            (Fault::Refused { backlog_proof, .. }, Some(key)) => {
+                client.check_backlog(key, backlog_proof, now).is_some()
+            }
+            _ => false,
+        };
+        if self.is_backlogged {
+            self.tempo.rest(Some(now.steady + BACKLOG_PAUSE));
         }
         // It may only be behind, and then serves a second call. Those that have not been asked still come before it.
         let is_passed_over = attempt.is_first && matches!(fault, Fault::Refused { status: 503, .. });
-        if fault.is_blameless() {
+        if fault.is_blameless() || self.is_backlogged {
             attempt.state = State::Paused { until: now.steady };
         } else if is_passed_over {
             client.choice.failed(server, &fault, now.steady);
@@ -350,7 +343,7 @@ impl<Q: Question> Errand<Q> {
         attempt.tries -= u32::from(is_passed_over || attempt.is_spare && fault.is_busy());
         attempt.fault = Some(fault);
         let busy = self.attempts.iter().filter(|attempt| attempt.fault.as_ref().is_some_and(Fault::is_busy));
-        if self.overload.is_proven || busy.count() >= 3 {
+        if busy.count() >= 3 {
             client.choice.overloaded(now.steady);
         }
     }

@@ -1,10 +1,11 @@
 //! What went wrong, and whose fault it is. A server that lags is not a liar.
 
 use std::{fmt, time::Duration};
-use troth_model::{BusyNote, Height, PublicKey, Reply, wire};
+use troth_model::{Height, PublicKey, Reply};
 use troth_verify::{AnswerError, Fork, Rejection};
 
-const NOTES_BYTES_MAX: usize = 16 << 10;
+/// Enough for the longest notes of a committee of 64.
+const BACKLOG_PROOF_BYTES_MAX: usize = 64 << 10;
 
 /// Why there is no answer.
 #[derive(Debug, thiserror::Error)]
@@ -12,7 +13,7 @@ pub enum Error {
     /// Asking again later may help.
     #[error("no acceptable reply came in time: {0}")]
     Timeout(Failures),
-    /// More servers have signed that than could be lying.
+    /// Only a write ends so. More servers than could be lying have signed that they hold too many of its member's.
     #[error("the network is overloaded; try again in a while: {0}")]
     Busy(Failures),
     /// Every server lied, or refused for good.
@@ -84,7 +85,7 @@ pub enum Fault {
     Stalled,
     /// Make this with [`Fault::refusal`]. Nothing in it has been checked.
     #[error("refused ({status}: {detail})")]
-    Refused { status: u16, detail: String, notes: Vec<BusyNote> },
+    Refused { status: u16, detail: String, backlog_proof: Vec<u8> },
     #[error("{}: {}", if self.is_lie() { "lied" } else { "had no answer" }, .0)]
     Rejected(#[from] Rejection),
     #[error("answered at height {got}, but this client has already seen {seen}")]
@@ -120,17 +121,16 @@ impl Error {
 impl Fault {
     /// A reply with an HTTP status other than 200. `detail` is a stranger's text, so it is cut short and made inert.
     pub fn refusal(status: u16, detail: &str) -> Self {
-        Self::refusal_with_notes(status, detail, "")
+        Self::refusal_with_backlog(status, detail, "")
     }
 
-    /// The same, if its body had `notes`. Any that cannot be read are dropped.
-    pub fn refusal_with_notes(status: u16, detail: &str, notes_in_hex: &str) -> Self {
-        let bytes = Some(notes_in_hex).filter(|hex| hex.len() <= 2 * NOTES_BYTES_MAX).and_then(|h| hex::decode(h).ok());
-        let notes = bytes.and_then(|bytes| wire::decode(&bytes, NOTES_BYTES_MAX, "notes").ok()).unwrap_or_default();
+    /// The same, if its body had a `backlog`. One that cannot be read is dropped.
+    pub fn refusal_with_backlog(status: u16, detail: &str, proof_in_hex: &str) -> Self {
+        let proof = Some(proof_in_hex).filter(|hex| hex.len() <= 2 * BACKLOG_PROOF_BYTES_MAX);
         Self::Refused {
             status,
             detail: detail.chars().filter(|letter| !letter.is_control()).take(300).collect(),
-            notes,
+            backlog_proof: proof.and_then(|proof| hex::decode(proof).ok()).unwrap_or_default(),
         }
     }
 

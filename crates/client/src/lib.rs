@@ -9,6 +9,7 @@
 //! A [`PhoneOn`] some [`Device`] drives that core. The default feature, `native`, is the device of tokio, HTTP and
 //! files: start from its `Phone`.
 
+mod backlog;
 mod backoff;
 mod certifier;
 mod choice;

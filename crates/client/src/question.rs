@@ -2,7 +2,7 @@
 
 use crate::{Accepted, Error, Expected, Fault, Warrant};
 use troth_model::{
-    Catalogue, Ending, Excess, Header, Height, Moment, Query, Receipt, Request, SignedTransaction, Submission,
+    Catalogue, Ending, Header, Height, Moment, PublicKey, Query, Receipt, Request, SignedTransaction, Submission,
     TransactionId,
 };
 use troth_verify::{Certified, Findings, Rejection, Verified};
@@ -13,10 +13,13 @@ pub trait Question {
 
     /// Where to POST it, under a server's URL.
     const PATH: &str;
-    /// What a server has too many of, if it refuses this as busy.
-    const EXCESS: Excess = Excess::Queries;
 
     fn query(&self) -> Query;
+
+    /// The key that signed it, if it is a write.
+    fn writer(&self) -> Option<PublicKey> {
+        None
+    }
 
     /// The body to POST, given the request for [`Self::query`].
     fn encode(&self, request: Request) -> Vec<u8> {
@@ -135,7 +138,10 @@ impl Question for SignedTransaction {
     type Answer = Option<Receipt>;
 
     const PATH: &str = "/v1/submit";
-    const EXCESS: Excess = Excess::Writes;
+
+    fn writer(&self) -> Option<PublicKey> {
+        Some(self.signer())
+    }
 
     fn query(&self) -> Query {
         Receipt::query(self.id())

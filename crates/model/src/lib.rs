@@ -9,7 +9,7 @@
 //!
 //! Nothing here does I/O or reads a clock.
 
-mod busy;
+mod backlog;
 mod catalogue;
 mod certificate;
 mod claim;
@@ -37,6 +37,7 @@ pub mod reason;
 mod receipt;
 pub mod row;
 pub mod seal;
+mod signer;
 mod signing;
 pub mod state;
 mod strict;
@@ -52,7 +53,7 @@ mod value;
 mod version;
 pub mod wire;
 
-pub use busy::{BusyNote, Excess};
+pub use backlog::{BacklogNote, BacklogProof};
 pub use catalogue::{Catalogue, Era, TableId, TrieId};
 pub use certificate::{HeaderDomain, HeaderId};
 pub use claim::{Balance, Claim, Figure, Guard, Unmet};
@@ -74,6 +75,7 @@ pub use query::{Link, Moment, Query, Rows, Scan, Versions};
 pub use reads::{Range, Reads};
 pub use reason::Reason;
 pub use receipt::{Ending, Receipt};
+pub use signer::Signer;
 pub use signing::{BadKey, PublicKey, SecretKey, Signature};
 pub use summary::{Bounds, Layout, Slot, Summary};
 pub use table::{Column, ColumnId, Index, Rule, RuleKind, Table};

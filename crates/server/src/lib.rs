@@ -15,6 +15,7 @@
 //! writes the folders of a new network, and [`run`] runs the server of one folder. A [`Mirror`] offers the same
 //! [`Service`] without a vote.
 
+mod backlog_notes;
 mod certification;
 mod clock_check;
 mod consensus;
@@ -25,7 +26,6 @@ mod gossip;
 mod host;
 mod links;
 mod ordering;
-mod overload;
 mod pending;
 mod relay;
 mod runtime;

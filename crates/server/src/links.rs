@@ -14,7 +14,7 @@ use commonware_p2p::{Channel, Receiver};
 use commonware_runtime::Quota;
 use commonware_utils::{NZU32, ordered::Set};
 use futures::{FutureExt, future};
-use troth_model::{Committee, Founding};
+use troth_model::{BacklogNote, Committee, Founding};
 
 use crate::{
     Error, HeaderMessage,
@@ -40,7 +40,7 @@ pub const CHANNELS: [(Channel, Quota); 12] = [
     (6, Quota::per_second(NZU32!(32))),  // what a restarted server has signed
     (7, Quota::per_second(NZU32!(512))), // time readings
     (8, Quota::per_second(NZU32!(128))), // signatures of headers
-    (9, Quota::per_second(NZU32!(8))),   // busy notes
+    (9, Quota::per_second(NZU32!(8))),   // backlog notes
     (10, Quota::per_second(NZU32!(32))), // asks for listed transactions
     (11, Quota::per_second(NZU32!(32))), // clock probes
 ];
@@ -102,7 +102,7 @@ fn channel_bytes_max(chain: &Chain) -> [usize; CHANNELS.len()] {
         4 * certificate + FEW_FIELDS,                  // what a restarted server has signed
         FEW_FIELDS,                                    // time readings
         HeaderMessage::bytes_max(chain.servers.len()), // signatures of headers
-        FEW_FIELDS,                                    // busy notes
+        BacklogNote::BYTES_MAX,                        // backlog notes
         ASK_BYTES_MAX,                                 // asks for listed transactions
         FEW_FIELDS,                                    // clock probes
     ]

@@ -85,6 +85,17 @@ impl Pending {
         self.0.lock().lanes.get(&signer).is_some_and(|lane| lane.backlog.is_too_long(lane.by_arrival.len()))
     }
 
+    /// The signers that are backed up, or were within the last second, in order.
+    pub fn lately_backed_up(&self) -> Vec<Signer> {
+        let queue = self.0.lock();
+        queue.lanes.iter().filter(|(_, lane)| lane.backlog.was_lately_too_long()).map(|(&signer, _)| signer).collect()
+    }
+
+    /// `None` unless the transaction is held.
+    pub fn signer_of(&self, id: TransactionId) -> Option<Signer> {
+        self.0.lock().places.get(&id).map(|&(signer, _)| signer)
+    }
+
     /// The caller has checked its signature.
     pub fn add(&self, signer: Signer, transaction: &SignedTransaction) -> Added {
         let queue = &mut *self.0.lock();
@@ -108,7 +119,7 @@ impl Pending {
         let late = queue.last_late();
         queue.pace.tick();
         for lane in queue.lanes.values_mut() {
-            lane.backlog.tick(lane.holds_any_up_to(late));
+            lane.backlog.tick(lane.by_arrival.len(), lane.holds_any_up_to(late));
             lane.intake = lane.intake.saturating_sub(bytes);
         }
     }

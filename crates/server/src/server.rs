@@ -11,6 +11,7 @@ use troth_trie::Store;
 
 use crate::{
     Context, Engine, Error, Limits, Links, Machine, PeerKey, Service, Timing,
+    backlog_notes::NoteExchange,
     certification::Certifier,
     consensus::{Log, Seat},
     execution::{self, Executor, Replica},
@@ -18,7 +19,6 @@ use crate::{
     gossip::{Gossip, Unchecked},
     links,
     ordering::Orderer,
-    overload::Notary,
     pending::Pending,
     relay::{Assembly, Relay, Shelf, Stock},
     service::Inbox,
@@ -38,7 +38,7 @@ const PARTS: [&str; 12] = [
     "the intake's clock",
     "the timekeeper",
     "the relay",
-    "busy notes",
+    "backlog notes",
     "the clock check",
 ];
 
@@ -57,7 +57,7 @@ pub struct Server {
     service: Service,
     inbox: Inbox,
     timekeeper: Timekeeper,
-    notary: Notary,
+    note_exchange: NoteExchange,
     certifier: Certifier,
 }
 
@@ -86,7 +86,8 @@ impl Server {
         }
         let header = database.header().unwrap_or_else(|| founding.header());
         let timekeeper = Timekeeper::new(founding, seat.number, key, seat.clock_check.clone())?;
-        let notary = Notary::new(founding, seat.number, key, service.overload().clone());
+        let note_exchange =
+            NoteExchange::new(founding, seat.number, key, pending.clone(), service.backlog_notes().clone());
         let certifier = Certifier::new(founding, seat.number, key, service.clone(), seat.clock_check.clone())?;
         Ok(Self {
             seat,
@@ -99,7 +100,7 @@ impl Server {
             service,
             inbox,
             timekeeper,
-            notary,
+            note_exchange,
             certifier,
         })
     }
@@ -153,7 +154,7 @@ impl Server {
             service,
             inbox,
             timekeeper,
-            notary,
+            note_exchange,
             certifier,
         } = self;
         let Inbox { news, wishes, mut failures } = inbox;
@@ -171,7 +172,7 @@ impl Server {
             inquiries,
             stamps,
             header_signatures,
-            busy_notes,
+            backlog_notes,
             asks,
             clock_probes,
         ] = channels;
@@ -237,7 +238,7 @@ impl Server {
         let (teller, timer) = (gossip.clone(), gossip.clone());
         let telling = runtime.child("telling").spawn(|runtime| teller.tell(runtime, news, gossip_out));
         let intake = runtime.child("intake").spawn(|runtime| timer.keep_time(runtime));
-        let signing = runtime.child("notary").spawn(|runtime| notary.run(runtime, busy_notes));
+        let signing = runtime.child("backlog_notes").spawn(|runtime| note_exchange.run(runtime, backlog_notes));
         // These five block, so each has a thread to itself and none holds up the engine.
         let thread = |name| runtime.child(name).dedicated();
         let executor = thread("executor").spawn(|runtime| executor.run(runtime, final_blocks));

@@ -3,8 +3,8 @@
 use crate::{Certified, Piece, Rejection, Verified, piece::Proofs};
 use std::borrow::Cow;
 use troth_model::{
-    Catalogue, Cell, Condition, Demand, Header, Height, Malformed, Moment, Query, Receipt, Scan, Timestamp,
-    TransactionId, Value, row, system::headers, wire,
+    Catalogue, Cell, Condition, Demand, Header, Height, Malformed, Moment, PublicKey, Query, Receipt, Scan, Signer,
+    Timestamp, TransactionId, Value, row, system::headers, wire,
 };
 
 /// What one reply shows.
@@ -59,6 +59,18 @@ pub fn receipt(
     let findings = verify(&Receipt::query(id), header, catalogue, proofs)?;
     let network = header.header().network;
     let found = only_row(&findings.pieces[0])?.map(|row| Receipt::from_row(network, &row).ok_or(Malformed("receipt")));
+    Ok(findings.implies(found.transpose()?))
+}
+
+/// Checks the answer to [`Signer::query`]. `None` proves that no member has the key.
+pub fn signer(
+    key: PublicKey,
+    header: &Certified,
+    catalogue: &Catalogue,
+    proofs: &[u8],
+) -> Result<Verified<Option<Signer>>, Rejection> {
+    let findings = verify(&Signer::query(key), header, catalogue, proofs)?;
+    let found = only_row(&findings.pieces[0])?.map(|row| Signer::from_row(&row).ok_or(Malformed("key")));
     Ok(findings.implies(found.transpose()?))
 }
 

@@ -134,8 +134,8 @@ async fn receive(exchange: Running, bytes_max: usize, heard: &AtomicUsize) -> Re
 
 fn refusal(status: u16, body: &[u8]) -> Fault {
     let problem = str::from_utf8(body).ok().and_then(|text| JSON::parse(text).ok()).unwrap_or_default();
-    let [detail, notes] = ["detail", "notes"].map(|name| field(&problem, name).as_string());
-    Fault::refusal_with_notes(status, detail.as_deref().unwrap_or("no reason given"), &notes.unwrap_or_default())
+    let [detail, backlog] = ["detail", "backlog"].map(|name| field(&problem, name).as_string());
+    Fault::refusal_with_backlog(status, detail.as_deref().unwrap_or("no reason given"), &backlog.unwrap_or_default())
 }
 
 impl Running {

@@ -1,24 +1,17 @@
-//! Overloaded servers say so in signed notes, on which the real client gives up. No test here times anything.
+//! Servers that hold too many of a member's writes say so in signed notes, on which the real client gives up. No test here times anything.
 
 use crate::{
     harness::{Site, payment, until},
     relay::Exchange,
 };
-use std::{
-    io::{self, Write},
-    net::TcpStream,
-    thread,
-    time::Duration,
-};
+use std::{io::Write, net::TcpStream, time::Duration};
 use tokio::runtime::Runtime;
-use troth_client::{Error, Fault, Limits, Outcome, Phone, Question, Servers};
+use troth_client::{Error, Limits, Outcome, Phone, Question, Servers};
 use troth_lab::openhand;
 use troth_model::{Ending, Height, Network, Request, SecretKey, SignedTransaction, Statement, Submission};
 
 /// With its share cut, each takes a block of its own, so this is over a minute's worth.
 const BACKLOG: usize = 300;
-/// To each server.
-const CONNECTIONS: usize = 100;
 
 /// So many of charity 1's, which outlive the test.
 fn sign(site: &Site, runtime: &Runtime, writes: usize) -> Vec<SignedTransaction> {
@@ -78,9 +71,14 @@ fn a_backed_up_members_writes_end_as_busy_even_through_mirrors_while_anothers_co
         socket.write_all(&post("/v1/submit", &submission(&network, write).encode())).map(|()| socket).unwrap()
     };
     let _waiting = Vec::from_iter(writes.iter().map(send));
-    (0..4).for_each(|n| until("it is backed up", || submit(&url(&site, n), &probe).contains("overloaded")));
+    (0..4).for_each(|n| until("it proves the backlog", || submit(&url(&site, n), &probe).contains("\"backlog\"")));
+    let waiting = submission(&network, &writes[BACKLOG - 1]).encode();
+    let hedge = Exchange { method: "POST".into(), target: "/v1/submit?hedge".into(), body: waiting };
+    assert!(String::from_utf8_lossy(&hedge.pass_to(&url(&site, 1)).unwrap().body).contains("\"backlog\""));
 
-    let outcome = runtime.block_on(site.phone().submit(&direct));
+    let phone = site.phone();
+    runtime.block_on(phone.time()).unwrap();
+    let outcome = runtime.block_on(phone.submit(&direct));
     assert!(matches!(outcome, Outcome::Unknown(Error::Busy(_))), "{outcome:?}");
     let told = site.sql(&payment(1, 1, 7, 500)).expect("unknown");
     assert!(told.to_string().contains("the network is overloaded"), "{told}");
@@ -95,46 +93,4 @@ fn a_backed_up_members_writes_end_as_busy_even_through_mirrors_while_anothers_co
     let options = ["--server", &url(&site, 5), "--key", "net/keys/charity-2.key", "--home", "other"];
     site.sql_with(&options, &payment(3, 2, 8, 500)).expect("committed");
     assert!(submit(&url(&site, 0), &probe).contains("overloaded"), "the backlog did not last");
-}
-
-/// The servers share one core, so that each has one thread for phones, whatever the machine.
-#[test]
-#[cfg(target_os = "linux")]
-fn overloaded_servers_refuse_with_a_quorums_notes_which_end_a_query() {
-    use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
-    let on_one_core = || {
-        let mut core = CpuSet::new();
-        core.set(sched_getcpu());
-        sched_setaffinity(None, &core).map(|()| Site::openhand(4)).unwrap()
-    };
-    let (site, runtime) = (thread::spawn(on_one_core).join().unwrap(), Runtime::new().unwrap());
-    let (network, phone) = (site.network(), site.phone());
-    let probe = sign(&site, &runtime, 1).remove(0);
-    runtime.block_on(phone.time()).unwrap();
-
-    // Writes are never refused for having waited, so they keep the queue long. The query's refusal makes a note.
-    let query = post("/v1/query", &submission(&network, &probe).request.encode());
-    let requests = [post("/v1/submit", &forged(&network, &probe)).repeat(15), query].concat();
-    let flood = |n: usize| {
-        let socket = TcpStream::connect(("127.0.0.1", site.ports.first() + n as u16 % 4)).unwrap();
-        let (mut to, mut from, requests) = (socket.try_clone().unwrap(), socket.try_clone().unwrap(), requests.clone());
-        thread::spawn(move || while to.write_all(&requests).is_ok() {});
-        thread::spawn(move || io::copy(&mut from, &mut io::sink()));
-        socket
-    };
-    let sockets = Vec::from_iter((0..4 * CONNECTIONS).map(flood));
-
-    let mut failures = Vec::new();
-    until("a query ends as busy", || match runtime.block_on(phone.header(Height(0))) {
-        Err(error @ Error::Busy(_)) => {
-            failures = error.failures().to_vec();
-            true
-        }
-        _ => false,
-    });
-    let has_quorum = |fault: &Fault| matches!(fault, Fault::Refused { notes, .. } if notes.len() >= 3);
-    assert!(failures.iter().any(|failure| has_quorum(&failure.fault)), "{failures:?}");
-
-    sockets.iter().for_each(|socket| drop(socket.shutdown(std::net::Shutdown::Both)));
-    until("queries are answered again", || runtime.block_on(phone.header(Height(0))).is_ok());
 }

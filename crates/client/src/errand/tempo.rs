@@ -1,8 +1,7 @@
 //! When an errand makes its next call.
 //!
 //! A call is *owed* when the last one failed, or has had its whole turn. Those calls are always made, so one honest
-//! server is enough. Any earlier call is *spare*: it may add to an overload, so the phone has a budget of them,
-//! and marks each. A server with a queue refuses those before any other.
+//! server is enough. Any earlier call is *spare*: it may add to an overload, so the phone has a budget of them.
 //! - One is made when a reply is late, or when a server says that it is busy.
 //! - One goes out together with the second call of a write, or of a phone that has no open connection. With 3 bad
 //!   servers of 12, one such phone in 22 draws two of them in a row, and cannot afford to wait for both.
@@ -17,6 +16,8 @@ use std::time::Duration;
 pub const TURN: Duration = Duration::from_millis(1500);
 /// When two servers are late, all may be. So the second has this many times the patience, in which to say so.
 const SECOND_THOUGHTS: u32 = 4;
+/// Time for the second server of a late write to prove a backlog, before a third is asked.
+const BACKLOG_WAIT: Duration = Duration::from_millis(400);
 /// A long reply is arriving if this much of it comes in each spell of patience. Less is a trickle.
 const ARRIVING_BYTES_MIN: usize = 4 << 10;
 
@@ -107,6 +108,7 @@ impl Tempo {
         (self.calls, self.patience, self.bytes_heard) = (self.calls + 1, patience, 0);
         self.owed_at = now + self.turn(unasked, now);
         self.late_at = match self.expected {
+            Expected::Held if self.calls == 2 && self.may_double => now + BACKLOG_WAIT,
             _ if self.calls == 2 && self.may_double => now,
             Expected::Held => self.owed_at,
             _ if self.calls > 1 && !self.may_double => now.saturating_add(patience * SECOND_THOUGHTS),
@@ -128,11 +130,6 @@ impl Tempo {
         self.may_double &= !fault.is_blameless();
         (self.late_at, self.bytes_heard) = (now, 0);
         self.owed_at = if fault.is_busy() { self.owed_at.min(now + TURN) } else { now };
-    }
-
-    /// The last call's turn is over.
-    pub fn pass(&mut self, now: Duration) {
-        (self.owed_at, self.may_double) = (now, false);
     }
 
     /// There is nobody to call before `until`, or at all.

@@ -118,7 +118,7 @@ pub enum SetupError {
 struct Problem {
     detail: String,
     #[serde(default)]
-    notes: String,
+    backlog: String,
 }
 
 impl Servers {
@@ -194,7 +194,7 @@ impl Servers {
 
     /// Adds to `heard` as the bytes of the reply arrive.
     pub(super) async fn call(&self, call: Call, heard: &AtomicUsize) -> Result<Delivery, Fault> {
-        self.tell(Sighting::Called { server: call.server, is_spare: call.target.ends_with("spare") });
+        self.tell(Sighting::Called { server: call.server, is_spare: call.target.ends_with("hedge") });
         let (server, called) = (&self.servers[call.server], Instant::now());
         let method = if call.body.is_empty() { Method::GET } else { Method::POST };
         let mut request = Request::builder().method(method).uri(server.url.clone() + &call.target);
@@ -267,7 +267,7 @@ async fn receive(mut body: Incoming, bytes_max: usize, heard: &AtomicUsize) -> R
 
 fn refusal(status: StatusCode, body: &[u8]) -> Fault {
     match serde_json::from_slice(body) {
-        Ok(Problem { detail, notes }) => Fault::refusal_with_notes(status.as_u16(), &detail, &notes),
+        Ok(Problem { detail, backlog }) => Fault::refusal_with_backlog(status.as_u16(), &detail, &backlog),
         Err(_) => Fault::refusal(status.as_u16(), status.canonical_reason().unwrap_or("no reason given")),
     }
 }

@@ -39,21 +39,6 @@ fn one_honest_server_is_enough_however_short_the_timeout() {
 }
 
 #[test]
-fn one_honest_server_is_enough_though_it_refuses_spare_calls() {
-    let stage = Stage::new();
-    for seed in 0..48 {
-        let limits = Limits { timeout: Duration::from_secs(5), ..Limits::default() };
-        let mut client = Client::new(stage.certifier().into(), SERVERS, limits, secret(seed));
-        let ran = run(&mut client, short_query(), |call, _| match (call.server, call.target.ends_with("?spare")) {
-            (0, true) => failing(Fault::refusal(429, "busy")),
-            (0, false) => stage.honest(2),
-            _ => silent(),
-        });
-        assert!(ran.result.is_ok(), "seed {seed}: {:?}", ran.asked);
-    }
-}
-
-#[test]
 fn a_slow_link_is_not_mistaken_for_a_dead_server() {
     let stage = Stage::new();
     let ran = run(&mut stage.client(SERVERS, 0), query(), |_, _| (Duration::from_secs(3), stage.honest(1).1));
@@ -204,23 +189,6 @@ fn a_phone_that_has_met_an_overload_makes_no_spare_calls_for_minutes_even_if_it_
     assert_eq!((calls_after(4), calls_after(6)), (1, 3));
 }
 
-#[test]
-fn every_call_that_could_deepen_an_overload_is_marked_as_spare() {
-    let stage = Stage::new();
-    let marks = |response: Response| {
-        let mut marks = Vec::new();
-        run(&mut stage.client(SERVERS, 0), short_query(), |call, _| {
-            marks.push(call.target.ends_with("?spare"));
-            response.clone()
-        });
-        marks
-    };
-    assert_eq!(marks((1400 * MS, stage.honest(1).1)), [false, true, true]);
-    // The calls that are owed carry no mark, or a crowded honest server could never be reached.
-    assert_eq!(marks(failing(Fault::refusal(429, "busy")))[..4], [false, true, true, false]);
-    assert_eq!(marks(silent())[..4], [false, true, true, false]);
-}
-
 /// When a second server is asked, if the first sends `bytes` every 50 ms.
 fn second_call_at(query: Query, bytes: usize) -> Duration {
     let mut client = Stage::new().client(SERVERS, 0);
@@ -286,10 +254,10 @@ fn a_write_that_is_late_everywhere_goes_to_few_servers() {
     let signed = client.sign(&key, Vec::new(), START, [0; 16]).unwrap();
     let mut calls = Vec::new();
     run(&mut client, signed, |call, now| {
-        calls.push((now.steady.as_millis(), call.target.ends_with("?spare")));
+        calls.push((now.steady.as_millis(), call.target.ends_with("?hedge")));
         silent()
     });
-    assert_eq!(calls[..5], [(0, false), (2000, false), (2000, true), (4000, false), (7500, false)]);
+    assert_eq!(calls[..5], [(0, false), (2000, true), (2400, true), (4800, true), (7500, true)]);
 }
 
 #[test]
@@ -322,4 +290,18 @@ fn a_server_that_is_behind_is_passed_over_at_once_and_asked_again_if_no_other_an
             assert!(ran.result.is_ok(), "seed {seed}, {timeout:?}: {:?}", ran.asked);
         }
     }
+}
+
+#[test]
+fn a_spare_call_that_did_not_help_is_the_last_for_a_minute() {
+    let stage = Stage::new();
+    let calls_later = |others_take_ms, later_s| {
+        let mut client = stage.awake_client();
+        let takes = |server| Duration::from_millis(if server == 0 { 400 } else { others_take_ms });
+        assert_eq!(run(&mut client, short_query(), |call, _| (takes(call.server), stage.honest(2).1)).asked.len(), 2);
+        let later = Duration::from_secs(later_s);
+        let reply = stage.reply(Script { time: START.after(later), ..Script::at(3) });
+        run_from(later, &mut client, short_query(), |_, _| (Duration::from_secs(1), Ok(reply.clone()))).asked.len() > 1
+    };
+    assert_eq!([calls_later(50, 1), calls_later(400, 45), calls_later(400, 60)], [true, false, true]);
 }

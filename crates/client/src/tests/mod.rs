@@ -2,10 +2,10 @@
 
 mod accepting;
 mod asking;
+mod backlog;
 mod device;
 #[cfg(feature = "native")]
 mod native;
 mod overlapping;
-mod overloaded;
 mod stage;
 mod waits;

@@ -3,11 +3,11 @@
 use crate::{Accepted, Call, Certifier, Client, Delivery, Errand, Error, Event, Fault, Limits, Now, Question, Step};
 use std::{sync::LazyLock, time::Duration};
 use troth_model::{
-    Catalogue, Committee, Condition, Era, Founding, Header, HeaderDomain, HeaderId, Moment, Network, Nonce, Order,
-    Query, Reply, Request, Rows, Scan, SecretKey, Stamp, StampDomain, Submission, Table, TableId, TimeReading,
-    Timestamp, Tree, TrieId,
+    Catalogue, Cell, Committee, Condition, Era, Founding, Header, HeaderDomain, HeaderId, Moment, Network, Nonce,
+    Order, PublicKey, Query, Reply, Request, Rows, Scan, SecretKey, Signer, Stamp, StampDomain, Submission, Table,
+    TableId, TimeReading, Timestamp, Tree, TrieId,
     proof::{Node, PieceHead, ProofWriter},
-    state, system, wire,
+    row, seal, state, system, wire,
 };
 use troth_verify::Verified;
 
@@ -66,17 +66,45 @@ impl Stage {
         Client::new(self.certifier().into(), servers, Limits::default(), secret(seed))
     }
 
-    pub fn reply(&self, Script { height, time, signers, table, catalogue }: Script) -> Vec<u8> {
-        let (founding, tries) = (&self.network.founding, tries(&catalogue));
+    /// It has a time reading, and asks server 0 first.
+    pub fn awake_client(&self) -> Client {
+        let mut client = self.client(SERVERS, 0);
+        client.prefer(0);
+        run(&mut client, query(), |_, _| self.honest(1)).result.unwrap();
+        client
+    }
+
+    pub fn reply(&self, script: Script) -> Vec<u8> {
+        self.reply_with_row(script, None)
+    }
+
+    /// Proves that `key` speaks for `signer`, at a height that no other script has.
+    pub fn key_reply(&self, key: PublicKey, signer: Signer, time: Timestamp) -> Vec<u8> {
+        let staff = if signer.is_staff { Cell::Bytes(b"ana") } else { Cell::Null };
+        let row = [Cell::Int(0), Cell::Null, Cell::Bytes(&key.0), Cell::Int(signer.member), staff];
+        self.reply_with_row(Script { time, ..Script::at(63) }, Some(&row))
+    }
+
+    fn reply_with_row(
+        &self,
+        Script { height, time, signers, table, catalogue }: Script,
+        row: Option<&[Cell]>,
+    ) -> Vec<u8> {
+        let layout = catalogue.table(table).unwrap().indexes[0].layout(Era::Live);
+        let position = catalogue.position(TrieId { table, index: 0, era: Era::Live });
+        let row_bytes = row.map(row::encode);
+        let mut seal = Vec::new();
+        row.iter().zip(&row_bytes).for_each(|(row, bytes)| seal::leaf(layout, bytes, row, &mut seal));
+        let mut hashes = vec![state::trie_hash(&[]); catalogue.trie_count()];
+        hashes[position] = state::trie_hash(&seal);
+        let (founding, tries) = (&self.network.founding, state::tries(&hashes));
         let state = state::root(catalogue.hash(), tries.hash());
         // Every header follows those of the honest scripts.
         let next = |parent: Header, _| Header { height: parent.height.next(), parent: parent.hash(), ..parent };
         let header = Header { time, state, ..(0..height).fold(founding.header(), next) };
 
         let mut proofs = wire::encode(&PieceHead::default());
-        let layout = catalogue.table(table).unwrap().indexes[0].layout(Era::Live);
-        ProofWriter::new(layout, &mut proofs).write(Node::Empty).unwrap();
-        let position = catalogue.position(TrieId { table, index: 0, era: Era::Live });
+        ProofWriter::new(layout, &mut proofs).write(row_bytes.as_deref().map_or(Node::Empty, Node::Row)).unwrap();
         proofs.extend(tries.path(position).flat_map(|hash| hash.0));
 
         let certificate = self.certificate(header.id(), signers);

@@ -7,6 +7,8 @@ use troth_model::{
 };
 use troth_trie::StoreError;
 
+pub use troth_model::Signer;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Inadmissible {
     #[error("the transaction has expired")]
@@ -19,19 +21,6 @@ pub enum Inadmissible {
     AlreadyIncluded,
     #[error("the block is full, or the member has had its share of it")]
     BlockFull,
-}
-
-/// Whom a key speaks for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Signer {
-    pub member: i64,
-    pub is_staff: bool,
-}
-
-impl Signer {
-    pub(super) fn from_row(row: &[Cell]) -> Option<Self> {
-        Some(Self { member: row::cell(row, keys::MEMBER).int()?, is_staff: row::cell(row, keys::STAFF) != Cell::Null })
-    }
 }
 
 impl State {

@@ -39,6 +39,8 @@ pub struct Backlog {
     spell: Spell,
     /// While it is behind, the ticks of calm that would end that.
     calm_owed: u32,
+    /// For how many more ticks it counts as having been too long lately.
+    lately_ticks: u32,
 }
 
 /// What blocks have done since the lane last held nothing late. A chain that stands still changes nothing here.
@@ -67,7 +69,13 @@ impl Backlog {
         self.calm_owed > 0 && len > STRAGGLERS + self.taken as usize
     }
 
-    pub fn tick(&mut self, is_late: bool) {
+    /// Each block makes room for a moment, which is no end of the backlog.
+    pub fn was_lately_too_long(&self) -> bool {
+        self.lately_ticks > 0
+    }
+
+    pub fn tick(&mut self, len: usize, is_late: bool) {
+        self.lately_ticks = if self.is_too_long(len) { CALM_TICKS } else { self.lately_ticks.saturating_sub(1) };
         self.taken -= self.taken / LANE_TICKS;
         self.spell.has_counted = false;
         if !is_late {

@@ -31,7 +31,6 @@ use tokio::{
     sync::{Notify, Semaphore},
     time::timeout,
 };
-use troth_model::Excess;
 
 use super::{
     bodies::{self, UNCHARGED_BYTES_MAX},
@@ -43,9 +42,8 @@ use super::{
     validators::Validators,
 };
 use crate::{
-    Limits,
+    Limits, Refusal,
     host::{sockets, tls::Acceptor},
-    overload::Overload,
 };
 
 /// Longer than a client keeps an idle connection, so that it is the client that closes it.
@@ -70,7 +68,6 @@ pub async fn serve(
     mut listener: Listener,
     desks: Vec<Handle>,
     routes: Router,
-    overload: Overload,
     validators: Option<Validators>,
     limits: Limits,
 ) {
@@ -80,7 +77,6 @@ pub async fn serve(
     let spare = (sockets / 32 + validator_count * VALIDATOR_CONNECTIONS).min(sockets / 2);
     let shared = Arc::new(Shared {
         acceptor: listener.acceptor(),
-        overload,
         sources: Sources::new(),
         strangers: Allocation::new(limits.connections.min(sockets - spare), limits.large_message_bytes),
         by_validator: (0..validator_count).map(|_| Allocation::new(VALIDATOR_CONNECTIONS, VALIDATOR_BYTES)).collect(),
@@ -130,7 +126,6 @@ struct Allocation {
 
 struct Shared {
     acceptor: Acceptor,
-    overload: Overload,
     sources: Sources,
     validators: Option<Validators>,
     strangers: Allocation,
@@ -182,7 +177,7 @@ impl Door {
 
     /// An error closes the connection.
     async fn judge(&self, connection: &Arc<Connection>, request: Request<Incoming>) -> io::Result<Response> {
-        let Shared { overload, sources, validators, strangers, by_validator, .. } = &*self.shared;
+        let Shared { sources, validators, strangers, by_validator, .. } = &*self.shared;
         let Connection { place, source, evicted, .. } = &**connection;
         let (mut head, body) = request.into_parts();
         let validator = validators.as_ref().and_then(|validators| validators.authenticate(&head.headers));
@@ -198,8 +193,7 @@ impl Door {
         let response = match verdict {
             // Were this refused, the page would never be shown the refusal.
             _ if head.method == Method::OPTIONS => cors::preflight(),
-            Verdict::Decline => overload.refusal(Excess::Queries).into_response(),
-            Verdict::Overloaded => overload.shed_query().into_response(),
+            Verdict::Decline | Verdict::Overloaded => Refusal::Busy.into_response(),
             Verdict::Serve => {
                 let Ok(response) = self.routes.call(Request::from_parts(head, Body::from(body))).await;
                 response

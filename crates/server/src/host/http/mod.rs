@@ -99,7 +99,7 @@ pub async fn serve(
     limits: Limits,
 ) {
     let (floor_wait, receipt_wait) = (millis(timing.floor_wait_ms), millis(timing.receipt_wait_ms));
-    let (lanes, overload) = (Lanes::new(&threads), service.overload().clone());
+    let lanes = Lanes::new(&threads);
     let server = validators.as_ref().map(|validators| validators.own);
     let lane = |_| Lane::new(&threads.state_sync, VALIDATOR_CONNECTIONS);
     let state_sync = (0..validators.as_ref().map_or(0, Validators::count)).map(lane).collect();
@@ -108,7 +108,7 @@ pub async fn serve(
         .fallback(problem::no_such_path)
         .method_not_allowed_fallback(problem::wrong_method)
         .with_state(Arc::new(api));
-    connections::serve(listener, threads.desks, routes, overload, validators, limits).await;
+    connections::serve(listener, threads.desks, routes, validators, limits).await;
 }
 
 fn routes() -> OpenApiRouter<Arc<Api>> {
@@ -170,10 +170,14 @@ async fn submit(
     let freshness = request.freshness;
     let service = api.service.clone();
     let settled = api.service.settled(transaction.id());
+    let is_hedge = has_flag(flags.as_deref(), "hedge");
     let offer = move || {
         // Writes are never shed. But anyone can replay an old transaction, and that only asks for its receipt.
         if admission.is_overdue && service.is_settled(transaction.id())? {
-            return Err(service.overload().shed_query());
+            return Err(Refusal::Busy);
+        }
+        if is_hedge {
+            service.refuse_if_in_backlog(&transaction)?;
         }
         service.offer(transaction.clone())
     };

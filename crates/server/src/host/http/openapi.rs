@@ -49,10 +49,10 @@ pub struct Flags {
     /// Write `?again`, with no value, on a call that this server has had already. A server that is behind serves only these.
     #[param(max_length = 0)]
     again: Option<String>,
-    /// Write `?spare`, with no value, on a call that is made only because another is late or was refused as busy.
-    /// A server in an overload refuses these first.
+    /// Write `?hedge`, with no value, while another call for the same request is under way. A write that already waits in
+    /// its member's backlog is then refused with the proof of that.
     #[param(max_length = 0)]
-    spare: Option<String>,
+    hedge: Option<String>,
 }
 
 /// This description
@@ -103,14 +103,10 @@ fn problem(status: StatusCode) -> Response {
         let (name, meaning) = (json!(code), code.get_documentation().expect("every code has a comment"));
         format!("- `{}`: {meaning}", name.as_str().expect("a code is a word"))
     };
-    let mut fields = json!({
+    let fields = json!({
         "status": { "type": "integer", "enum": [status.as_u16()] },
         "code": { "type": "string", "enum": codes },
     });
-    if status == Code::Busy.status() {
-        let about = "Voters' signed word that they are overloaded: see \"Busy notes\" in docs/protocol.md.";
-        fields["notes"] = json!({ "type": "string", "pattern": "^[0-9a-f]*$", "description": about });
-    }
     let schema = json!({ "allOf": [Ref::from_schema_name("Problem"), { "type": "object", "properties": fields }] });
     let mut response: Value = json!({
         "description": Vec::from_iter(codes.iter().map(meaning)).join("\n"),

@@ -6,7 +6,6 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use serde::Serialize;
-use std::sync::LazyLock;
 use strum::{EnumMessage, VariantArray};
 use utoipa::ToSchema;
 
@@ -14,10 +13,6 @@ use crate::Refusal;
 
 pub const MEDIA_TYPE: &str = "application/problem+json";
 const WHERE_TO_LOOK: &str = "GET /v1/openapi.json lists the paths and their methods";
-
-/// An overload sends this many thousands of times a second, so it is written once.
-static OVERLOADED: LazyLock<Bytes> =
-    LazyLock::new(|| Code::Busy.body(&Refusal::Overloaded { notes_in_hex: Default::default() }.to_string()));
 
 /// An error in the form of RFC 9457. It proves nothing, and another server may answer.
 #[derive(Serialize, ToSchema)]
@@ -28,6 +23,10 @@ pub struct Problem<'a> {
     code: Code,
     /// For people. It may change.
     detail: &'a str,
+    /// Only with the refusal of a write: a `BacklogProof` in hex. See "Backlog notes" in docs/protocol.md.
+    #[serde(skip_serializing_if = "String::is_empty")]
+    #[schema(required = false, pattern = "^[0-9a-f]*$")]
+    backlog: String,
 }
 
 /// What went wrong. Programs may rely on it.
@@ -73,12 +72,14 @@ impl Code {
     }
 
     fn respond(self, detail: &str) -> Response {
-        respond(self.status(), self.body(detail))
+        respond(self.status(), self.body(detail, &[]))
     }
 
-    fn body(self, detail: &str) -> Bytes {
+    fn body(self, detail: &str, backlog: &[u8]) -> Bytes {
         let (status, title) = (self.status().as_u16(), self.status().canonical_reason().unwrap_or_default());
-        serde_json::to_vec(&Problem { status, title, code: self, detail }).expect("it is plain data").into()
+        serde_json::to_vec(&Problem { status, title, code: self, detail, backlog: hex::encode(backlog) })
+            .expect("it is plain data")
+            .into()
     }
 }
 
@@ -90,18 +91,14 @@ impl IntoResponse for Refusal {
             Self::BadSignature => Code::BadSignature,
             Self::Inadmissible(_) => Code::Inadmissible,
             Self::Unanswerable(_) => Code::Unanswerable,
-            Self::Busy | Self::NotTaken => Code::Busy,
-            Self::Overloaded { notes_in_hex } => {
-                let fields = &OVERLOADED[..OVERLOADED.len() - "}".len()];
-                let body = [fields, br#","notes":""#, notes_in_hex.as_bytes(), br#""}"#].concat();
-                return respond(Code::Busy.status(), body.into());
-            }
+            Self::Busy | Self::NotTaken | Self::Overloaded { .. } => Code::Busy,
             Self::CatchingUp => Code::CatchingUp,
             Self::Behind(_) | Self::Lagging(_) => Code::Behind,
             Self::NoReading => Code::NoReading,
             Self::Stopping => Code::Stopping,
         };
-        code.respond(&self.to_string())
+        let backlog = if let Self::Overloaded { proof } = &self { &proof[..] } else { &[] };
+        respond(code.status(), code.body(&self.to_string(), backlog))
     }
 }
 

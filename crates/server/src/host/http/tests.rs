@@ -60,7 +60,7 @@ fn an_overload_sheds_the_replay_of_a_settled_transaction_but_no_new_write() {
         };
         let [expired, new] = [NOW.0 - 1, NOW.0 + 1].map(transaction);
         assert!(send(expired.clone(), false).await.is_ok());
-        assert!(matches!(send(expired, true).await, Err(Refusal::Overloaded { .. })));
+        assert!(matches!(send(expired, true).await, Err(Refusal::Busy)));
         assert!(send(new, true).await.is_ok());
         assert_eq!(api.service.pending(), 1);
     });

@@ -61,7 +61,7 @@ pub async fn relay(
     }
 }
 
-/// Only voters' notes make a client give up, and a mirror may follow none. So once there have been as many refusals as
+/// Only voters' backlog notes make a client give up, and a mirror may follow none. So once there have been as many refusals as
 /// there are upstreams, each is passed on, though the mirror keeps trying.
 fn passing_on_refusals(upstreams: &Upstreams, service: Service, id: TransactionId) -> Servers {
     let (refusals, enough) = (AtomicUsize::new(0), upstreams.count());

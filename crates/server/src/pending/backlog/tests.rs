@@ -106,7 +106,7 @@ fn run(trouble: Trouble) -> Outcome {
         outcome.last_queue = queue_len(&members);
         outcome.longest_queue = outcome.longest_queue.max(outcome.last_queue);
         pace.tick();
-        members.iter_mut().for_each(|member| member.backlog.tick(member.is_late(now)));
+        members.iter_mut().for_each(|member| member.backlog.tick(member.waiting.len(), member.is_late(now)));
     }
     outcome.refused = members[1..].iter().map(|member| member.refused).sum();
     outcome.longest_wait = members[1..].iter().map(|member| member.longest_wait).max().unwrap();
@@ -161,7 +161,7 @@ fn blocks_that_come_in_a_burst_are_no_sign_of_overload() {
         for _ in 0..LATE_BLOCKS_MAX {
             backlog.note_block(0, true, pace.note_block(0, 100));
             if has_ticks_between {
-                backlog.tick(true);
+                backlog.tick(100, true);
             }
         }
         assert_eq!(backlog.is_too_long(100), is_refused);

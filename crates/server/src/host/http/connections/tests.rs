@@ -21,7 +21,6 @@ fn served(targets: &[&str], takes: Duration) -> Vec<bool> {
             let is_shed = uri.path() == "/replay" && admission.is_overdue;
             if is_shed { StatusCode::TOO_MANY_REQUESTS } else { StatusCode::OK }
         }),
-        Overload::default(),
         Some(seen_by(0)),
         Limits::default(),
     ));
@@ -98,14 +97,7 @@ fn small_server() -> (Runtime, impl Fn(&str) -> TcpStream) {
     let address = listener.address();
     let routes = Router::new().fallback(async || vec![0; LARGE_REPLY]);
     let limits = Limits { connections: 4, large_message_bytes: 2 * LARGE_REPLY, ..Limits::default() };
-    runtime.spawn(serve(
-        listener,
-        vec![runtime.handle().clone()],
-        routes,
-        Overload::default(),
-        Some(seen_by(0)),
-        limits,
-    ));
+    runtime.spawn(serve(listener, vec![runtime.handle().clone()], routes, Some(seen_by(0)), limits));
     let ask_and_stop_reading = move |target: &str| {
         let mut client = TcpStream::connect(address).unwrap();
         client.write_all(&request(target)).unwrap();
