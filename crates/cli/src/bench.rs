@@ -19,7 +19,7 @@ use std::{
 };
 use troth_lab::{
     Interrupt, Layout, Sandbox,
-    bench::{self, Load, Progress, Run, Schedule, Setting, Stage, Stress, Way},
+    bench::{self, Load, Progress, Run, Schedule, Setting, Stage, Stress, Visits, Way},
     liar::Role,
     openhand::{self, Keys, Rules},
     workload::{Class, Ids, Ledger, Scale},
@@ -94,7 +94,7 @@ pub struct Args {
 }
 
 #[derive(clap::Args)]
-#[command(next_help_heading = "Slow phones and bad servers")]
+#[command(next_help_heading = "Real phones and bad servers")]
 struct Adversity {
     /// Also run this many `troth sql` processes, each with a quarter of a core, 64 MiB, and a link of 50 ms and 10 Mbit/s
     #[arg(long, value_name = "N", default_value_t = 0, value_parser = value_parser!(u64).range(..=1_000))]
@@ -105,6 +105,16 @@ struct Adversity {
     /// Donors come and go, as among millions: each is a new phone, opens its own connections, and asks about five times
     #[arg(long)]
     visits: bool,
+    /// With --visits: the mean time from an answer to that donor's next query
+    #[arg(long, value_name = "MS", default_value_t = 2_000, requires = "visits", value_parser = value_parser!(u64).range(1..=600_000))]
+    think: u64,
+    /// With --visits: how long a donor keeps its connection after its last answer.
+    /// The load holds about QUERIES_PER_S / 5 x (4 x think + linger) sockets, and cuts visits short if it has too few
+    #[arg(long, value_name = "MS", default_value_t = 3_000, requires = "visits", value_parser = value_parser!(u64).range(..=600_000))]
+    linger: u64,
+    /// The load's clients send no hedged requests, for comparison
+    #[arg(long)]
+    no_hedging: bool,
     #[arg(long = "liar", value_name = "SERVER=KIND", value_delimiter = ',', help = cluster::liar_help())]
     liars: Vec<Role>,
     /// Kill these servers
@@ -237,7 +247,7 @@ impl Args {
             Some(Payments::ReadThenWrite) => Stress::HotFund(Way::ReadThenWrite),
             None => self.flood.map_or(Stress::None, Stress::Flood),
         };
-        let Adversity { phones, distance, visits, ref liars, ref dead, bad_after } = self.adversity;
+        let Adversity { phones, distance, visits, think, linger, no_hedging, ref liars, ref dead, bad_after } = self.adversity;
         let (liars, dead, binary) = (liars.clone(), dead.clone(), std::env::current_exe()?);
         let Elsewhere { machine, machines, start_at, .. } = self.elsewhere;
         anyhow::ensure!(machine < machines, "--machine counts from 0, so it must be below --machines");
@@ -247,7 +257,8 @@ impl Args {
             bad_after_seconds: bad_after,
             phones,
             distance_ms: distance,
-            visits,
+            visits: visits.then_some(Visits { think_ms: think, linger_ms: linger }),
+            without_hedging: no_hedging,
             machine,
             other_machines: machines - 1,
             start_at,

@@ -32,6 +32,9 @@ pub struct Limits {
     pub cached: bool,
     /// The least time to wait for a server's answer before asking another as well. A slow link adds to it.
     pub patience: Duration,
+    /// Whether to send hedged requests. Without them, another server is asked only when the last one has failed or has
+    /// had its whole turn. A benchmark switches them off to measure what they cost.
+    pub hedging: bool,
     /// How long to wait for a receipt, which has to wait for a block.
     pub write_patience: Duration,
     /// How long after its signing a block may include a transaction. `None` fits that to the timeout.
@@ -46,6 +49,7 @@ impl Default for Limits {
             strict: false,
             cached: false,
             patience: Duration::from_millis(125),
+            hedging: true,
             write_patience: Duration::from_secs(2),
             life: None,
         }

@@ -2,16 +2,17 @@
 //!
 //! `schedule` says what is due, `pacer` and `load` send it, `record` notes how each request ended, and `watch` what it
 //! cost. That makes a [`Run`], which may be merged with other machines'. `plain` checks a sample of its answers, and
-//! `report` sums up. `journal/benchmark.md` says why it measures as it does. `company` adds a flood or a hot fund.
+//! `report` sums up. `visitors` come and go within the budget of `sockets`.
+//! `journal/benchmark.md` says why it measures as it does. `company` adds a flood or a hot fund.
 //! [`Alone`] measures one database with no cluster.
 
 mod alone;
 mod company;
-mod donors;
 mod figures;
 mod flood;
 mod hot;
 mod load;
+mod machine;
 mod pacer;
 mod phones;
 mod plain;
@@ -20,13 +21,16 @@ mod reply_sizes;
 mod report;
 mod run;
 mod schedule;
+mod servers;
+mod sockets;
 mod spread;
 mod tally;
+mod visitors;
 mod watch;
 
 pub use alone::{Alone, AloneError, Costs, Deepened, Lap, LargeBlocks, Loaded, Soak, SqlCost, Started};
 pub use company::Stress;
-pub use figures::{CallReport, ClassReport, Figures, Requests, Waits};
+pub use figures::{CallReport, ClassReport, Figures, LoadSockets, VisitReport, Requests, Waits};
 pub use flood::{FloodReport, Harm};
 pub use hot::{HotReport, Way};
 pub use phones::PhoneReport;
@@ -34,7 +38,9 @@ pub use reply_sizes::ReplySizeReport;
 pub use report::{Report, SecondReport, StageReport, WarmUp};
 pub use run::{MergeError, Run};
 pub use schedule::{Schedule, Stage};
+pub use servers::{ServerReport, ServerSecond};
 pub use spread::Percentiles;
+pub use visitors::Visits;
 pub use watch::{Progress, RowCosts, ServerCosts};
 
 use crate::{
@@ -84,8 +90,10 @@ pub struct Setting {
     pub phones: u64,
     /// The round trip from this machine to the servers, which counts towards those phones' own.
     pub distance_ms: u64,
-    /// Whether donors come and go, each with connections of its own. Otherwise they stay, and share them.
-    pub visits: bool,
+    /// How donors come and go, each with connections of its own. Without this they stay, and share connections.
+    pub visits: Option<Visits>,
+    /// Whether the load's clients send no hedged requests. Throttled phones always may.
+    pub without_hedging: bool,
     /// Which of several load machines this is, and how many others there are. They take turns at queries and writes.
     pub machine: u64,
     pub other_machines: u64,
@@ -131,6 +139,10 @@ impl Load {
 impl Setting {
     fn machines(&self) -> u64 {
         self.other_machines + 1
+    }
+
+    fn limits(&self) -> Limits {
+        Limits { hedging: !self.without_hedging, ..Limits::default() }
     }
 
     fn start(&self) -> Result<Instant, BenchError> {
@@ -222,7 +234,7 @@ fn run(
             // It fails only for a server that has ended already.
             doomed.iter().for_each(|&pid| kill_process(pid, Signal::KILL).unwrap_or_default());
         });
-        let watch = watcher.watch(pacer, |second| progress(crowd.progress(second)));
+        let watch = watcher.watch(pacer, crowd.sockets(), |second| progress(crowd.end_second(second)));
         (watch, phones.join().expect("the phones panicked"))
     });
     if interrupt.happened() {

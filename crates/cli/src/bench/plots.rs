@@ -6,18 +6,19 @@ use crate::show;
 use anyhow::Result;
 use panel::{BLUE, GREY, Line, ORANGE, PALE_BLUE, Panel};
 use std::{fmt::Write, fs, path::Path};
-use troth_lab::bench::{Figures, Percentiles, Report, SecondReport, Stage, StageReport};
+use troth_lab::bench::{Figures, Percentiles, Report, SecondReport, ServerSecond, Stage, StageReport};
 
 type Rate = fn(&Stage) -> u64;
 
 const QUERY_WAIT: &str = "Wait for a query, ms (all classes but whole)";
 const WRITE_WAIT: &str = "Wait for a write, ms";
-const QUERY_TARGET: (f64, &str) = (150.0, "target: 150, or 250 waking");
+const QUERY_TARGET: (f64, &str) = (150.0, "target: 150, or 300 connecting");
 const WRITE_TARGET: (f64, &str) = (1000.0, "target: 1,000");
 
 pub fn write(dir: &Path, report: &Report) -> Result<()> {
     let size = format!("{}, {}", show::count(report.servers as u64, "server"), show::count(report.rows, "row"));
     fs::write(dir.join("seconds.csv"), seconds(report)?)?;
+    fs::write(dir.join("servers.csv"), servers(report)?)?;
     panel::draw(&dir.join("wait-over-time.svg"), &format!("Wait over time: {size}"), &over_time(report))?;
     let panels = against_load(&report.stages);
     if !panels.is_empty() {
@@ -43,7 +44,8 @@ fn over_time(report: &Report) -> Vec<Panel> {
     };
     let queries = vec![
         line("p50", PALE_BLUE, |second| Some(second.query_ms?.p50)),
-        line("p99", BLUE, |second| Some(second.query_ms?.p99)),
+        line("p99 open", BLUE, |second| Some(second.open_ms?.p99)),
+        line("p99 connecting", ORANGE, |second| Some(second.connecting_ms?.p99)),
     ];
     let writes = vec![
         line("p50", PALE_BLUE, |second| Some(second.write_ms?.p50)),
@@ -78,8 +80,8 @@ fn against_load(stages: &[StageReport]) -> Vec<Panel> {
     };
     let queries = vec![
         line("p50", PALE_BLUE, |_, seen| Some(seen.all_but_whole.all.waits()?.p50)),
-        line("p99 awake", BLUE, |_, seen| Some(seen.all_but_whole.awake.waits()?.p99)),
-        line("p99 waking", ORANGE, |_, seen| Some(seen.all_but_whole.waking.waits()?.p99)),
+        line("p99 open", BLUE, |_, seen| Some(seen.all_but_whole.open.waits()?.p99)),
+        line("p99 connecting", ORANGE, |_, seen| Some(seen.all_but_whole.connecting.waits()?.p99)),
     ];
     let writes = vec![
         line("p50", PALE_BLUE, |_, seen| Some(seen.writes.waits()?.p50)),
@@ -102,20 +104,39 @@ fn against_load(stages: &[StageReport]) -> Vec<Panel> {
 }
 
 /// The warm-up's seconds are negative.
+fn numbered(report: &Report) -> impl Iterator<Item = (i64, &SecondReport)> {
+    (-(report.offered.schedule.warm_up_seconds as i64)..).zip(&report.seconds)
+}
+
 fn seconds(report: &Report) -> Result<String> {
     let mut csv = String::from(
         "second,queries,rows,failed,query_p50_ms,query_p99_ms,write_p50_ms,write_p99_ms,header_age_p50_ms,\
-         header_age_p99_ms,server_cores,server_memory_bytes,server_disk_bytes\n",
+         header_age_p99_ms,server_cores,server_memory_bytes,server_disk_bytes,open_p50_ms,open_p99_ms,\
+         connecting_p50_ms,connecting_p99_ms,query_calls,write_calls,hedges,connections,load_cores,load_sockets\n",
     );
     let cells = |waits: Option<Percentiles>| waits.map_or(",".into(), |waits| format!("{},{}", waits.p50, waits.p99));
-    for (at, second) in (-(report.offered.schedule.warm_up_seconds as i64)..).zip(&report.seconds) {
+    for (at, second) in numbered(report) {
         let SecondReport { answered, written, failed, server_cores, server_memory_bytes, server_disk_bytes, .. } =
             second;
         let waits = [second.query_ms, second.write_ms, second.header_age_ms].map(cells).join(",");
-        writeln!(
-            csv,
-            "{at},{answered},{written},{failed},{waits},{server_cores},{server_memory_bytes},{server_disk_bytes}"
-        )?;
+        write!(csv, "{at},{answered},{written},{failed},{waits},{server_cores},{server_memory_bytes},{server_disk_bytes}")?;
+        let SecondReport { query_calls, write_calls, hedges, connections, load_cores, load_sockets, .. } = second;
+        let waits = [second.open_ms, second.connecting_ms].map(cells).join(",");
+        writeln!(csv, ",{waits},{query_calls},{write_calls},{hedges},{connections},{load_cores:.2},{load_sockets}")?;
+    }
+    Ok(csv)
+}
+
+/// A cell is empty if the server gave no answer, or did not report its status.
+fn servers(report: &Report) -> Result<String> {
+    let mut csv = String::from("second,server,answers,header_age_worst_ms,lag_ms,blocks_behind,cores\n");
+    let cell = |value: Option<u64>| value.map_or(String::new(), |value| value.to_string());
+    for (at, second) in numbered(report) {
+        for (number, server) in second.each_server.iter().enumerate() {
+            let ServerSecond { answers, header_age_worst_ms, lag_ms, blocks_behind, cores } = *server;
+            let delays = [header_age_worst_ms, lag_ms, blocks_behind].map(cell).join(",");
+            writeln!(csv, "{at},{number},{answers},{delays},{cores}")?;
+        }
     }
     Ok(csv)
 }

@@ -7,16 +7,20 @@ use troth_lab::bench::StageReport;
 use troth_model::Datum;
 
 /// Waits are in milliseconds, and those of queries leave out the class `whole`.
-const COLUMNS: [&str; 15] = [
+const COLUMNS: [&str; 19] = [
     "stage",
     "queries/s",
     "p50 ms",
     "p99 ms",
     "p99 awake",
     "p99 waking",
+    "p99 open",
+    "p99 connecting",
     "rows/s",
     "write p99",
     "failed",
+    "calls/100 queries",
+    "calls/100 writes",
     "429s",
     "hedges",
     "age p99",
@@ -43,9 +47,13 @@ fn row(StageReport { offered, figures }: &StageReport) -> Vec<Datum> {
         waits.all.wait_ms.p99,
         waits.awake.wait_ms.p99,
         waits.waking.wait_ms.p99,
+        waits.open.wait_ms.p99,
+        waits.connecting.wait_ms.p99,
         figures.rows_per_s,
         figures.write_p99_ms,
         figures.failed as f64,
+        queries.per_request * 100.0,
+        writes.per_request * 100.0,
         (queries.busy + writes.busy) as f64,
         (queries.spare + writes.spare) as f64,
         figures.header_age_ms.p99,

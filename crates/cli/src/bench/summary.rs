@@ -1,9 +1,9 @@
 //! A run's figures, for people.
 
 use crate::show::{self, Format, Sheet, Style};
-use std::io::{self, Write};
+use std::{collections::BTreeMap, io::{self, Write}};
 use troth_lab::bench::{
-    CallReport, Figures, FloodReport, HotReport, Percentiles, PhoneReport, Report, Requests, RowCosts, ServerCosts,
+    CallReport, Figures, FloodReport, HotReport, LoadSockets, Percentiles, PhoneReport, Report, Requests, RowCosts, ServerCosts, ServerReport, VisitReport,
     Waits,
 };
 use troth_model::Datum;
@@ -13,6 +13,7 @@ type Line = (&'static str, String);
 pub fn print(report: &Report) -> io::Result<()> {
     print_classes(report, Format::Table)?;
     super::stages::print(&report.stages)?;
+    print_servers(&report.figures.each_server)?;
     let Report { compared, wrong, undecided, warm_up, missing_machines, .. } = report;
     let mut lines = figures(&report.figures);
     lines.push(match missing_machines.is_empty() {
@@ -28,12 +29,12 @@ pub fn print(report: &Report) -> io::Result<()> {
     lines.extend(report.unchecked.clone().map(|why| ("NOT CHECKED", why)));
     lines.extend(report.flood.iter().flat_map(flood));
     lines.extend(report.hot_fund.iter().flat_map(hot_fund));
-    lines.iter().try_for_each(|(label, text)| writeln!(io::stdout(), "{label:>13}  {}", show::inert(text)))
+    lines.iter().try_for_each(|(label, text)| writeln!(io::stdout(), "{label:>14}  {}", show::inert(text)))
 }
 
 pub fn print_classes(Report { figures, phones, .. }: &Report, format: Format) -> io::Result<()> {
     const WAITS: [&str; 6] = ["class", "count", "failed", "p50 ms", "p99 ms", "worst ms"];
-    const MORE: [&str; 6] = ["p99 awake", "p99 waking", "% of limit", "p50 bytes", "p99 bytes", "% of byte limit"];
+    const MORE: [&str; 8] = ["p99 awake", "p99 waking", "p99 open", "p99 connecting", "% of limit", "p50 bytes", "p99 bytes", "% of byte limit"];
     let mut sheet = Sheet::new(format, WAITS.into_iter().chain(MORE));
     let mut push = |name: &str, Requests { count, failed, wait_ms }: Requests, more: &[Datum]| {
         let counts = [Datum::Text(name.into()), Datum::Integer(count.into()), Datum::Integer(failed.into())];
@@ -41,14 +42,19 @@ pub fn print_classes(Report { figures, phones, .. }: &Report, format: Format) ->
         row.resize(WAITS.len() + MORE.len(), Datum::Text(String::new()));
         sheet.push(&row)
     };
-    let judged = |Waits { awake, waking, share_of_wait_limit, .. }: Waits| {
-        [tenths(awake.wait_ms.p99), tenths(waking.wait_ms.p99), whole(share_of_wait_limit * 100.0)]
+    let judged = |Waits { awake, waking, open, connecting, share_of_wait_limit, .. }: Waits| {
+        let p99s = [awake, waking, open, connecting].map(|requests| tenths(requests.wait_ms.p99));
+        [&p99s[..], &[whole(share_of_wait_limit * 100.0)]].concat()
     };
     for class in &figures.classes {
         let bytes = [class.sizes.bytes.p50, class.sizes.bytes.p99, class.sizes.share_of_byte_limit * 100.0].map(whole);
-        push(class.class.name(), class.waits.all, &[judged(class.waits), bytes].concat())?;
+        push(class.class.name(), class.waits.all, &[judged(class.waits), bytes.into()].concat())?;
     }
     push("all but whole", figures.all_but_whole.all, &judged(figures.all_but_whole))?;
+    if figures.visits.is_some() {
+        push("of those: open", figures.all_but_whole.open, &[])?;
+        push("of those: connecting", figures.all_but_whole.connecting, &[])?;
+    }
     push("all queries", figures.queries.all, &judged(figures.queries))?;
     push("writes", figures.writes, &[])?;
     if let Some(phones @ &PhoneReport { new, returning, open, whole_share_of_wait_limit: share, .. }) = phones.as_ref()
@@ -56,8 +62,31 @@ pub fn print_classes(Report { figures, phones, .. }: &Report, format: Format) ->
         push("phone: new", new, &[])?;
         push("phone: returning", returning, &[])?;
         push("phone: open", open, &[])?;
-        let blank = Datum::Text(String::new());
-        push("phone: whole", phones.whole, &[blank.clone(), blank, whole(share * 100.0)])?;
+        let blanks = vec![Datum::Text(String::new()); 4];
+        push("phone: whole", phones.whole, &[blanks, vec![whole(share * 100.0)]].concat())?;
+    }
+    sheet.print(Style::default())
+}
+
+fn print_servers(servers: &[ServerReport]) -> io::Result<()> {
+    const COLUMNS: [&str; 10] =
+        ["server", "answers", "age p50 ms", "age p99", "age worst", "lag p99 ms", "lag worst", "most blocks behind", "CPU %", "silent s"];
+    let mut sheet = Sheet::new(Format::Table, COLUMNS);
+    for (number, server) in (0..).zip(servers) {
+        let age = server.header_age_ms;
+        let row = [
+            f64::from(number),
+            server.answers as f64,
+            age.p50,
+            age.p99,
+            age.worst,
+            server.lag_ms.p99,
+            server.lag_ms.worst,
+            server.blocks_behind.worst,
+            server.cores * 100.0,
+            server.silent_s as f64,
+        ];
+        sheet.push(&row.map(whole))?;
     }
     sheet.print(Style::default())
 }
@@ -87,6 +116,13 @@ fn figures(figures: &Figures) -> Vec<Line> {
         ("header age", waits(&figures.header_age_ms)),
         ("block gaps", format!("{}; {blocks_seen} of {blocks} blocks seen", waits(&figures.block_gap_ms))),
     ];
+    lines.extend(by_kind("failed queries", &figures.query_calls.failed_requests));
+    lines.extend(by_kind("query faults", &figures.query_calls.failed_calls));
+    lines.extend(by_kind("failed writes", &figures.write_calls.failed_requests));
+    lines.extend(by_kind("write faults", &figures.write_calls.failed_calls));
+    lines.extend(figures.visits.map(|VisitReport { count, queries_each, think_ms, .. }| {
+        ("visits", format!("{} of {queries_each:.1} queries each; thinking {}", show::number(count), waits(&think_ms)))
+    }));
     lines.extend(figures.server_costs.as_ref().map(|costs| ("servers", self::costs(costs))));
     lines.extend(figures.per_row.map(|RowCosts { cpu_us, read_bytes, written_bytes }| {
         (
@@ -96,7 +132,12 @@ fn figures(figures: &Figures) -> Vec<Line> {
             ),
         )
     }));
-    lines.push(("load", format!("{load_cpu_s:.1} s of CPU, at most {busiest:.0}% of a machine; late by {late}")));
+    let each = figures.load_cpu_us_per_request;
+    let cpu = format!("{load_cpu_s:.1} s of CPU, {each} µs a request, at most {busiest:.0}% of a machine");
+    let busy = figures.load_machine_busy_share * 100.0;
+    lines.push(("load", format!("{cpu} ({busy:.0}% with its other processes); late by {late}")));
+    let LoadSockets { peak, budget, time_wait_peak } = figures.load_sockets;
+    lines.push(("load's sockets", format!("at most {peak} of {budget} on a machine, and {time_wait_peak} in TIME_WAIT")));
     lines.push(match load_limits.is_empty() {
         true => ("load's limit", "not reached".into()),
         false => ("LOAD'S LIMIT", load_limits.join("; ")),
@@ -104,11 +145,17 @@ fn figures(figures: &Figures) -> Vec<Line> {
     lines
 }
 
-fn calls(CallReport { per_request, spare, busy, busy_after_ms, by_server }: &CallReport) -> String {
+fn by_kind(label: &'static str, counts: &BTreeMap<String, u64>) -> Option<Line> {
+    let kinds = Vec::from_iter(counts.iter().map(|(kind, &count)| format!("{} x {kind}", show::number(count))));
+    (!kinds.is_empty()).then(|| (label, kinds.join("; ")))
+}
+
+fn calls(CallReport { per_request, spare, busy, busy_after_ms, by_server, connections, .. }: &CallReport) -> String {
     let [least, most] = [by_server.iter().min(), by_server.iter().max()].map(|n| show::number(*n.unwrap_or(&0)));
     let after = if *busy > 0 { format!(", after {}", waits(busy_after_ms)) } else { String::new() };
     let (spare, busy) = (show::number(*spare), show::number(*busy));
-    format!("{per_request:.3} for each, {least} to {most} a server; {spare} hedges; {busy} refused as busy{after}")
+    let connections = show::number(*connections);
+    format!("{per_request:.3} for each, {least} to {most} a server; {connections} connections; {spare} hedges; {busy} refused as busy{after}")
 }
 
 fn flood(flood: &FloodReport) -> Vec<Line> {

@@ -37,6 +37,7 @@ pub(super) struct Tempo {
     bytes_heard: usize,
     calls: u32,
     may_double: bool,
+    hedging: bool,
 }
 
 impl Tempo {
@@ -57,6 +58,7 @@ impl Tempo {
             patience: Duration::ZERO,
             bytes_heard: 0,
             calls: 0,
+            hedging: limits.hedging,
             may_double: match expected {
                 Expected::Short => !choice.is_connected(now),
                 // Two at once would each take twice as long.
@@ -84,7 +86,7 @@ impl Tempo {
             self.owed_at = self.owed_at.max(self.late_at);
             return false;
         }
-        let is_due = now >= self.owed_at || choice.can_spare_a_call(now);
+        let is_due = now >= self.owed_at || self.hedging && choice.can_spare_a_call(now);
         if !is_due {
             self.late_at = self.owed_at;
         }

@@ -7,6 +7,7 @@ mod outbox;
 mod phone;
 mod sending;
 mod servers;
+mod sockets;
 mod transaction;
 
 pub use http::{HttpClient, tls_provider};

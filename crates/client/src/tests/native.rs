@@ -15,6 +15,7 @@ const LIMITS: Limits = Limits {
     strict: false,
     cached: false,
     patience: Duration::from_secs(60),
+    hedging: true,
     write_patience: Duration::from_secs(60),
     life: None,
 };

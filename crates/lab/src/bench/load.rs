@@ -2,33 +2,36 @@
 
 use super::{
     Load, Progress, Stress,
-    donors::Donors,
     flood::FLOODER,
-    pacer::{OVERFLOW, Pacer, Turn},
+    pacer::{Pacer, Turn},
     plain::Sample,
-    record::{Record, Timing},
+    record::{Asker, Failure, Record, Timing},
     schedule::Rates,
-    tally::{Calls, Tally},
+    sockets::Sockets,
+    tally::Work,
+    visitors::Visitors,
 };
 use crate::{
     openhand::{self, Keys},
-    workload::{Dice, Ledger, Stream},
+    workload::{Dice, Ledger, Question, Stream},
 };
 use parking_lot::Mutex;
-use rustix::process::{Resource, getrlimit};
 use std::{
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     thread,
     time::{Duration, Instant},
 };
-use troth_client::{Limits, Phone, Servers};
+use troth_client::{Limits, Phone, Selected, Servers, Sighting};
 
 /// Over all load machines. At peak a donor then asks every 4 s, and one of the charities' staff writes every 10 s.
 const DONORS: u64 = 200_000;
 const STAFF: u64 = 50_000;
 const PHONES_OF_ONE_MACHINE_MAX: u64 = 50_000;
-/// About as many as one machine can have open.
-const PORTS: u64 = 50_000;
+/// Of queries, and of writes. It bounds this machine's memory, and the retries that it must make during an outage.
+const IN_FLIGHT_MAX: usize = 40_000;
 /// So many queries are a phone's first since waking, and so carry a nonce.
 const WAKING_PERCENT: u64 = 20;
 /// How many answers are kept to be compared with the plain database.
@@ -38,111 +41,200 @@ pub struct Crowd {
     ledger: Arc<Ledger>,
     load: Load,
     keys: Keys,
-    /// Of either kind. Many more than there are sockets would form a queue here, which real phones do not have.
-    in_flight_max: usize,
+    servers: Servers,
     pub questions: Rates,
     pub writes: Rates,
     donors: Donors,
-    staff: Vec<Arc<Phone>>,
+    staff: Vec<Phone>,
     /// Holds a recent time reading for the phones that are to be awake already. It asks nothing itself.
     timekeeper: Phone,
     log: Arc<Log>,
 }
 
+enum Donors {
+    /// They stay for the whole run, and share connections. So one machine can hold many, and they learn as they go.
+    Residents(Vec<Phone>),
+    Visitors(Visitors<OwnClient>),
+}
+
+/// A client that shares only the checking of certificates with the others.
+struct OwnClient {
+    phone: Phone,
+    open_sockets: Arc<AtomicUsize>,
+}
+
 struct Log {
     start: OnceLock<Instant>,
     record: Mutex<Record>,
+    sockets: Sockets,
 }
+
+type Answer = Result<Selected, Failure>;
 
 impl Crowd {
     pub fn new(ledger: Arc<Ledger>, load: Load, servers: &Servers, keys: Keys) -> Arc<Self> {
-        let log = Arc::new(Log { start: OnceLock::new(), record: Mutex::new(Record::new(&load.schedule)) });
-        // Real phones have sockets of their own. Without a limit these would fail every call at once after an outage.
-        let sockets = (getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(PORTS) * 2 / 5) as usize;
-        let counted = |calls: fn(&mut Tally) -> &mut Calls| {
+        let log = Arc::new(Log {
+            start: OnceLock::new(),
+            record: Mutex::new(Record::new(&load.schedule)),
+            sockets: Sockets::within_file_limit(load.setting.phones),
+        });
+        // A pool keeps few enough idle connections that a burst of its requests leaves sockets for the others afterwards.
+        let idle_percent = if load.setting.visits.is_some() { 15 } else { 40 };
+        let idle_max = (log.sockets.budget * idle_percent / 100 / servers.urls().len()).max(1);
+        let sharing_a_pool = |in_all: u64, work| {
             let log = log.clone();
-            servers.watched(move |sighting| calls(log.record.lock().part_at(log.now())).add(sighting))
-        };
-        let (asked, written_to) = (counted(|tally| &mut tally.query_calls), counted(|tally| &mut tally.write_calls));
-        let phones = |in_all: u64, servers: Servers| {
-            let servers = servers.limited(sockets);
+            let servers = servers.watched(move |sighting| log.saw(work, sighting)).apart(idle_max);
             let here = in_all.div_ceil(load.setting.machines()).min(PHONES_OF_ONE_MACHINE_MAX);
-            (0..here).map(|_| Phone::new(&servers, Limits::default()).into()).collect()
+            (0..here).map(|_| Phone::new(&servers, load.setting.limits())).collect()
         };
         Arc::new(Self {
-            donors: if load.setting.visits {
-                Donors::visitors(asked)
-            } else {
-                Donors::Residents(phones(DONORS, asked))
+            donors: match load.setting.visits {
+                Some(visits) => Donors::Visitors(Visitors::new(visits)),
+                None => Donors::Residents(sharing_a_pool(DONORS, Work::Queries)),
             },
-            staff: phones(STAFF, written_to),
+            staff: sharing_a_pool(STAFF, Work::Writes),
             timekeeper: Phone::new(servers, Limits::default()),
             questions: load.schedule.each_second(|stage| stage.queries_per_s).collect(),
             writes: load.schedule.each_second(|stage| stage.rows_per_s - load.hot_rows_per_s()).collect(),
+            servers: servers.clone(),
             ledger,
             load,
             keys,
-            in_flight_max: 2 * sockets,
             log,
         })
     }
 
     pub fn run(self: &Arc<Self>, pacer: &Pacer) {
         self.log.start.get_or_init(|| pacer.start);
+        let room = IN_FLIGHT_MAX.min(2 * self.sockets().budget);
         thread::scope(|scope| {
             let ask = |turn| self.clone().ask(turn);
-            scope.spawn(move || pacer.pace(Stream::QuestionArrival, &self.questions, self.in_flight_max, ask));
-            pacer.pace(Stream::WriteArrival, &self.writes, self.in_flight_max, |turn| self.clone().write(turn));
+            scope.spawn(move || pacer.pace(Stream::QuestionArrival, &self.questions, room, ask));
+            pacer.pace(Stream::WriteArrival, &self.writes, room, |turn| self.clone().write(turn));
         });
     }
 
-    /// Of the second that ends at `second`.
-    pub fn progress(&self, second: usize) -> Progress {
+    /// Call this after each second. Visitors then leave on time even when no query is due.
+    pub fn end_second(&self, second: usize) -> Progress {
+        if let Donors::Visitors(visitors) = &self.donors {
+            visitors.let_leave(self.log.now());
+        }
         Progress::of(&self.log.record.lock().seconds, second)
+    }
+
+    pub fn sockets(&self) -> &Sockets {
+        &self.log.sockets
     }
 
     pub fn take_record(&self) -> Record {
         std::mem::replace(&mut self.log.record.lock(), Record::new(&self.load.schedule))
     }
 
-    async fn ask(self: Arc<Self>, Turn { n, due, has_room }: Turn) {
+    async fn ask(self: Arc<Self>, turn: Turn) {
         let sent = self.log.now();
-        let question = self.ledger.question(n, self.writes.expected_by(due) as u64, &self.load.classes);
+        let question = self.ledger.question(turn.n, self.writes.expected_by(turn.due) as u64, &self.load.classes);
         // Drawn, because every fifth would always fall to the same phones, and of five machines to the same one.
-        let mut dice = Dice::new(self.ledger.seed(), Stream::Waking, n);
+        let mut dice = Dice::new(self.ledger.seed(), Stream::Waking, turn.n);
         let wakes = dice.percent(WAKING_PERCENT);
-        // A request that is not sent must cost little, so it makes no new phone.
-        let phone = &self.donors.phone(self.turn(n), wakes && has_room);
-        if !wakes {
-            phone.share_time(&self.timekeeper);
-        }
-        let answer = match has_room {
-            true => openhand::ask(phone, &question.sql()).await.map_err(|e| e.to_string()),
-            false => Err(OVERFLOW.into()),
+        let is_sampled = dice.fraction() * self.questions.total() < SAMPLES;
+        let (asker, answer) = match &self.donors {
+            _ if !turn.has_room => (Asker { woke: wakes, ..Asker::default() }, Err(Failure::overflow())),
+            Donors::Residents(phones) => self.ask_as_resident(self.whose_turn(phones, turn.n), wakes, &question).await,
+            Donors::Visitors(visitors) => self.ask_as_visitor(visitors, wakes, &mut dice, &question).await,
         };
-        let timing = Timing { due, sent, finished: self.log.now() };
-        if answer.as_ref().is_ok_and(|answer| answer.warrant.with_reading) {
-            self.timekeeper.share_time(phone);
-        }
-        self.log.record.lock().question(timing, question.class(), self.ledger.scale().ids, wakes, &answer);
-        if let (true, Ok(answer)) = (dice.fraction() * self.questions.total() < SAMPLES, answer) {
+        let timing = Timing { due: turn.due, sent, finished: self.log.now() };
+        self.log.record.lock().question(timing, question.class(), self.ledger.scale().ids, asker, &answer);
+        if let (true, Ok(answer)) = (is_sampled, answer) {
             let sample = Sample::new(question, answer.warrant.as_of, answer.rows);
             self.log.record.lock().samples.push(sample);
         }
     }
 
+    async fn ask_as_resident(&self, phone: &Phone, wakes: bool, question: &Question) -> (Asker, Answer) {
+        let asker = Asker { woke: wakes, ..Asker::default() };
+        if !self.sockets().have_room() {
+            return (asker, Err(Failure::no_socket()));
+        }
+        match wakes {
+            true => phone.resume(),
+            false => phone.share_time(&self.timekeeper),
+        }
+        (asker, self.answer(phone, question).await)
+    }
+
+    async fn ask_as_visitor(
+        &self,
+        visitors: &Visitors<OwnClient>,
+        is_new: bool,
+        dice: &mut Dice,
+        question: &Question,
+    ) -> (Asker, Answer) {
+        let now = self.log.now();
+        visitors.let_leave(now);
+        let returning = if is_new { None } else { visitors.next() };
+        let asker = Asker {
+            woke: returning.is_none(),
+            must_connect: returning.as_ref().is_none_or(|visitor| visitor.client.open_sockets.load(Relaxed) == 0),
+            thought_for: returning.as_ref().map(|visitor| now.saturating_sub(visitor.idle_since)),
+        };
+        if asker.must_connect && !self.find_socket() {
+            return (asker, Err(Failure::no_socket()));
+        }
+        let visitor = returning.unwrap_or_else(|| visitors.arrive(self.own_client(), now, dice));
+        let answer = self.answer(&visitor.client.phone, question).await;
+        visitors.put_back(visitor, now, self.log.now());
+        (asker, answer)
+    }
+
+    fn own_client(&self) -> OwnClient {
+        let open_sockets = Arc::new(AtomicUsize::new(0));
+        let count = open_sockets.clone();
+        let log = self.log.clone();
+        let servers = self.servers.watched(move |sighting| {
+            match sighting {
+                Sighting::SocketOpened => _ = count.fetch_add(1, Relaxed),
+                Sighting::SocketClosed => _ = count.fetch_sub(1, Relaxed),
+                _ => {}
+            }
+            log.saw(Work::Queries, sighting);
+        });
+        OwnClient { phone: Phone::new(&servers.apart(usize::MAX), self.load.setting.limits()), open_sockets }
+    }
+
+    /// Whether a request may connect. When sockets are scarce, two idle visitors make way for it, since a request may
+    /// open more than one.
+    fn find_socket(&self) -> bool {
+        if let Donors::Visitors(visitors) = &self.donors
+            && self.sockets().are_scarce()
+        {
+            let cut_short = (0..2).filter(|_| visitors.cut_one_short()).count();
+            self.log.record.lock().part_at(self.log.now()).visits_cut_short += cut_short as u64;
+        }
+        self.sockets().have_room()
+    }
+
+    async fn answer(&self, phone: &Phone, question: &Question) -> Answer {
+        let answer = openhand::ask(phone, &question.sql()).await?;
+        if answer.warrant.with_reading {
+            self.timekeeper.share_time(phone);
+        }
+        Ok(answer)
+    }
+
     async fn write(self: Arc<Self>, Turn { n, due, has_room }: Turn) {
         let sent = self.log.now();
-        let (phone, write) = (&self.staff[self.turn(n) % self.staff.len()], self.ledger.write(n));
+        let phone = self.whose_turn(&self.staff, n);
+        let write = self.ledger.write(n);
         if matches!(self.load.setting.stress, Stress::Flood(_)) && write.entry().charity == FLOODER {
             return;
         }
         phone.share_time(&self.timekeeper);
-        let outcome = match has_room {
-            true => openhand::write(phone, self.keys.of(write.entry().charity), &write.sql())
-                .await
-                .map_err(|e| e.to_string()),
-            false => Err(OVERFLOW.into()),
+        let outcome = if !has_room {
+            Err(Failure::overflow())
+        } else if !self.find_socket() {
+            Err(Failure::no_socket())
+        } else {
+            openhand::write(phone, self.keys.of(write.entry().charity), &write.sql()).await.map_err(Failure::from)
         };
         let timing = Timing { due, sent, finished: self.log.now() };
         self.timekeeper.share_time(phone);
@@ -150,13 +242,21 @@ impl Crowd {
     }
 
     /// This machine's phones take turns at its share of the requests.
-    fn turn(&self, n: u64) -> usize {
-        (n / self.load.setting.machines()) as usize
+    fn whose_turn<'a>(&self, phones: &'a [Phone], n: u64) -> &'a Phone {
+        &phones[(n / self.load.setting.machines()) as usize % phones.len()]
     }
 }
 
 impl Log {
     fn now(&self) -> Duration {
         self.start.get().map_or(Duration::ZERO, Instant::elapsed)
+    }
+
+    fn saw(&self, work: Work, sighting: Sighting) {
+        match sighting {
+            Sighting::SocketOpened => self.sockets.opened(),
+            Sighting::SocketClosed => self.sockets.closed(),
+            _ => self.record.lock().saw(self.now(), work, sighting),
+        }
     }
 }

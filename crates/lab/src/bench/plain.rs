@@ -2,6 +2,7 @@
 //!
 //! It shares no code with Troth's SQL, indexes or verifier, so a mistake that prover and verifier both make shows here.
 
+use super::spread::{differences, running_sums};
 use crate::workload::{Entry, Kind, Ledger, PAGE_ROWS, Question};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -22,11 +23,36 @@ pub struct Sample {
 }
 
 /// What became of the writes, by their numbers. Those proven to have changed nothing are left out.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "SavedHistory", into = "SavedHistory")]
 pub struct History {
     pub committed: Vec<(Version, u64)>,
     /// Sent, but with no receipt in time.
     pub unknown: Vec<u64>,
+}
+
+/// Columns in the order of the writes' numbers, which compress to about two bytes a write.
+#[derive(Serialize, Deserialize)]
+struct SavedHistory {
+    number_steps: Vec<u64>,
+    heights: Vec<Height>,
+    positions: Vec<u16>,
+    unknown: Vec<u64>,
+}
+
+impl From<History> for SavedHistory {
+    fn from(History { mut committed, unknown }: History) -> Self {
+        committed.sort_by_key(|&(_, n)| n);
+        let (heights, positions) = committed.iter().map(|(version, _)| (version.height(), version.position())).unzip();
+        Self { number_steps: differences(committed.iter().map(|&(_, n)| n)), heights, positions, unknown }
+    }
+}
+
+impl From<SavedHistory> for History {
+    fn from(SavedHistory { number_steps, heights, positions, unknown }: SavedHistory) -> Self {
+        let versions = heights.into_iter().zip(positions).map(|(height, position)| Version::new(height, position));
+        Self { committed: versions.zip(running_sums(number_steps)).collect(), unknown }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

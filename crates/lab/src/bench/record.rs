@@ -5,12 +5,12 @@ use super::{
     pacer::OVERFLOW,
     plain::{History, Sample},
     spread::RoughSpread,
-    tally::Tally,
+    tally::{Tally, Work},
 };
-use crate::workload::{Class, Ids};
+use crate::{openhand::OpenhandError, workload::{Class, Ids}};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
-use troth_client::{Outcome, Selected, Warrant};
+use troth_client::{Error, Outcome, Selected, Sighting, Unsent, Warrant};
 use troth_model::Ending;
 
 /// When a request was due, sent and finished, as times since the run began.
@@ -19,6 +19,23 @@ pub struct Timing {
     pub due: Duration,
     pub sent: Duration,
     pub finished: Duration,
+}
+
+/// The state of a donor's client when its query was due.
+#[derive(Clone, Copy, Default)]
+pub struct Asker {
+    /// It had no time reading.
+    pub woke: bool,
+    /// It was a visitor with no open connection: a new one, or one whose server had closed it or died.
+    pub must_connect: bool,
+    /// How long ago this visitor's last query ended.
+    pub thought_for: Option<Duration>,
+}
+
+/// Why a request got no answer or no receipt.
+pub struct Failure {
+    kind: &'static str,
+    detail: String,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -35,7 +52,8 @@ pub struct Record {
 pub struct Second {
     part: usize,
     /// The waits, in milliseconds, of the requests that were due in it. The class `whole` is left out.
-    pub queries: RoughSpread,
+    pub open: RoughSpread,
+    pub connecting: RoughSpread,
     pub writes: RoughSpread,
     pub header_age: RoughSpread,
     /// How many requests ended in it, whenever they were due. An answer that comes after the load has stopped adds
@@ -43,6 +61,58 @@ pub struct Second {
     pub answered: u64,
     pub written: u64,
     pub failed: u64,
+    /// How many HTTP requests were begun in it, how many of those were hedges, and how many connections were made.
+    pub query_calls: u64,
+    pub write_calls: u64,
+    pub hedges: u64,
+    pub connections: u64,
+    /// For each server, how many of the accepted answers it gave, and the greatest age of their headers in milliseconds.
+    pub by_server: Vec<(u64, u64)>,
+}
+
+impl Failure {
+    /// These two are the load machine's fault.
+    pub const OVERFLOW: &str = "not sent: too many waiting";
+    pub const NO_SOCKET: &str = "not sent: no socket";
+
+    pub fn overflow() -> Self {
+        Self { kind: Self::OVERFLOW, detail: OVERFLOW.into() }
+    }
+
+    pub fn no_socket() -> Self {
+        Self { kind: Self::NO_SOCKET, detail: "the load machine had no socket to spare".into() }
+    }
+}
+
+impl From<OpenhandError> for Failure {
+    fn from(error: OpenhandError) -> Self {
+        let kind = match &error {
+            OpenhandError::Unanswered(error) | OpenhandError::Unsent(Unsent::Unanswered(error)) => kind_of(error),
+            _ => "other",
+        };
+        Self { kind, detail: error.to_string() }
+    }
+}
+
+fn kind_of(error: &Error) -> &'static str {
+    match error {
+        Error::Timeout(_) => "timed out",
+        Error::Busy(_) => "network overloaded",
+        Error::Refused(_) => "refused by every server",
+        _ => "other",
+    }
+}
+
+impl Second {
+    pub fn queries(&self) -> RoughSpread {
+        RoughSpread::sum([&self.open, &self.connecting])
+    }
+
+    fn add_answers(&mut self, server: usize, answers: u64, age_ms: u64) {
+        self.by_server.resize(self.by_server.len().max(server + 1), (0, 0));
+        let (count, oldest_ms) = self.by_server[server];
+        self.by_server[server] = (count + answers, oldest_ms.max(age_ms));
+    }
 }
 
 impl Record {
@@ -55,46 +125,62 @@ impl Record {
         }
     }
 
-    pub fn question(&mut self, timing: Timing, class: Class, ids: Ids, woke: bool, answer: &Result<Selected, String>) {
-        let wait = self.note(timing, answer.as_ref().map(|answer| &answer.warrant));
+    pub fn question(&mut self, timing: Timing, class: Class, ids: Ids, asker: Asker, answer: &Result<Selected, Failure>) {
+        let wait = self.note(timing, Work::Queries, answer.as_ref().map(|answer| &answer.warrant));
         self.at(timing.finished).into_iter().for_each(|(second, _)| second.answered += u64::from(answer.is_ok()));
         let Some((second, tally)) = self.at(timing.due) else { return };
-        tally.classes.entry(class).or_default().add(class, ids, woke, answer.as_ref().ok().zip(wait));
+        tally.classes.entry(class).or_default().add(class, ids, asker, answer.as_ref().ok().zip(wait));
+        if asker.thought_for.is_some() { tally.thinking.add_wait(asker.thought_for); }
+        tally.visits += u64::from(asker.woke && asker.must_connect);
         if class != Class::Whole {
-            second.queries.add_wait(wait);
+            if asker.must_connect { &mut second.connecting } else { &mut second.open }.add_wait(wait);
         }
         if let Ok(Selected { warrant, .. }) = answer {
             tally.rerouted += u64::from(!warrant.failures.is_empty());
-            tally.header_age.add_wait(Some(warrant.age));
+            tally.header_age.entry(warrant.server).or_default().add_wait(Some(warrant.age));
+            second.add_answers(warrant.server, 1, warrant.age.as_millis() as u64);
             second.header_age.add_wait(Some(warrant.age));
         }
     }
 
     /// `outcome` is an error if the write was never sent.
-    pub fn write(&mut self, timing: Timing, n: u64, outcome: Result<Outcome, String>) {
+    pub fn write(&mut self, timing: Timing, n: u64, outcome: Result<Outcome, Failure>) {
         let confirmed = outcome.and_then(|outcome| match outcome {
             Outcome::Included { receipt, warrant } => match receipt.ending {
                 Ending::Committed => {
                     self.history.committed.push((receipt.version, n));
                     Ok(warrant)
                 }
-                Ending::Aborted(reason) | Ending::Rejected(reason) => Err(format!("a write was refused: {reason}")),
+                Ending::Aborted(reason) | Ending::Rejected(reason) => Err(Failure { kind: "aborted or rejected", detail: format!("a write was refused: {reason}") }),
             },
-            Outcome::Expired(_) => Err("a write expired".into()),
+            Outcome::Expired(_) => Err(Failure { kind: "expired", detail: "a write expired".into() }),
             Outcome::Unknown(error) => {
                 self.history.unknown.push(n);
-                Err(format!("a write got no receipt: {error}"))
+                Err(Failure { kind: kind_of(&error), detail: format!("a write got no receipt: {error}") })
             }
         });
-        let wait = self.note(timing, confirmed.as_ref());
+        let wait = self.note(timing, Work::Writes, confirmed.as_ref());
         self.at(timing.finished).into_iter().for_each(|(second, _)| second.written += u64::from(confirmed.is_ok()));
         let Some((second, tally)) = self.at(timing.due) else { return };
         tally.writes.add_wait(wait);
         second.writes.add_wait(wait);
     }
 
+    pub fn saw(&mut self, now: Duration, work: Work, sighting: Sighting) {
+        self.part_at(now).calls(work).add(sighting);
+        let Some((second, _)) = self.at(now) else { return };
+        match sighting {
+            Sighting::Called { is_spare, .. } => {
+                *if work == Work::Queries { &mut second.query_calls } else { &mut second.write_calls } += 1;
+                second.hedges += u64::from(is_spare);
+            }
+            Sighting::Connected => second.connections += 1,
+            _ => {}
+        }
+    }
+
     /// What queries and writes have in common. Returns the wait, which runs from when the request was due.
-    fn note(&mut self, Timing { due, sent, finished }: Timing, ending: Result<&Warrant, &String>) -> Option<Duration> {
+    fn note(&mut self, Timing { due, sent, finished }: Timing, work: Work, ending: Result<&Warrant, &Failure>) -> Option<Duration> {
         if let Some((second, tally)) = self.at(finished) {
             second.failed += u64::from(ending.is_err());
             tally
@@ -103,12 +189,12 @@ impl Record {
         }
         let (_, tally) = self.at(due)?;
         tally.lateness.add_wait(Some(sent.saturating_sub(due)));
-        let Err(why) = ending else { return Some(finished - due) };
-        match why.as_str() {
-            OVERFLOW => tally.overflowed += 1,
-            _ => tally.failing.add_wait(Some(finished - due)),
+        let Err(Failure { kind, detail }) = ending else { return Some(finished - due) };
+        *tally.calls(work).failed_requests.entry(kind.to_string()).or_default() += 1;
+        if ![Failure::OVERFLOW, Failure::NO_SOCKET].contains(kind) {
+            tally.failing.add_wait(Some(finished - due));
         }
-        self.first_failure.get_or_insert_with(|| why.clone());
+        self.first_failure.get_or_insert_with(|| detail.clone());
         None
     }
 
@@ -129,12 +215,20 @@ impl Record {
     pub fn merge(&mut self, other: Self) {
         self.parts.iter_mut().zip(&other.parts).for_each(|(ours, theirs)| *ours += theirs);
         for (ours, theirs) in self.seconds.iter_mut().zip(&other.seconds) {
-            ours.queries += &theirs.queries;
+            ours.open += &theirs.open;
+            ours.connecting += &theirs.connecting;
             ours.writes += &theirs.writes;
             ours.header_age += &theirs.header_age;
             ours.answered += theirs.answered;
             ours.written += theirs.written;
             ours.failed += theirs.failed;
+            ours.query_calls += theirs.query_calls;
+            ours.write_calls += theirs.write_calls;
+            ours.hedges += theirs.hedges;
+            ours.connections += theirs.connections;
+            for (server, &(answers, age_ms)) in theirs.by_server.iter().enumerate() {
+                ours.add_answers(server, answers, age_ms);
+            }
         }
         self.samples.extend(other.samples);
         self.history.committed.extend(other.history.committed);

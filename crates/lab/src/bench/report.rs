@@ -1,7 +1,7 @@
 //! A run, summed up. Serialised, this is the line that `troth bench --format json` prints.
 
 use super::{
-    Figures, FloodReport, HotReport, Load, Percentiles, PhoneReport, Requests, Run, Stage, Waits,
+    Figures, FloodReport, HotReport, Load, Percentiles, PhoneReport, Requests, Run, ServerSecond, Stage, Waits,
     plain::{self, Verdict},
     spread::RoughSpread,
     tally::Tally,
@@ -63,12 +63,23 @@ pub struct WarmUp {
 pub struct SecondReport {
     /// Of the requests that were due in it, if there were any. The class `whole` is left out.
     pub query_ms: Option<Percentiles>,
+    pub open_ms: Option<Percentiles>,
+    pub connecting_ms: Option<Percentiles>,
     pub write_ms: Option<Percentiles>,
     pub header_age_ms: Option<Percentiles>,
     /// The requests that ended in it.
     pub answered: u64,
     pub written: u64,
     pub failed: u64,
+    /// The HTTP requests that were begun in it, and the connections that were made.
+    pub query_calls: u64,
+    pub write_calls: u64,
+    pub hedges: u64,
+    pub connections: u64,
+    /// Of the load machine that used the most of each.
+    pub load_cores: f64,
+    pub load_sockets: usize,
+    pub each_server: Vec<ServerSecond>,
     /// Of the server that used the most of each.
     pub server_cores: f64,
     pub server_memory_bytes: u64,
@@ -132,13 +143,23 @@ impl Run {
     fn second(&self, at: usize) -> SecondReport {
         let (second, costs) = (&self.record.seconds[at], self.watch.server_costs(&(at..at + 1)).unwrap_or_default());
         let waits = |waits: &RoughSpread| (waits.count() > 0).then(|| waits.percentiles());
+        let machines = || self.watch.machines.iter();
         SecondReport {
-            query_ms: waits(&second.queries),
+            query_ms: waits(&second.queries()),
+            open_ms: waits(&second.open),
+            connecting_ms: waits(&second.connecting),
             write_ms: waits(&second.writes),
             header_age_ms: waits(&second.header_age),
             answered: second.answered,
             written: second.written,
             failed: second.failed,
+            query_calls: second.query_calls,
+            write_calls: second.write_calls,
+            hedges: second.hedges,
+            connections: second.connections,
+            load_cores: machines().map(|machine| machine.cpu_s(&(at..at + 1))).fold(0.0, f64::max),
+            load_sockets: machines().map(|machine| machine.sockets_peak(&(at..at + 1))).max().unwrap_or(0),
+            each_server: (0..self.servers).map(|server| ServerSecond::of(self, server, at)).collect(),
             server_cores: costs.server_cores.into_iter().fold(0.0, f64::max),
             server_memory_bytes: costs.server_memory_bytes,
             server_disk_bytes: costs.server_disk_bytes,

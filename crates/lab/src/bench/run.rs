@@ -35,7 +35,7 @@ pub enum MergeError {
 impl Run {
     /// As JSON, compressed with gzip.
     pub fn save(&self, to: impl Write) -> io::Result<()> {
-        let mut json = BufWriter::new(GzEncoder::new(to, Compression::fast()));
+        let mut json = BufWriter::new(GzEncoder::new(to, Compression::default()));
         serde_json::to_writer(&mut json, self)?;
         json.into_inner().map_err(io::IntoInnerError::into_error)?.finish()?.flush()
     }

@@ -18,7 +18,9 @@ pub struct Measurements<const DIGITS: u8> {
 
 #[derive(Serialize, Deserialize)]
 struct Saved {
-    counts: Vec<(u64, u64)>,
+    /// From each recorded value to the next. Most steps repeat, so they compress to almost nothing.
+    steps: Vec<u64>,
+    counts: Vec<u64>,
     infinite: u64,
 }
 
@@ -89,17 +91,31 @@ impl<const DIGITS: u8> AddAssign<&Self> for Measurements<DIGITS> {
 }
 
 impl<const DIGITS: u8> From<Saved> for Measurements<DIGITS> {
-    fn from(Saved { counts, infinite }: Saved) -> Self {
+    fn from(Saved { steps, counts, infinite }: Saved) -> Self {
         let mut spread = Self { infinite, ..Self::default() };
-        counts.into_iter().for_each(|(thousandths, count)| spread.add_many(thousandths, count));
+        running_sums(steps).zip(counts).for_each(|(thousandths, count)| spread.add_many(thousandths, count));
         spread
     }
 }
 
 impl<const DIGITS: u8> From<Measurements<DIGITS>> for Saved {
     fn from(Measurements { finite, infinite }: Measurements<DIGITS>) -> Self {
-        Self { counts: finite.iter_recorded().map(|n| (n.value_iterated_to(), n.count_at_value())).collect(), infinite }
+        let steps = differences(finite.iter_recorded().map(|bucket| bucket.value_iterated_to()));
+        Self { steps, counts: finite.iter_recorded().map(|bucket| bucket.count_at_value()).collect(), infinite }
     }
+}
+
+/// Of numbers that ascend. They are smaller than the numbers, and so take less room in a saved run.
+pub fn differences(numbers: impl Iterator<Item = u64>) -> Vec<u64> {
+    numbers.scan(0, |last, number| Some(number - std::mem::replace(last, number))).collect()
+}
+
+/// Undoes [`differences`].
+pub fn running_sums(differences: Vec<u64>) -> impl Iterator<Item = u64> {
+    differences.into_iter().scan(0, |sum: &mut u64, difference| {
+        *sum = sum.saturating_add(difference);
+        Some(*sum)
+    })
 }
 
 impl Percentiles {

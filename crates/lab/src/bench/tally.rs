@@ -1,11 +1,20 @@
 //! What the phones saw in one part of a run. The tallies of several machines, or of several stages, add up.
 
-use super::{reply_sizes::ReplySizes, spread::Spread};
+use super::{record::Asker, reply_sizes::ReplySizes, spread::Spread};
 use crate::workload::{Class, Ids, READING_BYTES_ALLOWED, result_bytes};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, ops::AddAssign, time::Duration};
 use troth_client::{Fault, Selected, Sighting};
 use troth_model::{Height, Timestamp};
+
+/// What the targets allow a phone that must first connect with TLS, beyond the wait on an open connection.
+const CONNECTING_ALLOWED: Duration = Duration::from_millis(150);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Work {
+    Queries,
+    Writes,
+}
 
 /// Of the requests that were due in that part, unless it says otherwise. Waits are in milliseconds.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -14,11 +23,14 @@ pub struct Tally {
     pub writes: Spread,
     /// How long the requests that failed took to do so.
     pub failing: Spread,
-    pub header_age: Spread,
+    /// By the server that gave the answer.
+    pub header_age: BTreeMap<usize, Spread>,
     pub lateness: Spread,
     pub rerouted: u64,
-    /// Requests that were never sent, because too many were waiting.
-    pub overflowed: u64,
+    pub visits: u64,
+    pub thinking: Spread,
+    /// Visitors that had to leave early, because this machine was short of sockets.
+    pub visits_cut_short: u64,
     /// These three are of what happened in that part, whenever it was due.
     pub query_calls: Calls,
     pub write_calls: Calls,
@@ -30,6 +42,9 @@ pub struct ClassTally {
     /// The waits with a time reading, and those without.
     pub waking: Spread,
     pub awake: Spread,
+    /// The same waits, by whether the client had an open connection.
+    pub open: Spread,
+    pub connecting: Spread,
     pub share_of_wait_limit: Spread,
     /// A lineage has an allowance of its own, and is left out.
     pub sizes: ReplySizes,
@@ -42,43 +57,78 @@ pub struct Calls {
     pub spare: u64,
     /// How long each 429 took to come.
     pub busy: Spread,
-    /// Those that never left this machine, for want of a file or a port.
-    pub without_socket: u64,
-    /// Those that waited on this machine for another call's socket.
-    pub queued: u64,
+    pub connections: u64,
+    /// Those that failed, by kind. A lie is found only later, and is not among them.
+    pub failed_calls: BTreeMap<String, u64>,
+    /// The queries or writes that failed in the end, by kind, and by when they were due.
+    pub failed_requests: BTreeMap<String, u64>,
+}
+
+impl Tally {
+    pub fn calls(&mut self, work: Work) -> &mut Calls {
+        if work == Work::Queries { &mut self.query_calls } else { &mut self.write_calls }
+    }
 }
 
 impl ClassTally {
-    /// `woke` is whether the phone was made to wake for this question.
-    pub fn add(&mut self, class: Class, ids: Ids, woke: bool, answer: Option<(&Selected, Duration)>) {
-        let with_reading = answer.map_or(woke, |(answer, _)| answer.warrant.with_reading);
-        if with_reading { &mut self.waking } else { &mut self.awake }.add_wait(answer.map(|(_, wait)| wait));
+    pub fn add(&mut self, class: Class, ids: Ids, asker: Asker, answer: Option<(&Selected, Duration)>) {
+        let wait = answer.map(|(_, wait)| wait);
+        let with_reading = answer.map_or(asker.woke, |(answer, _)| answer.warrant.with_reading);
+        if with_reading { &mut self.waking } else { &mut self.awake }.add_wait(wait);
+        if asker.must_connect { &mut self.connecting } else { &mut self.open }.add_wait(wait);
         let Some((Selected { rows, warrant, .. }, wait)) = answer else {
             return self.share_of_wait_limit.add(f64::INFINITY);
         };
         let result = result_bytes(rows);
         let more = if with_reading { READING_BYTES_ALLOWED } else { 0 };
-        self.share_of_wait_limit.add(wait.div_duration_f64(class.wait_allowed_at_p99(result, with_reading)));
+        let allowed = match asker.must_connect {
+            true => class.wait_allowed_at_p99(result, false) + CONNECTING_ALLOWED,
+            false => class.wait_allowed_at_p99(result, with_reading),
+        };
+        self.share_of_wait_limit.add(wait.div_duration_f64(allowed));
         self.sizes.add(class, ids, warrant.wire_bytes - warrant.lineage_bytes, result, more);
     }
 }
 
 impl Calls {
+    /// These two kinds of call never left the load machine.
+    pub const NO_FILE: &str = "no free socket";
+    pub const NO_PORT: &str = "no free port";
+
     pub fn add(&mut self, sighting: Sighting) {
         match sighting {
             Sighting::Called { server, is_spare } => {
                 *self.by_server.entry(server).or_default() += 1;
                 self.spare += u64::from(is_spare);
             }
-            Sighting::Queued => self.queued += 1,
-            Sighting::Failed { fault: Fault::Refused { status: 429, .. }, after } => self.busy.add_wait(Some(after)),
-            Sighting::Failed { fault: Fault::Unreachable(why), .. } => {
-                let is_ours = ["open files", "assign requested address"].iter().any(|words| why.contains(words));
-                self.without_socket += u64::from(is_ours);
+            Sighting::Connected => self.connections += 1,
+            Sighting::Failed { fault, after } => {
+                if let Fault::Refused { status: 429, .. } = fault {
+                    self.busy.add_wait(Some(after));
+                }
+                *self.failed_calls.entry(Self::kind_of(fault)).or_default() += 1;
             }
-            Sighting::Failed { .. } => {}
+            Sighting::SocketOpened | Sighting::SocketClosed => {}
         }
     }
+
+    /// No kind holds a server's own words, so there are only a few.
+    fn kind_of(fault: &Fault) -> String {
+        let kind = match fault {
+            Fault::Refused { status, .. } => return format!("status {status}"),
+            Fault::Unreachable(why) if why.contains("open files") => Self::NO_FILE,
+            Fault::Unreachable(why) if why.contains("assign requested address") => Self::NO_PORT,
+            Fault::Unreachable(why) if why.contains("refused") => "connection refused",
+            Fault::Unreachable(_) => "connection failed or closed",
+            Fault::Silent => "no reply",
+            _ => "other",
+        };
+        kind.into()
+    }
+}
+
+fn add_counts<K: Clone + Ord>(sum: &mut BTreeMap<K, u64>, more: &BTreeMap<K, u64>) {
+    more.iter().for_each(|(key, count)| *sum.entry(key.clone()).or_default() += count);
 }
 
 impl AddAssign<&Self> for Tally {
@@ -86,10 +136,12 @@ impl AddAssign<&Self> for Tally {
         other.classes.iter().for_each(|(&class, tally)| *self.classes.entry(class).or_default() += tally);
         self.writes += &other.writes;
         self.failing += &other.failing;
-        self.header_age += &other.header_age;
+        other.header_age.iter().for_each(|(&server, ages)| *self.header_age.entry(server).or_default() += ages);
         self.lateness += &other.lateness;
         self.rerouted += other.rerouted;
-        self.overflowed += other.overflowed;
+        self.visits += other.visits;
+        self.thinking += &other.thinking;
+        self.visits_cut_short += other.visits_cut_short;
         self.query_calls += &other.query_calls;
         self.write_calls += &other.write_calls;
         self.headers.extend(&other.headers);
@@ -100,6 +152,8 @@ impl AddAssign<&Self> for ClassTally {
     fn add_assign(&mut self, other: &Self) {
         self.waking += &other.waking;
         self.awake += &other.awake;
+        self.open += &other.open;
+        self.connecting += &other.connecting;
         self.share_of_wait_limit += &other.share_of_wait_limit;
         self.sizes += &other.sizes;
     }
@@ -107,10 +161,11 @@ impl AddAssign<&Self> for ClassTally {
 
 impl AddAssign<&Self> for Calls {
     fn add_assign(&mut self, other: &Self) {
-        other.by_server.iter().for_each(|(&server, calls)| *self.by_server.entry(server).or_default() += calls);
+        add_counts(&mut self.by_server, &other.by_server);
         self.spare += other.spare;
         self.busy += &other.busy;
-        self.without_socket += other.without_socket;
-        self.queued += other.queued;
+        self.connections += other.connections;
+        add_counts(&mut self.failed_calls, &other.failed_calls);
+        add_counts(&mut self.failed_requests, &other.failed_requests);
     }
 }

@@ -1,12 +1,12 @@
 //! What the servers and this machine use, read once a second.
 
-use super::{pacer::Pacer, record::Second};
+use super::{machine::{Counters, Machine}, pacer::Pacer, record::Second, sockets::Sockets};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
-use std::{io, ops::Range, thread, time::Duration};
+use std::{io, ops::Range, time::Duration};
 use tokio::runtime::{Builder, Runtime};
 use troth_client::{ServerStatus, Servers};
-use troth_server::{Usage, cpu_time};
+use troth_server::Usage;
 
 /// A server that is silent for so many readings at the end is lost.
 const SILENT_READINGS: usize = 3;
@@ -16,14 +16,14 @@ const SILENT_READINGS: usize = 3;
 pub struct Watch {
     pub machines: Vec<Machine>,
     /// What each server said of itself, if it answered. Only the first load machine asks.
-    pub servers: Vec<Vec<Option<Usage>>>,
+    pub servers: Vec<Vec<Option<Status>>>,
 }
 
-#[derive(Serialize, Deserialize)]
-pub struct Machine {
-    pub number: u64,
-    pub cores: usize,
-    cpu_s: Vec<f64>,
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Status {
+    pub usage: Usage,
+    pub height: Option<u64>,
+    pub lag_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -53,6 +53,7 @@ pub struct RowCosts {
 pub struct Watcher {
     runtime: Runtime,
     servers: Servers,
+    counters: Counters,
 }
 
 /// One machine's share of a second of a run that is under way.
@@ -74,20 +75,19 @@ impl Watcher {
     pub fn connect(servers: Servers) -> io::Result<Self> {
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         runtime.block_on(join_all((0..servers.urls().len()).map(|server| read(servers.clone(), server))));
-        Ok(Self { runtime, servers })
+        Ok(Self { runtime, servers, counters: Counters::open() })
     }
 
     /// Blocks until the load stops, and calls `passed` after each second.
-    pub fn watch(&self, pacer: &Pacer, passed: impl Fn(usize)) -> Watch {
-        let Self { runtime, servers } = self;
-        let number = pacer.machine.0;
-        let (mut readings, mut cpu_s) = (Vec::from_iter(servers.urls().map(|_| Vec::new())), Vec::new());
-        readings.retain(|_| number == 0);
+    pub fn watch(&self, pacer: &Pacer, sockets: &Sockets, passed: impl Fn(usize)) -> Watch {
+        let Self { runtime, servers, counters } = self;
+        let mut machine = Machine::new(pacer.machine.0, sockets);
+        let mut readings = Vec::from_iter(servers.urls().filter(|_| machine.number == 0).map(|_| Vec::new()));
         for second in 0..=pacer.length.as_secs() {
             if !pacer.wait_until(pacer.start + Duration::from_secs(second)) {
                 break;
             }
-            cpu_s.push(cpu_time().as_secs_f64());
+            machine.readings.push(counters.read(sockets));
             for (server, readings) in readings.iter_mut().enumerate() {
                 readings.push(runtime.spawn(read(servers.clone(), server)));
             }
@@ -96,8 +96,7 @@ impl Watcher {
         let ended =
             |readings| runtime.block_on(join_all(readings)).into_iter().map(Result::unwrap_or_default).collect();
         let servers = readings.into_iter().map(ended).collect();
-        let cores = thread::available_parallelism().map_or(1, usize::from);
-        Watch { machines: vec![Machine { number, cores, cpu_s }], servers }
+        Watch { machines: vec![machine], servers }
     }
 }
 
@@ -119,43 +118,38 @@ impl Watch {
         let within = || self.servers.iter().filter_map(|readings| readings.get(seconds.start..=seconds.end));
         let cpu_ms =
             Vec::from_iter(self.servers.iter().map(|readings| growth(readings, seconds, |usage| usage.cpu_ms)));
-        let last_disk = |readings: &[Option<Usage>]| readings.iter().flatten().last().map(|usage| usage.disk_bytes);
+        let last_disk = |readings: &[Option<Status>]| readings.iter().flatten().last().map(|status| status.usage.disk_bytes);
         (!self.servers.is_empty()).then(|| ServerCosts {
             server_cpu_s: cpu_ms.iter().sum::<u64>() as f64 / 1000.0,
             server_cores: cpu_ms.iter().map(|ms| (ms / 10 / seconds.len() as u64) as f64 / 100.0).collect(),
-            server_memory_bytes: within().flatten().flatten().map(|usage| usage.memory_bytes).max().unwrap_or(0),
+            server_memory_bytes: within().flatten().flatten().map(|status| status.usage.memory_bytes).max().unwrap_or(0),
             server_disk_bytes: within().filter_map(last_disk).max().unwrap_or(0),
             servers_lost: self.servers.iter().filter(|readings| is_lost(readings, seconds)).count(),
         })
     }
 }
 
-async fn read(servers: Servers, server: usize) -> Option<Usage> {
-    let ServerStatus { cpu_ms, memory_bytes, disk_bytes, read_bytes, written_bytes, .. } =
+async fn read(servers: Servers, server: usize) -> Option<Status> {
+    let ServerStatus { height, lag_ms, cpu_ms, memory_bytes, disk_bytes, read_bytes, written_bytes, .. } =
         servers.status(server).await.ok()?;
-    Some(Usage { cpu_ms, memory_bytes, disk_bytes, read_bytes, written_bytes })
+    let usage = Usage { cpu_ms, memory_bytes, disk_bytes, read_bytes, written_bytes };
+    Some(Status { usage, height: height.map(|height| height.0), lag_ms })
 }
 
-fn is_lost(readings: &[Option<Usage>], seconds: &Range<usize>) -> bool {
+fn is_lost(readings: &[Option<Status>], seconds: &Range<usize>) -> bool {
     readings.iter().take(seconds.end + 1).rev().take(SILENT_READINGS).all(Option::is_none)
 }
 
 /// What was used between two readings is spread evenly, so a busy server that misses one does not seem idle.
 /// A restart sets the count back, and loses that one interval.
-fn growth(readings: &[Option<Usage>], seconds: &Range<usize>, count: fn(Usage) -> u64) -> u64 {
+pub fn growth(readings: &[Option<Status>], seconds: &Range<usize>, count: fn(Usage) -> u64) -> u64 {
     let first = readings.iter().take(seconds.start + 1).rposition(Option::is_some).unwrap_or(0);
-    let known = || readings.iter().enumerate().skip(first).filter_map(|(at, usage)| Some((at, count((*usage)?))));
+    let known = || readings.iter().enumerate().skip(first).filter_map(|(at, status)| Some((at, count((*status)?.usage))));
     let share = |((from, before), (to, after)): ((usize, u64), (usize, u64))| {
         let overlap = to.min(seconds.end).saturating_sub(from.max(seconds.start));
         after.saturating_sub(before) * overlap as u64 / (to - from) as u64
     };
     known().take_while(|&(at, _)| at < seconds.end).zip(known().skip(1)).map(share).sum()
-}
-
-impl Machine {
-    pub fn cpu_s(&self, seconds: &Range<usize>) -> f64 {
-        self.cpu_s.get(seconds.end).zip(self.cpu_s.get(seconds.start)).map_or(0.0, |(after, before)| after - before)
-    }
 }
 
 impl Progress {
@@ -167,7 +161,7 @@ impl Progress {
             answered: last.answered,
             written: last.written,
             failed: seconds[..second].iter().map(|second| second.failed).sum(),
-            query_p99_ms: earlier.queries.percentiles().p99,
+            query_p99_ms: earlier.queries().percentiles().p99,
             write_p99_ms: earlier.writes.percentiles().p99,
         }
     }
@@ -181,6 +175,7 @@ mod tests {
     fn cpu_is_counted_across_a_missed_reading_and_a_restart() {
         let readings = [Some(100), None, Some(300), Some(5), Some(55)];
         let readings = readings.map(|cpu_ms| cpu_ms.map(|cpu_ms| Usage { cpu_ms, ..Usage::default() }));
+        let readings = readings.map(|usage| usage.map(|usage| Status { usage, ..Status::default() }));
         assert_eq!(
             [0..1, 1..4, 0..4].map(|seconds| growth(&readings, &seconds, |usage| usage.cpu_ms)),
             [100, 150, 250]

@@ -1,0 +1,121 @@
+//! Donors as they really come: each is a new light client that connects, asks a few times, lingers, and leaves.
+//!
+//! The schedule alone says when a query is due, so the loop stays open. A fifth of the queries bring a new visitor.
+//! Each of the others goes to the visitor that has been thinking the longest. A visit lasts for a drawn time, whose mean
+//! makes the think time come out as asked under a steady load. So the share of new connections stays a fifth when the
+//! load changes, and the think time gives way for a few seconds.
+
+use crate::workload::Dice;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::{collections::VecDeque, time::Duration};
+
+/// A visitor that gets no query for this many think times goes on to linger, as when the load has stopped.
+const THINK_TIMES_MAX: u32 = 4;
+
+/// A visit holds its connection for about four think times, and then lingers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Visits {
+    /// The mean time from an answer to the visitor's next query.
+    pub think_ms: u64,
+    /// How long a visitor keeps its connection after its last answer.
+    pub linger_ms: u64,
+}
+
+/// Dropping it closes its connections. Times count from the start of the run.
+pub struct Visitor<C> {
+    pub client: C,
+    /// The first query that it asks after this is its last.
+    leaves_after: Duration,
+    pub idle_since: Duration,
+}
+
+/// The visitors that are not waiting for an answer.
+pub struct Visitors<C> {
+    think: Duration,
+    linger: Duration,
+    idle: Mutex<Idle<C>>,
+}
+
+/// In each queue, the visitor that has been idle the longest comes first.
+struct Idle<C> {
+    thinking: VecDeque<Visitor<C>>,
+    lingering: VecDeque<Visitor<C>>,
+}
+
+impl<C> Visitors<C> {
+    pub fn new(Visits { think_ms, linger_ms }: Visits) -> Self {
+        Self {
+            think: Duration::from_millis(think_ms),
+            linger: Duration::from_millis(linger_ms),
+            idle: Mutex::new(Idle { thinking: VecDeque::new(), lingering: VecDeque::new() }),
+        }
+    }
+
+    /// A new visitor, which will ask three to seven times.
+    pub fn arrive(&self, client: C, now: Duration, dice: &mut Dice) -> Visitor<C> {
+        Visitor { client, leaves_after: now + self.think.mul_f64(1.5 + 4.0 * dice.fraction()), idle_since: now }
+    }
+
+    /// Takes the visitor whose turn it is to ask again.
+    pub fn next(&self) -> Option<Visitor<C>> {
+        self.idle.lock().thinking.pop_front()
+    }
+
+    /// Takes back a visitor whose query, which was due at `asked`, has ended.
+    pub fn put_back(&self, visitor: Visitor<C>, asked: Duration, now: Duration) {
+        let mut idle = self.idle.lock();
+        let queue = if asked < visitor.leaves_after { &mut idle.thinking } else { &mut idle.lingering };
+        queue.push_back(Visitor { idle_since: now, ..visitor });
+    }
+
+    /// Drops the visitors whose time is over.
+    pub fn let_leave(&self, now: Duration) {
+        let next_to_leave = || {
+            let Idle { thinking, lingering } = &mut *self.idle.lock();
+            let idle_for = |time| move |visitor: &mut Visitor<C>| visitor.idle_since + time <= now;
+            let finished = lingering.pop_front_if(idle_for(self.linger));
+            finished.or_else(|| thinking.pop_front_if(idle_for(self.think * THINK_TIMES_MAX + self.linger)))
+        };
+        while next_to_leave().is_some() {}
+    }
+
+    /// Drops one visitor early, to free its socket. One that only lingers goes first. Returns false if none is idle.
+    pub fn cut_one_short(&self) -> bool {
+        let leaving = {
+            let Idle { thinking, lingering } = &mut *self.idle.lock();
+            lingering.pop_front().or_else(|| thinking.pop_front())
+        };
+        leaving.is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::rc::Rc;
+
+    /// Offers 1,000 queries a second for a minute. Each visitor holds a clone of `socket`.
+    #[test]
+    fn a_steady_load_gives_the_think_time_and_the_sockets_that_were_asked_for() {
+        let visitors = Visitors::new(Visits { think_ms: 2_000, linger_ms: 3_000 });
+        let socket = Rc::new(());
+        let mut dice = Dice::resume(1);
+        let mut thinking = Vec::new();
+        for now in (0..60_000).map(Duration::from_millis) {
+            visitors.let_leave(now);
+            let returning = if dice.percent(20) { None } else { visitors.next() };
+            thinking.extend(returning.as_ref().map(|visitor| (now - visitor.idle_since).as_millis()));
+            let visitor = returning.unwrap_or_else(|| visitors.arrive(socket.clone(), now, &mut dice));
+            visitors.put_back(visitor, now, now);
+        }
+        assert!((47_500..48_500).contains(&thinking.len()), "{}", thinking.len());
+        assert!(thinking[24_000..].iter().all(|ms| (1_800..2_200).contains(ms)));
+        // 200 visitors a second, each for four think times and the lingering.
+        assert!((2_050..2_350).contains(&Rc::strong_count(&socket)), "{}", Rc::strong_count(&socket));
+
+        visitors.let_leave(Duration::from_secs(71));
+        assert_eq!(Rc::strong_count(&socket), 1);
+        assert!(!visitors.cut_one_short());
+    }
+}
