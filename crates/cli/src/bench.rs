@@ -247,7 +247,8 @@ impl Args {
             Some(Payments::ReadThenWrite) => Stress::HotFund(Way::ReadThenWrite),
             None => self.flood.map_or(Stress::None, Stress::Flood),
         };
-        let Adversity { phones, distance, visits, think, linger, no_hedging, ref liars, ref dead, bad_after } = self.adversity;
+        let Adversity { phones, distance, visits, think, linger, no_hedging, ref liars, ref dead, bad_after } =
+            self.adversity;
         let (liars, dead, binary) = (liars.clone(), dead.clone(), std::env::current_exe()?);
         let Elsewhere { machine, machines, start_at, .. } = self.elsewhere;
         anyhow::ensure!(machine < machines, "--machine counts from 0, so it must be below --machines");

@@ -30,7 +30,7 @@ mod watch;
 
 pub use alone::{Alone, AloneError, Costs, Deepened, Lap, LargeBlocks, Loaded, Soak, SqlCost, Started};
 pub use company::Stress;
-pub use figures::{CallReport, ClassReport, Figures, LoadSockets, VisitReport, Requests, Waits};
+pub use figures::{CallReport, ClassReport, Figures, LoadSockets, Requests, VisitReport, Waits};
 pub use flood::{FloodReport, Harm};
 pub use hot::{HotReport, Way};
 pub use phones::PhoneReport;

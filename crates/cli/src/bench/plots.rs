@@ -119,7 +119,10 @@ fn seconds(report: &Report) -> Result<String> {
         let SecondReport { answered, written, failed, server_cores, server_memory_bytes, server_disk_bytes, .. } =
             second;
         let waits = [second.query_ms, second.write_ms, second.header_age_ms].map(cells).join(",");
-        write!(csv, "{at},{answered},{written},{failed},{waits},{server_cores},{server_memory_bytes},{server_disk_bytes}")?;
+        write!(
+            csv,
+            "{at},{answered},{written},{failed},{waits},{server_cores},{server_memory_bytes},{server_disk_bytes}"
+        )?;
         let SecondReport { query_calls, write_calls, hedges, connections, load_cores, load_sockets, .. } = second;
         let waits = [second.open_ms, second.connecting_ms].map(cells).join(",");
         writeln!(csv, ",{waits},{query_calls},{write_calls},{hedges},{connections},{load_cores:.2},{load_sockets}")?;

@@ -1,10 +1,13 @@
 //! A run's figures, for people.
 
 use crate::show::{self, Format, Sheet, Style};
-use std::{collections::BTreeMap, io::{self, Write}};
+use std::{
+    collections::BTreeMap,
+    io::{self, Write},
+};
 use troth_lab::bench::{
-    CallReport, Figures, FloodReport, HotReport, LoadSockets, Percentiles, PhoneReport, Report, Requests, RowCosts, ServerCosts, ServerReport, VisitReport,
-    Waits,
+    CallReport, Figures, FloodReport, HotReport, LoadSockets, Percentiles, PhoneReport, Report, Requests, RowCosts,
+    ServerCosts, ServerReport, VisitReport, Waits,
 };
 use troth_model::Datum;
 
@@ -34,7 +37,16 @@ pub fn print(report: &Report) -> io::Result<()> {
 
 pub fn print_classes(Report { figures, phones, .. }: &Report, format: Format) -> io::Result<()> {
     const WAITS: [&str; 6] = ["class", "count", "failed", "p50 ms", "p99 ms", "worst ms"];
-    const MORE: [&str; 8] = ["p99 awake", "p99 waking", "p99 open", "p99 connecting", "% of limit", "p50 bytes", "p99 bytes", "% of byte limit"];
+    const MORE: [&str; 8] = [
+        "p99 awake",
+        "p99 waking",
+        "p99 open",
+        "p99 connecting",
+        "% of limit",
+        "p50 bytes",
+        "p99 bytes",
+        "% of byte limit",
+    ];
     let mut sheet = Sheet::new(format, WAITS.into_iter().chain(MORE));
     let mut push = |name: &str, Requests { count, failed, wait_ms }: Requests, more: &[Datum]| {
         let counts = [Datum::Text(name.into()), Datum::Integer(count.into()), Datum::Integer(failed.into())];
@@ -69,8 +81,18 @@ pub fn print_classes(Report { figures, phones, .. }: &Report, format: Format) ->
 }
 
 fn print_servers(servers: &[ServerReport]) -> io::Result<()> {
-    const COLUMNS: [&str; 10] =
-        ["server", "answers", "age p50 ms", "age p99", "age worst", "lag p99 ms", "lag worst", "most blocks behind", "CPU %", "silent s"];
+    const COLUMNS: [&str; 10] = [
+        "server",
+        "answers",
+        "age p50 ms",
+        "age p99",
+        "age worst",
+        "lag p99 ms",
+        "lag worst",
+        "most blocks behind",
+        "CPU %",
+        "silent s",
+    ];
     let mut sheet = Sheet::new(Format::Table, COLUMNS);
     for (number, server) in (0..).zip(servers) {
         let age = server.header_age_ms;
@@ -137,7 +159,10 @@ fn figures(figures: &Figures) -> Vec<Line> {
     let busy = figures.load_machine_busy_share * 100.0;
     lines.push(("load", format!("{cpu} ({busy:.0}% with its other processes); late by {late}")));
     let LoadSockets { peak, budget, time_wait_peak } = figures.load_sockets;
-    lines.push(("load's sockets", format!("at most {peak} of {budget} on a machine, and {time_wait_peak} in TIME_WAIT")));
+    lines.push((
+        "load's sockets",
+        format!("at most {peak} of {budget} on a machine, and {time_wait_peak} in TIME_WAIT"),
+    ));
     lines.push(match load_limits.is_empty() {
         true => ("load's limit", "not reached".into()),
         false => ("LOAD'S LIMIT", load_limits.join("; ")),
@@ -155,7 +180,9 @@ fn calls(CallReport { per_request, spare, busy, busy_after_ms, by_server, connec
     let after = if *busy > 0 { format!(", after {}", waits(busy_after_ms)) } else { String::new() };
     let (spare, busy) = (show::number(*spare), show::number(*busy));
     let connections = show::number(*connections);
-    format!("{per_request:.3} for each, {least} to {most} a server; {connections} connections; {spare} hedges; {busy} refused as busy{after}")
+    format!(
+        "{per_request:.3} for each, {least} to {most} a server; {connections} connections; {spare} hedges; {busy} refused as busy{after}"
+    )
 }
 
 fn flood(flood: &FloodReport) -> Vec<Line> {

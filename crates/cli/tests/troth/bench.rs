@@ -45,6 +45,7 @@ fn a_saved_run_gives_the_same_report_again_and_plots_of_its_stages() {
     assert_eq!(line(format!("bench --merge {dir}/run --format json --plots {dir}")), first);
     let read = |name| std::fs::read_to_string(format!("{dir}/{name}")).unwrap();
     assert_eq!(read("seconds.csv").lines().count(), 1 + 5);
+    assert_eq!(read("servers.csv").lines().count(), 1 + 5);
     assert!(read("wait-over-time.svg").contains("header age p99"));
     assert!(read("wait-against-load.svg").contains("queries offered a second"));
 }
@@ -60,8 +61,12 @@ fn too_few_rows_are_raised_to_two_for_each_fund() {
 
 /// The report of a short run on four servers, which must end well.
 fn report(options: &str) -> Value {
-    let usual = "--rows 20000 --servers 4 --queries-per-s 20 --warm-up 0 --seconds 4 --seed 1 --format json";
-    let mut run = Run::start(&format!("bench {usual} {options}"));
+    report_at(20, options)
+}
+
+fn report_at(queries_per_s: u64, options: &str) -> Value {
+    let usual = "--rows 20000 --servers 4 --warm-up 0 --seconds 4 --seed 1 --format json";
+    let mut run = Run::start(&format!("bench {usual} --queries-per-s {queries_per_s} {options}"));
     let line = read_until("{", &mut run.process.stdout).unwrap_or_else(|_| panic!("{}", run.complaint()));
     assert!(run.wait().success(), "{line}");
     let report: Value = serde_json::from_str(&line).unwrap();
@@ -86,7 +91,7 @@ fn a_run_that_is_out_of_files_or_far_behind_reports_and_says_that_it_was_the_lim
     let dir = sandbox.dir().display();
     let usual = "--seed 1 --rows 4000 --rows-per-s 0 --warm-up 0 --format json";
     let cases = [
-        ("--visits --phones 2 --queries-per-s 500 --seconds 3", "calls found no free socket"),
+        ("--visits --phones 2 --queries-per-s 50000 --seconds 1", "for want of a socket"),
         ("--queries-per-s 50000 --seconds 1", "requests were not sent"),
     ];
     for (load, sign) in cases {
@@ -98,6 +103,47 @@ fn a_run_that_is_out_of_files_or_far_behind_reports_and_says_that_it_was_the_lim
         assert!(report["load_limits"].to_string().contains(sign) && report["failed"].as_u64() > Some(0), "{line}");
         assert_eq!([&report["wrong"], &report["servers_lost"]], [0, 0], "{line}");
     }
+}
+
+#[test]
+fn visitors_connect_with_tls_once_each_and_ask_about_five_times() {
+    let report = report_at(200, "--rows-per-s 20 --tls --visits --think 200 --linger 300 --no-hedging --phones 1");
+    let number =
+        |path: &str| report.pointer(path).and_then(Value::as_f64).unwrap_or_else(|| panic!("{path} in {report}"));
+    let visits = number("/visits/count");
+    let queries = number("/queries/count");
+    // A slow machine has more of them, because a query that finds no visitor idle brings a new one.
+    assert!(visits > queries / 6.0 && number("/queries/open/count") > 100.0, "{report}");
+    assert_eq!(number("/queries/connecting/count"), visits);
+    assert_eq!(number("/queries/open/count"), queries - visits);
+    assert!((visits..=number("/query_calls/per_request") * queries).contains(&number("/query_calls/connections")));
+    assert!((10.0..number("/load_sockets/budget")).contains(&number("/load_sockets/peak")), "{report}");
+    assert_eq!(number("/query_calls/spare") + number("/write_calls/spare") + number("/phones/new/failed"), 0.0);
+    let answers = (0..4).map(|server| number(&format!("/each_server/{server}/answers")));
+    assert_eq!(answers.sum::<f64>(), queries);
+    assert!(number("/each_server/3/header_age_ms/p50") > 0.0 && number("/phones/new/count") > 0.0, "{report}");
+}
+
+/// These visits would hold 600 sockets. The one server that is left must be able to use all that there are.
+#[test]
+fn visits_are_cut_short_before_any_query_lacks_a_socket() {
+    let sandbox = four_servers(&Ledger::new(1, Scale::full(4_000)));
+    let mut network = sandbox.network().clone();
+    network.servers[1..].iter_mut().for_each(|server| server.url = "http://127.0.0.1:1".into());
+    std::fs::write(sandbox.dir().join("one.json"), serde_json::to_vec(&network).unwrap()).unwrap();
+    let dir = sandbox.dir().display();
+    let load =
+        "--seed 1 --rows 4000 --rows-per-s 0 --warm-up 0 --visits --linger 60000 --queries-per-s 500 --seconds 6";
+    let command = format!("bench --network {dir}/one.json --keys {dir}/keys {load} --format json");
+    let mut run = Run::with_open_files(600, &command);
+    let line = read_until("{", &mut run.process.stdout).unwrap_or_else(|_| panic!("{}", run.complaint()));
+    assert!(run.wait().success(), "{line}");
+    let report: Value = serde_json::from_str(&line).unwrap();
+    assert!(report["load_limits"].to_string().contains("visits were cut short"), "{line}");
+    assert!(report["query_calls"]["failed_calls"]["connection refused"].as_u64() > Some(100), "{line}");
+    assert!(report["query_calls"]["failed_calls"]["no free socket"].is_null(), "{line}");
+    assert!((350..=400).contains(&report["load_sockets"]["peak"].as_u64().unwrap()), "{line}");
+    assert_eq!([&report["failed"], &report["wrong"]], [0, 0], "{line}");
 }
 
 #[test]

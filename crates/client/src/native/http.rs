@@ -2,7 +2,11 @@
 //!
 //! TLS keeps queries private and lets a page that was loaded over HTTPS reach a server. No answer is trusted because of it.
 
-use super::SetupError;
+use super::{
+    SetupError,
+    servers::Watcher,
+    sockets::{WatchedConnector, WatchedSocket},
+};
 use crate::{Call, Fault};
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
@@ -11,7 +15,7 @@ use hyper::{Request, Response, Uri, body::Incoming};
 use hyper_rustls::{HttpsConnector, MaybeHttpsStream};
 use hyper_util::{
     client::legacy::{self, connect::HttpConnector},
-    rt::{TokioExecutor, TokioIo, TokioTimer},
+    rt::{TokioExecutor, TokioTimer},
 };
 use rustls::{
     CertificateError, ClientConfig, RootCertStore,
@@ -28,7 +32,7 @@ use std::{
     sync::Arc,
     task::{Context, Poll},
 };
-use tokio::{net::TcpStream, time::timeout};
+use tokio::time::timeout;
 use tower_service::Service;
 use troth_model::Reply;
 
@@ -54,21 +58,23 @@ impl HttpClient {
             .with_no_client_auth();
         // Resumption saves no round trip in TLS 1.3, and a ticket would let a server link a client's connections.
         tls.resumption = Resumption::disabled();
-        Ok(Self::with_config(tls.into()))
+        Ok(Self::with_config(tls.into(), Watcher::default(), usize::MAX))
     }
 
     /// Returns a client that trusts the same roots, and has connections of its own.
-    #[must_use]
-    pub fn apart(&self) -> Self {
-        Self::with_config(self.tls.clone())
+    pub(super) fn apart(&self, watcher: &Watcher, idle_max: usize) -> Self {
+        Self::with_config(self.tls.clone(), watcher.clone(), idle_max)
     }
 
-    fn with_config(tls: Arc<ClientConfig>) -> Self {
+    fn with_config(tls: Arc<ClientConfig>, watcher: Watcher, idle_max: usize) -> Self {
         let mut tcp = HttpConnector::new();
         tcp.set_nodelay(true);
         tcp.enforce_http(false);
-        let connector = Connector(HttpsConnector::from((tcp, tls.clone())));
-        let pool = legacy::Client::builder(TokioExecutor::new()).pool_timer(TokioTimer::new()).build(connector);
+        let connector = Connector(HttpsConnector::from((WatchedConnector { tcp, watcher }, tls.clone())));
+        let pool = legacy::Client::builder(TokioExecutor::new())
+            .pool_timer(TokioTimer::new())
+            .pool_max_idle_per_host(idle_max)
+            .build(connector);
         Self { tls, pool }
     }
 
@@ -100,10 +106,10 @@ pub fn tls_provider() -> CryptoProvider {
 }
 
 #[derive(Clone, Debug)]
-struct Connector(HttpsConnector<HttpConnector>);
+struct Connector(HttpsConnector<WatchedConnector>);
 
 impl Service<Uri> for Connector {
-    type Response = MaybeHttpsStream<TokioIo<TcpStream>>;
+    type Response = MaybeHttpsStream<WatchedSocket>;
     type Error = Box<dyn Error + Send + Sync>;
     type Future = BoxFuture<'static, Result<Self::Response, Self::Error>>;
 

@@ -3,7 +3,6 @@
 use super::http::{HttpClient, unreachable};
 use crate::{Call, Certifier, Delivery, Fault};
 use bytes::Bytes;
-use futures_util::future::OptionFuture;
 use http_body_util::{BodyExt, Full};
 use hyper::{
     Method, Request, StatusCode, Uri,
@@ -20,7 +19,6 @@ use std::{
     },
     time::{Duration, Instant},
 };
-use tokio::sync::Semaphore;
 use troth_model::{Catalogue, Height, Network, Reply};
 use troth_verify::Rejection;
 
@@ -32,9 +30,7 @@ const STATUS_TIME_MAX: Duration = Duration::from_secs(2);
 pub struct Servers {
     pub(super) certifier: Arc<Certifier>,
     servers: Arc<[Server]>,
-    watcher: Option<Watcher>,
-    /// For each server, if there is a limit.
-    sockets: Option<Arc<[Semaphore]>>,
+    watcher: Watcher,
     credentials: Option<Credentials>,
 }
 
@@ -45,16 +41,26 @@ pub enum Sighting<'a> {
         server: usize,
         is_spare: bool,
     },
-    /// It has to wait for one of the sockets that [`Servers::limited`] allows.
-    Queued,
     Failed {
         fault: &'a Fault,
         after: Duration,
     },
+    /// These three are told only of the connections of [`Servers::apart`]. A socket is open from the attempt to connect.
+    SocketOpened,
+    Connected,
+    SocketClosed,
 }
 
-#[derive(Clone)]
-struct Watcher(Arc<dyn Fn(Sighting) + Send + Sync>);
+#[derive(Clone, Default)]
+pub(super) struct Watcher(Option<Arc<Watch>>);
+
+type Watch = dyn Fn(Sighting) + Send + Sync;
+
+impl Watcher {
+    pub fn tell(&self, sighting: Sighting) {
+        self.0.iter().for_each(|watch| watch(sighting));
+    }
+}
 
 impl fmt::Debug for Watcher {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
@@ -130,27 +136,13 @@ impl Servers {
         let http = HttpClient::new(&network.tls_roots)?;
         let servers =
             network.servers.iter().map(|address| Server::new(&address.url, &http)).collect::<Result<_, _>>()?;
-        Ok(Self {
-            certifier: Certifier::new(network)?.into(),
-            servers,
-            watcher: None,
-            sockets: None,
-            credentials: None,
-        })
+        Ok(Self { certifier: Certifier::new(network)?.into(), servers, watcher: Watcher::default(), credentials: None })
     }
 
     /// The same connections, but `watcher` is told of every call that is made through the result.
     #[must_use]
     pub fn watched(&self, watcher: impl Fn(Sighting) + Send + Sync + 'static) -> Self {
-        Self { watcher: Some(Watcher(Arc::new(watcher))), ..self.clone() }
-    }
-
-    /// The same connections, but calls through the result use at most `sockets` at once, and otherwise wait. Each server
-    /// has its part, so that a silent one cannot hold them all.
-    #[must_use]
-    pub fn limited(&self, sockets: usize) -> Self {
-        let each = (sockets / self.servers.len()).clamp(1, Semaphore::MAX_PERMITS);
-        Self { sockets: Some(self.servers.iter().map(|_| Semaphore::new(each)).collect()), ..self.clone() }
+        Self { watcher: Watcher(Some(Arc::new(watcher))), ..self.clone() }
     }
 
     /// The same connections, but each call through the result carries the `Authorization` header, if any, that
@@ -160,10 +152,12 @@ impl Servers {
         Self { credentials: Some(Credentials(Arc::new(credential))), ..self.clone() }
     }
 
-    /// The same, but with connections of its own.
+    /// The same, but with connections of its own, of which it keeps at most `idle_max` to each server while they are idle.
     #[must_use]
-    pub fn apart(&self) -> Self {
-        Self { servers: self.servers.iter().map(Server::unconnected).collect(), ..self.clone() }
+    pub fn apart(&self, idle_max: usize) -> Self {
+        let apart =
+            |Server { url, pool }: &Server| Server { url: url.clone(), pool: pool.apart(&self.watcher, idle_max) };
+        Self { servers: self.servers.iter().map(apart).collect(), ..self.clone() }
     }
 
     /// The network's first catalogue.
@@ -194,7 +188,7 @@ impl Servers {
 
     /// Adds to `heard` as the bytes of the reply arrive.
     pub(super) async fn call(&self, call: Call, heard: &AtomicUsize) -> Result<Delivery, Fault> {
-        self.tell(Sighting::Called { server: call.server, is_spare: call.target.ends_with("hedge") });
+        self.watcher.tell(Sighting::Called { server: call.server, is_spare: call.target.ends_with("hedge") });
         let (server, called) = (&self.servers[call.server], Instant::now());
         let method = if call.body.is_empty() { Method::GET } else { Method::POST };
         let mut request = Request::builder().method(method).uri(server.url.clone() + &call.target);
@@ -202,16 +196,8 @@ impl Servers {
             request = request.header(AUTHORIZATION, credential);
         }
         let request = request.body(call.body.into());
-        if self.sockets.as_ref().is_some_and(|sockets| sockets[call.server].available_permits() == 0) {
-            self.tell(Sighting::Queued);
-        }
-        let _socket = OptionFuture::from(self.sockets.as_ref().map(|sockets| sockets[call.server].acquire())).await;
         let ending = server.exchange(request, Call::TIME_MAX, call.bytes_max, heard).await;
-        ending.inspect_err(|fault| self.tell(Sighting::Failed { fault, after: called.elapsed() }))
-    }
-
-    fn tell(&self, sighting: Sighting) {
-        self.watcher.iter().for_each(|watcher| watcher.0(sighting));
+        ending.inspect_err(|fault| self.watcher.tell(Sighting::Failed { fault, after: called.elapsed() }))
     }
 }
 
@@ -223,11 +209,7 @@ impl Server {
         if !url.parse().is_ok_and(is_sound) {
             return Err(SetupError::Url(url.into()));
         }
-        Ok(Self { url: url.trim_end_matches('/').into(), pool: http.apart() })
-    }
-
-    fn unconnected(&self) -> Self {
-        Self { url: self.url.clone(), pool: self.pool.apart() }
+        Ok(Self { url: url.trim_end_matches('/').into(), pool: http.apart(&Watcher::default(), usize::MAX) })
     }
 
     async fn exchange(

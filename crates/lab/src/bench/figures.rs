@@ -174,7 +174,9 @@ impl Figures {
             load_cpu_s: thousandths(load_cpu_s),
             load_cpu_share: thousandths(cpu_shares.fold(0.0, f64::max)),
             load_cpu_us_per_request: (load_cpu_s * 1e6 / (queries.all.count + writes.count).max(1) as f64).round(),
-            load_machine_busy_share: thousandths(machines().map(|machine| machine.busy_share(&seconds)).fold(0.0, f64::max)),
+            load_machine_busy_share: thousandths(
+                machines().map(|machine| machine.busy_share(&seconds)).fold(0.0, f64::max),
+            ),
             load_sockets: LoadSockets {
                 peak: machines().map(|machine| machine.sockets_peak(&seconds)).max().unwrap_or(0),
                 budget: machines().map(|machine| machine.socket_budget).min().unwrap_or(0),
@@ -251,7 +253,11 @@ impl ClassReport {
 }
 
 impl CallReport {
-    fn of(Calls { by_server, spare, busy, connections, failed_calls, failed_requests }: &Calls, requests: u64, servers: usize) -> Self {
+    fn of(
+        Calls { by_server, spare, busy, connections, failed_calls, failed_requests }: &Calls,
+        requests: u64,
+        servers: usize,
+    ) -> Self {
         Self {
             per_request: thousandths(by_server.values().sum::<u64>() as f64 / requests.max(1) as f64),
             spare: *spare,

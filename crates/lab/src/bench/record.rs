@@ -7,7 +7,10 @@ use super::{
     spread::RoughSpread,
     tally::{Tally, Work},
 };
-use crate::{openhand::OpenhandError, workload::{Class, Ids}};
+use crate::{
+    openhand::OpenhandError,
+    workload::{Class, Ids},
+};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use troth_client::{Error, Outcome, Selected, Sighting, Unsent, Warrant};
@@ -125,12 +128,21 @@ impl Record {
         }
     }
 
-    pub fn question(&mut self, timing: Timing, class: Class, ids: Ids, asker: Asker, answer: &Result<Selected, Failure>) {
+    pub fn question(
+        &mut self,
+        timing: Timing,
+        class: Class,
+        ids: Ids,
+        asker: Asker,
+        answer: &Result<Selected, Failure>,
+    ) {
         let wait = self.note(timing, Work::Queries, answer.as_ref().map(|answer| &answer.warrant));
         self.at(timing.finished).into_iter().for_each(|(second, _)| second.answered += u64::from(answer.is_ok()));
         let Some((second, tally)) = self.at(timing.due) else { return };
         tally.classes.entry(class).or_default().add(class, ids, asker, answer.as_ref().ok().zip(wait));
-        if asker.thought_for.is_some() { tally.thinking.add_wait(asker.thought_for); }
+        if asker.thought_for.is_some() {
+            tally.thinking.add_wait(asker.thought_for);
+        }
         tally.visits += u64::from(asker.woke && asker.must_connect);
         if class != Class::Whole {
             if asker.must_connect { &mut second.connecting } else { &mut second.open }.add_wait(wait);
@@ -151,7 +163,9 @@ impl Record {
                     self.history.committed.push((receipt.version, n));
                     Ok(warrant)
                 }
-                Ending::Aborted(reason) | Ending::Rejected(reason) => Err(Failure { kind: "aborted or rejected", detail: format!("a write was refused: {reason}") }),
+                Ending::Aborted(reason) | Ending::Rejected(reason) => {
+                    Err(Failure { kind: "aborted or rejected", detail: format!("a write was refused: {reason}") })
+                }
             },
             Outcome::Expired(_) => Err(Failure { kind: "expired", detail: "a write expired".into() }),
             Outcome::Unknown(error) => {
@@ -180,7 +194,12 @@ impl Record {
     }
 
     /// What queries and writes have in common. Returns the wait, which runs from when the request was due.
-    fn note(&mut self, Timing { due, sent, finished }: Timing, work: Work, ending: Result<&Warrant, &Failure>) -> Option<Duration> {
+    fn note(
+        &mut self,
+        Timing { due, sent, finished }: Timing,
+        work: Work,
+        ending: Result<&Warrant, &Failure>,
+    ) -> Option<Duration> {
         if let Some((second, tally)) = self.at(finished) {
             second.failed += u64::from(ending.is_err());
             tally

@@ -1,6 +1,11 @@
 //! What the servers and this machine use, read once a second.
 
-use super::{machine::{Counters, Machine}, pacer::Pacer, record::Second, sockets::Sockets};
+use super::{
+    machine::{Counters, Machine},
+    pacer::Pacer,
+    record::Second,
+    sockets::Sockets,
+};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use std::{io, ops::Range, time::Duration};
@@ -118,11 +123,17 @@ impl Watch {
         let within = || self.servers.iter().filter_map(|readings| readings.get(seconds.start..=seconds.end));
         let cpu_ms =
             Vec::from_iter(self.servers.iter().map(|readings| growth(readings, seconds, |usage| usage.cpu_ms)));
-        let last_disk = |readings: &[Option<Status>]| readings.iter().flatten().last().map(|status| status.usage.disk_bytes);
+        let last_disk =
+            |readings: &[Option<Status>]| readings.iter().flatten().last().map(|status| status.usage.disk_bytes);
         (!self.servers.is_empty()).then(|| ServerCosts {
             server_cpu_s: cpu_ms.iter().sum::<u64>() as f64 / 1000.0,
             server_cores: cpu_ms.iter().map(|ms| (ms / 10 / seconds.len() as u64) as f64 / 100.0).collect(),
-            server_memory_bytes: within().flatten().flatten().map(|status| status.usage.memory_bytes).max().unwrap_or(0),
+            server_memory_bytes: within()
+                .flatten()
+                .flatten()
+                .map(|status| status.usage.memory_bytes)
+                .max()
+                .unwrap_or(0),
             server_disk_bytes: within().filter_map(last_disk).max().unwrap_or(0),
             servers_lost: self.servers.iter().filter(|readings| is_lost(readings, seconds)).count(),
         })
@@ -144,7 +155,8 @@ fn is_lost(readings: &[Option<Status>], seconds: &Range<usize>) -> bool {
 /// A restart sets the count back, and loses that one interval.
 pub fn growth(readings: &[Option<Status>], seconds: &Range<usize>, count: fn(Usage) -> u64) -> u64 {
     let first = readings.iter().take(seconds.start + 1).rposition(Option::is_some).unwrap_or(0);
-    let known = || readings.iter().enumerate().skip(first).filter_map(|(at, status)| Some((at, count((*status)?.usage))));
+    let known =
+        || readings.iter().enumerate().skip(first).filter_map(|(at, status)| Some((at, count((*status)?.usage))));
     let share = |((from, before), (to, after)): ((usize, u64), (usize, u64))| {
         let overlap = to.min(seconds.end).saturating_sub(from.max(seconds.start));
         after.saturating_sub(before) * overlap as u64 / (to - from) as u64
