@@ -137,11 +137,15 @@ struct Elsewhere {
     /// With --found: where phones reach a mirror. Give one for each
     #[arg(long = "mirror", value_name = "HOST[:PORT]", value_delimiter = ',', value_parser = cluster::addresses, requires = "found")]
     mirror_addresses: Vec<Addresses>,
+    /// Run nothing, but build the state that --found built, in a server's folder that was copied without its `data`.
+    /// Give the same --seed, --rows, --ids and --work. Do this on all servers or none, since each forgets its votes
+    #[arg(long, value_name = "DIR", requires_all = ["keys", "seed"], conflicts_with_all = ["found", "network", "merge", "save", "plots"])]
+    genesis: Option<PathBuf>,
     /// Load a network made by --found, given the same --seed, --rows and --ids. It must not have been written to
     #[arg(long, value_name = "FILE", requires_all = ["keys", "seed"])]
     network: Option<PathBuf>,
-    /// With --network: the folder of the charities' keys
-    #[arg(long, value_name = "DIR", requires = "network")]
+    /// With --network or --genesis: the folder of the charities' keys
+    #[arg(long, value_name = "DIR")]
     keys: Option<PathBuf>,
     /// With --network: how many machines share the load. Give them the same options but for --machine, and --merge what they --save
     #[arg(long, value_name = "N", default_value_t = 1, requires_all = ["network", "start_at", "save"], value_parser = value_parser!(u64).range(1..=1_000))]
@@ -182,7 +186,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let interrupt = Interrupt::watch()?;
     // Short enough to type again, and to survive a JSON reader that has only doubles.
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
-    let (ledger, load) = (Ledger::new(seed, Scale { ids: args.ids, ..Scale::full(args.rows) }), args.load()?);
+    let has_versions = matches!(args.work, Work::Openhand);
+    let ledger = Ledger::new(seed, Scale { ids: args.ids, has_versions, ..Scale::full(args.rows) });
+    let load = args.load()?;
     let rules = match (args.work, args.hot_fund) {
         (Work::Openhand, None | Some(Payments::Insert)) => Rules::Solvent,
         _ => Rules::Plain,
@@ -198,11 +204,16 @@ pub fn run(args: Args) -> Result<ExitCode> {
         Elsewhere { found: Some(dir), addresses, mirror_addresses, .. } => {
             return found(&dir, &ledger, rules, addresses, mirror_addresses, args.tls, &interrupt);
         }
+        Elsewhere { genesis: Some(dir), keys: Some(keys), .. } => {
+            openhand::rebuild_genesis(&dir, &ledger, &Keys::read(&keys)?, &interrupt)?;
+            return Ok(ExitCode::SUCCESS);
+        }
         Elsewhere { network: Some(network), keys: Some(keys), .. } => {
             let (network, keys) = (files::network(&network)?, Keys::read(&keys)?);
             announce(&load);
             bench::remote(&network, keys, ledger, &load, &interrupt, show_progress)?
         }
+        Elsewhere { keys: Some(_), .. } => anyhow::bail!("--keys goes with --network or --genesis"),
         _ => local(
             ledger,
             rules,

@@ -11,6 +11,7 @@ mod files;
 mod header;
 mod import;
 mod key;
+mod liar;
 mod measure;
 mod mirror;
 mod outcome;
@@ -60,6 +61,8 @@ enum Command {
     Mirror(mirror::Args),
     /// Offer Openhand's work to a cluster, check the answers and measure the waits
     Bench(bench::Args),
+    /// Make one server seem slow or lying, by a proxy in front of it
+    Liar(liar::Args),
     /// Harm a cluster under load, and hold what its clients were told to the five promises
     Chaos(chaos::Args),
     /// Measure one server's database alone: its load, disk, blocks and replies
@@ -83,6 +86,7 @@ fn main() -> ExitCode {
         Command::Serve(args) => serve::run(args),
         Command::Mirror(args) => mirror::run(args),
         Command::Bench(args) => bench::run(args),
+        Command::Liar(args) => liar::run(args),
         Command::Chaos(args) => chaos::run(args),
         Command::Measure(args) => measure::run(args),
         Command::Compare(args) => compare::run(args),

@@ -3,15 +3,22 @@
 //! Where a lie cannot be told, as when there is no row to omit, the truth goes through.
 
 mod lies;
+mod listener;
 mod proxy;
 mod role;
 
 pub use role::{Lie, Role};
 
-use axum::serve::ListenerExt;
-use std::{io, net::Ipv4Addr, sync::Arc, time::Instant};
-use tokio::{net::TcpListener, task::JoinHandle};
+use listener::Listener;
+use std::{
+    io,
+    net::{Ipv4Addr, SocketAddr},
+    sync::Arc,
+    time::Instant,
+};
+use tokio::task::JoinHandle;
 use troth_model::{Catalogue, Network};
+use troth_server::tls::Acceptor;
 
 /// It listens until it is dropped.
 pub struct Liar {
@@ -37,7 +44,26 @@ pub enum LiarError {
 impl Liar {
     /// Listens on a free port of loopback, in front of the server at `honest_url`.
     pub async fn start(lie: Lie, honest_url: &str, catalogue: Arc<Catalogue>) -> io::Result<Self> {
-        Self::listen(0, proxy::Proxy::new(lie, Instant::now(), honest_url, &[], catalogue)?).await
+        let listener = Listener::bind((Ipv4Addr::LOCALHOST, 0).into(), Acceptor::Plain)?;
+        Self::serve(listener, proxy::Proxy::new(lie, Instant::now(), honest_url, &[], catalogue)?)
+    }
+
+    /// Stands in front of one of the network's servers, and tells the truth until `from`. It needs a tokio runtime.
+    pub fn in_front_of(
+        network: &Network,
+        role: Role,
+        from: Instant,
+        listen: SocketAddr,
+        acceptor: Acceptor,
+    ) -> Result<Self, LiarError> {
+        Role::check(&[role], network.servers.len())?;
+        let start = || {
+            let catalogue = Catalogue::decode(&network.catalogue).map_err(io::Error::other)?;
+            let honest_url = &network.servers[role.server].url;
+            let proxy = proxy::Proxy::new(role.lie, from, honest_url, &network.tls_roots, catalogue.into())?;
+            Self::serve(Listener::bind(listen, acceptor)?, proxy)
+        };
+        start().map_err(|reason| LiarError::Start { server: role.server, reason })
     }
 
     pub fn url(&self) -> &str {
@@ -53,10 +79,8 @@ impl Liar {
         *self.proxy.lie.lock() = lie;
     }
 
-    async fn listen(port: u16, proxy: proxy::Proxy) -> io::Result<Self> {
-        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await?;
-        let url = format!("http://{}", listener.local_addr()?);
-        let listener = listener.tap_io(|socket| drop(socket.set_nodelay(true)));
+    fn serve(listener: Listener, proxy: proxy::Proxy) -> io::Result<Self> {
+        let url = listener.url()?;
         let proxy = Arc::new(proxy);
         let serving = tokio::spawn(axum::serve(listener, proxy.clone().routes()).into_future());
         Ok(Self { url, proxy, serving })
@@ -78,17 +102,11 @@ impl Liars {
         from: Instant,
         first_port: Option<u16>,
     ) -> Result<Self, LiarError> {
-        Role::check(roles, honest.servers.len())?;
         let (mut network, mut liars) = (honest.clone(), Vec::new());
-        for (&Role { server, lie }, n) in roles.iter().zip(0..) {
-            let url = &mut network.servers[server].url;
-            let start = async {
-                let catalogue = Catalogue::decode(&honest.catalogue).map_err(io::Error::other)?;
-                let proxy = proxy::Proxy::new(lie, from, url, &honest.tls_roots, catalogue.into())?;
-                Liar::listen(first_port.map_or(0, |first| first.saturating_add(n)), proxy).await
-            };
-            let liar = start.await.map_err(|reason| LiarError::Start { server, reason })?;
-            *url = liar.url().into();
+        for (&role, n) in roles.iter().zip(0..) {
+            let listen = (Ipv4Addr::LOCALHOST, first_port.map_or(0, |first| first.saturating_add(n)));
+            let liar = Liar::in_front_of(&network, role, from, listen.into(), Acceptor::Plain)?;
+            network.servers[role.server].url = liar.url().into();
             liars.push(liar);
         }
         Ok(Self { network, _liars: liars })

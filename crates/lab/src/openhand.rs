@@ -9,7 +9,7 @@ use std::{
 };
 use troth_client::{Outcome, Phone, Selected, Unsent};
 use troth_database::{Genesis, GenesisError};
-use troth_model::{Catalogue, Network, SecretKey, Version};
+use troth_model::{Catalogue, Height, Network, SecretKey, Version};
 use troth_server::{Addresses, Plan};
 use troth_sql::{Command, Schema, SqlError};
 
@@ -18,6 +18,9 @@ pub const SOLVENCY: &str = include_str!("../../../examples/openhand/solvency.sql
 pub const MEMBERS: u16 = 40;
 /// What Openhand calls a member.
 pub const MEMBER_NAME: &str = "charity";
+
+/// How many rows a block holds at the peak.
+pub const PEAK_BLOCK_ROWS: u64 = 1_250;
 
 /// Which of the example's files a network is founded with.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,7 +75,26 @@ pub fn found(
     interrupt: &Interrupt,
 ) -> Result<Network, OpenhandError> {
     let plan = Plan { catalogue: catalogue(rules), members: MEMBERS, member_name: MEMBER_NAME.into(), servers };
-    troth_server::found(dir, plan, |genesis| fill(genesis, ledger, |_| Version::default(), interrupt))
+    troth_server::found(dir, plan, |genesis| fill_before_first_block(genesis, ledger, interrupt))
+}
+
+/// Builds the state that [`found`] built, in a server's folder that came without its data.
+pub fn rebuild_genesis(dir: &Path, ledger: &Ledger, keys: &Keys, interrupt: &Interrupt) -> Result<(), OpenhandError> {
+    let members = Vec::from_iter(keys.0.iter().map(SecretKey::public));
+    troth_server::rebuild_genesis(dir, &members, |genesis| fill_before_first_block(genesis, ledger, interrupt))
+}
+
+/// The version of the entry with this number, had blocks at the peak written all of them.
+pub(crate) fn version_at_peak(n: u64) -> Version {
+    Version::new(Height(1 + n / PEAK_BLOCK_ROWS), (n % PEAK_BLOCK_ROWS) as u16)
+}
+
+/// A network starts at height 0. So the versions are shifted, until the last of those blocks is at height -1.
+fn fill_before_first_block(genesis: &mut Genesis, ledger: &Ledger, interrupt: &Interrupt) -> Result<(), OpenhandError> {
+    let scale = ledger.scale();
+    let shift = Version::new(version_at_peak(scale.rows - 1).height().next(), 0).0;
+    let version = |n| Version(if scale.has_versions { version_at_peak(n).0 - shift } else { 0 });
+    fill(genesis, ledger, version, interrupt)
 }
 
 /// `version` gives the `_since` of the entry with each number.

@@ -25,6 +25,10 @@ pub enum Error {
     Outsider(PublicKey),
     #[error("{} is not empty; name a new folder for a new network", .0.display())]
     NotEmpty(PathBuf),
+    #[error("{} exists; the genesis state is built only in a folder without data", .0.display())]
+    HasData(PathBuf),
+    #[error("these rows and members' keys do not make this network's genesis state; give those that it began with")]
+    OtherGenesis,
     #[error("a server is already running in {}; stop it first (its process id is in the file `pid`)", .0.display())]
     AlreadyRunning(PathBuf),
     #[error("this server's data is lost or damaged, and its network.json lists no peer to fetch a state from")]

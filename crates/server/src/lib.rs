@@ -43,7 +43,7 @@ pub use consensus::{Anchor, Head, write_transactions};
 pub use error::Error;
 pub use host::{
     Addresses, Mirror, Plan, Status, Usage, add_mirrors, cors, cpu_time, disk_bytes, enable_tls, fit_to_memory, found,
-    make_room_for_sockets, run,
+    make_room_for_sockets, rebuild_genesis, run, tls,
 };
 pub use links::{CHANNELS, Links, PeerKey, message_bytes_max, peer_keys};
 pub use runtime::{Context, DiskError, Engine, LogFailure, Machine, Runtime, now};

@@ -18,7 +18,7 @@ pub use writes::LargeBlocks;
 
 use crate::{
     Interrupt, Solo,
-    openhand::{self, OpenhandError},
+    openhand::{self, OpenhandError, PEAK_BLOCK_ROWS},
     workload::Ledger,
 };
 use serde::{Deserialize, Serialize};
@@ -28,13 +28,10 @@ use std::{
     time::{Duration, Instant},
 };
 use troth_database::{Genesis, StoreError};
-use troth_model::{Catalogue, Datum, Height, Version};
+use troth_model::{Catalogue, Datum};
 use troth_server::{CacheBytes, Limits};
 use troth_trie::DiskStore;
 use usage::Memory;
-
-/// The rows in a block at Openhand's peak.
-const PEAK_BLOCK_ROWS: u64 = 1_250;
 
 pub struct Alone {
     solo: Solo,
@@ -94,11 +91,10 @@ impl Alone {
         interrupt: &Interrupt,
     ) -> Result<Loaded, AloneError> {
         let began = Instant::now();
-        let version = |n| Version::new(Height(1 + n / PEAK_BLOCK_ROWS), (n % PEAK_BLOCK_ROWS) as u16);
         let limits = troth_server::fit_to_memory(Limits::default(), 1)?;
         let fill = |genesis: &mut Genesis| {
             genesis.limit_memory(limits.memory_bytes);
-            openhand::fill(genesis, ledger, version, interrupt)
+            openhand::fill(genesis, ledger, openhand::version_at_peak, interrupt)
         };
         Solo::load(catalogue, Arc::new(DiskStore::open(folder)?), folder, fill)?;
         let rows = ledger.scale().rows as f64;

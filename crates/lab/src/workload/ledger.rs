@@ -32,6 +32,9 @@ pub struct Scale {
     pub ids: Ids,
     /// How many of every 100 writes correct a row of the founding. At most 99, since one is a reversal.
     pub update_percent: u64,
+    /// Whether a network's first entries carry distinct versions, as if blocks had written them. Those make replies
+    /// larger. Otherwise all have version 0, as the frozen baselines do.
+    pub has_versions: bool,
 }
 
 impl Scale {
@@ -51,6 +54,7 @@ impl Scale {
             today: DECEMBER_30_2026_AT_22,
             ids: Ids::Sequential,
             update_percent: Self::UPDATE_PERCENT,
+            has_versions: false,
         }
     }
 

@@ -10,7 +10,7 @@ use std::{
     time::UNIX_EPOCH,
 };
 use troth_database::Genesis;
-use troth_model::{Catalogue, Committee, Founding, Hash, Network, SecretKey, ServerAddress, Timestamp};
+use troth_model::{Catalogue, Committee, Founding, Hash, Network, PublicKey, SecretKey, ServerAddress, Timestamp};
 use troth_trie::DiskStore;
 
 use super::{
@@ -82,6 +82,36 @@ pub fn found<E: From<Error>>(
     Ok(network)
 }
 
+/// Builds a network's genesis state in the folder of one of its servers, which has no data. For generated rows that is
+/// quicker than copying the state to each machine.
+///
+/// The server will take itself for one that has never voted. So this is only for a network that starts afresh.
+pub fn rebuild_genesis<E: From<Error>>(
+    dir: &Path,
+    members: &[PublicKey],
+    first_rows: impl FnOnce(&mut Genesis) -> Result<(), E>,
+) -> Result<(), E> {
+    let network = Folder::read(dir)?.network;
+    let data = dir.join(folder::DATA);
+    if data.exists() {
+        return Err(Error::HasData(data).into());
+    }
+    let catalogue = Catalogue::decode(&network.catalogue).map_err(folder::bad_file(&dir.join(folder::NETWORK)))?;
+    let draft = tempfile::tempdir_in(dir).map_err(cannot("write in", dir))?;
+    if build_state(&draft.path().join(folder::STATE), draft.path(), catalogue, members, first_rows)?
+        != network.founding.tries
+    {
+        return Err(Error::OtherGenesis.into());
+    }
+    let publish = || {
+        fs::create_dir(draft.path().join(folder::LOG))?;
+        sync_tree(draft.path())?;
+        fs::rename(draft.path().join(folder::DATA), &data)?;
+        File::open(dir)?.sync_all()
+    };
+    Ok(publish().map_err(cannot("create", &data))?)
+}
+
 /// The servers' addresses for peers, and those for HTTP.
 fn parse_addresses(servers: &[Addresses]) -> Result<(Vec<Address>, Vec<Address>), Error> {
     let texts = servers.iter().map(|server| &server.peer).chain(servers.iter().map(|server| &server.http));
@@ -103,17 +133,31 @@ fn first_state<E: From<Error>>(
     plan: &Plan,
     first_rows: impl FnOnce(&mut Genesis) -> Result<(), E>,
 ) -> Result<Hash, E> {
-    let (keys, state) = (draft.network().join("keys"), draft.server(0).join(folder::STATE));
-    for dir in [&keys, &state] {
-        fs::create_dir_all(dir).map_err(cannot("create", dir))?;
-    }
-    let store = Arc::new(DiskStore::open(&state).map_err(Error::from)?);
-    let mut genesis = Genesis::new(store, plan.catalogue.clone(), draft.temporary.path()).map_err(Error::from)?;
-    genesis.limit_memory(super::fit_to_memory(Limits::default(), 1)?.memory_bytes);
-    for member in 0..plan.members {
+    let keys = draft.network().join("keys");
+    fs::create_dir_all(&keys).map_err(cannot("create", &keys))?;
+    let write_key = |member| {
         let key = new_key();
-        folder::write_key(&keys.join(format!("{}-{member}.key", plan.member_name)), &key)?;
-        genesis.add_key(member.into(), key.public()).map_err(Error::from)?;
+        folder::write_key(&keys.join(format!("{}-{member}.key", plan.member_name)), &key).map(|()| key.public())
+    };
+    let members = (0..plan.members).map(write_key).collect::<Result<Vec<_>, _>>()?;
+    let state = draft.server(0).join(folder::STATE);
+    build_state(&state, draft.temporary.path(), plan.catalogue.clone(), &members, first_rows)
+}
+
+/// Returns the hash of the state's tries.
+fn build_state<E: From<Error>>(
+    state: &Path,
+    scratch: &Path,
+    catalogue: Catalogue,
+    members: &[PublicKey],
+    first_rows: impl FnOnce(&mut Genesis) -> Result<(), E>,
+) -> Result<Hash, E> {
+    fs::create_dir_all(state).map_err(cannot("create", state))?;
+    let store = Arc::new(DiskStore::open(state).map_err(Error::from)?);
+    let mut genesis = Genesis::new(store, catalogue, scratch).map_err(Error::from)?;
+    genesis.limit_memory(super::fit_to_memory(Limits::default(), 1)?.memory_bytes);
+    for (member, &key) in (0..).zip(members) {
+        genesis.add_key(member, key).map_err(Error::from)?;
     }
     first_rows(&mut genesis)?;
     Ok(genesis.finish().map_err(Error::from)?.tries())

@@ -14,10 +14,10 @@ mod peers;
 mod run;
 mod snapshot;
 mod sockets;
-mod tls;
+pub mod tls;
 mod usage;
 
-pub use found::{Addresses, Plan, found};
+pub use found::{Addresses, Plan, found, rebuild_genesis};
 pub use http::{Status, cors};
 pub use memory::fit_to_memory;
 pub use mirror::{Mirror, add_mirrors};

@@ -1,0 +1,58 @@
+//! A liar's listening socket, with TLS if its server has that.
+
+use std::{io, net::SocketAddr};
+use tokio::{net::TcpListener, task::JoinSet};
+use troth_server::tls::{Acceptor, Stream};
+
+type Accepted = (Box<dyn Stream>, SocketAddr);
+
+pub struct Listener {
+    tcp: TcpListener,
+    acceptor: Acceptor,
+    /// They run side by side, since each waits a round trip for its client.
+    handshakes: JoinSet<io::Result<Accepted>>,
+}
+
+impl Listener {
+    pub fn bind(address: SocketAddr, acceptor: Acceptor) -> io::Result<Self> {
+        let socket =
+            if address.is_ipv4() { tokio::net::TcpSocket::new_v4()? } else { tokio::net::TcpSocket::new_v6()? };
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        // The usual backlog of 128 would drop visitors, which is not the lie that was asked for.
+        Ok(Self { tcp: socket.listen(4096)?, acceptor, handshakes: JoinSet::new() })
+    }
+
+    pub fn url(&self) -> io::Result<String> {
+        let scheme = if matches!(self.acceptor, Acceptor::Plain) { "http" } else { "https" };
+        Ok(format!("{scheme}://{}", self.tcp.local_addr()?))
+    }
+}
+
+impl axum::serve::Listener for Listener {
+    type Io = Box<dyn Stream>;
+    type Addr = SocketAddr;
+
+    async fn accept(&mut self) -> Accepted {
+        loop {
+            tokio::select! {
+                (socket, peer) = axum::serve::Listener::accept(&mut self.tcp) => {
+                    let acceptor = self.acceptor.clone();
+                    self.handshakes.spawn(async move {
+                        socket.set_nodelay(true)?;
+                        Ok((acceptor.accept(socket).await?, peer))
+                    });
+                }
+                Some(handshake) = self.handshakes.join_next() => {
+                    if let Ok(Ok(accepted)) = handshake {
+                        return accepted;
+                    }
+                }
+            }
+        }
+    }
+
+    fn local_addr(&self) -> io::Result<SocketAddr> {
+        self.tcp.local_addr()
+    }
+}
