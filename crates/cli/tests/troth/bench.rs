@@ -262,3 +262,44 @@ fn the_saved_shares_of_three_machines_merge_into_one_checked_report() {
     let costs = report.figures.server_costs.unwrap();
     assert!(costs.server_cpu_s > 0.0 && costs.server_memory_bytes > 0 && costs.server_disk_bytes > 0, "{costs:?}");
 }
+
+/// As on separate machines: the folders travel without their data, and a liar stands in front of one server.
+#[test]
+fn servers_build_their_own_genesis_and_a_liar_speaks_tls() {
+    let temp = tempfile::tempdir().unwrap();
+    let dir = temp.path().join("network").display().to_string();
+    let ports = troth_lab::cluster::Ports::reserve().unwrap();
+    let ledger = "--rows 20000 --ids random";
+    let succeeds = |command: String| Run::start(&command).wait().success();
+    assert!(succeeds(format!("bench --found {dir} --server 127.0.0.1:{} --tls --seed 1 {ledger}", ports.first())));
+
+    let genesis = |seed| succeeds(format!("bench --genesis {dir}/server-0 --keys {dir}/keys --seed {seed} {ledger}"));
+    assert!(!genesis(1), "it must not replace data");
+    std::fs::remove_dir_all(format!("{dir}/server-0/data")).unwrap();
+    assert!(!genesis(2), "these are other rows");
+    assert!(genesis(1));
+    let mut cluster = troth_lab::cluster::Cluster::start(env!("CARGO_BIN_EXE_troth").as_ref(), dir.as_ref()).unwrap();
+    cluster.wait_until_ready(&Interrupt::default()).unwrap();
+
+    let tls = format!("--tls-certificate {dir}/server-0/tls/certificate.pem --tls-key {dir}/server-0/tls/key.pem");
+    let mut liar = Run::start(&format!("liar 0=slow --network {dir}/network.json --listen 127.0.0.1:0 {tls}"));
+    let ready =
+        read_until("ready https://", &mut liar.process.stdout).unwrap_or_else(|_| panic!("{}", liar.complaint()));
+    let mut network = cluster.network().clone();
+    network.servers[0].url = ready.trim().trim_start_matches("ready ").into();
+    std::fs::write(format!("{dir}/slow.json"), serde_json::to_vec(&network).unwrap()).unwrap();
+
+    std::fs::write(format!("{dir}/sql"), "SELECT max(_since) - min(_since) FROM entries").unwrap();
+    let mut versions =
+        Run::start(&format!("sql --network {dir}/slow.json --home {dir}/home --format json -f {dir}/sql"));
+    let line = read_until("{", &mut versions.process.stdout).unwrap_or_else(|_| panic!("{}", versions.complaint()));
+    // Sixteen blocks of 1,250 rows.
+    assert_eq!(serde_json::from_str::<Value>(&line).unwrap()["rows"], json!([[(15 << 16) + 1_249]]), "{line}");
+
+    let load = "--visits --queries-per-s 50 --rows-per-s 100 --warm-up 0 --seconds 2 --format json";
+    let mut run = Run::start(&format!("bench --network {dir}/slow.json --keys {dir}/keys --seed 1 {ledger} {load}"));
+    let line = read_until("{", &mut run.process.stdout).unwrap_or_else(|_| panic!("{}", run.complaint()));
+    let report: Value = serde_json::from_str(&line).unwrap();
+    assert_eq!([&report["failed"], &report["wrong"]], [0, 0], "{line}");
+    assert!(report["queries"]["wait_ms"]["p50"].as_f64() >= Some(200.0) && report["compared"].as_u64() > Some(50));
+}
