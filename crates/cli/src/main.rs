@@ -60,7 +60,7 @@ enum Command {
     /// Run a mirror: a server without a vote, which needs nobody's permission
     Mirror(mirror::Args),
     /// Offer Openhand's work to a cluster, check the answers and measure the waits
-    Bench(bench::Args),
+    Bench(Box<bench::Args>),
     /// Make one server seem slow or lying, by a proxy in front of it
     Liar(liar::Args),
     /// Harm a cluster under load, and hold what its clients were told to the five promises
@@ -85,7 +85,7 @@ fn main() -> ExitCode {
         Command::Cluster(args) => cluster::run(args),
         Command::Serve(args) => serve::run(args),
         Command::Mirror(args) => mirror::run(args),
-        Command::Bench(args) => bench::run(args),
+        Command::Bench(args) => bench::run(*args),
         Command::Liar(args) => liar::run(args),
         Command::Chaos(args) => chaos::run(args),
         Command::Measure(args) => measure::run(args),

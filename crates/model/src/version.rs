@@ -46,8 +46,9 @@ impl Version {
         Self::new(height, u16::MAX)
     }
 
+    /// A negative version belongs to the genesis state. Only benchmarks load rows with those.
     pub fn height(self) -> Height {
-        Height(self.0 as u64 >> Self::POSITION_BITS)
+        Height(self.0.max(0) as u64 >> Self::POSITION_BITS)
     }
 
     pub fn position(self) -> u16 {

@@ -97,7 +97,7 @@ impl Genesis {
     /// This is for benchmarks, because rows with real versions cost more. A network can only start at height 0,
     /// so a benchmark of a whole network gives its rows negative versions, which lie before that height.
     pub fn insert_at(&mut self, id: TableId, since: Version, values: &[Value]) -> Result<(), GenesisError> {
-        self.height = self.height.max(since.max(Version::default()).height());
+        self.height = self.height.max(since.height());
         let table = self.catalogue().table(id).expect("the caller found the table");
         let row: Cells = [Cell::Int(since.0), Cell::Null].into_iter().chain(values.iter().map(Value::cell)).collect();
         let checked = rules::is_writable(table).and_then(|()| rules::has_every_column(table, values));
