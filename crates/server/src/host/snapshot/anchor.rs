@@ -3,39 +3,42 @@
 use futures::{StreamExt, stream::FuturesUnordered};
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
-use troth_client::{Call, Phone, Servers};
+use troth_client::{Call, Limits, Phone, Servers};
 use troth_model::{Founding, Height, wire};
 
 use crate::{Anchor, Error};
 
 /// A header, and a signature for each of several hundred validators.
 const REPLY_BYTES_MAX: usize = 64 << 10;
-/// How long one peer may take to answer, and the others to prove its header.
-const PEER_WAIT: Duration = Duration::from_secs(3);
+/// How long one peer may take to answer, and to prove its header.
+const PEER_WAIT: Duration = Duration::from_secs(6);
 const RETRY: Duration = Duration::from_millis(100);
 
 /// Returns one at `least` or above, and waits for as long as no peer has one. Nothing in it is taken on trust.
-pub async fn find(peers: &Servers, phone: &Phone, founding: &Founding, least: Height) -> Result<Anchor, Error> {
-    // Each validator is asked at its own pace, so a silent one holds up no other. A mirror has none to offer.
-    let ask = |server| async move {
+pub async fn find(peers: &Servers, founding: &Founding, least: Height) -> Result<Anchor, Error> {
+    // Each validator is asked at its own pace, so a silent or lying one holds up no other. A mirror has none to offer.
+    let keep_asking = |server| async move {
         loop {
-            let call = Call { bytes_max: REPLY_BYTES_MAX, ..Call::new(server, "/v1/anchor".into(), Vec::new()) };
-            let reply = timeout(PEER_WAIT, peers.send(call)).await.ok().and_then(Result::ok);
-            let anchor = reply.and_then(|reply| wire::decode::<Anchor>(&reply.body, REPLY_BYTES_MAX, "anchor").ok());
-            match anchor.filter(|anchor| anchor.header.height >= least && anchor.is_final(founding)) {
-                Some(anchor) => return (server, anchor),
-                None => sleep(RETRY).await,
+            match timeout(PEER_WAIT, ask(peers, server, founding, least)).await {
+                Ok(Some(anchor)) => return anchor,
+                _ => sleep(RETRY).await,
             }
         }
     };
-    let mut offers = FuturesUnordered::from_iter((0..peers.urls().len().min(founding.committee.0.len())).map(ask));
-    loop {
-        let (server, anchor) = offers.next().await.ok_or(Error::NoPeers)?;
-        // A liar can pair a true finalization with a false state root, or with a height that is never reached.
-        let proven = timeout(PEER_WAIT, phone.header(anchor.header.height)).await.ok().and_then(Result::ok);
-        if proven.is_some_and(|proven| proven.value.into_inner().as_ref() == Some(&anchor.header)) {
-            return Ok(anchor);
-        }
-        offers.push(ask(server));
+    let validators = 0..peers.urls().len().min(founding.committee.0.len());
+    FuturesUnordered::from_iter(validators.map(keep_asking)).next().await.ok_or(Error::NoPeers)
+}
+
+async fn ask(peers: &Servers, server: usize, founding: &Founding, least: Height) -> Option<Anchor> {
+    let call = Call { bytes_max: REPLY_BYTES_MAX, ..Call::new(server, "/v1/anchor".into(), Vec::new()) };
+    let anchor: Anchor = wire::decode(&peers.send(call).await.ok()?.body, REPLY_BYTES_MAX, "anchor").ok()?;
+    if anchor.header.height < least || !anchor.is_final(founding) {
+        return None;
     }
+    // A liar can pair a true finalization with a false state root, so the header needs a proof. The same server is asked for
+    // that. Any other could say for ever, under headers that are a few seconds old, that the height has not been reached.
+    let phone = Phone::new(peers, Limits::default());
+    phone.prefer(server);
+    let proven = phone.header(anchor.header.height).await.ok()?.value.into_inner()?;
+    (proven == anchor.header).then_some(anchor)
 }

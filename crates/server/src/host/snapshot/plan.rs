@@ -65,7 +65,7 @@ impl Plan {
         };
 
         let Anchor { header, finalization } = match founding {
-            Some(founding) => anchor::find(peers, &phone, founding, newest.height).await?,
+            Some(founding) => anchor::find(peers, founding, newest.height).await?,
             None => Anchor { header: newest, finalization: Vec::new() },
         };
         let catalogue = phone.catalogue();
