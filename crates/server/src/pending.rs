@@ -225,6 +225,10 @@ impl Pending {
         let queue = &mut *self.0.lock();
         let block = queue.ordered.iter_mut().find(|(other, _)| *other == height);
         let arrival = block.and_then(|(_, ids)| ids.remove(&transaction.id())).flatten();
+        // If a later block holds it too, that one inherits its place. Otherwise two leaders could send it to the back.
+        if let Some(later) = queue.ordered.iter_mut().rev().find_map(|(_, ids)| ids.get_mut(&transaction.id())) {
+            *later = arrival.or(*later);
+        }
         if let Some(signer) =
             signer.filter(|&signer| !queue.knows(transaction.id()) && queue.has_space(signer, transaction))
         {

@@ -144,3 +144,16 @@ fn gossip_that_its_block_has_overtaken_is_not_held() {
     offer(&pending, member(1), [1, 2]);
     assert_eq!(proposed(&pending, usize::MAX, &Allowance::WHOLE, &[]), [2]);
 }
+
+#[test]
+fn two_leaders_in_a_row_that_allow_no_work_cannot_send_a_transaction_to_the_back() {
+    let pending = Pending::new(1 << 20, 1 << 20);
+    let [victim, later] = [100, 101].map(transaction);
+    for one in [&victim, &later] {
+        pending.add(member(1), one);
+    }
+    let heights = [Height(1), Height(2)];
+    heights.iter().for_each(|&height| pending.note_final(height, std::slice::from_ref(&victim)));
+    heights.iter().for_each(|&height| pending.note_left_out(height, &victim, Some(member(1))));
+    assert!(pending.candidates(1 << 20, &Allowance::WHOLE, &BTreeSet::new(), |_, _| 1) == [victim, later]);
+}
