@@ -43,11 +43,15 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 fn object(url: &str, status: Option<&ServerStatus>) -> serde_json::Value {
     let (ready, height) = status.map_or((false, None), |status| (status.ready, status.height));
-    json!({ "url": url, "up": status.is_some(), "ready": ready, "height": height })
+    let mut object = json!({ "url": url, "up": status.is_some(), "ready": ready, "height": height });
+    if let Some(days_left) = status.and_then(|status| status.certificate_days_left) {
+        object["certificate_days_left"] = days_left.into();
+    }
+    object
 }
 
 fn row(server: i128, url: &str, status: &Result<ServerStatus, Fault>) -> [Datum; 4] {
-    let (height, state) = match status {
+    let (height, mut state) = match status {
         Ok(ServerStatus { height, clock_error_ms: Some(ms), .. }) => {
             (*height, format!("its clock is {} s {}", ms.unsigned_abs() / 1000, if *ms > 0 { "fast" } else { "slow" }))
         }
@@ -55,6 +59,11 @@ fn row(server: i128, url: &str, status: &Result<ServerStatus, Fault>) -> [Datum;
         Ok(status) => (status.height, if status.ready { "ready" } else { "catching up" }.into()),
         Err(fault) => (None, fault.to_string()),
     };
+    if let Some(warning) =
+        status.as_ref().ok().and_then(|it| ServerStatus::certificate_warning(it.certificate_days_left?))
+    {
+        state += &format!("; {warning}");
+    }
     let height = height.map_or(Datum::Null, |height| Datum::Integer(height.0.into()));
     [Datum::Integer(server), Datum::Text(url.into()), height, Datum::Text(state)]
 }

@@ -3,7 +3,8 @@ import { homedir } from "node:os";
 import { join } from "node:path";
 import load from "../core/core.js";
 import { fileStorage } from "./files.js";
-import { type Options, Phone } from "./phone.js";
+import { fetchTrusting } from "./node-tls.js";
+import { type Options, Phone, parseNetwork } from "./phone.js";
 
 export * from "./common.js";
 export { fileStorage };
@@ -18,5 +19,8 @@ export async function connect(network: string | object, options: Options = {}): 
   loaded ??= load({ module_or_path: readFile(new URL("../core/core_bg.wasm", import.meta.url)) });
   await loaded;
   const home = join(process.env.XDG_STATE_HOME || join(homedir(), ".local/state"), "troth-js");
-  return Phone.open(network, { ...options, storage: options.storage ?? fileStorage(home) });
+  const file: { tls_roots?: unknown } | null = parseNetwork(network);
+  const roots = Array.isArray(file?.tls_roots) ? file.tls_roots.map(String) : [];
+  const fetch = options.fetch ?? (roots.length > 0 ? fetchTrusting(roots) : undefined);
+  return Phone.open(network, { ...options, fetch, storage: options.storage ?? fileStorage(home) });
 }

@@ -34,7 +34,7 @@ export class Phone {
 
   /** Use `connect`, which first loads the core. */
   static async open(network: string | object, options: Options & { storage: Storage }): Promise<Phone> {
-    const file = typeof network === "string" ? parse(network) : network;
+    const file = parseNetwork(network);
     const host = new Host(addresses(file, options.servers), options.storage, options.fetch ?? globalThis.fetch);
     const [timeout, maxAge] = [options.timeoutMs, options.maxAgeMs].map(millis);
     const core = call(() => new Core(file, host, host.servers.length, timeout, maxAge, options.strict ?? false));
@@ -168,7 +168,8 @@ export class Phone {
   }
 }
 
-function parse(network: string): object {
+export function parseNetwork(network: string | object): object {
+  if (typeof network !== "string") return network;
   try {
     return JSON.parse(network);
   } catch (error) {

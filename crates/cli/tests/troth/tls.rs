@@ -1,7 +1,58 @@
 //! Servers and mirrors that speak TLS, and the clients that reach them.
 
-use crate::harness::{Site, payment};
+use crate::harness::{Site, payment, until};
+use rcgen::{CertificateParams, KeyPair, PKCS_ECDSA_P256_SHA256, PKCS_RSA_SHA256, SignatureAlgorithm};
 use serde_json::json;
+use std::{
+    fs,
+    io::{Read, Write},
+    net::{TcpListener, TcpStream},
+    time::{Duration, SystemTime},
+};
+use tokio::runtime::Runtime;
+use troth_client::{Fault, Limits, Phone, Servers};
+use troth_model::{Height, Network, ServerAddress};
+
+const HOUR: Duration = Duration::from_secs(60 * 60);
+
+/// A self-signed certificate, which a client accepts only if it has that very one as a root.
+struct Pair {
+    certificate: String,
+    key: String,
+}
+
+impl Pair {
+    fn new(host: &str, algorithm: &'static SignatureAlgorithm, expiry: SystemTime) -> Self {
+        let mut params = CertificateParams::new([host.into()]).unwrap();
+        params.not_after = expiry.into();
+        let key = KeyPair::generate_for(algorithm).unwrap();
+        Self { certificate: params.self_signed(&key).unwrap().pem(), key: key.serialize_pem() }
+    }
+
+    fn valid_for(time: Duration) -> Self {
+        Self::new("127.0.0.1", &PKCS_ECDSA_P256_SHA256, SystemTime::now() + time)
+    }
+
+    fn expired() -> Self {
+        Self::new("127.0.0.1", &PKCS_ECDSA_P256_SHA256, SystemTime::now() - HOUR)
+    }
+
+    fn install(&self, site: &Site, folder: &str) {
+        site.write(&format!("net/{folder}/tls/certificate.pem"), &self.certificate);
+        site.write(&format!("net/{folder}/tls/key.pem"), &self.key);
+    }
+}
+
+/// Returns a client, with no connection yet, that asks only this server and has only this extra root.
+fn client(site: &Site, server: usize, root: &str) -> Servers {
+    let network = site.network();
+    let servers = vec![network.servers[server].clone()];
+    Servers::new(&Network { servers, tls_roots: vec![root.into()], ..network }).unwrap()
+}
+
+fn until_logged(site: &Site, folder: &str, words: &str) {
+    until(words, || site.read(&format!("net/{folder}/log")).contains(words));
+}
 
 fn site_with_tls(options: &[&str]) -> Site {
     let mut site = Site::new();
@@ -18,4 +69,137 @@ fn a_client_writes_and_reads_through_servers_and_mirrors() {
         site.sql_with(&["--server", &server.url], &payment(id, 1, 7, 500)).expect("committed");
     }
     assert_eq!(site.rows("SELECT count(*) FROM entries"), json!([[5]]));
+}
+
+#[test]
+fn a_server_that_lost_its_data_and_a_new_mirror_sync_state_over_tls() {
+    let mut site = site_with_tls(&["--servers", "4"]);
+    site.sql(&payment(1, 1, 7, 500)).expect("committed");
+    site.kill([3]);
+    fs::remove_dir_all(site.path("net/server-3/data")).unwrap();
+    site.serve(3);
+    site.mirror(4, &[]);
+    for url in [site.network().servers[3].url.clone(), format!("http://127.0.0.1:{}", site.ports.first() + 4)] {
+        let answer = site.sql_with(&["--server", &url], "SELECT count(*) FROM entries").expect("verified");
+        assert_eq!(answer["rows"], json!([[1]]));
+    }
+}
+
+#[test]
+fn a_renewed_certificate_is_served_without_a_restart_and_open_connections_stay() {
+    let site = site_with_tls(&["--servers", "1", "--mirrors", "1"]);
+    let runtime = Runtime::new().unwrap();
+    let old_root = &site.network().tls_roots[0];
+    let renewed = Pair::valid_for(100 * 24 * HOUR + HOUR);
+    for (server, folder) in ["server-0", "mirror-1"].into_iter().enumerate() {
+        let connected = client(&site, server, old_root);
+        let is_served = |client: &Servers| runtime.block_on(client.status(0)).is_ok();
+        until("the old certificate is served", || is_served(&connected));
+        renewed.install(&site, folder);
+        until_logged(&site, folder, "loaded a new TLS certificate");
+        assert!(is_served(&connected), "its connection was opened before the renewal");
+        assert!(!is_served(&connected.apart()));
+        let status = runtime.block_on(client(&site, server, &renewed.certificate).status(0)).unwrap();
+        assert_eq!(status.certificate_days_left, Some(100));
+    }
+}
+
+#[test]
+fn a_bad_pair_is_logged_and_the_old_certificate_stays_until_a_good_one_comes() {
+    let site = site_with_tls(&["--servers", "1"]);
+    let good = Pair::valid_for(50 * HOUR);
+    let half = |pem: &str| pem[..pem.len() / 2].to_string();
+    let bad_pairs = [
+        (Pair { certificate: half(&good.certificate), key: good.key.clone() }, "not a whole chain of certificates"),
+        (Pair { certificate: good.certificate.clone(), key: half(&good.key) }, "not a whole, unencrypted private key"),
+        (Pair { key: Pair::valid_for(HOUR).key, certificate: good.certificate.clone() }, "is not for the key in"),
+        (Pair::new("127.0.0.1", &PKCS_RSA_SHA256, SystemTime::now() + HOUR), "not an ECDSA P-256 key"),
+        (Pair::expired(), "it has expired"),
+    ];
+    for (pair, complaint) in bad_pairs {
+        pair.install(&site, "server-0");
+        until_logged(&site, "server-0", complaint);
+        assert_eq!(site.rows("SELECT name FROM funds"), json!([["Wells"]]));
+    }
+
+    good.install(&site, "server-0");
+    let warning = "the TLS certificate expires within 3 days";
+    until_logged(&site, "server-0", warning);
+    let network = Network { tls_roots: vec![good.certificate], ..site.network() };
+    site.write("renewed.json", serde_json::to_vec(&network).unwrap());
+    until("the status warns", || site.run(&["status", "--network", "renewed.json"]).stdout.contains(warning));
+}
+
+#[test]
+fn a_server_does_not_start_with_an_rsa_key() {
+    let site = Site::new();
+    let address = format!("127.0.0.1:{}", site.ports.first());
+    assert_eq!(site.run(&["cluster", "init", "net", "--tls", "--server", &address]).code, 0);
+    Pair::new("127.0.0.1", &PKCS_RSA_SHA256, SystemTime::now() + HOUR).install(&site, "server-0");
+    site.run(&["serve", "net/server-0"]).expect_complaint(&["tls/key.pem", "ECDSA P-256", "RSA"]);
+}
+
+#[test]
+fn a_client_says_what_is_wrong_with_a_certificate_and_calls_nobody_a_liar() {
+    let mut site = site_with_tls(&["--servers", "1"]);
+    let runtime = Runtime::new().unwrap();
+    let expect_fault = |servers: &Servers, words: &str| {
+        until(words, || {
+            let phone = Phone::new(servers, Limits { timeout: Duration::from_millis(500), ..Limits::default() });
+            let error = runtime.block_on(phone.header(Height(0))).err().expect("it accepted a bad certificate");
+            assert!(error.failures().iter().all(|failure| !failure.fault.is_lie()), "{error}");
+            error.failures().iter().any(|it| matches!(&it.fault, Fault::Unreachable(why) if why.contains(words)))
+        })
+    };
+    let elsewhere = Pair::new("elsewhere.example", &PKCS_ECDSA_P256_SHA256, SystemTime::now() + HOUR);
+    expect_fault(&client(&site, 0, &elsewhere.certificate), "neither a public authority nor one in");
+
+    elsewhere.install(&site, "server-0");
+    expect_fault(&client(&site, 0, &elsewhere.certificate), "its certificate is for another host name");
+
+    let expired = Pair::expired();
+    site.kill([0]);
+    expired.install(&site, "server-0");
+    site.serve_aloud(0);
+    expect_fault(&client(&site, 0, &expired.certificate), "its certificate has expired");
+    until("the server warns", || site.read("said-0").contains("the TLS certificate has expired"));
+
+    let plain = Site::openhand(1);
+    let url = plain.network().servers[0].url.replace("http:", "https:");
+    let mistaken = Network { servers: vec![ServerAddress { url }], ..plain.network() };
+    expect_fault(&Servers::new(&mistaken).unwrap(), "it does not speak TLS");
+}
+
+#[test]
+fn a_client_passes_over_servers_whose_handshakes_fail_or_never_end() {
+    let site = site_with_tls(&["--servers", "1", "--mirrors", "1"]);
+    Pair::valid_for(HOUR).install(&site, "mirror-1");
+    until_logged(&site, "mirror-1", "loaded a new TLS certificate");
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut network = site.network();
+    network.servers.push(ServerAddress { url: format!("https://{}", silent.local_addr().unwrap()) });
+    let servers = Servers::new(&network).unwrap();
+    for bad in [1, 2] {
+        let phone = Phone::new(&servers, Limits::default());
+        phone.prefer(bad);
+        assert_eq!(Runtime::new().unwrap().block_on(phone.header(Height(0))).unwrap().warrant.server, 0);
+    }
+}
+
+#[test]
+fn a_server_closes_connections_that_do_not_finish_a_handshake() {
+    let site = site_with_tls(&["--servers", "1"]);
+    let start_of_a_client_hello = [22, 3, 1, 0, 200, 1];
+    let sockets = [&b"GET /v1/status HTTP/1.1\r\n\r\n"[..], &start_of_a_client_hello].map(|bytes| {
+        let mut socket = TcpStream::connect(("127.0.0.1", site.ports.first())).unwrap();
+        socket.set_read_timeout(Some(Duration::from_secs(55))).unwrap();
+        socket.write_all(bytes).unwrap();
+        socket
+    });
+    assert_eq!(site.rows("SELECT name FROM funds"), json!([["Wells"]]));
+    for mut socket in sockets {
+        let mut reply = Vec::new();
+        socket.read_to_end(&mut reply).unwrap();
+        assert!(!reply.starts_with(b"HTTP"));
+    }
 }

@@ -91,6 +91,9 @@ pub struct ServerStatus {
     /// How far ahead its clock is, if it knows that to be wrong.
     #[serde(default)]
     pub clock_error_ms: Option<i64>,
+    /// Whole days until its TLS certificate expires, or -1 once it has.
+    #[serde(default)]
+    pub certificate_days_left: Option<i64>,
     pub height: Option<Height>,
     /// How far it is behind the newest header that it knows a quorum to have signed.
     #[serde(default)]
@@ -105,6 +108,18 @@ pub struct ServerStatus {
     pub read_bytes: u64,
     #[serde(default)]
     pub written_bytes: u64,
+}
+
+impl ServerStatus {
+    /// Returns what to tell an operator about a certificate with so many days left, if that is under two weeks.
+    pub fn certificate_warning(days_left: i64) -> Option<String> {
+        match days_left {
+            ..0 => Some("the TLS certificate has expired".into()),
+            0 => Some("the TLS certificate expires within a day".into()),
+            1..14 => Some(format!("the TLS certificate expires within {} days", days_left + 1)),
+            14.. => None,
+        }
+    }
 }
 
 #[derive(Debug, thiserror::Error)]

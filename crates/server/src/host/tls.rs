@@ -1,10 +1,11 @@
 //! TLS 1.3 on the port that clients use. Validators reach each other on another port, which the engine encrypts.
 
 mod authority;
-mod certificate;
+mod files;
+mod reload;
 
 pub use authority::enable_tls;
-pub use certificate::Files;
+pub use files::Files;
 
 use rustls::{ServerConfig, server::NoServerSessionStorage};
 use std::{io, path::Path, sync::Arc, time::Duration};
@@ -18,7 +19,7 @@ use tokio_rustls::TlsAcceptor;
 use troth_client::tls_provider;
 
 use crate::Error;
-use certificate::Certificate;
+use reload::CurrentCertificate;
 
 /// A client that starts a handshake and never finishes it holds its connection no longer than this.
 const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
@@ -29,7 +30,7 @@ const UNSENT_BYTES_MAX: usize = 16 << 10;
 #[derive(Clone)]
 pub enum Acceptor {
     Plain,
-    Tls(TlsAcceptor),
+    Tls(TlsAcceptor, Arc<CurrentCertificate>),
 }
 
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -42,22 +43,29 @@ impl Acceptor {
         let Some(files) = files else {
             return Ok(Self::Plain);
         };
-        let certificate = Certificate::watch(files.relative_to(dir), runtime)?;
+        let certificate = CurrentCertificate::watch(files.relative_to(dir), runtime)?;
         let mut config = ServerConfig::builder_with_provider(tls_provider().into())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the provider supports TLS 1.3")
             .with_no_client_auth()
-            .with_cert_resolver(certificate);
+            .with_cert_resolver(certificate.clone());
         config.alpn_protocols = vec![b"http/1.1".into()];
         // Resumption saves little CPU and no round trip, and most clients never come back to the same server.
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
-        Ok(Self::Tls(Arc::new(config).into()))
+        Ok(Self::Tls(Arc::new(config).into(), certificate))
+    }
+
+    pub fn certificate_days_left(&self) -> Option<i64> {
+        match self {
+            Self::Plain => None,
+            Self::Tls(_, certificate) => Some(certificate.days_left()),
+        }
     }
 
     /// Runs the whole handshake, if there is one.
     pub async fn accept(&self, socket: TcpStream) -> io::Result<Box<dyn Stream>> {
-        let Self::Tls(tls) = self else {
+        let Self::Tls(tls, _) = self else {
             return Ok(Box::new(socket));
         };
         // The handshake is boxed so that its state does not stay part of the connection's task.

@@ -34,7 +34,10 @@ use troth_model::{
 use utoipa::ToSchema;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use super::usage::{Meter, Usage};
+use super::{
+    tls::Acceptor,
+    usage::{Meter, Usage},
+};
 use crate::{Limits, Refusal, Service, Timing, settings::millis};
 use connections::{Admission, VALIDATOR_CONNECTIONS};
 use encoded::EncodedRequest;
@@ -61,6 +64,9 @@ pub struct Status {
     /// error is negative.
     #[schema(required)]
     pub clock_error_ms: Option<i64>,
+    /// Whole days until its TLS certificate expires, or -1 once it has. It is null without TLS.
+    #[schema(required)]
+    pub certificate_days_left: Option<i64>,
     /// Of its newest header. It has none until it has caught up.
     #[schema(required, value_type = Option<u64>)]
     pub height: Option<Height>,
@@ -79,6 +85,7 @@ pub struct Status {
 struct Api {
     service: Service,
     meter: Meter,
+    acceptor: Acceptor,
     lanes: Arc<Lanes>,
     /// One for each validator, so that neither strangers nor a faulty validator can fill another's.
     state_sync: Vec<Lane>,
@@ -103,7 +110,9 @@ pub async fn serve(
     let server = validators.as_ref().map(|validators| validators.own);
     let lane = |_| Lane::new(&threads.state_sync, VALIDATOR_CONNECTIONS);
     let state_sync = (0..validators.as_ref().map_or(0, Validators::count)).map(lane).collect();
-    let api = Api { service, meter, lanes, state_sync, log_turn: Arc::default(), server, floor_wait, receipt_wait };
+    let acceptor = listener.acceptor();
+    let api =
+        Api { service, meter, acceptor, lanes, state_sync, log_turn: Arc::default(), server, floor_wait, receipt_wait };
     let routes = axum::Router::from(routes())
         .fallback(problem::no_such_path)
         .method_not_allowed_fallback(problem::wrong_method)
@@ -213,6 +222,7 @@ async fn status(State(api): State<Arc<Api>>) -> Json<Status> {
         ready: header.is_some() && !api.service.is_behind() && clock_error_ms.is_none(),
         lag_ms: api.service.lag().map(|lag| lag.as_millis() as u64),
         clock_error_ms,
+        certificate_days_left: api.acceptor.certificate_days_left(),
         height: header.map(|header| header.height),
         time_ms: header.map(|header| header.time),
         header: header.map(|header| header.hash()),

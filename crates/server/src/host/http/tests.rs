@@ -27,6 +27,7 @@ fn api(threads: &Threads) -> Arc<Api> {
         Service::new(Hash::default(), Pending::new(1 << 20, usize::MAX), Feed::new(0), SharedProofs::new(0));
     service.publish(header, &[], Database::open(store, MemoryBudget::of_cache(1 << 20)).unwrap().1);
     Arc::new(Api {
+        acceptor: Acceptor::Plain,
         service,
         meter: Meter::start(&tokio::runtime::Handle::current(), folder.path()),
         lanes: Lanes::new(&threads.handles()),
