@@ -1,6 +1,6 @@
 //! A condition on one table's rows, and its truth for one row. As in SQL, that may be unknown.
 
-use crate::{Cell, ColumnId, Expression, Scalar, Value, row, wire};
+use crate::{Cell, ColumnId, Expression, Scalar, Value, row, sorting, wire};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{cmp::Ordering, fmt, io};
 
@@ -71,7 +71,7 @@ impl Condition {
     }
 
     pub fn among(column: ColumnId, mut values: Vec<Value>) -> Self {
-        values.sort_unstable();
+        sorting::sort(&mut values);
         values.dedup();
         Self::In(column, values)
     }

@@ -39,6 +39,7 @@ pub mod row;
 pub mod seal;
 mod signer;
 mod signing;
+pub mod sorting;
 pub mod state;
 mod strict;
 mod summary;

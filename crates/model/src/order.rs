@@ -1,6 +1,6 @@
 //! Orders of rows, and places in them.
 
-use crate::{Cell, ColumnId, Match, Summary, Table, Value, Versions, row};
+use crate::{Cell, ColumnId, Match, Summary, Table, Value, Versions, row, sorting};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::cmp::{Ordering, Reverse};
 
@@ -117,9 +117,10 @@ impl Order {
 
     /// Sorts by one number for each row, and compares whole rows only where that ties.
     pub fn sort(&self, rows: &mut [Vec<Value>]) {
-        let lead = |row: &Vec<Value>| self.0.first().map(|sort| sort.rank_of(row).lead());
-        rows.sort_by_cached_key(lead);
-        rows.chunk_by_mut(|a, b| lead(a) == lead(b)).for_each(|ties| ties.sort_by(|a, b| self.compare(a, b)));
+        let leads = Vec::from_iter(rows.iter().map(|row| self.0.first().map(|sort| sort.rank_of(row).lead())));
+        let compare = |a: usize, b: usize| leads[a].cmp(&leads[b]).then_with(|| self.compare(&rows[a], &rows[b]));
+        let positions = sorting::sorted_positions(rows.len(), &compare);
+        sorting::permute(rows, positions);
     }
 
     pub fn position(&self, row: &[Cell]) -> Vec<Value> {

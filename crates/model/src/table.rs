@@ -1,6 +1,6 @@
 //! A table: its columns, its indexes and the rules for writing to it.
 
-use crate::{Balance, Condition, Era, Key, KeyPart, Layout, Slot, TableId, Type, Value, wire};
+use crate::{Balance, Condition, Era, Key, KeyPart, Layout, Slot, TableId, Type, Value, sorting, wire};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// A column's place in a row. Every row starts with the two hidden columns that hold its version.
@@ -114,7 +114,7 @@ impl Table {
             let mut columns = [summarised, &self.primary_key, &[ColumnId::SINCE]].concat();
             columns.retain(|&column| column != ColumnId::UNTIL);
             columns.extend((era == Era::History).then_some(ColumnId::UNTIL));
-            columns.sort();
+            sorting::sort(&mut columns);
             columns.dedup();
             Layout { slots: columns.into_iter().map(|column| self.slot(column)).collect() }
         };

@@ -98,7 +98,7 @@ fn a_renewed_certificate_is_served_without_a_restart_and_open_connections_stay()
         renewed.install(&site, folder);
         until_logged(&site, folder, "loaded a new TLS certificate");
         assert!(is_served(&connected), "its connection was opened before the renewal");
-        assert!(!is_served(&connected.apart()));
+        assert!(!is_served(&client(&site, server, old_root)));
         let status = runtime.block_on(client(&site, server, &renewed.certificate).status(0)).unwrap();
         assert_eq!(status.certificate_days_left, Some(100));
     }
@@ -146,7 +146,7 @@ fn a_client_says_what_is_wrong_with_a_certificate_and_calls_nobody_a_liar() {
     let expect_fault = |servers: &Servers, words: &str| {
         until(words, || {
             let phone = Phone::new(servers, Limits { timeout: Duration::from_millis(500), ..Limits::default() });
-            let error = runtime.block_on(phone.header(Height(0))).err().expect("it accepted a bad certificate");
+            let error = runtime.block_on(phone.header(Height(0))).expect_err("it accepted a bad certificate");
             assert!(error.failures().iter().all(|failure| !failure.fault.is_lie()), "{error}");
             error.failures().iter().any(|it| matches!(&it.fault, Fault::Unreachable(why) if why.contains(words)))
         })

@@ -1,6 +1,6 @@
 //! The types of expressions, by PostgreSQL's rules.
 
-use troth_model::{Comparison, Datum, Type, like};
+use troth_model::{Comparison, Datum, Type, like, sorting};
 
 use super::Binder;
 use super::literal::{literal, quoted};
@@ -201,7 +201,7 @@ impl Binder<'_> {
             };
             constants.push(constant);
         }
-        constants.sort();
+        sorting::sort(&mut constants);
         Ok(Formula::In(Box::new(tested), constants))
     }
 

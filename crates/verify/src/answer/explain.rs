@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::mem;
 
-use troth_model::{Catalogue, ColumnId, Condition, Datum, Era, Index, Scan, Table, Type};
+use troth_model::{Catalogue, ColumnId, Condition, Datum, Era, Index, Scan, Table, Type, sorting};
 use troth_sql::{Formula, Heading, Kind, Plan};
 
 use crate::Piece;
@@ -100,12 +100,14 @@ fn reasons(scan: &Scan, keys: &[ColumnId], table: &Table, index: &Index) -> Vec<
         totals.group_by.iter().map(|by| by.column).chain(totals.measures.iter().map(|measure| measure.column()))
     });
     let unknown = |column: &ColumnId| index.layout(Era::History).slot(*column).is_none();
-    let needs: [(BTreeSet<_>, _); 3] = [
+    let needs: [(Vec<_>, _); 3] = [
         (compared.into_iter().filter(unknown).collect(), "to be ruled out"),
         (sorted.filter(unknown).collect(), "to be sorted"),
         (totalled.filter(unknown).collect(), "to be added up"),
     ];
-    let lacks = needs.into_iter().filter(|(columns, _)| !columns.is_empty()).map(|(columns, purpose)| {
+    let lacks = needs.into_iter().filter(|(columns, _)| !columns.is_empty()).map(|(mut columns, purpose)| {
+        sorting::sort(&mut columns);
+        columns.dedup();
         let names: Vec<&str> = columns.iter().map(|column| table.columns[column.index()].name.as_str()).collect();
         format!("{} does not summarise {}, so rows are sent {purpose}", index.name, names.join(" or "))
     });

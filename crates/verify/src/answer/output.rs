@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::mem;
 
-use troth_model::{Cursor, Datum, Group, Undefined};
+use troth_model::{Cursor, Datum, Group, Undefined, sorting};
 use troth_sql::{Operand, Plan, SortKey};
 
 use super::groups::{Total, bytes_of};
@@ -101,7 +101,7 @@ impl Output {
 
     /// Sorts the rows held, and forgets those that can no longer come within the limit.
     pub fn trim(&mut self, plan: &Plan) {
-        self.held.sort_by(|a, b| compare(&plan.order, &a.sort_keys, &b.sort_keys));
+        sorting::sort_by(&mut self.held, |a, b| compare(&plan.order, &a.sort_keys, &b.sort_keys));
         self.held.truncate(self.lacking(plan).and_then(|rows| rows.try_into().ok()).unwrap_or(usize::MAX));
     }
 

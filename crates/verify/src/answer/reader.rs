@@ -7,7 +7,7 @@
 
 use std::mem;
 
-use troth_model::{Comparison, Condition, Cursor, Group, Rows, Scan, Sort, Value, row};
+use troth_model::{Comparison, Condition, Cursor, Group, Rows, Scan, Sort, Value, row, sorting};
 use troth_sql::Plan;
 
 use super::{AnswerBudget, Row, join};
@@ -133,7 +133,7 @@ fn keep_best(best: &mut Vec<Row>, rows: Vec<Row>, wanted: &Rows) {
         *best = rows;
     } else {
         best.extend(rows);
-        best.sort_by(|a, b| wanted.order.compare(&a.values, &b.values));
+        sorting::sort_by(best, |a, b| wanted.order.compare(&a.values, &b.values));
         best.truncate(wanted.limit.and_then(|limit| limit.try_into().ok()).unwrap_or(usize::MAX));
     }
 }
