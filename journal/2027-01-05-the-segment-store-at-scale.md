@@ -20,8 +20,10 @@ each going on from the writes of the last, and the unchanged code ran first and 
 | Both kinds of reading ahead | sequential | on the two steadiest machines, 32,700 and 32,100 rows a second, from 36,000 and 35,700 | about 9% |
 
 Each kind of reading ahead covers for the other. We expected a slow disk to tell them apart, but with the disk limited to 3,000 operations a second
-the difference was again within the noise. Both are kept for now, because the first depends on how blocks are executed, which is about to change.
-One of them should then go.
+the difference was again within the noise. **We kept reading ahead from the forecast, and deleted the other.** Since
+[blocks are ordered first](2027-01-05-order-first.md), no vote waits for the disk, and the executors that matter most are those that lag: the slowest validators, a replay
+and a mirror. The last two hear no gossip, and the first would read seconds too early. The forecast also covers every change, and not only a transaction's first four
+rows, and it needs no threads of its own. We did not measure again after the deletion.
 
 The noise is large. The same code on the same virtual machine wrote 8,400 rows a second at one time and 35,200 at another. One machine was starved
 by its host throughout, and wrote only 2,300 to 4,400 in every variant. Bytes read and written for each row hardly varied, so trust those most.

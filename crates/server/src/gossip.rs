@@ -10,37 +10,20 @@ pub use unchecked::{MESSAGE_BYTES_MAX, Unchecked};
 
 use commonware_p2p::{Recipients, Sender};
 use commonware_runtime::Clock;
-use std::{
-    sync::{Arc, LazyLock},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 use troth_model::SignedTransaction;
 
 use crate::{
     PeerKey, Runtime, Service,
     consensus::{encoded_len, write_transactions},
-    pending::{Added, Pending, TICK},
-    scheduling, signatures,
+    pending::{Pending, TICK},
+    signatures,
 };
 use unchecked::Batch;
 
 /// A batch is closed once it reaches this size.
 const BATCH_BYTES: usize = 1 << 20;
-
-/// Segments are read ahead for this many transactions at a time, in up to this many jobs.
-const READ_TOGETHER: usize = 16;
-const READINGS_MAX: usize = 128;
-/// A row costs about three reads, and each thread waits for one at a time.
-const READER_THREADS: usize = 8;
-const READER_NICENESS: i32 = 10;
-/// They are apart from the threads that execute, so that no block waits behind what a member has merely sent.
-static READERS: LazyLock<rayon::ThreadPool> = LazyLock::new(|| {
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(READER_THREADS).thread_name(|_| "reader".into());
-    pool.start_handler(|_| scheduling::give_way(READER_NICENESS))
-        .build()
-        .expect("the system has a few threads to spare")
-});
 
 #[derive(Clone)]
 pub struct Gossip {
@@ -57,13 +40,11 @@ impl Gossip {
         mut news: mpsc::Receiver<SignedTransaction>,
         mut peers: impl Sender<PublicKey = PeerKey>,
     ) {
-        let readings = Arc::new(());
         while let Some(first) = news.recv().await {
             let (told, mut bytes) = (Vec::from_iter(batch(first, || news.try_recv().ok(), encoded_len)), Vec::new());
             write_transactions(&told, &mut bytes);
             peers.send(Recipients::All, bytes, false);
             self.pending.note_told(&told);
-            self.read_ahead(&told, &readings);
             clock.sleep(self.interval).await;
         }
     }
@@ -76,7 +57,6 @@ impl Gossip {
         unchecked: Unchecked,
         mut heard: mpsc::UnboundedReceiver<Arc<Batch>>,
     ) {
-        let readings = Arc::new(());
         while let Some(first) = heard.recv().await {
             let (now, next, mut new) = (runtime.current(), runtime.current() + self.interval, Vec::new());
             let messages = Vec::from_iter(batch(first, || heard.try_recv().ok(), |message| message.bytes()));
@@ -86,26 +66,15 @@ impl Gossip {
             }
             let transactions = Vec::from_iter(new.iter().map(|&(.., one)| one));
             let signed = signatures::check_new(&transactions, &self.pending, &mut runtime);
-            let mut added = Vec::new();
             for ((peer, signer, transaction), is_signed) in new.into_iter().zip(signed) {
                 if is_signed {
-                    added.extend((self.pending.add(signer, transaction) == Added::New).then(|| transaction.clone()));
+                    self.pending.add(signer, transaction);
                 } else {
                     unchecked.disgrace(peer, now, "a forged or malformed transaction");
                 }
             }
             drop(messages);
-            self.read_ahead(&added, &readings);
             runtime.sleep_until(next).await;
-        }
-    }
-
-    /// Gossip never waits for this, and skips it if the disk is far behind. Damage is left for the block to meet.
-    fn read_ahead(&self, transactions: &[SignedTransaction], under_way: &Arc<()>) {
-        let Ok(newest) = self.service.newest() else { return };
-        for some in transactions.chunks(READ_TOGETHER).take_while(|_| Arc::strong_count(under_way) < READINGS_MAX) {
-            let (some, newest, ticket) = (some.to_vec(), newest.clone(), under_way.clone());
-            READERS.spawn(move || drop((newest.state.read_ahead(&some), ticket)));
         }
     }
 

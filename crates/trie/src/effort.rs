@@ -197,18 +197,6 @@ impl Changed {
     }
 }
 
-impl Root {
-    /// Asks the disk for the image that inserting `key` would need, if any, without waiting for it. With `deletes`, it
-    /// asks for the image that deleting `key` would need.
-    pub fn prefetch(&self, storage: &Storage, key: &[u8], deletes: bool) {
-        if let Some(segment) = self.descend(key)
-            && (deletes || !rule::is_within_one_fold(segment.weight, segment.weight + 1) || segment.is_parked())
-        {
-            segment.prefetch(storage);
-        }
-    }
-}
-
 impl Segment {
     fn is_parked(&self) -> bool {
         self.with_contents(|contents| matches!(contents.tail, Tail::Parked))

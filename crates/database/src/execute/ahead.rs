@@ -5,7 +5,7 @@
 use super::{tables::pinned_primary_key, work};
 use crate::State;
 use troth_model::{
-    Cell, Era, SignedTransaction, Statement, TableId, Transaction,
+    Cell, SignedTransaction, Statement, TableId, Transaction,
     row::{self, Cells},
 };
 use troth_trie::StoreError;
@@ -14,38 +14,16 @@ use troth_trie::StoreError;
 const UNITS_PER_ROW: u64 = 20;
 /// Of one transaction.
 const ROWS_MAX: usize = 64;
-/// Of those that are read for a transaction that may expire, or fail at once, and so pay no more than its least charge.
+/// Of those that are read for a transaction that may fail at once, and so pay no more than its least charge.
 const UNPAID_ROWS_MAX: usize = 4;
 
 impl State {
-    /// Asks the disk for the segments that `transactions` plainly will rebuild. Call it while they wait in the mempool.
-    pub fn read_ahead(&self, transactions: &[SignedTransaction]) -> Result<(), StoreError> {
-        for transaction in transactions.iter().map(SignedTransaction::transaction) {
-            for (table, row) in inserted(self, &transaction).take(UNPAID_ROWS_MAX) {
-                self.prefetch(table, &row, false);
-            }
-            for (table, like) in replaced(self, &transaction).take(UNPAID_ROWS_MAX) {
-                if let Some(old) = self.find(table, &like)? {
-                    self.prefetch(table, &row::decode(&self.catalogue().tables()[usize::from(table.0)], &old)?, true);
-                }
-            }
-        }
-        Ok(())
-    }
-
     /// Caches the rows that a transaction's first updates and deletes name. Statements run one at a time, but this can be done
     /// for a whole block in parallel.
     pub(super) fn cache_replaced_rows(&self, transaction: &Transaction) -> Result<(), StoreError> {
         replaced(self, transaction)
             .take(UNPAID_ROWS_MAX)
             .try_for_each(|(table, like)| self.find(table, &like).map(drop))
-    }
-
-    fn prefetch(&self, table: TableId, row: &[Cell], deletes: bool) {
-        for position in self.0.schema.indexes(table, Era::Live) {
-            let key = self.0.schema.shapes[position].key.of(row, Era::Live);
-            self.0.roots[position].prefetch(&self.0.storage, &key, deletes);
-        }
     }
 }
 

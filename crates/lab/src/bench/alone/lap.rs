@@ -11,7 +11,7 @@ use std::{ops::AddAssign, path::Path, time::Duration};
 pub struct Lap {
     pub seconds: f64,
     pub rows_per_s: f64,
-    /// Of the write path: reading ahead, executing, hashing, freeing, saving, and whatever the store does by itself.
+    /// Of the write path: executing, hashing, freeing, saving, and whatever the store does by itself.
     pub cpu_us_per_row: f64,
     pub read_bytes_per_row: f64,
     /// Linux counts a cached page when it is dirtied, however little of it then reaches the device.

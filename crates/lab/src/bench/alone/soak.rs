@@ -23,14 +23,11 @@ use std::{
     thread,
     time::{Duration, Instant},
 };
-use troth_database::StoreError;
 use troth_model::SignedTransaction;
 use troth_server::Timing;
 
 /// Enough that some can wait for the disk while others keep the cores busy.
 const ASKERS: usize = 32;
-/// As many threads read ahead as in a server.
-const READERS: usize = 8;
 /// Transactions arrive so many at a time, as gossip brings them.
 const BUNDLE_ROWS: u64 = 25;
 const POLL: Duration = Duration::from_millis(10);
@@ -44,8 +41,7 @@ pub struct Soak {
     pub lap: Duration,
 }
 
-/// Gives some transactions, once what they need has been read ahead.
-type Bundle = Receiver<Result<Vec<SignedTransaction>, StoreError>>;
+type Bundle = Vec<SignedTransaction>;
 
 /// The newest state, with the number of writes and of entries that it holds.
 struct Newest {
@@ -131,9 +127,8 @@ impl Run {
         Some(figures(&total))
     }
 
-    /// Makes transactions as they fall due. Like a server, it has others read ahead what those will need.
+    /// Makes transactions as they fall due.
     fn send(&self, queue: SyncSender<Bundle>) -> Result<(), AloneError> {
-        let readers = rayon::ThreadPoolBuilder::new().num_threads(READERS).build().expect("threads can be started");
         let first_write = self.newest().writes;
         let first_time = self.newest().solo.header().time;
         let mut usage = Usage::of_thread();
@@ -147,9 +142,7 @@ impl Run {
             let newest = self.newest();
             let made =
                 transactions(&newest.solo, &self.ledger, first_write + sent..first_write + sent + BUNDLE_ROWS, time);
-            let (done, ready) = mpsc::sync_channel(1);
-            readers.spawn(move || _ = done.send(newest.solo.state().read_ahead(&made).map(|()| made)));
-            if queue.send(ready).is_err() {
+            if queue.send(made).is_err() {
                 break;
             }
             self.count_as_client(&mut usage, |_| ());
@@ -161,9 +154,7 @@ impl Run {
     fn execute(&self, alone: &mut Alone, waiting: Receiver<Bundle>) -> Result<(), AloneError> {
         let mut replaced = Vec::new();
         loop {
-            let bundles = waiting.iter().take(self.bundles_per_block as usize);
-            let bundles = bundles.map(|bundle| bundle.recv().expect("no reader panics"));
-            let block = bundles.collect::<Result<Vec<_>, _>>()?.concat();
+            let block = Vec::from_iter(waiting.iter().take(self.bundles_per_block as usize).flatten());
             // Like a server, it executes nothing while the store is too far behind.
             while alone.solo.database.unsaved_bytes() > 2 * self.unsaved_bytes_max && self.pause() {}
             if self.is_over.load(Relaxed) || block.is_empty() {

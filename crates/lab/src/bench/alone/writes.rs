@@ -12,7 +12,7 @@ use std::{ops::Range, sync::LazyLock, time::Duration};
 use troth_database::Inadmissible;
 use troth_model::{Ending, PublicKey, Signature, SignedTransaction, Statement, Timestamp, Transaction};
 
-/// Milliseconds for a block of [`Self::ROWS`] rows that nothing has read ahead for, with no queries beside it.
+/// Milliseconds for a block of [`Self::ROWS`] rows, with no queries beside it.
 #[derive(Serialize)]
 pub struct LargeBlocks {
     pub executed_ms: Percentiles,
