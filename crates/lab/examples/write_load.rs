@@ -46,6 +46,8 @@ enum Fault {
     Costly,
     /// They propose two blocks in each of their rounds
     Equivocating,
+    /// They show their blocks and votes to half of the servers only
+    Stalling,
     /// They sign headers for half of the servers only
     Withholding,
     /// They order transactions in blocks that allow no work
@@ -72,6 +74,7 @@ fn main() {
             None | Some(Fault::Dead) => None,
             Some(Fault::Costly) => Some(Treachery::CostlyBlocks),
             Some(Fault::Equivocating) => Some(Treachery::Equivocates),
+            Some(Fault::Stalling) => Some(Treachery::Stalls),
             Some(Fault::Withholding) => Some(Treachery::WithholdsSignatures),
             Some(Fault::AllowingNoWork) => Some(Treachery::AllowsNoWork),
         },

@@ -103,7 +103,8 @@ impl Executor {
             };
             self.pending.note_left_out(height, transaction, signer);
         }
-        self.orderer.observe(&executed);
+        self.pending.note_executed(height);
+        self.orderer.observe(block, &executed)?;
         self.service.note_executed(self.replica.header());
         self.service.feed().push(block);
         self.hand_over(included).await;

@@ -46,6 +46,7 @@ pub use host::{
     make_room_for_sockets, rebuild_genesis, run, tls,
 };
 pub use links::{CHANNELS, Links, PeerKey, message_bytes_max, peer_keys};
+pub use relay::whole_proposal;
 pub use runtime::{Context, DiskError, Engine, LogFailure, Machine, Runtime, now};
 pub use server::Server;
 pub use service::{Newest, Position, Refusal, Service};

@@ -5,6 +5,7 @@
 //! always become final, and then be executed. See `journal/2027-01-05-order-first.md`.
 
 mod shares;
+mod suspensions;
 mod validity;
 
 pub use shares::Shares;
@@ -27,7 +28,7 @@ use std::{
     time::Duration,
 };
 use tokio::sync::mpsc;
-use troth_database::{Allowance, Executed};
+use troth_database::{Allowance, Executed, StoreError};
 use troth_model::{Hash, Height, SignedTransaction, Timestamp, TransactionId};
 
 use crate::{
@@ -36,6 +37,7 @@ use crate::{
     consensus::{Block, Head, Slot},
     pending::Pending,
 };
+use suspensions::Suspensions;
 
 /// A leader whose log is further behind proposes no transactions, since it cannot tell which are in the chain already.
 const UNDELIVERED_BLOCKS_MAX: u64 = 16;
@@ -49,6 +51,7 @@ struct Shared {
     pending: Pending,
     certified: Watermark,
     shares: Mutex<Shares>,
+    suspensions: Mutex<Suspensions>,
     /// The height up to which the transactions of final blocks have left `pending`.
     delivered: AtomicU64,
     logged_view: AtomicU64,
@@ -74,6 +77,7 @@ impl Orderer {
             pending,
             certified,
             shares,
+            suspensions: Mutex::default(),
             delivered: saved.0.into(),
             logged_view: 0.into(),
             executor,
@@ -110,24 +114,33 @@ impl Orderer {
         now: Timestamp,
         excluded: Option<&BTreeSet<TransactionId>>,
     ) -> Digested<Block> {
+        let time = now.max(parent.head().time.after(Duration::from_millis(1)));
+        let excluded = excluded.filter(|_| !self.0.suspensions.lock().is_suspended(self.0.server));
         let shares = self.0.shares.lock().clone();
         let allowance = shares.allowance();
         let estimate = |member, transaction: &_| shares.estimate(member, transaction);
         let choose = |excluded| self.0.pending.candidates(self.0.block_bytes, &allowance, excluded, estimate);
-        let transactions = excluded.map(choose).unwrap_or_default();
+        let mut transactions = excluded.map(choose).unwrap_or_default();
+        // Otherwise a member could get this server suspended, by sending transactions that are about to expire.
+        transactions.retain(|transaction| transaction.id().expiry >= time);
         let head = Head {
             epoch: slot.round.epoch().get(),
             view: slot.round.view().get(),
             parent_view: slot.parent.0.get(),
             leader: self.0.server,
             height: parent.head().height.next(),
-            time: now.max(parent.head().time.after(Duration::from_millis(1))),
+            time,
             parent: Hash(slot.parent.1.0),
             body: SignedTransaction::body_hash(&transactions),
             last_filled: parent.last_filled_for_child(),
             allowance: if transactions.is_empty() { Allowance::WHOLE } else { allowance },
         };
         Block::new(head, transactions, slot.leader)
+    }
+
+    /// Whether a proposed block may get this server's first vote. Unlike validity, that changes with time.
+    pub fn is_welcome(&self, block: &Block) -> bool {
+        block.transactions().is_empty() || !self.0.suspensions.lock().is_suspended(block.head().leader)
     }
 
     /// Blocks its thread while it checks signatures.
@@ -149,9 +162,13 @@ impl Orderer {
         self.0.logged_view.load(Ordering::Relaxed)
     }
 
-    /// Learns what members' transactions cost, from a block of any leader.
-    pub fn observe(&self, executed: &Executed) {
+    /// Learns what members' transactions cost, and whether the block's leader has ordered junk.
+    pub fn observe(&self, block: &Block, executed: &Executed) -> Result<(), StoreError> {
+        let Head { leader, time, .. } = *block.head();
+        let junk_bytes = executed.junk_bytes(block.transactions(), time)?;
+        self.0.suspensions.lock().observe(leader, time, junk_bytes);
         self.0.shares.lock().observe(&executed.work, &executed.least_work);
+        Ok(())
     }
 }
 

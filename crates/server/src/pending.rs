@@ -23,8 +23,8 @@ pub const TICK: Duration = Duration::from_millis(100);
 const LATE_TICKS: usize = 10;
 /// Gossip that is more blocks behind than this finds its transactions final, and checks nothing.
 const REMEMBERED_BLOCKS: usize = 4;
-/// Only two blocks with transactions can be uncertified, but this server may lag behind the certificates.
-const ORDERED_BLOCKS_MAX: usize = 8;
+/// Only two blocks with transactions can be uncertified, but this server may hear of their certificates late.
+const EXECUTED_BLOCKS_REMEMBERED: usize = 6;
 
 #[derive(Clone)]
 pub struct Pending(Arc<Mutex<Queue>>);
@@ -38,7 +38,7 @@ struct Queue {
     untold: BTreeSet<TransactionId>,
     /// Of the last few blocks, those whose signatures were checked there. Each block's are sorted by id.
     vouched: VecDeque<Vec<SignedTransaction>>,
-    /// The transactions of the last few final blocks that had any, with their places if they were held. No receipt may
+    /// The transactions of the final blocks that are unexecuted or recent, with their places if they were held. No receipt may
     /// show them yet. If late gossip or an impatient client added them again, they would be proposed again.
     ordered: VecDeque<(Height, BTreeMap<TransactionId, Option<u64>>)>,
     arrived: u64,
@@ -214,9 +214,16 @@ impl Pending {
         if !transactions.is_empty() {
             let place = |one: &SignedTransaction| (one.id(), queue.places.get(&one.id()).map(|&(_, arrival)| arrival));
             queue.ordered.push_front((height, transactions.iter().map(place).collect()));
-            queue.ordered.truncate(ORDERED_BLOCKS_MAX);
         }
         queue.remove_together(transactions);
+    }
+
+    /// Forgets older blocks, whose receipts keep their transactions out from now on. A server that lags must remember all
+    /// that it has yet to execute, or a stranger could replay those transactions to it, and have it order them again.
+    pub fn note_executed(&self, height: Height) {
+        let ordered = &mut self.0.lock().ordered;
+        let unexecuted = ordered.partition_point(|(other, _)| *other > height);
+        ordered.truncate(unexecuted + EXECUTED_BLOCKS_REMEMBERED);
     }
 
     /// For a transaction that is in the final block at `height`, but got no receipt there. If a later block may still

@@ -210,6 +210,7 @@ impl Server {
                 Stock { pending: pending.clone(), unchecked: unchecked.clone() },
             ),
             pending: pending.clone(),
+            orderer: orderer.clone(),
             witness: seat.witness.clone(),
             shelf,
             own,

@@ -27,19 +27,18 @@ impl State {
     }
 }
 
-/// The first of the `decoded` `candidates`, as far as a block could pay for reading ahead. A lying leader may offer many more.
+/// The first of the `candidates`, decoded, as far as a block could pay for reading ahead. A lying leader may offer many more.
 pub fn affordable<'a>(
     state: &State,
-    candidates: &[SignedTransaction],
-    decoded: &'a [Transaction],
-) -> &'a [Transaction] {
+    candidates: impl Iterator<Item = (&'a SignedTransaction, &'a Transaction)>,
+) -> Vec<&'a Transaction> {
     let mut all = 0;
     let fits = |&(candidate, transaction): &(&SignedTransaction, &Transaction)| {
         let rows = inserted(state, transaction).chain(replaced(state, transaction)).count() as u64;
         all += work::least(candidate) + rows * UNITS_PER_ROW;
         all <= work::BLOCK_MAX
     };
-    &decoded[..candidates.iter().zip(decoded).take_while(fits).count()]
+    candidates.take_while(fits).map(|(_, transaction)| transaction).collect()
 }
 
 /// The first rows that it inserts into tables that exist. Nothing else about them has been checked.
@@ -81,7 +80,7 @@ mod tests {
                 vec![Statement::Insert { table: system::keys::TABLE, rows: vec![vec![Value::Int(1)]; rows] }];
             let one =
                 Transaction { signer: key.public(), salt: [0; 16], expiry: Timestamp(0), reads: None, statements };
-            affordable(&state, &vec![one.clone().sign(Hash::default(), &key); 5000], &vec![one; 5000]).len()
+            affordable(&state, std::iter::repeat_n((&one.clone().sign(Hash::default(), &key), &one), 5000)).len()
         };
         assert_eq!(affordable_of_5000(1), 5000);
         let look_ups = affordable_of_5000(ROWS_MAX) * ROWS_MAX;

@@ -60,7 +60,7 @@ type GroupName = (TableId, usize, Vec<Value>);
 
 impl Balances {
     /// Adds up the groups that `candidates` insert into. What fails here is left for the transaction to meet.
-    pub fn foresee(parent: &State, candidates: &[Transaction]) -> Self {
+    pub fn foresee(parent: &State, candidates: &[&Transaction]) -> Self {
         let (tables, mut touched) = (parent.catalogue().tables(), BTreeSet::new());
         for (id, row) in candidates.iter().flat_map(|one| ahead::inserted(parent, one).take(ROWS_FORESEEN)) {
             touched.extend(groups_of(id, &tables[usize::from(id.0)], &row).map(|(name, _)| name));

@@ -2,6 +2,7 @@
 
 use super::{Failure, Signer, rules, tables::Tables};
 use crate::choose::Sought;
+use std::sync::Arc;
 use troth_model::{Cell, Condition, Era, Figure, PublicKey, Reason, Signature, Tally, Value, row, system::keys};
 
 const NAME_BYTES_MAX: usize = 256;
@@ -29,7 +30,8 @@ pub fn authorise(
         Err(Failure::Rejected(Reason::KeyNotProven { key: *key, member: signer.member }))
     } else if tables.get(keys::TABLE, &row)?.is_some() {
         Err(Failure::Rejected(Reason::KeyTaken { key: *key }))
-    } else if was_revoked(tables, key)? {
+    } else if find_revoked(tables, key)?.is_some() {
+        // If a key could come back, so could all that its thief had signed, and another member could claim its past.
         Err(Failure::Rejected(Reason::KeyRevoked { key: *key }))
     } else if has_most_keys(tables, signer.member)? {
         Err(Failure::Rejected(Reason::TooManyKeys { member: signer.member, limit: keys::STAFF_KEYS_MAX }))
@@ -50,10 +52,10 @@ pub fn revoke(tables: &mut Tables, signer: Signer, key: &PublicKey) -> Result<()
     }
 }
 
-/// If a key could come back, so could all that its thief had signed, and another member could claim its past.
-fn was_revoked(tables: &mut Tables, key: &PublicKey) -> Result<bool, Failure> {
+/// The row that a revoked key has left in the history.
+pub fn find_revoked(tables: &mut Tables, key: &PublicKey) -> Result<Option<Arc<[u8]>>, Failure> {
     let named = Condition::equal(keys::KEY, Value::Bytes(key.0.to_vec()));
-    Ok(!tables.search(keys::TABLE, Era::History, Sought::Rows(&named))?.rows(&named, 1)?.is_empty())
+    Ok(tables.search(keys::TABLE, Era::History, Sought::Rows(&named))?.rows(&named, 1)?.pop())
 }
 
 /// The count comes from the summaries of the index by member. It includes the member's own key.

@@ -5,6 +5,7 @@ mod ahead;
 mod claims;
 mod conflict;
 mod effort;
+mod junk;
 mod keys;
 pub(crate) mod price;
 pub(crate) mod rules;
@@ -62,18 +63,16 @@ pub fn block(
 ) -> Result<Executed, StoreError> {
     let height = parent.height().next();
     let decoded: Vec<_> = candidates.par_iter().with_min_len(16).map(SignedTransaction::transaction).collect();
-    let likely = ahead::affordable(parent, candidates, &decoded);
-    let admit = |(n, candidate)| {
-        if let Some(transaction) = likely.get::<usize>(n) {
-            parent.cache_replaced_rows(transaction)?;
-        }
-        parent.admits(candidate, time)
-    };
-    let numbered = candidates.par_iter().enumerate().with_min_len(16);
-    let (signers, balances) =
-        rayon::join(|| numbered.map(admit).collect::<Result<Vec<_>, _>>(), || Balances::foresee(parent, likely));
+    let admit = |candidate| parent.admits(candidate, time);
+    let signers = candidates.par_iter().with_min_len(16).map(admit).collect::<Result<Vec<_>, _>>()?;
+    // Reading ahead is not charged, so a leader must not get it for transactions that no member has signed.
+    let admitted = (0..candidates.len()).filter(|&n| signers[n].is_ok()).map(|n| (&candidates[n], &decoded[n]));
+    let likely = ahead::affordable(parent, admitted);
+    let cache_rows = || likely.par_iter().with_min_len(16).try_for_each(|one| parent.cache_replaced_rows(one));
+    let (cached, balances) = rayon::join(cache_rows, || Balances::foresee(parent, &likely));
+    cached?;
 
-    let (mut tables, mut spending, signers) = (Tables::new(parent), Spending::within(allowance), signers?);
+    let (mut tables, mut spending) = (Tables::new(parent), Spending::within(allowance));
     tables.network = parent_header.network;
     tables.balances = balances;
     let left_out = run_in_turn(&mut tables, &mut spending, height, time, candidates, &decoded, signers)?;

@@ -15,12 +15,15 @@ use commonware_cryptography::{blake3::Digest, ed25519::PrivateKey};
 use commonware_p2p::{Channel, Recipients, simulated::SplitOrigin};
 use std::time::Duration;
 use troth_database::Allowance;
-use troth_model::{Founding, Hash, HeaderDomain, HeaderId, Height, SecretKey, Timestamp, wire};
+use troth_model::{
+    Founding, Hash, HeaderDomain, HeaderId, Height, SecretKey, SignedTransaction, Statement, TableId, Timestamp,
+    Transaction, Value, wire,
+};
 use troth_server::{Head, HeaderMessage, Limits, PeerKey, now};
 
 use super::{
     watch::{Vote, signed_header},
-    wires::{BLOCKS, GOSSIP, HEADERS, Tap, VOTES, head_of},
+    wires::{BLOCKS, CLOCK_PROBES, GOSSIP, HEADERS, INQUIRIES, Tap, VOTES, head_of},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,17 +46,20 @@ pub enum Treachery {
     WithholdsSignatures,
     /// It orders what is pending, in valid blocks that allow no work, so that nothing in them gets a receipt.
     AllowsNoWork,
+    /// Each of its blocks is one large transaction, which it has signed with a key that is no member's.
+    OrdersJunk,
 }
 
 pub struct Traitor {
     treachery: Treachery,
+    network: Hash,
     keys: Scheme,
     header_key: SecretKey,
     header_domain: HeaderDomain,
 }
 
 impl Treachery {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Equivocates,
         Self::Twins,
         Self::Censors,
@@ -63,6 +69,7 @@ impl Treachery {
         Self::CostlyBlocks,
         Self::WithholdsSignatures,
         Self::AllowsNoWork,
+        Self::OrdersJunk,
     ];
 
     /// The limits that its honest code runs with.
@@ -81,7 +88,7 @@ impl Traitor {
         let header_key = SecretKey::from_seed(key.seed());
         let key = PrivateKey::decode(key.seed().to_vec()).expect("any 32 bytes are a key");
         let keys = Scheme::signer(&founding.namespace(), servers, key).expect("it is a server's key");
-        Self { treachery, keys, header_key, header_domain: HeaderDomain::new(founding) }
+        Self { treachery, network: founding.id(), keys, header_key, header_domain: HeaderDomain::new(founding) }
     }
 
     pub fn has_twin(&self) -> bool {
@@ -107,18 +114,20 @@ impl Traitor {
         match (self.treachery, channel) {
             (Twins, _) => Some(tap.on_side(twin == SplitOrigin::Primary, to)),
             (Censors | CostlyBlocks, GOSSIP) => None,
+            // Without these it would never begin to vote, and so would pass for dead.
+            (Stalls, INQUIRIES | CLOCK_PROBES) => Some(to.clone()),
             (Stalls, _) => matches!(channel, VOTES | BLOCKS).then(|| tap.on_side(true, to)),
             (Equivocates, BLOCKS) => {
                 self.propose(tap, tap.on_side(false, to), bytes);
                 Some(tap.on_side(true, to))
             }
             (Equivocates, _) if is_own_vote => Some(tap.on_side(true, to)),
-            (FalseTimes | AllowsNoWork, BLOCKS) => {
+            (FalseTimes | AllowsNoWork | OrdersJunk, BLOCKS) => {
                 let block = self.propose(tap, to.clone(), bytes);
                 tap.shared.watch.lock().false_blocks.extend((self.treachery == FalseTimes).then_some(block));
                 None
             }
-            (FalseTimes | AllowsNoWork, _) if is_own_vote => None,
+            (FalseTimes | AllowsNoWork | OrdersJunk, _) if is_own_vote => None,
             (FalseRoots, HEADERS) => {
                 signed_header(bytes).into_iter().for_each(|header| self.sign_falsely(tap, header));
                 None
@@ -131,11 +140,17 @@ impl Traitor {
     /// Sends a changed copy of `block`, with both votes for it.
     fn propose(&self, tap: &Tap, to: Recipients<PeerKey>, block: &[u8]) -> Digest {
         let (head, rest) = head_of(block);
-        let head = self.falsify(head, now(&tap.true_clock));
-        tap.shared.watch.lock().saw_proposal(&head);
+        let mut head = self.falsify(head, now(&tap.true_clock));
         let mut forgery = Vec::new();
-        wire::put_bytes(&mut forgery, &wire::encode(&head));
-        forgery.extend(rest);
+        if self.treachery == Treachery::OrdersJunk {
+            let junk = [self.junk(head.time)];
+            head.body = SignedTransaction::body_hash(&junk);
+            forgery = troth_server::whole_proposal(head.clone(), &junk);
+        } else {
+            wire::put_bytes(&mut forgery, &wire::encode(&head));
+            forgery.extend(rest);
+        }
+        tap.shared.watch.lock().saw_proposal(&head);
         tap.send(BLOCKS, to.clone(), forgery);
 
         let (round, digest) = (Round::new(Epoch::new(head.epoch), View::new(head.view)), Digest(head.hash().0));
@@ -158,6 +173,14 @@ impl Traitor {
             (Treachery::AllowsNoWork, _) => Head { allowance: Allowance { block: 0, ..head.allowance }, ..head },
             _ => Head { time: head.time.after(Duration::from_millis(1)), ..head },
         }
+    }
+
+    fn junk(&self, time: Timestamp) -> SignedTransaction {
+        let signer = self.header_key.public();
+        let statements =
+            vec![Statement::Insert { table: TableId(0), rows: vec![vec![Value::Bytes(vec![0; 50_000])]; 2] }];
+        Transaction { signer, salt: [0; 16], expiry: time.after(Duration::from_secs(60)), reads: None, statements }
+            .sign(self.network, &self.header_key)
     }
 
     fn sign_falsely(&self, tap: &Tap, header: HeaderId) {

@@ -10,6 +10,7 @@ mod inquiry;
 mod leaders;
 mod log;
 mod notebook;
+mod passing_over;
 mod rejoin;
 mod witness;
 
@@ -51,6 +52,7 @@ use application::Application;
 use inquiry::{Decision, Inquiry};
 use leaders::LeaderWatch;
 use notebook::Notebook;
+use passing_over::PassingOver;
 use rejoin::Rejoin;
 use witness::Finalization;
 
@@ -183,13 +185,14 @@ impl Seat {
         let (timing, scheme) = (self.timing, self.scheme.clone().open_above(application.silent_through));
         // Deferred checks a block while its first votes gather, and withholds the final vote until that is done.
         let deferred = Deferred::new(runtime.child("application"), application, log.mailbox(), self.epochs.clone());
+        let leaders = LeaderWatch::new(self.chain.clone(), self.faults);
         let config = simplex::Config {
             scheme,
             elector: RoundRobin::<Blake3>::default(),
             blocker,
-            automaton: deferred.clone(),
+            automaton: PassingOver { automaton: deferred.clone(), leaders: leaders.clone() },
             relay: deferred.clone(),
-            reporter: Reporters::from((Reporters::from((deferred, witness)), LeaderWatch::new(self.chain.clone()))),
+            reporter: Reporters::from((Reporters::from((deferred, witness)), leaders)),
             track_historical_votes: false,
             strategy: Sequential,
             partition: self.partition(JOURNAL),

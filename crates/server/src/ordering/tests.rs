@@ -162,3 +162,32 @@ fn a_members_transactions_are_proposed_at_what_its_last_ones_cost() {
     leader.orderer.0.shares.lock().observe(&[(0, 4)].into(), &[(0, 1)].into());
     assert_eq!(leader.lead(&all).len() as u64, (2 * Limits::default().member_work).div_ceil(4 * least));
 }
+
+#[test]
+fn a_leader_orders_nothing_that_expires_before_its_block_is_dated() {
+    let mut leader = Fixture::new();
+    leader.lead(&[]);
+    assert_eq!(leader.lead(&[1, 2].map(transaction)), [transaction(2)]);
+}
+
+#[test]
+fn a_server_that_lags_takes_no_replay_of_what_it_has_yet_to_execute() {
+    let pending = Fixture::new().pending;
+    let replay = |height| pending.add(member(0), &transaction(SOON + height));
+    (1..=60).for_each(|height| pending.note_final(Height(height), &[transaction(SOON + height)]));
+    pending.note_executed(Height(10));
+    assert!((8..=60).all(|height| replay(height) == Added::AlreadyHeld));
+    assert_eq!(replay(1), Added::New);
+}
+
+#[test]
+fn a_suspended_leader_proposes_and_is_allowed_only_empty_blocks() {
+    let mut leader = Fixture::new();
+    let [one, two] = some();
+    leader.lead(&[one]);
+    leader.orderer.0.suspensions.lock().observe(0, Timestamp(1), 100_000);
+    assert_eq!(leader.lead(std::slice::from_ref(&two)), []);
+    assert_eq!([1, 2].map(|height| leader.orderer.is_welcome(leader.branch[height].inner())), [false, true]);
+    leader.orderer.0.suspensions.lock().observe(1, Timestamp(40_000), 0);
+    assert_eq!(leader.lead(&[]), [two]);
+}

@@ -101,6 +101,13 @@ impl List {
     }
 }
 
+/// The bytes of a list that carries all its transactions. Tests use it to play a leader.
+pub fn whole_proposal(head: Head, transactions: &[SignedTransaction]) -> Vec<u8> {
+    let salt = Salt::default();
+    let names = transactions.iter().map(|one| Name::of(one, &salt)).collect();
+    List { head, salt, names, carried: transactions.into() }.encode()
+}
+
 impl Ask {
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = wire::encode(&self.view);

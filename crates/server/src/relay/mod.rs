@@ -14,7 +14,7 @@ mod turn;
 
 pub use assembly::{Assembly, Step};
 pub use gathering::Stock;
-pub use messages::{ASK_BYTES_MAX, NAMES_BYTES_MAX};
+pub use messages::{ASK_BYTES_MAX, NAMES_BYTES_MAX, whole_proposal};
 pub use shelf::Shelf;
 
 use commonware_p2p::{Message, Receiver, Recipients, Sender};
@@ -23,7 +23,7 @@ use rand::RngExt;
 use std::time::Duration;
 use tokio::sync::mpsc;
 
-use crate::{PeerKey, Runtime, consensus::Witness, pending::Pending};
+use crate::{PeerKey, Runtime, consensus::Witness, ordering::Orderer, pending::Pending};
 use messages::Ask;
 use shelf::Own;
 use turn::Turn;
@@ -35,6 +35,7 @@ const RETRY: Duration = Duration::from_millis(5);
 pub struct Relay {
     pub assembly: Assembly,
     pub pending: Pending,
+    pub orderer: Orderer,
     pub witness: Witness,
     pub shelf: Shelf,
     pub own: mpsc::UnboundedReceiver<Own>,
@@ -96,8 +97,11 @@ impl Relay {
                 tracing::debug!(view = ask.view, lacking, of = ask.lacking.len(), "asked the leader");
                 asks.send(Recipients::One(leader), ask.encode(), true);
             }
-            Some(Step::Deliver(leader, block)) => self.shelf.put(leader, block),
-            None => {}
+            // The engine casts its first vote for any block that it finds on the shelf.
+            Some(Step::Deliver(leader, block)) if self.orderer.is_welcome(block.inner()) => {
+                self.shelf.put(leader, block)
+            }
+            Some(Step::Deliver(..)) | None => {}
         }
     }
 }

@@ -1,0 +1,56 @@
+//! Keeps a faulty leader from filling every block log with junk: transactions that can get no receipt.
+//!
+//! A vote reads no state, so it cannot tell junk. The executor can, a moment later. A leader whose blocks have held too much
+//! is *suspended*: only its empty blocks get a first vote. Servers need not agree on that, since a vote may always be
+//! withheld, and a block that a quorum has voted for is fetched and judged like any other.
+
+use std::{collections::BTreeMap, time::Duration};
+use troth_model::Timestamp;
+
+/// So in the long run a leader can order 1,000 bytes of junk a second.
+const DEBT_PER_BYTE: Duration = Duration::from_millis(1);
+/// A leader is suspended while its debt is greater. An honest one orders no junk, except by a rare race.
+const DEBT_MAX: Duration = Duration::from_secs(64);
+
+#[derive(Default)]
+pub struct Suspensions {
+    /// The date of the last block that was executed.
+    now: Timestamp,
+    /// By leader, the date at which its debt will have run out.
+    debt_ends: BTreeMap<u16, Timestamp>,
+}
+
+impl Suspensions {
+    /// Takes each final block, once it has been executed.
+    pub fn observe(&mut self, leader: u16, time: Timestamp, junk_bytes: usize) {
+        self.now = time;
+        let debt_end = self.debt_ends.entry(leader).or_default();
+        *debt_end = time.max(*debt_end).after(DEBT_PER_BYTE * junk_bytes as u32);
+        if let Some(time_left) = self.time_left(leader).filter(|_| junk_bytes > 0) {
+            let seconds = time_left.as_secs();
+            tracing::warn!(leader, junk_bytes, seconds, "a leader has ordered junk, and may propose only empty blocks");
+        }
+    }
+
+    pub fn is_suspended(&self, leader: u16) -> bool {
+        self.time_left(leader).is_some()
+    }
+
+    fn time_left(&self, leader: u16) -> Option<Duration> {
+        self.debt_ends.get(&leader)?.since(self.now).checked_sub(DEBT_MAX)
+    }
+}
+
+#[test]
+fn a_leader_that_orders_all_the_junk_it_can_averages_a_thousand_bytes_a_second() {
+    let mut suspensions = Suspensions::default();
+    let day_s = 24 * 3600;
+    let mut total = 0;
+    for second in 0..day_s {
+        let junk = if suspensions.is_suspended(1) { 0 } else { 4 << 20 };
+        suspensions.observe(1, Timestamp(1000 * second as u64), junk);
+        assert!(!suspensions.is_suspended(2));
+        total += junk;
+    }
+    assert!((1000 * day_s..1000 * day_s + 64_000 + (4 << 20)).contains(&total), "{total}");
+}
