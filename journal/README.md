@@ -11,7 +11,7 @@ numbers, what failed, and the limits of what was measured.
 | [executing.md](executing.md) | Where a block's CPU goes; pages packed as they are merged, each in one allocation; what runs on one thread, and what caps the rows a second |
 | [proving.md](proving.md) | Where a warm query's time goes, and what was done about it |
 | [pieces.md](pieces.md) | Large answers in pieces, each ended by a cursor of the server's choice |
-| [engine.md](engine.md) | Commonware for consensus, with blocks executed before the final vote |
+| [engine.md](engine.md) | Commonware for consensus. At first, blocks were executed before the final vote |
 | [quorum.md](quorum.md) | 9 of 12 servers sign, because 7 is unsafe |
 | [signatures.md](signatures.md) | Ed25519 by the ZIP-215 rules, and BLAKE3 |
 | [rejoining.md](rejoining.md) | A snapshot is a query, and a gate keeps a server with an old disk from voting twice |
@@ -21,6 +21,8 @@ numbers, what failed, and the limits of what was measured.
 | [simulation.md](simulation.md) | The real server in storms of faults and traitors, from a seed, and the bugs that they found |
 | [2027-01-05-the-simulation-charges-for-execution.md](2027-01-05-the-simulation-charges-for-execution.md) | Unequal machines and slow spells in simulated time; a load of writes, and how many of them fail |
 | [2027-01-05-order-first.md](2027-01-05-order-first.md) | Consensus orders transactions and never waits for execution; headers are signed afterwards. Built and simulated, and not yet compared on real machines |
+| [2027-01-05-suspend-leaders-that-order-junk.md](2027-01-05-suspend-leaders-that-order-junk.md) | The executor counts what a leader should never have ordered, and its peers then vote only for its empty blocks |
+| [2027-01-05-pass-over-leaders-that-keep-losing.md](2027-01-05-pass-over-leaders-that-keep-losing.md) | The proposals of up to f leaders are dropped at once; shuffled leaders and shorter timeouts did less |
 | [store.md](store.md) | Replaced by segments. fjall, for its build, though RocksDB ran better in a soak; reads that wait for no compaction |
 | [compaction.md](compaction.md) | Replaced by segments. fjall's tree without fjall: every save goes into files, and hot pages die in a level of their own |
 | [memory.md](memory.md) | Where a server's memory goes, and what it gives up when there is little |
@@ -37,9 +39,9 @@ numbers, what failed, and the limits of what was measured.
 | [2027-01-05-evict-the-slowest-and-hold-only-bytes.md](2027-01-05-evict-the-slowest-and-hold-only-bytes.md) | Bounds on memory, connections and peer channels; state sync under attack; a search for costly requests |
 | [scheduling.md](scheduling.md) | Short slices of a core for the threads that others wait for |
 | [query-cost.md](query-cost.md) | Where a server's time for a query goes; bare pages, shared proofs; the size of the cache |
-| [speculative-states.md](speculative-states.md) | One task executes every block; the block log is the write-ahead log; slow blocks shrink |
-| [previews.md](previews.md) | A leader says what it is executing, so that voters execute it at the same time; blocks are sized by measured pace |
-| [relay.md](relay.md) | Previews and blocks name the transactions that gossip has brought, so each crosses the network once |
+| [speculative-states.md](speculative-states.md) | Replaced by ordering first. One task executes every block; the block log is the write-ahead log; slow blocks shrink |
+| [previews.md](previews.md) | Replaced by ordering first. A leader says what it is executing, so that voters execute it at the same time; blocks are sized by measured pace |
+| [relay.md](relay.md) | Blocks name the transactions that gossip has brought, so each crosses the network once |
 | [pending-transactions.md](pending-transactions.md) | A transaction is sent once to every server, and its signature is checked once on each |
 | [2027-01-05-postgresql-decides-what-sql-means.md](2027-01-05-postgresql-decides-what-sql-means.md) | Decimals, integer widths and dates with PostgreSQL's meaning; PostgreSQL as a second oracle |
 | [agreement.md](agreement.md) | 100,000 random queries and a real ledger, compared with SQLite |

@@ -1,5 +1,7 @@
 # The consensus engine: Commonware
 
+**Partly superseded** by [ordering first](2027-01-05-order-first.md). The engine is the same, but a block is now executed only once it is final.
+
 **Decision.** Blocks are agreed by Commonware 2026.10.0: `simplex` with round-robin leaders, and `marshal` with its
 `Deferred` wrapper. Servers execute a block before they vote to finalise it. We write no consensus.
 

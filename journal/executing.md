@@ -1,5 +1,7 @@
 # Executing a block
 
+This was measured before [ordering first](2027-01-05-order-first.md) and [the store of segments](2027-01-05-segments-with-tails.md). Previews, and reading ahead after gossip, are deleted.
+
 **A block takes about 28% less CPU than it did; the aim was a third.** Roots, counted work and stored bytes are unchanged.
 Every server executes every transaction, so this is the largest cost of the [peak](peak.md) that is our own.
 

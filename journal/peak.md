@@ -1,5 +1,7 @@
 # The peak
 
+This was measured before [ordering first](2027-01-05-order-first.md). Previews and block sizing are deleted.
+
 **The peak was carried on quick machines, unless memory was capped. On [slower ones](#slower-machines) it is not.** [performance.md](../docs/performance.md) has the figures, and this
 has the way there. All are from single runs of about a minute, at 16M rows.
 

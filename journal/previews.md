@@ -1,5 +1,7 @@
 # Previews: voters execute a block while its leader does
 
+**Superseded** by [ordering first](2027-01-05-order-first.md). Previews, early previews and block sizing are deleted.
+
 ## The problem
 
 A header holds the root of the state after its block. So the leader executed a block, sent it, and only then did the voters

@@ -1,5 +1,7 @@
 # The relay: a transaction crosses the network once
 
+**Partly superseded** by [ordering first](2027-01-05-order-first.md). Previews and outlines are deleted, and the block itself travels as a list.
+
 ## The problem
 
 With [previews](previews.md), a transaction reached each server three times: by gossip, in the preview and in the block. It was decoded

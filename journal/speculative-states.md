@@ -1,5 +1,7 @@
 # States before they are final: one executor, and the log as the write-ahead log
 
+**Superseded** by [ordering first](2027-01-05-order-first.md): only final blocks are executed, and blocks are not sized by time. The block log is still the write-ahead log.
+
 **Decision.** One task executes every block, a job at a time, and keeps the state after each until its branch is final or
 abandoned. Final states are saved every 3 s, and only then are their blocks acknowledged to the log.
 

@@ -43,8 +43,8 @@ impl Database {
         self.progress().header.clone()
     }
 
-    /// Makes the state after a block dated `time`, whose parent has this state and header. It changes nothing, so the
-    /// block need not be final. The caller checks signatures.
+    /// Makes the state after a block dated `time`, whose parent has this state and header. Nothing is saved until
+    /// that state is finalised. The caller checks signatures.
     ///
     /// A candidate that is left out gets no receipt, and has no effect on the rest.
     pub fn execute(
