@@ -20,6 +20,8 @@ struct faults {
     int64_t read_error, write_error, sync_error;
     // How many such calls succeed first.
     int64_t calls_spared;
+    // While this is not 0, a sync of the state does not return.
+    int64_t saves_hang;
 };
 
 static struct faults none, *faults = &none;
@@ -44,12 +46,15 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
     return result;
 }
 
-// A fault strikes once. So a second try would succeed, as it does on Linux after a sync has lost data.
-static int fails(int64_t *error, int file) {
-    if (!__atomic_load_n(error, __ATOMIC_RELAXED)) return 0;
+static int is_in(const char *folder, int file) {
     char link[32], path[4096] = {0};
     snprintf(link, sizeof link, "/proc/self/fd/%d", file);
-    if (readlink(link, path, sizeof path - 1) < 0 || !strstr(path, "/data/log/")) return 0;
+    return readlink(link, path, sizeof path - 1) >= 0 && strstr(path, folder);
+}
+
+// A fault strikes once. So a second try would succeed, as it does on Linux after a sync has lost data.
+static int fails(int64_t *error, int file) {
+    if (!__atomic_load_n(error, __ATOMIC_RELAXED) || !is_in("/data/log/", file)) return 0;
     if (__atomic_fetch_sub(&faults->calls_spared, 1, __ATOMIC_RELAXED) > 0) return 0;
     return errno = __atomic_exchange_n(error, 0, __ATOMIC_RELAXED);
 }
@@ -67,5 +72,6 @@ ssize_t pwritev2(int file, const struct iovec *parts, int count, off_t offset, i
 }
 
 int fdatasync(int file) {
+    while (__atomic_load_n(&faults->saves_hang, __ATOMIC_RELAXED) && is_in("/data/state/", file)) usleep(10000);
     return fails(&faults->sync_error, file) ? -1 : REAL(fdatasync)(file);
 }

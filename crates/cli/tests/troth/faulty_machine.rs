@@ -12,9 +12,10 @@ pub enum Fault {
     WriteError,
     SyncError,
     CallsSpared,
+    SavesHang,
 }
 
-const FAULTS_BYTES: u64 = 5 * 8;
+const FAULTS_BYTES: u64 = 6 * 8;
 
 impl Site {
     /// Takes effect at once, or when server or mirror `n` is started on a faulty machine.

@@ -14,7 +14,7 @@ use std::{
 use tempfile::TempDir;
 use troth_client::{Limits, Phone, Servers};
 use troth_lab::cluster::Ports;
-use troth_model::{Network, SecretKey};
+use troth_model::{Network, SecretKey, ServerAddress};
 
 /// Long enough for a busy machine. Only a test that fails waits it out.
 const PATIENCE: Duration = Duration::from_secs(55);
@@ -142,6 +142,22 @@ impl Site {
 
     pub fn network(&self) -> Network {
         serde_json::from_str(&self.read("net/network.json")).unwrap()
+    }
+
+    /// Has a stopped server fetch its state from these URLs, one for each server. It votes with its true peers as before.
+    pub fn redirect_state_sync(&self, server: usize, urls: impl IntoIterator<Item = String>) {
+        let file = format!("net/server-{server}/network.json");
+        let mut network = self.network();
+        network.servers = urls.into_iter().map(|url| ServerAddress { url }).collect();
+        self.write(&file, serde_json::to_string(&network).unwrap());
+    }
+
+    /// Replaces one line of a stopped server's `settings.toml`.
+    pub fn set(&self, server: usize, setting: &str, value: u64) {
+        let file = format!("net/server-{server}/settings.toml");
+        let settings = self.read(&file);
+        let old = settings.lines().find(|line| line.starts_with(&format!("{setting} = "))).unwrap();
+        self.write(&file, settings.replace(old, &format!("{setting} = {value}")));
     }
 
     pub fn phone(&self) -> Phone {

@@ -114,9 +114,7 @@ fn a_damaged_block_is_mended_when_a_peer_asks_for_it() {
 fn a_damaged_block_is_mended_when_a_mirror_asks_for_it() {
     let mut site = site();
     site.kill([0]);
-    let settings = site.read("net/server-0/settings.toml");
-    let forgetful = |line: &str| if line.starts_with("feed_bytes") { "feed_bytes = 0".into() } else { line.to_owned() };
-    site.write("net/server-0/settings.toml", Vec::from_iter(settings.lines().map(forgetful)).join("\n"));
+    site.set(0, "feed_bytes", 0);
     site.serve_aloud(0);
     from_server_0(&site, EVERYTHING);
     let url = site.network().servers[0].url.clone();

@@ -30,11 +30,11 @@ fn site() -> Site {
     site
 }
 
-fn url(site: &Site, n: u16) -> String {
+pub fn url(site: &Site, n: u16) -> String {
     format!("http://127.0.0.1:{}", site.ports.first() + n)
 }
 
-fn said(site: &Site, mirror: u16) -> String {
+pub fn said(site: &Site, mirror: u16) -> String {
     site.read(&format!("said-{mirror}"))
 }
 
@@ -49,7 +49,7 @@ pub fn status(site: &Site, n: u16) -> Value {
     response.map_or(Value::Null, |response| serde_json::from_slice(&response.body).unwrap())
 }
 
-fn wait_for_blocks(site: &Site, blocks: u64) {
+pub fn wait_for_blocks(site: &Site, blocks: u64) {
     let height = || status(site, 0)["height"].as_u64();
     until("server 0 answers", || height().is_some());
     let wanted = height().unwrap() + blocks;
@@ -58,7 +58,7 @@ fn wait_for_blocks(site: &Site, blocks: u64) {
 
 /// It alone takes a write, and then proves what the voters do, under a reading of a new nonce.
 #[track_caller]
-fn assert_serves(site: &Site, mirror: u16, id: u64) {
+pub fn assert_serves(site: &Site, mirror: u16, id: u64) {
     until("the mirror has caught up", || status(site, mirror)["ready"] == true);
     let (voter, mirror) = (url(site, 0), url(site, mirror));
     site.sql_with(&["--server", &mirror], &payment(id, 1, 7, 500)).expect("committed");

@@ -16,7 +16,7 @@ use std::{
 use tokio::time::{sleep, timeout};
 use troth_client::{Limits, Phone, Servers};
 use troth_database::{Damage, MemoryBudget, Repair, StoreError};
-use troth_model::{Moment, Query, row, system};
+use troth_model::{Height, Moment, Query, row, system};
 use troth_trie::DiskStore;
 
 use super::{blocking, part};
@@ -57,7 +57,7 @@ pub async fn repair(dir: &Path, peers: &Servers, budget: MemoryBudget) -> Result
     let began = Instant::now();
     let folder = dir.join(STATE);
     wait_until_released(&folder).await;
-    let (mut repair, damaged, versions) = blocking(move || {
+    let (mut repair, mut damaged, versions) = blocking(move || {
         let repair = Repair::open(Arc::new(DiskStore::open(&folder)?), budget)?;
         let damaged = repair.scrub()?;
         let versions = repair.versions()?;
@@ -72,23 +72,30 @@ pub async fn repair(dir: &Path, peers: &Servers, budget: MemoryBudget) -> Result
         return Err(RepairError::TooManySegments(damaged.len()));
     }
 
-    tracing::info!(segments = damaged.len(), "fetching damaged segments from peers");
+    let segments = damaged.len();
+    tracing::info!(segments, "fetching damaged segments from peers");
     let fetcher = Fetcher { peers, rows_max, rows: 0.into(), wire_bytes: 0.into() };
-    // Peers that are down are a reason to wait, since a state sync would need them too.
-    part::ask(&fetcher.phone(), Moment::Height(repair.height()), part::survey(system::keys::TABLE, None)).await?;
-    // Saving between batches bounds the memory of the new images, and keeps what is done if the server is stopped.
-    for batch in damaged.chunks(64 * SEGMENTS_AT_ONCE) {
-        let fetches = Vec::from_iter(batch.iter().map(|damage| fetcher.lost_rows(&repair, damage)));
-        let fetched: Vec<_> = stream::iter(fetches).buffered(SEGMENTS_AT_ONCE).collect().await;
-        for (damage, rows) in batch.iter().zip(fetched) {
-            if !repair.restore(damage, &rows?) {
-                return Err(RepairError::WrongRows);
-            }
+    // The saved height may have no certificate, and get none without this server. Most segments were the same a few blocks
+    // earlier, and each one's seal tells. Only the others wait for the saved height.
+    let certified = fetcher.wait_for(Moment::Now).await?;
+    let saved = repair.height();
+    if certified < saved {
+        (repair, damaged) = fetcher.restore(repair, damaged, certified).await?;
+        if !damaged.is_empty() {
+            tracing::warn!(
+                "{} segments have changed since height {certified}, and wait for peers to reach {saved}",
+                damaged.len()
+            );
         }
-        repair = blocking(move || Ok(repair.save().map(|()| repair)?)).await?;
+    }
+    if !damaged.is_empty() {
+        fetcher.wait_for(Moment::Height(saved)).await?;
+        if !fetcher.restore(repair, damaged, saved).await?.1.is_empty() {
+            return Err(RepairError::WrongRows);
+        }
     }
     let bytes = fetcher.wire_bytes.into_inner();
-    tracing::info!(segments = damaged.len(), bytes, took = ?began.elapsed(), "repaired the state");
+    tracing::info!(segments, bytes, took = ?began.elapsed(), "repaired the state");
     Ok(())
 }
 
@@ -126,8 +133,39 @@ impl Fetcher<'_> {
         Phone::new(self.peers, Limits { max_age: Duration::MAX, ..Limits::default() })
     }
 
-    async fn lost_rows(&self, repair: &Repair, damage: &Damage) -> Result<Vec<Vec<u8>>, RepairError> {
-        let mut query = Query { as_of: Moment::Height(repair.height()), scans: vec![damage.scan.clone()] };
+    /// Peers that are down are a reason to wait, since a state sync would need them too. Returns one peer's newest height.
+    async fn wait_for(&self, moment: Moment) -> Result<Height, Error> {
+        let found = part::ask(&self.phone(), moment, part::survey(system::keys::TABLE, None)).await?;
+        Ok(found.header().header().height)
+    }
+
+    /// Also returns the segments that had other rows at `height`, and so are still damaged.
+    async fn restore(
+        &self,
+        mut repair: Repair,
+        mut damaged: Vec<Damage>,
+        height: Height,
+    ) -> Result<(Repair, Vec<Damage>), RepairError> {
+        // A liar that names an old height must not use up the rows that are allowed for the right one.
+        self.rows.store(0, Relaxed);
+        let mut left = Vec::new();
+        // Saving between batches bounds the memory of the new images, and keeps what is done if the server is stopped.
+        while !damaged.is_empty() {
+            let batch = Vec::from_iter(damaged.drain(..damaged.len().min(64 * SEGMENTS_AT_ONCE)));
+            let fetches = Vec::from_iter(batch.iter().map(|damage| self.lost_rows(&repair, damage, height)));
+            let fetched: Vec<_> = stream::iter(fetches).buffered(SEGMENTS_AT_ONCE).collect().await;
+            for (damage, rows) in batch.into_iter().zip(fetched) {
+                if !repair.restore(&damage, &rows?) {
+                    left.push(damage);
+                }
+            }
+            repair = blocking(move || Ok(repair.save().map(|()| repair)?)).await?;
+        }
+        Ok((repair, left))
+    }
+
+    async fn lost_rows(&self, repair: &Repair, damage: &Damage, height: Height) -> Result<Vec<Vec<u8>>, RepairError> {
+        let mut query = Query { as_of: Moment::Height(height), scans: vec![damage.scan.clone()] };
         let mut lost = Vec::new();
         loop {
             // Each page draws its own peer.
