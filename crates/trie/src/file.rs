@@ -6,7 +6,7 @@
 
 mod space;
 
-use crate::{Store, StoreError, lock};
+use crate::{Store, StoreError, lock, ration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use space::FreeSpace;
 use std::{
@@ -62,7 +62,11 @@ impl File {
     /// Returns exactly the bytes that were written, or an error.
     pub fn read(&self, location: Location) -> Result<Vec<u8>, StoreError> {
         let mut bytes = vec![0; location.length as usize];
-        self.store.read(location.offset(), &mut bytes).map_err(StoreError::of_read)?;
+        let mut read = |may_wait| match may_wait {
+            true => self.store.read(location.offset(), &mut bytes).map(|()| true),
+            false => self.store.read_cached(location.offset(), &mut bytes),
+        };
+        ration::read(|may_wait| read(may_wait).map_err(StoreError::of_read))?;
         if xxh3_64(&bytes) != location.checksum {
             let offset = location.offset();
             return Err(StoreError::Damaged(format!("the bytes at offset {offset} do not match their checksum")));

@@ -3,25 +3,21 @@
 //! A ration belongs to a thread, so the code between a caller and the pages need not know of it. Execution has none.
 
 use crate::StoreError;
-use std::{
-    cell::Cell,
-    time::{Duration, Instant},
-};
+use std::cell::Cell;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Ration {
     /// A page is about 20 rows, 16 branches of a crown, or the top of a segment. It counts each time that it is entered,
     /// whether or not it is cached.
     pub pages: usize,
-    /// No read of the store is begun once the earlier ones have taken this long.
-    pub reading: Duration,
+    /// Otherwise it reads only what the operating system has cached.
+    pub may_wait: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Spent {
     pub pages: usize,
     pub reads: u32,
-    pub reading: Duration,
     /// What ran out, if the work was stopped with [`StoreError::OverRation`]. The pages that it had read stay cached.
     pub short_of: Option<Shortage>,
 }
@@ -29,7 +25,7 @@ pub struct Spent {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Shortage {
     Pages,
-    Reading,
+    Disk,
 }
 
 thread_local!(static ACCOUNT: Cell<Option<(Ration, Spent)>> = const { Cell::new(None) });
@@ -52,14 +48,14 @@ pub(crate) fn enter_page() -> Result<(), StoreError> {
     Ok(())
 }
 
-pub(crate) fn read<T>(read: impl FnOnce() -> Result<T, StoreError>) -> Result<T, StoreError> {
-    let Some((ration, spent)) = ACCOUNT.get() else { return read() };
-    if spent.reading >= ration.reading {
-        return stop(ration, spent, Shortage::Reading);
+/// `read` is told whether it may wait for the disk, and returns false if it would have had to.
+pub(crate) fn read(read: impl FnOnce(bool) -> Result<bool, StoreError>) -> Result<(), StoreError> {
+    let Some((ration, spent)) = ACCOUNT.get() else { return read(true).map(drop) };
+    if !read(ration.may_wait)? {
+        return stop(ration, spent, Shortage::Disk);
     }
-    let (began, found) = (Instant::now(), read());
-    ACCOUNT.set(Some((ration, Spent { reads: spent.reads + 1, reading: spent.reading + began.elapsed(), ..spent })));
-    found
+    ACCOUNT.set(Some((ration, Spent { reads: spent.reads + 1, ..spent })));
+    Ok(())
 }
 
 #[cold]

@@ -16,6 +16,11 @@ pub trait Store: Send + Sync {
     /// Fills `buffer`, or fails with [`io::ErrorKind::UnexpectedEof`] if the file is too short.
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
 
+    /// Fills `buffer` only if that takes no wait for the disk, and says whether it did. A store that cannot tell reads.
+    fn read_cached(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
+        self.read(offset, buffer).map(|()| true)
+    }
+
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
 
     /// Makes all earlier writes durable.

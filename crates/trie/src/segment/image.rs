@@ -8,7 +8,7 @@ use super::{TailBytes, filter::Filter};
 use crate::{
     StoreError,
     file::{Extent, File, Location},
-    lock, ration,
+    lock,
 };
 use std::sync::{Arc, Mutex};
 use troth_model::{
@@ -48,7 +48,7 @@ impl Image {
             Place::Memory(bytes) => return Ok(bytes.clone()),
             Place::Disk(extent) => extent.location,
         };
-        let compressed = ration::read(|| file.read(location))?;
+        let compressed = file.read(location)?;
         let bytes = lz4_flex::decompress_size_prepended(&compressed).map_err(|_| Malformed("image"))?;
         Ok(ImageBytes(bytes.into()))
     }

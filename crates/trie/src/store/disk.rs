@@ -2,7 +2,10 @@
 
 use crate::{Store, StoreError};
 #[cfg(target_os = "linux")]
-use rustix::fs::{Advice, fadvise};
+use rustix::{
+    fs::{Advice, fadvise},
+    io::{Errno, ReadWriteFlags, preadv2},
+};
 use std::{
     fs::{self, File},
     io,
@@ -66,6 +69,16 @@ impl Drop for DiskStore {
 impl Store for DiskStore {
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.file.read_exact_at(buffer, offset)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn read_cached(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
+        match preadv2(&self.file, &mut [io::IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) {
+            // Some file systems cannot tell, such as those that are kept in memory.
+            Err(Errno::OPNOTSUPP) => self.read(offset, buffer).map(|()| true),
+            // The read that waits will meet any real error again, and report it.
+            read => Ok(read == Ok(buffer.len())),
+        }
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -5,7 +5,6 @@ use crate::{
     model::Writer,
     world::{TIGHT, World},
 };
-use std::time::Duration;
 use troth_trie::{Draft, MemoryBudget, Ration};
 
 /// Servers that disagreed about an effort would disagree about which transactions ran out of work units.
@@ -48,7 +47,7 @@ fn an_insert_is_forecast_to_rebuild_its_segment_exactly_when_it_reads_the_base()
         let (key, row) = world.insert(id, id);
         let mut draft = Draft::new(&world.shapes[0], &world.storage, &world.state.roots[0]);
         let effort = draft.forecast_change(&key, row.as_ref().unwrap(), false);
-        let (_, spent) = Ration { pages: usize::MAX, reading: Duration::MAX }.run(|| world.block([(key, row)]));
+        let (_, spent) = Ration { pages: usize::MAX, may_wait: true }.run(|| world.block([(key, row)]));
         // From 512 on, the rows stray from the crown's prefix and start a segment of their own.
         if id < 512 {
             assert_eq!(effort.read_weight > 0, spent.reads > 0, "row {id}");

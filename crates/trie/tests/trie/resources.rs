@@ -2,7 +2,6 @@
 
 use crate::world::World;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use std::time::Duration;
 use troth_trie::{MemoryBudget, Ration, Recovery, StoreError};
 
 /// Inserts rows with random ids, a hundred in each block, and saves after each.
@@ -15,7 +14,7 @@ fn grow(world: &mut World, random: &mut StdRng, blocks: u64) {
 }
 
 fn count_reads(work: impl FnOnce()) -> u32 {
-    Ration { pages: usize::MAX, reading: Duration::MAX }.run(work).1.reads
+    Ration { pages: usize::MAX, may_wait: true }.run(work).1.reads
 }
 
 #[test]

@@ -4,21 +4,13 @@
 //! that received it, within a ration. One that runs short starts again in a lane for those that wait for the disk, or in
 //! one for those that need many pages. A full lane refuses at once. See `journal/serving.md`.
 
-#[cfg(target_os = "linux")]
-use nix::sys::resource;
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::sync::Arc;
 use tokio::{
     runtime::Handle,
     sync::{Semaphore, oneshot},
 };
 use troth_model::{Query, Scan};
-use troth_trie::{Ration, Shortage, Spent};
+use troth_trie::{Ration, Shortage};
 
 use super::threads::{COLD_THREADS, Handles};
 use crate::Refusal;
@@ -30,22 +22,11 @@ const FEW_ROWS: u64 = 1_000;
 const UNLIMITED_PAGES: usize = 32;
 /// A larger scan costs more at every node, so it gets fewer pages.
 const USUAL_SCAN_SIZE: usize = 32;
-/// While reads wait for less than this on average, the kernel has them cached, and they are not worth handing over.
-const QUICK_READ: Duration = Duration::from_micros(80);
-/// How long a request may then read before it is handed over after all.
-const READING_MAX: Duration = Duration::from_millis(2);
-/// The average goes by about this many requests.
-const REMEMBERED: u64 = 32;
-/// No read counts for more. One that long sends the next few to the lane.
-const STALLED_READ: Duration = Duration::from_millis(3);
 const PLACES_PER_THREAD: usize = 32;
 
 pub struct Lanes {
     cold: Lane,
     costly: Lane,
-    /// How long a read of the store has lately waited for the disk.
-    read_nanos: AtomicU64,
-    has_read_disk: fn() -> bool,
 }
 
 pub struct Lane {
@@ -67,21 +48,18 @@ impl Lanes {
     pub fn new(threads: &Handles) -> Arc<Self> {
         let cold = Lane::new(&threads.cold, COLD_THREADS * PLACES_PER_THREAD);
         let costly = Lane::new(&threads.costly, threads.desks.len() * PLACES_PER_THREAD);
-        Arc::new(Self { cold, costly, read_nanos: 0.into(), has_read_disk })
+        Arc::new(Self { cold, costly })
     }
 
     /// `work` may be begun up to three times. It is costly if it enters more than `pages`.
     pub async fn run<T: Send + 'static>(
-        self: &Arc<Self>,
+        &self,
         pages: usize,
         work: impl Fn() -> Result<T, Refusal> + Send + 'static,
     ) -> Result<T, Refusal> {
-        let is_quick = Duration::from_nanos(self.read_nanos.load(Relaxed)) < QUICK_READ;
-        let reading = if is_quick { READING_MAX } else { Duration::ZERO };
-        let (outcome, work) = match self.attempt(Ration { pages, reading }, &work) {
-            Err(Shortage::Reading) => {
-                let (lanes, ration) = (self.clone(), Ration { pages, reading: Duration::MAX });
-                self.cold.run(move || (lanes.attempt(ration, &work), work)).await?
+        let (outcome, work) = match attempt(Ration { pages, may_wait: false }, &work) {
+            Err(Shortage::Disk) => {
+                self.cold.run(move || (attempt(Ration { pages, may_wait: true }, &work), work)).await?
             }
             outcome => (outcome, work),
         };
@@ -90,17 +68,11 @@ impl Lanes {
             Err(_) => self.costly.run(work).await?,
         }
     }
+}
 
-    fn attempt<T>(&self, ration: Ration, work: impl FnOnce() -> Result<T, Refusal>) -> Outcome<T> {
-        let (done, Spent { reads, reading, short_of, .. }) = ration.run(work);
-        if let Some(read) = reading.checked_div(reads) {
-            // A read that was slow only for want of a core, or of a lock, would gain nothing by another thread.
-            let read = if read >= QUICK_READ && (self.has_read_disk)() { read } else { Duration::ZERO };
-            let (read, before) = (read.min(STALLED_READ).as_nanos() as u64, self.read_nanos.load(Relaxed));
-            self.read_nanos.store((before * (REMEMBERED - 1) + read) / REMEMBERED, Relaxed);
-        }
-        short_of.map_or(Ok(done), Err)
-    }
+fn attempt<T>(ration: Ration, work: impl FnOnce() -> Result<T, Refusal>) -> Outcome<T> {
+    let (done, spent) = ration.run(work);
+    spent.short_of.map_or(Ok(done), Err)
 }
 
 impl Lane {
@@ -119,19 +91,6 @@ impl Lane {
         });
         finished.await.map_err(|_| Refusal::Stopping)
     }
-}
-
-/// Whether this thread has made the kernel go to the disk since it last asked. Where the system does not tell, it may have.
-fn has_read_disk() -> bool {
-    #[cfg(target_os = "linux")]
-    if let Ok(usage) = resource::getrusage(resource::UsageWho::RUSAGE_THREAD) {
-        thread_local!(static BLOCKS_READ: std::cell::Cell<u64> = const { std::cell::Cell::new(0) });
-        static IS_COUNTED: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::path::Path::new("/proc/self/io").exists());
-        let blocks = usage.block_reads() as u64;
-        return BLOCKS_READ.replace(blocks) != blocks || !*IS_COUNTED;
-    }
-    true
 }
 
 #[cfg(test)]

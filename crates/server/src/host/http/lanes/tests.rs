@@ -13,14 +13,20 @@ use crate::pending::tests::transaction;
 #[derive(Default)]
 struct Disk {
     store: MemoryStore,
-    /// Each read takes this long, and waits while it is being written to.
-    delay: Arc<RwLock<Duration>>,
+    /// Whether the operating system has the whole file cached.
+    is_cached: bool,
+    /// A read of the disk waits while this is locked.
+    stopped: RwLock<()>,
 }
 
 impl Store for Disk {
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        thread::sleep(*self.delay.read());
+        drop(self.stopped.read());
         self.store.read(offset, buffer)
+    }
+
+    fn read_cached(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
+        Ok(self.is_cached && self.store.read_cached(offset, buffer)?)
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -40,19 +46,18 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
-        Self::with(|| true)
+        Self::with(Disk::default())
     }
 
-    fn with(has_read_disk: fn() -> bool) -> Self {
-        let (disk, scratch) = (Arc::new(Disk::default()), tempfile::tempdir().unwrap());
+    fn with(disk: Disk) -> Self {
+        let (disk, scratch) = (Arc::new(disk), tempfile::tempdir().unwrap());
         let mut genesis =
             Genesis::new(disk.clone(), Catalogue::new(system::tables().to_vec()), scratch.path()).unwrap();
         genesis.add_key(0, transaction(0).signer()).unwrap();
         (1..2000).for_each(|member| genesis.add_key(member, SecretKey::from_seed(rand::random()).public()).unwrap());
         genesis.finish().unwrap();
         let threads = Threads::start(1, usize::MAX).unwrap();
-        let lanes = Lanes { has_read_disk, ..Arc::into_inner(Lanes::new(&threads.handles())).unwrap() };
-        Self { disk, lanes: lanes.into(), _threads: threads }
+        Self { disk, lanes: Lanes::new(&threads.handles()), _threads: threads }
     }
 
     /// It has a cache of its own, with nothing in it.
@@ -78,13 +83,12 @@ impl Fixture {
 }
 
 #[test]
-fn once_the_disk_has_been_slow_a_cold_request_holds_up_no_warm_one() {
+fn a_cold_request_holds_up_no_warm_one() {
     let fixture = Fixture::new();
     let (warm, cold) = (fixture.cold_state(), fixture.cold_state());
-    *fixture.disk.delay.write() = STALLED_READ;
     block_on(fixture.look_up(&warm, 1)).unwrap();
 
-    let stopped = fixture.disk.delay.write();
+    let stopped = fixture.disk.stopped.write();
     let mut waiting = pin!(fixture.look_up(&cold, 1));
     assert!(waiting.as_mut().now_or_never().is_none());
     assert!(fixture.is_answered_at_once(&warm));
@@ -93,19 +97,15 @@ fn once_the_disk_has_been_slow_a_cold_request_holds_up_no_warm_one() {
 }
 
 #[test]
-fn reads_that_were_slow_without_the_disk_send_no_request_to_the_cold_lane() {
-    let fixture = Fixture::with(|| false);
-    let state = fixture.cold_state();
-    *fixture.disk.delay.write() = STALLED_READ;
-    block_on(fixture.look_up(&state, 1)).unwrap();
-    assert_eq!(fixture.lanes.read_nanos.load(Relaxed), 0);
+fn what_the_operating_system_has_cached_is_read_in_place() {
+    let fixture = Fixture::with(Disk { is_cached: true, ..Disk::default() });
+    assert!(fixture.is_answered_at_once(&fixture.cold_state()));
 }
 
 #[test]
 fn a_costly_request_goes_to_its_own_lane_whether_warm_or_cold() {
     let fixture = Fixture::new();
     let state = fixture.cold_state();
-    fixture.lanes.read_nanos.store(STALLED_READ.as_nanos() as u64, Relaxed);
     for _ in 0..2 {
         assert_eq!(block_on(fixture.look_up(&state, CHEAP_PAGES + 1)).unwrap(), "costly");
     }
