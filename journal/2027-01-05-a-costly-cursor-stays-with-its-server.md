@@ -62,9 +62,40 @@ reserved for every reply that is on its way.
 - A second opinion under a newer header would raise the floor, and so have the leading server's page refused. Such pages are now held to the floor of their request.
   An answer of one reply about the present is held to the newest floor, as before.
 
-An honest answer can still wait in three cases, which no test covers. A `--strict` query's first page takes over a second from each server. A join whose
-attempts are shared and begun anew many times makes a server repeat its earlier depth before it gains any. And a page over 4 MiB, which only hostile keys cause, may be cut off
-while room is short, so that another server starts again.
+## A second opinion always adds depth
+
+That left three cases in which an honest answer waited. They had one cause: a second opinion that added less depth than the schedule counted on.
+A strict one waited a second for a new block. One for a join was thrown away whenever rows were handed over, so its server had to repeat its earlier depth.
+And a page over 4 MiB was cut off, its server was passed over, and another started again. Now every second opinion is an ordinary page that continues its server's attempt,
+and no attempt is dropped because rows were handed over or because one page was large.
+
+| Extra wait over a lone server, with round trips of 50 ms (*measured*, in simulated time) | Before | Now |
+|---|---|---|
+| A strict total of 39 pages, from 12 servers | 3.45 s | none |
+| A join of 72 pages that hands over rows 8 times, from 4 servers | 2 round trips | none |
+| A total of 12 pages over the deepest tries that keys allow, from 12 servers | 4 round trips | none |
+| An export in pages of 6 MiB, from 30 servers | 16 round trips | none |
+| A total of 39 pages of 6 MiB, from 12 servers | 16 round trips | 2 |
+| The same, if only the pages after the 20th are that large | 98 round trips | 7 |
+| Random shapes with equally fast servers: how many waited | 17 of 40 | 0 of 1,000 |
+| Random shapes with pages of up to 1 MiB and servers up to twice as slow | 16 of 40 | 0 of 1,000 |
+
+Pages over 4 MiB cannot be free under this bound, because a liar's first two look like an honest server's, and together they exceed one largest reply.
+Keeping all honest pages under 4 MiB would need a lower limit on the length of primary keys, which is too much to pay for a few round trips under attack.
+
+| Option | Why not |
+|---|---|
+| Pin second opinions to the height of the first reply | It also avoids the strict wait. But a past height costs more to prove, so a liar's empty page would make a small answer larger. The floor does the job without that. |
+| Credit a dropped attempt to its server's depth | The next attempt may repeat the same work, so an honest depth could pass the honest bytes, and the bound would fail. |
+| Reserve all the room for the leading server's page, so that a large one is never cut off | It left second opinions no room, and usual answers waited. |
+| Scale the room that is kept for overlapping replies with the size of the pages | With large pages it asked all 30 servers at once, and the leading server then waited longer. |
+
+- Keeping outdated attempts opened an attack, which the test of the bound found. Liars handed over rows again and again, so that honest servers finished one outdated attempt
+  after another, and each liar cost 31 times the honest bytes. A server now starts again only once, unless 32 MiB of rows are waiting, and the worst case in that test is under 12 times.
+- The random shapes showed that asking two pages early was too late for uneven pages and slower servers. It is now six of the largest so far, and nothing is asked before 2 MiB.
+  The bytes added to 2, 5, 10, 40 and 200 MiB are 0, 3, 4, 26 and 129 MiB.
+- Honest pages over hostile keys are mostly seals, and were taken for padding. A page with 256 KiB between its cursors no longer is.
+- A client that uses caches could ask for a second opinion with a GET, which names no floor, and then accept a page older than one that it had seen. Second opinions are now always posted.
 
 ## Starting over
 

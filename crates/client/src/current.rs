@@ -38,10 +38,13 @@ impl Client {
     }
 
     /// Each call has a nonce of its own, since a reading is the looser the longer ago its nonce was drawn.
-    pub(crate) fn request(&mut self, question: &impl Question, now: Now) -> (Request, Terms) {
+    ///
+    /// A request that `may_overlap` follows an earlier page of its answer. If that page was strict, it has raised the floor
+    /// past every write that the answer must show, so this one need not wait for another block.
+    pub(crate) fn request(&mut self, question: &impl Question, may_overlap: bool, now: Now) -> (Request, Terms) {
         let time = self.clock.time(now);
         let freshness = match time {
-            _ if self.is_strict_about(question) => Freshness::Strict(self.clock.draw()),
+            _ if self.is_strict_about(question) && !may_overlap => Freshness::Strict(self.clock.draw()),
             None => Freshness::Nonce(self.clock.draw()),
             Some(_) => Freshness::Known,
         };
@@ -49,15 +52,15 @@ impl Client {
         let (floor, left_at) = (self.memory.floor(), self.memory.newest.as_ref().filter(was_away).cloned());
         let (catching_up, catalogue) = (left_at.is_some(), self.memory.catalogue.hash());
         let request = Request { floor, catching_up, freshness, catalogue, query: question.query() };
-        (request, Terms { sent: now, freshness, floor, left_at, wakings: self.clock.wakings, may_overlap: false })
+        (request, Terms { sent: now, freshness, floor, left_at, wakings: self.clock.wakings, may_overlap })
     }
 
     /// The target of a GET that every phone with this question would make, if there is one and it is wanted.
     ///
     /// It names no floor, since each phone has its own. The reply is still held to this phone's, and if it is below that
-    /// it counts as overtaken.
+    /// it counts as overtaken. A page that may overlap is never overtaken, so it must name its floor.
     pub(crate) fn shared_target(&self, request: &Request, terms: &mut Terms) -> Option<String> {
-        if !self.limits.cached || request.freshness != Freshness::Known || request.catching_up {
+        if !self.limits.cached || terms.may_overlap || request.freshness != Freshness::Known || request.catching_up {
             return None;
         }
         let bytes = Request { floor: Height(0), ..request.clone() }.encode();

@@ -214,8 +214,7 @@ impl<Q: Question> Errand<Q> {
             return None;
         };
 
-        let (request, mut terms) = client.request(self.question_for(server), now);
-        terms.may_overlap = self.may_overlap;
+        let (request, mut terms) = client.request(self.question_for(server), self.may_overlap, now);
         // A cache gets one chance, since it would only give the same reply again.
         let may_share = self.attempts.is_empty() && self.question_for(server).is_about_now();
         let shared = may_share.then(|| client.shared_target(&request, &mut terms)).flatten();

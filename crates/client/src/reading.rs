@@ -6,6 +6,9 @@
 //! attempt to get past its cursors becomes the shared state. Rows are handed over only from that state, so an answer is
 //! never taken back.
 //!
+//! The other attempts are then *outdated*. They can add no row any more, but they are kept for second opinions: a server
+//! that had to start again would repeat its earlier work before it showed anything new, and the answer would wait for that.
+//!
 //! [`shares`] decides whose turn it is, [`requests`] keeps track of the pages that are on their way, and [`allowance`]
 //! says how long the whole answer may take.
 
@@ -22,22 +25,20 @@ use troth_model::{Catalogue, Datum, Hash, Height, Query, Reads, Statement, Times
 use troth_sql::{Heading, Plan};
 use troth_verify::{Answer, AnswerBudget, AnswerError, Findings, Handover, Verified};
 
-/// An attempt ends its rivals only by yielding this much, in bytes of rows. Otherwise a liar could end an honest one
-/// again and again with pages that get nowhere.
-const YIELD_BYTES_MIN: usize = 1 << 20;
-
 /// A `SELECT` in progress. Give it to [`crate::PhoneOn::next_page`] until it is complete.
 #[derive(Debug)]
 pub struct Reading {
     shared: Attempt,
-    /// Each server's own, if it has gone beyond the shared state.
+    /// Each server's own, if it has gone beyond the shared state or an earlier one.
     attempts: Vec<(usize, Attempt)>,
     shares: Shares,
     time: TimeAllowance,
     /// Those that are under way.
     requests: Vec<PageRequest>,
-    /// What has yet to be handed over with a [`Page`].
-    failures: Vec<Failure>,
+    /// What has yet to be handed over.
+    page: Page,
+    /// Roughly the memory of its rows.
+    page_bytes: usize,
     /// Covers every page, also those of attempts that came to nothing.
     warrant: Option<Warrant>,
     /// Whether a page has been asked for again, after every server had refused it.
@@ -90,7 +91,8 @@ impl Reading {
             shares: Shares::default(),
             time: TimeAllowance::default(),
             requests: Vec::new(),
-            failures: Vec::new(),
+            page: Page::default(),
+            page_bytes: 0,
             warrant: None,
             has_retried: false,
             first_catalogue: None,
@@ -152,13 +154,13 @@ impl Reading {
         Ok(self.take_page())
     }
 
-    /// Adds a reply that was awaited `during` that time. Returns whether the shared state has moved on.
+    /// Adds a reply that was awaited `during` that time.
     fn add(
         &mut self,
         mut reply: Accepted<Verified<Findings>>,
         catalogue: &Catalogue,
         during: Range<Duration>,
-    ) -> Result<bool, AnswerError> {
+    ) -> Result<(), AnswerError> {
         let server = reply.warrant.server;
         let is_cut = reply.value.pieces.iter().any(|piece| piece.end.is_some());
         let timing = self.time.end_page(&reply, during);
@@ -177,54 +179,70 @@ impl Reading {
         advanced.replies.extend(self.first_catalogue.map(keep));
         let ending = advanced.answer.accept(reply.value);
 
-        self.failures.append(&mut reply.warrant.failures.clone());
+        self.page.failures.append(&mut reply.warrant.failures.clone());
         self.warrant = Some(match self.warrant.take() {
             Some(earlier) => earlier.followed_by(reply.warrant),
             None => reply.warrant,
         });
         match (attempt, ending) {
-            (None, Ok(())) => {
-                self.shares.share(server);
-                Ok(true)
-            }
-            (Some(attempt), Ok(())) => Ok(self.place(server, attempt, catalogue)),
+            (None, Ok(())) => self.share(server),
+            (Some(attempt), Ok(())) if self.shares.is_outdated(server) => self.keep_outdated(server, attempt),
+            (Some(attempt), Ok(())) => self.place(server, attempt, catalogue),
             // This server's cursors may be to blame.
             (Some(_), Err(error @ (AnswerError::TooCostly(_) | AnswerError::TooLarge(_)))) => {
                 self.shares.give_up(server, error);
-                Ok(false)
             }
-            (_, Err(error)) => Err(error),
+            (_, Err(error)) => return Err(error),
         }
+        Ok(())
     }
 
     fn take_page(&mut self) -> Page {
-        let rows = self.shared.answer.take_rows();
-        Page { rows, replies: mem::take(&mut self.shared.replies), failures: mem::take(&mut self.failures) }
+        self.page_bytes = 0;
+        mem::take(&mut self.page)
     }
 
-    /// Makes `attempt` the shared state and returns true, or leaves it to `server`, or gives it up.
-    fn place(&mut self, server: usize, attempt: Attempt, catalogue: &Catalogue) -> bool {
+    /// Makes `attempt` the shared state, or leaves it to `server`, or gives it up.
+    fn place(&mut self, server: usize, attempt: Attempt, catalogue: &Catalogue) {
         let AnswerBudget { memory_bytes, proof_bytes } = AnswerBudget::default();
         let yield_bytes = attempt.answer.final_bytes();
         let is_shared = attempt.answer.next_query().is_none()
             || match attempt.answer.handover(catalogue) {
                 // Otherwise liars could spend the budget on padding, and leave honest servers none.
                 Handover::Harmless if attempt.answer.fruitless_bytes() > proof_bytes / 4 => false,
-                Handover::Harmless => self.attempts.is_empty() || yield_bytes >= YIELD_BYTES_MIN,
+                Handover::Harmless => yield_bytes >= self.shares.yield_needed(server),
                 // Its rows cannot wait any longer. An honest export can get here, by changing its order halfway.
                 Handover::Costly => yield_bytes > memory_bytes,
                 Handover::Unusable => false,
             };
         if is_shared {
             self.shared = attempt;
-            self.attempts.clear();
-            self.shares.share(server);
+            self.share(server);
         } else if yield_bytes > memory_bytes {
             self.shares.give_up(server, AnswerError::TooLarge(memory_bytes));
         } else if self.shares.may_go_on(server) {
             self.attempts.push((server, attempt));
         }
-        is_shared
+    }
+
+    /// Collects what `server` has just added to the shared state.
+    fn share(&mut self, server: usize) {
+        self.page_bytes += self.shared.answer.final_bytes();
+        self.page.rows.append(&mut self.shared.answer.take_rows());
+        self.page.replies.append(&mut self.shared.replies);
+        self.shares.share(server);
+        self.attempts.retain(|(owner, _)| self.shares.is_outdated(*owner));
+    }
+
+    /// Keeps only what says where `attempt` goes on. If it is complete, its server starts again from the shared state.
+    fn keep_outdated(&mut self, server: usize, mut attempt: Attempt) {
+        attempt.answer.take_rows();
+        attempt.replies.clear();
+        if attempt.answer.next_query().is_none() {
+            self.shares.restart(server);
+        } else if self.shares.may_go_on(server) {
+            self.attempts.push((server, attempt));
+        }
     }
 
     fn attempt_of(&self, server: usize) -> Option<&Attempt> {

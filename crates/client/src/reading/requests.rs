@@ -15,7 +15,7 @@ use std::{
     time::Duration,
 };
 use troth_model::{Catalogue, Query};
-use troth_verify::{Findings, Verified};
+use troth_verify::{AnswerBudget, Findings, Verified};
 
 /// Identifies an errand from [`Reading::next_errand`].
 #[derive(Clone, Debug)]
@@ -38,6 +38,9 @@ impl Reading {
         client: &mut Client,
         now: Now,
     ) -> Result<Option<(PageRequest, Errand<Query>)>, Error> {
+        if let Some(server) = self.shares.restart_outdated_leader() {
+            self.attempts.retain(|(owner, _)| *owner != server);
+        }
         // Without an attempt every server would be asked the same, and any server's page counts.
         let may_overlap = !self.attempts.is_empty();
         if !may_overlap && !self.requests.is_empty() {
@@ -50,7 +53,13 @@ impl Reading {
         // Its first server is chosen here, so that the next errand does not choose the same.
         let place = |server: usize| Some((0, turns[server].rank(false)?));
         let first = may_overlap.then(|| client.choice.pick(now.steady, &place)).flatten();
-        first.into_iter().for_each(|server| self.shares.reserve(server, turns[server].bytes_max()));
+        if let Some(server) = first {
+            self.shares.reserve(server, turns[server].bytes_max());
+            // The shared state may have moved on by the time that the reply comes.
+            if self.attempt_of(server).is_none() {
+                self.attempts.push((server, self.shared.clone()));
+            }
+        }
         let route = |(server, turn)| {
             let question = self.attempt_of(server).and_then(|attempt| attempt.answer.next_query().cloned());
             let turn = match turn {
@@ -84,9 +93,7 @@ impl Reading {
         let took = now.saturating_sub(request.began);
         match result {
             Ok(reply) if self.next_query(reply.warrant.server).is_ok_and(|query| *query == reply.value.asked) => {
-                if self.add(reply, catalogue, request.began..now)? {
-                    return Ok(Some(self.take_page()));
-                }
+                self.add(reply, catalogue, request.began..now)?;
             }
             // Another errand has had this page from the same server meanwhile.
             Ok(reply) => self.go_on(reply.wasted_bytes + reply.warrant.wire_bytes, reply.warrant.failures, took),
@@ -95,7 +102,10 @@ impl Reading {
                 self.go_on(request.bytes_heard(), failures, took);
             }
         }
-        Ok(self.requests.is_empty().then(|| self.take_page()))
+        // Handing over a page drops the second opinions that are on their way, so rows wait for those while they fit.
+        let is_due =
+            self.requests.is_empty() || self.is_complete() || self.page_bytes > AnswerBudget::default().memory_bytes;
+        Ok(is_due.then(|| self.take_page()))
     }
 
     /// Says that the errands under way have been dropped. What they received still counts, or a liar could send most of a
@@ -132,7 +142,7 @@ impl Reading {
     fn go_on(&mut self, wasted_bytes: u64, mut failures: Vec<Failure>, took: Duration) {
         self.shares.waste(wasted_bytes, &failures, took);
         self.warrant.iter_mut().for_each(|warrant| warrant.recall(failures.clone()));
-        self.failures.append(&mut failures);
+        self.page.failures.append(&mut failures);
     }
 
     fn replies(&self) -> u32 {

@@ -11,7 +11,8 @@
 //!
 //! While that leaves room for a reply it goes on with the deepest attempt, so that honest servers do no work twice.
 //! Before the room runs out, it asks the server ranked j + 1 for a *second opinion*, alongside that attempt. So the
-//! attempt waits only if a second opinion is late. `docs/guarantees.md` has the bound that follows.
+//! attempt waits only if a second opinion is late. A second opinion always adds to its server's depth, because it goes on
+//! from that server's last page even if the shared state has moved on. `docs/guarantees.md` has the bound that follows.
 
 use super::allowance::Timing;
 use crate::{
@@ -29,8 +30,12 @@ const MULTIPLE: u64 = 8;
 const ROOM_MIN: u64 = LARGEST_REPLY / 2;
 /// What a page that is on its way is expected to take.
 const USUAL_PAGE: u64 = ROOM_MIN / 4;
+/// No second opinion is asked for until this much has come, so most answers need none.
+const SMALL_ANSWER: u64 = 2 * USUAL_PAGE;
+/// A second opinion is asked for while there is still room for this many pages.
+const PAGES_AHEAD: u64 = 6;
 /// The room that is kept for each further server that may be sending at the same time.
-const OVERLAP_ROOM: u64 = 5 * USUAL_PAGE / 2;
+const OVERLAP_ROOM: u64 = 2 * USUAL_PAGE;
 /// The longer an answer is, the more second opinions can fall due at once. Room is kept for this fraction of its bytes.
 const BURST_DIVISOR: u64 = 24;
 /// A page that is cut short counts as at least this, so that the rule limits round trips as well as bytes.
@@ -39,6 +44,8 @@ const PAGE_BYTES_MIN: u64 = 256 << 10;
 const SCANT_BYTES: usize = 16 << 10;
 /// The size of scan up to which a server's budget for a page is not reduced.
 const PLAIN_SCAN_SIZE: usize = 32;
+/// See [`Shares::yield_needed`].
+const YIELD_BYTES_MIN: usize = 1 << 20;
 /// A server is passed over after this many failures in a row. One late page should not cost it a long attempt.
 const STRIKES: u32 = 2;
 
@@ -48,6 +55,8 @@ pub(super) struct Shares {
     bytes: u64,
     /// Of the attempts that were given up.
     failed_bytes: u64,
+    /// The size of the largest page so far, from any server.
+    largest_page: u64,
     servers: Vec<Share>,
     /// How many validators may be faulty.
     faults: usize,
@@ -62,8 +71,12 @@ struct Share {
     attempt_bytes: u64,
     /// The most that those two have come to.
     depth: u64,
+    /// Whether its attempt began from an earlier shared state.
+    is_outdated: bool,
+    /// Whether it has had to drop an outdated attempt.
+    has_restarted: bool,
     strikes: u32,
-    /// Whether less than half of its latest page lay between that page's cursors.
+    /// Whether its latest page was mostly padding.
     is_padding: bool,
     has_lied: bool,
     is_given_up: bool,
@@ -85,14 +98,23 @@ impl Share {
         self.reserved_bytes.is_some()
     }
 
+    /// Whether it has an attempt that could still become the shared state.
+    fn is_rival(&self) -> bool {
+        !self.is_outdated && self.has_attempt()
+    }
+
+    fn has_attempt(&self) -> bool {
+        self.attempt_bytes > 0 || self.is_busy()
+    }
+
     /// The least that its depth will be once the reply that is on its way has come.
     fn expected_depth(&self) -> u64 {
         self.depth().saturating_add(if self.is_busy() { PAGE_BYTES_MIN } else { 0 })
     }
 
     /// The least of these belongs to the leading attempt.
-    fn lead(&self) -> (bool, u32, u64) {
-        (self.is_out(), self.strikes / STRIKES, u64::MAX - self.attempt_bytes)
+    fn lead(&self) -> (bool, u32, bool, u64) {
+        (self.is_out(), self.strikes / STRIKES, self.is_outdated, u64::MAX - self.attempt_bytes)
     }
 }
 
@@ -122,25 +144,31 @@ impl Shares {
 
         let leading = self.servers.iter().map(Share::lead).min();
         let is_leading = |share: &Share| Some(share.lead()) == leading;
-        let lagging = match (1..servers).rev().find(|&j| room(j) < ROOM_MIN) {
-            None if !self.servers.iter().any(|share| is_leading(share) && share.is_busy()) => None,
+        let room_needed = self.room_needed();
+        let spent = (1..servers).rev().find(|&j| room(j) < room_needed);
+        // The next page comes before any second opinion, which could take its room.
+        let is_for_leader = spent.is_none() && !self.servers.iter().any(|share| is_leading(share) && share.is_busy());
+        let may_ask = |share: &Share| !is_for_leader || is_leading(share);
+        let lagging_soon = self.lagging_soon(|share| may_ask(share) && room_of(share) >= room_needed);
+        let lagging = match spent {
+            // If several servers could send that page, it goes to one whose second opinion is due.
+            _ if is_for_leader => lagging_soon,
             Some(j) if busy.is_empty() => Some(depths[j]),
             // Early second opinions cost honest servers more bytes, and an attempt that pads is not worth that.
             _ if self.servers.iter().any(|share| is_leading(share) && share.is_padding) => return Ok(None),
-            _ => match self.lagging_soon(busy.len(), |share| room_of(share) >= ROOM_MIN) {
-                None => return Ok(None),
-                depth => depth,
-            },
+            _ if lagging_soon.is_none() => return Ok(None),
+            _ => lagging_soon,
         };
 
         let turn = |share: &Share| {
-            // The other half of the room is left for replies that overlap this one.
-            let bytes_max = (room_of(share) / 2).clamp(ROOM_MIN, LARGEST_REPLY) as usize;
+            let room = room_of(share);
+            // The other half of the room is left for replies that overlap this one, unless a page may need it.
+            let bytes_max = (room / 2).max(room.min(room_needed)).clamp(ROOM_MIN, LARGEST_REPLY) as usize;
             match lagging {
                 _ if share.is_out() => Turn::Never,
                 _ if share.is_busy() => Turn::LastResort { bytes_max },
                 Some(lagging) if share.depth > lagging => Turn::LastResort { bytes_max },
-                Some(lagging) if share.depth == lagging => Turn::First { bytes_max },
+                Some(lagging) if share.depth == lagging && may_ask(share) => Turn::First { bytes_max },
                 None if is_leading(share) => Turn::First { bytes_max },
                 _ => Turn::Next { bytes_max },
             }
@@ -152,15 +180,23 @@ impl Shares {
     ///
     /// The j deepest servers can only be asked while the limit for j has room, and several may be asked at once. So the
     /// larger j is, the earlier its second opinion is asked for.
-    fn lagging_soon(&self, busy: usize, has_room: impl Fn(&Share) -> bool) -> Option<u64> {
+    fn lagging_soon(&self, may_ask: impl Fn(&Share) -> bool) -> Option<u64> {
+        if self.bytes < SMALL_ANSWER {
+            return None;
+        }
         let depths = self.ranked(Share::expected_depth);
-        // The replies under way, and the leading attempt's page after them.
-        let expected_bytes = self.bytes + self.bytes / BURST_DIVISOR + (busy as u64 + 1) * USUAL_PAGE;
-        let is_due = |j: usize| limit(j, &depths) < expected_bytes + ROOM_MIN + (j as u64 - 1) * OVERLAP_ROOM;
+        let pages_ahead = PAGES_AHEAD * self.largest_page.clamp(USUAL_PAGE, ROOM_MIN);
+        let expected_bytes = self.bytes + self.bytes / BURST_DIVISOR + pages_ahead + self.room_needed();
+        let is_due = |j: usize| limit(j, &depths) < expected_bytes + (j as u64 - 1) * OVERLAP_ROOM;
         let can_ask = |j: usize| {
-            self.servers.iter().any(|share| share.depth() == depths[j] && !share.is_busy() && has_room(share))
+            self.servers.iter().any(|share| share.depth() == depths[j] && !share.is_busy() && may_ask(share))
         };
         (1..depths.len()).rev().find(|&j| is_due(j) && can_ask(j)).map(|j| depths[j])
+    }
+
+    /// The room that a server must have to be asked. A page that outgrows its room is cut off, which wastes a round trip.
+    fn room_needed(&self) -> u64 {
+        if self.largest_page > ROOM_MIN { LARGEST_REPLY } else { ROOM_MIN }
     }
 
     /// The servers' depths, deepest first.
@@ -202,7 +238,10 @@ impl Shares {
             piece.cost.bytes < SCANT_BYTES / reduction
         });
         self.count(reply.warrant.server, bytes);
-        let is_padded = |piece: &Piece| piece.end.is_some() && piece.cost.progress_bytes < piece.cost.bytes / 2;
+        // Hostile keys can make an honest page mostly seals, so a page that gets far enough is never padding.
+        let is_padded = |piece: &Piece| {
+            piece.end.is_some() && piece.cost.progress_bytes < (piece.cost.bytes / 2).min(PAGE_BYTES_MIN as usize)
+        };
         self.of(reply.warrant.server).is_padding = pieces.iter().any(is_padded);
         if is_scant || is_stalling {
             self.strike(reply.warrant.server, STRIKES);
@@ -211,6 +250,7 @@ impl Shares {
 
     fn count(&mut self, server: usize, bytes: u64) {
         self.bytes += bytes;
+        self.largest_page = self.largest_page.max(bytes);
         let share = self.of(server);
         share.attempt_bytes += bytes;
         share.depth = share.depth.max(share.shared_bytes + share.attempt_bytes);
@@ -219,7 +259,11 @@ impl Shares {
 
     fn fail(&mut self, server: usize, fault: &Fault) {
         self.of(server).has_lied |= fault.is_lie();
-        self.strike(server, if *fault == Fault::OverShare { STRIKES } else { 1 });
+        // An honest page can be this large, so its server keeps the lead, and is given more room next time.
+        if *fault == Fault::OverShare {
+            self.largest_page = LARGEST_REPLY;
+        }
+        self.strike(server, 1);
     }
 
     fn strike(&mut self, server: usize, strikes: u32) {
@@ -232,11 +276,50 @@ impl Shares {
         }
     }
 
-    /// The attempt of `server` has become the shared state, and the others are dropped.
+    /// The bytes of rows that the attempt of `server` must yield before it may make its rivals outdated. Otherwise a liar
+    /// could do that to an honest attempt again and again, with pages that get nowhere. A server that has already had to
+    /// start again is spared for as long as memory allows.
+    pub fn yield_needed(&self, server: usize) -> usize {
+        let rivals = self.servers.iter().enumerate().filter(|&(other, share)| other != server && share.is_rival());
+        let needed = |share: &Share| match share.has_restarted {
+            true => AnswerBudget::default().memory_bytes,
+            false => YIELD_BYTES_MIN,
+        };
+        rivals.map(|(_, share)| needed(share)).max().unwrap_or(0)
+    }
+
+    /// The attempt of `server` has become the shared state. The others are outdated, or dropped if they have been passed
+    /// over: one empty page should not make the rest of an export pay for second opinions.
     pub fn share(&mut self, server: usize) {
         let share = self.of(server);
-        share.shared_bytes += share.attempt_bytes;
-        self.servers.iter_mut().for_each(|share| share.attempt_bytes = 0);
+        share.shared_bytes += std::mem::take(&mut share.attempt_bytes);
+        for (other, share) in self.servers.iter_mut().enumerate() {
+            share.is_outdated = other != server && share.strikes < STRIKES && share.has_attempt();
+            if !share.is_outdated {
+                share.attempt_bytes = 0;
+            }
+        }
+    }
+
+    pub fn is_outdated(&self, server: usize) -> bool {
+        self.servers.get(server).is_some_and(|share| share.is_outdated)
+    }
+
+    /// `server` has dropped its attempt, and goes on from the shared state.
+    pub fn restart(&mut self, server: usize) {
+        let share = self.of(server);
+        share.is_outdated = false;
+        share.has_restarted = true;
+        share.attempt_bytes = 0;
+    }
+
+    /// If only servers with outdated attempts are left to lead, one of them must drop its attempt. Returns that server.
+    pub fn restart_outdated_leader(&mut self) -> Option<usize> {
+        let leader = (0..self.servers.len()).min_by_key(|&server| self.servers[server].lead())?;
+        self.is_outdated(leader).then(|| {
+            self.restart(leader);
+            leader
+        })
     }
 
     pub fn give_up(&mut self, server: usize, error: AnswerError) {

@@ -1,129 +1,15 @@
-//! How long a whole client waits for an answer of many pages, on a simulated link with a fixed latency.
+//! How long a whole client waits for a long total, on a simulated link with a fixed latency.
 
-use futures_util::FutureExt;
-use std::{
-    cell::{Cell, RefCell},
-    future::poll_fn,
-    pin::pin,
-    rc::Rc,
-    sync::{
-        Arc, LazyLock,
-        atomic::{AtomicUsize, Ordering},
-    },
-    task::{Poll, Waker},
-    time::Duration,
-};
-use troth_client::{Call, Certifier, Client, Delivery, Device, Error, Fault, Limits, Now, PhoneOn, SharedClient};
-use troth_database::Budget;
-use troth_lab::Solo;
-use troth_model::{Datum, Request, TableId, Value};
-use troth_sql::Command;
-
-const ROUND_TRIP: Duration = Duration::from_millis(50);
-const ROWS: i64 = 10_500;
-/// Pages are small, to keep the test quick, but the client is told that each took as much as a usual one.
-const PAGE_WIRE_BYTES: u64 = 1_100_000;
-
-static TABLE: LazyLock<Solo> = LazyLock::new(table);
-
-/// About 50 of its rows fit in a page.
-fn table() -> Solo {
-    let mut solo = Solo::with_rows("CREATE TABLE t (id BIGINT PRIMARY KEY, text TEXT)", |genesis| {
-        (0..ROWS).try_for_each(|id| genesis.insert(TableId(3), [id.into(), Value::Bytes(vec![b'a'; 400])]))
-    })
-    .unwrap();
-    solo.budget = Budget { nodes: 200, ..Budget::DEFAULT };
-    solo
-}
-
-/// Honest servers, and a clock that moves only when the client has nothing to do.
-struct Network {
-    ledger: RefCell<Solo>,
-    /// Whether a block is made after each request.
-    makes_blocks: bool,
-    /// How long each server takes to answer, or `None` if it never does.
-    latency: fn(usize) -> Option<Duration>,
-    steady: Cell<Duration>,
-    timers: RefCell<Vec<(Duration, Waker)>>,
-    calls: Cell<u32>,
-}
-
-struct Link(Rc<Network>);
-
-impl Device for Link {
-    fn now(&self) -> Now {
-        let steady = self.0.steady.get();
-        Now { wall: TABLE.header().time.after(steady), steady }
-    }
-
-    fn random(&self) -> [u8; 32] {
-        [7; 32]
-    }
-
-    async fn sleep_until(&self, until: Duration) {
-        poll_fn(|context| {
-            if self.0.steady.get() >= until {
-                return Poll::Ready(());
-            }
-            self.0.timers.borrow_mut().push((until, context.waker().clone()));
-            Poll::Pending
-        })
-        .await
-    }
-
-    async fn call(&self, call: Call, heard: &AtomicUsize) -> Result<Delivery, Fault> {
-        let network = &self.0;
-        network.calls.set(network.calls.get() + 1);
-        let Some(latency) = (network.latency)(call.server) else { return std::future::pending().await };
-        // Blocks come quicker than this clock moves, and none may be dated in the client's future.
-        let time = TABLE.header().time.after(Duration::from_secs(86_400));
-        let body = network.ledger.borrow().serve(&Request::decode(&call.body).unwrap(), time).unwrap();
-        network.ledger.borrow_mut().idle(network.makes_blocks.into());
-        self.sleep_until(network.steady.get() + latency).await;
-        heard.fetch_add(body.len(), Ordering::Relaxed);
-        Ok(Delivery { wire_bytes: PAGE_WIRE_BYTES, body: body.into() })
-    }
-
-    async fn at_home<T>(&self, client: &SharedClient, act: impl FnOnce(&mut Client) -> T) -> Result<T, Error> {
-        Ok(act(&mut client.lock()))
-    }
-
-    fn keep_experience(&self, _: impl FnOnce() -> Vec<u8>) {}
-}
+use crate::network::{Network, ROUND_TRIP, ROWS, table};
+use std::time::Duration;
+use troth_model::Datum;
 
 impl Network {
-    fn new(latency: fn(usize) -> Option<Duration>) -> Self {
-        Self {
-            ledger: TABLE.clone().into(),
-            makes_blocks: false,
-            latency,
-            steady: Cell::default(),
-            timers: RefCell::default(),
-            calls: Cell::default(),
-        }
-    }
-
-    /// Counts the first `rows` in a way that no summary helps with, asking server 0 first. Returns the wait and the calls.
+    /// Counts the first `rows` in a way that no summary helps with. Returns the wait and the calls.
     fn count(self, servers: usize, rows: i64) -> (Duration, u32) {
-        let sql = format!("SELECT count(*) FROM t WHERE id < {rows} AND text LIKE '%aa%'");
-        let Ok(Command::Select(plan)) = troth_sql::parse(&sql, &[], TABLE.catalogue()) else { panic!("it is a query") };
-        let network = Rc::new(self);
-        let certifier = Arc::new(Certifier::new(&network.ledger.borrow().network).unwrap());
-        let limits = Limits { max_age: Duration::MAX, ..Limits::default() };
-        let phone = PhoneOn::on(Link(network.clone()), certifier, servers, limits);
-        phone.prefer(0);
-
-        let mut answer = pin!(phone.select(plan));
-        loop {
-            if let Some(selected) = answer.as_mut().now_or_never() {
-                assert_eq!(selected.unwrap().rows, [[Datum::Integer(rows.into())]]);
-                return (network.steady.get(), network.calls.get());
-            }
-            let mut timers = network.timers.borrow_mut();
-            let next = timers.iter().map(|(until, _)| *until).min().expect("the client waits for something");
-            network.steady.set(next);
-            timers.extract_if(.., |(until, _)| *until == next).for_each(|(_, waker)| waker.wake());
-        }
+        let run = self.select(servers, &format!("SELECT count(*) FROM t WHERE id < {rows} AND text LIKE '%aa%'"));
+        assert_eq!(run.rows, [[Datum::Integer(rows.into())]]);
+        (run.wait, run.calls)
     }
 }
 

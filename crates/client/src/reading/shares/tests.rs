@@ -21,6 +21,8 @@ struct Case {
     liars: usize,
     /// If there is none, their pages take all the room that they have.
     liars_page: Option<u64>,
+    /// Whether each page of a liar yields enough rows to become the shared state, and yet leaves as much to do as before.
+    liars_share: bool,
     honest_page: u64,
     honest_bytes: u64,
     arrival: Arrival,
@@ -28,7 +30,15 @@ struct Case {
 
 impl Case {
     fn honest(servers: usize, honest_bytes: u64) -> Self {
-        Self { servers, liars: 0, liars_page: None, honest_page: MIB, honest_bytes, arrival: Arrival::InOrder }
+        Self {
+            servers,
+            liars: 0,
+            liars_page: None,
+            liars_share: false,
+            honest_page: MIB,
+            honest_bytes,
+            arrival: Arrival::InOrder,
+        }
     }
 
     /// The bytes of all replies that were asked for until an honest server had sent everything, and how many round trips
@@ -36,9 +46,11 @@ impl Case {
     fn cost(self) -> (u64, u64) {
         let mut shares = Shares::default();
         let mut sent = vec![0; self.servers];
+        let mut total = 0;
         let mut under_way = Vec::new();
         let mut now = 0;
         loop {
+            shares.restart_outdated_leader().into_iter().for_each(|server| sent[server] = 0);
             while let Some(turns) = shares.turns(self.servers, 3).unwrap() {
                 let server = turns.iter().position(|turn| matches!(turn, Turn::First { .. })).unwrap();
                 let room = turns[server].bytes_max();
@@ -48,6 +60,7 @@ impl Case {
                 };
                 shares.reserve(server, room);
                 sent[server] += bytes;
+                total += bytes;
                 under_way.push((server, bytes, now + 1));
             }
             let place = match self.arrival {
@@ -57,11 +70,22 @@ impl Case {
             };
             let (server, bytes, arrives) = under_way.remove(place);
             now = arrives;
-            if server >= self.liars && sent[server] == self.honest_bytes {
-                return (sent.iter().sum(), now);
+            let is_complete = server >= self.liars && sent[server] == self.honest_bytes;
+            if is_complete && !shares.is_outdated(server) {
+                return (total, now);
             }
             shares.release(server);
-            shares.count(server, bytes.max(PAGE_BYTES_MIN));
+            shares.count(server, if is_complete { bytes } else { bytes.max(PAGE_BYTES_MIN) });
+            if is_complete {
+                shares.restart(server);
+                sent[server] = 0;
+            } else if self.liars_share
+                && server < self.liars
+                && !shares.is_outdated(server)
+                && shares.yield_needed(server) <= YIELD_BYTES_MIN
+            {
+                shares.share(server);
+            }
         }
     }
 }
@@ -74,9 +98,12 @@ fn each_liar_costs_at_most_one_largest_reply_and_sixteen_times_the_honest_bytes(
         for page in [None, Some(1000), Some(PAGE_BYTES_MIN), Some(MIB), Some(ROOM_MIN - 1), Some(ROOM_MIN)] {
             for honest in SIZES.into_iter().filter(|&honest| honest * liars as u64 <= 200 * MIB) {
                 for arrival in [Arrival::InOrder, Arrival::NewestFirst, Arrival::LiarsFirst] {
-                    let case = Case { liars, liars_page: page, arrival, ..Case::honest(servers, honest) };
-                    let each = (case.cost().0 - honest) / liars as u64;
-                    assert!(each <= LARGEST_REPLY + 16 * honest, "{each} bytes: {case:?}");
+                    for liars_share in [false, true] {
+                        let case =
+                            Case { liars, liars_page: page, liars_share, arrival, ..Case::honest(servers, honest) };
+                        let each = (case.cost().0 - honest) / liars as u64;
+                        assert!(each <= LARGEST_REPLY + 16 * honest, "{each} bytes: {case:?}");
+                    }
                 }
             }
         }
