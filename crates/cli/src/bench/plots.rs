@@ -1,10 +1,11 @@
-//! What `--plots` writes: wait over time, wait against load, and the figures of each second.
+//! What `--plots` writes: wait over time, its causes, wait against load, and the figures of each second.
 
 mod panel;
 
 use crate::show;
 use anyhow::Result;
 use panel::{BLUE, GREY, Line, ORANGE, PALE_BLUE, Panel};
+use plotters::style::RGBColor;
 use std::{fmt::Write, fs, path::Path};
 use troth_lab::bench::{Figures, Percentiles, Report, SecondReport, ServerSecond, Stage, StageReport};
 
@@ -20,6 +21,7 @@ pub fn write(dir: &Path, report: &Report) -> Result<()> {
     fs::write(dir.join("seconds.csv"), seconds(report)?)?;
     fs::write(dir.join("servers.csv"), servers(report)?)?;
     panel::draw(&dir.join("wait-over-time.svg"), &format!("Wait over time: {size}"), &over_time(report))?;
+    panel::draw(&dir.join("causes-over-time.svg"), &format!("Servers and load over time: {size}"), &causes(report))?;
     let panels = against_load(&report.stages);
     if !panels.is_empty() {
         panel::draw(&dir.join("wait-against-load.svg"), &format!("Wait against load: {size}"), &panels)?;
@@ -28,19 +30,21 @@ pub fn write(dir: &Path, report: &Report) -> Result<()> {
 }
 
 /// Time counts from the end of the warm-up, which is left out.
+fn timed(report: &Report, values: impl Iterator<Item = Option<f64>>) -> Vec<(f64, Option<f64>)> {
+    let warm_up = report.offered.schedule.warm_up_seconds as usize;
+    (0..).map(|at| f64::from(at) + 0.5).zip(values.skip(warm_up)).collect()
+}
+
+fn line_of(report: &Report) -> impl Fn(&'static str, RGBColor, fn(&SecondReport) -> Option<f64>) -> Line {
+    |name, colour, value| Line { name, colour, points: timed(report, report.seconds.iter().map(value)) }
+}
+
 fn over_time(report: &Report) -> Vec<Panel> {
-    let schedule = &report.offered.schedule;
-    let warm_up = schedule.warm_up_seconds as usize;
-    let timed = |values: Vec<Option<f64>>| (0..).map(|at| f64::from(at) + 0.5).zip(values.into_iter().skip(warm_up));
-    let line = |name, colour, value: fn(&SecondReport) -> Option<f64>| Line {
-        name,
-        colour,
-        points: timed(report.seconds.iter().map(value).collect()).collect(),
-    };
+    let line = line_of(report);
     let offered = |rate: Rate| Line {
         name: "offered",
         colour: GREY,
-        points: timed(schedule.each_second(rate).map(Some).collect()).collect(),
+        points: timed(report, report.offered.schedule.each_second(rate).map(Some)),
     };
     let queries = vec![
         line("p50", PALE_BLUE, |second| Some(second.query_ms?.p50)),
@@ -59,6 +63,32 @@ fn over_time(report: &Report) -> Vec<Panel> {
         Panel::of_waits(WRITE_WAIT, "seconds", WRITE_TARGET, writes),
         Panel::of_rates("Queries a second", "seconds", vec![offered(|stage| stage.queries_per_s), answered]),
         Panel::of_rates("Rows a second", "seconds", vec![offered(|stage| stage.rows_per_s), written]),
+    ]
+}
+
+/// What explains the waits: a server that lags or is full, retries, or a load that fell behind.
+fn causes(report: &Report) -> Vec<Panel> {
+    let line = line_of(report);
+    let for_each_server = |value: fn(&ServerSecond) -> Option<f64>| {
+        let points =
+            |server: usize| timed(report, report.seconds.iter().map(|second| value(&second.each_server[server])));
+        let line =
+            |server| Line { name: if server == 0 { "each server" } else { "" }, colour: BLUE, points: points(server) };
+        (0..report.servers).map(line).collect()
+    };
+    let ages = for_each_server(|server| Some(server.header_age_worst_ms? as f64));
+    let calls = vec![
+        line("queries", BLUE, |second| Some(second.query_calls as f64)),
+        line("writes", PALE_BLUE, |second| Some(second.write_calls as f64)),
+        line("hedges", ORANGE, |second| Some(second.hedges as f64)),
+        line("new connections", GREY, |second| Some(second.connections as f64)),
+    ];
+    let late = vec![line("worst", BLUE, |second| Some(second.load_late_ms.max(1) as f64))];
+    vec![
+        Panel::of_waits("Oldest header in an answer, ms", "seconds", (2000.0, "target at p99: 2,000"), ages),
+        Panel::of_rates("Server CPU, % of a core", "seconds", for_each_server(|server| Some(server.cores * 100.0))),
+        Panel::of_rates("Calls a second", "seconds", calls),
+        Panel::of_waits("The load's own delay, ms", "seconds", (20.0, "limit at p99: 20"), late),
     ]
 }
 
@@ -112,7 +142,8 @@ fn seconds(report: &Report) -> Result<String> {
     let mut csv = String::from(
         "second,queries,rows,failed,query_p50_ms,query_p99_ms,write_p50_ms,write_p99_ms,header_age_p50_ms,\
          header_age_p99_ms,server_cores,server_memory_bytes,server_disk_bytes,open_p50_ms,open_p99_ms,\
-         connecting_p50_ms,connecting_p99_ms,query_calls,write_calls,hedges,connections,load_cores,load_sockets\n",
+         connecting_p50_ms,connecting_p99_ms,query_calls,write_calls,hedges,connections,load_cores,load_sockets,\
+         load_busy_share,load_late_ms\n",
     );
     let cells = |waits: Option<Percentiles>| waits.map_or(",".into(), |waits| format!("{},{}", waits.p50, waits.p99));
     for (at, second) in numbered(report) {
@@ -125,7 +156,8 @@ fn seconds(report: &Report) -> Result<String> {
         )?;
         let SecondReport { query_calls, write_calls, hedges, connections, load_cores, load_sockets, .. } = second;
         let waits = [second.open_ms, second.connecting_ms].map(cells).join(",");
-        writeln!(csv, ",{waits},{query_calls},{write_calls},{hedges},{connections},{load_cores:.2},{load_sockets}")?;
+        write!(csv, ",{waits},{query_calls},{write_calls},{hedges},{connections},{load_cores:.2},{load_sockets}")?;
+        writeln!(csv, ",{:.2},{}", second.load_busy_share, second.load_late_ms)?;
     }
     Ok(csv)
 }

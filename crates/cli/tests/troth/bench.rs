@@ -47,6 +47,7 @@ fn a_saved_run_gives_the_same_report_again_and_plots_of_its_stages() {
     assert_eq!(read("seconds.csv").lines().count(), 1 + 5);
     assert_eq!(read("servers.csv").lines().count(), 1 + 5);
     assert!(read("wait-over-time.svg").contains("header age p99"));
+    assert!(read("causes-over-time.svg").contains("each server"));
     assert!(read("wait-against-load.svg").contains("queries offered a second"));
 }
 
@@ -107,7 +108,8 @@ fn a_run_that_is_out_of_files_or_far_behind_reports_and_says_that_it_was_the_lim
 
 #[test]
 fn visitors_connect_with_tls_once_each_and_ask_about_five_times() {
-    let report = report_at(200, "--rows-per-s 20 --tls --visits --think 200 --linger 300 --no-hedging --phones 1");
+    let report =
+        report_at(200, "--rows-per-s 20 --tls --visits --think 200 --linger 300 --no-hedging --liar 0=slow --phones 1");
     let number =
         |path: &str| report.pointer(path).and_then(Value::as_f64).unwrap_or_else(|| panic!("{path} in {report}"));
     let visits = number("/visits/count");

@@ -69,6 +69,8 @@ pub struct Second {
     pub write_calls: u64,
     pub hedges: u64,
     pub connections: u64,
+    /// The longest that a request which was due in it waited to be begun.
+    pub late_ms: u64,
     /// For each server, how many of the accepted answers it gave, and the greatest age of their headers in milliseconds.
     pub by_server: Vec<(u64, u64)>,
 }
@@ -206,8 +208,10 @@ impl Record {
                 .headers
                 .extend(ending.map(|warrant| warrant.header.header()).map(|header| (header.height, header.time)));
         }
-        let (_, tally) = self.at(due)?;
-        tally.lateness.add_wait(Some(sent.saturating_sub(due)));
+        let (second, tally) = self.at(due)?;
+        let late = sent.saturating_sub(due);
+        tally.lateness.add_wait(Some(late));
+        second.late_ms = second.late_ms.max(late.as_millis() as u64);
         let Err(Failure { kind, detail }) = ending else { return Some(finished - due) };
         *tally.calls(work).failed_requests.entry(kind.to_string()).or_default() += 1;
         if ![Failure::OVERFLOW, Failure::NO_SOCKET].contains(kind) {
@@ -245,6 +249,7 @@ impl Record {
             ours.write_calls += theirs.write_calls;
             ours.hedges += theirs.hedges;
             ours.connections += theirs.connections;
+            ours.late_ms = ours.late_ms.max(theirs.late_ms);
             for (server, &(answers, age_ms)) in theirs.by_server.iter().enumerate() {
                 ours.add_answers(server, answers, age_ms);
             }

@@ -78,7 +78,9 @@ pub struct SecondReport {
     pub connections: u64,
     /// Of the load machine that used the most of each.
     pub load_cores: f64,
+    pub load_busy_share: f64,
     pub load_sockets: usize,
+    pub load_late_ms: u64,
     pub each_server: Vec<ServerSecond>,
     /// Of the server that used the most of each.
     pub server_cores: f64,
@@ -158,6 +160,8 @@ impl Run {
             hedges: second.hedges,
             connections: second.connections,
             load_cores: machines().map(|machine| machine.cpu_s(&(at..at + 1))).fold(0.0, f64::max),
+            load_busy_share: machines().map(|machine| machine.busy_share(&(at..at + 1))).fold(0.0, f64::max),
+            load_late_ms: second.late_ms,
             load_sockets: machines().map(|machine| machine.sockets_peak(&(at..at + 1))).max().unwrap_or(0),
             each_server: (0..self.servers).map(|server| ServerSecond::of(self, server, at)).collect(),
             server_cores: costs.server_cores.into_iter().fold(0.0, f64::max),

@@ -70,3 +70,46 @@ impl Run {
         self.watch.machines.iter().map(|machine| machine.number)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        bench::{Schedule, Setting},
+        workload::{Class, Dice},
+    };
+    use troth_model::{Height, Version};
+
+    /// What grows with the length of a run, for an eighth of the peak and with waits that vary widely.
+    #[test]
+    fn a_saved_minute_is_small_and_keeps_every_write() {
+        let schedule = Schedule::steady(0, 60, 50_000, 5_000);
+        let mut record = Record::new(&schedule);
+        let mut dice = Dice::resume(1);
+        for second in &mut record.seconds {
+            for waits in [&mut second.open, &mut second.connecting, &mut second.writes, &mut second.header_age] {
+                (0..5_000).for_each(|_| waits.add(50.0 * 400f64.powf(dice.fraction())));
+            }
+        }
+        let write = |n| (Version::new(Height(n / 1_250 + dice.below(3)), dice.below(1_250) as u16), n);
+        let committed = Vec::from_iter((0..300_000).step_by(8).map(write));
+        record.history.committed = committed.iter().rev().copied().collect();
+        let run = Run {
+            seed: 1,
+            scale: Scale::full(0),
+            servers: 12,
+            load: Load { classes: Class::ALL.into(), schedule, setting: Setting::default() },
+            record,
+            watch: Watch { machines: Vec::new(), servers: Vec::new() },
+            phones: None,
+            flood: None,
+            hot_fund: None,
+            unchecked: None,
+        };
+        let mut file = Vec::new();
+        run.save(&mut file).unwrap();
+        println!("{} bytes", file.len());
+        assert!(file.len() < 300_000, "{} bytes", file.len());
+        assert_eq!(Run::read(&file[..]).unwrap().record.history.committed, committed);
+    }
+}

@@ -1,5 +1,7 @@
 //! The words that PostgreSQL does not take for names. If Troth did, `x ISNULL` would be `x` with an alias.
 
+use std::sync::LazyLock;
+
 use super::token::Token;
 
 /// These are names only inside double quotes.
@@ -16,7 +18,9 @@ const NEEDING_AS: &str =
     "char character day filter hour minute month over precision second varying within without year";
 
 pub fn is_reserved(token: &Token) -> bool {
-    RESERVED.split(' ').any(|word| *token == word)
+    // Splitting the list again for every name took a twentieth of a client's CPU for a query.
+    static WORDS: LazyLock<Vec<&str>> = LazyLock::new(|| RESERVED.split(' ').collect());
+    WORDS.iter().any(|word| token == word)
 }
 
 pub fn needs_as(token: &Token) -> bool {

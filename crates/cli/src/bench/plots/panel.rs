@@ -34,6 +34,7 @@ pub struct Panel {
 }
 
 pub struct Line {
+    /// A line without a name is left out of the legend.
     pub name: &'static str,
     pub colour: RGBColor,
     /// A point with no value leaves a gap. An infinite one is a cross at the top.
@@ -75,7 +76,7 @@ impl Panel {
     fn draw_heading(&self, area: &Area) -> Result<()> {
         area.draw_text(self.title, &font(19), (10, 6))?;
         let mut x = 12;
-        for Line { name, colour, .. } in &self.lines {
+        for Line { name, colour, .. } in self.lines.iter().filter(|line| !line.name.is_empty()) {
             area.draw(&PathElement::new([(x, 39), (x + 18, 39)], colour.stroke_width(3)))?;
             area.draw_text(name, &font(15), (x + 24, 34))?;
             x += 38 + 7 * name.len() as i32;
