@@ -62,6 +62,7 @@ numbers, what failed, and the limits of what was measured.
 | [benchmark.md](benchmark.md) | Open-loop load from a seed, with a sample of answers checked by plain loops |
 | [2027-01-05-an-honest-write-benchmark.md](2027-01-05-an-honest-write-benchmark.md) | Rows with real versions, the write path's cost for each row, and a run that is never lost; the figures of the store of pages |
 | [2027-01-05-summarise-charity-category-and-amount.md](2027-01-05-summarise-charity-category-and-amount.md) | Which further columns Openhand's indexes summarise, what that gains and costs, and why an index by country is optional |
+| [2027-01-05-benchmark-donors-are-visitors.md](2027-01-05-benchmark-donors-are-visitors.md) | Each donor connects, asks a few times and lingers; one budget of sockets; versions before height 0; where the load's CPU goes |
 | [peers.md](peers.md) | Queries a core beside PostgreSQL and GroveDB, on the same rows and queries |
 | [peak.md](peak.md) | The peak on separate machines: where the cores go, what was tried, and what stands in the way |
 | [baseline.md](baseline.md) | The two commits, and their figures, that later versions are measured against |

@@ -108,7 +108,6 @@ mod tests {
         };
         let mut file = Vec::new();
         run.save(&mut file).unwrap();
-        println!("{} bytes", file.len());
         assert!(file.len() < 300_000, "{} bytes", file.len());
         assert_eq!(Run::read(&file[..]).unwrap().record.history.committed, committed);
     }

@@ -18,7 +18,7 @@ const NEEDING_AS: &str =
     "char character day filter hour minute month over precision second varying within without year";
 
 pub fn is_reserved(token: &Token) -> bool {
-    // Splitting the list again for every name took a twentieth of a client's CPU for a query.
+    // Splitting the list again for every name took 4% of a client's CPU for a query.
     static WORDS: LazyLock<Vec<&str>> = LazyLock::new(|| RESERVED.split(' ').collect());
     WORDS.iter().any(|word| token == word)
 }
