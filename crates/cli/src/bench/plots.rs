@@ -10,6 +10,7 @@ use std::{fmt::Write, fs, path::Path};
 use troth_lab::bench::{Figures, Percentiles, Report, SecondReport, ServerSecond, Stage, StageReport};
 
 type Rate = fn(&Stage) -> u64;
+type Figure = fn(&SecondReport) -> Option<f64>;
 
 const QUERY_WAIT: &str = "Wait for a query, ms (all classes but whole)";
 const WRITE_WAIT: &str = "Wait for a write, ms";
@@ -35,7 +36,7 @@ fn timed(report: &Report, values: impl Iterator<Item = Option<f64>>) -> Vec<(f64
     (0..).map(|at| f64::from(at) + 0.5).zip(values.skip(warm_up)).collect()
 }
 
-fn line_of(report: &Report) -> impl Fn(&'static str, RGBColor, fn(&SecondReport) -> Option<f64>) -> Line {
+fn line_of(report: &Report) -> impl Fn(&'static str, RGBColor, Figure) -> Line {
     |name, colour, value| Line { name, colour, points: timed(report, report.seconds.iter().map(value)) }
 }
 
