@@ -1,8 +1,8 @@
 //! Which server to ask, how long it should take, and whether a second may be asked as well.
 //!
-//! A phone stays with one server while it is fast enough: the connection is open, and that server is never behind the
-//! phone. Each phone draws its own, which spreads the load. Were all to seek the very fastest, they would crowd it.
-//! `journal/choice.md` has the policies that were tried.
+//! A client stays with the server that answered it last: the connection is open, and that server is never behind the
+//! client. Each client draws its own, which spreads the load, and draws again if that one fails or loses to a hedge.
+//! It does not look for a quicker server, since a handshake costs as much as three queries.
 
 mod stored;
 
@@ -14,8 +14,10 @@ const AVOID_AFTER_FAILURE: Duration = Duration::from_secs(10);
 const AVOID_AFTER_PAGE: Duration = Duration::from_secs(1);
 const PAGE_BYTES_MIN: usize = 16 << 10;
 
-/// Nobody looks further than a server whose pace is this, or within a quarter of the best known.
-const FAST_ENOUGH: Duration = Duration::from_millis(100);
+/// A client puts its server on trial at most once in this time.
+const TRIAL_INTERVAL: Duration = Duration::from_secs(60);
+/// On a new connection, TCP, TLS and the request each take one.
+const NEW_ROUND_TRIPS: u32 = 3;
 /// A connection is taken to be open for this long after its last reply.
 const OPEN_FOR: Duration = Duration::from_secs(60);
 
@@ -23,24 +25,23 @@ const OPEN_FOR: Duration = Duration::from_secs(60);
 /// two at once, and then one for every ten answers or ten seconds, however slow the servers are.
 const SPARE_CALL: Duration = Duration::from_secs(10);
 const ANSWERS_PER_SPARE_CALL: u32 = 10;
-/// The debt for a spare call that did not help. A crowded network does that, and its servers cannot see it.
-const IN_VAIN: Duration = Duration::from_secs(60);
-/// The debt of a phone that has met an overload.
-const OVERLOAD: Duration = Duration::from_secs(300);
 
 /// All times are by the steady clock.
 #[derive(Debug)]
 pub(crate) struct Choice {
     favourite: Option<usize>,
     standings: Vec<Standing>,
+    /// The least that a short answer has taken on an open connection. Were it a mean, a server could teach the client
+    /// to wait by slowing down little by little.
+    pace: Option<Duration>,
     in_debt_until: Duration,
+    wants_trial: bool,
+    no_trial_until: Duration,
     random: fastrand::Rng,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Standing {
-    /// How long its short answers have lately taken on an open connection.
-    pace: Option<Duration>,
     open_until: Duration,
     /// An avoided server is still asked, but last.
     avoided_until: Duration,
@@ -54,7 +55,15 @@ struct Standing {
 impl Choice {
     pub fn new(servers: usize, seed: u64) -> Self {
         let (standings, random) = (vec![Standing::default(); servers], fastrand::Rng::with_seed(seed));
-        Self { favourite: None, standings, in_debt_until: Duration::ZERO, random }
+        Self {
+            favourite: None,
+            standings,
+            pace: None,
+            in_debt_until: Duration::ZERO,
+            wants_trial: false,
+            no_trial_until: Duration::ZERO,
+            random,
+        }
     }
 
     pub fn servers(&self) -> usize {
@@ -64,21 +73,13 @@ impl Choice {
     /// `place` says how often the errand has asked a server and how it ranks it, or `None` if it may not ask that one now.
     /// Every server is asked once before any is asked twice, so the one honest server is always reached.
     pub fn pick(&mut self, now: Duration, place: &dyn Fn(usize) -> Option<(u32, u32)>) -> Option<usize> {
-        // Strangers are worth a try until over a third of the servers have been timed, since one of those is honest.
-        let has_seen_enough = self.paces().count() * 3 > self.servers();
-        let best = self.paces().min().filter(|_| has_seen_enough).unwrap_or_default();
-        let fast_enough = FAST_ENOUGH.max(best + best / 4);
-
         let ranked = self.standings.iter().enumerate().filter_map(|(server, standing)| {
-            let Standing { pace, avoided_until, suspected_until, .. } = *standing;
-            let (slowness, is_other) = (pace.unwrap_or_default().max(fast_enough), self.favourite != Some(server));
             Some((
                 place(server)?,
-                avoided_until.max(now),
-                suspected_until > now,
-                slowness,
-                is_other,
-                avoided_until,
+                standing.avoided_until.max(now),
+                standing.suspected_until > now,
+                self.favourite != Some(server),
+                standing.avoided_until,
                 self.random.u32(..),
                 server,
             ))
@@ -88,11 +89,10 @@ impl Choice {
         Some(server)
     }
 
-    /// How long a short answer from `server` may take before it is late. It goes by the fastest server known, so that
-    /// none can teach the phone to wait by slowing down little by little.
-    pub fn patience(&self, server: usize, least: Duration, now: Duration) -> Duration {
-        let patience = least.max(2 * self.paces().min().unwrap_or_default());
-        if self.is_open(server, now) { patience } else { patience.saturating_add(patience / 5) }
+    /// How long a short answer from `server`, or else from one that has yet to be connected to, may take before it is late.
+    pub fn patience(&self, server: Option<usize>, least: Duration, now: Duration) -> Duration {
+        let round_trips = if server.is_some_and(|server| self.is_open(server, now)) { 1 } else { NEW_ROUND_TRIPS };
+        least.max(self.pace.unwrap_or_default() * (round_trips + 1))
     }
 
     pub fn is_connected(&self, now: Duration) -> bool {
@@ -109,12 +109,19 @@ impl Choice {
 
     /// A second server was asked, and the answer that came first was late even so.
     pub fn spared_in_vain(&mut self, now: Duration) {
-        self.in_debt_until = self.in_debt_until.max(now + IN_VAIN);
+        self.wants_trial = now >= self.no_trial_until;
     }
 
-    /// Three servers have said that they are busy. Liars seldom draw all three calls, and an overload always does.
-    pub fn overloaded(&mut self, now: Duration) {
-        self.in_debt_until = now + OVERLOAD;
+    /// Whether the next query puts the favourite on trial. Its last answer was late, but not late enough for a hedge to
+    /// win, since that had to connect first. So this time two others start almost with it, whatever the budget.
+    ///
+    /// The favourite is still asked. If the fault lay in the link or in a queue of handshakes, it wins before the
+    /// others have cost their servers anything. Simply moving to another server would feed an overload with handshakes.
+    pub fn begin_trial(&mut self, now: Duration) -> bool {
+        if self.wants_trial {
+            self.no_trial_until = now + TRIAL_INTERVAL;
+        }
+        std::mem::take(&mut self.wants_trial)
     }
 
     /// Forgets what was held against `server`.
@@ -127,7 +134,6 @@ impl Choice {
     /// Asks `server` first, unless something is held against it.
     pub fn suggest(&mut self, server: usize) {
         self.favourite = Some(server);
-        self.standings[server].pace = None;
     }
 
     pub fn errand_called(&mut self, server: usize) {
@@ -140,16 +146,23 @@ impl Choice {
     }
 
     /// A short answer, asked for at `called_at`, came after `took`. Report this before [`Self::answered`].
-    pub fn timed(&mut self, server: usize, called_at: Duration, took: Duration) {
-        // Connecting took a round trip of its own.
-        let took = if self.is_open(server, called_at) { took } else { took / 2 };
-        let pace = &mut self.standings[server].pace;
-        *pace = Some(pace.map_or(took, |pace| (pace + took) / 2));
+    pub fn timed(&mut self, server: usize, called_at: Duration, took: Duration, was_trial: bool) {
+        let took = if self.is_open(server, called_at) { took } else { took / NEW_ROUND_TRIPS };
+        // If not even the best of three servers keeps the old pace, the link has become slower.
+        self.pace = Some(self.pace.filter(|_| !was_trial).map_or(took, |pace| pace.min(took)));
     }
 
     pub fn answered(&mut self, server: usize, now: Duration) {
         (self.favourite, self.standings[server].open_until) = (Some(server), now + OPEN_FOR);
         self.in_debt_until = self.in_debt_until.saturating_sub(SPARE_CALL / ANSWERS_PER_SPARE_CALL);
+    }
+
+    /// Whether a call that was dropped after `took` may only have met a connection that its server had closed as idle.
+    /// That shows within a round trip, and can be so only once.
+    pub fn was_idle(&mut self, server: usize, took: Duration, least_patience: Duration, now: Duration) -> bool {
+        let was_idle = self.is_open(server, now) && took <= self.patience(Some(server), least_patience, now);
+        self.standings[server].open_until = Duration::ZERO;
+        was_idle
     }
 
     pub fn failed(&mut self, server: usize, fault: &Fault, now: Duration) {
@@ -171,10 +184,6 @@ impl Choice {
 
     fn is_open(&self, server: usize, now: Duration) -> bool {
         now < self.standings[server].open_until
-    }
-
-    fn paces(&self) -> impl Iterator<Item = Duration> {
-        self.standings.iter().filter_map(|standing| standing.pace)
     }
 }
 

@@ -48,7 +48,7 @@ impl Default for Limits {
             max_age: Duration::from_secs(10),
             strict: false,
             cached: false,
-            patience: Duration::from_millis(125),
+            patience: Duration::from_millis(200),
             hedging: true,
             write_patience: Duration::from_secs(2),
             life: None,

@@ -13,15 +13,14 @@ use bytes::Bytes;
 pub(crate) use route::{Route, Turn};
 use std::time::Duration;
 pub(crate) use tempo::TURN;
-use tempo::Tempo;
+use tempo::{BACKOFF_MIN, Tempo};
 use troth_model::Reply;
 use troth_verify::{Rejection, Verified};
 
-/// A server that failed is left alone for about one block, and then for twice as long each time.
-const PAUSE: Duration = Duration::from_millis(250);
-const PAUSE_MAX: Duration = Duration::from_secs(2);
 /// A write that is proven to stand in its member's backlog goes to no further server for this long.
 const BACKLOG_PAUSE: Duration = Duration::from_secs(5);
+/// It is as long as the usual timeout.
+const OVERLOAD_PAUSE: Duration = Duration::from_secs(20);
 /// Calls that start this close together were made at the same moment.
 const TOGETHER: Duration = Duration::from_millis(10);
 
@@ -81,8 +80,8 @@ pub struct Call {
 #[derive(Debug)]
 struct Attempt {
     server: usize,
-    /// A spare call that was refused as busy is none, and nor is a first call that was refused as unavailable: the server
-    /// is still owed its turn.
+    /// A call on a connection that had been closed is none, and nor is a first call that was refused as unavailable:
+    /// the server is still owed its turn.
     tries: u32,
     is_spare: bool,
     is_first: bool,
@@ -173,6 +172,9 @@ impl<Q: Question> Errand<Q> {
                 Err(Fault::Endless) if self.turn_of(server).bytes_max() < Reply::BYTES_MAX => {
                     self.fail(client, now, server, Fault::OverShare)
                 }
+                Err(Fault::Dropped) if self.was_idle(client, now, server) => {
+                    self.fail(client, now, server, Fault::WasIdle)
+                }
                 Err(fault) => self.fail(client, now, server, fault),
             }
         }
@@ -192,6 +194,13 @@ impl<Q: Question> Errand<Q> {
             let call = self.tempo.is_due(&client.choice, now.steady).then(|| self.call(client, now)).flatten();
             Step::Wait { call, until: self.tempo.next() }
         }
+    }
+
+    /// How many servers are still owed their first turn.
+    fn unasked(&self, client: &Client) -> usize {
+        let is_asked = |server| self.attempts.iter().any(|attempt| attempt.server == server && attempt.tries > 0);
+        let is_unasked = |&server: &usize| self.turn_of(server).rank(false).is_some() && !is_asked(server);
+        (0..client.choice.servers()).filter(is_unasked).count()
     }
 
     fn is_waiting(&self) -> bool {
@@ -240,11 +249,11 @@ impl<Q: Question> Errand<Q> {
 
         let patience = match self.tempo.expected {
             Expected::Short | Expected::Long => {
-                client.choice.patience(server, client.limits.patience, now.steady) + detour
+                client.choice.patience(Some(server), client.limits.patience, now.steady) + detour
             }
             Expected::Held => client.limits.write_patience,
         };
-        let unasked = client.choice.servers() - self.attempts.iter().filter(|attempt| attempt.tries > 0).count();
+        let unasked = self.unasked(client);
         // A server that is behind refuses every first call, so that it is used only when no other will do.
         let mark = match (!is_first, is_hedge) {
             (false, false) => "",
@@ -285,7 +294,12 @@ impl<Q: Question> Errand<Q> {
         self.attempts.retain(|attempt| attempt.fault.is_some() || attempt.called_at + TOGETHER < called_at);
         let failures = self.failures(client, now);
         if self.tempo.expected == Expected::Short {
-            client.choice.timed(server, called_at, (now.steady - called_at).saturating_sub(detour));
+            client.choice.timed(
+                server,
+                called_at,
+                (now.steady - called_at).saturating_sub(detour),
+                self.tempo.is_trial,
+            );
         }
         client.choice.answered(server, now.steady);
         if Q::is_cut_short(&value) {
@@ -311,39 +325,61 @@ impl<Q: Question> Errand<Q> {
         })
     }
 
+    fn was_idle(&self, client: &mut Client, now: Now, server: usize) -> bool {
+        let Attempt { is_first, called_at, .. } = self.attempts[self.called(server).0];
+        is_first && client.choice.was_idle(server, now.steady - called_at, client.limits.patience, now.steady)
+    }
+
     fn fail(&mut self, client: &mut Client, now: Now, server: usize, fault: Fault) {
         let (place, terms) = self.called(server);
         if fault == Fault::Overtaken {
             client.turns.claim(self.began, now.steady - terms.sent.steady, now.steady);
         }
-        let attempt = &mut self.attempts[place];
-        self.tempo.failed(&fault, now.steady);
         self.is_backlogged = match (&fault, self.question.writer()) {
             (Fault::Refused { backlog_proof, .. }, Some(key)) => {
                 client.check_backlog(key, backlog_proof, now).is_some()
             }
             _ => false,
         };
+        let attempt = &mut self.attempts[place];
+        // It may only be behind, and then serves a second call. Those that have not been asked still come before it.
+        let is_passed_over = attempt.is_first && matches!(fault, Fault::Refused { status: 503, .. });
+        attempt.tries -= u32::from(is_passed_over || fault == Fault::WasIdle);
+        attempt.state = if fault.is_blameless() || self.is_backlogged {
+            State::Paused { until: now.steady }
+        } else {
+            client.choice.failed(server, &fault, now.steady);
+            let pause = if is_passed_over { Duration::ZERO } else { BACKOFF_MIN };
+            if fault.may_pass() { State::Paused { until: now.steady + pause } } else { State::GivenUp }
+        };
+        attempt.fault = Some(fault.clone());
+
+        self.tempo.failed(&fault, self.unasked(client), now.steady);
         if self.is_backlogged {
             self.tempo.rest(Some(now.steady + BACKLOG_PAUSE));
         }
-        // It may only be behind, and then serves a second call. Those that have not been asked still come before it.
-        let is_passed_over = attempt.is_first && matches!(fault, Fault::Refused { status: 503, .. });
-        if fault.is_blameless() || self.is_backlogged {
-            attempt.state = State::Paused { until: now.steady };
-        } else if is_passed_over {
-            client.choice.failed(server, &fault, now.steady);
-            attempt.state = State::Paused { until: now.steady };
-        } else {
-            client.choice.failed(server, &fault, now.steady);
-            let pause = PAUSE.saturating_mul(2u32.saturating_pow(attempt.tries - 1)).min(PAUSE_MAX);
-            attempt.state = if fault.may_pass() { State::Paused { until: now.steady + pause } } else { State::GivenUp };
+        if self.tempo.expected == Expected::Short {
+            self.spare_overloaded_servers(client);
         }
-        attempt.tries -= u32::from(is_passed_over || attempt.is_spare && fault.is_busy());
-        attempt.fault = Some(fault);
-        let busy = self.attempts.iter().filter(|attempt| attempt.fault.as_ref().is_some_and(Fault::is_busy));
-        if busy.count() >= 3 {
-            client.choice.overloaded(now.steady);
+    }
+
+    /// Once the faulty servers and one honest one cannot account for the calls that go unanswered, the network is
+    /// overloaded. Each server still gets its one call, but another would only make the overload last longer.
+    fn spare_overloaded_servers(&mut self, client: &Client) {
+        let is_unanswered = |attempt: &&Attempt| {
+            matches!(attempt.state, State::Called(_)) || attempt.fault.as_ref().is_some_and(Fault::is_busy)
+        };
+        if self.attempts.iter().filter(is_unanswered).count() > client.certifier.trust().committee().faults() + 1 {
+            for attempt in &mut self.attempts {
+                if let State::Paused { until } = &mut attempt.state
+                    && attempt
+                        .fault
+                        .as_ref()
+                        .is_some_and(|fault| fault.is_busy() || matches!(fault, Fault::Unreachable(_) | Fault::Silent))
+                {
+                    *until = attempt.called_at + OVERLOAD_PAUSE;
+                }
+            }
         }
     }
 

@@ -74,6 +74,9 @@ pub struct Failure {
 pub enum Fault {
     #[error("could not be reached ({0})")]
     Unreachable(String),
+    /// An overloaded server does that.
+    #[error("closed the connection without replying")]
+    Dropped,
     #[error("did not reply in time")]
     Silent,
     #[error("sent more than the {} MiB that a reply may take", Reply::BYTES_MAX >> 20)]
@@ -103,6 +106,9 @@ pub enum Fault {
     /// Nor is this. The next request carries a new nonce.
     #[error("answered, but this client had to read the time again")]
     Lapsed,
+    /// Nor is this.
+    #[error("had closed an idle connection")]
+    WasIdle,
     #[error("proved that no block includes the transaction yet")]
     Pending,
     #[error("sent a header of another history")]
@@ -143,14 +149,14 @@ impl Fault {
         }
     }
 
-    /// Whether the server says that it has too much to do, as all the others then may.
+    /// Whether the server seems to have too much to do, as all the others then may.
     pub(crate) fn is_busy(&self) -> bool {
-        matches!(self, Self::Refused { status: 429, .. })
+        matches!(self, Self::Refused { status: 429, .. } | Self::Dropped)
     }
 
     /// Whether the server did as it was asked, and may be asked again at once.
     pub(crate) fn is_blameless(&self) -> bool {
-        matches!(self, Self::Overtaken | Self::Lapsed)
+        matches!(self, Self::Overtaken | Self::Lapsed | Self::WasIdle)
     }
 
     /// Whether asking the same server again might end differently.

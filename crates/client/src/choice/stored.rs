@@ -3,7 +3,7 @@
 //! The steady clock starts anew with each run, so moments are stored by the wall clock. Should that be wrong, or the
 //! bytes be damaged, the worst that follows is a poor choice for a few minutes.
 
-use super::{AVOID_AFTER_LIE, Choice, OVERLOAD, Standing};
+use super::{AVOID_AFTER_LIE, Choice, Standing};
 use crate::Now;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::time::Duration;
@@ -12,13 +12,12 @@ use troth_model::{Timestamp, wire};
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Stored {
     favourite: Option<u16>,
-    in_debt_until: Timestamp,
+    pace_ms: Option<u16>,
     servers: Vec<Server>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Server {
-    pace_ms: Option<u16>,
     avoided_until: Timestamp,
     suspected_until: Timestamp,
 }
@@ -27,7 +26,6 @@ impl Choice {
     pub fn encode(&self, now: Now) -> Vec<u8> {
         let dated = |until: Duration| until.checked_sub(now.steady).map_or(Timestamp(0), |left| now.wall.after(left));
         let server = |standing: &Standing| Server {
-            pace_ms: standing.pace.map(|pace| pace.as_millis().try_into().unwrap_or(u16::MAX)),
             avoided_until: dated(standing.avoided_until),
             // If this record is the last, the run ended while asking. That still counts however late the next one starts.
             suspected_until: if standing.open_errands > 0 {
@@ -38,7 +36,7 @@ impl Choice {
         };
         wire::encode(&Stored {
             favourite: self.favourite.map(|server| server as u16),
-            in_debt_until: dated(self.in_debt_until),
+            pace_ms: self.pace.map(|pace| pace.as_millis().try_into().unwrap_or(u16::MAX)),
             servers: self.standings.iter().map(server).collect(),
         })
     }
@@ -54,11 +52,10 @@ impl Choice {
             left => now.steady + left.min(longest),
         };
         for (standing, server) in self.standings.iter_mut().zip(&stored.servers) {
-            standing.pace = server.pace_ms.map(|millis| Duration::from_millis(millis.into()));
             standing.avoided_until = steady(server.avoided_until, AVOID_AFTER_LIE);
             standing.suspected_until = steady(server.suspected_until, AVOID_AFTER_LIE);
         }
+        self.pace = stored.pace_ms.map(|millis| Duration::from_millis(millis.into()));
         self.favourite = stored.favourite.map(usize::from);
-        self.in_debt_until = steady(stored.in_debt_until, OVERLOAD);
     }
 }

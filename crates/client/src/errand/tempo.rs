@@ -1,25 +1,36 @@
 //! When an errand makes its next call.
 //!
 //! A call is *owed* when the last one failed, or has had its whole turn. Those calls are always made, so one honest
-//! server is enough. Any earlier call is *spare*: it may add to an overload, so the phone has a budget of them.
-//! - One is made when a reply is late, or when a server says that it is busy.
-//! - One goes out together with the second call of a write, or of a phone that has no open connection. With 3 bad
-//!   servers of 12, one such phone in 22 draws two of them in a row, and cannot afford to wait for both.
+//! server is enough. Any earlier call is *spare*: it may add to an overload, so the client has a budget of them.
+//! - One is made when a reply is late, or when a server is busy.
+//! - One follows the second call of a write, or of a client that has no open connection. With 3 bad servers of 12, one
+//!   such client in 22 draws two of them in a row, and cannot afford to wait for both.
 //!
-//! The more servers are late, the likelier it is that all are, and that no call can help. So turns double for the first
-//! half of the time, and only then do the remaining servers get short ones.
+//! The more servers are late, the likelier it is that all are, and that no call can help. So turns double at first, and
+//! only then do the remaining servers get short ones.
+//!
+//! Most clients are new, and so no budget can protect the servers. What does is that the schedule of one errand is
+//! bounded, however quickly its calls fail. Once every server has been asked, it backs off as a whole.
 
 use crate::{Expected, Fault, Limits, choice::Choice};
 use std::time::Duration;
 
 /// How long a server has to itself when no call can be spared.
 pub const TURN: Duration = Duration::from_millis(1500);
-/// When two servers are late, all may be. So the second has this many times the patience, in which to say so.
-const SECOND_THOUGHTS: u32 = 4;
+/// A server on trial that is as near as most answers within this time, and no other is called.
+const TRIAL_HEAD_START: Duration = Duration::from_millis(60);
 /// Time for the second server of a late write to prove a backlog, before a third is asked.
 const BACKLOG_WAIT: Duration = Duration::from_millis(400);
 /// A long reply is arriving if this much of it comes in each spell of patience. Less is a trickle.
 const ARRIVING_BYTES_MIN: usize = 4 << 10;
+
+/// A short query has gone to every server within this many times the patience, which is usually 6.4 s. A server cannot
+/// tell an old query from a new one before it has paid for the handshake, so an overload lasts for as long as old
+/// queries keep calling.
+const FIRST_ROUND: u32 = 32;
+/// The time between further calls, once every server has been asked. The least is about one block.
+pub const BACKOFF_MIN: Duration = Duration::from_millis(250);
+const BACKOFF_MAX: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub(super) struct Tempo {
@@ -32,39 +43,48 @@ pub(super) struct Tempo {
     half_time: Duration,
     pub owed_at: Duration,
     late_at: Duration,
+    first_late_at: Duration,
     patience: Duration,
+    /// It is short enough for every server to be asked a second time.
+    backoff_max: Duration,
     /// Since the last call, or the last time that it would have been late.
     bytes_heard: usize,
     calls: u32,
     may_double: bool,
     hedging: bool,
+    /// See [`Choice::begin_trial`].
+    pub is_trial: bool,
 }
 
 impl Tempo {
     pub fn new(expected: Expected, choice: &Choice, limits: &Limits, now: Duration) -> Self {
         let timeout = limits.timeout;
+        let first_round = match expected {
+            Expected::Short => choice.patience(None, limits.patience, now).saturating_mul(FIRST_ROUND),
+            Expected::Long => timeout,
+            Expected::Held => limits.life(),
+        };
         Self {
             expected,
             deadline: now.saturating_add(timeout),
             began: now,
-            turns_end: now.saturating_add(if expected == Expected::Held {
-                timeout.min(limits.life())
-            } else {
-                timeout
-            }),
+            turns_end: now.saturating_add(timeout.min(first_round)),
             half_time: now.saturating_add(timeout / 2),
             owed_at: now,
             late_at: now,
+            first_late_at: now,
             patience: Duration::ZERO,
+            backoff_max: BACKOFF_MAX.min(timeout / (choice.servers() as u32 + 4)).max(BACKOFF_MIN),
             bytes_heard: 0,
             calls: 0,
-            hedging: limits.hedging,
             may_double: match expected {
                 Expected::Short => !choice.is_connected(now),
                 // Two at once would each take twice as long.
                 Expected::Long => false,
                 Expected::Held => true,
             },
+            hedging: limits.hedging,
+            is_trial: false,
         }
     }
 
@@ -86,11 +106,15 @@ impl Tempo {
             self.owed_at = self.owed_at.max(self.late_at);
             return false;
         }
-        let is_due = now >= self.owed_at || self.hedging && choice.can_spare_a_call(now);
+        let is_due = now >= self.owed_at || self.hedging && (self.is_free() || choice.can_spare_a_call(now));
         if !is_due {
             self.late_at = self.owed_at;
         }
         is_due
+    }
+
+    fn is_free(&self) -> bool {
+        self.is_trial && self.calls < 3
     }
 
     /// Whether a short answer that took this long was late. A long one or a receipt may take its time.
@@ -104,34 +128,57 @@ impl Tempo {
 
     /// A call was made, after which `unasked` servers have yet to be asked.
     pub fn called(&mut self, choice: &mut Choice, patience: Duration, unasked: usize, now: Duration) {
-        if self.is_spare(now) {
+        if self.is_spare(now) && !self.is_free() {
             choice.spare_a_call(now);
         }
-        (self.calls, self.patience, self.bytes_heard) = (self.calls + 1, patience, 0);
+        if self.calls == 0 && self.expected == Expected::Short {
+            self.is_trial = choice.begin_trial(now);
+            self.may_double |= self.is_trial;
+        }
+        self.calls += 1;
+        self.patience = patience;
+        self.bytes_heard = 0;
         self.owed_at = now + self.turn(unasked, now);
         self.late_at = match self.expected {
-            Expected::Held if self.calls == 2 && self.may_double => now + BACKLOG_WAIT,
-            _ if self.calls == 2 && self.may_double => now,
+            _ if unasked == 0 => self.owed_at,
+            _ if self.calls == 1 && self.is_trial => now + TRIAL_HEAD_START,
+            // If the first call failed at once, the second has time to answer alone.
+            Expected::Held if self.calls == 2 && self.may_double => self.first_late_at.max(now + BACKLOG_WAIT),
+            _ if self.calls == 2 && self.may_double => self.first_late_at.max(now),
             Expected::Held => self.owed_at,
-            _ if self.calls > 1 && !self.may_double => now.saturating_add(patience * SECOND_THOUGHTS),
             Expected::Short | Expected::Long => now.saturating_add(patience),
         };
-    }
-
-    fn turn(&self, unasked: usize, now: Duration) -> Duration {
-        if unasked == 0 {
-            return TURN;
+        if self.calls == 1 {
+            self.first_late_at = self.late_at;
         }
-        // However short the timeout, the last server must get its turn after all the others stayed silent.
-        let share = self.turns_end.saturating_sub(now) / (unasked as u32 + 2);
-        let (waited, half) = (now.saturating_sub(self.began), (self.turns_end - self.began) / 2);
-        TURN.max(self.patience).max(waited).min(share.max(half.saturating_sub(waited)))
     }
 
-    pub fn failed(&mut self, fault: &Fault, now: Duration) {
-        self.may_double &= !fault.is_blameless();
-        (self.late_at, self.bytes_heard) = (now, 0);
-        self.owed_at = if fault.is_busy() { self.owed_at.min(now + TURN) } else { now };
+    /// How long the latest call has to itself.
+    fn turn(&self, unasked: usize, now: Duration) -> Duration {
+        let waited = now.saturating_sub(self.began);
+        if unasked > 0 {
+            // However short the timeout, the last server must get its turn after all the others stayed silent.
+            let share = self.turns_end.saturating_sub(now) / (unasked as u32 + 2);
+            let half = (self.turns_end - self.began) / 2;
+            TURN.max(self.patience).max(waited).min(share.max(half.saturating_sub(waited)))
+        } else {
+            (waited / 2).min(self.backoff_max).max(BACKOFF_MIN)
+        }
+    }
+
+    pub fn failed(&mut self, fault: &Fault, unasked: usize, now: Duration) {
+        match fault {
+            Fault::WasIdle => self.calls -= 1,
+            _ => self.may_double &= !fault.is_blameless(),
+        }
+        self.bytes_heard = 0;
+        if unasked == 0 && !fault.is_blameless() {
+            self.owed_at = self.owed_at.min(now + self.turn(unasked, now));
+            self.late_at = self.owed_at;
+        } else {
+            self.owed_at = if fault.is_busy() { self.owed_at.min(now + TURN) } else { now };
+            self.late_at = now;
+        }
     }
 
     /// There is nobody to call before `until`, or at all.

@@ -87,7 +87,10 @@ impl HttpClient {
     }
 
     pub(super) async fn request(&self, request: Request<Full<Bytes>>) -> Result<Response<Incoming>, Fault> {
-        self.pool.request(request).await.map_err(|error| unreachable(&error))
+        self.pool
+            .request(request)
+            .await
+            .map_err(|error| if is_dropped(&error) { Fault::Dropped } else { unreachable(&error) })
     }
 }
 
@@ -148,6 +151,21 @@ fn explain_handshake(mut error: &(dyn Error + 'static)) -> Option<String> {
         other => format!("{:.200}", other.to_string()),
     };
     Some(format!("TLS handshake failed: {reason}"))
+}
+
+/// Whether the server took the connection, and then closed it during the handshake or before its reply began.
+fn is_dropped(error: &(dyn Error + 'static)) -> bool {
+    use io::ErrorKind::{BrokenPipe, ConnectionAborted, ConnectionReset, UnexpectedEof};
+    match error.downcast_ref::<io::Error>() {
+        Some(io) => {
+            matches!(io.kind(), BrokenPipe | ConnectionAborted | ConnectionReset | UnexpectedEof)
+                || io.get_ref().is_some_and(|inner| is_dropped(inner))
+        }
+        None => {
+            error.downcast_ref().is_some_and(|http: &hyper::Error| http.is_incomplete_message() || http.is_canceled())
+                || error.source().is_some_and(is_dropped)
+        }
+    }
 }
 
 /// The innermost cause is the one that says something, such as "Connection refused".

@@ -3,6 +3,7 @@
 mod accepting;
 mod asking;
 mod backlog;
+mod crowd;
 mod device;
 #[cfg(feature = "native")]
 mod native;

@@ -102,3 +102,21 @@ async fn a_damaged_home_is_not_taken_for_an_empty_one() {
     let error = phone(&stage, Vec::new()).await.with_home(home.path()).unwrap_err();
     assert!(error.to_string().contains(".seen is damaged"), "{error}");
 }
+
+/// An overloaded server closes new connections unread, which must not pass for its being down.
+#[tokio::test]
+async fn a_connection_that_is_closed_is_told_from_one_that_is_refused() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let closing = tokio::spawn(async move { while listener.accept().await.is_ok() {} });
+    let get = async |scheme| {
+        let request = hyper::Request::get(format!("{scheme}://{address}/")).body(Default::default());
+        crate::HttpClient::new(&[]).unwrap().fetch(request).await.unwrap_err()
+    };
+    for _ in 0..20 {
+        assert_eq!([get("http").await, get("https").await], [Fault::Dropped, Fault::Dropped]);
+    }
+    closing.abort();
+    closing.await.unwrap_err();
+    assert!(matches!(get("https").await, Fault::Unreachable(_)));
+}

@@ -1,6 +1,6 @@
 //! How long phones wait among bad servers, in simulated time. Run with `--nocapture` for the table in `journal/choice.md`.
 //!
-//! The link takes 50 ms, and connecting as much again. A time reading takes 90 ms. An honest server takes up to 20 ms,
+//! The link takes 50 ms, and connecting with TLS twice as much again. A time reading takes 90 ms. An honest server takes up to 20 ms,
 //! and for one query in 200 another 100.
 
 use super::stage::*;
@@ -45,7 +45,7 @@ fn simulate(kinds: &[Kind]) -> Tally {
         let bad_from = if phone % 2 == 0 { 0 } else { QUERIES / 2 };
         for n in 0..QUERIES {
             let ran = run_from(n * GAP, &mut client, short_query(), |call: &Call, _: Now| {
-                let link = if is_open[call.server] { 50 * MS } else { 100 * MS };
+                let link = if is_open[call.server] { 50 * MS } else { 150 * MS };
                 let has_nonce = Request::decode(&call.body).unwrap().freshness.nonce().is_some();
                 let work = random.u32(..20) + 100 * u32::from(random.u32(..200) == 0) + 90 * u32::from(has_nonce);
                 let honest = (link + work * MS, truth.clone());
@@ -102,7 +102,7 @@ fn three_bad_servers_cost_one_more_try() {
     use Kind::*;
     for kinds in [[Silent; 3], [Lying; 3], [Refusing; 3], [Slow; 3], [Silent, Lying, Refusing]] {
         let tally = simulate(&kinds);
-        assert!(percentile(&tally.first, 99) <= 500 && percentile(&tally.later, 99) <= 250, "{kinds:?}");
+        assert!(percentile(&tally.first, 99) <= 600 && percentile(&tally.later, 99) <= 250, "{kinds:?}");
     }
 }
 

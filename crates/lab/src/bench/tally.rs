@@ -119,7 +119,8 @@ impl Calls {
             Fault::Unreachable(why) if why.contains("open files") => Self::NO_FILE,
             Fault::Unreachable(why) if why.contains("assign requested address") => Self::NO_PORT,
             Fault::Unreachable(why) if why.contains("refused") => "connection refused",
-            Fault::Unreachable(_) => "connection failed or closed",
+            Fault::Unreachable(_) => "connection failed",
+            Fault::Dropped => "connection closed",
             Fault::Silent => "no reply",
             _ => "other",
         };

@@ -1,0 +1,131 @@
+//! What a crowd of short-lived clients does to the servers, and how long each waits. Run with `--nocapture` for the figures.
+
+mod model;
+mod server;
+
+use super::stage::SERVERS;
+use crate::Limits;
+use model::{Conduct::*, *};
+use std::{ops::Range, time::Duration};
+
+fn usual() -> Scenario<'static> {
+    Scenario {
+        seconds: 40,
+        load: &usual_load,
+        conduct: &|_, _| Honest,
+        chain_lag: 300 * MS,
+        round_trip: 50 * MS,
+        limits: Limits::default(),
+    }
+}
+
+/// At the start every visitor is new.
+fn usual_load(second: u64) -> f64 {
+    if second < 6 { 0.4 } else { 0.6 }
+}
+
+/// In milliseconds. A query that failed counts as infinitely slow.
+fn p99<'a>(records: impl Iterator<Item = &'a Record>, of: impl Fn(&Record, &Answer) -> Duration) -> u128 {
+    let figure = |record: &Record| record.answer.as_ref().map_or(99_999, |answer| of(record, answer).as_millis());
+    let mut figures = Vec::from_iter(records.map(figure));
+    figures.sort();
+    figures.get(figures.len() * 99 / 100).copied().unwrap_or(0)
+}
+
+/// The p99 of visitors' first queries, and of their later ones.
+fn waits(records: &[Record], seconds: Range<u64>) -> [u128; 2] {
+    let of_kind = |is_first| due_in(records, seconds.clone()).filter(move |record| record.is_first == is_first);
+    [true, false].map(|is_first| p99(of_kind(is_first), |record, answer| answer.at - record.due))
+}
+
+fn calls_per_query(records: &[Record], seconds: Range<u64>) -> f64 {
+    let due = due_in(records, seconds);
+    due.clone().map(|record| record.calls).sum::<usize>() as f64 / due.count() as f64
+}
+
+/// Answers in these seconds, as a share of the capacity.
+fn goodput(records: &[Record], seconds: Range<u64>) -> f64 {
+    let answers = records.iter().filter_map(|record| record.answer.as_ref());
+    answers.filter(|answer| seconds.contains(&answer.at.as_secs())).count() as f64 / CAPACITY / seconds.count() as f64
+}
+
+/// For how many seconds after `from` some waits still miss the targets for three faulty servers.
+fn recovery_seconds(records: &[Record], from: u64) -> u64 {
+    let last_due = records.last().unwrap().due.as_secs();
+    let is_slow = |&second: &u64| !meets_targets(waits(records, second..second + 2));
+    (from..last_due).rev().find(is_slow).map_or(0, |second| second + 1 - from)
+}
+
+fn meets_targets([first, later]: [u128; 2]) -> bool {
+    first <= 600 && later <= 250
+}
+
+#[test]
+fn healthy_servers_cause_no_hedges() {
+    let records = usual().run();
+    let [first, later] = waits(&records, 10..40);
+    let calls = calls_per_query(&records, 10..40);
+    println!("p99 {first} and {later} ms; {calls:.3} calls");
+    assert!(first <= 300 && later <= 150 && calls < 1.01);
+}
+
+/// They turn bad in the middle of the run. Their visitors must then connect again, which takes as long as a visit lasts.
+#[test]
+fn three_bad_servers_leave_the_waits_within_their_targets_and_the_others_evenly_loaded() {
+    let slow = Slow(200 * MS);
+    for bad in [[Dead; 3], [Silent; 3], [slow; 3], [Lying; 3], [Refusing; 3], [Dead, Silent, Lying]] {
+        let conduct = |server, second| bad.get(server).copied().filter(|_| second >= 10).unwrap_or(Honest);
+        let records = Scenario { seconds: 50, load: &|_| 0.4, conduct: &conduct, ..usual() }.run();
+        let [turning, after] = [10..20, 20..50].map(|seconds| waits(&records, seconds));
+        let calls = calls_per_query(&records, 20..50);
+        println!("{bad:?}: p99 {turning:?} ms while they turn, and then {after:?}; {calls:.2} calls");
+        assert!(meets_targets(after) && turning.iter().all(|&wait| wait <= 600), "{bad:?}");
+
+        let mut answers = [0; SERVERS];
+        due_in(&records, 10..50).for_each(|record| answers[record.answer.as_ref().unwrap().server] += 1);
+        let mean = answers[3..].iter().sum::<usize>() / 9;
+        assert!(answers[3..].iter().all(|count| count.abs_diff(mean) < mean / 4), "{bad:?}: {answers:?}");
+    }
+}
+
+#[test]
+fn an_overload_is_no_worse_for_hedging_and_ends_soon_after_its_cause() {
+    for (load, goodput_min) in [(1.5, 0.8), (3.0, 0.4)] {
+        let [with, without] = [true, false].map(|hedging| {
+            let load = |second| if (10..40).contains(&second) { load } else { usual_load(second) };
+            let limits = Limits { hedging, ..Limits::default() };
+            Scenario { seconds: 65, load: &load, limits, ..usual() }.run()
+        });
+        let [goodput, unhedged] = [&with, &without].map(|records| goodput(records, 20..40));
+        let calls = calls_per_query(&with, 20..40);
+        let recovery = recovery_seconds(&with, 40);
+        println!(
+            "{load}: goodput {goodput:.2}, or {unhedged:.2} unhedged; {calls:.1} calls; normal after {recovery} s"
+        );
+        assert!(goodput >= goodput_min && goodput >= 0.9 * unhedged && recovery <= 12);
+        assert!(with.iter().all(|record| record.calls <= SERVERS + 2));
+    }
+}
+
+#[test]
+fn the_crowd_that_an_outage_leaves_does_not_keep_the_servers_down() {
+    let conduct = |_, second| if (10..40).contains(&second) { Dead } else { Honest };
+    let records = Scenario { seconds: 65, conduct: &conduct, ..usual() }.run();
+    let recovery = recovery_seconds(&records, 40);
+    let calls = calls_per_query(&records, 10..20);
+    println!("{calls:.1} calls in the outage; normal after {recovery} s");
+    assert!(recovery <= 12 && calls <= 32.0);
+}
+
+/// Clients once took lateness for a reason to try other servers, and so made a handshake for every query.
+#[test]
+fn servers_that_are_all_slow_do_not_send_visitors_from_one_to_the_next() {
+    for (conduct, round_trip) in [(Slow(400 * MS), 50 * MS), (Uneven, 50 * MS), (Honest, 150 * MS)] {
+        let records = Scenario { load: &|_| 0.2, conduct: &|_, _| conduct, round_trip, ..usual() }.run();
+        let later = due_in(&records, 10..40).filter(|record| !record.is_first);
+        let connections = later.clone().map(|record| record.new_connections).sum::<usize>() as f64;
+        let share = connections / later.count() as f64;
+        println!("{conduct:?}, {round_trip:?} away: {share:.2} connections for each later query");
+        assert!(share < 0.55);
+    }
+}
