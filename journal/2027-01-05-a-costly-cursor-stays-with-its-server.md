@@ -92,6 +92,8 @@ Keeping all honest pages under 4 MiB would need a lower limit on the length of p
 
 - Keeping outdated attempts opened an attack, which the test of the bound found. Liars handed over rows again and again, so that honest servers finished one outdated attempt
   after another, and each liar cost 31 times the honest bytes. A server now starts again only once, unless 32 MiB of rows are waiting, and the worst case in that test is under 12 times.
+- A liar could break off every other second opinion after 4 MiB, since the small page in between cleared its record. Beside one honest server with pages of 256 KiB,
+  it cost 19 times an answer of 10 MiB, on the rule alone. A server is now passed over once it has lost 4 MiB more than its depth, and that liar costs 8 MiB.
 - The random shapes showed that asking two pages early was too late for uneven pages and slower servers. It is now six of the largest so far, and nothing is asked before 2 MiB.
   The bytes added to 2, 5, 10, 40 and 200 MiB are 0, 3, 4, 26 and 129 MiB.
 - Honest pages over hostile keys are mostly seals, and were taken for padding. A page with 256 KiB between its cursors no longer is.

@@ -76,6 +76,8 @@ struct Share {
     /// Whether it has had to drop an outdated attempt.
     has_restarted: bool,
     strikes: u32,
+    /// What was received in vain by the errands in which it failed.
+    lost_bytes: u64,
     /// Whether its latest page was mostly padding.
     is_padding: bool,
     has_lied: bool,
@@ -223,7 +225,7 @@ impl Shares {
         self.bytes += bytes;
         // A server that merely lost to a hedged request within its turn has not failed.
         for failure in failures.iter().filter(|failure| failure.fault != Fault::Silent || took >= TURN) {
-            self.fail(failure.server, &failure.fault);
+            self.fail(failure.server, &failure.fault, bytes);
         }
     }
 
@@ -257,13 +259,17 @@ impl Shares {
         share.strikes = 0;
     }
 
-    fn fail(&mut self, server: usize, fault: &Fault) {
-        self.of(server).has_lied |= fault.is_lie();
+    fn fail(&mut self, server: usize, fault: &Fault, lost_bytes: u64) {
+        let share = self.of(server);
+        share.has_lied |= fault.is_lie();
+        share.lost_bytes += lost_bytes;
+        // A page clears a server's strikes, so a liar could otherwise break off a large reply between any two small ones.
+        let strikes = if share.lost_bytes > ROOM_MIN + share.depth { STRIKES } else { 1 };
         // An honest page can be this large, so its server keeps the lead, and is given more room next time.
         if *fault == Fault::OverShare {
             self.largest_page = LARGEST_REPLY;
         }
-        self.strike(server, 1);
+        self.strike(server, strikes);
     }
 
     fn strike(&mut self, server: usize, strikes: u32) {

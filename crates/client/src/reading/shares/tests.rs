@@ -159,3 +159,31 @@ fn liars_that_spend_their_budgets_do_not_spend_that_of_an_honest_server() {
     println!("a query that is too costly was refused after {} MiB", too_costly / MIB);
     assert!(too_costly < 6 * AnswerBudget::default().proof_bytes);
 }
+
+/// The liar's second opinions take turns: one breaks off when it has filled its room, and the next is true and small.
+/// Each broken one is followed by a page from the honest server, as the last resort.
+#[test]
+fn a_liar_cannot_break_off_every_other_second_opinion_for_ever() {
+    for honest_bytes in [10 * MIB, 200 * MIB] {
+        let mut shares = Shares::default();
+        let mut honest_sent = 0;
+        let mut liars_calls = 0;
+        while honest_sent < honest_bytes {
+            if let Turn::First { bytes_max } = shares.turns(2, 0).unwrap().unwrap()[1]
+                && honest_sent > 0
+            {
+                liars_calls += 1;
+                if liars_calls % 2 == 0 {
+                    shares.count(1, PAGE_BYTES_MIN);
+                    continue;
+                }
+                shares.waste(bytes_max as u64, &[Failure { server: 1, fault: Fault::Silent }], TURN);
+            }
+            shares.count(0, PAGE_BYTES_MIN);
+            honest_sent += PAGE_BYTES_MIN;
+        }
+        let extra = shares.bytes - honest_bytes;
+        println!("{extra} bytes on top of {honest_bytes}");
+        assert!(extra <= LARGEST_REPLY + 16 * honest_bytes, "{extra} bytes on top of {honest_bytes}");
+    }
+}
