@@ -35,13 +35,16 @@ fn kills_and_torn_files_never_poison_the_state_or_change_the_plan() {
     let mut plan = fs::read(&plan_path).unwrap();
     for round in 0..12 {
         site.kill([0]);
-        let Ok(current) = fs::read(&plan_path) else {
-            // It has finished, so its state had the right root. The remaining rounds need another sync.
+        // Every round must damage a sync, so one that has finished is begun again.
+        while !plan_path.exists() {
+            // A build that reaches the wrong root also removes the plan, but leaves its folder.
+            let is_installed = site.path(DATA).join("state").exists() && !site.path(DATA).join("snapshot").exists();
+            assert!(is_installed, "{}", site.read("said-0"));
             begin_sync(&mut site);
             plan = fs::read(&plan_path).unwrap();
-            continue;
-        };
-        assert!(current == plan);
+            site.kill([0]);
+        }
+        assert!(fs::read(&plan_path).unwrap() == plan);
         for path in parts(&site) {
             let mut bytes = fs::read(&path).unwrap();
             let at = random.random_range(bytes.len() / 2..=bytes.len());
