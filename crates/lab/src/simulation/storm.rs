@@ -15,6 +15,7 @@ use troth_server::{Error, Newest};
 use troth_trie::StoreError;
 
 use super::{Disk, LastVote, Simulation, Speed, Treachery, ballast::Weight, speed::SPELL_PERIOD, wires::USUAL_LINK};
+use clocks::Machines;
 use record::Record;
 
 const STORM: Duration = Duration::from_secs(20);
@@ -57,8 +58,9 @@ pub fn storm(seed: u64, servers: usize) -> (Counts, Hash) {
         storm.begin(seed as usize).await;
         storm.rage().await;
         storm.heal().await;
+        storm.step_and_correct_clocks(Machines::Slow).await;
         storm.end_slow_execution().await;
-        storm.step_and_correct_clocks().await;
+        storm.step_and_correct_clocks(Machines::Quick).await;
         let last = storm.record.assert_all_is_kept(storm.simulation, &storm.honest()).await;
         let false_blocks = storm.simulation.watch().false_blocks.len();
         let excused = storm.simulation.watch().excused.len();
@@ -156,8 +158,7 @@ impl Storm<'_> {
         self.count(format!("recovered within {seconds:2} s"));
     }
 
-    /// The last fault to heal, so that recovery is checked on slow machines. One block can take them longer than a server
-    /// is allowed for its return after a clock's correction. Waits until no honest server is still working on an old block.
+    /// Makes all machines quick, and waits until no honest server is still working on an old block.
     async fn end_slow_execution(&mut self) {
         self.simulation.machines.iter().for_each(|machine| *machine.speed.lock() = None);
         let ended = self.simulation.now();
