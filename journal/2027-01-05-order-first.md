@@ -99,7 +99,7 @@ withhold signatures, order costly work, allow no work, and claim that the window
 The tests with real processes passed once in full, among them those of state sync, mirrors, wrong clocks and the chaos checker. After the change to the gate, only those of
 rejoining, repair, mirrors, faults and clocks were run again.
 
-Three checks were changed because they were wrong, and **nobody else has reviewed those changes yet**.
+Three checks were changed because they were wrong, and [an independent review](2027-01-05-a-stalled-chain-repeats-its-finalization.md) has since tightened the first.
 
 | Check | What was wrong | Now |
 |---|---|---|

@@ -21,6 +21,7 @@ numbers, what failed, and the limits of what was measured.
 | [simulation.md](simulation.md) | The real server in storms of faults and traitors, from a seed, and the bugs that they found |
 | [2027-01-05-the-simulation-charges-for-execution.md](2027-01-05-the-simulation-charges-for-execution.md) | Unequal machines and slow spells in simulated time; a load of writes, and how many of them fail |
 | [2027-01-05-order-first.md](2027-01-05-order-first.md) | Consensus orders transactions and never waits for execution; headers are signed afterwards. Built and simulated, and not yet compared on real machines |
+| [2027-01-05-a-stalled-chain-repeats-its-finalization.md](2027-01-05-a-stalled-chain-repeats-its-finalization.md) | A review of ordering first: a halt, a starved state sync, and the servers that are left behind |
 | [2027-01-05-suspend-leaders-that-order-junk.md](2027-01-05-suspend-leaders-that-order-junk.md) | The executor counts what a leader should never have ordered, and its peers then vote only for its empty blocks |
 | [2027-01-05-pass-over-leaders-that-keep-losing.md](2027-01-05-pass-over-leaders-that-keep-losing.md) | The proposals of up to f leaders are dropped at once; shuffled leaders and shorter timeouts did less |
 | [store.md](store.md) | Replaced by segments. fjall, for its build, though RocksDB ran better in a soak; reads that wait for no compaction |
