@@ -32,6 +32,8 @@ pub enum Domain {
     /// The last bytes of a transaction's id.
     Checksum = 16,
     Block = 17,
+    /// The coefficients of a batch of signatures. It is no part of the protocol.
+    Batch = 18,
 }
 
 /// The domain goes in BLAKE3's key, where it costs nothing. A prefix would push a branch into another block.

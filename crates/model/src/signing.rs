@@ -3,7 +3,10 @@
 //! The consensus engine checks by those rules, so everyone must. Under a stricter set, one faulty signer could make a
 //! certificate that servers accept and phones refuse. They also make a batch agree with its signatures checked singly.
 
+mod coefficients;
+
 use borsh::{BorshDeserialize, BorshSerialize};
+use coefficients::Coefficients;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
 use serde::{Deserialize, Serialize};
@@ -26,6 +29,10 @@ pub struct BadKey;
 
 impl PublicKey {
     pub fn signed(&self, message: &[u8], signature: &Signature) -> bool {
+        // A batch of one gives the same verdict, and spares a browser the download of a second algorithm and its table.
+        if cfg!(target_family = "wasm") {
+            return Self::is_good_batch(&[(*self, message, *signature)]);
+        }
         VerificationKey::try_from(self.0).is_ok_and(|key| key.verify(&signature.0.into(), message).is_ok())
     }
 
@@ -44,6 +51,18 @@ impl PublicKey {
             batch.queue((VerificationKeyBytes::from(key.0), signature.0.into(), message.as_ref()));
         }
         batch.verify(random).is_ok()
+    }
+
+    /// Returns the index of the first bad signature. They are checked as one batch, and singly only if that fails.
+    pub fn first_bad_signature(items: &[(Self, &[u8], Signature)]) -> Option<usize> {
+        if Self::is_good_batch(items) {
+            return None;
+        }
+        items.iter().position(|(key, message, signature)| !key.signed(message, signature))
+    }
+
+    fn is_good_batch(items: &[(Self, &[u8], Signature)]) -> bool {
+        Self::all_signed(items.iter().copied(), Coefficients::for_batch(items))
     }
 }
 

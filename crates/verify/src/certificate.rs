@@ -105,12 +105,15 @@ impl Validators {
         if signers.len() < self.committee.quorum() {
             return Err(Rejection::TooFewSigners { got: signers.len(), quorum: self.committee.quorum() });
         }
+        let message = self.domain.message(header);
+        let mut batch = Vec::new();
         for &signer in &signers {
-            if !self.has_signed(signer, header, &reader.get("certificate")?) {
-                return Err(Rejection::BadSignature(signer));
-            }
+            batch.push((self.committee.0[signer], &message[..], reader.get("certificate")?));
         }
-        Ok(signers)
+        match PublicKey::first_bad_signature(&batch) {
+            Some(bad) => Err(Rejection::BadSignature(signers[bad])),
+            None => Ok(signers),
+        }
     }
 
     /// Signers are bits, so none can be counted twice. One signature for each must follow, and nothing else.

@@ -1,7 +1,7 @@
 //! From a nonce that the phone drew to a bound on the network's time.
 
 use crate::{Rejection, Trust};
-use troth_model::{Hash, Malformed, Nonce, Stamp, TimeReading, Timestamp};
+use troth_model::{Hash, Malformed, Nonce, PublicKey, Stamp, TimeReading, Timestamp};
 
 /// The root of a batch of nonces, and f + 1 stamps on it that agree. Any nonce of that batch may rest on it.
 #[derive(Clone, Debug)]
@@ -29,11 +29,14 @@ impl Trust {
         if !stamps.iter().all(|stamp| is_near(stamp.time)) {
             return Err(Rejection::StampsDisagree);
         }
-        for Stamp { server, time, signature } in stamps {
-            let key = self.committee().0.get(usize::from(*server));
-            if !key.is_some_and(|key| key.signed(&self.stamp_domain.message(root, *time), signature)) {
-                return Err(Rejection::BadStamp(*server));
-            }
+        let messages = Vec::from_iter(stamps.iter().map(|stamp| self.stamp_domain.message(root, stamp.time)));
+        let mut batch = Vec::new();
+        for (Stamp { server, signature, .. }, message) in stamps.iter().zip(&messages) {
+            let key = self.committee().0.get(usize::from(*server)).ok_or(Rejection::BadStamp(*server))?;
+            batch.push((*key, &message[..], *signature));
+        }
+        if let Some(bad) = PublicKey::first_bad_signature(&batch) {
+            return Err(Rejection::BadStamp(stamps[bad].server));
         }
         Ok(Stamped { root, stamps: stamps.clone() })
     }
