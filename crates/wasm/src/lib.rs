@@ -5,6 +5,7 @@
 mod device;
 mod network;
 mod reading;
+mod rows;
 mod values;
 mod verdict;
 mod writing;

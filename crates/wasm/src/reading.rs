@@ -1,7 +1,7 @@
 //! A query, page by page.
 
 use crate::{
-    Core, unless,
+    Core, rows, unless,
     values::{self, Thrown, invalid, object},
 };
 use js_sys::{Array, Promise, Uint8Array};
@@ -53,7 +53,7 @@ impl Reading {
             reading.keep_replies(self.core.first_catalogue);
         }
         let page = unless(cancelled.clone(), phone.next_page(&mut reading)).await??;
-        let rows = values::rows(&page.rows).into();
+        let rows = rows::pack(&page.rows);
         let replies: Array = page.replies.iter().map(|reply| Uint8Array::from(&*reply.bytes)).collect();
         let failures = values::failures(&page.failures);
         let warrant = match &self.draft {

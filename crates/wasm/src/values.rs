@@ -1,6 +1,6 @@
 //! Rust's values as JavaScript's. `js/troth/src/types.ts` has their types.
 
-use js_sys::{Array, Date, Object, Reflect, Uint8Array};
+use js_sys::{Array, Date, Object, Reflect};
 use std::fmt::Display;
 use troth_client::{Error, Failure, Outcome, Unsent, Warrant};
 use troth_model::{Datum, Ending, TransactionId, Type};
@@ -43,22 +43,6 @@ pub fn column(Heading { name, kind, .. }: &Heading) -> JsValue {
         Kind::Numeric => "decimal",
     };
     object(&[("name", name.into()), ("type", kind.into())])
-}
-
-pub fn rows(rows: &[Vec<Datum>]) -> Array {
-    rows.iter().map(|row| row.iter().map(datum).collect::<Array>()).collect()
-}
-
-fn datum(datum: &Datum) -> JsValue {
-    match datum {
-        Datum::Null => JsValue::NULL,
-        Datum::Integer(n) => i64::try_from(*n).map_or_else(|_| JsValue::from(*n), JsValue::from),
-        Datum::Boolean(truth) => JsValue::from(*truth),
-        Datum::Time(seconds) => date(*seconds as f64 * 1000.0),
-        Datum::Text(text) => text.into(),
-        Datum::Bytes(bytes) => Uint8Array::from(&bytes[..]).into(),
-        Datum::Decimal(_) => datum.to_string().into(),
-    }
 }
 
 fn date(unix_ms: f64) -> JsValue {

@@ -5,18 +5,9 @@ import { remember } from "./remember";
 
 const STORED = "openhand.server";
 
-let left = () => {};
-/** Settles once the first request to a server has left. */
-export const firstRequest = new Promise<void>((resolve) => (left = resolve));
-
 /** The phone asks first the server that last proved it an answer, or one at random, and then chooses as it always does. */
 export async function connectWithHeadStart(network: string): Promise<Phone> {
-  const connecting = connect(network, {
-    fetch: (...request) => {
-      left();
-      return fetch(...request);
-    },
-  });
+  const connecting = connect(network);
   const server = preconnect(network);
   const phone = await connecting;
   // This is only a suggestion. A liar can answer truly once, and then hang the page at every later visit.

@@ -2,7 +2,6 @@ import { render } from "preact";
 import { App, Loading } from "./app";
 import { firstAnswer } from "./checked";
 import { findDemo } from "./demo";
-import { firstRequest } from "./head-start";
 import { route } from "./route";
 import { startSending } from "./staff/outbox";
 import { invitationIn, refresh, start, trusted } from "./trust";
@@ -13,7 +12,8 @@ const pause = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
 main();
 
 async function main() {
-  // Without a worker the wasm comes over the network, which takes long enough to be worth a word.
+  allowOwnWorkers();
+  // Without a service worker the wasm comes over the network, which takes long enough to be worth a word.
   if (!navigator.serviceWorker?.controller) render(<Loading />, root);
   let problem: unknown;
   try {
@@ -22,11 +22,7 @@ async function main() {
     problem = error;
   }
 
-  // Laying out the page takes a slow phone about as long as a round trip, so the first question leaves before it.
   render(<App problem={problem} />, root);
-  root.hidden = !!root.querySelector(".stamp");
-  await Promise.race([firstRequest, pause(200)]);
-  root.hidden = false;
 
   // The rest would only take the link and the processor from the first answer.
   await Promise.race([firstAnswer.then(() => pause(500)), pause(3000)]);
@@ -35,9 +31,14 @@ async function main() {
 }
 
 async function installWorker() {
-  // The page's policy lets no plain string name a script.
-  type Policy = { createScriptURL(url: string): string };
-  const { trustedTypes } = window as { trustedTypes?: { createPolicy(name: string, rules: Policy): Policy } };
-  const policy = trustedTypes?.createPolicy("worker", { createScriptURL: () => "worker.js" });
-  await navigator.serviceWorker.register(policy?.createScriptURL("") ?? "worker.js");
+  await navigator.serviceWorker.register("worker.js");
+}
+
+/** The page's policy lets no plain string name a script. This admits the service worker, and the verifier's worker. */
+function allowOwnWorkers() {
+  type Rules = { createScriptURL(url: string): string | null };
+  const { trustedTypes } = window as { trustedTypes?: { createPolicy(name: string, rules: Rules): unknown } };
+  const folder = new URL(".", location.href).href;
+  const isOwn = (url: string) => url.startsWith(folder) && /^assets\/worker-[\w-]+\.js$/.test(url.slice(folder.length));
+  trustedTypes?.createPolicy("default", { createScriptURL: (url) => (url === "worker.js" || isOwn(url) ? url : null) });
 }

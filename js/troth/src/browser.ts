@@ -1,29 +1,54 @@
-import load from "../core/core.js";
 import { TrothError } from "./error.js";
 import { indexedDbStorage } from "./indexed-db.js";
 import { type Options, Phone } from "./phone.js";
+import { Remote } from "./remote.js";
 
 export * from "./common.js";
 export { indexedDbStorage };
 
-let loaded: Promise<unknown> | undefined;
+let compiled: Promise<WebAssembly.Module> | undefined;
+let remote: Promise<Remote | undefined> | undefined;
 
 /**
  * `network` is `network.json`, as text or parsed: all that the phone takes on trust. No server is asked yet.
  * What the phone has seen is kept in IndexedDB, unless another storage is given.
+ *
+ * Answers are checked in a Web Worker, so that the page never waits for that. A function cannot be sent to a worker,
+ * so with a `storage` or a `fetch` they are checked on the calling thread, as they are if the page allows no worker.
  */
 export async function connect(network: string | object, options: Options = {}): Promise<Phone> {
   if (typeof WebAssembly === "undefined") {
     throw new TrothError("unsupported", "answers are checked in WebAssembly, which is off here, as in Lockdown Mode");
   }
-  loaded ??= load().catch((error) => {
-    loaded = undefined;
+  compiled ??= compile().catch((error) => {
+    compiled = undefined;
+    remote = undefined;
     throw error;
   });
-  await loaded;
-  const phone = await Phone.open(network, { ...options, storage: options.storage ?? indexedDbStorage() });
+  const module = compiled;
+  const storage = options.storage ?? indexedDbStorage();
+  const [worker] = await Promise.all([options.storage || options.fetch ? undefined : sharedWorker(module), module]);
+  const engine =
+    worker?.newEngine() ?? (await (await import("./in-page.js")).engineInPage(await module, storage, options.fetch));
+  const phone = await Phone.open(engine, network, { ...options, storage });
   resumeOnWaking(new WeakRef(phone));
   return phone;
+}
+
+async function compile(): Promise<WebAssembly.Module> {
+  const response = await fetch(new URL("../core/core_bg.wasm", import.meta.url));
+  // Compiling while it downloads needs the right content type, which not every host gives.
+  const canStream = response.headers.get("content-type") === "application/wasm";
+  return canStream ? WebAssembly.compileStreaming(response) : WebAssembly.compile(await response.arrayBuffer());
+}
+
+async function sharedWorker(module: Promise<WebAssembly.Module>): Promise<Remote | undefined> {
+  remote ??= Remote.start(module);
+  const current = remote;
+  const worker = await current;
+  if (!worker?.failure) return worker;
+  if (remote === current) remote = undefined;
+  return sharedWorker(module);
 }
 
 /** A hidden page's clocks may stop. A worker has no such event, and goes by its wall clock alone. */

@@ -1,11 +1,15 @@
 import { fromCore } from "./error.js";
 
-export function call<T>(intoCore: () => T): T {
-  try {
-    return intoCore();
-  } catch (thrown) {
-    throw fromCore(thrown);
-  }
+let lastHandle = 0;
+
+/** Names a query or a transaction to an engine. */
+export function newHandle(): number {
+  return ++lastHandle;
+}
+
+/** For a call with no result. If it fails, the worker is gone, and the next request says so. */
+export function tell(call: Promise<void>) {
+  call.catch(() => {});
 }
 
 /** The core drops its work when `cancelled` settles. It always does in the end, or the core would hold it for ever. */

@@ -1,4 +1,5 @@
 import { cause } from "./error.js";
+import { sleep } from "./sleep.js";
 import { type Change, read, type Storage } from "./storage.js";
 
 /** Something under way. Each promise that it gives must settle once it is cancelled. */
@@ -44,19 +45,7 @@ export class Host {
   }
 
   sleep(ms: number): Task {
-    let wake = () => {};
-    const woken = new Promise<void>((resolve) => {
-      wake = resolve;
-    });
-    // A longer one would fire at once. The core sleeps again if it wakes early.
-    const timer = setTimeout(wake, Math.min(Math.ceil(ms), 2 ** 30));
-    return {
-      next: () => woken,
-      cancel() {
-        clearTimeout(timer);
-        wake();
-      },
-    };
+    return sleep(ms);
   }
 
   /** Gives the reply's status, then each piece of its body, and then `undefined`. */

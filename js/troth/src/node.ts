@@ -2,6 +2,7 @@ import { readFile } from "node:fs/promises";
 import { homedir } from "node:os";
 import { join } from "node:path";
 import load from "../core/core.js";
+import { LocalEngine } from "./engine.js";
 import { fileStorage } from "./files.js";
 import { fetchTrusting } from "./node-tls.js";
 import { type Options, Phone, parseNetwork } from "./phone.js";
@@ -22,5 +23,6 @@ export async function connect(network: string | object, options: Options = {}): 
   const file: { tls_roots?: unknown } | null = parseNetwork(network);
   const roots = Array.isArray(file?.tls_roots) ? file.tls_roots.map(String) : [];
   const fetch = options.fetch ?? (roots.length > 0 ? fetchTrusting(roots) : undefined);
-  return Phone.open(network, { ...options, fetch, storage: options.storage ?? fileStorage(home) });
+  const storage = options.storage ?? fileStorage(home);
+  return Phone.open(new LocalEngine(storage, fetch), network, { ...options, storage });
 }

@@ -1,10 +1,10 @@
-import { Core } from "../core/core.js";
-import { call, callUnless, unless } from "./calling.js";
+import { callUnless, tell, unless } from "./calling.js";
+import type { Engine } from "./engine.js";
 import { cause, fromCore, TrothError } from "./error.js";
-import { Host } from "./host.js";
 import type { Key } from "./key.js";
 import { inPages, type QueryOptions, whole } from "./reading.js";
-import { Sql } from "./sql.js";
+import { sleep } from "./sleep.js";
+import type { Sql } from "./sql.js";
 import { read, type Storage } from "./storage.js";
 import { drafted, type Transaction } from "./transaction.js";
 import type { Answer, AnyRow, Cancellable, Outcome, Page, Signed } from "./types.js";
@@ -24,49 +24,43 @@ export interface Options {
 
 /** One light client. Its requests may overlap. */
 export class Phone {
-  readonly #core: Core;
-  readonly #host: Host;
+  readonly #engine: Engine;
+  readonly #storage: Storage;
 
-  private constructor(core: Core, host: Host) {
-    this.#core = core;
-    this.#host = host;
+  private constructor(
+    engine: Engine,
+    storage: Storage,
+    /** The network's id, which fixes its first servers' keys and its first data. */
+    readonly network: string,
+    readonly servers: readonly string[],
+  ) {
+    this.#engine = engine;
+    this.#storage = storage;
   }
 
   /** Use `connect`, which first loads the core. */
-  static async open(network: string | object, options: Options & { storage: Storage }): Promise<Phone> {
+  static async open(engine: Engine, network: string | object, options: Options & { storage: Storage }): Promise<Phone> {
     const file = parseNetwork(network);
-    const host = new Host(addresses(file, options.servers), options.storage, options.fetch ?? globalThis.fetch);
-    const [timeout, maxAge] = [options.timeoutMs, options.maxAgeMs].map(millis);
-    const core = call(() => new Core(file, host, host.servers.length, timeout, maxAge, options.strict ?? false));
-    host.network = core.network;
-    const experience = await host.experience();
-    await callUnless(undefined, () => core.recall(experience));
-    return new Phone(core, host);
-  }
-
-  /** The network's id, which fixes its first servers' keys and its first data. */
-  get network(): string {
-    return this.#host.network;
-  }
-
-  get servers(): readonly string[] {
-    return this.#host.servers;
+    const servers = addresses(file, options.servers);
+    const [timeoutMs, maxAgeMs] = [options.timeoutMs, options.maxAgeMs].map(millis);
+    const settings = { file, servers, timeoutMs, maxAgeMs, strict: options.strict ?? false };
+    return new Phone(engine, options.storage, await callUnless(undefined, () => engine.open(settings)), servers);
   }
 
   /** Holds every row in memory. For an answer of any size, use `pages`. */
   async query<Row = AnyRow>(statement: Sql, options: QueryOptions = {}): Promise<Answer<Row>> {
-    return whole(this.#read(statement), statement, options);
+    return whole(this.#engine, statement, options);
   }
 
   /** All pages show one height. Each is asked for only when the last has been taken. */
   async *pages<Row = AnyRow>(statement: Sql, options: Cancellable = {}): AsyncGenerator<Page<Row>> {
-    yield* inPages(this.#read(statement), options);
+    yield* inPages(this.#engine, statement, options);
   }
 
   /** Signs the statements as one transaction, and submits it. If this throws, nothing was sent. */
   async write(key: Key, statements: Sql | readonly Sql[], { signal }: Cancellable = {}): Promise<Outcome> {
     const { bytes, began } = await this.#sign(key, statements, signal);
-    return (await this.#submit(this.#signed(bytes), began, signal)).outcome;
+    return (await this.#submit(await this.#signed(bytes), began, signal)).outcome;
   }
 
   /** Sends nothing, but may ask for the network's time, from which the transaction's life counts. */
@@ -79,7 +73,8 @@ export class Phone {
    * Cancelling cannot take it back, and so ends in `unknown` and not in an error.
    */
   async submit(signed: Signed, { signal }: Cancellable = {}): Promise<Outcome> {
-    return (await this.#submit(this.#signed(signed.bytes), this.#host.steady(), signal)).outcome;
+    const began = performance.now();
+    return (await this.#submit(await this.#signed(signed.bytes), began, signal)).outcome;
   }
 
   /** Runs `body` and commits. If that is aborted by a conflict, it waits a little, and runs `body` on new reads. */
@@ -89,37 +84,37 @@ export class Phone {
     { signal, tries: triesMax = 10 }: Cancellable & { tries?: number } = {},
   ): Promise<{ value: T; outcome: Outcome; tries: number }> {
     for (let tries = 1; ; tries++) {
-      const { value, bytes, began } = await drafted(this.#core.begin(), key, body, this.#host, signal);
-      const { outcome, retryAfterMs } = await this.#submit(this.#signed(bytes), began, signal);
+      const { value, bytes, began } = await drafted(this.#engine, key, body, signal);
+      const { outcome, retryAfterMs } = await this.#submit(await this.#signed(bytes), began, signal);
       if (retryAfterMs === undefined || tries >= triesMax) return { value, outcome, tries };
-      const pause = this.#host.sleep(retryAfterMs);
+      const pause = sleep(retryAfterMs);
       await unless(signal, pause.next).finally(pause.cancel);
     }
   }
 
   /** What was submitted and has no proven outcome yet, by this phone or an earlier one with the same storage. */
   async outstanding(): Promise<Signed[]> {
-    const { storage } = this.#host;
+    const storage = this.#storage;
     const names = (await storage.names()).filter((name) => name.startsWith(this.#outbox(""))).sort();
     const kept = await Promise.all(names.map((name) => read(storage, name)));
     // One that is damaged cannot be sent again, and must not hide the others.
-    const readable = await Promise.allSettled(kept.map(async (bytes) => this.#signed(bytes ?? new Uint8Array())));
+    const readable = await Promise.allSettled(kept.map((bytes) => this.#signed(bytes ?? new Uint8Array())));
     return readable.flatMap((one) => (one.status === "fulfilled" ? [one.value] : []));
   }
 
   /** Asks this server first, for as long as it serves well, and forgets what was held against it. */
   prefer(server: number) {
-    this.#core.prefer(this.#known(server));
+    tell(this.#engine.prefer(this.#known(server)));
   }
 
   /** Asks this server first, unless it has lately lied or failed, or an earlier run ended while asking it. */
   suggest(server: number) {
-    this.#core.suggest(this.#known(server));
+    tell(this.#engine.suggest(this.#known(server)));
   }
 
   /** Says that the device has woken, so that it reads the network's time anew. In a browser that is done for you. */
   resume() {
-    this.#core.resume();
+    tell(this.#engine.resume());
   }
 
   #known(server: number): number {
@@ -127,18 +122,13 @@ export class Phone {
     return server;
   }
 
-  #read(statement: Sql) {
-    const { text, parameters } = Sql.spell(statement);
-    return call(() => this.#core.read(text, parameters));
-  }
-
   #sign(key: Key, statements: Sql | readonly Sql[], signal?: AbortSignal) {
     const body = (transaction: Transaction) => Promise.all([statements].flat().map((one) => transaction.run(one)));
-    return drafted(this.#core.begin(), key, body, this.#host, signal);
+    return drafted(this.#engine, key, body, signal);
   }
 
-  #signed(bytes: Uint8Array): Signed {
-    return { id: call(() => this.#core.identify(bytes)), bytes };
+  async #signed(bytes: Uint8Array): Promise<Signed> {
+    return { id: await callUnless(undefined, () => this.#engine.identify(bytes)), bytes };
   }
 
   #outbox(id: string): string {
@@ -153,16 +143,19 @@ export class Phone {
   ): Promise<{ outcome: Outcome; retryAfterMs?: number }> {
     const unknown = (error: unknown) => ({ outcome: { status: "unknown", id, error } as Outcome });
     const keep = (kept: Uint8Array | null) =>
-      unless(signal, () => this.#host.storage.update(this.#outbox(id), () => kept, { advice: !kept }));
+      unless(signal, () => this.#storage.update(this.#outbox(id), () => kept, { advice: !kept }));
     try {
       await keep(bytes);
-      const sent = await callUnless(signal, (cancelled) => this.#core.send(bytes, began, cancelled));
+      const sent = await callUnless(signal, (cancelled) =>
+        this.#engine.send(bytes, performance.now() - began, cancelled),
+      );
       if (sent.outcome.status === "unknown") return unknown(fromCore(sent.outcome.error));
       // If this fails, the transaction is merely submitted once more.
       await keep(null).catch(() => {});
       return sent;
     } catch (error) {
       if (signal?.aborted) return unknown(new TrothError("timeout", `it was cancelled: ${cause(error)}`));
+      if (error instanceof TrothError) return unknown(error);
       return unknown(new TrothError("storage", `cannot keep the transaction: ${cause(error)}`));
     }
   }

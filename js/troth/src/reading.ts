@@ -1,77 +1,79 @@
-import type { Reading } from "../core/core.js";
-import { callUnless } from "./calling.js";
-import { TrothError } from "./error.js";
+import { callUnless, newHandle, tell } from "./calling.js";
+import type { Engine, Step } from "./engine.js";
 import { toHex } from "./hex.js";
+import { unpack } from "./rows.js";
 import { Sql } from "./sql.js";
-import type { Answer, Cancellable, Column, Failure, Page, Value, Warrant } from "./types.js";
+import type { Answer, Cancellable, Failure, Page } from "./types.js";
 
 export interface QueryOptions extends Cancellable {
   keepProof?: boolean;
 }
 
-/** What one reply has added to an answer, which may be no rows. */
-interface Step<Row> extends Page<Row> {
-  /** Those that have become part of the answer, if they are kept. */
-  replies: Uint8Array[];
-  /** Proves the date of the state that the answer shows, if the answer's own header is later. */
-  date?: Uint8Array;
+export async function whole<Row>(engine: Engine, statement: Sql, options: QueryOptions): Promise<Answer<Row>> {
+  const taken = await allSteps(engine, statement, options);
+  const last = taken.at(-1);
+  if (!last?.warrant) throw new Error("an answer ended without a warrant");
+  const answer = { columns: last.columns, rows: taken.flatMap(rowsOf<Row>), warrant: last.warrant };
+  return options.keepProof ? { ...answer, proof: proof(statement, taken) } : answer;
 }
 
-export async function whole<Row>(reading: Reading, statement: Sql, options: QueryOptions): Promise<Answer<Row>> {
-  const taken: Step<Row>[] = [];
-  for await (const step of steps<Row>(reading, options)) {
-    taken.push(step);
-    if (!step.warrant) continue;
-    const answer = { columns: step.columns, rows: taken.flatMap(({ rows }) => rows), warrant: step.warrant };
-    return options.keepProof ? { ...answer, proof: proof(statement, taken) } : answer;
-  }
-  throw new Error("an answer ended without a warrant");
+/** A write gives no rows. */
+export async function inTransaction<Row>(engine: Engine, draft: number, statement: Sql, signal?: AbortSignal) {
+  return (await allSteps(engine, statement, { signal, draft })).flatMap(rowsOf<Row>);
 }
 
-export async function* inPages<Row>(reading: Reading, { signal }: Cancellable): AsyncGenerator<Page<Row>> {
+export async function* inPages<Row>(
+  engine: Engine,
+  statement: Sql,
+  { signal }: Cancellable,
+): AsyncGenerator<Page<Row>> {
   const untold: Failure[] = [];
-  for await (const { columns, rows, failures, warrant } of steps<Row>(reading, { signal })) {
+  for await (const step of steps(engine, statement, { signal })) {
+    const { columns, failures, warrant } = step;
     untold.push(...failures);
-    if (rows.length === 0 && !warrant) continue;
-    yield { columns, rows, failures: untold.splice(0), ...(warrant && { warrant }) };
+    if (step.rows.count === 0 && !warrant) continue;
+    yield { columns, rows: rowsOf<Row>(step), failures: untold.splice(0), ...(warrant && { warrant }) };
   }
 }
 
-async function* steps<Row>(reading: Reading, { signal, keepProof = false }: QueryOptions): AsyncGenerator<Step<Row>> {
-  try {
-    const columns: Column[] = reading.columns();
-    const names = columns.map((column) => column.name);
-    const twice = names.find((name, n) => names.indexOf(name) < n);
-    if (twice) throw new TrothError("invalid", `two columns are called ${twice}; give one another name with AS`);
-    const named = namer<Row>(names);
+type StepOptions = QueryOptions & { draft?: number };
 
-    for (let isWhole = false; !isWhole; ) {
-      const step: { rows: Value[][]; replies: Uint8Array[]; failures: Failure[]; warrant?: Warrant } = await callUnless(
-        signal,
-        (cancelled) => reading.next(keepProof, cancelled),
-      );
-      isWhole = step.warrant !== undefined;
-      yield { ...step, columns, rows: step.rows.map(named) };
+async function allSteps(engine: Engine, statement: Sql, options: StepOptions): Promise<Step[]> {
+  const taken = [];
+  for await (const step of steps(engine, statement, options)) taken.push(step);
+  return taken;
+}
+
+/** Frees the query behind pages that their reader dropped without ending them. */
+const abandoned = new FinalizationRegistry<[Engine, number]>(([engine, handle]) => tell(engine.close(handle)));
+
+async function* steps(engine: Engine, statement: Sql, { signal, draft, keepProof = false }: StepOptions) {
+  const spelt = { ...Sql.spell(statement), draft, keepProof };
+  const handle = newHandle();
+  let step: Step | undefined;
+  abandoned.register(spelt, [engine, handle], spelt);
+  try {
+    step = await callUnless(signal, (cancelled) => engine.start(handle, spelt, cancelled));
+    while (step) {
+      yield step;
+      if (step.warrant) return;
+      step = await callUnless(signal, (cancelled) => engine.next(handle, cancelled));
     }
   } finally {
-    reading.free();
+    abandoned.unregister(spelt);
+    if (!step?.warrant) tell(engine.close(handle));
   }
 }
 
-/** Copying a blank row is several times as quick as building each, and is safe for a column called `__proto__`. */
-function namer<Row>(names: string[]): (values: Value[]) => Row {
-  const blank: Record<string, unknown> = Object.fromEntries(names.map((name) => [name, null]));
-  return (values) => {
-    const row = { ...blank };
-    names.forEach((name, n) => {
-      row[name] = values[n];
-    });
-    return row as Row;
-  };
+function rowsOf<Row>({ rows, columns }: Step): Row[] {
+  return unpack(
+    rows,
+    columns.map((column) => column.name),
+  );
 }
 
 /** It holds no rows. `troth verify` works them out again from the replies. */
-function proof(statement: Sql, taken: Step<unknown>[]): string {
+function proof(statement: Sql, taken: Step[]): string {
   const { text, parameters } = Sql.spell(statement);
   const replies = taken.flatMap((step) => step.replies.map((reply) => ({ reply: toHex(reply) })));
   const dates = taken.flatMap(({ date }) => (date ? [{ date: toHex(date) }] : []));

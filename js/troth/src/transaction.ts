@@ -1,9 +1,9 @@
-import type { Draft } from "../core/core.js";
-import { call, callUnless } from "./calling.js";
+import { callUnless, newHandle, tell } from "./calling.js";
+import type { Engine } from "./engine.js";
 import { TrothError } from "./error.js";
-import { type Key, signWith } from "./key.js";
-import { whole } from "./reading.js";
-import { Sql } from "./sql.js";
+import type { Key } from "./key.js";
+import { inTransaction } from "./reading.js";
+import type { Sql } from "./sql.js";
 import type { AnyRow } from "./types.js";
 
 /** Its queries all show one height, together with its own writes. No server hears of those before it is whole. */
@@ -12,14 +12,14 @@ export interface Transaction {
   run<Row = AnyRow>(statement: Sql): Promise<Row[]>;
 }
 
-/** Runs `body` in `draft`, and signs what it did. The write's timeout `began` by `clock` when the body ended. */
+/** Runs `body` in a new transaction, and signs what it did. The write's timeout `began` when the body ended. */
 export async function drafted<T>(
-  draft: Draft,
-  key: Key,
+  engine: Engine,
+  { publicKey, secret }: Key,
   body: (transaction: Transaction) => T | Promise<T>,
-  clock: { steady(): number },
   signal: AbortSignal | undefined,
 ): Promise<{ value: T; bytes: Uint8Array; began: number }> {
+  const draft = newHandle();
   // Statements run one after another. The first error ends them all.
   let last: Promise<unknown> = Promise.resolve();
   let [isOpen, unfinished] = [true, 0];
@@ -31,11 +31,7 @@ export async function drafted<T>(
     run<Row>(statement: Sql) {
       unfinished++;
       if (!isOpen) return Promise.reject(new TrothError("invalid", "this transaction has ended"));
-      const rows = last.then(async () => {
-        const { text, parameters } = Sql.spell(statement);
-        const reading = call(() => draft.run(text, parameters));
-        return reading ? (await whole<Row>(reading, statement, { signal })).rows : [];
-      });
+      const rows = last.then(() => inTransaction<Row>(engine, draft, statement, signal));
       last = rows;
       const finish = () => unfinished--;
       rows.then(finish, finish);
@@ -48,14 +44,13 @@ export async function drafted<T>(
     isOpen = false;
     checkWhole();
     await last;
-    const sign = (message: Uint8Array<ArrayBuffer>) => signWith(key, message);
-    const began = clock.steady();
-    const bytes = await callUnless(signal, (cancelled) => draft.sign(key.publicKey, sign, began, cancelled));
+    const began = performance.now();
+    const bytes = await callUnless(signal, (cancelled) => engine.sign(draft, { publicKey, secret }, cancelled));
     checkWhole();
     return { value, bytes, began };
   } finally {
     isOpen = false;
     await last.catch(() => {});
-    draft.free();
+    tell(engine.close(draft));
   }
 }

@@ -8,7 +8,10 @@ test("all that a browser downloads is at most 270 KB in Brotli", async () => {
   const input = fileURLToPath(new URL("../dist/browser.js", import.meta.url));
   const rolldownOptions = { input, preserveEntrySignatures: "strict" as const };
   const built = await build({ configFile: false, logLevel: "error", build: { write: false, rolldownOptions } });
-  const files = "output" in built ? built.output.map((file) => ("code" in file ? file.code : file.source)) : [];
+  // A page that uses the worker never downloads the same code again for its own thread, nor the other way round.
+  const output = "output" in built ? built.output.filter((file) => file.name !== "in-page") : [];
+  expect(output.some((file) => file.fileName.includes("worker"))).toBe(true);
+  const files = output.map((file) => ("code" in file ? file.code : file.source));
   const wasm = readFileSync(new URL("../core/core_bg.wasm", import.meta.url));
   expect(files.some((file) => wasm.equals(Buffer.from(file)))).toBe(true);
 

@@ -8,7 +8,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         return Err("usage: troth-glue MODULE.wasm DIR UNCUT.wasm".into());
     };
     let mut glue = wasm_bindgen_cli_support::Bindgen::new();
-    glue.input_path(module).out_name("core").web(true)?.typescript(true).omit_default_module_path(false);
+    glue.input_path(module).out_name("core").web(true)?.typescript(true).omit_default_module_path(true);
     let mut output = glue.remove_name_section(true).remove_producers_section(true).generate_output()?;
     output.wasm_mut().emit_wasm_file(uncut)?;
     output.wasm_mut().exports.remove("core_verdict")?;

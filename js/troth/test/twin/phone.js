@@ -2,6 +2,7 @@
 
 import { readFileSync } from "node:fs";
 import { Core, initSync } from "../../core/core.js";
+import { unpack } from "../../dist/rows.js";
 import { fromHex, shown, toHex } from "./shown.js";
 
 const { memory } = initSync({ module: readFileSync(new URL("../../core/core_bg.wasm", import.meta.url)) });
@@ -61,9 +62,10 @@ export class Phone {
     let [reading, rows] = [undefined, []];
     try {
       reading = this.#core.read(sql, []);
+      const positions = reading.columns().map((_, n) => `${n}`);
       for (;;) {
         const page = await reading.next(false, new Promise(() => {}));
-        rows = rows.concat(shown(page.rows));
+        rows = rows.concat(shown(unpack(page.rows, positions).map(Object.values)));
         if (page.warrant) return rows;
       }
     } catch (thrown) {

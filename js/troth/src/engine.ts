@@ -1,0 +1,131 @@
+// The part of a client that runs beside the WebAssembly core, and so in a worker if there is one.
+// Everything that its methods take and give can be posted between threads, except for `cancelled`, which comes last.
+
+import { Core, type Draft, type Reading } from "../core/core.js";
+import { Host } from "./host.js";
+import { type Key, signWith } from "./key.js";
+import type { PackedRows } from "./rows.js";
+import type { Sql } from "./sql.js";
+import type { Storage } from "./storage.js";
+import type { Column, Failure, Outcome, Warrant } from "./types.js";
+
+export interface Settings {
+  file: object;
+  servers: string[];
+  timeoutMs?: number;
+  maxAgeMs?: number;
+  strict: boolean;
+}
+
+export interface Statement extends ReturnType<typeof Sql.spell> {
+  /** The handle of the transaction that it is part of. */
+  draft?: number;
+  keepProof: boolean;
+}
+
+/** What one reply has added to an answer, which may be no rows. */
+export interface Step {
+  columns: Column[];
+  rows: PackedRows;
+  failures: Failure[];
+  /** Only the last step has one. */
+  warrant?: Warrant;
+  /** Those that have become part of the answer, if they are kept. */
+  replies: Uint8Array[];
+  /** Proves the date of the state that the answer shows, if the answer's own header is later. */
+  date?: Uint8Array;
+}
+
+export type Engine = Pick<LocalEngine, keyof LocalEngine>;
+
+/** The caller numbers its queries and transactions with handles, so that starting one takes no extra message. */
+export class LocalEngine {
+  #core!: Core;
+  #host!: Host;
+  readonly #storage: Storage;
+  readonly #fetch: typeof fetch;
+  readonly #queries = new Map<number, { reading: Reading; columns: Column[]; keepProof: boolean }>();
+  readonly #drafts = new Map<number, Draft>();
+
+  constructor(storage: Storage, fetch = globalThis.fetch) {
+    this.#storage = storage;
+    this.#fetch = fetch;
+  }
+
+  /** It must be called first. Gives the network's id. */
+  async open({ file, servers, timeoutMs, maxAgeMs, strict }: Settings): Promise<string> {
+    this.#host = new Host(servers, this.#storage, this.#fetch);
+    this.#core = new Core(file, this.#host, servers.length, timeoutMs, maxAgeMs, strict);
+    this.#host.network = this.#core.network;
+    await this.#core.recall(await this.#host.experience());
+    return this.#host.network;
+  }
+
+  /** Gives a query's first step, or nothing for a transaction's write. */
+  async start(handle: number, statement: Statement, cancelled: Promise<void>): Promise<Step | undefined> {
+    const { text, parameters, draft, keepProof } = statement;
+    const reading = draft === undefined ? this.#core.read(text, parameters) : this.#draft(draft).run(text, parameters);
+    if (!reading) return undefined;
+    const columns: Column[] = reading.columns();
+    this.#queries.set(handle, { reading, columns, keepProof });
+    const names = columns.map((column) => column.name);
+    const twice = names.find((name, n) => names.indexOf(name) < n);
+    // Like the core's errors it is bare fields, because the class of an error does not survive being posted.
+    if (twice) throw { kind: "invalid", message: `two columns are called ${twice}; give one another name with AS` };
+    return this.next(handle, cancelled);
+  }
+
+  /** After the last step the handle is closed. */
+  async next(handle: number, cancelled: Promise<void>): Promise<Step> {
+    const query = this.#queries.get(handle);
+    if (!query) throw new Error("this answer has ended");
+    const step: Step = { ...(await query.reading.next(query.keepProof, cancelled)), columns: query.columns };
+    if (step.warrant) await this.close(handle);
+    return step;
+  }
+
+  /** The write's timeout begins now. */
+  async sign(draft: number, key: Key, cancelled: Promise<void>): Promise<Uint8Array> {
+    const sign = (message: Uint8Array<ArrayBuffer>) => signWith(key, message);
+    return this.#draft(draft).sign(key.publicKey, sign, this.#host.steady(), cancelled);
+  }
+
+  /** `elapsedMs` of its timeout have passed. `retryAfterMs` is there only if the transaction is worth trying anew. */
+  async send(
+    signed: Uint8Array,
+    elapsedMs: number,
+    cancelled: Promise<void>,
+  ): Promise<{ outcome: Outcome; retryAfterMs?: number }> {
+    return this.#core.send(signed, this.#host.steady() - elapsedMs, cancelled);
+  }
+
+  /** Frees a query or a transaction, on which no call may be under way. */
+  async close(handle: number) {
+    this.#queries.get(handle)?.reading.free();
+    this.#queries.delete(handle);
+    this.#drafts.get(handle)?.free();
+    this.#drafts.delete(handle);
+  }
+
+  async identify(signed: Uint8Array): Promise<string> {
+    return this.#core.identify(signed);
+  }
+
+  async prefer(server: number) {
+    this.#core.prefer(server);
+  }
+
+  async suggest(server: number) {
+    this.#core.suggest(server);
+  }
+
+  async resume() {
+    this.#core.resume();
+  }
+
+  #draft(handle: number): Draft {
+    const draft = this.#drafts.get(handle) ?? this.#core.begin();
+    this.#drafts.set(handle, draft);
+    return draft;
+  }
+}

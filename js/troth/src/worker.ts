@@ -1,0 +1,33 @@
+// The Web Worker in which a page's clients make their requests and check the replies.
+
+import load from "../core/core.js";
+import { type Engine, LocalEngine } from "./engine.js";
+import { indexedDbStorage } from "./indexed-db.js";
+import { type Reply, stopwatch, type ToWorker } from "./messages.js";
+
+const storage = indexedDbStorage();
+const engines = new Map<number, Engine>();
+const cancellers = new Map<number, () => void>();
+
+addEventListener("message", ({ data }: MessageEvent<ToWorker>) => {
+  if ("module" in data) load({ module_or_path: data.module }).then(() => postMessage("ready"), reportError);
+  else if ("cancel" in data) cancellers.get(data.cancel)?.();
+  else if ("drop" in data) engines.delete(data.drop);
+  else serve(data).catch(reportError);
+});
+
+async function serve({ call, engine: id, method, args }: Extract<ToWorker, { call: number }>) {
+  const elapsed = stopwatch();
+  const engine = engines.get(id) ?? new LocalEngine(storage);
+  engines.set(id, engine);
+  const cancelled = new Promise<void>((resolve) => cancellers.set(call, resolve));
+  const work: Promise<unknown> = Reflect.apply(engine[method], engine, [...args, cancelled]);
+  const ending = await work.then(
+    (value) => ({ value }),
+    (thrown) => ({ thrown }),
+  );
+  // The core holds on to `cancelled` until it settles.
+  cancellers.get(call)?.();
+  cancellers.delete(call);
+  postMessage({ call, took: elapsed(), ...ending } satisfies Reply);
+}
