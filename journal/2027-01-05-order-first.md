@@ -65,6 +65,7 @@ anchor for state sync, the return of transactions to the mempool, and the naming
 - **A signature covers the epoch, height, time and hash,** and the certificate repeats them. So a server can count signatures, open its window
   and know its lag for a header that it has not computed yet. The epoch will name the committee, and `verify::Validators` is one epoch's signers.
 - **A block ends with an empty section for values** that travel beside their hashes. Transactions will name those, so the head needs no field for them.
+- **A new certificate is passed on at once.** Otherwise liars that sign for one leader alone could open its window up to 500 ms before the voters', and have it lose its round.
 - **Signatures and certificates are repeated every 500 ms, always.** Repeating only while no certificate comes would leave out a server for which
   liars do not sign, while others do get certificates. It costs under 20 KB a second for each server (computed).
 - **Only a certificate shows divergence,** and not f + 1 peers that sign another hash. Otherwise f liars could copy the signature of one damaged server, and
@@ -73,8 +74,9 @@ anchor for state sync, the return of transactions to the mempool, and the naming
 - **State sync asks for an anchor** (`GET /v1/anchor`): a recent header whose block has a finalization of its own, at which the block log can begin.
 - **A server that is behind serves a second call** (`?again`). Refusing every call would fail a client whose only honest server is the slowest. The first
   client that we wrote for this ran out of time among eleven silent servers, so a first refusal no longer uses up that server's turn.
-- **A round times out after 1 s, not 1.5,** since it holds no execution. That is all that speeds up the passing over of an equivocating leader. We did
-  not build a refusal to vote for leaders with a bad record: a liar can clear its record with one good round, and an honest server would pay for each outage.
+- **A round times out after 1 s, not 1.5,** since it holds no execution. Leaders that keep losing are also [passed over](2027-01-05-pass-over-leaders-that-keep-losing.md).
+- **A leader that orders junk is [suspended](2027-01-05-suspend-leaders-that-order-junk.md),** since a vote can no longer refuse a transaction that will get no receipt.
+- **A repair takes rows as of the newest certified height** if the saved one has no certificate, and lets each segment's seal judge them. Saving only certified states would have made the log wait for certificates.
 - **The gate waits for the log to keep pace, not the executor.** It still waits for the execution of all that was final at the start. Storms found that a slow
   server which restarted under load did not vote again (`certification: a_restarted_server_that_cannot_keep_up`).
 

@@ -20,20 +20,20 @@ These were weighed by argument. Only the last was built.
 
 ## The design
 
-[Junk](../crates/database/src/execute/junk.rs) is a transaction that has expired or expires too late, has a receipt already, comes twice in a block, or is signed by a key
-that has not been a member's within the hour. A leader owes 1 ms for each byte. While it owes over 64 s it is [suspended](../crates/server/src/ordering/suspensions.rs):
+[Junk](../crates/database/src/execute/junk.rs) is a transaction that has expired or expires too late, has a receipt already, comes twice in a block, is signed by a key
+that has not been a member's within the hour, or would be beyond the block's allowance even if all before it cost their least. A leader owes 1 ms for each byte. While it owes over 64 s it is [suspended](../crates/server/src/ordering/suspensions.rs):
 its blocks get a first vote only if they are empty. This is each server's own policy, and no rule of validity, so a restart or a lag cannot make servers disagree about a block.
 
 Two changes keep honest leaders from ordering junk. A leader leaves out what expires before its block's date. A mempool remembers every final block that it has yet to
-execute, and not only the last eight, so that nobody can replay those to a server that lags. Executors now read ahead only for transactions that they have admitted.
+execute, and not only the last eight, so that nobody can replay those to a server that lags. Executors now read ahead only for transactions that are admitted and can start within the allowance.
 
 | For each faulty validator | Before | Now |
 |---|---|---|
 | Junk in every log (*computed*) | 1.4 MB a second | 12.1 MiB, and then 1,000 bytes a second |
-| Final blocks of junk in 30 simulated seconds, at 100 KB each (*measured*) | every turn | 1 |
+| Final blocks of junk in 30 simulated seconds, at 100 KB each (*measured*) | 30 | 1 |
 
 ## What is left
 
-A transaction that did not fit is not junk. So a faulty leader can still copy waiting transactions into a block that allows them no work, and a member that helps it can
+A transaction that did not fit because others cost more than their least is not junk. So a faulty leader can still copy waiting transactions in behind costly ones, and a member that helps it can
 supply 4 MiB for each turn. That member could as well fill the state, and a quota for each member must close both. Debts are kept in memory, so a restart forgets them.
 An honest server that lags by over 256 blocks answers from an old state, and could be fed replays. It would then propose empty blocks for up to 70 minutes, while gossip carries its clients' writes to the others.

@@ -110,6 +110,7 @@ impl Certifier {
     ) -> Result<(), Error> {
         let mut send = |message: HeaderMessage| drop(to_peers.send(Recipients::All, wire::encode(&message), true));
         let mut next_resend = runtime.current() + RESEND_EVERY;
+        let mut passed_on = Height(0);
         loop {
             // A timer is not ready when it is first polled, so it would always lose to a flood of messages.
             if runtime.current() >= next_resend {
@@ -127,6 +128,11 @@ impl Certifier {
                     self.hear(&peer, bytes.as_ref());
                 }
                 () = runtime.sleep_until(next_resend) => {}
+            }
+            // Liars that sign for one leader alone open its window early. Its block must not then wait for the voters' windows.
+            if let Some((newest, certificate)) = self.tally.newest().filter(|(newest, _)| newest.height > passed_on) {
+                passed_on = newest.height;
+                send(HeaderMessage::Certificate(certificate.into()));
             }
             self.compare()?;
             self.publish(started, &runtime);

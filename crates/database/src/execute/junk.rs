@@ -1,7 +1,8 @@
 //! Which of a block's transactions only a faulty leader would have ordered. It changes no state and no receipt.
 //!
 //! A member must not be able to make an honest leader look faulty. So two kinds of transaction that get no receipt are not
-//! junk: one that did not fit, and one whose key was revoked while it may have waited in the leader's mempool.
+//! junk: one that did not fit because others cost more than they seemed to, and one whose key was revoked while it may have
+//! waited in the leader's mempool.
 
 use super::{Executed, Failure, Inadmissible, keys, tables::Tables};
 use crate::State;
@@ -20,7 +21,7 @@ impl Executed {
         for &(place, why) in &self.left_out {
             let candidate = &candidates[place];
             let is_excused = match why {
-                Inadmissible::BlockFull => true,
+                Inadmissible::BlockFull => self.may_start[place],
                 Inadmissible::UnknownKey => self.state.was_revoked_lately(&candidate.signer(), time)?,
                 Inadmissible::Expired | Inadmissible::ExpiresTooLate | Inadmissible::AlreadyIncluded => false,
             };
@@ -98,13 +99,18 @@ mod tests {
         let grant = Statement::Authorise { key: staff.public(), name: String::new(), proof };
         let revoke = Statement::Revoke { key: staff.public() };
 
-        assert_eq!(execute(10, &[signed(&member, 99, vec![grant]), empty(&member, 99)], whole), (0, 0));
+        assert_eq!(execute(10, &[signed(&member, 99, vec![grant.clone()]), empty(&member, 99)], whole), (0, 0));
         for junk in [empty(&member, 99), empty(&member, 9), empty(&member, 2 * HOUR), empty(&stranger, 99)] {
             assert_eq!(execute(11, &[junk], whole), (1, 1));
         }
         assert_eq!(execute(12, &vec![empty(&member, 98); 3], whole), (2, 2));
-        let nothing = Allowance { block: 0, ..Allowance::WHOLE };
-        assert_eq!(execute(13, &vec![empty(&member, 97); 3], &nothing), (3, 2));
+        let three = [95, 96, 97].map(|expiry| empty(&member, expiry));
+        assert_eq!(execute(13, &three, &Allowance { block: 0, ..Allowance::WHOLE }), (3, 3));
+        assert_eq!(execute(14, &three, &Allowance { member: 1, used: [(0, 1)].into(), ..Allowance::WHOLE }), (3, 3));
+        // Checking a key costs more than the transaction's size shows, so only the last was plainly beyond the allowance.
+        let three = [signed(&member, 94, vec![grant]), three[0].clone(), three[1].clone()];
+        let block = execute::work::least(&three[0]) + 1;
+        assert_eq!(execute(15, &three, &Allowance { block, ..Allowance::WHOLE }), (2, 1));
 
         assert_eq!(execute(20, &[signed(&member, 99, vec![revoke]), empty(&staff, 99)], whole), (1, 0));
         assert_eq!(execute(20 + HOUR, &vec![empty(&staff, 2 * HOUR); 2], whole), (2, 1));

@@ -39,6 +39,8 @@ pub struct Executed {
     pub work: BTreeMap<i64, u64>,
     /// The part of that which was known before they ran: see [`work::least`].
     pub least_work: BTreeMap<i64, u64>,
+    /// See [`work::may_start`].
+    may_start: Vec<bool>,
 }
 
 impl Executed {
@@ -65,9 +67,10 @@ pub fn block(
     let decoded: Vec<_> = candidates.par_iter().with_min_len(16).map(SignedTransaction::transaction).collect();
     let admit = |candidate| parent.admits(candidate, time);
     let signers = candidates.par_iter().with_min_len(16).map(admit).collect::<Result<Vec<_>, _>>()?;
-    // Reading ahead is not charged, so a leader must not get it for transactions that no member has signed.
-    let admitted = (0..candidates.len()).filter(|&n| signers[n].is_ok()).map(|n| (&candidates[n], &decoded[n]));
-    let likely = ahead::affordable(parent, admitted);
+    let may_start = work::may_start(allowance, candidates, &signers);
+    // Reading ahead is not charged, so a leader must not get it for transactions that plainly will not run.
+    let likely = (0..candidates.len()).filter(|&n| may_start[n]).map(|n| (&candidates[n], &decoded[n]));
+    let likely = ahead::affordable(parent, likely);
     let cache_rows = || likely.par_iter().with_min_len(16).try_for_each(|one| parent.cache_replaced_rows(one));
     let (cached, balances) = rayon::join(cache_rows, || Balances::foresee(parent, &likely));
     cached?;
@@ -81,7 +84,13 @@ pub fn block(
     let (since, bytes) = (Version::new(height, 0), wire::encode(parent_header));
     let (parent_height, parent_time) = (Cell::Int(parent_header.height.0 as i64), Cell::Int(parent_header.time.int()));
     tables.record(headers::TABLE, &[Cell::Int(since.0), Cell::Null, parent_height, parent_time, Cell::Bytes(&bytes)]);
-    Ok(Executed { state: tables.seal()?, left_out, work: spending.by_member, least_work: spending.least_by_member })
+    Ok(Executed {
+        state: tables.seal()?,
+        left_out,
+        work: spending.by_member,
+        least_work: spending.least_by_member,
+        may_start,
+    })
 }
 
 /// Runs each candidate that may be included, and records its receipt. Returns the others.

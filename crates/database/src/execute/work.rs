@@ -4,7 +4,7 @@
 //! is charged, before or as it is done. `examples/costliest` searches for whatever is charged too little, and
 //! `journal/2027-01-05-work-units-bound-time.md` has what it found.
 
-use super::{Failure, price::Price};
+use super::{Failure, Inadmissible, Signer, price::Price};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 use troth_model::{Reason, SignedTransaction, Table};
@@ -32,6 +32,20 @@ pub struct Allowance {
 impl Allowance {
     /// All that a valid block may do.
     pub const WHOLE: Self = Self { block: BLOCK_MAX, member: u64::MAX, used: BTreeMap::new() };
+}
+
+/// Whether each candidate is admissible, and would start within the allowance if all before it cost their [`least`].
+pub(super) fn may_start(
+    allowance: &Allowance,
+    candidates: &[SignedTransaction],
+    signers: &[Result<Signer, Inadmissible>],
+) -> Vec<bool> {
+    let mut spending = Spending::within(allowance);
+    let starts = |(candidate, signer): (_, &Result<Signer, _>)| {
+        let starter = signer.ok().filter(|signer| spending.has_room_for(signer.member));
+        starter.inspect(|signer| spending.add(signer.member, least(candidate), 0)).is_some()
+    };
+    candidates.iter().zip(signers).map(starts).collect()
 }
 
 /// What a block has taken so far.

@@ -138,3 +138,17 @@ fn a_restarted_server_that_is_over_64_blocks_behind_in_execution_still_votes() {
         assert_eq!(simulation.misdeeds(), []);
     });
 }
+
+#[test]
+fn a_certificate_that_one_server_has_reaches_the_others_in_one_hop() {
+    Simulation::run(46, 4, async |simulation| {
+        commit(simulation, 3, 1).await;
+        simulation.meddle(Some(Meddling::NoSignaturesTo(3)));
+        for _ in 0..20 {
+            let next = height(simulation, 0) + 1;
+            simulation.service(0).reached(Height(next)).await;
+            simulation.wait(SECOND / 10).await;
+            assert!(height(simulation, 3) >= next);
+        }
+    });
+}
