@@ -88,6 +88,8 @@ pub struct Limits {
     pub blocks_per_file: NonZeroU64,
     /// Clients' connections, as far as the limit on open files allows. One more evicts the one that has been idle longest.
     pub connections: usize,
+    /// The memory of those connections: 16 KiB for an idle one, and 64 KiB for one with a request.
+    pub connection_bytes: usize,
     /// All the large requests and replies that are on their way. One more evicts the slowest.
     pub large_message_bytes: usize,
 }
@@ -107,7 +109,8 @@ impl Default for Limits {
             feed_bytes: 64 << 20,
             // About an hour's. Every file is kept open.
             blocks_per_file: NZU64!(1 << 14),
-            connections: 16_384,
+            connections: 65_536,
+            connection_bytes: 1 << 30,
             large_message_bytes: 256 << 20,
         }
     }

@@ -20,8 +20,6 @@ const MEMORY_BYTES_PER_CORE_MIN: u64 = 160_000_000;
 const MEMORY_BYTES_PER_COLD_THREAD: u64 = 64_000_000;
 /// One part in so many is left for memory that the allocator has yet to give back, and for dirty pages.
 const SLACK_PARTS: u64 = 6;
-/// What a connection takes that has stalled within a request. An idle one takes about half as much.
-const CONNECTION_BYTES: usize = 48 << 10;
 /// With less, a server gives up some speed to stay small.
 const AMPLE_BYTES: u64 = 2 << 30;
 
@@ -69,7 +67,7 @@ fn divide(limits: Limits, memory_bytes: u64, cores: usize) -> Limits {
         cache_bytes: CacheBytes::Exactly(cache_bytes.min(percent(26) as u64)),
         // Execution waits for the disk only at twice this limit.
         unsaved_bytes: limits.unsaved_bytes.min(percent(20) / 2),
-        connections: limits.connections.min(percent(30) / CONNECTION_BYTES),
+        connection_bytes: limits.connection_bytes.min(percent(30)),
         large_message_bytes: limits.large_message_bytes.min(percent(12)),
         // The mempool counts a transaction's own bytes, and its indexes take about as much again.
         pending_bytes: limits.pending_bytes.min(percent(8) / 2),
@@ -117,7 +115,7 @@ impl Allowed {
 mod tests {
     use super::*;
 
-    const GREEDY: &str = "cache_bytes = 900000000000\nunsaved_bytes = 900000000000\nconnections = 900000000\n\
+    const GREEDY: &str = "cache_bytes = 900000000000\nunsaved_bytes = 900000000000\nconnection_bytes = 900000000000\n\
         large_message_bytes = 900000000000\npending_bytes = 900000000000\nfeed_bytes = 900000000000\n\
         shared_proof_bytes = 900000000000";
 
@@ -127,7 +125,7 @@ mod tests {
             let cores = cores_max(memory);
             let limits = divide(toml::from_str(GREEDY).unwrap(), memory, cores);
             let held = 2 * limits.unsaved_bytes
-                + limits.connections * CONNECTION_BYTES
+                + limits.connection_bytes
                 + limits.large_message_bytes
                 + 2 * limits.pending_bytes
                 + limits.feed_bytes

@@ -11,7 +11,6 @@ use rustls::{ServerConfig, server::NoServerSessionStorage};
 use std::{io, path::Path, sync::Arc, time::Duration};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
-    net::TcpStream,
     runtime::Handle,
     time::timeout,
 };
@@ -64,7 +63,7 @@ impl Acceptor {
     }
 
     /// Runs the whole handshake, if there is one.
-    pub async fn accept(&self, socket: TcpStream) -> io::Result<Box<dyn Stream>> {
+    pub async fn accept(&self, socket: impl Stream + 'static) -> io::Result<Box<dyn Stream>> {
         let Self::Tls(tls, _) = self else {
             return Ok(Box::new(socket));
         };

@@ -45,7 +45,7 @@ fn is_closed(stream: &TcpStream) -> bool {
 
 #[test]
 fn a_full_table_evicts_the_longest_idle_connection_and_never_the_newcomer() {
-    let fixture = Fixture::with_limits(&[("connections = 16384", "connections = 8")]);
+    let fixture = Fixture::with_limits(&[("connections = 65536", "connections = 8")]);
     fixture.while_running(|| {
         let mut idle = Vec::new();
         for _ in 0..20 {

@@ -12,7 +12,10 @@ use std::{
 };
 use troth_model::Submission;
 
-use super::pool::{Lease, WaitingFor};
+use super::{
+    pool::{Lease, WaitingFor},
+    turns::Caller,
+};
 
 /// A body no longer than this is not charged, so a flood of large messages never evicts the usual ones. It also limits a
 /// request's head. A stranger can hold this much several times over on every connection, so it must stay small.
@@ -21,13 +24,17 @@ const STEP_BYTES: usize = 32 << 10;
 
 /// Reads a request's body, whatever it says of its length. It stops once the body is too long for any endpoint, and
 /// leaves the refusal to the endpoint. The result keeps its lease until it is dropped.
-pub async fn receive(body: Body, mut lease: Lease) -> Result<Bytes, axum::Error> {
+pub async fn receive(body: Body, mut lease: Lease, caller: &Caller) -> Result<Bytes, axum::Error> {
     let mut pieces = body.into_data_stream();
     let mut bytes = Vec::new();
     let mut charged = UNCHARGED_BYTES_MAX;
     while bytes.len() <= Submission::BYTES_MAX
         && let Some(piece) = pieces.next().await.transpose()?
     {
+        // Reading a long body, or one that comes a byte at a time, costs more than a query.
+        if !bytes.is_empty() {
+            caller.turn().await;
+        }
         if bytes.len() + piece.len() > charged {
             charged = (bytes.len() + piece.len()).next_multiple_of(STEP_BYTES);
             lease.renew(charged, WaitingFor::Client);

@@ -1,6 +1,7 @@
 //! A query as a GET, whose reply an ordinary HTTP cache may keep. The phone checks it as it would any other.
 
 use axum::{
+    Extension,
     extract::{RawQuery, State},
     http::header::CACHE_CONTROL,
     response::{IntoResponse, Response},
@@ -9,7 +10,7 @@ use std::sync::Arc;
 use troth_model::{Freshness, Hash, Header, Height, Malformed, Request};
 
 use super::{
-    Api, EncodedRequest,
+    Admission, Api, EncodedRequest,
     openapi::{BINARY, Binary},
 };
 use crate::Refusal;
@@ -40,19 +41,27 @@ const NEVER: &str = "no-store";
         Refusal
     )
 )]
-pub async fn cacheable_query(State(api): State<Arc<Api>>, RawQuery(query): RawQuery) -> Response {
-    match answer(&api, query).await {
+pub async fn cacheable_query(
+    State(api): State<Arc<Api>>,
+    admission: Extension<Admission>,
+    RawQuery(query): RawQuery,
+) -> Response {
+    match answer(&api, &admission, query).await {
         Ok((keeping, reply)) => ([(CACHE_CONTROL, keeping)], reply).into_response(),
         Err(refusal) => ([(CACHE_CONTROL, NEVER)], refusal).into_response(),
     }
 }
 
-async fn answer(api: &Api, query: Option<String>) -> Result<(&'static str, impl IntoResponse), Refusal> {
+async fn answer(
+    api: &Api,
+    admission: &Admission,
+    query: Option<String>,
+) -> Result<(&'static str, impl IntoResponse), Refusal> {
     api.refuse_if_behind(None)?;
     let bytes = query.and_then(|query| hex::decode(query.strip_prefix("request=")?).ok());
     let bytes = bytes.ok_or(Malformed("request: POST it, or GET /v1/query?request=HEX"))?;
     let request = EncodedRequest::check(bytes.into())?;
     // Nobody will ask with the same nonce again.
     let keeping = if request.freshness == Freshness::Known { BRIEFLY } else { NEVER };
-    Ok((keeping, api.dated(request.freshness, api.answer(request, None)).await?))
+    Ok((keeping, api.dated(request.freshness, api.answer(request, admission)).await?))
 }

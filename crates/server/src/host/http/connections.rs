@@ -1,69 +1,52 @@
-//! Keeps what clients can make a server hold within bounds: connections, the bytes of large messages, and time.
-//!
-//! All strangers share one [`Allocation`], and each validator has its own for state sync. See [`super::pool`] for who is
-//! evicted when one is full.
+//! The life of a client's connection: its place in the [`Table`], its [`Turns`] at a thread, and its requests.
 
-use axum::{
-    Router,
-    body::Body,
-    extract::Request,
-    http::{Method, StatusCode, Uri},
-    response::{IntoResponse, Response},
-};
-use hyper::{
-    body::Incoming,
-    server::conn::http1,
-    service::{Service, service_fn},
-};
-use hyper_util::{
-    rt::{TokioIo, TokioTimer},
-    service::TowerToHyperService,
-};
-use parking_lot::Mutex;
-use std::{
-    io,
-    net::{IpAddr, TcpStream},
-    sync::Arc,
-    time::Duration,
-};
-use tokio::{
-    runtime::Handle,
-    sync::{Notify, Semaphore},
-    time::timeout,
-};
+use axum::{Router, body::Body, extract::Request, http::Method, response::Response};
+use hyper::{body::Incoming, service::Service};
+use hyper_util::service::TowerToHyperService;
+use std::{io, net::TcpStream, pin::pin, sync::Arc};
+use tokio::{io::Interest, runtime::Handle, sync::Semaphore, time::timeout};
 
 use super::{
-    bodies::{self, UNCHARGED_BYTES_MAX},
-    cors,
+    bodies, cors,
+    idle::{self, Activity, Change, Unfinished},
     listener::Listener,
-    pool::{Lease, Pool, WaitingFor},
-    queue::{Kind, Place, Queue, Verdict},
-    sources::Sources,
+    policy::{IDLE_TIME_MAX, NEWCOMER_WAIT_MAX, STALL_TIME_MAX},
+    pool::WaitingFor,
+    queue::{Class, Source},
+    table::{Slot, Table},
+    turns::{Caller, Turns},
     validators::Validators,
 };
 use crate::{
-    Limits, Refusal,
-    host::{sockets, tls::Acceptor},
+    Limits,
+    host::{
+        sockets,
+        tls::{Acceptor, Stream},
+    },
 };
 
-/// Longer than a client keeps an idle connection, so that it is the client that closes it.
-const IDLE_TIME_MAX: Duration = Duration::from_secs(120);
-/// From a request's head to the start of its reply; and for a reply that the phone has stopped reading.
-pub const STALL_TIME_MAX: Duration = Duration::from_secs(20);
-/// A state sync fetches eight parts at once, in replies of about 2 MiB.
-pub const VALIDATOR_CONNECTIONS: usize = 16;
-const VALIDATOR_BYTES: usize = 32 << 20;
-
 /// What an endpoint is told about its request.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Admission {
     /// The validator that sent it, if one did.
     pub validator: Option<usize>,
-    /// Whether a query in its place might have been refused, because the server is overloaded.
-    pub is_overdue: bool,
+    pub caller: Arc<Caller>,
 }
 
-/// Deals connections in turn to those of `desks` that have room. A mirror has no `validators`.
+/// What all the connections of one thread share.
+struct Door {
+    acceptor: Acceptor,
+    routes: TowerToHyperService<Router>,
+    validators: Option<Validators>,
+}
+
+struct Connection {
+    door: Arc<Door>,
+    caller: Arc<Caller>,
+    slot: Slot,
+}
+
+/// Deals connections to the `desks` in turn. A mirror has no `validators`.
 pub async fn serve(
     mut listener: Listener,
     desks: Vec<Handle>,
@@ -71,146 +54,100 @@ pub async fn serve(
     validators: Option<Validators>,
     limits: Limits,
 ) {
-    let validator_count = validators.as_ref().map_or(0, Validators::count);
-    // An evicted connection keeps its socket until its thread has a turn, so some are left spare.
     let sockets = sockets::available();
-    let spare = (sockets / 32 + validator_count * VALIDATOR_CONNECTIONS).min(sockets / 2);
-    let shared = Arc::new(Shared {
-        acceptor: listener.acceptor(),
-        sources: Sources::new(),
-        strangers: Allocation::new(limits.connections.min(sockets - spare), limits.large_message_bytes),
-        by_validator: (0..validator_count).map(|_| Allocation::new(VALIDATOR_CONNECTIONS, VALIDATOR_BYTES)).collect(),
-        validators,
-    });
+    let table = Table::new(&limits, sockets, validators.as_ref().map_or(0, Validators::count));
     let sockets = Arc::new(Semaphore::new(sockets));
-    let door = || Door { routes: TowerToHyperService::new(routes.clone()), shared: shared.clone() };
-    let desks = Vec::from_iter(desks.into_iter().map(|desk| (desk, Arc::new(door()), Queue::new())));
-    let is_swamped = || desks.iter().all(|(.., queue)| queue.is_swamped());
-    for (desk, door, queue) in desks.iter().cycle().filter(|(.., queue)| !queue.is_swamped() || is_swamped()) {
-        listener.hold_back(is_swamped).await;
-        let socket = sockets.clone().acquire_owned().await;
-        let (stream, source) = listener.accept().await;
-        let place = queue.join();
-        if shared.sources.is_marked(source) {
-            place.forfeit();
-        }
-        let evicted = Arc::new(Notify::new());
-        let slot = Mutex::new(shared.strangers.connections.lease(&evicted));
-        let connection = Arc::new(Connection { place, source: Mutex::new(Some(source)), slot, evicted });
-        connection.note_progress(WaitingFor::Client);
-        let serving = connection.place.clone().hold(door.clone().attend(stream, connection.clone()));
+    let door = || Door {
+        acceptor: listener.acceptor(),
+        routes: TowerToHyperService::new(routes.clone()),
+        validators: validators.clone(),
+    };
+    let desks = Vec::from_iter(desks.iter().map(|desk| (desk, Arc::new(door()), Turns::start(desk))));
+    for (desk, door, turns) in desks.iter().cycle() {
+        listener.hold_back(|| table.has_enough_newcomers()).await;
+        let permit = sockets.clone().acquire_owned().await;
+        let (socket, address) = listener.accept().await;
+        let caller = Caller::new(turns, Source::address(address));
+        let connection = Arc::new(Connection { door: door.clone(), caller, slot: table.admit() });
         desk.spawn(async move {
-            // Eviction does not wait for a turn, or an overload would delay the release of what the connection holds.
+            let serving = pin!(connection.serve(socket));
             tokio::select! {
                 biased;
-                () = connection.evicted.notified() => {}
-                _ = serving => {}
+                () = connection.slot.evicted() => {}
+                _ = connection.caller.meter(serving) => {}
             }
-            drop(socket);
+            drop(permit);
         });
     }
 }
 
-fn kind(target: &Uri) -> Kind {
-    match target.path() {
-        _ if super::has_flag(target.query(), "spare") => Kind::Spare,
-        "/v1/query" | "/v1/blocks" => Kind::Query,
-        _ => Kind::Other,
-    }
-}
-
-struct Allocation {
-    connections: Arc<Pool>,
-    bytes: Arc<Pool>,
-}
-
-struct Shared {
-    acceptor: Acceptor,
-    sources: Sources,
-    validators: Option<Validators>,
-    strangers: Allocation,
-    by_validator: Vec<Allocation>,
-}
-
-struct Door {
-    routes: TowerToHyperService<Router>,
-    shared: Arc<Shared>,
-}
-
-struct Connection {
-    place: Arc<Place>,
-    /// A connection marks its source once at most, so a flood that keeps its connections leaves no mark.
-    source: Mutex<Option<IpAddr>>,
-    slot: Mutex<Lease>,
-    evicted: Arc<Notify>,
-}
-
-impl Allocation {
-    fn new(connections: usize, bytes: usize) -> Self {
-        Self { connections: Pool::new(connections), bytes: Pool::new(bytes) }
-    }
-}
-
 impl Connection {
-    fn note_progress(&self, waiting_for: WaitingFor) {
-        self.slot.lock().renew(1, waiting_for);
+    /// An error closes the connection.
+    async fn serve(self: &Arc<Self>, socket: TcpStream) -> io::Result<()> {
+        let activity = Arc::default();
+        let stream = self.open(socket, &activity).await?;
+        let answer = |request, unfinished| async { timeout(STALL_TIME_MAX, self.answer(request, unfinished)).await? };
+        let on_change = |change| match change {
+            Change::Idle => self.slot.note_idle(),
+            Change::Active => self.slot.note_progress(WaitingFor::Client),
+        };
+        idle::serve(stream, &activity, answer, on_change).await
     }
 
-    /// It goes by each request, because a reverse proxy sends many clients' requests over one connection.
-    fn count_against(&self, allocation: &Allocation) {
-        let mut slot = self.slot.lock();
-        if !slot.is_from(&allocation.connections) {
-            *slot = allocation.connections.lease(&self.evicted);
+    /// Waits for the connection's first turn, and spends it on the handshake.
+    async fn open(&self, socket: TcpStream, activity: &Arc<Activity>) -> io::Result<Box<dyn Stream>> {
+        let socket = tokio::net::TcpStream::from_std(socket)?;
+        // A turn that came before the first bytes would be spent on nothing, and the handshake would then need none.
+        timeout(IDLE_TIME_MAX, socket.readable()).await??;
+        self.slot.note_waiting_for_first_turn();
+        timeout(NEWCOMER_WAIT_MAX, self.caller.turn()).await?;
+        if socket.ready(Interest::READABLE).await?.is_read_closed() {
+            return Err(io::ErrorKind::ConnectionAborted.into());
         }
-        slot.renew(1, WaitingFor::Client);
+        self.slot.note_progress(WaitingFor::Client);
+        self.door.acceptor.accept(activity.watch(socket)).await
+    }
+
+    async fn answer(self: &Arc<Self>, request: Request<Incoming>, unfinished: Unfinished) -> io::Result<Response> {
+        let Self { door, caller, slot } = &**self;
+        let (mut head, body) = request.into_parts();
+        let validator = door.validators.as_ref().and_then(|validators| validators.authenticate(&head.headers));
+        slot.note_request(validator);
+        caller.begin(class(head.uri.path()));
+        // A connection stays exempt from one write to the next, for as long as each is new.
+        if validator.is_some() || head.uri.path() != "/v1/submit" {
+            caller.set_exempt(validator.is_some());
+        }
+        head.extensions.insert(Admission { validator, caller: caller.clone() });
+
+        let body = bodies::receive(Body::new(body), slot.message_lease(), caller).await.map_err(io::Error::other)?;
+        slot.note_progress(WaitingFor::Server);
+        caller.turn().await;
+        let response = if head.method == Method::OPTIONS {
+            cors::preflight()
+        } else {
+            let Ok(response) = door.routes.call(Request::from_parts(head, Body::from(body))).await;
+            response
+        };
+        if !response.status().is_success() {
+            caller.set_exempt(false);
+        }
+
+        slot.note_progress(WaitingFor::Client);
+        let (head, body) = cors::readable_by_any_page(response).into_parts();
+        let reader = self.clone();
+        let on_progress = move || {
+            let _until_the_last_step = &unfinished;
+            reader.slot.note_progress(WaitingFor::Client);
+        };
+        Ok(Response::from_parts(head, bodies::send(body, slot.message_lease(), on_progress).await))
     }
 }
 
-impl Door {
-    async fn attend(self: Arc<Self>, stream: TcpStream, connection: Arc<Connection>) -> io::Result<()> {
-        let stream = TokioIo::new(self.shared.acceptor.accept(tokio::net::TcpStream::from_std(stream)?).await?);
-        let pass = service_fn(|request| async { timeout(STALL_TIME_MAX, self.judge(&connection, request)).await? });
-        let mut http = http1::Builder::new();
-        http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIME_MAX).max_buf_size(UNCHARGED_BYTES_MAX);
-        http.auto_date_header(false).serve_connection(stream, pass).await.map_err(io::Error::other)
-    }
-
-    /// An error closes the connection.
-    async fn judge(&self, connection: &Arc<Connection>, request: Request<Incoming>) -> io::Result<Response> {
-        let Shared { sources, validators, strangers, by_validator, .. } = &*self.shared;
-        let Connection { place, source, evicted, .. } = &**connection;
-        let (mut head, body) = request.into_parts();
-        let validator = validators.as_ref().and_then(|validators| validators.authenticate(&head.headers));
-        let allocation = validator.map_or(strangers, |validator| &by_validator[validator]);
-        connection.count_against(allocation);
-        place.set_exempt(validator.is_some());
-        let verdict = place.judge(kind(&head.uri));
-        head.extensions.insert(Admission { validator, is_overdue: place.is_overdue() });
-
-        // Left unread, the body of a refused request would close the connection, and the client would have to open another.
-        let body = bodies::receive(Body::new(body), allocation.bytes.lease(evicted)).await.map_err(io::Error::other)?;
-        connection.note_progress(WaitingFor::Server);
-        let response = match verdict {
-            // Were this refused, the page would never be shown the refusal.
-            _ if head.method == Method::OPTIONS => cors::preflight(),
-            Verdict::Decline | Verdict::Overloaded => Refusal::Busy.into_response(),
-            Verdict::Serve => {
-                let Ok(response) = self.routes.call(Request::from_parts(head, Body::from(body))).await;
-                response
-            }
-        };
-        if verdict == Verdict::Serve && response.status() == StatusCode::TOO_MANY_REQUESTS {
-            place.forfeit();
-            source.lock().take().inspect(|&source| sources.mark(source));
-        }
-        place.finish();
-
-        connection.note_progress(WaitingFor::Client);
-        let (head, body) = cors::readable_by_any_page(response).into_parts();
-        let reader = connection.clone();
-        let body =
-            bodies::send(body, allocation.bytes.lease(evicted), move || reader.note_progress(WaitingFor::Client));
-        Ok(Response::from_parts(head, body.await))
+fn class(path: &str) -> Class {
+    match path {
+        "/v1/query" | "/v1/blocks" => Class::Query,
+        _ => Class::Write,
     }
 }
 

@@ -1,6 +1,7 @@
 //! What mirrors ask of whomever they follow: blocks, and stamps on their batches of nonces. Anyone may ask.
 
 use axum::{
+    Extension,
     body::Body,
     extract::{RawQuery, State},
     http::header::CACHE_CONTROL,
@@ -16,13 +17,13 @@ use troth_model::{Hash, Height, Malformed, wire};
 use utoipa::ToSchema;
 
 use super::{
-    Api,
+    Admission, Api,
     lanes::CHEAP_PAGES,
     openapi::{BINARY, Binary},
 };
 use crate::{Refusal, consensus::Log, feed::Excerpt};
 
-/// How long a request waits for its first block, or for its turn at the log.
+/// How long a request waits for its first block, for its turn at the log, or for a thread.
 const WAIT_MAX: Duration = Duration::from_secs(2);
 /// The log also serves consensus. So all followers take turns at it, and it rests this many times as long as each took.
 const LOG_REST: u32 = 4;
@@ -46,7 +47,11 @@ struct Root(());
         Refusal
     )
 )]
-pub async fn blocks(State(api): State<Arc<Api>>, RawQuery(query): RawQuery) -> Result<impl IntoResponse, Refusal> {
+pub async fn blocks(
+    State(api): State<Arc<Api>>,
+    admission: Extension<Admission>,
+    RawQuery(query): RawQuery,
+) -> Result<impl IntoResponse, Refusal> {
     let from = query.and_then(|query| query.strip_prefix("from=")?.parse().ok());
     let from = Height(from.ok_or(Malformed("request: write /v1/blocks?from=HEIGHT"))?);
     let (known, feed) = (api.service.newest()?.header.height, api.service.feed());
@@ -59,7 +64,9 @@ pub async fn blocks(State(api): State<Arc<Api>>, RawQuery(query): RawQuery) -> R
     // Anyone can ask for megabytes of old blocks. One who follows closely asks for a block or two.
     let pages = if from.0.saturating_add(CLOSE_BEHIND) > through.0 { CHEAP_PAGES } else { 0 };
     let service = api.service.clone();
-    let reply = api.lanes.run(pages, move || excerpt.prove(from, &service)).await?;
+    let reply = api.lanes.run(&admission.caller, pages, move || excerpt.prove(from, &service));
+    // No limit counts the blocks that were read from the log, so they must not pile up in a queue.
+    let reply = timeout(WAIT_MAX, reply).await.map_err(|_| Refusal::Busy)??;
     Ok(([(CACHE_CONTROL, "no-store")], reply))
 }
 

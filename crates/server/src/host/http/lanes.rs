@@ -2,17 +2,23 @@
 //!
 //! Nobody knows what a query will need, and handing one over costs as much as proving it. So each is tried on the thread
 //! that received it, within a ration. One that runs short starts again in a lane for those that wait for the disk, or in
-//! one for those that need many pages. A full lane refuses at once. See `journal/serving.md`.
+//! one for those that need many pages. Each lane has a [`Queue`] of its own. See `journal/serving.md`.
 
-use std::sync::Arc;
-use tokio::{
-    runtime::Handle,
-    sync::{Semaphore, oneshot},
+use parking_lot::Mutex;
+use std::{
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::Arc,
+    time::Instant,
 };
+use tokio::{runtime::Handle, sync::oneshot};
 use troth_model::{Query, Scan};
 use troth_trie::{Ration, Shortage};
 
-use super::threads::{COLD_THREADS, Handles};
+use super::{
+    queue::{Class, Queue, Source},
+    threads::Handles,
+    turns::Caller,
+};
 use crate::Refusal;
 
 /// What a cheap request may enter. A page of 100 rows takes about 20, and over 200 if no index gives its order.
@@ -22,16 +28,17 @@ const FEW_ROWS: u64 = 1_000;
 const UNLIMITED_PAGES: usize = 32;
 /// A larger scan costs more at every node, so it gets fewer pages.
 const USUAL_SCAN_SIZE: usize = 32;
-const PLACES_PER_THREAD: usize = 32;
 
 pub struct Lanes {
-    cold: Lane,
-    costly: Lane,
+    cold: Arc<Lane>,
+    costly: Arc<Lane>,
 }
 
+/// Threads that take their work from one queue.
 pub struct Lane {
     threads: Handle,
-    places: Arc<Semaphore>,
+    queue: Queue<Box<dyn FnOnce() + Send>>,
+    idle_threads: Mutex<usize>,
 }
 
 type Outcome<T> = Result<Result<T, Refusal>, Shortage>;
@@ -46,26 +53,30 @@ pub fn cheap_pages(query: &Query) -> usize {
 
 impl Lanes {
     pub fn new(threads: &Handles) -> Arc<Self> {
-        let cold = Lane::new(&threads.cold, COLD_THREADS * PLACES_PER_THREAD);
-        let costly = Lane::new(&threads.costly, threads.desks.len() * PLACES_PER_THREAD);
+        let cold = Lane::new(&threads.cold, threads.cold_threads);
+        let costly = Lane::new(&threads.costly, threads.desks.len());
         Arc::new(Self { cold, costly })
     }
 
     /// `work` may be begun up to three times. It is costly if it enters more than `pages`.
     pub async fn run<T: Send + 'static>(
         &self,
+        caller: &Caller,
         pages: usize,
         work: impl Fn() -> Result<T, Refusal> + Send + 'static,
     ) -> Result<T, Refusal> {
+        // Otherwise a flood could line up requests that all wait for the next block, and then take the thread at once.
+        caller.turn().await;
         let (outcome, work) = match attempt(Ration { pages, may_wait: false }, &work) {
             Err(Shortage::Disk) => {
-                self.cold.run(move || (attempt(Ration { pages, may_wait: true }, &work), work)).await?
+                let again = move || (attempt(Ration { pages, may_wait: true }, &work), work);
+                self.cold.run(caller.source, caller.class(), again).await?
             }
             outcome => (outcome, work),
         };
         match outcome {
             Ok(done) => done,
-            Err(_) => self.costly.run(work).await?,
+            Err(_) => self.costly.run(caller.source, caller.class(), work).await?,
         }
     }
 }
@@ -76,20 +87,53 @@ fn attempt<T>(ration: Ration, work: impl FnOnce() -> Result<T, Refusal>) -> Outc
 }
 
 impl Lane {
-    pub fn new(threads: &Handle, places: usize) -> Self {
-        Self { threads: threads.clone(), places: Semaphore::new(places).into() }
+    pub fn new(threads: &Handle, count: usize) -> Arc<Self> {
+        Arc::new(Self { threads: threads.clone(), queue: Queue::new(), idle_threads: count.into() })
     }
 
-    pub async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> Result<T, Refusal> {
-        let place = self.places.clone().try_acquire_owned().map_err(|_| Refusal::Busy)?;
+    /// Work whose caller hangs up while it waits is never begun.
+    pub async fn run<T: Send + 'static>(
+        self: &Arc<Self>,
+        source: Source,
+        class: Class,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Refusal> {
         let (finish, finished) = oneshot::channel();
-        self.threads.spawn_blocking(move || {
-            // A phone that has hung up is owed nothing.
-            let done = (!finish.is_closed()).then(work);
-            drop(place);
-            drop(done.map(|done| finish.send(done)));
-        });
+        let lane = self.clone();
+        let job = move || {
+            let began = Instant::now();
+            let done = work();
+            if lane.queue.is_overloaded(Instant::now()) {
+                lane.queue.charge(source, began.elapsed());
+            }
+            drop(finish.send(done));
+        };
+        let _place = self.queue.push(source, class, Box::new(job), Instant::now());
+        self.start_an_idle_thread();
         finished.await.map_err(|_| Refusal::Stopping)
+    }
+
+    fn start_an_idle_thread(self: &Arc<Self>) {
+        let mut idle_threads = self.idle_threads.lock();
+        if *idle_threads > 0 {
+            *idle_threads -= 1;
+            drop(idle_threads);
+            let lane = self.clone();
+            self.threads.spawn_blocking(move || {
+                while let Some(job) = lane.next_job() {
+                    // A job that panics fails its own request, and must not take a thread from the lane.
+                    drop(catch_unwind(AssertUnwindSafe(job)));
+                }
+            });
+        }
+    }
+
+    /// The thread counts as idle again if there is none. The lock keeps a job from arriving in between.
+    fn next_job(&self) -> Option<Box<dyn FnOnce() + Send>> {
+        let mut idle_threads = self.idle_threads.lock();
+        let job = self.queue.pop(Instant::now());
+        *idle_threads += usize::from(job.is_none());
+        job
     }
 }
 

@@ -1,4 +1,4 @@
-//! Takes phones' connections, at the pace that the server can serve them.
+//! Takes clients' connections, at about the pace that the server can serve them.
 
 use socket2::{Domain, SockRef, Socket, Type};
 use std::{
@@ -9,23 +9,17 @@ use std::{
 use tokio::{net::TcpListener, time::sleep};
 
 #[cfg(target_os = "linux")]
-use super::connections::STALL_TIME_MAX;
+use super::policy::STALL_TIME_MAX;
+use super::policy::{BACKLOG, NEWCOMER_WAIT_MAX, SHORT_BACKLOG};
 use crate::host::tls::Acceptor;
 
-/// When a server dies its phones all turn to the others at once, and a connection that overflows waits a second.
-const BACKLOG: i32 = 4096;
-/// In an overload a long one would be a queue that the server cannot see, full of calls whose phones have moved on.
-const SHORT_BACKLOG: i32 = 64;
-const SHORT_FOR: Duration = Duration::from_secs(2);
-/// So that those who are connected already can never shut out all others.
-const HOLD_MAX: Duration = Duration::from_millis(10);
 #[cfg(target_os = "linux")]
 const UNSENT_BYTES_MAX: u32 = 64 << 10;
 
 pub struct Listener {
     socket: TcpListener,
     acceptor: Acceptor,
-    shortened_at: Option<Instant>,
+    held_back_at: Option<Instant>,
 }
 
 impl Listener {
@@ -43,7 +37,7 @@ impl Listener {
         socket.set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
         socket.bind(&address.into())?;
         socket.listen(BACKLOG)?;
-        Ok(Self { socket: TcpListener::from_std(socket.into())?, acceptor: Acceptor::Plain, shortened_at: None })
+        Ok(Self { socket: TcpListener::from_std(socket.into())?, acceptor: Acceptor::Plain, held_back_at: None })
     }
 
     pub fn with_acceptor(self, acceptor: Acceptor) -> Self {
@@ -60,19 +54,19 @@ impl Listener {
         self.socket.local_addr().unwrap()
     }
 
-    /// Waits while the server `is_swamped`. The kernel then drops each new connection's first packet, which is the only
-    /// refusal that costs next to nothing. A phone that asks another server as well nearly always has to connect.
-    pub(super) async fn hold_back(&mut self, is_swamped: impl Fn() -> bool) {
+    /// Waits while the server `has_enough` new connections. The kernel then drops each further one's first packet, which
+    /// is the only refusal that costs next to nothing. A client that gets no answer connects to every server in turn,
+    /// and accepting all those connections would take the whole machine.
+    pub(super) async fn hold_back(&mut self, has_enough: impl Fn() -> bool) {
         // Where the backlog cannot be changed, it stays as it is.
         let set_backlog = |backlog| _ = SockRef::from(&self.socket).listen(backlog);
-        let began = Instant::now();
-        while is_swamped() && began.elapsed() < HOLD_MAX {
-            if self.shortened_at.replace(Instant::now()).is_none() {
+        while has_enough() {
+            if self.held_back_at.replace(Instant::now()).is_none() {
                 set_backlog(SHORT_BACKLOG);
             }
             sleep(Duration::from_millis(2)).await;
         }
-        if self.shortened_at.take_if(|at| at.elapsed() > SHORT_FOR).is_some() {
+        if self.held_back_at.take_if(|at| at.elapsed() > NEWCOMER_WAIT_MAX).is_some() {
             set_backlog(BACKLOG);
         }
     }
@@ -103,13 +97,14 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn few_connections_may_wait_while_the_server_is_swamped_and_many_afterwards() {
+    async fn few_connections_may_wait_while_the_server_holds_back_and_many_afterwards() {
         let mut listener = Listener::bind(([127, 0, 0, 1], 0).into()).unwrap();
         let address = listener.address();
         let connect = |_| TcpStream::connect_timeout(&address, Duration::from_millis(500)).ok();
-        listener.hold_back(|| true).await;
+        let has_enough = std::cell::Cell::new(true);
+        listener.hold_back(|| has_enough.take()).await;
         assert_eq!((0..120).map_while(connect).count(), SHORT_BACKLOG as usize + 1);
-        sleep(SHORT_FOR).await;
+        sleep(NEWCOMER_WAIT_MAX).await;
         listener.hold_back(|| false).await;
         assert_eq!((0..50).map_while(connect).count(), 50);
     }

@@ -6,15 +6,17 @@ mod connections;
 pub mod cors;
 mod encoded;
 mod followers;
+mod idle;
 mod lanes;
 mod listener;
 mod openapi;
+mod policy;
 mod pool;
 mod problem;
 mod queue;
-mod shares;
-mod sources;
+mod table;
 mod threads;
+mod turns;
 mod validators;
 
 use axum::{
@@ -39,10 +41,11 @@ use super::{
     usage::{Meter, Usage},
 };
 use crate::{Limits, Refusal, Service, Timing, settings::millis};
-use connections::{Admission, VALIDATOR_CONNECTIONS};
+use connections::Admission;
 use encoded::EncodedRequest;
 use lanes::{CHEAP_PAGES, Lane, Lanes};
 use openapi::{BINARY, Binary, Busy, Flags};
+use queue::{Class, Source};
 use threads::Handles;
 
 pub use listener::Listener;
@@ -87,8 +90,8 @@ struct Api {
     meter: Meter,
     acceptor: Acceptor,
     lanes: Arc<Lanes>,
-    /// One for each validator, so that neither strangers nor a faulty validator can fill another's.
-    state_sync: Vec<Lane>,
+    /// Validators have it to themselves, and share it as addresses share the others.
+    state_sync: Arc<Lane>,
     /// Whose turn it is, of the followers, to read the log.
     log_turn: Arc<Mutex<()>>,
     server: Option<u16>,
@@ -108,8 +111,7 @@ pub async fn serve(
     let (floor_wait, receipt_wait) = (millis(timing.floor_wait_ms), millis(timing.receipt_wait_ms));
     let lanes = Lanes::new(&threads);
     let server = validators.as_ref().map(|validators| validators.own);
-    let lane = |_| Lane::new(&threads.state_sync, VALIDATOR_CONNECTIONS);
-    let state_sync = (0..validators.as_ref().map_or(0, Validators::count)).map(lane).collect();
+    let state_sync = Lane::new(&threads.state_sync, threads.desks.len());
     let acceptor = listener.acceptor();
     let api =
         Api { service, meter, acceptor, lanes, state_sync, log_turn: Arc::default(), server, floor_wait, receipt_wait };
@@ -150,7 +152,7 @@ async fn query(
 ) -> Result<Vec<u8>, Refusal> {
     api.refuse_if_behind(flags.as_deref())?;
     let request = EncodedRequest::check(read(body, Request::BYTES_MAX).await?)?;
-    api.dated(request.freshness, api.answer(request, admission.validator)).await
+    api.dated(request.freshness, api.answer(request, &admission)).await
 }
 
 /// Take a signed transaction
@@ -181,22 +183,24 @@ async fn submit(
     let settled = api.service.settled(transaction.id());
     let is_hedge = has_flag(flags.as_deref(), "hedge");
     let offer = move || {
-        // Writes are never shed. But anyone can replay an old transaction, and that only asks for its receipt.
-        if admission.is_overdue && service.is_settled(transaction.id())? {
-            return Err(Refusal::Busy);
-        }
         if is_hedge {
             service.refuse_if_in_backlog(&transaction)?;
         }
-        service.offer(transaction.clone())
+        let was_pending = service.is_pending(&transaction);
+        service.offer(transaction.clone())?;
+        Ok(!was_pending && service.is_pending(&transaction))
     };
-    api.lanes.run(CHEAP_PAGES, offer).await?;
+    // Only a member can send a new transaction, and the mempool limits each member. Were its writes counted against its
+    // address, a crowd would leave a charity the share of one phone. Anyone can replay an old transaction.
+    let is_new = api.lanes.run(&admission.caller, CHEAP_PAGES, offer).await;
+    admission.caller.set_exempt(matches!(is_new, Ok(true)));
+    is_new?;
     drop(body); // Until now its lease stood for the transaction, which the mempool counts from here on.
     // The transaction is on its way to the others, which will have its receipt first.
     api.refuse_if_behind(flags.as_deref())?;
     let answer = async {
         timeout(api.receipt_wait, settled).await.unwrap_or(Ok(()))?;
-        api.answer(request, None).await
+        api.answer(request, &admission).await
     };
     api.dated(freshness, answer).await
 }
@@ -266,25 +270,25 @@ impl Api {
     }
 
     /// Servers learn of a block at slightly different times, so a phone is often just ahead of an honest one.
-    async fn answer(&self, request: EncodedRequest, validator: Option<usize>) -> Result<Vec<u8>, Refusal> {
-        let (mut answer, mut deadline) = (self.prove(request.clone(), validator).await, None);
+    async fn answer(&self, request: EncodedRequest, admission: &Admission) -> Result<Vec<u8>, Refusal> {
+        let (mut answer, mut deadline) = (self.prove(request.clone(), admission).await, None);
         while let Err(Refusal::Behind(height)) = answer {
             let deadline = *deadline.get_or_insert_with(|| Instant::now() + self.floor_wait);
             if timeout_at(deadline, self.service.reached(height.next())).await.is_err() {
                 break;
             }
-            answer = self.prove(request.clone(), validator).await;
+            answer = self.prove(request.clone(), admission).await;
         }
         answer
     }
 
-    async fn prove(&self, request: EncodedRequest, validator: Option<usize>) -> Result<Vec<u8>, Refusal> {
+    async fn prove(&self, request: EncodedRequest, admission: &Admission) -> Result<Vec<u8>, Refusal> {
         let service = self.service.clone();
         let pages = request.cheap_pages;
         let work = move || service.answer(&request.decode()?);
-        match validator {
-            Some(validator) => self.state_sync[validator].run(work).await?,
-            None => self.lanes.run(pages, work).await,
+        match admission.validator {
+            Some(validator) => self.state_sync.run(Source::numbered(validator), Class::Query, work).await?,
+            None => self.lanes.run(&admission.caller, pages, work).await,
         }
     }
 }

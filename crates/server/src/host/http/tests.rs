@@ -4,7 +4,10 @@ use troth_database::{Database, Genesis, MemoryBudget};
 use troth_model::{Catalogue, Committee, Founding, Header, system};
 use troth_trie::MemoryStore;
 
-use super::*;
+use super::{
+    turns::{Caller, Turns},
+    *,
+};
 use crate::{
     feed::Feed,
     pending::{Pending, tests::transaction},
@@ -13,7 +16,6 @@ use crate::{
 
 const NOW: Timestamp = Timestamp(1000);
 
-/// The state sync lane of validator 0 has no room.
 fn api(threads: &Threads) -> Arc<Api> {
     let store = Arc::new(MemoryStore::default());
     let folder = tempfile::tempdir().unwrap();
@@ -31,7 +33,7 @@ fn api(threads: &Threads) -> Arc<Api> {
         service,
         meter: Meter::start(&tokio::runtime::Handle::current(), folder.path()),
         lanes: Lanes::new(&threads.handles()),
-        state_sync: [0, 1].map(|places| Lane::new(&threads.handles().state_sync, places)).into(),
+        state_sync: Lane::new(&threads.handles().state_sync, 1),
         log_turn: Arc::default(),
         server: Some(0),
         floor_wait: Duration::ZERO,
@@ -45,50 +47,33 @@ fn with_api(story: impl AsyncFnOnce(Arc<Api>)) {
     runtime.block_on(async { story(api(&threads)).await });
 }
 
-#[test]
-fn an_overload_sheds_the_replay_of_a_settled_transaction_but_no_new_write() {
-    with_api(async |api| {
-        let send = async |transaction: SignedTransaction, is_overdue| {
-            let request = Request::new(Height(0), Hash::default(), Receipt::query(transaction.id()));
-            let body = Submission { transaction: transaction.bytes().into(), request }.encode();
-            submit(
-                State(api.clone()),
-                Extension(Admission { validator: None, is_overdue }),
-                RawQuery(None),
-                body.into(),
-            )
-            .await
-        };
-        let [expired, new] = [NOW.0 - 1, NOW.0 + 1].map(transaction);
-        assert!(send(expired.clone(), false).await.is_ok());
-        assert!(matches!(send(expired, true).await, Err(Refusal::Busy)));
-        assert!(send(new, true).await.is_ok());
-        assert_eq!(api.service.pending(), 1);
-    });
+fn admission() -> Extension<Admission> {
+    let turns = Turns::start(&tokio::runtime::Handle::current());
+    Extension(Admission { validator: None, caller: Caller::new(&turns, Source::numbered(0)) })
 }
 
 #[test]
-fn a_validator_whose_lane_is_full_holds_up_no_other() {
+fn only_a_new_write_exempts_its_connection_from_the_queue() {
     with_api(async |api| {
-        let ask = async |validator| {
-            let body = Request::new(Height(0), Hash::default(), Header::query(Height(0))).encode();
-            query(
-                State(api.clone()),
-                Extension(Admission { validator, is_overdue: false }),
-                RawQuery(None),
-                body.into(),
-            )
-            .await
+        let admission = admission();
+        let is_exempt_after = async |transaction: &SignedTransaction| {
+            let request = Request::new(Height(0), Hash::default(), Receipt::query(transaction.id()));
+            let body = Submission { transaction: transaction.bytes().into(), request }.encode();
+            submit(State(api.clone()), admission.clone(), RawQuery(None), body.into()).await.unwrap();
+            admission.caller.is_exempt()
         };
-        assert!(matches!(ask(Some(0)).await, Err(Refusal::Busy)));
-        assert!(ask(Some(1)).await.is_ok() && ask(None).await.is_ok());
+        let [expired, first, second] = [NOW.0 - 1, NOW.0 + 1, NOW.0 + 2].map(transaction);
+        assert!(is_exempt_after(&first).await);
+        assert!(!is_exempt_after(&first).await, "anyone can replay a pending transaction");
+        assert!(is_exempt_after(&second).await);
+        assert!(!is_exempt_after(&expired).await, "or one that has settled");
+        assert_eq!(api.service.pending(), 2);
     });
 }
 
 #[test]
 fn a_server_that_is_behind_takes_writes_but_answers_only_those_who_come_back() {
     with_api(async |api| {
-        let admission = || Extension(Admission { validator: None, is_overdue: false });
         let ask = async |flags: Option<&str>| {
             let body = Request::new(Height(0), Hash::default(), Header::query(Height(0))).encode();
             query(State(api.clone()), admission(), RawQuery(flags.map(String::from)), body.into()).await

@@ -12,19 +12,17 @@ use crate::scheduling;
 /// made every query wait whenever the cores were busy.
 const COSTLY_NICENESS: i32 = 5;
 /// They mostly sleep, and a disk serves many reads at once about as fast as one.
-pub const COLD_THREADS: usize = 32;
+const COLD_THREADS: usize = 32;
 
 pub struct Threads {
     desks: Vec<Desk>,
     cold: Runtime,
+    cold_threads: usize,
     costly: Runtime,
     state_sync: Runtime,
 }
 
 /// A connection stays with one thread. Threads that share work wake each other for every request.
-///
-/// It is a runtime of the single-threaded kind, which alone takes turns in order. The other kind sets aside all but the
-/// newest 256 tasks, so in an overload thousands waited for seconds to be refused.
 struct Desk {
     handle: Handle,
     /// Dropping it ends the thread.
@@ -36,6 +34,7 @@ struct Desk {
 pub struct Handles {
     pub desks: Vec<Handle>,
     pub cold: Handle,
+    pub cold_threads: usize,
     /// It has as many threads as there are desks.
     pub costly: Handle,
     /// As many again, for validators alone.
@@ -48,9 +47,11 @@ impl Threads {
         let pool = |name, threads, begin: fn()| {
             Builder::new_current_thread().max_blocking_threads(threads).thread_name(name).on_thread_start(begin).build()
         };
+        let cold_threads = COLD_THREADS.min(cold_threads_max);
         Ok(Self {
             desks: (0..cores).map(|_| Desk::start()).collect::<Result<_, _>>()?,
-            cold: pool("cold", COLD_THREADS.min(cold_threads_max), || ())?,
+            cold: pool("cold", cold_threads, || ())?,
+            cold_threads,
             costly: pool("costly", cores, || scheduling::give_way(COSTLY_NICENESS))?,
             state_sync: pool("state-sync", cores, || scheduling::give_way(COSTLY_NICENESS))?,
         })
@@ -60,6 +61,7 @@ impl Threads {
         Handles {
             desks: self.desks.iter().map(|desk| desk.handle.clone()).collect(),
             cold: self.cold.handle().clone(),
+            cold_threads: self.cold_threads,
             costly: self.costly.handle().clone(),
             state_sync: self.state_sync.handle().clone(),
         }
@@ -77,9 +79,8 @@ impl Threads {
 
 impl Desk {
     fn start() -> io::Result<Self> {
-        // New connections, and requests that another thread has woken, would otherwise get one turn in 31.
-        // A flood never lets it idle, so it must look for others' requests more often than once in 61 turns.
-        let runtime = Builder::new_current_thread().global_queue_interval(2).event_interval(5).enable_all().build()?;
+        // Work that another thread has woken would otherwise get one turn in 31.
+        let runtime = Builder::new_current_thread().global_queue_interval(2).enable_all().build()?;
         let (handle, (stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
         let thread = thread::Builder::new().name("http".into()).spawn(move || _ = runtime.block_on(stopped))?;
         Ok(Self { handle, stop, thread })

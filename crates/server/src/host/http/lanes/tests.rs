@@ -7,7 +7,10 @@ use troth_database::{Database, Genesis, State};
 use troth_model::{Catalogue, Condition, Moment, Order, Rows, SecretKey, Sort, Timestamp, system};
 use troth_trie::{MemoryBudget, MemoryStore, Store};
 
-use super::{super::Threads, *};
+use super::{
+    super::{Threads, policy::BURST},
+    *,
+};
 use crate::pending::tests::transaction;
 
 #[derive(Default)]
@@ -74,7 +77,7 @@ impl Fixture {
             }
             Ok(thread::current().name().unwrap().into())
         };
-        self.lanes.run(CHEAP_PAGES, work).await
+        self.lanes.run(&Caller::exempt(), CHEAP_PAGES, work).await
     }
 
     fn is_answered_at_once(&self, state: &State) -> bool {
@@ -112,23 +115,46 @@ fn a_costly_request_goes_to_its_own_lane_whether_warm_or_cold() {
 }
 
 #[test]
-fn costly_requests_are_refused_once_their_lane_is_full_and_cheap_ones_are_not() {
+fn costly_requests_wait_for_their_own_lane_and_hold_up_no_cheap_one() {
     let fixture = Fixture::new();
     let (warm, cold) = (fixture.cold_state(), fixture.cold_state());
     block_on(fixture.look_up(&warm, 1)).unwrap();
 
     let (open, gate) = std::sync::mpsc::channel::<()>();
-    let mut first = pin!(fixture.lanes.costly.run(move || gate.recv()));
+    let mut first = pin!(fixture.lanes.costly.run(Source::numbered(0), Class::Query, move || gate.recv()));
     assert!(first.as_mut().now_or_never().is_none());
-    let mut queued = pin!(join_all((1..PLACES_PER_THREAD).map(|_| fixture.look_up(&warm, CHEAP_PAGES + 1))));
+    let mut queued = pin!(join_all((0..100).map(|_| fixture.look_up(&warm, CHEAP_PAGES + 1))));
     assert!(queued.as_mut().now_or_never().is_none());
 
-    assert!(matches!(fixture.look_up(&warm, CHEAP_PAGES + 1).now_or_never(), Some(Err(Refusal::Busy))));
     assert!(fixture.is_answered_at_once(&warm));
     assert_ne!(block_on(fixture.look_up(&cold, 1)).unwrap(), "costly");
     drop(open);
     assert!(block_on(queued).iter().all(Result::is_ok));
-    assert!(block_on(fixture.look_up(&warm, CHEAP_PAGES + 1)).is_ok());
+}
+
+#[test]
+fn a_lane_passes_over_a_source_that_has_used_it_and_work_that_nobody_waits_for() {
+    let threads = Threads::start(1, usize::MAX).unwrap();
+    let lane = Lane::new(&threads.handles().state_sync, 1);
+    let served = Arc::new(Mutex::new(Vec::new()));
+    let queue_up = |source, name| {
+        let served = served.clone();
+        let mut job = Box::pin(lane.run(Source::numbered(source), Class::Query, move || served.lock().push(name)));
+        assert!(job.as_mut().now_or_never().is_none());
+        job
+    };
+
+    let (began, has_begun) = std::sync::mpsc::channel();
+    let (open, gate) = std::sync::mpsc::channel::<()>();
+    let mut slow = pin!(lane.run(Source::numbered(0), Class::Query, move || (began.send(()), gate.recv())));
+    assert!(slow.as_mut().now_or_never().is_none());
+    has_begun.recv().unwrap();
+    let jobs = [queue_up(0, "greedy"), queue_up(1, "modest"), queue_up(0, "greedy")];
+    drop(queue_up(1, "abandoned"));
+    thread::sleep(2 * BURST);
+    drop(open);
+    block_on(join_all(jobs));
+    assert_eq!(*served.lock(), ["modest", "greedy", "greedy"]);
 }
 
 #[test]

@@ -1,95 +1,141 @@
-//! Waits are made by setting clocks back, so nothing here depends on the machine's speed.
+//! Time is an argument here, so nothing depends on the machine's speed.
 
-use super::{Kind::*, Verdict::*, *};
-use futures::{executor::LocalPool, task::LocalSpawnExt};
-use std::{cell::RefCell, rc::Rc};
+use super::{Class::*, *};
+use std::{iter, mem};
 
-const LONG: Duration = Duration::from_secs(1);
+const QUERY: Duration = Duration::from_micros(100);
+const ONE: Source = Source(0);
 
-/// So many connections have been ready for `wait`, in a crowd that has stood for `stood`.
-fn crowd(size: usize, wait: Duration, stood: Duration) -> (Arc<Queue>, Vec<Arc<Place>>) {
+/// Leaves the work in the queue until it is served.
+fn add<T>(queue: &Queue<T>, source: Source, class: Class, work: T, now: Instant) {
+    mem::forget(queue.push(source, class, work, now));
+}
+
+fn drain<T>(queue: &Queue<T>, now: Instant) -> Vec<T> {
+    iter::from_fn(|| queue.pop(now)).collect()
+}
+
+/// One thread for ten seconds. Each address offers so many queries a second, each of that cost. Returns the share of
+/// each address's queries that were answered within 100 ms.
+fn simulate(offers: &[(u32, Duration)]) -> Vec<f64> {
+    const SECONDS: u32 = 10;
+    let arrivals_of = |(address, &(rate, _)): (usize, &(u32, _))| {
+        let gap = Duration::from_secs(1) / rate;
+        (0..rate * SECONDS).map(move |n| (gap * n + gap * address as u32 / offers.len() as u32, address))
+    };
+    let mut arrivals = Vec::from_iter(offers.iter().enumerate().flat_map(arrivals_of));
+    arrivals.sort();
+    let mut arrivals = arrivals.into_iter().peekable();
     let queue = Queue::new();
-    let places = Vec::from_iter((0..size).map(|_| queue.join()));
-    places.iter().for_each(|place| place.standing.lock().ready_at = Some(Instant::now() - wait));
-    queue.0.lock().crowded_since -= stood;
-    (queue, places)
-}
-
-fn verdicts(kinds: &[Kind], waited_ms: u64, stood: Duration) -> Vec<Verdict> {
-    let (_, places) = crowd(CROWD, Duration::ZERO, stood);
-    places[0].standing.lock().waited = Duration::from_millis(waited_ms);
-    kinds.iter().map(|&kind| places[0].judge(kind)).collect()
-}
-
-#[test]
-fn spare_calls_are_refused_before_queries_and_writes_never() {
-    let after = |ms| verdicts(&[Spare, Query, Other], ms, LONG);
-    assert_eq!(
-        [after(5), after(30), after(100)],
-        [[Serve; 3], [Decline, Serve, Serve], [Overloaded, Overloaded, Serve]]
-    );
-}
-
-#[test]
-fn refusals_never_fill_a_thread() {
-    assert_eq!(verdicts(&[Query; 8], 100, LONG), [Overloaded, Overloaded, Overloaded, Serve].repeat(2));
-    assert_eq!(verdicts(&[Spare, Spare, Spare, Spare, Query], 100, LONG)[3..], [Overloaded, Serve]);
-}
-
-#[test]
-fn a_newcomer_passes_those_who_are_late_and_then_each_of_them_has_its_turn() {
-    let (queue, mut places) = crowd(200, LONG, LONG);
-    let turns = Rc::new(RefCell::new(Vec::new()));
-    places.push(queue.join());
-    let mut thread = LocalPool::new();
-    for (n, place) in places.into_iter().enumerate() {
-        let (queue, turns) = (queue.clone(), turns.clone());
-        thread
-            .spawner()
-            .spawn_local(place.hold(async move { turns.borrow_mut().push((n, queue.is_swamped())) }))
-            .unwrap();
+    let start = Instant::now();
+    let mut now = Duration::ZERO;
+    let mut answered = vec![0; offers.len()];
+    while let Some(&(next, _)) = arrivals.peek() {
+        while let Some((due, address)) = arrivals.next_if(|&(due, _)| due <= now) {
+            add(&queue, Source(address), Query, (due, address), start + due);
+        }
+        let Some((due, address)) = queue.pop(start + now) else {
+            now = next;
+            continue;
+        };
+        let (_, cost) = offers[address];
+        if queue.is_overloaded(start + now) {
+            queue.charge(Source(address), cost);
+        }
+        now += cost;
+        answered[address] += u32::from(now - due <= Duration::from_millis(100));
     }
+    iter::zip(answered, offers).map(|(answered, (rate, _))| f64::from(answered) / f64::from(rate * SECONDS)).collect()
+}
 
-    thread.run_until_stalled();
-    assert!(turns.borrow()[..=CROWD].contains(&(200, true)));
-    assert_eq!(turns.borrow().len(), 201);
-    assert!(!queue.is_swamped() && !queue.0.lock().is_crowded());
+fn mean(shares: &[f64]) -> f64 {
+    shares.iter().sum::<f64>() / shares.len() as f64
 }
 
 #[test]
-fn one_that_is_woken_while_aside_is_not_recalled() {
-    let (queue, places) = crowd(20, LONG, LONG);
-    assert!(!places[0].take_turn());
-    places[0].wake_by_ref();
-    places[0].standing.lock().has_request = true;
-    assert!(places[0].take_turn() && queue.0.lock().aside.is_empty());
-}
-
-#[test]
-fn neither_a_burst_nor_work_that_has_begun_is_set_aside() {
-    // A crowd that will have begun only in a while cannot become an overload however slowly this runs.
-    let (queue, places) = crowd(20, LONG, Duration::ZERO);
-    queue.0.lock().crowded_since += 60 * LONG;
-    assert!(places[0].take_turn());
-    queue.0.lock().crowded_since -= 61 * LONG;
-    places[1].judge(Query);
-    assert!(places[1].take_turn() && !places[2].take_turn());
-}
-
-#[test]
-fn one_that_has_used_little_passes_a_flood_which_does_not_shut_out_new_connections() {
-    let (queue, places) = crowd(201, Duration::ZERO, LONG);
-    (0..200).for_each(|n| places[n].forfeit());
-    let turns = Rc::new(RefCell::new(Vec::new()));
-    let mut thread = LocalPool::new();
-    for (n, place) in places.into_iter().enumerate() {
-        let (queue, turns) = (queue.clone(), turns.clone());
-        let turn = async move { turns.borrow_mut().push((n, queue.is_swamped())) };
-        thread.spawner().spawn_local(place.hold(turn)).unwrap();
+fn a_burst_is_served_oldest_first_and_an_overload_newest_first() {
+    let start = Instant::now();
+    for (waited, order) in [(BURST, [0, 1, 2]), (2 * BURST, [2, 1, 0])] {
+        let queue = Queue::new();
+        (0..3).for_each(|n| add(&queue, Source(n), Query, n, start));
+        assert_eq!(queue.is_overloaded(start + waited), waited > BURST);
+        assert_eq!(drain(&queue, start + waited), order);
+        assert!(!queue.is_overloaded(start + waited));
     }
+}
 
-    thread.run_until_stalled();
-    assert!(turns.borrow()[..=1].contains(&(200, false)));
-    assert_eq!(turns.borrow().len(), 201);
-    assert!(!queue.0.lock().is_crowded());
+#[test]
+fn writes_come_before_queries_and_open_connections_before_handshakes() {
+    let now = Instant::now();
+    for used in [Duration::ZERO, 2 * ALLOWANCE] {
+        let queue = Queue::new();
+        queue.charge(ONE, used);
+        [BusyConnection, NewConnection, Query, Write].into_iter().for_each(|class| add(&queue, ONE, class, class, now));
+        assert_eq!(drain(&queue, now), [Write, Query, NewConnection, BusyConnection]);
+    }
+}
+
+#[test]
+fn a_new_addresss_handshake_passes_a_flood_that_was_queued_before_it_was_noticed() {
+    let queue = Queue::new();
+    let now = Instant::now();
+    (0..100).for_each(|_| add(&queue, ONE, Write, "flood", now));
+    add(&queue, Source(1), NewConnection, "visitor", now);
+    queue.charge(ONE, 2 * ALLOWANCE);
+    let served = drain(&queue, now);
+    assert_eq!((served[0], served.len()), ("visitor", 101));
+}
+
+#[test]
+fn work_whose_client_hangs_up_leaves_nothing_behind() {
+    let queue = Queue::new();
+    let now = Instant::now();
+    let places = [0, 1, 2].map(|n| queue.push(Source(n / 2), Query, n, now));
+    queue.charge(ONE, 2 * ALLOWANCE);
+    // This moves the first address's work to a line of its own, and the charge then moves that line.
+    assert_eq!(queue.pop(now), Some(2));
+    queue.charge(ONE, ALLOWANCE);
+    drop(places);
+    assert!(queue.is_empty());
+}
+
+#[test]
+fn below_capacity_one_address_may_use_the_whole_thread() {
+    assert_eq!(simulate(&[(9_500, QUERY), (10, QUERY)]), [1.0, 1.0]);
+}
+
+#[test]
+fn at_three_times_capacity_the_thread_still_answers_in_time() {
+    assert!(mean(&simulate(&[(3, QUERY); 10_000])) > 0.32);
+}
+
+#[test]
+fn one_flooding_address_among_hundreds_gets_only_what_they_leave() {
+    for (flood, left) in [((30_000, QUERY), 0.2 / 3.0), ((1_500, 20 * QUERY), 0.2 / 3.0)] {
+        // The others need four fifths of the thread, and each is well over the share of one among a thousand.
+        let shares = simulate(&[&[flood][..], &[(20, QUERY); 400]].concat());
+        assert!(mean(&shares[1..]) > 0.99, "{}", mean(&shares[1..]));
+        assert!((shares[0] - left).abs() < 0.01, "{}", shares[0]);
+    }
+}
+
+#[test]
+fn addresses_that_all_want_more_get_the_same_time_whatever_their_queries_cost() {
+    let shares = simulate(&[(10_000, QUERY), (20_000, QUERY), (1_000, 10 * QUERY)]);
+    let times = [shares[0], 2.0 * shares[1], shares[2]];
+    assert!(times.iter().all(|time| (time - 1.0 / 3.0).abs() < 0.02), "{times:?}");
+}
+
+#[test]
+fn an_endless_crowd_of_new_addresses_starves_no_old_one() {
+    let shares = simulate(&[&[(100, QUERY)][..], &[(2, QUERY); 10_000]].concat());
+    assert!(shares[0] > 0.05, "{}", shares[0]);
+}
+
+#[test]
+fn a_subscribers_addresses_are_one_source() {
+    let source = |text: &str| Source::address(text.parse().unwrap());
+    assert_eq!(source("::ffff:10.0.0.7"), source("10.0.0.7"));
+    assert_eq!(source("2001:db8::1"), source("2001:db8::2"));
+    assert!((1..5).any(|n| source(&format!("10.0.1.{n}")) != source("10.0.0.7")));
 }

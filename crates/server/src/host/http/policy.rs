@@ -1,0 +1,44 @@
+//! Every constant that decides who waits when a server has more work than time. `docs/overload.md` explains them.
+
+use std::time::Duration;
+
+/// A queue that drains within this time held only a burst. One that does not is overloaded.
+pub const BURST: Duration = Duration::from_millis(30);
+
+/// What an address, or one connection, may use of an overloaded thread at once: a whole visit, even on a slow machine.
+pub const ALLOWANCE: Duration = Duration::from_millis(4);
+
+/// An address regains its allowance as if it shared the thread with this many others. A flood from more addresses than
+/// this cannot be told from a crowd.
+pub const ADDRESSES: u32 = 1024;
+
+/// The same for a connection, among those of its own address.
+pub const CONNECTIONS: u32 = 4096;
+
+/// However much there is to read, a thread gives a turn for each such span of reading.
+pub const READING_PER_TURN_MAX: Duration = Duration::from_micros(500);
+
+/// While so many new connections wait for their first turn, the server accepts no more.
+pub const NEWCOMERS_MAX: usize = 1024;
+
+/// A new connection that has had no turn by then is closed unread. Its client has asked other servers meanwhile.
+pub const NEWCOMER_WAIT_MAX: Duration = Duration::from_secs(2);
+
+/// The kernel's queue of connections. When a server dies its clients all turn to the others at once, and a connection
+/// that overflows this waits for a second.
+pub const BACKLOG: i32 = 4096;
+
+/// The same while the server holds back. A long queue there would be served oldest first, after its clients had left.
+pub const SHORT_BACKLOG: i32 = 64;
+
+/// What a connection takes between requests, with its TLS session and the kernel's socket.
+pub const IDLE_BYTES: usize = 16 << 10;
+
+/// What a connection can take during a handshake or a request, apart from a large message.
+pub const ACTIVE_BYTES: usize = 64 << 10;
+
+/// From a request's head to the start of its reply; and for a reply that the client has stopped reading.
+pub const STALL_TIME_MAX: Duration = Duration::from_secs(20);
+
+/// Longer than a client keeps an idle connection, so that it is the client that closes it.
+pub const IDLE_TIME_MAX: Duration = Duration::from_secs(120);
