@@ -85,6 +85,7 @@ numbers, what failed, and the limits of what was measured.
 | [2027-01-05-state-sync-sorts-as-it-fetches-and-resumes.md](2027-01-05-state-sync-sorts-as-it-fetches-and-resumes.md) | Chained checksums for a state sync's files; the time, memory and disk of a bulk load |
 | [2027-01-05-memory-is-divided-in-one-place.md](2027-01-05-memory-is-divided-in-one-place.md) | Each limit is a share of the container's memory; which capped servers were killed, and why |
 | [2027-01-05-budget-the-bytes-of-old-blocks.md](2027-01-05-budget-the-bytes-of-old-blocks.md) | Each peer may fetch 8 MB of old blocks a second, and its further requests are delayed before they are dropped |
+| [2027-01-05-one-queue-for-overload.md](2027-01-05-one-queue-for-overload.md) | Nothing is refused: the newest work first, addresses in equal shares, and handshakes last; what each remaining mechanism earns |
 
 A claim is *measured* (we ran it), *computed* (arithmetic or a model), *read* (in the source named), *second-hand*, or
 *recalled* (from memory, and not checked).

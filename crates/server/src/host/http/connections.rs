@@ -13,6 +13,7 @@ use super::{
     policy::{IDLE_TIME_MAX, NEWCOMER_WAIT_MAX, STALL_TIME_MAX},
     pool::WaitingFor,
     queue::{Class, Source},
+    subscriber::Subscriber,
     table::{Slot, Table},
     turns::{Caller, Turns},
     validators::Validators,
@@ -42,6 +43,7 @@ struct Door {
 
 struct Connection {
     door: Arc<Door>,
+    subscriber: Subscriber,
     caller: Arc<Caller>,
     slot: Slot,
 }
@@ -64,11 +66,10 @@ pub async fn serve(
     };
     let desks = Vec::from_iter(desks.iter().map(|desk| (desk, Arc::new(door()), Turns::start(desk))));
     for (desk, door, turns) in desks.iter().cycle() {
-        listener.hold_back(|| table.has_enough_newcomers()).await;
         let permit = sockets.clone().acquire_owned().await;
-        let (socket, address) = listener.accept().await;
-        let caller = Caller::new(turns, Source::address(address));
-        let connection = Arc::new(Connection { door: door.clone(), caller, slot: table.admit() });
+        let (socket, subscriber) = listener.accept(&table.newcomers).await;
+        let caller = Caller::new(turns, Source::of(subscriber));
+        let connection = Arc::new(Connection { door: door.clone(), subscriber, caller, slot: table.admit() });
         desk.spawn(async move {
             let serving = pin!(connection.serve(socket));
             tokio::select! {
@@ -99,8 +100,9 @@ impl Connection {
         let socket = tokio::net::TcpStream::from_std(socket)?;
         // A turn that came before the first bytes would be spent on nothing, and the handshake would then need none.
         timeout(IDLE_TIME_MAX, socket.readable()).await??;
-        self.slot.note_waiting_for_first_turn();
+        let counted = self.slot.note_waiting_for_first_turn(self.subscriber);
         timeout(NEWCOMER_WAIT_MAX, self.caller.turn()).await?;
+        drop(counted);
         if socket.ready(Interest::READABLE).await?.is_read_closed() {
             return Err(io::ErrorKind::ConnectionAborted.into());
         }
@@ -109,7 +111,7 @@ impl Connection {
     }
 
     async fn answer(self: &Arc<Self>, request: Request<Incoming>, unfinished: Unfinished) -> io::Result<Response> {
-        let Self { door, caller, slot } = &**self;
+        let Self { door, caller, slot, .. } = &**self;
         let (mut head, body) = request.into_parts();
         let validator = door.validators.as_ref().and_then(|validators| validators.authenticate(&head.headers));
         slot.note_request(validator);

@@ -3,23 +3,33 @@
 use socket2::{Domain, SockRef, Socket, Type};
 use std::{
     io,
-    net::{IpAddr, SocketAddr, TcpStream},
+    net::{SocketAddr, TcpStream},
     time::{Duration, Instant},
 };
 use tokio::{net::TcpListener, time::sleep};
 
 #[cfg(target_os = "linux")]
 use super::policy::STALL_TIME_MAX;
-use super::policy::{BACKLOG, NEWCOMER_WAIT_MAX, SHORT_BACKLOG};
+use super::{
+    newcomers::Newcomers,
+    policy::{BACKLOG, NEWCOMER_WAIT_MAX, SHORT_BACKLOG},
+    subscriber::Subscriber,
+    syn_filter,
+};
 use crate::host::tls::Acceptor;
 
+/// How often it looks whether it may accept again.
+const RECHECK: Duration = Duration::from_millis(2);
 #[cfg(target_os = "linux")]
 const UNSENT_BYTES_MAX: u32 = 64 << 10;
 
 pub struct Listener {
     socket: TcpListener,
     acceptor: Acceptor,
+    /// When it last stopped accepting, if its backlog is still short from that.
     held_back_at: Option<Instant>,
+    /// Whose connection attempts the kernel drops.
+    ignored: Vec<Subscriber>,
 }
 
 impl Listener {
@@ -37,7 +47,12 @@ impl Listener {
         socket.set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
         socket.bind(&address.into())?;
         socket.listen(BACKLOG)?;
-        Ok(Self { socket: TcpListener::from_std(socket.into())?, acceptor: Acceptor::Plain, held_back_at: None })
+        Ok(Self {
+            socket: TcpListener::from_std(socket.into())?,
+            acceptor: Acceptor::Plain,
+            held_back_at: None,
+            ignored: Vec::new(),
+        })
     }
 
     pub fn with_acceptor(self, acceptor: Acceptor) -> Self {
@@ -54,58 +69,46 @@ impl Listener {
         self.socket.local_addr().unwrap()
     }
 
-    /// Waits while the server `has_enough` new connections. The kernel then drops each further one's first packet, which
-    /// is the only refusal that costs next to nothing. A client that gets no answer connects to every server in turn,
-    /// and accepting all those connections would take the whole machine.
-    pub(super) async fn hold_back(&mut self, has_enough: impl Fn() -> bool) {
-        // Where the backlog cannot be changed, it stays as it is.
-        let set_backlog = |backlog| _ = SockRef::from(&self.socket).listen(backlog);
-        while has_enough() {
-            if self.held_back_at.replace(Instant::now()).is_none() {
-                set_backlog(SHORT_BACKLOG);
+    /// Returns a connection that belongs to no runtime yet, once the server wants another.
+    pub(super) async fn accept(&mut self, newcomers: &Newcomers) -> (TcpStream, Subscriber) {
+        loop {
+            if !self.regulate(newcomers) {
+                sleep(RECHECK).await;
+                continue;
             }
-            sleep(Duration::from_millis(2)).await;
-        }
-        if self.held_back_at.take_if(|at| at.elapsed() > NEWCOMER_WAIT_MAX).is_some() {
-            set_backlog(BACKLOG);
+            let accepted = tokio::select! {
+                biased;
+                accepted = self.socket.accept() => accepted,
+                () = sleep(RECHECK), if !self.ignored.is_empty() || self.held_back_at.is_some() => continue,
+            };
+            match accepted.and_then(|(stream, from)| Ok((stream.into_std()?, from.ip().into()))) {
+                Ok(accepted) => return accepted,
+                // Most likely out of files, until some connection closes.
+                Err(_) => sleep(RECHECK).await,
+            }
         }
     }
 
-    /// It belongs to no runtime yet.
-    pub(super) async fn accept(&self) -> (TcpStream, IpAddr) {
-        loop {
-            match self.socket.accept().await.and_then(|(stream, from)| Ok((stream.into_std()?, from.ip()))) {
-                Ok(accepted) => return accepted,
-                // Most likely out of files, until some connection closes.
-                Err(_) => sleep(Duration::from_millis(10)).await,
-            }
+    /// Has the kernel drop the connection attempts that the server has no time for, and returns whether it wants any.
+    /// That is the only refusal that costs next to nothing. A client that gets no answer connects to every server in
+    /// turn, and accepting all those connections would take the whole machine.
+    fn regulate(&mut self, newcomers: &Newcomers) -> bool {
+        let socket = || SockRef::from(&self.socket);
+        if let Some(flooders) = newcomers.flooders().filter(|flooders| *flooders != self.ignored)
+            && syn_filter::ignore(socket(), &flooders).is_ok()
+        {
+            self.ignored = flooders;
         }
+        // Where the backlog cannot be changed, it stays as it is.
+        let has_enough = newcomers.are_enough(&self.ignored);
+        if has_enough && self.held_back_at.replace(Instant::now()).is_none() {
+            let _ = socket().listen(SHORT_BACKLOG);
+        } else if self.held_back_at.take_if(|at| at.elapsed() > NEWCOMER_WAIT_MAX).is_some() {
+            let _ = socket().listen(BACKLOG);
+        }
+        !has_enough
     }
 }
 
 #[cfg(all(test, target_os = "linux"))]
-mod tests {
-    use super::*;
-
-    #[tokio::test]
-    async fn a_connection_inherits_its_options_from_the_listener() {
-        let listener = Listener::bind(([127, 0, 0, 1], 0).into()).unwrap();
-        let _phone = TcpStream::connect(listener.address()).unwrap();
-        let stream = Socket::from(listener.accept().await.0);
-        assert_eq!((stream.tcp_nodelay().unwrap(), stream.tcp_user_timeout().unwrap()), (true, Some(STALL_TIME_MAX)));
-        assert_eq!(stream.tcp_notsent_lowat().unwrap(), UNSENT_BYTES_MAX);
-    }
-
-    #[tokio::test]
-    async fn few_connections_may_wait_while_the_server_holds_back_and_many_afterwards() {
-        let mut listener = Listener::bind(([127, 0, 0, 1], 0).into()).unwrap();
-        let address = listener.address();
-        let connect = |_| TcpStream::connect_timeout(&address, Duration::from_millis(500)).ok();
-        let has_enough = std::cell::Cell::new(true);
-        listener.hold_back(|| has_enough.take()).await;
-        assert_eq!((0..120).map_while(connect).count(), SHORT_BACKLOG as usize + 1);
-        sleep(NEWCOMER_WAIT_MAX).await;
-        listener.hold_back(|| false).await;
-        assert_eq!((0..50).map_while(connect).count(), 50);
-    }
-}
+mod tests;

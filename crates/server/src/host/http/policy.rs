@@ -21,6 +21,9 @@ pub const READING_PER_TURN_MAX: Duration = Duration::from_micros(500);
 /// While so many new connections wait for their first turn, the server accepts no more.
 pub const NEWCOMERS_MAX: usize = 1024;
 
+/// An address with more than one in so many of those is ignored meanwhile, and the others are still accepted.
+pub const FLOODERS_MAX: usize = 64;
+
 /// A new connection that has had no turn by then is closed unread. Its client has asked other servers meanwhile.
 pub const NEWCOMER_WAIT_MAX: Duration = Duration::from_secs(2);
 

@@ -50,10 +50,6 @@ impl Pool {
         Arc::new(Self { capacity, ledger: Mutex::default() })
     }
 
-    pub fn is_half_full(&self) -> bool {
-        2 * self.ledger.lock().total() >= self.capacity
-    }
-
     /// It holds nothing until it is renewed. `evicted` is notified if its connection must close.
     pub fn lease(self: &Arc<Self>, evicted: &Arc<Notify>) -> Lease {
         Lease { pool: self.clone(), evicted: evicted.clone(), entry: None }

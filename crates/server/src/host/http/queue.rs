@@ -12,12 +12,14 @@ use parking_lot::Mutex;
 use std::{
     collections::BTreeMap,
     hash::{BuildHasher, RandomState},
-    net::IpAddr,
     sync::LazyLock,
     time::{Duration, Instant},
 };
 
-use super::policy::{ADDRESSES, ALLOWANCE, BURST};
+use super::{
+    policy::{ADDRESSES, ALLOWANCE, BURST},
+    subscriber::Subscriber,
+};
 
 /// Addresses share this many counts by chance, so that no number of addresses takes more memory.
 const SOURCES: usize = 1 << 14;
@@ -70,15 +72,10 @@ struct Waiting<T> {
 }
 
 impl Source {
-    pub fn address(address: IpAddr) -> Self {
+    pub fn of(subscriber: Subscriber) -> Self {
         // The key is secret, so that an attacker cannot choose whose count it shares.
         static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
-        let hash = match address.to_canonical() {
-            IpAddr::V4(address) => HASHER.hash_one(address),
-            // One subscriber has all the addresses that begin alike.
-            IpAddr::V6(address) => HASHER.hash_one(address.to_bits() >> 64),
-        };
-        Self::numbered(hash as usize)
+        Self::numbered(HASHER.hash_one(subscriber) as usize)
     }
 
     pub fn numbered(number: usize) -> Self {

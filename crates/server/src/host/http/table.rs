@@ -8,8 +8,10 @@ use std::sync::Arc;
 use tokio::sync::Notify;
 
 use super::{
+    newcomers::{Counted, Newcomers},
     policy::{ACTIVE_BYTES, IDLE_BYTES, NEWCOMERS_MAX},
     pool::{Lease, Pool, WaitingFor},
+    subscriber::Subscriber,
 };
 use crate::Limits;
 
@@ -21,7 +23,8 @@ pub struct Table {
     strangers: Allocation,
     by_validator: Vec<Allocation>,
     /// New connections that wait for their first turn. They are kept apart, so that they evict only each other.
-    newcomers: Arc<Pool>,
+    waiting: Arc<Pool>,
+    pub newcomers: Newcomers,
 }
 
 struct Allocation {
@@ -55,7 +58,8 @@ impl Table {
             strangers: Allocation::new(connections, limits.connection_bytes, limits.large_message_bytes),
             by_validator: (0..validators).map(for_validator).collect(),
             // Connections that were accepted while they were silent may all speak at once.
-            newcomers: Pool::new(2 * newcomers),
+            waiting: Pool::new(2 * newcomers),
+            newcomers: Newcomers::new(newcomers),
         })
     }
 
@@ -66,10 +70,6 @@ impl Table {
         let slot = Slot { table: self.clone(), evicted, state: state.into() };
         slot.note_idle();
         slot
-    }
-
-    pub fn has_enough_newcomers(&self) -> bool {
-        self.newcomers.is_half_full()
     }
 
     fn allocation(&self, validator: Option<usize>) -> &Allocation {
@@ -106,8 +106,9 @@ impl Slot {
         self.hold(&allocation.connections, allocation.idle_bytes, WaitingFor::Client);
     }
 
-    pub fn note_waiting_for_first_turn(&self) {
-        self.hold(&self.table.newcomers, 1, WaitingFor::Server);
+    pub fn note_waiting_for_first_turn(&self, subscriber: Subscriber) -> Counted<'_> {
+        self.hold(&self.table.waiting, 1, WaitingFor::Server);
+        self.table.newcomers.count(subscriber)
     }
 
     pub fn message_lease(&self) -> Lease {

@@ -131,11 +131,3 @@ fn an_endless_crowd_of_new_addresses_starves_no_old_one() {
     let shares = simulate(&[&[(100, QUERY)][..], &[(2, QUERY); 10_000]].concat());
     assert!(shares[0] > 0.05, "{}", shares[0]);
 }
-
-#[test]
-fn a_subscribers_addresses_are_one_source() {
-    let source = |text: &str| Source::address(text.parse().unwrap());
-    assert_eq!(source("::ffff:10.0.0.7"), source("10.0.0.7"));
-    assert_eq!(source("2001:db8::1"), source("2001:db8::2"));
-    assert!((1..5).any(|n| source(&format!("10.0.1.{n}")) != source("10.0.0.7")));
-}

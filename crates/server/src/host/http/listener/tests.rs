@@ -1,0 +1,81 @@
+//! A connection attempt that the kernel drops is repeated only after a second, so one that takes half of that was dropped.
+
+use super::{super::policy::FLOODERS_MAX, *};
+use std::{
+    io::{Read, Write},
+    net::{IpAddr, Ipv6Addr},
+};
+
+const ENOUGH: usize = 4 * FLOODERS_MAX;
+
+fn connect(from: IpAddr, listener: &Listener) -> Option<TcpStream> {
+    let to = SocketAddr::new(if from.is_ipv4() { [127, 0, 0, 1].into() } else { from }, listener.address().port());
+    let socket = Socket::new(Domain::for_address(to), Type::STREAM, None).unwrap();
+    socket.bind(&SocketAddr::new(from, 0).into()).unwrap();
+    socket.connect_timeout(&to.into(), Duration::from_millis(500)).ok().map(|()| socket.into())
+}
+
+fn local(last_byte: u8) -> IpAddr {
+    [127, 0, 0, last_byte].into()
+}
+
+#[tokio::test]
+async fn a_connection_inherits_its_options_from_the_listener() {
+    let mut listener = Listener::bind((local(1), 0).into()).unwrap();
+    let _client = connect(local(1), &listener);
+    let stream = Socket::from(listener.accept(&Newcomers::new(ENOUGH)).await.0);
+    assert_eq!((stream.tcp_nodelay().unwrap(), stream.tcp_user_timeout().unwrap()), (true, Some(STALL_TIME_MAX)));
+    assert_eq!(stream.tcp_notsent_lowat().unwrap(), UNSENT_BYTES_MAX);
+}
+
+#[tokio::test]
+async fn few_connections_may_wait_while_a_crowd_does_and_many_afterwards() {
+    let mut listener = Listener::bind((local(1), 0).into()).unwrap();
+    let newcomers = Newcomers::new(ENOUGH);
+    let crowd = Vec::from_iter((0..ENOUGH as u32).map(|address| newcomers.count(Subscriber::V4(address))));
+    assert!(!listener.regulate(&newcomers));
+    assert_eq!((0..120).map_while(|_| connect(local(1), &listener)).count(), SHORT_BACKLOG as usize + 1);
+    drop(crowd);
+    sleep(NEWCOMER_WAIT_MAX).await;
+    assert!(listener.regulate(&newcomers));
+    assert_eq!((0..50).map_while(|_| connect(local(1), &listener)).count(), 50);
+}
+
+#[tokio::test]
+async fn an_address_that_floods_the_queue_is_ignored_for_a_while_and_hundreds_of_others_are_not() {
+    let mut listener = Listener::bind((local(1), 0).into()).unwrap();
+    let newcomers = Newcomers::new(ENOUGH);
+    let flooder = local(1);
+    let mut earlier = connect(flooder, &listener).unwrap();
+    let mut flood = Vec::from_iter((1..ENOUGH).map(|_| newcomers.count(flooder.into())));
+    assert!(listener.regulate(&newcomers) && listener.ignored.is_empty(), "there is still room");
+
+    flood.push(newcomers.count(flooder.into()));
+    let (mut accepted, _) = listener.accept(&newcomers).await;
+    assert!(connect(flooder, &listener).is_none());
+    assert!((2..=250).all(|other| connect(local(other), &listener).is_some()));
+    accepted.set_nonblocking(false).unwrap();
+    earlier.write_all(b"its open connections still work").unwrap();
+    accepted.read_exact(&mut [0; 31]).unwrap();
+
+    flood.truncate(ENOUGH / 2);
+    listener.regulate(&newcomers);
+    assert!(connect(flooder, &listener).is_some());
+}
+
+#[tokio::test]
+async fn the_filter_tells_both_kinds_of_address_apart_on_one_socket() {
+    let v6 = IpAddr::from(Ipv6Addr::LOCALHOST);
+    if std::net::TcpListener::bind((v6, 0)).is_err() {
+        return eprintln!("this machine has no IPv6");
+    }
+    let listener = Listener::bind((Ipv6Addr::UNSPECIFIED, 0).into()).unwrap();
+    let can_connect = |ignored: &[Subscriber]| {
+        syn_filter::ignore(SockRef::from(&listener.socket), ignored).unwrap();
+        [local(2), v6].map(|from| connect(from, &listener).is_some())
+    };
+    let others = [Subscriber::V4(0), Subscriber::V6(1), Subscriber::V6(1 << 32)];
+    assert_eq!(can_connect(&others), [true, true]);
+    assert_eq!(can_connect(&[&others[..], &[local(2).into()]].concat()), [false, true]);
+    assert_eq!(can_connect(&[&others[..], &[v6.into()]].concat()), [true, false]);
+}
