@@ -1,14 +1,13 @@
 // What a `page` of Openhand's workload costs a phone, certificate included, in Chromium with its CPU slowed 6 times.
+// Chromium cannot slow a worker, so the cost is measured on the page's thread, and the worker's gain apart from it.
 
-import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
-import { createServer } from "node:http";
-import type { AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { chromium } from "playwright-core";
 import { onTestFinished, test } from "vitest";
 import { findChromium } from "../../testing/chromium.js";
+import { servePackage } from "../../testing/site.js";
 import { freePorts, startTroth, troth } from "../../testing/troth.js";
 
 const [ROWS, SERVERS, SLOWED, QUERIES] = ["1000000", 12, 6, 100];
@@ -21,22 +20,14 @@ test("a page", async () => {
   const cluster = await startTroth(["cluster", "up", join(dir, "net")], /ready:/);
   onTestFinished(async () => void (await cluster.stop()));
 
-  const site = createServer(({ url = "/" }, response) => {
-    if (!/^\/(dist|core)\/[\w.-]+$/.test(url)) return response.writeHead(200, { "content-type": "text/html" }).end();
-    response.writeHead(200, { "content-type": url.endsWith(".wasm") ? "application/wasm" : "text/javascript" });
-    response.end(readFileSync(new URL(`..${url}`, import.meta.url)));
-  });
-  await once(site.listen(0, "127.0.0.1"), "listening");
-  onTestFinished(() => site.close().closeAllConnections());
+  const site = await servePackage();
+  onTestFinished(site.stop);
 
   const browser = await chromium.launch({ executablePath: findChromium() });
   onTestFinished(() => browser.close());
   const network = readFileSync(join(dir, "net/network.json"), "utf8");
   for (const storage of ["memoryStorage", "indexedDbStorage"] as const) {
-    const page = await browser.newPage();
-    await page.goto(`http://127.0.0.1:${(site.address() as AddressInfo).port}`);
-    await page.addScriptTag({ type: "module", content: 'window.troth = await import("/dist/browser.js")' });
-    await page.waitForFunction("window.troth");
+    const page = await site.open(browser);
     await (await page.context().newCDPSession(page)).send("Emulation.setCPUThrottlingRate", { rate: SLOWED });
     const took = await page.evaluate(ask, { network, storage, queries: QUERIES });
     const [first, sorted] = [took[0], took.toSorted((a, b) => a - b)];
@@ -44,10 +35,31 @@ test("a page", async () => {
     console.log(`${storage}: first ${first?.toFixed(1)} ms, p50 ${p50}, p90 ${p90}, worst ${worst}`);
     await page.close();
   }
+
+  for (const where of ["page", "worker"] as const) {
+    const page = await site.open(browser);
+    const session = await page.context().newCDPSession(page);
+    await session.send("Performance.enable", { timeDomain: "threadTicks" });
+    const cpuMs = async () => {
+      const { metrics } = await session.send("Performance.getMetrics");
+      return ["ThreadTime", "ProcessTime"].map((name) => 1000 * (metrics.find((it) => it.name === name)?.value ?? 0));
+    };
+    const before = await cpuMs();
+    await page.evaluate(ask, {
+      network,
+      storage: where === "page" ? ("indexedDbStorage" as const) : undefined,
+      queries: QUERIES,
+    });
+    const [own, all] = (await cpuMs()).map((ms, n) => ((ms - (before[n] ?? 0)) / QUERIES).toFixed(2));
+    console.log(
+      `checked in the ${where}, not slowed: a mean of ${own} ms of CPU on the page's thread, and ${all} on all`,
+    );
+    await page.close();
+  }
 });
 
 /** Runs in the page. Gives each query's time from the SQL to its rows, less what `fetch` took to bring the reply. */
-async function ask(given: { network: string; storage: "memoryStorage" | "indexedDbStorage"; queries: number }) {
+async function ask(given: { network: string; storage?: "memoryStorage" | "indexedDbStorage"; queries: number }) {
   const troth = (window as unknown as { troth: typeof import("../src/browser.js") }).troth;
   const { sql } = troth;
   let away = 0;
@@ -59,7 +71,7 @@ async function ask(given: { network: string; storage: "memoryStorage" | "indexed
     const read = async () => ({ done: pieces.length === 0, value: pieces.pop() });
     return { status: response.status, body: { getReader: () => ({ read }) } } as unknown as Response;
   };
-  const phone = await troth.connect(given.network, { storage: troth[given.storage](), fetch: timed });
+  const phone = await troth.connect(given.network, given.storage && { storage: troth[given.storage](), fetch: timed });
   const took = [];
   for (let height = 0n; took.length < given.queries; ) {
     // So that each comes under a new header, whose certificate has to be checked.

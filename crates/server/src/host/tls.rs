@@ -3,6 +3,7 @@
 mod authority;
 mod files;
 mod reload;
+mod undecrypted;
 
 pub use authority::enable_tls;
 pub use files::Files;
@@ -19,6 +20,7 @@ use troth_client::tls_provider;
 
 use crate::Error;
 use reload::CurrentCertificate;
+use undecrypted::Undecrypted;
 
 /// A client that starts a handshake and never finishes it holds its connection no longer than this.
 const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
@@ -67,8 +69,10 @@ impl Acceptor {
         let Self::Tls(tls, _) = self else {
             return Ok(Box::new(socket));
         };
+        let undecrypted = Undecrypted::default();
+        let socket = undecrypted.socket(socket);
         // The handshake is boxed so that its state does not stay part of the connection's task.
         let handshake = Box::pin(tls.accept_with(socket, |session| session.set_buffer_limit(Some(UNSENT_BYTES_MAX))));
-        Ok(Box::new(timeout(HANDSHAKE_TIME_MAX, handshake).await??))
+        Ok(Box::new(undecrypted.session(timeout(HANDSHAKE_TIME_MAX, handshake).await??)))
     }
 }
