@@ -15,7 +15,7 @@ export type ErrorKind =
   | "unknown-key"
   /** What the phone has seen could not be read or stored, so no answer may be handed over. */
   | "storage"
-  /** This browser cannot run the verifier, or cannot sign. */
+  /** This browser cannot run the verifier or cannot sign, or the verifier's worker has failed. */
   | "unsupported";
 
 /** Why there is no answer. */

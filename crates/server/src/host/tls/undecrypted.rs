@@ -107,7 +107,11 @@ mod tests {
 
         let mut roots = RootCertStore::empty();
         roots.add(certificate.der().clone()).unwrap();
-        let config = ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
+        let config = ClientConfig::builder_with_provider(troth_client::tls_provider().into())
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_root_certificates(roots)
+            .with_no_client_auth();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         ((client, Arc::new(config).into()), (listener.accept().await.unwrap().0, acceptor))
