@@ -57,7 +57,7 @@ pub async fn serve(
     limits: Limits,
 ) {
     let sockets = sockets::available();
-    let table = Table::new(&limits, sockets, validators.as_ref().map_or(0, Validators::count));
+    let table = Table::new(&limits, sockets, desks.len(), validators.as_ref().map_or(0, Validators::count));
     let sockets = Arc::new(Semaphore::new(sockets));
     let door = || Door {
         acceptor: listener.acceptor(),

@@ -2,6 +2,7 @@
 
 use socket2::{Domain, SockRef, Socket, Type};
 use std::{
+    collections::BTreeMap,
     io,
     net::{SocketAddr, TcpStream},
     time::{Duration, Instant},
@@ -12,7 +13,7 @@ use tokio::{net::TcpListener, time::sleep};
 use super::policy::STALL_TIME_MAX;
 use super::{
     newcomers::Newcomers,
-    policy::{BACKLOG, NEWCOMER_WAIT_MAX, SHORT_BACKLOG},
+    policy::{BACKLOG, FLOODER_MEMORY, NEWCOMER_WAIT_MAX, SHORT_BACKLOG},
     subscriber::Subscriber,
     syn_filter,
 };
@@ -30,6 +31,10 @@ pub struct Listener {
     held_back_at: Option<Instant>,
     /// Whose connection attempts the kernel drops.
     ignored: Vec<Subscriber>,
+    /// When each of the recent flooders was last found to be one.
+    flooders: BTreeMap<Subscriber, Instant>,
+    /// When it last accepted anyone else.
+    bystander_seen_at: Option<Instant>,
 }
 
 impl Listener {
@@ -52,6 +57,8 @@ impl Listener {
             acceptor: Acceptor::Plain,
             held_back_at: None,
             ignored: Vec::new(),
+            flooders: BTreeMap::new(),
+            bystander_seen_at: None,
         })
     }
 
@@ -82,7 +89,12 @@ impl Listener {
                 () = sleep(RECHECK), if !self.ignored.is_empty() || self.held_back_at.is_some() => continue,
             };
             match accepted.and_then(|(stream, from)| Ok((stream.into_std()?, from.ip().into()))) {
-                Ok(accepted) => return accepted,
+                Ok((stream, subscriber)) => {
+                    if self.flooders.get(&subscriber).is_none_or(|found_at| found_at.elapsed() > FLOODER_MEMORY) {
+                        self.bystander_seen_at = Some(Instant::now());
+                    }
+                    return (stream, subscriber);
+                }
                 // Most likely out of files, until some connection closes.
                 Err(_) => sleep(RECHECK).await,
             }
@@ -93,12 +105,10 @@ impl Listener {
     /// That is the only refusal that costs next to nothing. A client that gets no answer connects to every server in
     /// turn, and accepting all those connections would take the whole machine.
     fn regulate(&mut self, newcomers: &Newcomers) -> bool {
-        let socket = || SockRef::from(&self.socket);
-        if let Some(flooders) = newcomers.flooders().filter(|flooders| *flooders != self.ignored)
-            && syn_filter::ignore(socket(), &flooders).is_ok()
-        {
-            self.ignored = flooders;
+        if let Some(flooders) = newcomers.flooders() {
+            self.ignore(flooders);
         }
+        let socket = || SockRef::from(&self.socket);
         // Where the backlog cannot be changed, it stays as it is.
         let has_enough = newcomers.are_enough(&self.ignored);
         if has_enough && self.held_back_at.replace(Instant::now()).is_none() {
@@ -107,6 +117,20 @@ impl Listener {
             let _ = socket().listen(BACKLOG);
         }
         !has_enough
+    }
+
+    /// Whenever a flooder is heard again, a round trip's worth of its attempts comes in at once. That is wasteful, so
+    /// flooders are ignored only while somebody else wants to connect. A few busy proxies are held back as a crowd is.
+    fn ignore(&mut self, mut flooders: Vec<Subscriber>) {
+        let now = Instant::now();
+        self.flooders.retain(|_, found_at| now - *found_at <= FLOODER_MEMORY);
+        self.flooders.extend(flooders.iter().map(|&flooder| (flooder, now)));
+        if self.bystander_seen_at.is_none_or(|seen_at| now - seen_at > NEWCOMER_WAIT_MAX) {
+            flooders.clear();
+        }
+        if flooders != self.ignored && syn_filter::ignore(SockRef::from(&self.socket), &flooders).is_ok() {
+            self.ignored = flooders;
+        }
     }
 }
 

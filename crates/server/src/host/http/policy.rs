@@ -18,11 +18,14 @@ pub const CONNECTIONS: u32 = 4096;
 /// However much there is to read, a thread gives a turn for each such span of reading.
 pub const READING_PER_TURN_MAX: Duration = Duration::from_micros(500);
 
-/// While so many new connections wait for their first turn, the server accepts no more.
-pub const NEWCOMERS_MAX: usize = 1024;
+/// While so many new connections for each serving thread wait for their first turn, the server accepts no more.
+pub const NEWCOMERS_PER_THREAD: usize = 256;
 
-/// An address with more than one in so many of those is ignored meanwhile, and the others are still accepted.
+/// An address with more than one in so many of those is a flooder. It is ignored, so that others can be accepted.
 pub const FLOODERS_MAX: usize = 64;
+
+/// An address that has been a flooder within this time does not count as one of those others.
+pub const FLOODER_MEMORY: Duration = Duration::from_secs(10);
 
 /// A new connection that has had no turn by then is closed unread. Its client has asked other servers meanwhile.
 pub const NEWCOMER_WAIT_MAX: Duration = Duration::from_secs(2);

@@ -9,7 +9,7 @@ use tokio::sync::Notify;
 
 use super::{
     newcomers::{Counted, Newcomers},
-    policy::{ACTIVE_BYTES, IDLE_BYTES, NEWCOMERS_MAX},
+    policy::{ACTIVE_BYTES, IDLE_BYTES, NEWCOMERS_PER_THREAD},
     pool::{Lease, Pool, WaitingFor},
     subscriber::Subscriber,
 };
@@ -48,10 +48,10 @@ struct State {
 }
 
 impl Table {
-    pub fn new(limits: &Limits, sockets: usize, validators: usize) -> Arc<Self> {
+    pub fn new(limits: &Limits, sockets: usize, threads: usize, validators: usize) -> Arc<Self> {
         // An evicted connection keeps its socket until its thread has dropped it, so some are left spare.
         let spare = (sockets / 32 + validators * VALIDATOR_CONNECTIONS).min(sockets / 2);
-        let newcomers = NEWCOMERS_MAX.min(sockets / 16);
+        let newcomers = (threads * NEWCOMERS_PER_THREAD).min(sockets / 16);
         let connections = limits.connections.min(sockets - spare - 2 * newcomers);
         let for_validator = |_| Allocation::new(VALIDATOR_CONNECTIONS, usize::MAX, VALIDATOR_BYTES);
         Arc::new(Self {

@@ -1,5 +1,7 @@
 //! The endpoints, called directly, over a state with one member and no chain.
 
+use futures::FutureExt;
+use std::sync::mpsc;
 use troth_database::{Database, Genesis, MemoryBudget};
 use troth_model::{Catalogue, Committee, Founding, Header, system};
 use troth_trie::MemoryStore;
@@ -68,6 +70,41 @@ fn only_a_new_write_exempts_its_connection_from_the_queue() {
         assert!(is_exempt_after(&second).await);
         assert!(!is_exempt_after(&expired).await, "or one that has settled");
         assert_eq!(api.service.pending(), 2);
+    });
+}
+
+#[test]
+fn a_validator_that_fills_the_state_sync_lane_holds_up_no_stranger_and_no_other_validator() {
+    with_api(async |api| {
+        let ask = |validator| {
+            let body = Request::new(Height(0), Hash::default(), Header::query(Height(0))).encode();
+            let admission = Extension(Admission { validator, ..admission().0 });
+            Box::pin(query(State(api.clone()), admission, RawQuery(None), body.into()))
+        };
+        // It holds the lane's only thread, on behalf of validator 0, until its sender is dropped.
+        let (began, has_begun) = mpsc::channel();
+        let block = || {
+            let (open, gate) = mpsc::channel::<()>();
+            let began = began.clone();
+            let work = move || (began.send(()), gate.recv());
+            let mut job = Box::pin(api.state_sync.run(Source::numbered(0), Class::Query, work));
+            assert!(job.as_mut().now_or_never().is_none());
+            (open, job)
+        };
+        let running = block();
+        has_begun.recv().unwrap();
+        let _oldest = block();
+        let [mut greedy, mut modest] = [Some(0), Some(1)].map(ask);
+        assert!(greedy.as_mut().now_or_never().is_none() && modest.as_mut().now_or_never().is_none());
+        let _newest = block();
+
+        assert!(ask(None).await.is_ok());
+        tokio::time::sleep(2 * policy::BURST).await;
+        assert!(modest.as_mut().now_or_never().is_none(), "validators have a lane of their own");
+        drop(running);
+        assert!(timeout(Duration::from_secs(60), modest).await.unwrap().is_ok());
+        has_begun.recv().unwrap();
+        assert!(greedy.now_or_never().is_none());
     });
 }
 

@@ -47,11 +47,14 @@ async fn an_address_that_floods_the_queue_is_ignored_for_a_while_and_hundreds_of
     let newcomers = Newcomers::new(ENOUGH);
     let flooder = local(1);
     let mut earlier = connect(flooder, &listener).unwrap();
+    let (mut accepted, _) = listener.accept(&newcomers).await;
     let mut flood = Vec::from_iter((1..ENOUGH).map(|_| newcomers.count(flooder.into())));
     assert!(listener.regulate(&newcomers) && listener.ignored.is_empty(), "there is still room");
 
     flood.push(newcomers.count(flooder.into()));
-    let (mut accepted, _) = listener.accept(&newcomers).await;
+    let _bystander = connect(local(2), &listener);
+    listener.bystander_seen_at = Some(Instant::now());
+    assert_eq!(listener.accept(&newcomers).await.1, local(2).into());
     assert!(connect(flooder, &listener).is_none());
     assert!((2..=250).all(|other| connect(local(other), &listener).is_some()));
     accepted.set_nonblocking(false).unwrap();
@@ -61,6 +64,22 @@ async fn an_address_that_floods_the_queue_is_ignored_for_a_while_and_hundreds_of
     flood.truncate(ENOUGH / 2);
     listener.regulate(&newcomers);
     assert!(connect(flooder, &listener).is_some());
+}
+
+#[tokio::test]
+async fn a_flooder_is_held_back_as_a_crowd_is_until_somebody_else_connects() {
+    let mut listener = Listener::bind((local(1), 0).into()).unwrap();
+    let newcomers = Newcomers::new(ENOUGH);
+    let fill = || Vec::from_iter((0..ENOUGH).map(|_| newcomers.count(local(1).into())));
+    for (from, is_ignored) in [(1, false), (2, true)] {
+        let flood = fill();
+        assert!(!listener.regulate(&newcomers));
+        drop(flood);
+        let _client = connect(local(from), &listener);
+        listener.accept(&newcomers).await;
+        let _flood = fill();
+        assert_eq!((listener.regulate(&newcomers), !listener.ignored.is_empty()), (is_ignored, is_ignored));
+    }
 }
 
 #[tokio::test]
