@@ -25,6 +25,8 @@ pub(crate) struct Fix {
     pub at: Now,
     pub time: Timestamp,
     pub life: Duration,
+    /// That of the answer about the present that came with the reading, or else zero. See [`crate::lag`].
+    pub header_age: Duration,
 }
 
 #[derive(Debug)]
@@ -46,7 +48,7 @@ impl Now {
 impl Fix {
     /// From the reading of a nonce that was `sent` then.
     pub fn new(sent: Now, time: Timestamp) -> Self {
-        Self { at: sent, time, life: READING_LIFE }
+        Self { at: sent, time, life: READING_LIFE, header_age: Duration::ZERO }
     }
 
     /// The same fix, as of `now`. `None` if it has lapsed.
@@ -55,7 +57,12 @@ impl Fix {
         let (drift_ms, elapsed) = (lead(now) - lead(self.at), now.steady.saturating_sub(self.at.steady));
         let life = self.life.checked_sub(elapsed).filter(|_| drift_ms.unsigned_abs() <= DRIFT_MAX.as_millis())?;
         // A nap too short to end it still counts.
-        Some(Self { at: now, time: self.time.after(elapsed + Duration::from_millis(drift_ms.max(0) as u64)), life })
+        Some(Self {
+            at: now,
+            time: self.time.after(elapsed + Duration::from_millis(drift_ms.max(0) as u64)),
+            life,
+            ..self
+        })
     }
 }
 

@@ -23,6 +23,8 @@ pub(crate) struct Terms {
     wakings: u32,
     /// Whether other servers may be sending pages of the same answer meanwhile.
     pub may_overlap: bool,
+    /// Whether the reply will do even if other servers are well ahead of it.
+    pub may_lag: bool,
 }
 
 impl Terms {
@@ -41,18 +43,27 @@ impl Client {
     ///
     /// A request that `may_overlap` follows an earlier page of its answer. If that page was strict, it has raised the floor
     /// past every write that the answer must show, so this one need not wait for another block.
-    pub(crate) fn request(&mut self, question: &impl Question, may_overlap: bool, now: Now) -> (Request, Terms) {
+    pub(crate) fn request(
+        &mut self,
+        question: &impl Question,
+        may_overlap: bool,
+        needs_reading: bool,
+        now: Now,
+    ) -> (Request, Terms) {
         let time = self.clock.time(now);
         let freshness = match time {
             _ if self.is_strict_about(question) && !may_overlap => Freshness::Strict(self.clock.draw()),
-            None => Freshness::Nonce(self.clock.draw()),
-            Some(_) => Freshness::Known,
+            Some(_) if !needs_reading => Freshness::Known,
+            _ => Freshness::Nonce(self.clock.draw()),
         };
         let was_away = |newest: &&Certified| time.is_none_or(|time| time.since(newest.header().time) > ABSENCE);
         let (floor, left_at) = (self.memory.floor(), self.memory.newest.as_ref().filter(was_away).cloned());
         let (catching_up, catalogue) = (left_at.is_some(), self.memory.catalogue.hash());
         let request = Request { floor, catching_up, freshness, catalogue, query: question.query() };
-        (request, Terms { sent: now, freshness, floor, left_at, wakings: self.clock.wakings, may_overlap })
+        (
+            request,
+            Terms { sent: now, freshness, floor, left_at, wakings: self.clock.wakings, may_overlap, may_lag: true },
+        )
     }
 
     /// The target of a GET that every phone with this question would make, if there is one and it is wanted.
@@ -92,7 +103,14 @@ impl Client {
             return Err(Fault::Overtaken);
         }
         let max_age = if Q::is_timeless(&answer) { Duration::MAX } else { self.limits.max_age };
-        let (fix, age) = self.check_age(&header, terms, reply.reading.as_ref(), max_age, now)?;
+        let reading = reply.reading.as_ref().filter(|_| terms.freshness != Freshness::Known);
+        let (mut fix, age) = self.check_age(&header, terms, reading, max_age, now)?;
+        if question.is_about_now() {
+            if !terms.may_lag {
+                self.check_lag(header.header(), age, reading, fix, now)?;
+            }
+            fix.header_age = reading.map_or(fix.header_age, |_| age);
+        }
 
         // Only now, or a liar could hand out the newest header with a bad proof, and so shut out every honest
         // server that is one block behind.

@@ -36,6 +36,10 @@ pub struct Errand<Q> {
     tempo: Tempo,
     /// Whether the last call that ended proved that the member's writes are backed up.
     is_backlogged: bool,
+    /// Whether a reply has shown that the client's time reading will not do.
+    needs_reading: bool,
+    /// The servers that were passed over for an old header.
+    lagging: Vec<usize>,
     /// One for each server asked so far, in the order of their latest calls.
     attempts: Vec<Attempt>,
     /// It ends once this many servers have lied, or refused for good.
@@ -80,8 +84,8 @@ pub struct Call {
 #[derive(Debug)]
 struct Attempt {
     server: usize,
-    /// A call on a connection that had been closed is none, and nor is a first call that was refused as unavailable:
-    /// the server is still owed its turn.
+    /// A server has none if it was passed over as behind, or if its first call must be repeated on a new connection or
+    /// with a nonce. It is still owed its turn.
     tries: u32,
     is_spare: bool,
     is_first: bool,
@@ -127,6 +131,8 @@ impl<Q: Question> Errand<Q> {
             bytes_heard: 0,
             tempo,
             is_backlogged: false,
+            needs_reading: false,
+            lagging: Vec::new(),
             attempts: Vec::new(),
             refusals_max: client.choice.servers(),
         }
@@ -223,7 +229,10 @@ impl<Q: Question> Errand<Q> {
             return None;
         };
 
-        let (request, mut terms) = client.request(self.question_for(server), self.may_overlap, now);
+        let (request, mut terms) = client.request(self.question_for(server), self.may_overlap, self.needs_reading, now);
+        // A liar's stamp can make every server seem to lag, so at most f are passed over.
+        let passes_max = faults(client).min(client.choice.servers() - 1);
+        terms.may_lag = self.lagging.contains(&server) || self.lagging.len() >= passes_max;
         // A cache gets one chance, since it would only give the same reply again.
         let may_share = self.attempts.is_empty() && self.question_for(server).is_about_now();
         let shared = may_share.then(|| client.shared_target(&request, &mut terms)).flatten();
@@ -341,10 +350,15 @@ impl<Q: Question> Errand<Q> {
             }
             _ => false,
         };
+        self.needs_reading |= fault == Fault::Lapsed;
+        let is_lagging = matches!(fault, Fault::Lagging { .. });
+        self.lagging.extend(is_lagging.then_some(server));
         let attempt = &mut self.attempts[place];
         // It may only be behind, and then serves a second call. Those that have not been asked still come before it.
-        let is_passed_over = attempt.is_first && matches!(fault, Fault::Refused { status: 503, .. });
-        attempt.tries -= u32::from(is_passed_over || fault == Fault::WasIdle);
+        let is_passed_over = is_lagging || attempt.is_first && matches!(fault, Fault::Refused { status: 503, .. });
+        if is_passed_over || attempt.is_first && matches!(fault, Fault::WasIdle | Fault::Lapsed) {
+            attempt.tries = 0;
+        }
         attempt.state = if fault.is_blameless() || self.is_backlogged {
             State::Paused { until: now.steady }
         } else {
@@ -369,7 +383,7 @@ impl<Q: Question> Errand<Q> {
         let is_unanswered = |attempt: &&Attempt| {
             matches!(attempt.state, State::Called(_)) || attempt.fault.as_ref().is_some_and(Fault::is_busy)
         };
-        if self.attempts.iter().filter(is_unanswered).count() > client.certifier.trust().committee().faults() + 1 {
+        if self.attempts.iter().filter(is_unanswered).count() > faults(client) + 1 {
             for attempt in &mut self.attempts {
                 if let State::Paused { until } = &mut attempt.state
                     && attempt
@@ -403,6 +417,10 @@ impl<Q: Question> Errand<Q> {
         });
         calls.next().expect("the transport returned a call that was not made")
     }
+}
+
+fn faults(client: &Client) -> usize {
+    client.certifier.trust().committee().faults()
 }
 
 impl Attempt {

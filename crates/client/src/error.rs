@@ -100,6 +100,9 @@ pub enum Fault {
     TooOld { height: Height, age: Duration, max_age: Duration },
     #[error("answered at height {height}, which by the servers' own clocks is dated {} s ahead", .lead.as_secs())]
     Postdated { height: Height, lead: Duration },
+    /// The answer would do, and is taken if this server is asked again.
+    #[error("answered under a header {} s older than the newest", seconds(*.lag))]
+    Lagging { lag: Duration },
     /// Nobody's fault.
     #[error("answered, but a newer header had come meanwhile")]
     Overtaken,

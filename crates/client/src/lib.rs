@@ -21,6 +21,7 @@ mod draft;
 mod errand;
 mod error;
 mod expected;
+mod lag;
 mod memory;
 #[cfg(feature = "native")]
 mod native;

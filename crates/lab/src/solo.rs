@@ -253,8 +253,9 @@ impl Solo {
         let batch = Nonce::batch((0..16).map(|n| if n == 5 { nonce } else { Nonce([100 + n; 32]) }));
         let domain = StampDomain::new(&self.network.founding);
         let stamp = |&(server, time): &(u16, Timestamp)| {
-            let signature = self.servers[usize::from(server)].sign(&domain.message(batch.hash(), time));
-            Stamp { server, time, signature }
+            let header_age_ms = time.since(self.header.time).as_millis().try_into().unwrap_or(u16::MAX);
+            let signature = self.servers[usize::from(server)].sign(&domain.message(batch.hash(), time, header_age_ms));
+            Stamp { server, time, header_age_ms, signature }
         };
         TimeReading::new(&batch, 5, times.iter().map(stamp).collect())
     }

@@ -35,11 +35,13 @@ pub struct TimeReading {
     pub stamps: Vec<Stamp>,
 }
 
-/// One voter's signature on a batch's root and the time.
+/// One voter's signature on a batch's root, the time, and how far the chain had come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Stamp {
     pub server: u16,
     pub time: Timestamp,
+    /// How old the newest header was that it knew a quorum to have signed. The greatest value means that or more.
+    pub header_age_ms: u16,
     pub signature: Signature,
 }
 
@@ -102,6 +104,11 @@ impl TimeReading {
         self.stamps.iter().map(|stamp| stamp.time).max().unwrap_or(Timestamp(u64::MAX))
     }
 
+    /// How old the newest certified header was. One stamp is honest, so liars can only make this too small.
+    pub fn header_age(&self) -> Duration {
+        Duration::from_millis(self.stamps.iter().map(|stamp| stamp.header_age_ms).min().unwrap_or(0).into())
+    }
+
     /// No block that was final when the nonce was drawn is dated later.
     pub fn strict_bound(&self) -> Timestamp {
         self.latest().after(Self::LEAD_MAX)
@@ -116,7 +123,7 @@ impl StampDomain {
     }
 
     /// The bytes to sign.
-    pub fn message(&self, root: Hash, time: Timestamp) -> Vec<u8> {
-        [self.0.as_slice(), &root.0, &time.0.to_le_bytes()].concat()
+    pub fn message(&self, root: Hash, time: Timestamp, header_age_ms: u16) -> Vec<u8> {
+        [self.0.as_slice(), &root.0, &time.0.to_le_bytes(), &header_age_ms.to_le_bytes()].concat()
     }
 }

@@ -85,7 +85,7 @@ impl Server {
             seat.anchor_at(finalization)?;
         }
         let header = database.header().unwrap_or_else(|| founding.header());
-        let timekeeper = Timekeeper::new(founding, seat.number, key, seat.clock_check.clone())?;
+        let timekeeper = Timekeeper::new(founding, seat.number, key, seat.clock_check.clone(), service.clone())?;
         let note_exchange =
             NoteExchange::new(founding, seat.number, key, pending.clone(), service.backlog_notes().clone());
         let certifier = Certifier::new(founding, seat.number, key, service.clone(), seat.clock_check.clone())?;

@@ -14,7 +14,7 @@ use tokio::sync::mpsc;
 use troth_model::{Committee, Founding, Hash, Malformed, SecretKey, Signature, Stamp, StampDomain, Timestamp, wire};
 
 use crate::{
-    Error, PeerKey,
+    Error, PeerKey, Service,
     clock_check::ClockCheck,
     peer_keys,
     runtime::{WallClock, now},
@@ -40,7 +40,7 @@ const AGE_MAX: Duration = Duration::from_secs(2);
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum TimeMessage {
     Ask { root: Hash },
-    Tell { root: Hash, time: Timestamp, signature: Signature },
+    Tell { root: Hash, time: Timestamp, header_age_ms: u16, signature: Signature },
 }
 
 impl TimeMessage {
@@ -57,16 +57,33 @@ pub struct Timekeeper {
     servers: Vec<PeerKey>,
     peers: Peers,
     clock_check: ClockCheck,
+    service: Service,
     /// Oldest first.
     rounds: VecDeque<Round>,
 }
 
 impl Timekeeper {
-    pub fn new(founding: &Founding, number: u16, key: &SecretKey, clock_check: ClockCheck) -> Result<Self, Error> {
+    pub fn new(
+        founding: &Founding,
+        number: u16,
+        key: &SecretKey,
+        clock_check: ClockCheck,
+        service: Service,
+    ) -> Result<Self, Error> {
         let (domain, committee) = (StampDomain::new(founding), founding.committee.clone());
         let servers = Vec::from_iter(peer_keys(&committee)?);
         let peers = Peers::new(number, servers.len() as u16, committee.faults());
-        Ok(Self { number, key: key.clone(), domain, committee, servers, peers, clock_check, rounds: VecDeque::new() })
+        Ok(Self {
+            number,
+            key: key.clone(),
+            domain,
+            committee,
+            servers,
+            peers,
+            clock_check,
+            service,
+            rounds: VecDeque::new(),
+        })
     }
 
     /// Blocks its thread while it signs and checks.
@@ -141,11 +158,11 @@ impl Timekeeper {
         let server = self.servers.binary_search(peer).ok()?;
         match TimeMessage::decode(bytes).ok()? {
             TimeMessage::Ask { root } => {
-                let Stamp { time, signature, .. } = self.stamp(root, clock)?;
-                Some(TimeMessage::Tell { root, time, signature })
+                let Stamp { time, header_age_ms, signature, .. } = self.stamp(root, clock)?;
+                Some(TimeMessage::Tell { root, time, header_age_ms, signature })
             }
-            TimeMessage::Tell { root, time, signature } => {
-                self.take(root, Stamp { server: server as u16, time, signature });
+            TimeMessage::Tell { root, time, header_age_ms, signature } => {
+                self.take(root, Stamp { server: server as u16, time, header_age_ms, signature });
                 None
             }
         }
@@ -159,7 +176,8 @@ impl Timekeeper {
         };
         // A phone would blame this server for passing on a bad signature. One that is not needed is not checked.
         let voter = &self.committee.0[usize::from(server)];
-        let is_forged = round.is_open() && !voter.signed(&self.domain.message(root, time), &stamp.signature);
+        let is_forged =
+            round.is_open() && !voter.signed(&self.domain.message(root, time, stamp.header_age_ms), &stamp.signature);
         if is_forged || !round.is_plausible(time) {
             self.peers.was_useless(server);
         } else {
@@ -178,7 +196,9 @@ impl Timekeeper {
     /// A clock that is known to be wrong stamps nothing: with f liars, its stamp could pass an old header off as current.
     fn stamp(&self, root: Hash, clock: &impl WallClock) -> Option<Stamp> {
         let time = self.clock_check.time_to_sign(clock)?;
-        Some(Stamp { server: self.number, time, signature: self.key.sign(&self.domain.message(root, time)) })
+        let header_age_ms = time.since(self.service.certified_time()).as_millis().try_into().unwrap_or(u16::MAX);
+        let signature = self.key.sign(&self.domain.message(root, time, header_age_ms));
+        Some(Stamp { server: self.number, time, header_age_ms, signature })
     }
 }
 

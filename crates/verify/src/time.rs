@@ -29,7 +29,8 @@ impl Trust {
         if !stamps.iter().all(|stamp| is_near(stamp.time)) {
             return Err(Rejection::StampsDisagree);
         }
-        let messages = Vec::from_iter(stamps.iter().map(|stamp| self.stamp_domain.message(root, stamp.time)));
+        let message = |stamp: &Stamp| self.stamp_domain.message(root, stamp.time, stamp.header_age_ms);
+        let messages = Vec::from_iter(stamps.iter().map(message));
         let mut batch = Vec::new();
         for (Stamp { server, signature, .. }, message) in stamps.iter().zip(&messages) {
             let key = self.committee().0.get(usize::from(*server)).ok_or(Rejection::BadStamp(*server))?;

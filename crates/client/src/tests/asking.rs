@@ -316,3 +316,22 @@ fn three_liars_cannot_hold_a_write_for_long() {
         assert!(waits[990] < 4000 * MS, "{name}");
     }
 }
+
+#[test]
+fn an_old_header_is_taken_if_no_server_has_a_newer_one_whatever_the_stamps_say() {
+    let stage = Stage::new();
+    let old = stage.reply(Script { time: Timestamp(START.0 - 2000), ..Script::at(1) });
+    let lagging = |call: &crate::Call, now: Now| soon(stage.date_with_age(&call.body, old.clone(), now.wall, MS));
+    let later = Duration::from_secs(2);
+
+    let mut client = stage.client(SERVERS, 0);
+    let ran = run_from(later, &mut client, short_query(), lagging);
+    assert!(ran.result.is_ok() && ran.asked.len() == 4, "{:?}", ran.asked);
+    assert_eq!(run_from(later + ran.took, &mut client, short_query(), lagging).asked.len(), 1);
+
+    for seed in 0..SERVERS as u64 {
+        let only_one = |call: &crate::Call, now| if call.server == 0 { lagging(call, now) } else { bad(&stage, 3) };
+        let ran = run_from(later, &mut stage.client(SERVERS, seed), short_query(), only_one);
+        assert!(ran.result.is_ok() && ran.asked.len() == SERVERS + 1, "{:?}", ran.asked);
+    }
+}

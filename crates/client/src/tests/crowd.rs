@@ -129,3 +129,28 @@ fn servers_that_are_all_slow_do_not_send_visitors_from_one_to_the_next() {
         assert!(share < 0.55);
     }
 }
+
+/// Clients once stayed with such a server until its header was 10 s old.
+#[test]
+fn no_answer_is_old_while_nine_servers_are_current() {
+    let stopped_following = |second: u64| Stale(Duration::from_secs(second - 10).min(9000 * MS));
+    let conducts: [&dyn Fn(u64) -> Conduct; 2] = [&stopped_following, &|_| Stale(8000 * MS)];
+    for bad in conducts {
+        let conduct = |server, second| if server < 3 && second > 10 { bad(second) } else { Honest };
+        let records = Scenario { seconds: 50, load: &|_| 0.4, conduct: &conduct, ..usual() }.run();
+        let ages = due_in(&records, 10..50).map(|record| record.answer.as_ref().unwrap().header_age);
+        let p99_age = p99(due_in(&records, 10..50), |_, answer| answer.header_age);
+        let worst = ages.max().unwrap();
+        let waits = waits(&records, 25..50);
+        println!("header age p99 {p99_age} ms, worst {worst:?}; waits {waits:?}");
+        assert!(worst <= 4000 * MS && meets_targets(waits));
+    }
+}
+
+#[test]
+fn a_chain_that_is_slow_everywhere_costs_no_further_calls() {
+    let records = Scenario { chain_lag: 6000 * MS, ..usual() }.run();
+    let calls = calls_per_query(&records, 10..40);
+    println!("{calls:.3} calls");
+    assert!(calls < 1.03 && meets_targets(waits(&records, 10..40)));
+}

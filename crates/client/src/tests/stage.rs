@@ -114,13 +114,21 @@ impl Stage {
     }
 
     /// Gives `reply` the reading that the request in `body` asks for, unless it has one already.
-    pub fn date(&self, body: &[u8], mut reply: Vec<u8>, time: Timestamp) -> Vec<u8> {
+    /// It says that the reply's header is the newest.
+    pub fn date(&self, body: &[u8], reply: Vec<u8>, time: Timestamp) -> Vec<u8> {
+        let header_age = Reply::decode(&reply).map_or(Duration::ZERO, |reply| time.since(reply.header.time));
+        self.date_with_age(body, reply, time, header_age)
+    }
+
+    pub fn date_with_age(&self, body: &[u8], mut reply: Vec<u8>, time: Timestamp, header_age: Duration) -> Vec<u8> {
+        let header_age_ms = header_age.as_millis().try_into().unwrap_or(u16::MAX);
         let request = Request::decode(body).or_else(|_| Submission::decode(body).map(|submission| submission.request));
         let is_undated = Reply::decode(&reply).is_ok_and(|reply| reply.reading.is_none());
         if let Some(nonce) = request.unwrap().freshness.nonce().filter(|_| is_undated) {
             let (batch, domain) = (Nonce::batch([nonce]), StampDomain::new(&self.network.founding));
-            let signature = |server: u16| self.keys[usize::from(server)].sign(&domain.message(batch.hash(), time));
-            let stamps = (0..4).map(|server| Stamp { server, time, signature: signature(server) });
+            let signature =
+                |server: u16| self.keys[usize::from(server)].sign(&domain.message(batch.hash(), time, header_age_ms));
+            let stamps = (0..4).map(|server| Stamp { server, time, header_age_ms, signature: signature(server) });
             Reply::add_reading(&mut reply, &TimeReading::new(&batch, 0, stamps.collect()));
         }
         reply

@@ -36,7 +36,6 @@ pub enum Conduct {
     Lying,
     Refusing,
     /// It serves the oldest header that the client's floor allows, up to this old.
-    #[expect(dead_code)]
     Stale(Duration),
 }
 
@@ -63,7 +62,6 @@ pub struct Record {
 pub struct Answer {
     pub at: Duration,
     pub server: usize,
-    #[expect(dead_code)]
     pub header_age: Duration,
 }
 
@@ -261,7 +259,7 @@ impl World<'_> {
         let time = START.after(Duration::from_millis(height / 2 * BLOCK_MS));
         let reply =
             self.replies.entry(height).or_insert_with(|| self.stage.reply(Script { time, ..Script::at(height) }));
-        let reply = self.stage.date(body, reply.clone(), now(PAST + self.now).wall);
+        let reply = self.stage.date_with_age(body, reply.clone(), now(PAST + self.now).wall, self.scenario.chain_lag);
 
         // One query in 200 has to wait for the disk.
         let work_ms = self.random.u32(..15) + 100 * u32::from(self.random.u32(..200) == 0);
