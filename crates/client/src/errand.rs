@@ -18,7 +18,7 @@ use troth_model::Reply;
 use troth_verify::{Rejection, Verified};
 
 /// A write that is proven to stand in its member's backlog goes to no further server for this long.
-const BACKLOG_PAUSE: Duration = Duration::from_secs(5);
+const BACKLOG_PAUSE: Duration = Duration::from_secs(7);
 /// It is as long as the usual timeout.
 const OVERLOAD_PAUSE: Duration = Duration::from_secs(20);
 /// Calls that start this close together were made at the same moment.
@@ -105,6 +105,9 @@ enum State {
 
 impl Call {
     pub const TIME_MAX: Duration = Duration::from_secs(15);
+    /// For TCP's own handshake, where the device can limit that. It allows for one lost packet. An overloaded server
+    /// drops attempts to connect, and the client's kernel would otherwise go on repeating each of them.
+    pub const CONNECT_TIME_MAX: Duration = Duration::from_millis(1900);
 
     /// A call whose reply may be as large as any.
     pub fn new(server: usize, target: String, body: Vec<u8>) -> Self {
@@ -381,7 +384,7 @@ impl<Q: Question> Errand<Q> {
     /// overloaded. Each server still gets its one call, but another would only make the overload last longer.
     fn spare_overloaded_servers(&mut self, client: &Client) {
         let is_unanswered = |attempt: &&Attempt| {
-            matches!(attempt.state, State::Called(_)) || attempt.fault.as_ref().is_some_and(Fault::is_busy)
+            matches!(attempt.state, State::Called(_)) || attempt.fault.as_ref().is_some_and(Fault::is_unanswered)
         };
         if self.attempts.iter().filter(is_unanswered).count() > faults(client) + 1 {
             for attempt in &mut self.attempts {
@@ -389,7 +392,7 @@ impl<Q: Question> Errand<Q> {
                     && attempt
                         .fault
                         .as_ref()
-                        .is_some_and(|fault| fault.is_busy() || matches!(fault, Fault::Unreachable(_) | Fault::Silent))
+                        .is_some_and(|fault| fault.is_unanswered() || matches!(fault, Fault::Unreachable(_)))
                 {
                     *until = attempt.called_at + OVERLOAD_PAUSE;
                 }

@@ -157,6 +157,10 @@ impl Fault {
         matches!(self, Self::Refused { status: 429, .. } | Self::Dropped)
     }
 
+    pub(crate) fn is_unanswered(&self) -> bool {
+        self.is_busy() || *self == Self::Silent
+    }
+
     /// Whether the server did as it was asked, and may be asked again at once.
     pub(crate) fn is_blameless(&self) -> bool {
         matches!(self, Self::Overtaken | Self::Lapsed | Self::WasIdle)

@@ -69,6 +69,7 @@ impl HttpClient {
     fn with_config(tls: Arc<ClientConfig>, watcher: Watcher, idle_max: usize) -> Self {
         let mut tcp = HttpConnector::new();
         tcp.set_nodelay(true);
+        tcp.set_connect_timeout(Some(Call::CONNECT_TIME_MAX));
         tcp.enforce_http(false);
         let connector = Connector(HttpsConnector::from((WatchedConnector { tcp, watcher }, tls.clone())));
         let pool = legacy::Client::builder(TokioExecutor::new())
@@ -87,10 +88,7 @@ impl HttpClient {
     }
 
     pub(super) async fn request(&self, request: Request<Full<Bytes>>) -> Result<Response<Incoming>, Fault> {
-        self.pool
-            .request(request)
-            .await
-            .map_err(|error| if is_dropped(&error) { Fault::Dropped } else { unreachable(&error) })
+        self.pool.request(request).await.map_err(|error| unanswered(&error).unwrap_or_else(|| unreachable(&error)))
     }
 }
 
@@ -153,18 +151,18 @@ fn explain_handshake(mut error: &(dyn Error + 'static)) -> Option<String> {
     Some(format!("TLS handshake failed: {reason}"))
 }
 
-/// Whether the server took the connection, and then closed it during the handshake or before its reply began.
-fn is_dropped(error: &(dyn Error + 'static)) -> bool {
-    use io::ErrorKind::{BrokenPipe, ConnectionAborted, ConnectionReset, UnexpectedEof};
+/// The fault, if the server ignored the connection or closed it before a reply began, as one does in an overload.
+fn unanswered(error: &(dyn Error + 'static)) -> Option<Fault> {
+    use io::ErrorKind::{BrokenPipe, ConnectionAborted, ConnectionReset, TimedOut, UnexpectedEof};
+    let is_closed = |http: &hyper::Error| http.is_incomplete_message() || http.is_canceled();
     match error.downcast_ref::<io::Error>() {
-        Some(io) => {
-            matches!(io.kind(), BrokenPipe | ConnectionAborted | ConnectionReset | UnexpectedEof)
-                || io.get_ref().is_some_and(|inner| is_dropped(inner))
-        }
-        None => {
-            error.downcast_ref().is_some_and(|http: &hyper::Error| http.is_incomplete_message() || http.is_canceled())
-                || error.source().is_some_and(is_dropped)
-        }
+        Some(io) => match io.kind() {
+            TimedOut => Some(Fault::Silent),
+            BrokenPipe | ConnectionAborted | ConnectionReset | UnexpectedEof => Some(Fault::Dropped),
+            _ => unanswered(io.get_ref()?),
+        },
+        None if error.downcast_ref().is_some_and(is_closed) => Some(Fault::Dropped),
+        None => unanswered(error.source()?),
     }
 }
 

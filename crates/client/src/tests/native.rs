@@ -120,3 +120,15 @@ async fn a_connection_that_is_closed_is_told_from_one_that_is_refused() {
     closing.await.unwrap_err();
     assert!(matches!(get("https").await, Fault::Unreachable(_)));
 }
+
+#[tokio::test]
+#[cfg(target_os = "linux")]
+async fn a_server_that_drops_attempts_to_connect_is_silent() {
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let listener = socket.listen(0).unwrap();
+    let address = listener.local_addr().unwrap();
+    let _fills_the_queue = tokio::net::TcpStream::connect(address).await.unwrap();
+    let request = hyper::Request::get(format!("https://{address}/")).body(Default::default());
+    assert_eq!(crate::HttpClient::new(&[]).unwrap().fetch(request).await.unwrap_err(), Fault::Silent);
+}

@@ -15,6 +15,8 @@ use troth_model::{Query, Request};
 
 pub const MS: Duration = Duration::from_millis(1);
 const READING: Duration = Duration::from_millis(90);
+/// When a kernel repeats an attempt to connect.
+const SYN_REPEAT: Duration = Duration::from_secs(1);
 const TICK: Duration = Duration::from_millis(5);
 const BLOCK_MS: u64 = 250;
 const THINKING: Duration = Duration::from_secs(2);
@@ -87,7 +89,7 @@ struct Sent {
 /// Calls and queries go by their numbers.
 enum Happening {
     Wake { query: usize },
-    Connect { call: usize },
+    Connect { call: usize, is_repeat: bool },
     Request { call: usize },
     Return { call: usize, result: Result<Vec<u8>, Fault> },
 }
@@ -166,7 +168,7 @@ impl World<'_> {
     fn tick(&mut self) {
         for server in 0..SERVERS {
             let is_wanted = |call: usize| self.asking[self.calls[call].query].is_some();
-            for (call, how) in self.servers[server].work(TICK, is_wanted) {
+            for (call, how) in self.servers[server].work(TICK, self.now, is_wanted) {
                 match how {
                     Served::Handshake => self.schedule(self.scenario.round_trip, Happening::Request { call }),
                     Served::Request => self.answer(call),
@@ -190,7 +192,15 @@ impl World<'_> {
                     self.step(query, Event::Wake);
                 }
             }
-            Happening::Connect { call } => self.servers[self.calls[call].call.server].connect(call),
+            Happening::Connect { call, is_repeat } => {
+                let Sent { query, call: Call { server, .. }, .. } = self.calls[call];
+                if self.asking[query].is_some() && !self.servers[server].connect(call, self.now) {
+                    match is_repeat {
+                        false => self.schedule(SYN_REPEAT, Happening::Connect { call, is_repeat: true }),
+                        true => self.fail(Call::CONNECT_TIME_MAX - SYN_REPEAT, call, Fault::Silent),
+                    }
+                }
+            }
             Happening::Request { call } => self.servers[self.calls[call].call.server].request(call),
             Happening::Return { call, result } => {
                 let Sent { query, call, has_ended } = &mut self.calls[call];
@@ -244,7 +254,7 @@ impl World<'_> {
             Conduct::Dead => self.fail(self.scenario.round_trip, call, Fault::Unreachable("connection refused".into())),
             Conduct::Silent => {}
             _ if is_open => self.schedule(self.scenario.round_trip / 2, Happening::Request { call }),
-            _ => self.schedule(self.scenario.round_trip * 3 / 2, Happening::Connect { call }),
+            _ => self.schedule(self.scenario.round_trip * 3 / 2, Happening::Connect { call, is_repeat: false }),
         }
     }
 
