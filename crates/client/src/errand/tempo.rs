@@ -24,10 +24,10 @@ const BACKLOG_WAIT: Duration = Duration::from_millis(400);
 /// A long reply is arriving if this much of it comes in each spell of patience. Less is a trickle.
 const ARRIVING_BYTES_MIN: usize = 4 << 10;
 
-/// A short query has gone to every server within this many times the patience, which is usually 6.4 s. A server cannot
+/// A short query has gone to every server within this many times the patience, which is usually 4.8 s. A server cannot
 /// tell an old query from a new one before it has paid for the handshake, so an overload lasts for as long as old
 /// queries keep calling.
-const FIRST_ROUND: u32 = 32;
+const FIRST_ROUND: u32 = 24;
 /// The time between further calls, once every server has been asked. The least is about one block.
 pub const BACKOFF_MIN: Duration = Duration::from_millis(250);
 const BACKOFF_MAX: Duration = Duration::from_secs(2);

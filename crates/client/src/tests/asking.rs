@@ -335,3 +335,22 @@ fn an_old_header_is_taken_if_no_server_has_a_newer_one_whatever_the_stamps_say()
         assert!(ran.result.is_ok() && ran.asked.len() == SERVERS + 1, "{:?}", ran.asked);
     }
 }
+
+#[test]
+fn one_honest_server_is_enough_though_all_others_close_or_ignore_connections() {
+    let stage = Stage::new();
+    let failures = [(50, Fault::Dropped), (1400, Fault::Dropped), (2000, Fault::Dropped), (1900, Fault::Silent)];
+    for ((after_ms, fault), seed) in failures.iter().flat_map(|failure| (0..24).map(move |seed| (failure, seed))) {
+        for timeout in [Duration::from_secs(2), Limits::default().timeout] {
+            let limits = Limits { timeout, ..Limits::default() };
+            for question in [query(), short_query()] {
+                let mut client = Client::new(stage.certifier().into(), SERVERS, limits, secret(seed));
+                let ran = run(&mut client, question, |call, now| match call.server == seed as usize % SERVERS {
+                    true => soon(stage.reply(Script { time: now.wall, ..Script::at(2) })),
+                    false => (*after_ms * MS, Err(fault.clone())),
+                });
+                assert!(ran.result.is_ok(), "{fault} after {after_ms} ms, seed {seed}: {:?}", ran.asked);
+            }
+        }
+    }
+}

@@ -3,7 +3,7 @@
 //! The load is open: each query is asked when it is due. One in five comes from a new visitor, and so does any for which
 //! no earlier visitor is ready. Connecting takes two round trips, and a time reading 90 ms.
 
-use super::server::{Served, Server};
+use super::server::{Served, Server, Shedding};
 use crate::{Call, Certifier, Client, Errand, Event, Fault, Limits, Step, tests::stage::*};
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -50,6 +50,7 @@ pub struct Scenario<'a> {
     /// How old the newest certified header is.
     pub chain_lag: Duration,
     pub round_trip: Duration,
+    pub shedding: Shedding,
     pub limits: Limits,
 }
 
@@ -124,7 +125,7 @@ impl Scenario<'_> {
             now: Duration::ZERO,
             agenda: BTreeMap::new(),
             scheduled: 0,
-            servers: (0..SERVERS).map(|_| Server::new(CAPACITY / SERVERS as f64)).collect(),
+            servers: (0..SERVERS).map(|_| Server::new(CAPACITY / SERVERS as f64, self.shedding)).collect(),
             visitors: Vec::new(),
             thinking: VecDeque::new(),
             records: Vec::new(),

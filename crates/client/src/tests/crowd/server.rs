@@ -1,25 +1,25 @@
 //! A server as a queue. It serves requests on open connections before handshakes, and the newest of each first.
 //!
-//! Costs are in answers, and follow measurements of the real server. Only the work that it does takes its time: a call
-//! that the client has dropped costs nothing further.
+//! Costs are in answers. That of a handshake was measured, and those of connections that are never read are guesses.
+//! A call that the client has dropped costs nothing further.
 
 use std::{collections::VecDeque, time::Duration};
 
 const HANDSHAKE_COST: f64 = 3.0;
-/// What accepting a connection and closing it unread costs. A handshake's cost includes it.
-const CLOSE_COST: f64 = 0.2;
-/// What the kernel spends on dropping an attempt to connect.
-const DROP_COST: f64 = 0.01;
-/// Of one query, when each visitor asks five.
-const QUERY_COST: f64 = 1.0 + HANDSHAKE_COST / 5.0;
 /// A model server stands for one that is a hundred times quicker, to which this many calls at once are no burst.
 const BURST_COST: f64 = 40.0;
-/// While so many new connections wait, the kernel drops further attempts. The real server lets 1,024 wait.
-const HANDSHAKES_MAX: usize = 12;
-/// One that has waited this long is closed unread.
-const HANDSHAKE_WAIT_MAX: Duration = Duration::from_secs(2);
+
+/// What becomes of the new connections for which there is no time.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Shedding {
+    /// As in the real server: while too many wait, the kernel ignores further attempts. Those that wait too long are closed.
+    Ignore,
+    /// As behind a proxy: each is accepted, and one too many closes the oldest.
+    Close,
+}
 
 pub struct Server {
+    shedding: Shedding,
     cost_per_second: f64,
     credit: f64,
     /// Calls, by their numbers.
@@ -34,21 +34,31 @@ pub enum Served {
 }
 
 impl Server {
-    pub fn new(queries_per_second: f64) -> Self {
-        let cost_per_second = queries_per_second * QUERY_COST;
-        Self { cost_per_second, credit: BURST_COST, requests: Vec::new(), handshakes: VecDeque::new() }
+    const IGNORE_ABOVE: usize = 12;
+    const IGNORE_COST: f64 = 0.01;
+    const WAIT_MAX: Duration = Duration::from_secs(2);
+    const WAITED_COST: f64 = 0.2;
+    const CLOSE_ABOVE: usize = 25;
+    const ACCEPT_COST: f64 = 0.03;
+
+    /// Its capacity is for visitors who each ask five queries.
+    pub fn new(queries_per_second: f64, shedding: Shedding) -> Self {
+        let accept_cost = if shedding == Shedding::Close { Self::ACCEPT_COST } else { 0.0 };
+        let cost_per_second = queries_per_second * (1.0 + (HANDSHAKE_COST + accept_cost) / 5.0);
+        Self { shedding, cost_per_second, credit: BURST_COST, requests: Vec::new(), handshakes: VecDeque::new() }
     }
 
     /// Returns whether the attempt got through.
     pub fn connect(&mut self, call: usize, now: Duration) -> bool {
-        let has_room = self.handshakes.len() < HANDSHAKES_MAX;
-        if has_room {
-            self.handshakes.push_back((now, call));
-        } else {
-            // A kernel that is swamped loses packets, and does not save them up.
-            self.credit = (self.credit - DROP_COST).max(-BURST_COST);
-        }
-        has_room
+        let (is_accepted, cost) = match self.shedding {
+            Shedding::Close => (true, Self::ACCEPT_COST),
+            Shedding::Ignore if self.handshakes.len() < Self::IGNORE_ABOVE => (true, 0.0),
+            Shedding::Ignore => (false, Self::IGNORE_COST),
+        };
+        // A kernel that is swamped loses packets, and does not save them up.
+        self.credit = (self.credit - cost).max(-BURST_COST);
+        self.handshakes.extend(is_accepted.then_some((now, call)));
+        is_accepted
     }
 
     pub fn request(&mut self, call: usize) {
@@ -71,10 +81,18 @@ impl Server {
                 served.push((call, how));
             }
         }
-        while let Some((_, call)) = self.handshakes.pop_front_if(|(came, _)| *came + HANDSHAKE_WAIT_MAX < now) {
-            self.credit -= CLOSE_COST;
-            served.push((call, Served::Closed));
-        }
+        let closed = match self.shedding {
+            Shedding::Ignore => {
+                let overdue = self.handshakes.partition_point(|(came, _)| *came + Self::WAIT_MAX < now);
+                self.credit -= overdue as f64 * Self::WAITED_COST;
+                overdue
+            }
+            Shedding::Close => {
+                self.handshakes.retain(|&(_, call)| is_wanted(call));
+                self.handshakes.len().saturating_sub(Self::CLOSE_ABOVE)
+            }
+        };
+        served.extend(self.handshakes.drain(..closed).map(|(_, call)| (call, Served::Closed)));
         served
     }
 }
