@@ -86,6 +86,9 @@ numbers, what failed, and the limits of what was measured.
 | [2027-01-05-memory-is-divided-in-one-place.md](2027-01-05-memory-is-divided-in-one-place.md) | Each limit is a share of the container's memory; which capped servers were killed, and why |
 | [2027-01-05-budget-the-bytes-of-old-blocks.md](2027-01-05-budget-the-bytes-of-old-blocks.md) | Each peer may fetch 8 MB of old blocks a second, and its further requests are delayed before they are dropped |
 | [2027-01-05-one-queue-for-overload.md](2027-01-05-one-queue-for-overload.md) | Nothing is refused: the newest work first, addresses in equal shares, and handshakes last; what each remaining mechanism earns |
+| [2027-01-05-bound-each-requests-calls.md](2027-01-05-bound-each-requests-calls.md) | A query calls each server once in an overload, and a client no longer looks for a quicker server; what each mechanism earns |
+| [2027-01-05-one-refusal-proves-a-backlog.md](2027-01-05-one-refusal-proves-a-backlog.md) | Validators sign which members they refuse, so a refused write takes one call; no note ends a query |
+| [2027-01-05-stamps-say-how-old-the-newest-header-is.md](2027-01-05-stamps-say-how-old-the-newest-header-is.md) | A client tells a server that lags from a chain that is slow, without its own clock |
 
 A claim is *measured* (we ran it), *computed* (arithmetic or a model), *read* (in the source named), *second-hand*, or
 *recalled* (from memory, and not checked).

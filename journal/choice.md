@@ -1,5 +1,7 @@
 # Which server to ask, and when to ask another
 
+**The rules below were replaced by [those of a later entry](2027-01-05-bound-each-requests-calls.md).**
+
 The first client waited 500 ms for a server and then asked one more ([client.md](client.md)). With 3 bad servers of 12, a
 new phone's first draw is bad one time in 4, its first two one time in 22, and its first three one time in 220. So the
 slowest 1% meet two bad servers. Connecting and a time reading make an honest first answer take 200 ms, and the target is

@@ -1,5 +1,8 @@
 # Overload: hedging, refusing, and giving up
 
+**Only the rule for a member's backlog still stands.** Later entries have [the server's queue](2027-01-05-one-queue-for-overload.md),
+[the client's calls](2027-01-05-bound-each-requests-calls.md) and [the notes](2027-01-05-one-refusal-proves-a-backlog.md).
+
 ## The problem
 
 A new phone must be ready to ask three servers, since one in 22 draws two bad ones ([choice.md](choice.md)). It cannot tell those from

@@ -72,7 +72,7 @@ fn healthy_servers_cause_no_hedges() {
 }
 
 /// They turn bad in the middle of the run. Two misses are known, and are held to what they are today. A visitor whose
-/// server falls silent waits out its patience and then connects to another, and one new visitor in 220 draws all three.
+/// server turns silent or slow waits for it once, and one new visitor in 220 draws all three bad servers.
 #[test]
 fn three_bad_servers_leave_the_waits_within_their_targets_and_the_others_evenly_loaded() {
     let slow = Slow(200 * MS);
@@ -82,8 +82,14 @@ fn three_bad_servers_leave_the_waits_within_their_targets_and_the_others_evenly_
         let [turning, after] = [10..12, 12..50].map(|seconds| waits(&records, seconds));
         let calls = calls_per_query(&records, 12..50);
         println!("{bad:?}: p99 {turning:?} ms while they turn, and then {after:?}; {calls:.2} calls");
-        let (turning_max, later_max) = if bad == [Silent; 3] { (2100, 360) } else { (600, 250) };
-        assert!(after[0] <= 600 && after[1] <= later_max && turning.iter().all(|&wait| wait <= turning_max), "{bad:?}");
+        let later_max = match bad {
+            _ if bad.contains(&Silent) => 360,
+            [Slow(_), ..] => 260,
+            _ => 250,
+        };
+        assert!(after[0] <= 600 && after[1] <= later_max, "{bad:?}");
+        // These two seconds have under 100 new visitors, so their p99 is the worst.
+        assert!(turning[0] <= 2100 && turning[1] <= 600, "{bad:?}");
         assert!(meets_targets(waits(&records, 20..50)), "{bad:?}");
 
         let mut answers = [0; SERVERS];
