@@ -23,7 +23,7 @@ A liar can sign an age of zero, and so make every server seem to lag while the c
 | Servers | Header age p99, before | After; the worst | Waits, p99: new visitors; the others |
 |---|---|---|---|
 | Three serve headers 8 s old | 8.3 s | 0.66 s; 0.76 s | 553; 64 ms |
-| Three fall further behind each second | 9.2 s | 1.1 s; 2.3 s | 553; 64 ms |
+| Three fall further behind each second | not run | 1.1 s; 2.3 s | 553; 64 ms |
 | The whole chain is 6 s behind | | 1.003 calls for a query | within the targets |
 
 A liar can still serve headers just under 3 s old. After a real delay of the chain it can serve ones 1.5 s older than it did then, for 20 s.

@@ -83,7 +83,7 @@ fn three_bad_servers_leave_the_waits_within_their_targets_and_the_others_evenly_
         let calls = calls_per_query(&records, 12..50);
         println!("{bad:?}: p99 {turning:?} ms while they turn, and then {after:?}; {calls:.2} calls");
         let later_max = match bad {
-            _ if bad.contains(&Silent) => 360,
+            [Silent, ..] => 360,
             [Slow(_), ..] => 260,
             _ => 250,
         };
