@@ -17,7 +17,7 @@ use fit::Fit;
 use goal::{Goal, Listing};
 use std::cmp::Reverse;
 use troth_model::{Condition, Demand, Era, Figure, Range, TableId, Totals};
-use troth_trie::{Shape, StoreError};
+use troth_trie::{CombEffort, Shape, StoreError};
 
 /// What execution looks for in a table.
 #[derive(Clone, Copy)]
@@ -41,17 +41,17 @@ pub fn index(state: &State, demand: &Demand) -> Result<u8, StoreError> {
     let listing = scan.rows.as_ref().map(|rows| Listing { sorts: &rows.order.0, limit: rows.limit });
     let [own, implied] = demand.conditions();
     let goal = Goal::new(own, implied, listing, scan.totals.as_ref());
-    cheapest(state, scan.table, demand.eras(), &goal, &mut |_| Ok(()))
+    cheapest(state, scan.table, demand.eras(), &goal, &mut |_, _| Ok(()))
 }
 
-/// The same for execution, which calls `pay` before it reads each node. Each era is judged by its own rows, since a
+/// The same for execution, which calls `pay` before each step. Each era is judged by its own rows, since a
 /// table that is nearly empty may have a long past.
 pub fn index_to_search<E: From<StoreError>>(
     state: &State,
     table: TableId,
     era: Era,
     sought: Sought,
-    pay: &mut impl FnMut(&Shape) -> Result<(), E>,
+    pay: &mut impl FnMut(&Shape, Step) -> Result<(), E>,
 ) -> Result<u8, E> {
     let (listing, totals) = match sought {
         Sought::Figure(figure) => {
@@ -67,12 +67,18 @@ pub fn index_to_search<E: From<StoreError>>(
     cheapest(state, table, &[era], &Goal::new(sought.condition(), &nothing_implied, listing, totals.as_ref()), pay)
 }
 
+/// What an estimate is about to do.
+pub enum Step {
+    ReadNode,
+    OpenComb(CombEffort),
+}
+
 fn cheapest<E: From<StoreError>>(
     state: &State,
     table: TableId,
     eras: &[Era],
     goal: &Goal,
-    pay: &mut impl FnMut(&Shape) -> Result<(), E>,
+    pay: &mut impl FnMut(&Shape, Step) -> Result<(), E>,
 ) -> Result<u8, E> {
     let schema = &state.0.schema;
     let shapes = schema.indexes(table, eras[0]).map(|position| &schema.shapes[position]);

@@ -70,7 +70,9 @@ impl Repair {
     pub fn restore(&mut self, damage: &Damage, rows: &[Vec<u8>]) -> bool {
         let old = &self.state.0;
         let shape = &old.schema.shapes[damage.position];
-        let Some(root) = old.roots[damage.position].repaired(shape, &damage.segment, rows) else { return false };
+        let Some(root) = old.roots[damage.position].repaired(shape, &old.storage, &damage.segment, rows) else {
+            return false;
+        };
         let mut roots = old.roots.clone();
         roots[damage.position] = root;
         self.state = State::new(old.height, old.schema.clone(), old.storage.clone(), roots, 0);

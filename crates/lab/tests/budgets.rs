@@ -120,7 +120,12 @@ fn a_deep_path_that_many_rows_share_is_not_charged_for_each() {
 
 #[test]
 fn a_look_up_is_charged_for_its_own_path_and_not_for_the_longest() {
-    let mut solo = chains(1, 2020);
+    // These rows are too large to be stored as combs, so each has a branch that the look-up must pass.
+    let mut solo = Solo::with_rows("CREATE TABLE t (id BYTEA PRIMARY KEY, memo TEXT)", |genesis| {
+        let row = |bit| [Value::Bytes(deep_key(1, bit)), "a".repeat(7000).as_str().into()];
+        (0..2020).try_for_each(|bit| genesis.insert(FIRST_TABLE, row(bit)))
+    })
+    .unwrap();
     let [shallow, deep] = [1, 2019].map(|bit| {
         let condition = Condition::equal(ColumnId(2), Value::Bytes([deep_key(1, bit), vec![1]].concat()));
         work_of(&mut solo, vec![Statement::Delete { table: FIRST_TABLE, condition }])
@@ -246,4 +251,22 @@ fn a_scan_is_charged_for_the_bytes_of_each_segment_that_it_enters() {
         work_of_sql(&mut solo, "DELETE FROM t WHERE n = 1")
     };
     assert!(work(30_000) > work(1) + 100 * 50, "{} {}", work(30_000), work(1));
+}
+
+/// A comb is read from the disk and hashed as a whole, even if only its top is wanted.
+#[test]
+fn whatever_opens_a_comb_is_charged_for_all_its_links() {
+    // Above the segment at the bottom there are 4 links, which stay in the crown, or 204, which make one comb.
+    let [plain, comb] = [516, 716].map(|depth| {
+        let mut solo = chains(1, depth);
+        let absent = Value::Bytes([deep_key(1, 1), vec![1]].concat());
+        let delete = |condition| Statement::Delete { table: FIRST_TABLE, condition };
+        [
+            delete(Condition::equal(ColumnId(2), absent.clone())),
+            delete(Condition::Compare(ColumnId(2), Comparison::Less, absent)),
+            insert([deep_key(1, depth)].into_iter()),
+        ]
+        .map(|statement| work_of(&mut solo, vec![statement]))
+    });
+    assert!(plain.iter().zip(comb).all(|(plain, comb)| comb > plain + 200), "{plain:?} {comb:?}");
 }

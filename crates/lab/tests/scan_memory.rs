@@ -2,7 +2,7 @@
 
 use peak_alloc::PeakAlloc;
 use troth_lab::Solo;
-use troth_model::{Datum, Ending, TableId};
+use troth_model::{Datum, Ending, TableId, Value};
 
 #[global_allocator]
 static ALLOCATOR: PeakAlloc = PeakAlloc;
@@ -30,4 +30,23 @@ fn a_scan_that_opens_every_segment_and_reads_no_row_does_not_hold_them_all() {
     let query = peak_mebibytes(|| assert_eq!(solo.select("SELECT id FROM t WHERE n = 5 ORDER BY id").rows, found));
     let delete = peak_mebibytes(|| assert_eq!(solo.write(1, "DELETE FROM t WHERE n = 5"), Ending::Committed));
     assert!(query < 220 && delete < 32, "{query} {delete}");
+    drop(solo);
+    combs_are_paged_and_released();
+}
+
+/// Each path is as long as keys allow, and its teeth are as large as those of a comb can be.
+fn combs_are_paged_and_released() {
+    const DEPTH: usize = 2000;
+    let key = |path: u8, bit: usize| [vec![path], vec![0xff; bit / 8], vec![!(0x80 >> (bit % 8))]].concat();
+    let keys = Vec::from_iter((1..=12).flat_map(|path| (0..DEPTH).map(move |bit| key(path, bit))));
+    let memo = "a".repeat(6000);
+    let mut solo = Solo::with_rows("CREATE TABLE t (id BYTEA PRIMARY KEY, memo TEXT)", |genesis| {
+        keys.iter().try_for_each(|key| genesis.insert(TableId(3), [Value::Bytes(key.clone()), memo.as_str().into()]))
+    })
+    .unwrap();
+
+    let query = peak_mebibytes(|| assert_eq!(solo.select("SELECT id FROM t ORDER BY id").rows.len(), keys.len()));
+    let delete = "DELETE FROM t WHERE id < '\\x02' AND memo = ''";
+    let delete = peak_mebibytes(|| assert_eq!(solo.write(1, delete), Ending::Committed));
+    assert!(query < 220 && delete < 64, "{query} {delete}");
 }

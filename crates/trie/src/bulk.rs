@@ -4,7 +4,7 @@
 //! segments are then written to the file, and only the crown stays in memory.
 
 use crate::{
-    Change, Root, Shape, Storage, StoreError, Usage, bits, crown::Label, merge::merge, storage::Access,
+    Change, Root, Shape, Storage, StoreError, Usage, merge::merge, segment::Segment, storage::Access,
     waiting::NetChange,
 };
 use rayon::prelude::*;
@@ -23,25 +23,16 @@ impl<'a> Bulk<'a> {
     /// The keys of `rows` are sorted and distinct, and come after all before them.
     pub fn append(&mut self, rows: Vec<Change>) -> Result<(), StoreError> {
         let changes = Vec::from_iter(rows.into_iter().map(NetChange::first));
-        let Some(first) = changes.first() else { return Ok(()) };
-        // Apart from new segments, the chunk can change only the one that its first key leads to.
-        let reached = self.root.descend(&first.key).map(|segment| segment.label().prefix.to_vec());
-        let start = reached.unwrap_or_default().min(first.key.clone());
-        // A subtree whose keys all sort before `start` was finished by an earlier chunk.
-        let is_recent = |label: Label| {
-            let fork = bits::fork(label.prefix, &start);
-            fork >= label.prefix_bits || bits::is_set(label.prefix, fork)
-        };
-        self.root.segments_where(is_recent).for_each(|segment| self.usage.subtract(segment));
-        self.root = Root(merge(self.access, self.root.0.as_ref(), &changes)?);
-
-        let recent = Vec::from_iter(self.root.segments_where(is_recent));
+        let root = Root(merge(self.access, self.root.0.as_ref(), &changes)?);
+        let (removed, recent) = difference(&self.root, &root);
+        removed.into_iter().for_each(|segment| self.usage.subtract(segment));
         recent.par_iter().try_for_each(|segment| {
             // A segment that is only a tail would take a whole block of the file, so it stays in memory.
             let has_base = segment.with_contents(|contents| contents.image.is_some());
             if has_base { segment.park(self.access) } else { Ok(()) }
         })?;
         recent.into_iter().for_each(|segment| self.usage.add(segment));
+        self.root = root;
         Ok(())
     }
 
@@ -58,5 +49,27 @@ impl<'a> Bulk<'a> {
     /// The trie is durable only after a [`crate::Journal`] has saved it.
     pub fn finish(self) -> Root {
         self.root
+    }
+}
+
+/// The segments that only `old` has, and those that only `new` has. It goes through both in pre-order, and skips the
+/// subtrees that they share.
+fn difference<'r>(old: &'r Root, new: &'r Root) -> (Vec<&'r Segment>, Vec<&'r Segment>) {
+    let mut ahead = [old, new].map(|root| Vec::from_iter(&root.0));
+    let mut found = [Vec::new(), Vec::new()];
+    loop {
+        let next = match ahead.each_ref().map(|ahead| ahead.last()) {
+            [None, None] => return found.into(),
+            [Some(old), Some(new)] if old.address() == new.address() => {
+                ahead[0].pop();
+                ahead[1].pop();
+                continue;
+            }
+            [Some(old), Some(new)] => usize::from(new.label().position() < old.label().position()),
+            [old, _] => usize::from(old.is_none()),
+        };
+        let tree = ahead[next].pop().expect("it has a last node");
+        ahead[next].extend(tree.children().iter().rev());
+        found[next].extend(tree.stored());
     }
 }

@@ -1,9 +1,12 @@
 //! The top of a trie, down to its segments. It stays in memory and is copied on write.
 
-use crate::{Shape, bits, segment::Segment, shape::Children};
+use crate::{Shape, bits, comb::Comb, segment::Segment, shape::Children};
 use std::{
     ops::Deref,
-    sync::atomic::{AtomicU32, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
 };
 use triomphe::ThinArc;
 use troth_model::Malformed;
@@ -16,6 +19,7 @@ pub struct Root(pub(crate) Option<Tree>);
 pub(crate) enum Tree {
     Branch(Branch),
     Segment(Segment),
+    Comb(Arc<Comb>),
 }
 
 /// Its keys agree before its `prefix_bits`, and differ in that bit.
@@ -47,40 +51,61 @@ impl Root {
         self.0.as_ref().map_or(&[], |tree| tree.label().seal)
     }
 
-    /// Every segment, in key order.
+    /// Every segment, in key order. Here and in the journal, the stored part of a comb counts as one.
     pub(crate) fn segments(&self) -> impl Iterator<Item = &Segment> {
         self.segments_where(|_| true)
     }
 
-    /// The segments in key order, leaving out the nodes for which `enter` is false and everything below them.
-    pub(crate) fn segments_where(&self, mut enter: impl FnMut(Label) -> bool) -> impl Iterator<Item = &Segment> {
+    pub(crate) fn segments_where(&self, enter: impl FnMut(Label) -> bool) -> impl Iterator<Item = &Segment> {
+        self.nodes_where(enter).filter_map(Tree::stored)
+    }
+
+    /// The nodes in pre-order, leaving out those for which `enter` is false and everything below them.
+    pub(crate) fn nodes_where(&self, mut enter: impl FnMut(Label) -> bool) -> impl Iterator<Item = &Tree> {
         let mut ahead = Vec::from_iter(&self.0);
         std::iter::from_fn(move || {
-            loop {
-                match ahead.pop()? {
-                    tree if !enter(tree.label()) => {}
-                    Tree::Branch(branch) => ahead.extend(branch.iter().rev()),
-                    Tree::Segment(segment) => return Some(segment),
-                }
-            }
+            let tree = std::iter::from_fn(|| ahead.pop()).find(|tree| enter(tree.label()))?;
+            ahead.extend(tree.children().iter().rev());
+            Some(tree)
         })
     }
 
-    /// The only segment that could hold `key`.
-    pub(crate) fn descend(&self, key: &[u8]) -> Option<&Segment> {
+    /// The only segment or comb that could hold `key`.
+    pub(crate) fn descend(&self, key: &[u8]) -> Option<&Tree> {
         self.descend_past(key, |_| ())
     }
 
-    /// The same, and `pass` is given each branch on the way, from the top down.
-    pub(crate) fn descend_past<'r>(&'r self, key: &[u8], mut pass: impl FnMut(&'r Branch)) -> Option<&'r Segment> {
+    /// The same, and `pass` is given each branch and each comb on the way, from the top down. If the way ends at a comb,
+    /// that is the last.
+    #[inline]
+    pub(crate) fn descend_past<'r>(&'r self, key: &[u8], mut pass: impl FnMut(&'r Tree)) -> Option<&'r Tree> {
         let mut tree = self.0.as_ref()?;
         loop {
             match tree {
                 Tree::Branch(branch) => {
-                    pass(branch);
+                    pass(tree);
                     tree = &branch[usize::from(bits::is_set(key, branch.label().prefix_bits))];
                 }
-                Tree::Segment(segment) => return Some(segment),
+                Tree::Comb(comb) => {
+                    pass(tree);
+                    if !comb.hole.label().covers(key) {
+                        return Some(tree);
+                    }
+                    tree = &comb.hole;
+                }
+                Tree::Segment(_) => return Some(tree),
+            }
+        }
+    }
+
+    /// The segment whose journal record has this number, if it lies on the way to `prefix`.
+    pub(crate) fn find_record(&self, prefix: &[u8], record: u64) -> Option<&Segment> {
+        let mut tree = self.0.as_ref()?;
+        loop {
+            match tree {
+                Tree::Branch(branch) => tree = &branch[usize::from(bits::is_set(prefix, branch.label().prefix_bits))],
+                _ if tree.stored()?.record.load(Relaxed) == record => return tree.stored(),
+                _ => tree = tree.children().first()?,
             }
         }
     }
@@ -102,6 +127,46 @@ impl Tree {
         match self {
             Self::Branch(branch) => branch.label(),
             Self::Segment(segment) => segment.label(),
+            Self::Comb(comb) => comb.label(),
+        }
+    }
+
+    /// The children that are in the crown, in key order.
+    #[inline]
+    pub fn children(&self) -> &[Self] {
+        match self {
+            Self::Branch(branch) => &**branch,
+            Self::Segment(_) => &[],
+            Self::Comb(comb) => std::slice::from_ref(&comb.hole),
+        }
+    }
+
+    /// The part of this node that has a record in the journal. A branch has none.
+    #[inline]
+    pub fn stored(&self) -> Option<&Segment> {
+        match self {
+            Self::Branch(_) => None,
+            Self::Segment(segment) => Some(segment),
+            Self::Comb(comb) => Some(&comb.stored),
+        }
+    }
+
+    /// If this is a branch with a segment as exactly one of its children, that segment and the other child.
+    pub fn as_link(&self) -> Option<(&Segment, &Self)> {
+        match self.children() {
+            [Self::Segment(_), Self::Segment(_)] => None,
+            [Self::Segment(side), below] | [below, Self::Segment(side)] => Some((side, below)),
+            _ => None,
+        }
+    }
+
+    /// Tells nodes apart for as long as they are alive.
+    #[inline]
+    pub fn address(&self) -> usize {
+        match self {
+            Self::Branch(branch) => branch.address(),
+            Self::Segment(segment) => segment.address(),
+            Self::Comb(comb) => comb.stored.address(),
         }
     }
 }
@@ -148,7 +213,7 @@ impl<T> Deref for CrownNode<T> {
     }
 }
 
-impl Label<'_> {
+impl<'a> Label<'a> {
     /// How many bits of the prefix `key` agrees with.
     pub fn agreement(self, key: &[u8]) -> usize {
         bits::fork(self.prefix, key).min(self.prefix_bits)
@@ -156,6 +221,11 @@ impl Label<'_> {
 
     pub fn covers(self, key: &[u8]) -> bool {
         self.agreement(key) == self.prefix_bits
+    }
+
+    /// Sorting the nodes of a trie by this puts them in pre-order.
+    pub fn position(self) -> (&'a [u8], usize) {
+        (self.prefix, self.prefix_bits)
     }
 
     /// The number that the journal last marked this node with, or 0 if the node has never been saved.

@@ -1,8 +1,8 @@
 //! Making the next version of a trie.
 
 use crate::{
-    Effort, LookUpEffort, Node, Root, Shape, Storage, StoreError, effort::Forecast, merge::merge, storage::Access,
-    waiting::Waiting,
+    Effort, LookUpEffort, Node, Root, Shape, Storage, StoreError, effort::Forecast, merge::merge,
+    rule::BYTES_PER_WEIGHT, storage::Access, waiting::Waiting,
 };
 use std::sync::Arc;
 
@@ -53,7 +53,9 @@ impl<'a> Draft<'a> {
     /// Says what it will cost to insert `row`, or with `deletes` to delete it. Call it just before [`Self::set`].
     pub fn forecast_change(&mut self, key: &[u8], row: &[u8], deletes: bool) -> Effort {
         let effort = self.forecast.change(self.access, &self.root, key, row, deletes);
-        self.new_bytes += BYTES_PER_REHASHED_WEIGHT * effort.rehashed_weight as usize;
+        self.new_bytes += BYTES_PER_REHASHED_WEIGHT * effort.rehashed_weight as usize
+            + BYTES_PER_WEIGHT * effort.comb_weight_written as usize
+            + effort.opened.seal_bytes as usize;
         effort
     }
 

@@ -3,9 +3,14 @@
 //! Most inserts are cheap, but a writer who aims at full tails, deletes widely or makes long paths causes far more work.
 //! The forecast follows from the rows alone, and not from what this server has in memory, so execution can charge for it.
 
+mod combs;
+
+pub use combs::CombEffort;
+
 use crate::{
     Root, Storage,
-    crown::{Branch, Tree},
+    comb::COMB_WEIGHT,
+    crown::Tree,
     rule::{self, SEGMENT_WEIGHT},
     segment::{Segment, Tail},
     storage::Access,
@@ -34,6 +39,11 @@ pub struct Effort {
     pub split_pages: Option<u16>,
     /// How many further segments this change may split off a base that is a long chain of branches.
     pub chained_segments: u32,
+    /// The combs that no earlier change needed to open.
+    pub opened: CombEffort,
+    /// The combs that may get new images for this change, and the weight of those that exist already.
+    pub combs_written: u32,
+    pub comb_weight_written: u32,
 }
 
 /// The work of one look-up.
@@ -45,6 +55,8 @@ pub struct LookUpEffort {
     pub repeats_path: bool,
     /// If no earlier look-up has reached this segment, the bytes that finding a row may have to read.
     pub unread_bytes: Option<u32>,
+    /// The comb that could hold the key, unless an earlier look-up has opened it.
+    pub opened: CombEffort,
 }
 
 /// A full base of ordinary keys has about 30 pages.
@@ -60,6 +72,10 @@ pub struct Forecast {
     branches: HashSet<usize>,
     /// The branches that deletes may turn into segments, each with the least that it may weigh.
     light_branches: HashMap<usize, u32>,
+    /// The node that each new link is above, and the bit at which it forks.
+    new_links: HashSet<(usize, usize)>,
+    /// The combs that may be written again, and the sides that may start one.
+    rewritten: HashSet<usize>,
     looked_in: HashSet<usize>,
     last_looked_in: usize,
 }
@@ -78,13 +94,18 @@ struct Changed {
 impl Forecast {
     /// Also asks the disk for any image that the change will need, so that it is read while the statements go on.
     pub fn change(&mut self, access: Access, root: &Root, key: &[u8], row: &[u8], deletes: bool) -> Effort {
-        let mut path = SmallVec::<[&Branch; 48]>::new();
-        let Some(segment) = root.descend_past(key, |branch| path.push(branch)) else { return Effort::default() };
+        let mut path = SmallVec::<[&Tree; 48]>::new();
+        let Some(segment) = root.descend_past(key, |step| path.push(step)).and_then(Tree::stored) else {
+            return Effort::default();
+        };
         let mut effort = Effort { depth: path.len() as u32, ..Effort::default() };
         effort.segment_seal_bytes = segment.label().seal.len() as u32;
-        for branch in path.iter().rev().take_while(|branch| self.branches.insert(branch.address())) {
+        for step in path.iter().rev().take_while(|step| self.branches.insert(step.address())) {
             effort.branches += 1;
-            effort.branch_seal_bytes += branch.label().seal.len() as u32;
+            effort.branch_seal_bytes += step.label().seal.len() as u32;
+            if let Tree::Comb(comb) = step {
+                effort.opened.add(comb);
+            }
         }
 
         let changed = self.changed(access.storage, segment);
@@ -108,49 +129,60 @@ impl Forecast {
         // A delete is taken to reach the base, as nearly all do.
         let is_new =
             !deletes && rule::version(access.shape.id.era, row).is_ok_and(|own| own > segment.base.newest_version);
-        let rehashed = match (rule::is_within_one_fold(segment.weight, changed.weight), is_new) {
-            (true, true) => return effort,
-            (true, false) => weight * REHASHED_PER_WEIGHT,
-            (false, _) => segment.weight,
-        };
-        changed.rebuild(access.storage, segment, rehashed, &mut effort);
+        if let Some(spine) = &segment.spine {
+            // Only reading the comb could tell which side changes, and whether its tail is folded.
+            changed.rebuild(access.storage, segment, spine.facts.side_weight_max.into(), &mut effort);
+        } else if !rule::is_within_one_fold(segment.weight, changed.weight) {
+            changed.rebuild(access.storage, segment, segment.weight, &mut effort);
+        } else if !is_new {
+            changed.rebuild(access.storage, segment, weight * REHASHED_PER_WEIGHT, &mut effort);
+        }
         if deletes {
             self.unite(access.storage, &path, &mut effort);
+            self.lighten_side(&path, &mut effort);
+        } else {
+            self.add_link_if_stray(&path, key, &mut effort);
+        }
+        if deletes || segment.weight < COMB_WEIGHT || effort.split_pages.is_some() {
+            self.regroup(&path, &mut effort);
         }
         effort
     }
 
     /// Notes that a deleted row is back. Otherwise its segment would seem to have room, and could be split for nothing.
     pub fn restore(&mut self, storage: &Storage, root: &Root, key: &[u8], row: &[u8]) {
-        if let Some(segment) = root.descend(key) {
+        if let Some(segment) = root.descend(key).and_then(Tree::stored) {
             self.changed(storage, segment).weight += rule::weight(row);
         }
     }
 
     /// Adds the work of uniting the segments below those branches of `path` that have become too light. A union hashes
     /// every row again, so deleting from a tiny segment can cost as much as its largest neighbour.
-    fn unite(&mut self, storage: &Storage, path: &[&Branch], effort: &mut Effort) {
-        for branch in path.iter().rev() {
-            let weight = branch.iter().map(|child| self.least_weight(child)).sum();
-            if weight >= SEGMENT_WEIGHT {
+    fn unite(&mut self, storage: &Storage, path: &[&Tree], effort: &mut Effort) {
+        for &step in path.iter().rev() {
+            let below: u32 = step.children().iter().map(|child| self.least_weight(child)).sum();
+            if below >= SEGMENT_WEIGHT {
                 return;
             }
-            self.light_branches.insert(branch.address(), weight);
-            for child in branch.iter() {
-                if let Tree::Segment(segment) = child {
-                    self.changed(storage, segment).rebuild(storage, segment, segment.weight, effort);
-                }
+            // If a comb's hole is light, any number of its sides may be united with it.
+            let sides = step.stored();
+            self.light_branches.insert(step.address(), below + sides.map_or(0, |sides| self.least_weight_of(sides)));
+            let children = step.children().iter().filter(|child| matches!(child, Tree::Segment(_)));
+            for segment in children.filter_map(Tree::stored).chain(sides) {
+                self.changed(storage, segment).rebuild(storage, segment, segment.weight, effort);
             }
         }
     }
 
     fn least_weight(&self, tree: &Tree) -> u32 {
         match tree {
-            Tree::Branch(branch) => self.light_branches.get(&branch.address()).copied().unwrap_or(SEGMENT_WEIGHT),
-            Tree::Segment(segment) => {
-                self.changed.get(&segment.address()).map_or(segment.weight, |changed| changed.least_weight)
-            }
+            Tree::Segment(segment) => self.least_weight_of(segment),
+            _ => self.light_branches.get(&tree.address()).copied().unwrap_or(SEGMENT_WEIGHT),
         }
+    }
+
+    fn least_weight_of(&self, segment: &Segment) -> u32 {
+        self.changed.get(&segment.address()).map_or(segment.weight, |changed| changed.least_weight)
     }
 
     fn changed(&mut self, storage: &Storage, segment: &Segment) -> &mut Changed {
@@ -172,13 +204,22 @@ impl Forecast {
 
     pub fn look_up(&mut self, root: &Root, key: &[u8]) -> LookUpEffort {
         let mut depth = 0;
-        let Some(segment) = root.descend_past(key, |_| depth += 1) else { return LookUpEffort::default() };
+        let Some(found) = root.descend_past(key, |_| depth += 1) else { return LookUpEffort::default() };
+        let Some(segment) = found.stored() else { return LookUpEffort::default() };
         let repeats_path = std::mem::replace(&mut self.last_looked_in, segment.address()) == segment.address();
-        LookUpEffort {
-            depth,
-            repeats_path,
-            unread_bytes: self.looked_in.insert(segment.address()).then_some(segment.base.bytes),
+        let mut effort = LookUpEffort { depth, repeats_path, ..LookUpEffort::default() };
+        match found {
+            Tree::Comb(comb) if comb.could_hold(key) => {
+                // Each side is cached by itself, so any look-up may have to read the rows again.
+                effort.unread_bytes = Some(segment.base.bytes);
+                if self.looked_in.insert(segment.address()) {
+                    effort.opened.add(comb);
+                }
+            }
+            Tree::Comb(_) => {}
+            _ => effort.unread_bytes = self.looked_in.insert(segment.address()).then_some(segment.base.bytes),
         }
+        effort
     }
 }
 

@@ -2,6 +2,7 @@
 
 use crate::{
     Root, Shape, Storage, StoreError,
+    crown::Tree,
     expanded::Kind,
     run,
     segment::{Contents, Segment, Tail},
@@ -12,14 +13,22 @@ use std::sync::Arc;
 impl Root {
     /// The row with this key. In the index of a primary key, a key that is absent seldom takes a read.
     pub fn find(&self, shape: &Shape, storage: &Storage, key: &[u8]) -> Result<Option<Arc<[u8]>>, StoreError> {
+        let access = Access { shape, storage };
         match self.descend(key) {
-            Some(segment) if segment.label().covers(key) => find_in(Access { shape, storage }, segment, key),
+            Some(Tree::Segment(segment)) => find_in(access, segment, key),
+            Some(Tree::Comb(comb)) if comb.could_hold(key) => {
+                let open = comb.open(access)?;
+                open.links.descend(key).map_or(Ok(None), |link| find_in(access, &open.side(link)?, key))
+            }
             _ => Ok(None),
         }
     }
 }
 
 fn find_in(access: Access, segment: &Segment, key: &[u8]) -> Result<Option<Arc<[u8]>>, StoreError> {
+    if !segment.label().covers(key) {
+        return Ok(None);
+    }
     let if_wanted = |row: &[u8]| Ok::<_, StoreError>((access.shape.key_of(row)? == key).then(|| Arc::from(row)));
     let contents = segment.contents();
     let mut base_seal = segment.label().seal;

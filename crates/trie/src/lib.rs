@@ -3,7 +3,8 @@
 //! A trie is a binary Patricia trie down to its *segments*, which hold a few hundred rows each. Everything above the
 //! segments (the *crown*) stays in memory. A segment keeps its newest rows in a small *tail*, also in memory, and the
 //! rest in a *base* on disk. Most inserts therefore read and write nothing but the journal. [`rule`] defines the shape,
-//! which depends only on the rows, and `docs/storage.md` explains the design and the file's format.
+//! which depends only on the rows, and `docs/storage.md` explains the design and the file's format. Keys can be chosen
+//! to make segments tiny, so a run of such segments leaves the crown and is stored on disk as one *comb*.
 //!
 //! - A [`Root`] is one immutable version of a trie. Versions share the nodes that they have in common.
 //! - A [`Walk`] reads a version node by node, and [`Root::find`] looks up a key.
@@ -12,6 +13,7 @@
 
 mod bits;
 mod bulk;
+mod comb;
 mod crown;
 mod draft;
 mod effort;
@@ -19,6 +21,7 @@ mod error;
 mod expanded;
 mod file;
 mod find;
+mod join;
 mod journal;
 mod merge;
 mod ration;
@@ -35,7 +38,7 @@ mod walk;
 pub use bulk::Bulk;
 pub use crown::Root;
 pub use draft::{Change, Draft};
-pub use effort::{Effort, LookUpEffort};
+pub use effort::{CombEffort, Effort, LookUpEffort};
 pub use error::StoreError;
 pub use journal::{Journal, Recovery, Usage};
 pub use ration::{Ration, Shortage, Spent};

@@ -2,8 +2,9 @@
 
 use crate::{
     StoreError, bits,
+    comb::Comb,
     crown::Tree,
-    rule::SEGMENT_WEIGHT,
+    join::{Subtree, join},
     run,
     segment::{self, Segment},
     storage::Access,
@@ -14,40 +15,50 @@ use crate::{
 /// Fewer changes than this on one side are not worth another thread's attention.
 const PARALLEL_CHANGES_MIN: usize = 8;
 
-/// A subtree whose parent is not yet known.
-enum Merged {
-    Tree(Tree),
-    /// Neighbouring segments that have become light enough to be one. Their parent may add more to them, so they are
-    /// united only when it does not, and a delete under a long chain of small segments rebuilds them once.
-    Light(Vec<Segment>),
+/// A subtree before the changes.
+#[derive(Clone, Copy)]
+enum Old<'a> {
+    Tree(&'a Tree),
+    /// A link of an open comb, whose own side is `side`. It has no node, so it is joined again even if nothing changes.
+    Link {
+        hole: &'a Tree,
+        lower_sides: &'a [Tree],
+        side: &'a Tree,
+    },
 }
 
 /// The trie after `changes`, whose keys are sorted and distinct.
 pub fn merge(access: Access, tree: Option<&Tree>, changes: &[NetChange]) -> Result<Option<Tree>, StoreError> {
-    merge_subtree(access, tree, changes)?.map(|merged| merged.into_tree(access)).transpose()
+    merge_subtree(access, tree.map(Old::Tree), changes)?.map(|merged| merged.into_tree(access)).transpose()
 }
 
-fn merge_subtree(access: Access, tree: Option<&Tree>, changes: &[NetChange]) -> Result<Option<Merged>, StoreError> {
-    let (Some(first), Some(last)) = (changes.first(), changes.last()) else {
-        return Ok(tree.cloned().map(Merged::Tree));
-    };
-    let branch = match tree {
-        Some(Tree::Branch(branch)) => branch,
-        Some(Tree::Segment(segment)) => return Ok(change_segment(access, segment, changes)?.map(Merged::Tree)),
-        None => {
-            let items = run::apply(access.shape, &[], changes.iter().map(NetChange::edit))?;
-            return Ok(segment::build(access.shape, &items)?.map(Merged::Tree));
+fn merge_subtree(access: Access, old: Option<Old>, changes: &[NetChange]) -> Result<Option<Subtree>, StoreError> {
+    let (prefix, prefix_bits) = match old {
+        None if changes.is_empty() => return Ok(None),
+        None => return segment::build(access, &run::apply(access.shape, &[], changes.iter().map(NetChange::edit))?),
+        Some(Old::Tree(tree)) if changes.is_empty() => return Ok(Some(Subtree::Tree(tree.clone()))),
+        Some(Old::Tree(Tree::Segment(segment))) => return change_segment(access, segment, changes),
+        Some(Old::Tree(tree)) => (tree.label().prefix, tree.label().prefix_bits),
+        Some(Old::Link { hole, side, .. }) => {
+            (hole.label().prefix, bits::fork(hole.label().prefix, side.label().prefix))
         }
     };
 
-    // A key that strays from the branch's prefix needs a new branch above it.
-    let label = branch.label();
-    let bit = label.agreement(&first.key).min(label.agreement(&last.key));
-    let (left, right) = match &**branch {
-        [left, right] if bit == label.prefix_bits => (Some(left), Some(right)),
-        _ if bits::is_set(label.prefix, bit) => (None, tree),
-        _ => (tree, None),
+    // A key that strays from the prefix needs a new branch above it.
+    let ends = changes.first().into_iter().chain(changes.last());
+    let bit = ends.map(|change| bits::fork(prefix, &change.key)).fold(prefix_bits, usize::min);
+    let in_order = |own, other| if bits::is_set(prefix, bit) { (other, own) } else { (own, other) };
+    let (left, right) = match old {
+        Some(Old::Tree(Tree::Branch(branch))) if bit == prefix_bits => {
+            (Some(Old::Tree(&branch[0])), Some(Old::Tree(&branch[1])))
+        }
+        Some(Old::Tree(Tree::Comb(comb))) if bit == prefix_bits => return change_comb(access, comb, changes),
+        Some(Old::Link { hole, lower_sides, side }) if bit == prefix_bits => {
+            in_order(Some(Old::above(hole, lower_sides)), Some(Old::Tree(side)))
+        }
+        _ => in_order(old, None),
     };
+
     let (for_left, for_right) = changes.split_at(changes.partition_point(|change| !bits::is_set(&change.key, bit)));
     let merge_left = || with_stack(|| merge_subtree(access, left, for_left));
     let merge_right = || with_stack(|| merge_subtree(access, right, for_right));
@@ -62,36 +73,27 @@ fn merge_subtree(access: Access, tree: Option<&Tree>, changes: &[NetChange]) -> 
     }
 }
 
-fn change_segment(access: Access, segment: &Segment, changes: &[NetChange]) -> Result<Option<Tree>, StoreError> {
+fn change_segment(access: Access, segment: &Segment, changes: &[NetChange]) -> Result<Option<Subtree>, StoreError> {
     match segment.change_tail(access, changes)? {
-        Some(changed) => Ok(Some(Tree::Segment(changed))),
+        Some(changed) => Ok(Some(Subtree::Tree(Tree::Segment(changed)))),
         None => segment::rebuild(access, segment, changes),
     }
 }
 
-fn join(access: Access, left: Merged, right: Merged) -> Result<Merged, StoreError> {
-    if let (Some(left), Some(right)) = (left.segments(), right.segments())
-        && left.iter().chain(right).map(|segment| segment.weight).sum::<u32>() < SEGMENT_WEIGHT
-    {
-        return Ok(Merged::Light([left, right].concat()));
+fn change_comb(access: Access, comb: &Comb, changes: &[NetChange]) -> Result<Option<Subtree>, StoreError> {
+    let open = comb.open(access)?;
+    let sides = (0..=open.links.top()).map(|link| open.side(link).map(Tree::Segment));
+    let sides = sides.collect::<Result<Vec<_>, _>>()?;
+    let mut merged = merge_subtree(access, Some(Old::above(&comb.hole, &sides)), changes)?;
+    if let Some(Subtree::Comb(merged)) = &mut merged {
+        merged.reuse(comb, &open.links, &sides);
     }
-    Ok(Merged::Tree(Tree::branch(access.shape, left.into_tree(access)?, right.into_tree(access)?)?))
+    Ok(merged)
 }
 
-impl Merged {
-    /// `None` for a branch, which is always too heavy to be a segment.
-    fn segments(&self) -> Option<&[Segment]> {
-        match self {
-            Self::Tree(Tree::Branch(_)) => None,
-            Self::Tree(Tree::Segment(segment)) => Some(std::slice::from_ref(segment)),
-            Self::Light(segments) => Some(segments),
-        }
-    }
-
-    fn into_tree(self, access: Access) -> Result<Tree, StoreError> {
-        match self {
-            Self::Tree(tree) => Ok(tree),
-            Self::Light(segments) => Ok(Tree::Segment(segment::unite(access, &segments)?)),
-        }
+impl<'a> Old<'a> {
+    /// `hole` with a link above it for each of `sides`.
+    fn above(hole: &'a Tree, sides: &'a [Tree]) -> Self {
+        sides.split_last().map_or(Self::Tree(hole), |(side, lower_sides)| Self::Link { hole, lower_sides, side })
     }
 }

@@ -18,7 +18,7 @@ use troth_model::{Era, Malformed, wire::Reader};
 
 pub const SEGMENT_WEIGHT: u32 = 512;
 pub const FOLD_WEIGHT: u32 = 32;
-const BYTES_PER_WEIGHT: usize = 128;
+pub(crate) const BYTES_PER_WEIGHT: usize = 128;
 
 /// Stands for the newest version of an empty base.
 const BEFORE_ALL_VERSIONS: i64 = i64::MIN;

@@ -132,8 +132,10 @@ impl Writer<'_> {
         self.pages += 1;
         wire::put_varint(self.out, items.len() as u64);
         wire::put_bytes(self.out, &self.seals[start..]);
-        for item in items {
-            wire::put_varint(self.out, item.fork.into());
+        for (n, item) in items.iter().enumerate() {
+            // The first row's fork depends on the run's history. Execution charges by a run's length, which must not.
+            let is_first = self.pages == 1 && n == 0;
+            wire::put_varint(self.out, if is_first { 0 } else { item.fork.into() });
             wire::put_bytes(self.out, item.row);
         }
         Ok(())

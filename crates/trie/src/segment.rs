@@ -11,12 +11,13 @@ mod patch;
 mod tail;
 
 pub use build::{build, rebuild, unite};
-pub use image::{Image, ImageBytes};
+pub use image::{Bundle, Image, ImageBytes};
 pub use patch::Patch;
 pub use tail::{Tail, TailBytes};
 
 use crate::{
     Shape, StoreError,
+    comb::Spine,
     crown::CrownNode,
     file::Location,
     lock,
@@ -34,6 +35,8 @@ pub struct SegmentBody {
     pub base: BaseFacts,
     /// The journal record that describes the segment, once it is saved.
     pub record: AtomicU64,
+    /// Only the stored part of a comb has one.
+    pub spine: Option<Arc<Spine>>,
     /// The journal may change where the rows are kept, but never what they are.
     contents: Mutex<Contents>,
 }
@@ -59,7 +62,7 @@ pub struct Contents {
 
 impl SegmentBody {
     pub fn new(weight: u32, base: BaseFacts, contents: Contents) -> Self {
-        Self { weight, base, record: 0.into(), contents: Mutex::new(contents) }
+        Self { weight, base, record: 0.into(), spine: None, contents: Mutex::new(contents) }
     }
 
     pub fn contents(&self) -> Contents {
@@ -74,6 +77,11 @@ impl SegmentBody {
     /// Where the image is, if there is one and it has been written.
     pub fn image_location(&self) -> Option<Location> {
         self.with_contents(|contents| contents.image.as_ref()?.location())
+    }
+
+    /// Where all that is written of the segment is: its image, and a comb's spine.
+    pub fn locations(&self) -> impl Iterator<Item = Location> {
+        self.image_location().into_iter().chain(self.spine.as_ref().and_then(|spine| spine.image.location()))
     }
 
     /// `contents` must hold the same rows as before.

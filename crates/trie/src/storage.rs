@@ -5,6 +5,7 @@
 
 use crate::{
     Shape, Store, StoreError,
+    comb::{Comb, Links},
     expanded::Expanded,
     file::File,
     ration,
@@ -22,7 +23,7 @@ const USUAL_PART_BYTES: u64 = 8 << 10;
 pub struct Storage {
     pub(crate) file: File,
     pub(crate) budget: MemoryBudget,
-    cache: Cache<(TrieId, Part, Hash), Arc<Expanded>, ByMemory>,
+    cache: Cache<(TrieId, Part, Hash), Cached, ByMemory>,
 }
 
 /// How much memory the tries may use.
@@ -45,6 +46,13 @@ enum Part {
     Top,
     Base,
     Page,
+    Links,
+}
+
+#[derive(Clone)]
+enum Cached {
+    Part(Arc<Expanded>),
+    Links(Arc<Links>),
 }
 
 impl MemoryBudget {
@@ -108,6 +116,26 @@ impl Access<'_> {
         self.cached(Part::Page, base.seal(page), || Ok(base.page(self.shape, page)?))
     }
 
+    pub fn open_links(self, comb: &Comb) -> Result<Arc<Links>, StoreError> {
+        let seal = comb.label().seal;
+        if let Some(Cached::Links(links)) = self.storage.cache.get(&(self.shape.id, Part::Links, seal::hash(seal))) {
+            return Ok(links);
+        }
+        let links = Links::new(self.shape, comb.spine().image.read(&self.storage.file)?, comb.hole.label())?;
+        if links.seal(links.top()) != seal {
+            return Err(self.damaged());
+        }
+        Ok(self.cache_links(links))
+    }
+
+    /// Every write below a comb gives it a new hash, so a new comb is cached at once, and a busy one is never read.
+    pub fn cache_links(self, links: Links) -> Arc<Links> {
+        let key = (self.shape.id, Part::Links, seal::hash(links.seal(links.top())));
+        let links = Arc::new(links);
+        self.storage.cache.insert(key, Cached::Links(links.clone()));
+        links
+    }
+
     fn expand_base(self, loaded: &Loaded) -> Result<Expanded, StoreError> {
         let items = loaded.base(self.shape)?;
         if items.is_empty() {
@@ -125,14 +153,14 @@ impl Access<'_> {
     ) -> Result<Arc<Expanded>, StoreError> {
         ration::enter_page()?;
         let key = (self.shape.id, part, seal::hash(seal));
-        if let Some(expanded) = self.storage.cache.get(&key) {
+        if let Some(Cached::Part(expanded)) = self.storage.cache.get(&key) {
             return Ok(expanded);
         }
         let expanded = Arc::new(expand()?);
         if expanded.seal(expanded.root()) != seal {
             return Err(self.damaged());
         }
-        self.storage.cache.insert(key, expanded.clone());
+        self.storage.cache.insert(key, Cached::Part(expanded.clone()));
         Ok(expanded)
     }
 
@@ -144,8 +172,12 @@ impl Access<'_> {
 #[derive(Clone)]
 struct ByMemory;
 
-impl<K> Weighter<K, Arc<Expanded>> for ByMemory {
-    fn weight(&self, _: &K, expanded: &Arc<Expanded>) -> u64 {
-        (size_of::<K>() + expanded.memory_bytes()) as u64
+impl<K> Weighter<K, Cached> for ByMemory {
+    fn weight(&self, _: &K, cached: &Cached) -> u64 {
+        let bytes = match cached {
+            Cached::Part(expanded) => expanded.memory_bytes(),
+            Cached::Links(links) => links.memory_bytes(),
+        };
+        (size_of::<K>() + bytes) as u64
     }
 }

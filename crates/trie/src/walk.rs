@@ -1,26 +1,35 @@
 //! Reading a trie a node at a time. A reader sees only branches and rows, and not where the segments begin.
 
 use crate::{
-    Root, Shape, Storage, StoreError,
+    CombEffort, Root, Shape, Storage, StoreError,
+    comb::{Comb, OpenComb},
     crown::Tree,
     expanded::{Expanded, Kind},
     ration,
     run::BASE_PAGE_ROWS,
     segment::Segment,
     storage::Access,
+    with_stack,
 };
 use smallvec::{SmallVec, smallvec};
-use std::{cell::Cell, sync::Arc};
+use std::{
+    cell::{Cell, OnceCell},
+    sync::Arc,
+};
 use troth_model::{proof, seal};
 use typed_arena::Arena;
 
 /// A ration counts this many branches of the crown as one page.
 const BRANCHES_PER_PAGE: usize = 16;
+/// The node that is made for a side of a comb, apart from its seal.
+const SIDE_BYTES: usize = 256;
 
 /// Keeps alive the parts of segments that one reader has opened, so that nodes can be plain references.
 pub struct Walk<'a> {
     access: Access<'a>,
     opened: Arena<Arc<Expanded>>,
+    /// Few walks meet a comb, so the others do not pay for these arenas.
+    of_combs: OnceCell<(Arena<OpenComb>, Arena<Segment>)>,
     opened_bytes: Cell<usize>,
     branches_opened: Cell<usize>,
 }
@@ -31,6 +40,8 @@ pub struct Node<'a>(Place<'a>);
 #[derive(Clone, Copy)]
 enum Place<'a> {
     Crown(&'a Tree),
+    Link { comb: &'a Comb, open: &'a OpenComb, link: u16 },
+    Side { comb: &'a Comb, open: &'a OpenComb, link: u16 },
     InSegment { segment: &'a Segment, part: &'a Expanded, node: u16 },
 }
 
@@ -52,15 +63,18 @@ impl<'a> Node<'a> {
     pub fn seal(self) -> &'a [u8] {
         match self.0 {
             Place::Crown(tree) => tree.label().seal,
+            Place::Link { open, link, .. } => open.links.seal(link),
+            Place::Side { open, link, .. } => open.links.side_seal(link),
             Place::InSegment { part, node, .. } => part.seal(node),
         }
     }
 
-    /// The bit of the keys that tells the node's left side from its right, if it is a branch of the crown. Those are the
-    /// nodes that are always in memory.
+    /// The bit of the keys that tells the node's left side from its right, if it is a branch above the segments.
     pub fn crown_bit(self) -> Option<usize> {
         match self.0 {
             Place::Crown(Tree::Branch(branch)) => Some(branch.label().prefix_bits),
+            Place::Crown(Tree::Comb(comb)) => Some(comb.label().prefix_bits),
+            Place::Link { open, link, .. } => Some(open.links.bit(link)),
             _ => None,
         }
     }
@@ -71,26 +85,43 @@ impl<'a> Node<'a> {
     pub fn segment_bytes(self) -> Option<u32> {
         match self.0 {
             Place::Crown(Tree::Segment(segment)) => Some(segment.base.bytes),
+            Place::Side { comb, .. } => Some(comb.stored.base.bytes / u32::from(comb.spine().facts.links)),
             _ => None,
         }
     }
 
+    /// If the node is the top of a comb, what going below it may take. This too follows from the rows alone.
     #[inline]
-    pub fn is_segment(self) -> bool {
-        self.segment_bytes().is_some()
+    pub fn comb_effort(self) -> Option<CombEffort> {
+        match self.0 {
+            Place::Crown(Tree::Comb(comb)) => Some(CombEffort::of(comb)),
+            _ => None,
+        }
+    }
+
+    /// Whether the node is the top of a segment or of a comb, which a walk keeps in memory once it has opened it.
+    #[inline]
+    pub fn is_stored(self) -> bool {
+        matches!(self.0, Place::Crown(Tree::Segment(_) | Tree::Comb(_)) | Place::Side { .. })
     }
 }
 
 impl<'a> Walk<'a> {
     pub fn new(shape: &'a Shape, storage: &'a Storage) -> Self {
         let access = Access { shape, storage };
-        Self { access, opened: Arena::with_capacity(32), opened_bytes: Cell::new(0), branches_opened: Cell::new(0) }
+        Self {
+            access,
+            opened: Arena::with_capacity(32),
+            of_combs: OnceCell::new(),
+            opened_bytes: Cell::new(0),
+            branches_opened: Cell::new(0),
+        }
     }
 
-    /// Another walk of the same trie, whose parts are released when it ends.
-    #[must_use]
-    pub fn detour(&self) -> Self {
-        Self::new(self.access.shape, self.access.storage)
+    /// Runs `read` on another walk of the same trie, whose parts are released when it returns. Detours may be nested as
+    /// deeply as combs are.
+    pub fn detour<T>(&self, read: impl FnOnce(&Self) -> T) -> T {
+        with_stack(|| read(&Self::new(self.access.shape, self.access.storage)))
     }
 
     /// The memory that this walk keeps alive, even if the cache evicts it. Opening a segment keeps all of its rows,
@@ -120,6 +151,9 @@ impl<'a> Walk<'a> {
                     return Ok(Opened::Branch { left, right });
                 }
                 Place::Crown(Tree::Segment(segment)) => node = self.keep(segment, self.access.open_segment(segment)?),
+                Place::Crown(Tree::Comb(comb)) => node = self.open_comb(comb)?,
+                Place::Link { comb, open, link } => return Ok(open_link(comb, open, link)),
+                Place::Side { open, link, .. } => node = self.open_side(open, link)?,
                 Place::InSegment { segment, part, node: at } => match part.kind(at) {
                     Kind::Row => return Ok(Opened::Row(part.row(at))),
                     Kind::Branch { left } => {
@@ -166,9 +200,40 @@ impl<'a> Walk<'a> {
         Ok(())
     }
 
+    fn open_comb<'n>(&'n self, comb: &'n Comb) -> Result<Node<'n>, StoreError> {
+        (0..usize::from(comb.spine().facts.links).div_ceil(BRANCHES_PER_PAGE))
+            .try_for_each(|_| ration::enter_page())?;
+        let open = self.arenas_of_combs().0.alloc(comb.open(self.access)?);
+        self.count_opened(open.links.memory_bytes());
+        Ok(Node(Place::Link { comb, open, link: open.links.top() }))
+    }
+
+    fn open_side<'n>(&'n self, open: &OpenComb, link: u16) -> Result<Node<'n>, StoreError> {
+        let rows_bytes_before = open.rows_memory_bytes();
+        let side = self.arenas_of_combs().1.alloc(open.side(link)?);
+        let part = self.access.open_segment(side)?;
+        self.count_opened(SIDE_BYTES + side.label().seal.len() + open.rows_memory_bytes() - rows_bytes_before);
+        Ok(self.keep(side, part))
+    }
+
+    fn arenas_of_combs(&self) -> &(Arena<OpenComb>, Arena<Segment>) {
+        self.of_combs.get_or_init(|| (Arena::with_capacity(4), Arena::with_capacity(4)))
+    }
+
+    fn count_opened(&self, bytes: usize) {
+        self.opened_bytes.set(self.opened_bytes.get() + bytes);
+    }
+
     fn keep<'n>(&'n self, segment: &'n Segment, part: Arc<Expanded>) -> Node<'n> {
-        self.opened_bytes.set(self.opened_bytes.get() + part.memory_bytes());
+        self.count_opened(part.memory_bytes());
         let part = self.opened.alloc(part);
         Node(Place::InSegment { segment, part, node: part.root() })
     }
+}
+
+fn open_link<'n>(comb: &'n Comb, open: &'n OpenComb, link: u16) -> Opened<'n> {
+    let side = Node(Place::Side { comb, open, link });
+    let below = Node(link.checked_sub(1).map_or(Place::Crown(&comb.hole), |link| Place::Link { comb, open, link }));
+    let (left, right) = if open.links.is_side_on_right(link) { (below, side) } else { (side, below) };
+    Opened::Branch { left, right }
 }

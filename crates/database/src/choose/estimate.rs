@@ -5,6 +5,7 @@
 //! size of a search tree). A row that is added moves a count by one, so a writer must add many to change a plan.
 
 use super::{
+    Step,
     fit::Fit,
     goal::{Columns, Goal},
 };
@@ -68,7 +69,7 @@ impl Estimate {
         position: usize,
         fit: &Fit,
         goal: &Goal,
-        pay: &mut impl FnMut(&Shape) -> Result<(), E>,
+        pay: &mut impl FnMut(&Shape, Step) -> Result<(), E>,
     ) -> Result<(), E> {
         let Some(top) = state.0.roots[position].node() else { return Ok(()) };
         let walk = state.walk(position);
@@ -113,12 +114,15 @@ impl Estimate {
     }
 }
 
-impl<'w, E: From<StoreError>, P: FnMut(&Shape) -> Result<(), E>> Descent<'w, P> {
+impl<'w, E: From<StoreError>, P: FnMut(&Shape, Step) -> Result<(), E>> Descent<'w, P> {
     fn run(mut self, top: Node<'w>) -> Result<(), E> {
         let all_paths = Paths { first: 0, count: PATHS, weight: 1.0 };
         let mut ahead = Vec::from_iter(self.reach(top, 1.0)?.map(|top| (top, all_paths)));
         for _ in 0..OPENED_MAX * 32 / self.goal.size().max(32) {
             let Some((open, paths)) = ahead.pop() else { break };
+            if let Some(comb) = open.node.comb_effort() {
+                (self.pay)(self.walk.shape(), Step::OpenComb(comb))?;
+            }
             let Opened::Branch { left, right } = self.walk.open(open.node)? else { continue };
             // Only a small table is opened below its crown, and there any number that all servers share will do.
             let bit = open.node.crown_bit().unwrap_or(open.rows as usize);
@@ -137,7 +141,7 @@ impl<'w, E: From<StoreError>, P: FnMut(&Shape) -> Result<(), E>> Descent<'w, P> 
     /// Counts a subtree, unless it is to be opened.
     fn reach(&mut self, node: Node<'w>, weight: f64) -> Result<Option<Open<'w>>, E> {
         let layout = self.walk.shape().layout();
-        (self.pay)(self.walk.shape())?;
+        (self.pay)(self.walk.shape(), Step::ReadNode)?;
         layout.read(&mut Reader(self.walk.summary(node)), &mut self.summary).map_err(StoreError::from)?;
         self.estimate.nodes += weight;
         let (matching, undecided) = self.goal.judge(&self.summary);

@@ -6,7 +6,7 @@
 
 use super::work::Work;
 use troth_model::{KEY_BYTES_MAX, seal::HASH_BYTES};
-use troth_trie::{Effort, LookUpEffort, Shape};
+use troth_trie::{CombEffort, Effort, LookUpEffort, Shape};
 
 /// Steps are about a nanosecond each. These forecasts are close to the truth, so they need less of a margin than other
 /// charges, and more of them make a unit.
@@ -22,6 +22,11 @@ const UNITS_TO_SPLIT: u64 = 64;
 const UNITS_TO_SPLIT_PER_PAGE: u64 = 4;
 /// A writer can arrange that one insert splits hundreds of tiny segments off a chain.
 const UNITS_PER_CHAINED_SEGMENT: u64 = 160;
+/// Reading the spine of a comb, and hashing its links.
+const UNITS_TO_OPEN_A_COMB: u64 = 8;
+/// Making new images for a comb, which for a new one means reading up to four segments that the change does not reach.
+const UNITS_TO_WRITE_A_COMB: u64 = 48;
+const COMB_WEIGHT_PER_UNIT: u64 = 8;
 /// Searching a tail and a filter, or a cached base.
 const UNITS_TO_LOOK_UP: u64 = 8;
 /// No path to an integer key is longer. The top of such a path is in the processor's cache.
@@ -30,6 +35,11 @@ const USUAL_DEPTH_MAX: u32 = 64;
 /// Entering a segment whose base takes `bytes`. It may have to be read, decompressed and copied into the cache.
 pub fn of_entering(bytes: u32) -> u64 {
     4 + u64::from(bytes) / 1024
+}
+
+pub fn of_opening(effort: CombEffort) -> u64 {
+    let steps = steps_to_hash(effort.links.into(), effort.seal_bytes.into());
+    UNITS_TO_OPEN_A_COMB * u64::from(effort.combs) + steps / STEPS_PER_UNIT
 }
 
 /// `inserted_bytes` is 0 for a delete.
@@ -52,6 +62,10 @@ pub fn of_change(shape: &Shape, key: &[u8], inserted_bytes: usize, effort: Effor
         + base_steps / STEPS_PER_UNIT
         + effort.split_pages.map_or(0, |pages| UNITS_TO_SPLIT + UNITS_TO_SPLIT_PER_PAGE * u64::from(pages))
         + UNITS_PER_CHAINED_SEGMENT * u64::from(effort.chained_segments)
+        // The links are hashed once to check them, and again with the change.
+        + 2 * of_opening(effort.opened)
+        + UNITS_TO_WRITE_A_COMB * u64::from(effort.combs_written)
+        + u64::from(effort.comb_weight_written) / COMB_WEIGHT_PER_UNIT
 }
 
 /// Each look-up pays for its own path. Were it charged by the trie's longest, one writer could make everybody's dear.
@@ -60,7 +74,7 @@ pub fn of_look_up(key: &[u8], effort: LookUpEffort) -> u64 {
     let deep_nodes = u64::from(effort.depth.saturating_sub(USUAL_DEPTH_MAX));
     let usual_nodes = u64::from(effort.depth.min(USUAL_DEPTH_MAX));
     let path_units = usual_nodes / 8 + if effort.repeats_path { deep_nodes / 16 } else { deep_nodes };
-    UNITS_TO_LOOK_UP + Work::of_bytes(key.len()) + path_units
+    UNITS_TO_LOOK_UP + Work::of_bytes(key.len()) + path_units + of_opening(effort.opened)
 }
 
 /// What a look-up costs in addition if it finds a row. A trie that is a single segment stays cached.

@@ -3,7 +3,7 @@
 use super::{Failure, effort, price::Price, rules, work::Work};
 use crate::{
     State,
-    choose::{self, Sought},
+    choose::{self, Sought, Step},
 };
 use std::sync::Arc;
 use troth_model::{
@@ -34,8 +34,12 @@ pub fn plan(
     let price =
         if let Sought::Conflict(range) = sought { Price::of_range(range) } else { Price::of(sought.condition()) };
     work.charge(Work::of_choice(&schema.shapes[schema.primary(table)].table, price))?;
-    let index =
-        choose::index_to_search(state, table, era, sought, &mut |shape| work.charge(Work::of_visit(shape, price)))?;
+    let index = choose::index_to_search(state, table, era, sought, &mut |shape, step| {
+        work.charge(match step {
+            Step::ReadNode => Work::of_visit(shape, price),
+            Step::OpenComb(comb) => effort::of_opening(comb),
+        })
+    })?;
     Ok((schema.position(table, index, era), price))
 }
 
@@ -136,10 +140,11 @@ impl<M: FnMut(Met) -> Result<Next, Failure>> Visitor<'_, M> {
         let mut ahead = vec![top];
         let mut summary = Summary::default();
         let mut row = Cells::new();
+        let mut is_top = true;
         while let Some(node) = ahead.pop() {
             // A scan can afford to open gigabytes of segments, so it releases each before it goes on to the next.
-            if node.is_segment() && !top.is_segment() {
-                if self.visit(&walk.detour(), node)? == Next::Stop {
+            if !std::mem::take(&mut is_top) && node.is_stored() {
+                if walk.detour(|detour| self.visit(detour, node))? == Next::Stop {
                     return Ok(Next::Stop);
                 }
                 continue;
@@ -151,6 +156,9 @@ impl<M: FnMut(Met) -> Result<Next, Failure>> Visitor<'_, M> {
             }
             if let Some(bytes) = node.segment_bytes() {
                 self.work.charge(effort::of_entering(bytes))?;
+            }
+            if let Some(comb) = node.comb_effort() {
+                self.work.charge(effort::of_opening(comb))?;
             }
             match walk.open(node)? {
                 Opened::Branch { left, right } => ahead.extend([right, left]),

@@ -89,10 +89,7 @@ impl Journal {
         should_park: impl FnOnce(&Contents) -> bool,
     ) -> Result<(), StoreError> {
         let trie = queued.trie as usize;
-        let found = self.saved[trie].descend(&queued.prefix);
-        let Some(segment) = found.filter(|segment| segment.record.load(Relaxed) == queued.record) else {
-            return Ok(());
-        };
+        let Some(segment) = self.saved[trie].find_record(&queued.prefix, queued.record) else { return Ok(()) };
         if segment.with_contents(should_park) {
             self.usage.subtract(segment);
             segment.park(Access { shape: &shapes[trie], storage: &self.storage })?;

@@ -47,14 +47,16 @@ pub struct LogEnd {
 }
 
 impl Log {
-    /// Writes a segment's image if it is new, and a record that describes the whole segment.
+    /// Writes a segment's images if they are new, and a record that describes the whole segment.
     pub fn put(&mut self, file: &File, trie: u32, segment: &Segment) -> Result<(), StoreError> {
         let contents = segment.contents();
         let image = contents.image.as_ref().map(|image| image.write(file)).transpose()?;
+        let spine =
+            segment.spine.as_ref().map(|spine| spine.image.write(file).map(|at| (at, spine.facts))).transpose()?;
         let number = self.next_record;
         self.next_record += 1;
         segment.record.store(number, Relaxed);
-        self.push(file, |out| record::write_put(out, number, trie, segment, &contents, image))
+        self.push(file, |out| record::write_put(out, number, trie, segment, &contents, image, spine))
     }
 
     /// If `after` is `before` with more rows in its tail, records only those rows and returns true.

@@ -8,6 +8,7 @@
 //! ```
 
 use crate::{
+    comb::{Spine, SpineFacts},
     file::{File, Location},
     segment::{BaseFacts, Contents, Image, Patch, Segment, SegmentBody, Tail, TailBytes},
 };
@@ -38,6 +39,8 @@ struct Fields {
     base: BaseFacts,
     image: Option<Location>,
     tail: TailKind,
+    /// Only a comb has one.
+    spine: Option<(Location, SpineFacts)>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -55,6 +58,7 @@ pub fn write_put(
     segment: &Segment,
     contents: &Contents,
     image: Option<Location>,
+    spine: Option<(Location, SpineFacts)>,
 ) {
     let label = segment.label();
     let tail = match contents.tail {
@@ -64,7 +68,7 @@ pub fn write_put(
         Tail::Dirty(_) => TailKind::Dirty,
     };
     let prefix_bits = label.prefix_bits as u16;
-    let fields = Fields { trie, prefix_bits, weight: segment.weight, base: segment.base, image, tail };
+    let fields = Fields { trie, prefix_bits, weight: segment.weight, base: segment.base, image, tail, spine };
     let filter = contents.image.as_ref().map_or(&[][..], |image| &image.filter.0);
     let patch = contents.patch.as_ref().map_or(&[][..], |patch| &patch.0);
     let tail = contents.tail.resident().map_or(&[][..], |tail| &tail.0);
@@ -123,7 +127,8 @@ pub fn read_segment(file: &File, body: &[u8]) -> Result<(usize, Segment), Malfor
     let patch = Some(patch?).filter(|patch| !patch.is_empty()).map(|patch| Patch(patch.into()));
     let filter = filter?;
     let image = fields.image.map(|location| Image::on_disk(file.adopt(location), filter));
-    let body = SegmentBody::new(fields.weight, fields.base, Contents { image, patch, tail });
+    let mut body = SegmentBody::new(fields.weight, fields.base, Contents { image, patch, tail });
+    body.spine = fields.spine.map(|(at, facts)| Arc::new(Spine { image: Image::on_disk(file.adopt(at), &[]), facts }));
     Ok((fields.trie as usize, Segment::new(body, seal?.to_vec(), prefix?, fields.prefix_bits.into())))
 }
 

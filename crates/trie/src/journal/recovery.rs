@@ -10,8 +10,8 @@ use super::{
     superblock::{Recovered, Superblock},
 };
 use crate::{
-    MemoryBudget, Root, Shape, Storage, Store, StoreError, bits, crown::Tree, segment::Segment, storage::Access,
-    waiting::NetChange, with_stack,
+    MemoryBudget, Root, Shape, Storage, Store, StoreError, bits, comb::Comb, crown::Tree, segment::Segment,
+    storage::Access, waiting::NetChange, with_stack,
 };
 use foldhash::{HashMap, HashSet};
 use rayon::prelude::*;
@@ -75,12 +75,12 @@ impl Recovery {
         let mut used = Vec::from_iter(log.locations().chain([superblock.metadata]));
         for segment in tries.iter().flatten() {
             usage.add(segment);
-            used.extend(segment.image_location());
+            used.extend(segment.locations());
         }
         storage.file.free_all_but(&used)?;
 
         let roots = shapes.par_iter().zip(tries).map(|(shape, mut segments)| {
-            segments.par_sort_unstable_by(|one, other| one.label().prefix.cmp(other.label().prefix));
+            segments.par_sort_unstable_by(|one, other| one.label().position().cmp(&other.label().position()));
             (!segments.is_empty()).then(|| build_crown(shape, &segments)).transpose().map(Root)
         });
         let roots = roots.collect::<Result<Vec<_>, _>>()?;
@@ -131,19 +131,25 @@ fn replay(storage: &Storage, shapes: &[Shape], (number, body, appended): Live) -
     Ok((trie, segment))
 }
 
-/// The segments are in key order.
+/// The segments are in pre-order, so a comb comes just before those of its hole.
 fn build_crown(shape: &Shape, segments: &[Segment]) -> Result<Tree, Malformed> {
-    let tree = if let [first, .., last] = segments {
-        let bit = bits::fork(first.label().prefix, last.label().prefix);
-        if segments.iter().any(|segment| segment.label().prefix_bits <= bit) {
-            return Err(Malformed("journal: two segments overlap"));
+    let build = |segments| with_stack(|| build_crown(shape, segments));
+    let tree = match segments {
+        [only] if only.spine.is_none() => Tree::Segment(only.clone()),
+        // The comb's seal is checked against its hole when it is opened.
+        [first, .., last] if first.spine.is_some() && first.label().covers(last.label().prefix) => {
+            Tree::Comb(Arc::new(Comb { stored: first.clone(), hole: build(&segments[1..])? }))
         }
-        let middle = segments.partition_point(|segment| !bits::is_set(segment.label().prefix, bit));
-        let build_side = |segments| with_stack(|| build_crown(shape, segments));
-        let (left, right) = rayon::join(|| build_side(&segments[..middle]), || build_side(&segments[middle..]));
-        Tree::branch(shape, left?, right?)?
-    } else {
-        Tree::Segment(segments[0].clone())
+        [first, .., last] => {
+            let bit = bits::fork(first.label().prefix, last.label().prefix);
+            if segments.iter().any(|segment| segment.label().prefix_bits <= bit) {
+                return Err(Malformed("journal: two segments overlap"));
+            }
+            let middle = segments.partition_point(|segment| !bits::is_set(segment.label().prefix, bit));
+            let (left, right) = rayon::join(|| build(&segments[..middle]), || build(&segments[middle..]));
+            Tree::branch(shape, left?, right?)?
+        }
+        _ => return Err(Malformed("journal: a comb has no hole")),
     };
     tree.label().set_mark(SAVED);
     Ok(tree)

@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 const MAGIC: &[u8] = b"troth segments";
 /// The version of the file's format, and of the rule for a trie's shape.
-const FORMAT: u16 = 4;
+const FORMAT: u16 = 5;
 const CHECKSUM_BYTES: usize = size_of::<u64>();
 
 #[derive(BorshSerialize, BorshDeserialize)]

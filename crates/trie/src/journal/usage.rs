@@ -4,7 +4,9 @@ use crate::{MemoryBudget, StoreError, segment::Segment};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// A segment's node, the branch above it and its image's handle, apart from their seals and prefixes.
-const NODES_BYTES: usize = 272;
+const NODES_BYTES: usize = 280;
+/// What a comb takes in addition: the handle of its spine, and the pointer to its hole.
+const COMB_BYTES: usize = 176;
 /// A record's fixed fields and lengths.
 const RECORD_BYTES: usize = 48;
 
@@ -25,8 +27,9 @@ impl Usage {
         let (filter_bytes, resident_bytes) = segment.with_contents(|contents| {
             (contents.image.as_ref().map_or(0, |image| image.filter.0.len()), contents.resident_bytes())
         });
+        let comb_bytes = if segment.spine.is_some() { COMB_BYTES } else { 0 };
         Self {
-            fixed_bytes: (NODES_BYTES + 2 * label_bytes + filter_bytes) as u64,
+            fixed_bytes: (NODES_BYTES + comb_bytes + 2 * label_bytes + filter_bytes) as u64,
             resident_bytes: resident_bytes as u64,
             record_bytes: (RECORD_BYTES + label_bytes + filter_bytes + resident_bytes) as u64,
         }

@@ -4,6 +4,7 @@ use super::{BaseFacts, Contents, Image, ImageBytes, Patch, Segment, SegmentBody,
 use crate::{
     Shape, StoreError, bits,
     crown::Tree,
+    join::{Subtree, join},
     rule::{self, SEGMENT_WEIGHT},
     run::{self, BASE_PAGE_ROWS, Item, Selection},
     storage::Access,
@@ -17,19 +18,19 @@ use troth_model::Malformed;
 type Reusable<'a> = Option<(&'a Arc<Image>, &'a [Item<'a>])>;
 
 /// The trie of `items`, which may be too heavy for one segment.
-pub fn build(shape: &Shape, items: &[Item]) -> Result<Option<Tree>, Malformed> {
-    (!items.is_empty()).then(|| build_tree(shape, items, None)).transpose()
+pub fn build(access: Access, items: &[Item]) -> Result<Option<Subtree>, StoreError> {
+    (!items.is_empty()).then(|| build_tree(access, items, None)).transpose()
 }
 
 /// Reads a segment, and makes what it becomes after `changes`.
-pub fn rebuild(access: Access, segment: &Segment, changes: &[NetChange]) -> Result<Option<Tree>, StoreError> {
+pub fn rebuild(access: Access, segment: &Segment, changes: &[NetChange]) -> Result<Option<Subtree>, StoreError> {
     let loaded = segment.contents().load(access)?;
     let tail = loaded.tail()?;
     let stored = loaded.stored_base()?;
     let items = with_tail(access.shape, loaded.patched(access.shape, &stored)?, tail.as_ref())?;
     let items = run::apply(access.shape, &items, changes.iter().map(NetChange::edit))?;
     let reusable = loaded.contents.image.as_ref().map(|image| (image, stored.as_slice()));
-    Ok((!items.is_empty()).then(|| build_tree(access.shape, &items, reusable)).transpose()?)
+    (!items.is_empty()).then(|| build_tree(access, &items, reusable)).transpose()
 }
 
 /// Makes one segment, with an image of its own, of neighbours that together are light enough.
@@ -55,14 +56,15 @@ impl Segment {
     /// Moves the tail and the patch out of memory, into an image on disk.
     pub fn park(&self, access: Access) -> Result<(), StoreError> {
         let contents = self.parked_contents(access)?;
-        if let Some(image) = &contents.image {
+        for image in contents.image.iter().chain(self.spine.as_ref().map(|spine| &spine.image)) {
             image.write(&access.storage.file)?;
         }
         self.relocate(contents);
         Ok(())
     }
 
-    fn parked_contents(&self, access: Access) -> Result<Contents, StoreError> {
+    /// The same rows, all in one image.
+    pub fn parked_contents(&self, access: Access) -> Result<Contents, StoreError> {
         let contents = self.contents();
         if contents.patch.is_none() {
             match contents.tail {
@@ -89,14 +91,14 @@ fn with_tail<'a>(shape: &Shape, base: Vec<Item<'a>>, tail: Option<&'a TailBytes>
     run::insert(shape, &base, tail_items.iter().map(|item| item.row))
 }
 
-fn build_tree(shape: &Shape, items: &[Item], reusable: Reusable) -> Result<Tree, Malformed> {
+fn build_tree(access: Access, items: &[Item], reusable: Reusable) -> Result<Subtree, StoreError> {
     if items.len() < SEGMENT_WEIGHT as usize && run::weight(items) < SEGMENT_WEIGHT {
-        return Ok(Tree::Segment(build_segment(shape, items, reusable)?));
+        return Ok(Subtree::Tree(Tree::Segment(build_segment(access.shape, items, reusable)?)));
     }
     let (left, right) = run::split(items);
-    let build_side = |items| with_stack(|| build_tree(shape, items, None));
+    let build_side = |items| with_stack(|| build_tree(access, items, None));
     let (left, right) = rayon::join(|| build_side(left), || build_side(right));
-    Tree::branch(shape, left?, right?)
+    join(access, left?, right?)
 }
 
 fn build_segment(shape: &Shape, items: &[Item], reusable: Reusable) -> Result<Segment, Malformed> {

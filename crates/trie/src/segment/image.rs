@@ -10,7 +10,7 @@ use crate::{
     file::{Extent, File, Location},
     lock,
 };
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use troth_model::{
     Malformed,
     wire::{self, Reader},
@@ -27,6 +27,14 @@ enum Place {
     /// Execution never writes to the disk. Images that are replaced before the next save never reach it.
     Memory(ImageBytes),
     Disk(Extent),
+    /// A side of a comb, by its number. A save gives it an extent of its own only if it has left the comb.
+    InBundle(Arc<Bundle>, u16),
+}
+
+/// The images of a comb's sides, which are stored as one. It is read at most once, however many of them are needed.
+pub struct Bundle {
+    image: Arc<Image>,
+    bytes: OnceLock<ImageBytes>,
 }
 
 /// An uncompressed image.
@@ -38,6 +46,14 @@ impl Image {
         Arc::new(Self { filter, place: Mutex::new(Place::Memory(bytes)) })
     }
 
+    pub fn unfiltered(bytes: ImageBytes) -> Arc<Self> {
+        Self::in_memory(bytes, Filter(Box::default()))
+    }
+
+    pub fn in_bundle(bundle: Arc<Bundle>, position: u16, filter_bits: &[u8]) -> Arc<Self> {
+        Arc::new(Self { filter: Filter(filter_bits.into()), place: Mutex::new(Place::InBundle(bundle, position)) })
+    }
+
     pub fn on_disk(extent: Extent, filter_bits: &[u8]) -> Arc<Self> {
         Arc::new(Self { filter: Filter(filter_bits.into()), place: Mutex::new(Place::Disk(extent)) })
     }
@@ -47,18 +63,19 @@ impl Image {
         let location = match &*lock(&self.place) {
             Place::Memory(bytes) => return Ok(bytes.clone()),
             Place::Disk(extent) => extent.location,
+            Place::InBundle(bundle, position) => return bundle.read(file, *position),
         };
         let compressed = file.read(location)?;
         let bytes = lz4_flex::decompress_size_prepended(&compressed).map_err(|_| Malformed("image"))?;
         Ok(ImageBytes(bytes.into()))
     }
 
-    /// Moves the image from memory to the file, unless it is there already. Only one thread at a time may call this.
+    /// Moves the image to the file, unless it is there already. Only one thread at a time may call this.
     pub fn write(&self, file: &File) -> Result<Location, StoreError> {
-        let bytes = match &*lock(&self.place) {
-            Place::Memory(bytes) => bytes.clone(),
-            Place::Disk(extent) => return Ok(extent.location),
-        };
+        if let Some(location) = self.location() {
+            return Ok(location);
+        }
+        let bytes = self.read(file)?;
         let extent = file.write(lz4_flex::compress_prepend_size(&bytes.0))?;
         let location = extent.location;
         *lock(&self.place) = Place::Disk(extent);
@@ -68,9 +85,26 @@ impl Image {
     /// `None` until the image is written.
     pub fn location(&self) -> Option<Location> {
         match &*lock(&self.place) {
-            Place::Memory(_) => None,
+            Place::Memory(_) | Place::InBundle(..) => None,
             Place::Disk(extent) => Some(extent.location),
         }
+    }
+}
+
+impl Bundle {
+    pub fn new(image: Arc<Image>) -> Arc<Self> {
+        Arc::new(Self { image, bytes: OnceLock::new() })
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.bytes.get().map_or(0, |bytes| bytes.0.len())
+    }
+
+    fn read(&self, file: &File, position: u16) -> Result<ImageBytes, StoreError> {
+        let all = self.bytes.get().cloned().map_or_else(|| self.image.read(file), Ok)?;
+        let mut reader = Reader(&self.bytes.get_or_init(|| all).0);
+        (0..position).try_for_each(|_| reader.bytes().map(drop))?;
+        Ok(ImageBytes(reader.bytes()?.to_vec().into()))
     }
 }
 

@@ -44,7 +44,7 @@ fn repair(mut world: World) -> usize {
             assert!(matches!(read, Err(StoreError::Damaged(_))), "{read:?}");
             let lost = world.state.rows[trie].iter().filter(|(key, _)| damaged.holds(key));
             let lost = Vec::from_iter(lost.map(|(_, row)| row.clone()).rev());
-            let repaired = |rows| world.state.roots[trie].repaired(&world.shapes[trie], &damaged, rows);
+            let repaired = |rows| world.state.roots[trie].repaired(&world.shapes[trie], &world.storage, &damaged, rows);
             assert!(repaired(&lost[1..]).is_none(), "a repair must need every row");
             world.state.roots[trie] = repaired(&lost).unwrap();
             count += 1;

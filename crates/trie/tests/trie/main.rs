@@ -2,6 +2,7 @@
 //!
 //! Random tests run a fixed range of seeds. `SEEDS=10000 cargo test -p troth-trie` runs more.
 
+mod combs;
 mod crashes;
 mod damage;
 mod effort;
@@ -16,11 +17,13 @@ use rayon::prelude::*;
 
 /// Runs `test` for each seed, and names the seed if it fails.
 fn for_each_seed(usual_count: u64, test: impl Fn(u64) + Sync + std::panic::RefUnwindSafe) {
-    (0..seed_count(usual_count)).into_par_iter().for_each(|seed| {
+    seeds(usual_count).into_par_iter().for_each(|seed| {
         assert!(std::panic::catch_unwind(|| test(seed)).is_ok(), "seed {seed} failed");
     });
 }
 
-fn seed_count(usual_count: u64) -> u64 {
-    std::env::var("SEEDS").map_or(usual_count, |count| count.parse().expect("SEEDS is a number"))
+/// The ordinary seeds, and half as many again whose writers choose keys that make combs.
+fn seeds(usual_count: u64) -> Vec<u64> {
+    let count = std::env::var("SEEDS").map_or(usual_count, |count| count.parse().expect("SEEDS is a number"));
+    (0..count).chain(model::FIRST_HOSTILE_SEED..model::FIRST_HOSTILE_SEED + count / 2).collect()
 }

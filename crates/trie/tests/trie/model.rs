@@ -8,6 +8,9 @@ use troth_trie::{Change, Shape};
 /// A trie's rows by their keys.
 pub type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
 
+/// From this seed on, a writer chooses its keys to make combs.
+pub const FIRST_HOSTILE_SEED: u64 = 1_000_000;
+
 const ID: ColumnId = ColumnId(2);
 const AMOUNT: ColumnId = ColumnId(3);
 
@@ -41,13 +44,20 @@ pub struct Writer {
     pub random: StdRng,
     version: i64,
     large_row_share: f64,
+    /// A hostile writer gives each tooth up to this many rows.
+    tooth_rows_max: Option<u64>,
 }
 
 impl Writer {
     pub fn new(seed: u64) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
         let large_row_share = *[0.0, 0.0, 0.002, 0.05].choose(&mut random).unwrap();
-        Self { random, version: 0, large_row_share }
+        let tooth_rows_max = (seed >= FIRST_HOSTILE_SEED).then(|| [1, 3, 12, 80][seed as usize % 4]);
+        Self { random, version: 0, large_row_share, tooth_rows_max }
+    }
+
+    pub fn is_hostile(&self) -> bool {
+        self.tooth_rows_max.is_some()
     }
 
     /// One block's changes to a trie. They are applied to `rows` as well.
@@ -83,7 +93,32 @@ impl Writer {
         changes
     }
 
+    /// A row at the bottom of one of three combs, or in a tooth on either side of it. Only a few rows make a bottom heavy, so
+    /// deletes often let a comb collapse. The bottoms differ in bits that teeth use too, so there are combs above combs.
+    fn hostile_entry(&mut self, shape: &Shape, tooth_rows_max: u64) -> (Vec<u8>, Vec<u8>) {
+        let has_long_ids = shape.table.columns[ID.index()].kind.holds_bytes();
+        let mut id = vec![0x55; if has_long_ids { 40 } else { 8 }];
+        let bits = 8 * id.len();
+        let mut flip = |bit: usize| id[bit / 8] ^= 0x80 >> (bit % 8);
+        [bits / 8, bits / 2].into_iter().take(self.random.random_range(0..3)).for_each(&mut flip);
+        let is_at_bottom = self.random.random_bool(0.1);
+        if !is_at_bottom {
+            flip(self.random.random_range(0..bits - 8));
+        }
+        id[bits / 8 - 1] = self.random.random_range(0..if is_at_bottom { 4 } else { tooth_rows_max }) as u8;
+
+        let is_large = self.random.random_bool(if is_at_bottom { 0.8 } else { self.large_row_share });
+        let large_bytes = if is_at_bottom { [16_000, 33_000, 33_000] } else { [500, 4000, 16_000] };
+        let padding = vec![7; if is_large { *large_bytes.choose(&mut self.random).unwrap() } else { 20 }];
+        let id =
+            if has_long_ids { Cell::Bytes(&id) } else { Cell::Int(i64::from_be_bytes(id[..].try_into().unwrap())) };
+        entry(shape, id, self.version, &padding)
+    }
+
     fn new_entry(&mut self, shape: &Shape) -> (Vec<u8>, Vec<u8>) {
+        if let Some(tooth_rows_max) = self.tooth_rows_max {
+            return self.hostile_entry(shape, tooth_rows_max);
+        }
         let is_large = self.random.random_bool(self.large_row_share);
         let padding_bytes =
             if is_large { *[100, 500, 3000, 20_000, 65_000].choose(&mut self.random).unwrap() } else { 20 };

@@ -1,7 +1,7 @@
 //! The rule for a trie's shape, written as plainly as it can be, with no code in common with the real tries.
 
 use crate::model::Rows;
-use troth_model::{ColumnId, Era, row, seal};
+use troth_model::{ColumnId, Era, Summary, row, seal};
 use troth_trie::{
     Shape,
     rule::{FOLD_WEIGHT, SEGMENT_WEIGHT, weight},
@@ -19,6 +19,59 @@ pub fn nodes(shape: &Shape, rows: &Rows) -> Nodes {
 
 pub fn root_seal(shape: &Shape, rows: &Rows) -> Vec<u8> {
     nodes(shape, rows).into_iter().next().map_or(Vec::new(), |(seal, _)| seal)
+}
+
+/// The seal of the top of each comb, in pre-order.
+pub fn combs(shape: &Shape, rows: &Rows) -> Vec<Vec<u8>> {
+    let entries = Vec::from_iter(rows.iter().map(|(key, row)| (key.as_slice(), row.as_slice())));
+    let mut tops = Vec::new();
+    find_combs(&entries, &mut tops);
+    let seals = nodes(shape, rows);
+    // A subtree is known by its first row and its number of rows.
+    let mut is_top = tops.into_iter().peekable();
+    let mut rows_before = 0;
+    let mut found = Vec::new();
+    for (seal, row) in seals {
+        let count = Summary::count_in(seal::summary(&seal)).unwrap() as usize;
+        if is_top.next_if(|top| (top[0].0, top.len()) == (entries[rows_before].0, count)).is_some() {
+            found.push(seal);
+        }
+        rows_before += usize::from(row.is_some());
+    }
+    found
+}
+
+/// Appends the rows below the top of each comb.
+fn find_combs<'s, 'a>(mut entries: &'s [Entry<'a>], tops: &mut Vec<&'s [Entry<'a>]>) {
+    // The run of links that starts here, each with the weight of its side.
+    let mut links = Vec::new();
+    while weight_of(entries) >= SEGMENT_WEIGHT {
+        let (left, right) = halves(entries);
+        let (side, below) = if weight_of(left) < weight_of(right) { (left, right) } else { (right, left) };
+        if weight_of(side) >= SEGMENT_WEIGHT || weight_of(below) < SEGMENT_WEIGHT {
+            break;
+        }
+        links.push((entries, weight_of(side)));
+        entries = below;
+    }
+    let own_start = tops.len();
+    while !links.is_empty() {
+        let mut weight = 0;
+        let fits = |&&(_, side_weight): &&(_, u32)| {
+            weight += side_weight;
+            weight < 256
+        };
+        let count = links.iter().rev().take_while(fits).count();
+        if count >= 5 {
+            tops.insert(own_start, links[links.len() - count].0);
+        }
+        links.truncate(links.len() - if count >= 5 { count } else { 1 });
+    }
+    if weight_of(entries) >= SEGMENT_WEIGHT {
+        let (left, right) = halves(entries);
+        find_combs(left, tops);
+        find_combs(right, tops);
+    }
 }
 
 fn trie(shape: &Shape, entries: &[Entry]) -> Nodes {

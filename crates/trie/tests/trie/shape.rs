@@ -3,7 +3,7 @@
 use crate::{for_each_seed, model, model::Writer, world::World};
 use rand::RngExt;
 use troth_model::Cell;
-use troth_trie::{Bulk, Change, Draft, MemoryBudget, Root};
+use troth_trie::{Bulk, Change, CombEffort, Draft, MemoryBudget, Opened, Root, Walk};
 
 #[test]
 fn blocks_saves_and_restarts_agree_with_the_reference() {
@@ -55,21 +55,61 @@ fn a_bulk_load_makes_the_trie_that_blocks_made() {
         (0..40).for_each(|_| by_blocks.random_block(&mut writer));
 
         let mut loaded = World::with_random_budget(&mut writer);
-        loaded.state.rows = by_blocks.state.rows;
+        loaded.state.rows = by_blocks.state.rows.clone();
+        let mut counted_bytes = 0;
         for (trie, shape) in loaded.shapes.iter().enumerate() {
             let mut bulk = Bulk::new(shape, &loaded.storage);
             let rows = loaded.state.rows[trie].iter().map(|(key, row)| (key.clone(), Some(row.as_slice().into())));
             for chunk in Vec::from_iter(rows).chunks(writer.random.random_range(1..900)) {
                 bulk.append(chunk.to_vec()).unwrap();
             }
+            counted_bytes += bulk.usage().fixed_bytes;
             loaded.state.roots[trie] = bulk.finish();
             assert!(loaded.state.roots[trie].seal() == by_blocks.state.roots[trie].seal());
+            assert!(
+                charged_facts(&loaded, trie) == charged_facts(&by_blocks, trie),
+                "a state sync would change the charges"
+            );
         }
         loaded.save().unwrap();
+        // Under a tight budget the save parks tails, which then get filters.
+        if loaded.budget.server_bytes == u64::MAX {
+            assert_eq!(counted_bytes, loaded.journal.usage().fixed_bytes);
+        }
         let mut loaded = loaded.restart();
+        for (trie, shape) in loaded.shapes.iter().enumerate() {
+            let mut drafts =
+                [&loaded, &by_blocks].map(|world| Draft::new(shape, &world.storage, &world.state.roots[trie]));
+            for (key, row) in writer.changes(shape, &mut loaded.state.rows[trie].clone()) {
+                let [one, other] = drafts.each_mut().map(|draft| {
+                    let changed_row = row.clone().or_else(|| draft.get(&key).unwrap()).unwrap();
+                    let efforts =
+                        (draft.forecast_change(&key, &changed_row, row.is_none()), draft.forecast_look_up(&key));
+                    draft.set(key.clone(), row.clone());
+                    efforts
+                });
+                assert_eq!(one, other, "a state sync would change the charges");
+            }
+        }
         (0..10).for_each(|_| loaded.random_block(&mut writer));
         loaded.read_all(&loaded.state).unwrap();
     });
+}
+
+/// All that a scan is charged by, for each node down to the segments.
+fn charged_facts(world: &World, trie: usize) -> Vec<(Option<u32>, Option<CombEffort>, Option<usize>)> {
+    let walk = Walk::new(&world.shapes[trie], &world.storage);
+    let mut ahead = Vec::from_iter(world.state.roots[trie].node());
+    let mut facts = Vec::new();
+    while let Some(node) = ahead.pop() {
+        facts.push((node.segment_bytes(), node.comb_effort(), node.crown_bit()));
+        if node.segment_bytes().is_none()
+            && let Opened::Branch { left, right } = walk.open(node).unwrap()
+        {
+            ahead.extend([left, right]);
+        }
+    }
+    facts
 }
 
 #[test]
