@@ -80,6 +80,7 @@ numbers, what failed, and the limits of what was measured.
 | [2027-01-05-segments-with-tails.md](2027-01-05-segments-with-tails.md) | The top of each trie stays in memory, and leaves buffer their newest rows; one file with its own journal; old and new at 45M rows |
 | [2027-01-05-the-segment-store-at-scale.md](2027-01-05-the-segment-store-at-scale.md) | What each of the store's mechanisms earns; larger sizes, an hour of writes, and the peak on a cluster |
 | [2027-01-05-segments-are-charged-and-released.md](2027-01-05-segments-are-charged-and-released.md) | A review of the segment store: unions are charged, readers release segments, and what large tables cost in work units |
+| [2027-01-05-tiny-segments-are-stored-as-combs.md](2027-01-05-tiny-segments-are-stored-as-combs.md) | Runs of tiny segments leave memory, so hostile keys cost at most 23 bytes a row; a charge that depended on a server's history |
 | [2027-01-05-bound-small-bodies-broadcasts-and-credentials.md](2027-01-05-bound-small-bodies-broadcasts-and-credentials.md) | A review of the server's bounds: what was only estimated is measured, and three gaps are closed |
 | [2027-01-05-damaged-segments-are-fetched-by-queries.md](2027-01-05-damaged-segments-are-fetched-by-queries.md) | A damaged segment is rebuilt from a verified query, and checked against its seal |
 | [2027-01-05-state-sync-sorts-as-it-fetches-and-resumes.md](2027-01-05-state-sync-sorts-as-it-fetches-and-resumes.md) | Chained checksums for a state sync's files; the time, memory and disk of a bulk load |
