@@ -1,8 +1,9 @@
 //! Runs of tiny segments are stored as combs, which bounds the memory of the crown whatever the keys.
 
 use crate::{for_each_seed, model, model::Writer, reference, world::World};
+use std::sync::Arc;
 use troth_model::Cell;
-use troth_trie::{Change, MemoryBudget, Opened, Ration, Walk, rule};
+use troth_trie::{Change, MemoryBudget, Opened, Ration, Store, Walk, rule};
 
 /// Execution charges for combs, so servers that disagreed about them would disagree about receipts.
 #[test]
@@ -79,4 +80,23 @@ fn the_way_past_a_comb_neither_reads_nor_writes_its_rows() {
     assert_eq!(spent.reads, 0);
     assert!(world.store.size_bytes() - size_before <= 4096, "only one frame of the journal is new");
     world.restart().assert_right_roots();
+}
+
+/// Damage that a reader meets and a scrub does not find would cost a whole state sync.
+#[test]
+fn a_scrub_finds_damage_in_both_images_of_a_comb() {
+    let mut world = World::new(MemoryBudget::of_cache(0));
+    world.block(Vec::from_iter((0..512).chain((9..30).map(|bit| 1 << bit)).map(|id| world.insert(id, 1))));
+    world.save().unwrap();
+    world.store.sync().unwrap();
+    let mut blocks_of_comb = 0;
+    for offset in (0..world.store.size_bytes()).step_by(4096) {
+        let store = Arc::new(world.store.after_power_loss(0));
+        store.corrupt(offset);
+        let Ok(damaged) = World::recover(store, world.budget, &[&world.state]) else { continue };
+        let found = damaged.state.roots[0].scrub(&damaged.storage).unwrap();
+        assert_eq!(damaged.read_all(&damaged.state).is_ok(), found.is_empty());
+        blocks_of_comb += found.iter().filter(|found| found.holds(&world.insert(1 << 20, 1).0)).count();
+    }
+    assert_eq!(blocks_of_comb, 2);
 }
