@@ -76,6 +76,8 @@ pub struct Forecast {
     new_links: HashSet<(usize, usize)>,
     /// The combs that may be written again, and the sides that may start one.
     rewritten: HashSet<usize>,
+    /// The nodes from which the combs above have been looked for.
+    regrouped: HashSet<usize>,
     looked_in: HashSet<usize>,
     last_looked_in: usize,
 }
@@ -138,13 +140,14 @@ impl Forecast {
             changed.rebuild(access.storage, segment, weight * REHASHED_PER_WEIGHT, &mut effort);
         }
         if deletes {
-            self.unite(access.storage, &path, &mut effort);
+            let still_heavy = self.unite(access.storage, &path, &mut effort);
             self.lighten_side(&path, &mut effort);
+            self.regroup(&path[..still_heavy], &mut effort);
         } else {
             self.add_link_if_stray(&path, key, &mut effort);
-        }
-        if deletes || segment.weight < COMB_WEIGHT || effort.split_pages.is_some() {
-            self.regroup(&path, &mut effort);
+            if segment.weight < COMB_WEIGHT || effort.split_pages.is_some() {
+                self.regroup(&path, &mut effort);
+            }
         }
         effort
     }
@@ -158,11 +161,13 @@ impl Forecast {
 
     /// Adds the work of uniting the segments below those branches of `path` that have become too light. A union hashes
     /// every row again, so deleting from a tiny segment can cost as much as its largest neighbour.
-    fn unite(&mut self, storage: &Storage, path: &[&Tree], effort: &mut Effort) {
-        for &step in path.iter().rev() {
+    ///
+    /// It returns how many steps at the start of `path` stay heavy.
+    fn unite(&mut self, storage: &Storage, path: &[&Tree], effort: &mut Effort) -> usize {
+        for (depth, &step) in path.iter().enumerate().rev() {
             let below: u32 = step.children().iter().map(|child| self.least_weight(child)).sum();
             if below >= SEGMENT_WEIGHT {
-                return;
+                return depth + 1;
             }
             // If a comb's hole is light, any number of its sides may be united with it.
             let sides = step.stored();
@@ -172,6 +177,7 @@ impl Forecast {
                 self.changed(storage, segment).rebuild(storage, segment, segment.weight, effort);
             }
         }
+        0
     }
 
     fn least_weight(&self, tree: &Tree) -> u32 {

@@ -56,13 +56,17 @@ impl Forecast {
         }
     }
 
-    /// Adds the work of writing again the combs in the run of links that ends where `path` does.
+    /// Adds the work of writing again the combs in the run of links that ends where `path` does. Its last step counts as a link.
     pub(super) fn regroup(&mut self, path: &[&Tree], effort: &mut Effort) {
         for (height, &step) in path.iter().rev().enumerate() {
             if height > 0
                 && let [left, right] = step.children()
                 && self.least_weight(left).min(self.least_weight(right)) >= SEGMENT_WEIGHT
             {
+                return;
+            }
+            // A run can have thousands of links, and many changes below it.
+            if !self.regrouped.insert(step.address()) {
                 return;
             }
             for tree in step.children().iter().chain([step]) {
