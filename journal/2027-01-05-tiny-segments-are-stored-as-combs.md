@@ -57,9 +57,9 @@ is an attack too. They were lowered, and a change inside a comb now pays for its
 | | Sequential ids | Random ids |
 |---|--:|--:|
 | Instructions for 20 blocks of 5,000 writes and their saves | +0.6% | +0.7% |
-| Instructions to prove 400 queries of each class | QSEQ | QRAND |
+| Instructions to prove 400 queries of each class | +0.8% | −0.1% |
 | The file's size after those blocks | +0.03% | −0.01% |
-| Reply sizes | RSIZE | RSIZE |
+| Reply bytes of each class, at p50 and p99 | the same | the same |
 
 Most of the added instructions are in the forecast of work. At 4M rows with random ids, the review's inserts, updates and deletes cost exactly the units that they did.
 
