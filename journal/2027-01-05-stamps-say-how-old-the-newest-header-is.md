@@ -27,4 +27,5 @@ A liar can sign an age of zero, and so make every server seem to lag while the c
 | The whole chain is 6 s behind | | 1.003 calls for a query | within the targets |
 
 A liar can still serve headers just under 3 s old. After a real delay of the chain it can serve ones 1.5 s older than it did then, for 20 s.
-Receipts and lookups of past heights are not judged in this way, and nor is the only server that a client knows. No run with real lagging servers has been made.
+Receipts and lookups of past heights are not judged in this way, and nor is the only server that a client knows.
+On real processes, with three liars that repeated old replies, the p99 was 0.32 s and the oldest header 2.99 s (*measured*, one run). No run had real servers that were cut off.
