@@ -48,13 +48,18 @@ no queries, so it cannot say what it costs that nine servers take the queries of
 
 | Other faulty servers, three of each (order first only) | Failed | Write p99 |
 |---|---|---|
-| Equivocating leaders that lead one after another; 2,000 rows/s, 65 µs | 0% | 3.97 s |
-| The same at 5,000 rows/s and 100 µs | 0% | **5.3 s**, which misses the target of 4 |
+| Equivocating leaders that lead one after another; 5,000 rows/s, 100 µs; five seeds | 0% | 2.9-3.3 s. It was 5.3-7.1 before they were [passed over](2027-01-05-pass-over-leaders-that-keep-losing.md) |
 | Costly leaders that lead one after another; 2,000 rows/s, 120 µs | 0% | 5.4 s |
 | Signatures shown to half of the servers only; 5,000 rows/s, 100 µs | 0% | 2.3 s |
 | Blocks that allow no work; 2,000 rows/s, 100 µs | 0% | 1.1 s |
 
-The server did not get smaller. Without tests it had 11,049 lines and 200 named constants, and it has 11,383 and 208. What went is
+| `crates/server/src`, without tests or the search for costly requests | Before (`a12380c`) | Ordering first (`e72d6ca`) | With the reviews' fixes |
+|---|--:|--:|--:|
+| Lines; named constants | 11,003; 182 | 11,337; 190 | not comparable, because TLS and other work came in between |
+| Of those, in consensus, ordering, execution, certification, the relay and gossip | 3,093; 40 | 3,186; 43 | 3,338; 44 |
+| Settings of timing and limits | 24 | 24 | no new one for the chain |
+
+The server did not get smaller. What went is
 previews, early previews, speculative states, judging branches, outlines and block sizing. What came is the exchange of signatures, the
 anchor for state sync, the return of transactions to the mempool, and the naming of leaders.
 
@@ -67,7 +72,7 @@ anchor for state sync, the return of transactions to the mempool, and the naming
 - **A block ends with an empty section for values** that travel beside their hashes. Transactions will name those, so the head needs no field for them.
 - **A new certificate is passed on at once.** Otherwise liars that sign for one leader alone could open its window up to 500 ms before the voters', and have it lose its round.
 - **Signatures and certificates are repeated every 500 ms, always.** Repeating only while no certificate comes would leave out a server for which
-  liars do not sign, while others do get certificates. It costs under 20 KB a second for each server (computed).
+  liars do not sign, while others do get certificates. It costs under 20 KB a second for each server, and passing certificates on costs 30 more (computed).
 - **Only a certificate shows divergence,** and not f + 1 peers that sign another hash. Otherwise f liars could copy the signature of one damaged server, and
   stop all the others. Nothing is lost by waiting, because no answer comes from an uncertified state. The log names each peer that signs another header.
 - **Uncertified states below the newest certificate are dropped,** not only those beyond 64. Otherwise a replay would keep 64 large states in memory.
@@ -90,7 +95,7 @@ anchor for state sync, the return of transactions to the mempool, and the naming
 Those are the runs after the changes to three checks that are listed below. A client that has missed 600,000 headers still catches up in one round trip, for 1,499 bytes more.
 
 Storms now draw the costs of execution that the earlier design did not survive. Their traitors also sign false headers, forge certificates,
-withhold signatures, order costly work, allow no work, and claim that the window is open. Every signature of an honest server is checked against the votes on the wires.
+withhold signatures, order costly work, allow no work, order junk, and claim that the window is open. Every signature of an honest server is checked against the votes on the wires.
 
 | Planted once | Caught by |
 |---|---|
@@ -98,8 +103,15 @@ withhold signatures, order costly work, allow no work, and claim that the window
 | Servers and phones both take 7 signatures for a certificate | 4 of 4 storms with 12 |
 | Nothing is sent again | 8 of 40 storms with 4, and `certification: a_server_that_has_missed_signatures` |
 
-The tests with real processes passed once in full, among them those of state sync, mirrors, wrong clocks and the chaos checker. After the change to the gate, only those of
-rejoining, repair, mirrors, faults and clocks were run again.
+All of `./check` passed on `e72d6ca`. Each fuzz target has since run on its seeds and a few mutations, but not for long. These were added afterwards, with real processes unless marked.
+
+| Case | Test |
+|---|---|
+| A validator has executed a block wrongly; a mirror meets a certified header that is not its own while it is answering | `divergence` |
+| Six kinds of lie at `/v1/anchor`, from three peers of four | `anchors` |
+| A validator votes while its executor waits for the disk. The client moves on, or waits if it has no other | `behind` |
+| No peer has a certificate for the height at which segments are damaged | `segment_repair: a_repair_waits` |
+| The logs name leaders that equivocate, stall or order junk, and no others (simulated) | `simulation/leaders` |
 
 Three checks were changed because they were wrong, and [an independent review](2027-01-05-a-stalled-chain-repeats-its-finalization.md) has since tightened the first.
 
@@ -112,11 +124,10 @@ Three checks were changed because they were wrong, and [an independent review](2
 ## What is left
 
 1. **The comparison on 12 machines,** healthy and with 3 dead, with the query p99 and each server's header age. It should also show whether a round of 1 s is long enough for full blocks on real links.
-2. **An independent review** of the arguments in docs/guarantees.md, and a check of clients' records under faults.
-3. **A faulty leader can fill the block log.** Voters used to refuse a block with an inadmissible transaction, and now cannot tell. Up to 4 MiB in each turn is ordered, gets no receipt, and stays.
-4. **Equivocating leaders in a row** miss the target under full load, as the table shows.
-5. Not tested: divergence in a real process or a mirror (only in the simulation), a liar at `/v1/anchor`, the real client against a real server that is behind (each half is tested against a script),
-   and that the logs name a leader (only the counting is).
-6. Not run on this design: the TypeScript package, the phone app, the bindings, the fuzzers, and the tests of SQL and of the database crate.
-7. A repair of damaged segments asks peers for the saved height, which may now be uncertified. With f other servers down, it waits for one of them.
-8. `pending/backlog.rs` is unchanged, though a simpler rule may now do. docs/performance.md, and the entries on previews, speculative states and the relay, describe the earlier design.
+2. **The slowest servers can fall behind without limit,** and one member can cause it. A client that can reach only them times out. [The review](2027-01-05-a-stalled-chain-repeats-its-finalization.md) has the figures.
+   Slowing the chain for a server that says it lags would let any liar slow it.
+3. **Three leaders in a row that vote but never propose** give a write p99 of 4.3 to 5.2 s under full load.
+4. **A member can fill the block log** with transactions that turn out not to fit. [That needs quotas](2027-01-05-suspend-leaders-that-order-junk.md#what-is-left).
+5. A damaged segment that has changed since the newest certificate waits for the next one. With f other servers down, that means waiting for one of them.
+6. A server that is cut off from its peers reports no lag, since it knows of no newer certificate.
+7. No test has a real validator diverge while it is answering. The one that we harm finds out as it replays, and the mirror's test covers the other case.

@@ -24,7 +24,7 @@ cargo run -p troth-lab --example write_load -- --faulty equivocating --adjacent 
 | An elector that shuffles the leaders for each cycle | 4.3, 4.2, 5.2, 7.0, 3.8 | We expected this to win. But the three still meet about once a minute, which is enough to set the p99 |
 | Shuffled, and a round of 850 ms (seeds 3 to 5) | 4.2, 6.2, 3.0 | misses |
 | Shuffled, and timeouts of 600 and 750 | 3.5, 3.6, 3.4, 5.0, 3.0 | Honest leaders pay: at 150 µs a row, 0.3 to 0.4% of writes failed where none had |
-| **Drop the proposals of leaders that keep losing** | **3.0, 3.2, 3.3, 2.9, 3.3** | chosen |
+| **Drop the proposals of leaders that keep losing** | **3.0, 3.3, 3.3, 2.9, 3.3** | chosen |
 | That, and shuffled (seeds 3 to 5) | 3.1, 2.9, 3.1 | too little for a second mechanism |
 
 An elector that goes by reputation was not tried. The engine requires a pure function of the round, so that must wait for epochs.
@@ -39,16 +39,16 @@ The engine's documentation keeps that answer for cases such as a shutdown. We re
 
 | With the chosen design, at the same load | Write p99 in s |
 |---|---|
-| No faulty server | 2.1, 2.6 (2.1, 2.7 before) |
+| No faulty server | 2.1, 2.7, as before |
 | Three equivocating leaders that are not neighbours | 3.1, 3.2 |
-| Three dead | 3.9, 4.1 |
+| Three dead | 3.9, 4.2 |
 | Three in a row that show their blocks to one half, and sign no header | 3.9, 3.5, 4.7, 4.6, 4.6. As with three dead, the slowest honest machine sets the pace |
 
 No write failed in those runs.
 
 ## What is left
 
-A leader that votes but proposes late, or never, costs 750 ms in each turn. Three in a row should then give about 4.3 s, as rounds of 750 ms did above (not measured).
+A leader that votes but proposes late, or never, costs 750 ms in each turn. Three in a row gave a write p99 of **5.2 and 4.3 s** (measured with a temporary traitor).
 Three that behave for a turn and then strike together cost 3.2 s again. Only shorter timeouts bound that, and an operator whose links allow it can set them.
 
 Testing this showed that the simulation's stalling traitor had never stalled. It withheld the messages that a server needs in order to start voting, and so passed for dead. It now sends those.

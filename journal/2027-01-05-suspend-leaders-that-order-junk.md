@@ -25,15 +25,18 @@ that has not been a member's within the hour, or would be beyond the block's all
 its blocks get a first vote only if they are empty. This is each server's own policy, and no rule of validity, so a restart or a lag cannot make servers disagree about a block.
 
 Two changes keep honest leaders from ordering junk. A leader leaves out what expires before its block's date. A mempool remembers every final block that it has yet to
-execute, and not only the last eight, so that nobody can replay those to a server that lags. Executors now read ahead only for transactions that are admitted and can start within the allowance.
+execute, and not only the last eight, so that nobody can replay those to a server that lags. That was not enough: an independent check paused a real server, replayed eight old transactions to it,
+and had it suspended for 156 s. It screened them against its newest certified state, which stood still while it executed. It now uses the newest executed one. Executors now read ahead only for transactions that are admitted and can start within the allowance.
 
 | For each faulty validator | Before | Now |
 |---|---|---|
 | Junk in every log (*computed*) | 1.4 MB a second | 12.1 MiB, and then 1,000 bytes a second |
 | Final blocks of junk in 30 simulated seconds, at 100 KB each (*measured*) | 30 | 1 |
 
+No honest leader was suspended in 300 storms, nor under twice the load that the simulated machines carry, nor beside costly leaders. Leaders that allow no work were.
+
 ## What is left
 
 A transaction that did not fit because others cost more than their least is not junk. So a faulty leader can still copy waiting transactions in behind costly ones, and a member that helps it can
 supply 4 MiB for each turn. That member could as well fill the state, and a quota for each member must close both. Debts are kept in memory, so a restart forgets them.
-An honest server that lags by over 256 blocks answers from an old state, and could be fed replays. It would then propose empty blocks for up to 70 minutes, while gossip carries its clients' writes to the others.
+An honest server could still take a replay if it executes seven blocks with transactions while it checks that one signature, as it might in a quick replay. It would then propose empty blocks for a second for each KB beyond 64, while gossip carries its clients' writes to the others.

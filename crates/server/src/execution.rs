@@ -103,9 +103,9 @@ impl Executor {
             };
             self.pending.note_left_out(height, transaction, signer);
         }
-        self.pending.note_executed(height);
         self.orderer.observe(block, &executed)?;
-        self.service.note_executed(self.replica.header());
+        self.service.note_executed(self.replica.header(), self.replica.state());
+        self.pending.note_executed(height);
         self.service.feed().push(block);
         self.hand_over(included).await;
         Ok(())

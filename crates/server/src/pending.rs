@@ -23,7 +23,7 @@ pub const TICK: Duration = Duration::from_millis(100);
 const LATE_TICKS: usize = 10;
 /// Gossip that is more blocks behind than this finds its transactions final, and checks nothing.
 const REMEMBERED_BLOCKS: usize = 4;
-/// Only two blocks with transactions can be uncertified, but this server may hear of their certificates late.
+/// A transaction is screened against the newest state, but more blocks may be executed while its signature is checked.
 const EXECUTED_BLOCKS_REMEMBERED: usize = 6;
 
 #[derive(Clone)]

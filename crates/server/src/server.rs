@@ -191,7 +191,7 @@ impl Server {
             return Err(Error::Mismatched(saved.height()));
         }
         tracing::info!(server = seat.number, height = %header.height, "started");
-        service.note_executed(&header);
+        service.note_executed(&header, &saved);
         clock_check.note_final_block(header.time);
         let check = clock_check.clone().run(runtime.child("clock"), service.clone(), clock_probes);
         let checking = runtime.child("clock_check").spawn(|_| check);

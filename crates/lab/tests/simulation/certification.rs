@@ -152,3 +152,20 @@ fn a_certificate_that_one_server_has_reaches_the_others_in_one_hop() {
         }
     });
 }
+
+/// It would order them again, and be suspended for that.
+#[test]
+fn a_server_that_has_executed_far_beyond_its_certificates_takes_no_replays() {
+    Simulation::run(47, 4, async |simulation| {
+        commit(simulation, 3, 0).await;
+        simulation.meddle(Some(Meddling::NoHeadersTo(3)));
+        let notes = Vec::from_iter((1..20).map(|id| simulation.note(id)));
+        for note in &notes {
+            simulation.service(0).offer(note.clone()).unwrap();
+            committed(simulation, 0, note).await;
+        }
+        simulation.wait(SECOND).await;
+        notes.into_iter().for_each(|note| simulation.service(3).offer(note).unwrap());
+        assert_eq!(simulation.service(3).pending(), 0);
+    });
+}
