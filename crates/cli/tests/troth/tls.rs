@@ -203,3 +203,18 @@ fn a_server_closes_connections_that_do_not_finish_a_handshake() {
         assert!(!reply.starts_with(b"HTTP"));
     }
 }
+
+#[test]
+fn requests_and_replies_of_many_records_share_a_connection() {
+    let site = site_with_tls(&["--servers", "1"]);
+    let memo = "m".repeat(900);
+    let insert = |batch: u64| {
+        let row = |n| format!("({}, 1, 7, 'donation', 1, '2026-03-14', '{memo}')", batch * 300 + n);
+        let rows = Vec::from_iter((0..300).map(row)).join(", ");
+        format!("INSERT INTO entries (id, charity, fund, kind, amount, at, memo) VALUES {rows};\n")
+    };
+    site.write("script.sql", (0..8).map(insert).collect::<String>() + &"SELECT memo FROM entries;\n".repeat(2));
+    let output = site.run(&Site::sql_args(&["-f", "script.sql"]));
+    assert_eq!(output.statuses(), [&["committed"; 8][..], &["verified"; 2]].concat(), "{}", output.stderr);
+    assert_eq!(output.lines()[9]["rows"], json!(vec![[memo]; 2400]));
+}
