@@ -90,6 +90,8 @@ numbers, what failed, and the limits of what was measured.
 | [2027-01-05-bound-each-requests-calls.md](2027-01-05-bound-each-requests-calls.md) | A query calls each server once in an overload, and a client no longer looks for a quicker server; what each mechanism earns |
 | [2027-01-05-one-refusal-proves-a-backlog.md](2027-01-05-one-refusal-proves-a-backlog.md) | Validators sign which members they refuse, so a refused write takes one call; no note ends a query |
 | [2027-01-05-stamps-say-how-old-the-newest-header-is.md](2027-01-05-stamps-say-how-old-the-newest-header-is.md) | A client tells a server that lags from a chain that is slow, without its own clock |
+| [2027-01-05-tls-in-the-server.md](2027-01-05-tls-in-the-server.md) | The provider and the key exchange; the CPU and memory of a connection; how certificates are reloaded |
+| [2027-01-05-verify-in-a-worker-and-in-batches.md](2027-01-05-verify-in-a-worker-and-in-batches.md) | A browser verifies off the page's thread; what made the download smaller and a page quicker, and what did not |
 
 A claim is *measured* (we ran it), *computed* (arithmetic or a model), *read* (in the source named), *second-hand*, or
 *recalled* (from memory, and not checked).

@@ -36,6 +36,8 @@ and a test holds it there. There is no room for the next feature.
 
 ## A page
 
+[A later entry](2027-01-05-verify-in-a-worker-and-in-batches.md) keeps the batch after all, and moves this work to a worker.
+
 The target is 15 ms of CPU for a `page`, certificate included, in Chromium slowed 6 times. **It is missed.** `npm run measure -w troth` times
 50 or 100 pages of 100 rows from SQL to objects, each under a new header of 9 signers, less the time in `fetch`. The median of each of three runs,
 in turn, on a quiet machine (*measured*):
