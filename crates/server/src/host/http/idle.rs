@@ -66,7 +66,8 @@ pub async fn serve<F: Future<Output = io::Result<Response>>>(
     let unread: Bytes = loop {
         // It is boxed, so that its size does not stay part of the connection's task.
         let mut http = Box::new(builder().serve_connection(TokioIo::new(&mut stream), service));
-        let ended = poll_fn(|task| match Pin::new(&mut *http).poll(task) {
+        // Nearly always it is the client that closes. A TLS farewell would be sent to nobody, and answered by a reset.
+        let ended = poll_fn(|task| match http.poll_without_shutdown(task) {
             Poll::Pending if activity.take_idle() => Poll::Ready(None),
             polled => polled.map(Some),
         });
