@@ -2,6 +2,7 @@
 //!
 //! Consensus never waits for this. Nothing is executed before it is final, so there is only ever one newest state.
 
+mod priority;
 mod replica;
 mod saver;
 
@@ -64,7 +65,7 @@ impl Executor {
                     self.check_not_stuck(&runtime)?;
                 }
                 Update::Block(block, acknowledgement) => {
-                    self.apply(block.inner(), &runtime).await?;
+                    self.apply(block.inner(), !log.is_empty(), &runtime).await?;
                     self.saving.then_acknowledge(acknowledgement, &runtime).await;
                 }
             }
@@ -73,7 +74,7 @@ impl Executor {
         Ok(())
     }
 
-    async fn apply(&mut self, block: &Block, runtime: &impl Runtime) -> Result<(), Error> {
+    async fn apply(&mut self, block: &Block, is_next_waiting: bool, runtime: &impl Runtime) -> Result<(), Error> {
         let height = block.head().height;
         self.stuck_since = None;
         if let Some(kept) = self.blocks_kept.filter(|_| height.0.is_multiple_of(BLOCKS_BETWEEN_TRIMS)) {
@@ -85,7 +86,7 @@ impl Executor {
         self.clock_check.note_final_block(block.head().time);
 
         let began = runtime.current();
-        let Outcome { executed, included } = self.replica.execute(block)?;
+        let Outcome { executed, included } = priority::run(block, is_next_waiting, || self.replica.execute(block))?;
         let work = executed.total_work();
         let delay = runtime.execution_delay(work);
         if !delay.is_zero() {

@@ -1,0 +1,31 @@
+//! Queries come before execution, for as long as execution keeps up.
+//!
+//! A large block keeps every core busy for tens of milliseconds, and the queries that arrive meanwhile are the slowest
+//! 1%. Consensus does not wait for execution, so execution can wait for them. But in an overload it would then starve,
+//! and an unprivileged thread cannot take back a priority that it has given up. So there are two pools of threads.
+//! See `journal/2027-01-05-queries-come-before-execution.md`.
+
+use rayon::{ThreadPool, ThreadPoolBuilder};
+use std::sync::LazyLock;
+
+use crate::{consensus::Block, scheduling};
+
+/// Such a thread gets a tenth of a core that a query wants.
+const NICENESS: i32 = 10;
+/// A smaller block holds up no query for long.
+const LARGE_BLOCK_BYTES: usize = 64 << 10;
+
+static BACKGROUND: LazyLock<ThreadPool> = LazyLock::new(|| {
+    ThreadPoolBuilder::new()
+        .num_threads(rayon::current_num_threads())
+        .thread_name(|_| "background".into())
+        .start_handler(|_| scheduling::give_way(NICENESS))
+        .build()
+        .expect("the system has a few threads to spare")
+});
+
+/// Calls `execute`, at a low priority if `block` is large and no later block is waiting.
+pub fn run<T: Send>(block: &Block, is_next_waiting: bool, execute: impl FnOnce() -> T + Send) -> T {
+    let bytes: usize = block.transactions().iter().map(crate::consensus::encoded_len).sum();
+    if is_next_waiting || bytes < LARGE_BLOCK_BYTES { execute() } else { BACKGROUND.install(execute) }
+}
