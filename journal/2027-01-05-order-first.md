@@ -56,7 +56,7 @@ no queries, so it cannot say what it costs that nine servers take the queries of
 | `crates/server/src`, without tests or the search for costly requests | Before (`a12380c`) | Ordering first (`e72d6ca`) | With the reviews' fixes |
 |---|--:|--:|--:|
 | Lines; named constants | 11,003; 182 | 11,337; 190 | not comparable, because TLS and other work came in between |
-| Of those, in consensus, ordering, execution, certification, the relay and gossip | 3,093; 40 | 3,186; 43 | 3,338; 44 |
+| Of those, in consensus, ordering, execution, certification, the relay and gossip | 3,093; 40 | 3,186; 43 | 3,370; 46 |
 | Settings of timing and limits | 24 | 24 | no new one for the chain |
 
 The server did not get smaller. What went is
@@ -89,10 +89,10 @@ anchor for state sync, the return of transactions to the mempool, and the naming
 
 | Servers | Storms | Broken promises | Blocks | Confirmed writes | State syncs | Slowest recovery |
 |---|---|---|---|---|---|---|
-| 4 | 5,000 | 0 | 249,821 | 267,693 | 2,756 | under 25 s |
-| 12 | 500 | 0 | 28,055 | 31,026 | 613 | under 25 s |
+| 4 | 5,000 | 0 | 295,306 | 324,492 | 2,739 | under 15 s |
+| 12 | 500 | 0 | 33,465 | 38,078 | 569 | under 20 s |
 
-Those are the runs after the changes to three checks that are listed below. A client that has missed 600,000 headers still catches up in one round trip, for 1,499 bytes more.
+Those ran on `58801fe`, after the reviews' fixes and the changes to the checks that are listed below. They passed at the first attempt, with seeds from 0. A client that has missed 600,000 headers still catches up in one round trip, for 1,499 bytes more.
 
 Storms now draw the costs of execution that the earlier design did not survive. Their traitors also sign false headers, forge certificates,
 withhold signatures, order costly work, allow no work, order junk, and claim that the window is open. Every signature of an honest server is checked against the votes on the wires.
@@ -101,7 +101,7 @@ withhold signatures, order costly work, allow no work, order junk, and claim tha
 |---|---|
 | A header is signed before its block is final | 40 of 40 storms with 4 servers |
 | Servers and phones both take 7 signatures for a certificate | 4 of 4 storms with 12 |
-| Nothing is sent again | 8 of 40 storms with 4, and `certification: a_server_that_has_missed_signatures` |
+| Nothing is sent again (planted again after the reviews' fixes) | 8 of 40 storms with 4, and `certification: a_server_that_has_missed_signatures` |
 
 All of `./check` passed on `e72d6ca`. Each fuzz target has since run on its seeds and a few mutations, but not for long. These were added afterwards, with real processes unless marked.
 

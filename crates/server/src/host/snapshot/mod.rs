@@ -101,8 +101,9 @@ async fn complain(trouble: Option<&Error>) -> Infallible {
         tokio::time::sleep(COMPLAIN_EVERY).await;
         tracing::error!(
             "this server needs a state from its peers, because {trouble}. But they have proven no new block, which takes a \
-             quorum without it. Start those that are down. If too many say this, waiting will not help: stop them, put \
-             back copies of their `data` folders, and start them again"
+             quorum without it. Start those that are down. If too many say this, waiting will not help. Put back their \
+             own newest `data` folders if those exist. Delete nothing: older copies on a third of the servers or more \
+             cannot start the chain again"
         );
     }
 }
