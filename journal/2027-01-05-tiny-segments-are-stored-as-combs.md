@@ -81,4 +81,17 @@ was exactly at its limit. That fork is now written as zero.
 A third of the trie's random cases now have a writer who makes combs. That covers the reference for roots, torn and lost writes, damage in every block, bulk loads and concurrent saves.
 The combs themselves are compared with a second, plain statement of their rule. One longer run of 600 cases for each test (90 for damage and for threads) passed.
 
-Of eight planted bugs, six failed a test and one hung it. The eighth, a scrub that skips a comb's spine, passed, and has a test of its own now.
+Of eight planted bugs, six failed a test and one hung it. The eighth, a scrub that skips a comb's spine, passed, and has a test of its own now, which fails with that bug.
+
+An independent review added a [comparison of work and roots](../crates/database/tests/hand_made/combs.rs) between a validator that executes every block and one that restarts,
+parks its tails and state-syncs. It found no difference.
+
+## A look-up paid for a comb only once
+
+A look-up was charged for opening a comb once in a block, as if the comb then stayed cached. The review took turns among 250 combs with keys of 116 bytes, which a cache
+of 19 MB cannot hold. One transaction of 10,869 look-ups then took 3.8 s of CPU time for 326,000 units, or 11,600 ns a unit.
+Now a draft keeps the combs that it has paid for open, up to 1 MiB of seals, and pays again for any that it has released. Reading ahead, which nobody pays for, skips combs.
+
+The first fix kept only the last comb open, and was an attack itself. With 57 rows around each of two funds, one member put another's funds in combs, and a transaction
+of 5,000 entries that took turns between them went from 345,000 units to over the limit. Even before that fix, each entry paid 36 more units to read its fund's comb.
+That read is now charged once for each key.

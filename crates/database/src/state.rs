@@ -67,4 +67,11 @@ impl State {
         let shape = &self.0.schema.shapes[position];
         self.0.roots[position].find(shape, &self.0.storage, &shape.key.of(like, Era::Live))
     }
+
+    /// Caches that row, if that is cheap.
+    pub(crate) fn read_ahead(&self, table: TableId, like: &[Cell]) -> Result<(), StoreError> {
+        let position = self.0.schema.primary(table);
+        let shape = &self.0.schema.shapes[position];
+        self.0.roots[position].read_ahead(shape, &self.0.storage, &shape.key.of(like, Era::Live))
+    }
 }

@@ -26,9 +26,11 @@
 //! The sides' seals (the *spine*) and their rows are separate images. A reader or a writer on its way to the hole needs
 //! only the spine, so one writer's rows do not slow the paths that pass them.
 
+mod kept;
 mod links;
 mod pack;
 
+pub use kept::KeptCombs;
 pub use links::{Links, OpenComb};
 pub use pack::Unpacked;
 

@@ -67,7 +67,7 @@ impl<'a> Draft<'a> {
     pub fn get(&mut self, key: &[u8]) -> Result<Option<Arc<[u8]>>, StoreError> {
         match self.waiting.get(key) {
             Some(row) => Ok(row.clone()),
-            None => self.root.find(self.access.shape, self.access.storage, key),
+            None => self.root.find_with(self.access, key, &mut self.forecast.kept_combs),
         }
     }
 

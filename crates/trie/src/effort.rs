@@ -9,7 +9,7 @@ pub use combs::CombEffort;
 
 use crate::{
     Root, Storage,
-    comb::COMB_WEIGHT,
+    comb::{COMB_WEIGHT, KeptCombs},
     crown::Tree,
     rule::{self, SEGMENT_WEIGHT},
     segment::{Segment, Tail},
@@ -55,7 +55,7 @@ pub struct LookUpEffort {
     pub repeats_path: bool,
     /// If no earlier look-up has reached this segment, the bytes that finding a row may have to read.
     pub unread_bytes: Option<u32>,
-    /// The comb that could hold the key, unless an earlier look-up has opened it.
+    /// The comb that could hold the key, unless it is still kept open for an earlier look-up.
     pub opened: CombEffort,
 }
 
@@ -80,6 +80,8 @@ pub struct Forecast {
     regrouped: HashSet<usize>,
     looked_in: HashSet<usize>,
     last_looked_in: usize,
+    sought_in_combs: HashSet<Vec<u8>>,
+    pub kept_combs: KeptCombs,
 }
 
 /// What the waiting changes do to one segment.
@@ -216,9 +218,9 @@ impl Forecast {
         let mut effort = LookUpEffort { depth, repeats_path, ..LookUpEffort::default() };
         match found {
             Tree::Comb(comb) if comb.could_hold(key) => {
-                // Each side is cached by itself, so any look-up may have to read the rows again.
-                effort.unread_bytes = Some(segment.base.bytes);
-                if self.looked_in.insert(segment.address()) {
+                // Each side is cached by itself, so the look-up of any new key may have to read the rows again.
+                effort.unread_bytes = self.sought_in_combs.insert(key.to_vec()).then_some(segment.base.bytes);
+                if self.kept_combs.keep(comb) {
                     effort.opened.add(comb);
                 }
             }

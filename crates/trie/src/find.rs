@@ -2,6 +2,7 @@
 
 use crate::{
     Root, Shape, Storage, StoreError,
+    comb::KeptCombs,
     crown::Tree,
     expanded::Kind,
     run,
@@ -13,11 +14,25 @@ use std::sync::Arc;
 impl Root {
     /// The row with this key. In the index of a primary key, a key that is absent seldom takes a read.
     pub fn find(&self, shape: &Shape, storage: &Storage, key: &[u8]) -> Result<Option<Arc<[u8]>>, StoreError> {
-        let access = Access { shape, storage };
+        self.find_with(Access { shape, storage }, key, &mut KeptCombs::default())
+    }
+
+    /// Caches the row with this key, unless it is in a comb. Nobody pays for this, and opening a comb can take hundreds of hashes.
+    pub fn read_ahead(&self, shape: &Shape, storage: &Storage, key: &[u8]) -> Result<(), StoreError> {
+        let Some(Tree::Segment(segment)) = self.descend(key) else { return Ok(()) };
+        find_in(Access { shape, storage }, segment, key).map(drop)
+    }
+
+    pub(crate) fn find_with(
+        &self,
+        access: Access,
+        key: &[u8],
+        kept: &mut KeptCombs,
+    ) -> Result<Option<Arc<[u8]>>, StoreError> {
         match self.descend(key) {
             Some(Tree::Segment(segment)) => find_in(access, segment, key),
             Some(Tree::Comb(comb)) if comb.could_hold(key) => {
-                let open = comb.open(access)?;
+                let open = comb.open_with(kept.links(access, comb)?)?;
                 open.links.descend(key).map_or(Ok(None), |link| find_in(access, &open.side(link)?, key))
             }
             _ => Ok(None),

@@ -21,9 +21,7 @@ impl State {
     /// Caches the rows that a transaction's first updates and deletes name. Statements run one at a time, but this can be done
     /// for a whole block in parallel.
     pub(super) fn cache_replaced_rows(&self, transaction: &Transaction) -> Result<(), StoreError> {
-        replaced(self, transaction)
-            .take(UNPAID_ROWS_MAX)
-            .try_for_each(|(table, like)| self.find(table, &like).map(drop))
+        replaced(self, transaction).take(UNPAID_ROWS_MAX).try_for_each(|(table, like)| self.read_ahead(table, &like))
     }
 }
 

@@ -6,6 +6,7 @@
 //!
 //! `TROTH_SEEDS=100..5000 cargo test -p troth-database --test hand_made` runs other seeds, for a longer search.
 
+mod combs;
 mod generator;
 mod network;
 mod queries;

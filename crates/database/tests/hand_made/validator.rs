@@ -11,6 +11,7 @@ pub struct Validator {
     pub database: Database,
     pub state: State,
     pub threads: ThreadPool,
+    store: Arc<MemoryStore>,
 }
 
 impl Validator {
@@ -18,8 +19,13 @@ impl Validator {
     pub fn new(catalogue: &Catalogue, threads: usize, cache_bytes: u64, build: impl FnOnce(Genesis)) -> Self {
         let store = Arc::new(MemoryStore::default());
         build(Genesis::new(store.clone(), catalogue.clone(), &std::env::temp_dir()).unwrap());
-        let (database, state) = Database::open(store, MemoryBudget::of_cache(cache_bytes)).unwrap();
-        Self { database, state, threads: ThreadPoolBuilder::new().num_threads(threads).build().unwrap() }
+        let (database, state) = Database::open(store.clone(), MemoryBudget::of_cache(cache_bytes)).unwrap();
+        Self { database, state, threads: ThreadPoolBuilder::new().num_threads(threads).build().unwrap(), store }
+    }
+
+    /// Starts again from the last save.
+    pub fn restart(&mut self, budget: MemoryBudget) {
+        (self.database, self.state) = Database::open(self.store.clone(), budget).unwrap();
     }
 
     pub fn finalize(&mut self, state: State, header: &Header, saves: bool) {

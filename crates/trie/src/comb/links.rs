@@ -154,8 +154,12 @@ impl Links {
 impl Comb {
     /// Reads the spine, unless it is cached. The rows are read when one is first needed.
     pub fn open(&self, access: Access) -> Result<OpenComb, StoreError> {
+        Ok(self.open_with(access.open_links(self)?)?)
+    }
+
+    pub fn open_with(&self, links: Arc<Links>) -> Result<OpenComb, Malformed> {
         let rows = self.stored.contents().image.ok_or(Malformed("comb"))?;
-        Ok(OpenComb { links: access.open_links(self)?, rows: Bundle::new(rows) })
+        Ok(OpenComb { links, rows: Bundle::new(rows) })
     }
 }
 
