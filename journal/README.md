@@ -34,9 +34,9 @@ numbers, what failed, and the limits of what was measured.
 | [mirrors.md](mirrors.md) | Mirrors pull runs of blocks from whoever is first, and relay batches of nonces; caches keep GETs |
 | [transactions.md](transactions.md) | Conflicts by ranges, running balances, reading one's own writes, and an ending for every write |
 | [choice.md](choice.md) | Stay with a server that is fast enough; when it is late ask others, within a budget |
-| [overload.md](overload.md) | Servers refuse by how long a request has waited; signed notes let a refused phone give up; a flood and the chain |
+| [overload.md](overload.md) | Replaced by one queue. Servers refuse by how long a request has waited; signed notes let a refused phone give up; a flood and the chain |
 | [serving.md](serving.md) | Lanes for cold and costly queries, priorities, and what a refusal costs |
-| [shares.md](shares.md) | Equal shares of an overloaded thread, so that a flood mostly delays itself |
+| [shares.md](shares.md) | Replaced by one queue. Equal shares of an overloaded thread, so that a flood mostly delays itself |
 | [2027-01-05-evict-the-slowest-and-hold-only-bytes.md](2027-01-05-evict-the-slowest-and-hold-only-bytes.md) | Bounds on memory, connections and peer channels; state sync under attack; a search for costly requests |
 | [scheduling.md](scheduling.md) | Short slices of a core for the threads that others wait for |
 | [query-cost.md](query-cost.md) | Where a server's time for a query goes; bare pages, shared proofs; the size of the cache |

@@ -1,5 +1,7 @@
 # A flood and the other phones: equal shares of a thread
 
+The rules that this entry describes have been replaced by [one queue](2027-01-05-one-queue-for-overload.md).
+
 ## The problem
 
 A thousand connections to each server, each asking a costly query without pause, left 14 of 200 other queries a second answered.
@@ -11,7 +13,7 @@ So an honest query waited behind hundreds, was [refused as late](overload.md), a
 They apply only once a crowd has stood for 500 ms, so the peak pays nothing for them.
 
 - The thread counts the processor time that each connection uses. One that has used over 2 ms more than the others
-  [waits behind all that have not](../crates/server/src/host/http/shares.rs). Those who wait so do not stop the server from accepting.
+  waits behind all that have not. Those who wait so do not stop the server from accepting.
 - A connection that is refused by a full lane loses that allowance.
 - An address at which that befalls over 20 connections a second gets no allowance for its new ones. It is never shut out.
 
