@@ -18,8 +18,8 @@ use utoipa::ToSchema;
 
 use super::{
     Admission, Api,
-    lanes::CHEAP_PAGES,
     openapi::{BINARY, Binary},
+    policy::CHEAP_PAGES,
 };
 use crate::{Refusal, consensus::Log, feed::Excerpt};
 

@@ -15,19 +15,12 @@ use troth_model::{Query, Scan};
 use troth_trie::{Ration, Shortage};
 
 use super::{
+    policy::{CHEAP_PAGES, FEW_ROWS, UNLIMITED_PAGES, USUAL_SCAN_SIZE},
     queue::{Class, Queue, Source},
     threads::Handles,
     turns::Caller,
 };
 use crate::Refusal;
-
-/// What a cheap request may enter. A page of 100 rows takes about 20, and over 200 if no index gives its order.
-pub const CHEAP_PAGES: usize = 256;
-/// One that asks for more rows than this is either short or very long, so less is wasted on finding out which.
-const FEW_ROWS: u64 = 1_000;
-const UNLIMITED_PAGES: usize = 32;
-/// A larger scan costs more at every node, so it gets fewer pages.
-const USUAL_SCAN_SIZE: usize = 32;
 
 pub struct Lanes {
     cold: Arc<Lane>,

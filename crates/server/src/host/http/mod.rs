@@ -46,8 +46,9 @@ use super::{
 use crate::{Limits, Refusal, Service, Timing, settings::millis};
 use connections::Admission;
 use encoded::EncodedRequest;
-use lanes::{CHEAP_PAGES, Lane, Lanes};
+use lanes::{Lane, Lanes};
 use openapi::{BINARY, Binary, Busy, Flags};
+use policy::CHEAP_PAGES;
 use queue::{Class, Source};
 use threads::Handles;
 

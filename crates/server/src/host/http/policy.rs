@@ -18,6 +18,20 @@ pub const CONNECTIONS: u32 = 4096;
 /// However much there is to read, a thread gives a turn for each such span of reading.
 pub const READING_PER_TURN_MAX: Duration = Duration::from_micros(500);
 
+/// What a cheap request may enter. A page of 100 rows takes about 20, and over 200 if no index gives its order.
+pub const CHEAP_PAGES: usize = 256;
+
+/// One that asks for more rows than this is either short or very long, so less is wasted on finding out which.
+pub const FEW_ROWS: u64 = 1_000;
+pub const UNLIMITED_PAGES: usize = 32;
+
+/// A larger scan costs more at every node, so it gets fewer pages.
+pub const USUAL_SCAN_SIZE: usize = 32;
+
+/// A costly query gets a quarter of a core that anything else wants. The other threads keep their priority: lowering it
+/// made every query wait whenever the cores were busy.
+pub const COSTLY_NICENESS: i32 = 5;
+
 /// While so many new connections for each serving thread wait for their first turn, the server accepts no more.
 pub const NEWCOMERS_PER_THREAD: usize = 256;
 

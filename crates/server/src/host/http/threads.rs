@@ -6,11 +6,9 @@ use tokio::{
     sync::oneshot,
 };
 
+use super::policy::COSTLY_NICENESS;
 use crate::scheduling;
 
-/// A costly query gets a quarter of a core that anything else wants. The other threads keep their priority: lowering it
-/// made every query wait whenever the cores were busy.
-const COSTLY_NICENESS: i32 = 5;
 /// They mostly sleep, and a disk serves many reads at once about as fast as one.
 const COLD_THREADS: usize = 32;
 
