@@ -29,7 +29,7 @@ struct Server {
 
 impl Server {
     /// A request whose query string starts with `slow` takes more than an allowance, and than a burst. One for `/large`
-    /// gets a large reply.
+    /// gets a large reply, and one for `/N` a reply of N bytes.
     fn start(limits: Limits) -> Self {
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let listener = runtime.block_on(async { Listener::bind(([127, 0, 0, 1], 0).into()) }).unwrap();
@@ -44,7 +44,7 @@ impl Server {
                 let began = thread_time();
                 while thread_time() - began < BURST + 2 * ALLOWANCE {}
             }
-            vec![0; if uri.path() == "/large" { LARGE_REPLY } else { 2 }]
+            vec![0; if uri.path() == "/large" { LARGE_REPLY } else { uri.path()[1..].parse().unwrap_or(2) }]
         });
         runtime.spawn(serve(listener, vec![desk.clone()], routes, Some(seen_by(0)), limits));
         Self { address, desk, served, _threads: (runtime, threads) }
@@ -186,6 +186,20 @@ fn no_byte_is_lost_when_a_connection_frees_its_buffers() {
         assert!(gets_reply(&client));
         assert_eq!(std::mem::take(&mut *server.served.lock()), ["first", "second", "third", "fourth"]);
     }
+}
+
+#[test]
+fn a_connection_keeps_its_buffers_until_a_slow_reader_has_the_whole_reply() {
+    let server = Server::start(Limits::default());
+    // For some of these sizes, it is the reply's last step that finds the socket full.
+    let clients = Vec::from_iter((1..=64).map(|steps| {
+        let client = server.open_from(1);
+        send(&client, &format!("/{}", steps << 14));
+        client.set_read_timeout(Some(STALL_TIME_MAX)).unwrap();
+        client.peek(&mut [0]).unwrap();
+        client
+    }));
+    assert!(clients.iter().all(gets_reply));
 }
 
 /// It has room for four connections and two large replies, and answers everything with one.
