@@ -41,8 +41,8 @@ the larger one kept 77 and 89% of capacity, and **hedging cost a fifth of the an
 With the old design at 3 times capacity the load ran out of sockets, which accounts for some of the failed writes.
 When donors stayed and shared connections, 6,000 queries a second got 1,041 answers from the old design and 1,718 from the new. The load ran out of sockets in both.
 
-**A cold start.** The same four servers, with two cores each and no quota, went from idle to 6,000 queries and 600 rows a second in 10 s. No request failed, and the p99 was 90 ms on open
-connections and 252 ms on new ones, during the ramp as after it. That is one run, at about a third of each server's share of the peak.
+**A cold start.** The same four servers, with two cores each and no quota, went from idle to 6,000 queries and 600 rows a second in 10 s. No request failed in two runs. The p99 was 91 and 158 ms on open
+connections, and 254 and 462 ms on new ones. That load is about a third of each server's share of the peak.
 
 ## Old and new in a flood
 
