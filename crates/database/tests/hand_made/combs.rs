@@ -19,7 +19,7 @@ const PADDING: ColumnId = ColumnId(5);
 
 const BLOCKS: u64 = 30;
 /// What the crowns may grow by in one block. Tails that take more are parked.
-const SPARE_INDEX_BYTES: u64 = 40_000;
+const SPARE_INDEX_BYTES: u64 = 80_000;
 
 #[test]
 fn work_and_roots_do_not_depend_on_a_validators_history_when_keys_make_combs() {

@@ -1,7 +1,7 @@
 //! Saved bytes that change are noticed, never served, and can be replaced.
 
 use crate::{for_each_seed, model::Writer, world::World};
-use rand::RngExt;
+use rand::{RngExt, seq::SliceRandom};
 use std::sync::{
     Arc,
     atomic::{AtomicUsize, Ordering::Relaxed},
@@ -83,4 +83,40 @@ fn a_folder_is_open_only_once_and_a_shared_file_is_copied_before_it_is_changed()
     let mut byte = [0];
     store.read(0, &mut byte).unwrap();
     assert_eq!(byte, [1]);
+}
+
+#[test]
+fn several_damaged_segments_and_combs_can_be_repaired_in_any_order() {
+    for_each_seed(6, |seed| {
+        let mut writer = Writer::new(seed);
+        let mut world = World::with_random_budget(&mut writer);
+        for _ in 0..25 {
+            world.random_block(&mut writer);
+        }
+        world.save().unwrap();
+        world.store.sync().unwrap();
+        for offset in (2 * BLOCK_BYTES..world.store.size_bytes()).step_by(BLOCK_BYTES as usize) {
+            world.store.corrupt(offset);
+            let is_in_journal = World::recover(world.store.clone(), world.budget, &[&world.state]).is_err();
+            if is_in_journal || writer.random.random_bool(0.3) {
+                // Inverting the byte again puts it back.
+                world.store.corrupt(offset);
+            }
+        }
+
+        let mut world = world.restart();
+        for trie in 0..world.shapes.len() {
+            let mut found = world.state.roots[trie].scrub(&world.storage).unwrap();
+            found.shuffle(&mut writer.random);
+            for damaged in found {
+                let lost = world.state.rows[trie].iter().filter(|(key, _)| damaged.holds(key));
+                let lost = Vec::from_iter(lost.map(|(_, row)| row.clone()));
+                let repaired = world.state.roots[trie].repaired(&world.shapes[trie], &world.storage, &damaged, &lost);
+                world.state.roots[trie] = repaired.unwrap();
+            }
+        }
+        world.save().unwrap();
+        let world = world.restart();
+        world.read_all(&world.state).unwrap();
+    });
 }
