@@ -20,7 +20,9 @@ numbers, what failed, and the limits of what was measured.
 | [replay.md](replay.md) | Replay is bound by the processor, so a server that is far behind takes a snapshot while the chain moves |
 | [simulation.md](simulation.md) | The real server in storms of faults and traitors, from a seed, and the bugs that they found |
 | [2027-01-05-the-simulation-charges-for-execution.md](2027-01-05-the-simulation-charges-for-execution.md) | Unequal machines and slow spells in simulated time; a load of writes, and how many of them fail |
-| [2027-01-05-order-first.md](2027-01-05-order-first.md) | Consensus orders transactions and never waits for execution; headers are signed afterwards. Built and simulated, and not yet compared on real machines |
+| [2027-01-05-order-first.md](2027-01-05-order-first.md) | Consensus orders transactions and never waits for execution; headers are signed afterwards |
+| [2027-01-05-ordering-first-won-on-twelve-machines.md](2027-01-05-ordering-first-won-on-twelve-machines.md) | Both designs of consensus on separate machines, and the commit of the one that lost |
+| [2027-01-05-queries-come-before-execution.md](2027-01-05-queries-come-before-execution.md) | Large blocks run at a low priority while execution keeps up; another allocator gained nothing |
 | [2027-01-05-a-stalled-chain-repeats-its-finalization.md](2027-01-05-a-stalled-chain-repeats-its-finalization.md) | A review of ordering first: a halt, a starved state sync, and the servers that are left behind |
 | [2027-01-05-suspend-leaders-that-order-junk.md](2027-01-05-suspend-leaders-that-order-junk.md) | The executor counts what a leader should never have ordered, and its peers then vote only for its empty blocks |
 | [2027-01-05-pass-over-leaders-that-keep-losing.md](2027-01-05-pass-over-leaders-that-keep-losing.md) | The proposals of up to f leaders are dropped at once; shuffled leaders and shorter timeouts did less |
