@@ -44,8 +44,12 @@ The priority was switched on all twelve servers every 10 s within one run, at 35
 The query is the main job, so execution gives way. That is safe only since [consensus no longer waits for it](2027-01-05-order-first.md).
 
 A fixed low priority would let a flood of queries starve the chain, and an unprivileged thread cannot take its priority back. So there are two pools of threads.
-A block runs in the low one only if no later block is waiting. Blocks under 64 KiB, and the checks of signatures that a vote needs, never do.
-The saver keeps its priority, though the experiment lowered that too. The rule with two pools has been run at the peak, but not against itself switched off.
+A block runs in the low one only if no later block is waiting, and the last large block took under 250 ms. Blocks under 64 KiB, and the checks of signatures that a vote needs, never do.
+The saver keeps its priority, though the experiment lowered that too.
+
+The first rule looked only for a waiting block. But when every server is slow, ordering slows down with them, and no block ever waits. After three servers were killed at the peak,
+the median write then took 2.1 to 4.5 s in the next 10 s, and over 900 writes failed (four runs). With the second condition it took 1.7 s, and one failed (one run).
+Both still [collapsed later](2027-01-05-three-dead-servers-still-collapse-the-peak.md).
 
 ## The wrong guess: the allocator
 

@@ -6,6 +6,7 @@ mod priority;
 mod replica;
 mod saver;
 
+pub use priority::Priority;
 pub use replica::{Outcome, Replica};
 pub use saver::{Saving, saver};
 
@@ -47,6 +48,7 @@ pub struct Executor {
     pub final_height: Height,
     /// By the monotonic clock.
     pub stuck_since: Option<SystemTime>,
+    pub priority: Priority,
 }
 
 impl Executor {
@@ -86,7 +88,8 @@ impl Executor {
         self.clock_check.note_final_block(block.head().time);
 
         let began = runtime.current();
-        let Outcome { executed, included } = priority::run(block, is_next_waiting, || self.replica.execute(block))?;
+        let Outcome { executed, included } =
+            self.priority.run(block, is_next_waiting, || self.replica.execute(block))?;
         let work = executed.total_work();
         let delay = runtime.execution_delay(work);
         if !delay.is_zero() {

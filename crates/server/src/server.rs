@@ -14,7 +14,7 @@ use crate::{
     backlog_notes::NoteExchange,
     certification::Certifier,
     consensus::{Log, Seat},
-    execution::{self, Executor, Replica},
+    execution::{self, Executor, Priority, Replica},
     feed::Feed,
     gossip::{Gossip, Unchecked},
     links,
@@ -234,6 +234,7 @@ impl Server {
             blocks_kept: limits.blocks_kept,
             patience: millis(timing.catch_up_timeout_ms),
             stuck_since: None,
+            priority: Priority::default(),
         };
 
         let (teller, timer) = (gossip.clone(), gossip.clone());

@@ -6,14 +6,22 @@
 //! See `journal/2027-01-05-queries-come-before-execution.md`.
 
 use rayon::{ThreadPool, ThreadPoolBuilder};
-use std::sync::LazyLock;
+use std::{
+    sync::LazyLock,
+    time::{Duration, Instant},
+};
 
-use crate::{consensus::Block, scheduling};
+use crate::{
+    consensus::{Block, encoded_len},
+    scheduling,
+};
 
 /// Such a thread gets a tenth of a core that a query wants.
 const NICENESS: i32 = 10;
 /// A smaller block holds up no query for long.
 const LARGE_BLOCK_BYTES: usize = 64 << 10;
+/// The usual time between blocks. If all servers take longer, no block waits, because ordering slows down with them.
+const SLOW_BLOCK: Duration = Duration::from_millis(250);
 
 static BACKGROUND: LazyLock<ThreadPool> = LazyLock::new(|| {
     ThreadPoolBuilder::new()
@@ -24,8 +32,21 @@ static BACKGROUND: LazyLock<ThreadPool> = LazyLock::new(|| {
         .expect("the system has a few threads to spare")
 });
 
-/// Calls `execute`, at a low priority if `block` is large and no later block is waiting.
-pub fn run<T: Send>(block: &Block, is_next_waiting: bool, execute: impl FnOnce() -> T + Send) -> T {
-    let bytes: usize = block.transactions().iter().map(crate::consensus::encoded_len).sum();
-    if is_next_waiting || bytes < LARGE_BLOCK_BYTES { execute() } else { BACKGROUND.install(execute) }
+/// Chooses the priority of each block.
+#[derive(Default)]
+pub struct Priority {
+    was_slow: bool,
+}
+
+impl Priority {
+    /// Calls `execute`, at a low priority if `block` is large and execution is keeping up.
+    pub fn run<T: Send>(&mut self, block: &Block, is_next_waiting: bool, execute: impl FnOnce() -> T + Send) -> T {
+        if block.transactions().iter().map(encoded_len).sum::<usize>() < LARGE_BLOCK_BYTES {
+            return execute();
+        }
+        let began = Instant::now();
+        let done = if is_next_waiting || self.was_slow { execute() } else { BACKGROUND.install(execute) };
+        self.was_slow = began.elapsed() > SLOW_BLOCK;
+        done
+    }
 }
