@@ -1,8 +1,6 @@
 # Order first, then execute
 
-**This is built, but not decided.** It must first win a comparison with the earlier design on separate machines, with queries, which has
-not been run. The last commit of the earlier design is the parent of the commit that orders first. This entry says what is built, what
-is tested, and what is left.
+This design [won a comparison on twelve machines](2027-01-05-ordering-first-won-on-twelve-machines.md) against the earlier one, which is commit `a431065`.
 
 ## The problem
 
@@ -123,11 +121,9 @@ Three checks were changed because they were wrong, and [an independent review](2
 
 ## What is left
 
-1. **The comparison on 12 machines,** healthy and with 3 dead, with the query p99 and each server's header age. It should also show whether a round of 1 s is long enough for full blocks on real links.
-2. **The slowest servers can fall behind without limit,** and one member can cause it. A client that can reach only them times out. [The review](2027-01-05-a-stalled-chain-repeats-its-finalization.md) has the figures.
+1. **The slowest servers can fall behind without limit,** and one member can cause it. A client that can reach only them times out. [The review](2027-01-05-a-stalled-chain-repeats-its-finalization.md) has the figures.
    Slowing the chain for a server that says it lags would let any liar slow it.
-3. **Three leaders in a row that vote but never propose** give a write p99 of 4.3 to 5.2 s under full load.
-4. **A member can fill the block log** with transactions that turn out not to fit. [That needs quotas](2027-01-05-suspend-leaders-that-order-junk.md#what-is-left).
-5. A damaged segment that has changed since the newest certificate waits for the next one. With f other servers down, that means waiting for one of them.
-6. A server that is cut off from its peers reports no lag, since it knows of no newer certificate.
-7. No test has a real validator diverge while it is answering. The one that we harm finds out as it replays, and the mirror's test covers the other case.
+2. **Three leaders in a row that vote but never propose** give a write p99 of 4.3 to 5.2 s under full load.
+3. **A member can fill the block log** with transactions that turn out not to fit. [That needs quotas](2027-01-05-suspend-leaders-that-order-junk.md#what-is-left).
+4. A damaged segment that has changed since the newest certificate waits for the next one. With f other servers down, that means waiting for one of them.
+5. No test has a real validator diverge while it is answering. The one that we harm finds out as it replays, and the mirror's test covers the other case.

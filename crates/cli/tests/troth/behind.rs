@@ -95,3 +95,15 @@ fn as_the_only_server_in_reach_it_answers_once_it_meets_the_clients_floor_and_li
         write.expect("committed");
     });
 }
+
+/// It knows of no newer certificate, so its lag is zero.
+#[test]
+fn a_server_that_hears_from_no_peer_is_not_ready_and_says_for_how_long() {
+    let mut site = Site::openhand(4);
+    until("server 0 is ready", || status(&site, 0)["ready"] == true);
+    site.kill([1, 2, 3]);
+    until("server 0 has stalled", || status(&site, 0)["stalled_ms"].as_u64() > Some(5000));
+    assert_eq!(status(&site, 0)["ready"], false);
+    (1..4).for_each(|server| site.serve(server));
+    until("server 0 is ready again", || status(&site, 0)["ready"] == true);
+}

@@ -98,6 +98,9 @@ pub struct ServerStatus {
     /// How far it is behind the newest header that it knows a quorum to have signed.
     #[serde(default)]
     pub lag_ms: Option<u64>,
+    /// How long it has had no new header.
+    #[serde(default)]
+    pub stalled_ms: Option<u64>,
     #[serde(default)]
     pub cpu_ms: u64,
     #[serde(default)]

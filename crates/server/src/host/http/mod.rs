@@ -56,17 +56,24 @@ pub use listener::Listener;
 pub use threads::Threads;
 pub use validators::Validators;
 
+/// A server that has had no new header for longer is cut off from its peers, or else the chain has stopped.
+const STALL_MAX: Duration = Duration::from_secs(5);
+
 /// What `GET /v1/status` says. It is a server's own word, for operators and scripts: nothing proves it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
     /// Its number in the committee. A mirror has none.
     #[schema(required)]
     pub server: Option<u16>,
-    /// Whether it has caught up since it started, is not behind by over a second, and its clock is not known to be wrong.
+    /// Whether it has caught up since it started, is not behind by over a second, has had a new header in the last five,
+    /// and its clock is not known to be wrong.
     pub ready: bool,
     /// How much older its newest header is than the newest that it knows a quorum to have signed.
     #[schema(required)]
     pub lag_ms: Option<u64>,
+    /// How long it has had no new header. A server that is cut off knows of no lag, and this shows how far behind it may be.
+    #[schema(required)]
+    pub stalled_ms: Option<u64>,
     /// How far its clock is ahead of its peers' clocks or of the chain, if by over a second either way. A slow clock's
     /// error is negative.
     #[schema(required)]
@@ -224,11 +231,13 @@ fn decode_submission(network: Hash, body: &[u8]) -> Result<(SignedTransaction, E
 async fn status(State(api): State<Arc<Api>>) -> Json<Status> {
     let newest = api.service.newest().ok();
     let header = newest.as_ref().map(|newest| &newest.header);
+    let stall = newest.as_ref().map(|newest| newest.published.elapsed());
     let clock_error_ms = api.service.clock_error_ms();
     Json(Status {
         server: api.server,
-        ready: header.is_some() && !api.service.is_behind() && clock_error_ms.is_none(),
+        ready: stall.is_some_and(|stall| stall <= STALL_MAX) && !api.service.is_behind() && clock_error_ms.is_none(),
         lag_ms: api.service.lag().map(|lag| lag.as_millis() as u64),
+        stalled_ms: stall.map(|stall| stall.as_millis() as u64),
         clock_error_ms,
         certificate_days_left: api.acceptor.certificate_days_left(),
         height: header.map(|header| header.height),
