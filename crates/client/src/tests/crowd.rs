@@ -90,6 +90,7 @@ fn three_bad_servers_leave_the_waits_within_their_targets_and_the_others_evenly_
         assert!(after[0] <= 600 && after[1] <= later_max, "{bad:?}");
         // These two seconds have under 100 new visitors, so their p99 is the worst.
         assert!(turning[0] <= 2100 && turning[1] <= 600, "{bad:?}");
+        assert!(waits(&records, 10..20).iter().all(|&wait| wait <= 600), "{bad:?}");
         assert!(meets_targets(waits(&records, 20..50)), "{bad:?}");
 
         let mut answers = [0; SERVERS];
