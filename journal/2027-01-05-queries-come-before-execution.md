@@ -48,8 +48,9 @@ A block runs in the low one only if no later block is waiting, and the last larg
 The saver keeps its priority, though the experiment lowered that too.
 
 The first rule looked only for a waiting block. But when every server is slow, ordering slows down with them, and no block ever waits. After three servers were killed at the peak,
-the median write then took 2.1 to 4.5 s in the next 10 s, and over 900 writes failed (four runs). With the second condition it took 1.7 s, and one failed (one run).
-Both still [collapsed later](2027-01-05-three-dead-servers-still-collapse-the-peak.md).
+the median write then took 2.1 to 4.5 s in the next 10 s, and over 900 writes failed (four runs with 22 load machines). With the second condition it took 1.7 s, and one failed (one run).
+Both still [collapsed later](2027-01-05-three-dead-servers-still-collapse-the-peak.md). In the next run the low priority was switched off alone. At the healthy peak the query p99 on an open connection
+rose from 351 to 401 ms, and the calls for a query from 1.06 to 1.15. That is one pair of runs, on hosts that were noisy by then.
 
 ## The wrong guess: the allocator
 

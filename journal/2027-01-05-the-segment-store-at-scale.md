@@ -73,23 +73,34 @@ A start took 3 s after the load, and grew with the writes, since it reads the wh
 once most tails are in memory (*computed*). The bulk load took 756 s on 32 cores, with 3.7 GB of memory and no more disk than its result of 78 GB.
 On 8 cores, 25M rows loaded at 703,000 a second, where the target is 500,000.
 
-## A soak of 36 minutes, where an hour was planned
+## An hour of peak writes
 
-One database of 45M rows, capped at 2,925 MB, took 5,000 rows and 4,167 queries a second at commit `965d8bb`. **Its virtual machine was lost after about 55
-minutes, and only the first 36 had been copied off.** Three other machines that ran this benchmark were lost too. We do not know whether their hosts took them back or ran out of memory.
+One database of 45M rows took 5,000 rows and 4,167 queries a second on 4 cores, and so grew to 64M. Both runs kept that pace, on one virtual machine that shared its host.
+An earlier attempt was lost with its machine after 55 minutes.
 
-| Minutes | 2 to 4 | 12 to 14 | 22 to 24 | 32 to 34 | 34 to 36 |
-|---|--:|--:|--:|--:|--:|
-| CPU for a row, µs | 110 | 144 | 113 | 69 | 73 |
-| A query's wait at p99, ms | 5 | 25 | 6 | 2 | 2 |
-| Device reads, KB a row | 1.8 | 1.7 | 1.8 | 1.8 | 2.3 |
-| Device writes, KB a row | 1.7 | 1.8 | 1.9 | 1.9 | 2.3 |
-| Resident memory, MB | 1,613 | 1,847 | 1,996 | 2,136 | 2,149 |
-| Disk, bytes a row, with history and receipts | 168 | 181 | 193 | 203 | 204 |
+The first run was capped at 2,925 MB, which is 65 bytes a row at the start and only 45 at the end. The second had [combs](2027-01-05-tiny-segments-are-stored-as-combs.md),
+and 4,130 MB, which is 65 bytes a row at the end.
 
-Every lap wrote all its rows, and the times follow the machine's noise. But the run does not show that nothing drifts. Memory was still rising as
-tails filled their share. The last lap's rise in reads and writes is probably the start of parking, and the hour was meant to show where that settles.
-**The soak must be repeated.**
+| Minute | Cap, MB | 2 | 16 | 30 | 44 | 60 |
+|---|--:|--:|--:|--:|--:|--:|
+| A query's wait at p99, ms | 2,925 | 10 | 7 | 7 | 19 | **485** |
+| | 4,130 | 7 | 14 | 9 | 9 | 7 |
+| A block at p99, ms | 2,925 | 205 | 148 | 168 | **365** | **378** |
+| | 4,130 | 157 | 285 | 233 | 239 | 190 |
+| CPU for a row, µs | 2,925 | 142 | 126 | 140 | 173 | 177 |
+| | 4,130 | 120 | 135 | 136 | 127 | 121 |
+| Device reads; writes, KB a row | 2,925 | 1.9; 1.7 | 1.9; 1.9 | 1.9; 2.0 | **3.2; 2.7** | **3.8; 3.0** |
+| | 4,130 | 1.5; 1.7 | 1.4; 1.9 | 1.5; 2.0 | 1.5; 1.7 | 1.5; 1.7 |
+| Resident memory, MB | 2,925 | 1,460 | 1,770 | 1,945 | 2,153 | 2,167 |
+| | 4,130 | 1,618 | 1,872 | 2,127 | 2,312 | **2,485** |
+| Disk, GB, with history and receipts | 4,130 | 7.7 | 9.3 | 10.9 | 12.3 | 14.2 |
+
+**Neither run is flat in everything.** A loaded database starts with its tails parked, and they fill their third of the memory at about 50 bytes for each new row.
+
+- With room for them, waits, CPU and the disk's traffic do not drift, but memory was still rising after the hour: from 35 to 39 bytes a row.
+- Without room, memory levels off from minute 40, as the budget says it must. Parking then begins, and the server gets slower: reads double, and blocks take twice as long.
+  The query p99 was 15 to 67 ms in those laps, apart from the one of 485.
+- Each new row takes about 370 bytes of disk with its receipt, throughout. The average over all rows rises from 168 to 224 only because the loaded rows have no receipts.
 
 ## The peak on a cluster
 
