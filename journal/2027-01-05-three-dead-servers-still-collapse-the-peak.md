@@ -29,6 +29,7 @@ Each is one run of 50,000 queries and 5,000 rows a second, unless it says otherw
 | The same with execution never at a low priority | 22 | 3,000 a second |
 | **40,000 queries a second,** for 110 s | 22 | **All answered, and none failed.** The p99 was 257 ms and 590 |
 | The same for 10 minutes, while two survivors each lost over a core | 22 | It worsened for 70 s, fell to under 3,000 a second, and answered 5,400 with all twelve back |
+| **30,000 queries a second,** for 225 s | 22 | **All answered, and none failed.** The p99 was 170 ms and 545, which meets the targets |
 
 Two more runs with later hedges collapsed too, and are left out because their records are incomplete. The first two rows differ from the rest in the load machines and in the hour too, so they do not show that the earlier client is better.
 

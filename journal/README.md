@@ -23,7 +23,7 @@ numbers, what failed, and the limits of what was measured.
 | [2027-01-05-order-first.md](2027-01-05-order-first.md) | Consensus orders transactions and never waits for execution; headers are signed afterwards |
 | [2027-01-05-ordering-first-won-on-twelve-machines.md](2027-01-05-ordering-first-won-on-twelve-machines.md) | Both designs of consensus on separate machines, and the commit of the one that lost |
 | [2027-01-05-queries-come-before-execution.md](2027-01-05-queries-come-before-execution.md) | Large blocks run at a low priority while execution keeps up; another allocator gained nothing |
-| [2027-01-05-three-dead-servers-still-collapse-the-peak.md](2027-01-05-three-dead-servers-still-collapse-the-peak.md) | Not fixed: hedged requests and retries fill the network with new connections. Eleven runs, the mechanism, and what to try next |
+| [2027-01-05-three-dead-servers-still-collapse-the-peak.md](2027-01-05-three-dead-servers-still-collapse-the-peak.md) | Not fixed: hedged requests and retries fill the network with new connections. Twelve runs, the mechanism, and what to try next |
 | [2027-01-05-an-independent-check-after-ordering-first.md](2027-01-05-an-independent-check-after-ordering-first.md) | What real clients saw under faults, over TLS, checked against each promise |
 | [2027-01-05-a-stalled-chain-repeats-its-finalization.md](2027-01-05-a-stalled-chain-repeats-its-finalization.md) | A review of ordering first: a halt, a starved state sync, and the servers that are left behind |
 | [2027-01-05-suspend-leaders-that-order-junk.md](2027-01-05-suspend-leaders-that-order-junk.md) | The executor counts what a leader should never have ordered, and its peers then vote only for its empty blocks |
