@@ -49,10 +49,19 @@ impl Reading {
         let timeout = self.time.begin_page(timeout)?;
         let faults = client.certifier.trust().committee().faults();
         let Some(turns) = self.shares.turns(client.choice.servers(), faults)? else { return Ok(None) };
+        // Errands that overlap can each catch the server that the other relied on.
+        if turns.iter().all(|turn| matches!(turn, Turn::Never)) {
+            let failures = self.warrant.iter().flat_map(|warrant| warrant.failures.clone()).collect();
+            return if self.requests.is_empty() { Err(Error::Refused(Failures(failures))) } else { Ok(None) };
+        }
 
         // Its first server is chosen here, so that the next errand does not choose the same.
         let place = |server: usize| Some((0, turns[server].rank(false)?));
         let first = may_overlap.then(|| client.choice.pick(now.steady, &place)).flatten();
+        // Each further errand takes a server of its own, so the caller's loop ends whatever the turns are.
+        if self.requests.iter().any(|request| request.server == first) {
+            return Ok(None);
+        }
         if let Some(server) = first {
             self.shares.reserve(server, turns[server].bytes_max());
             // The shared state may have moved on by the time that the reply comes.
