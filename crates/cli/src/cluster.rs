@@ -88,7 +88,7 @@ struct Contents {
     /// A table's first rows, under a header line. May be repeated
     ///
     /// A column that the file lacks takes its default. An empty field is NULL; in a column that is NOT NULL it is the
-    /// default, or else empty text. "" is always empty text.
+    /// default, or else empty text. "" is empty text, or empty bytes.
     #[arg(long, value_name = "TABLE=CSV")]
     load: Vec<Load>,
 }

@@ -1,5 +1,7 @@
 //! A CSV file as the rows of one table. Its first line names the columns, and the others take their defaults.
 
+#[cfg(test)]
+mod against_postgres;
 mod records;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -33,20 +35,30 @@ impl<'a, R: Read> Rows<'a, R> {
     pub fn advance(&mut self) -> Result<bool> {
         if self.places.is_empty() {
             ensure!(self.records.advance()?, "the file is empty; its first line must name the columns");
-            self.places = places(self.records.fields(), self.table)?;
+            self.places = places(self.records.fields()?, self.table)?;
         }
         self.records.advance()
     }
 
     /// A value for each declared column. An error is this row's alone.
     pub fn row(&mut self) -> Result<&[Value]> {
-        let (got, wanted) = (self.records.fields().len(), self.places.len());
+        match (self.read_row(), self.records.last_line()) {
+            (Ok(()), _) => Ok(&self.row),
+            (Err(why), last) if last == self.line() => Err(why),
+            // Two stray quotes can make one record of many lines, and none of those lines may go unnamed.
+            (Err(why), last) => Err(why.context(format!("the record that ends on line {last}"))),
+        }
+    }
+
+    fn read_row(&mut self) -> Result<()> {
+        let fields = self.records.fields()?;
+        let (got, wanted) = (fields.len(), self.places.len());
         ensure!(got == wanted, "there are {got} fields, and the header has {wanted}; quote a field that holds a comma");
-        for (field, &place) in self.records.fields().zip(&self.places) {
+        for (field, &place) in fields.zip(&self.places) {
             let column = &self.table.declared()[place];
             self.row[place] = value(field, column).with_context(|| format!("column {}", column.name))?;
         }
-        Ok(&self.row)
+        Ok(())
     }
 
     /// Where the row starts, counted from 1.
@@ -77,8 +89,8 @@ fn places<'a>(header: impl Iterator<Item = Option<&'a [u8]>>, table: &Table) -> 
 
 fn value(field: Option<&[u8]>, column: &Column) -> Result<Value> {
     let is_text = matches!(column.kind, Type::Text { .. });
-    // Some programs quote every field, so "" means nothing unless text is wanted.
-    match field.filter(|field| is_text || !field.is_empty()) {
+    // Some programs quote every field, so "" means nothing unless the type has an empty value.
+    match field.filter(|field| !field.is_empty() || column.kind.parse_literal("").is_some()) {
         Some(field) => {
             let text = str::from_utf8(field).map_err(|_| anyhow!("this is not UTF-8; save the file as UTF-8"))?;
             column.kind.parse(text).map_err(anyhow::Error::msg)

@@ -5,6 +5,7 @@
 
 mod progress;
 mod record;
+mod unchanged;
 
 use crate::{
     connect,
@@ -23,6 +24,7 @@ use std::{
 };
 use troth_client::{Limits, Outcome, Phone};
 use troth_model::{Ending, Hash, SecretKey, SignedTransaction, Statement, TableId};
+use unchanged::Unchanged;
 
 /// So many rounds in a row in which everything expired mean that the network is taking no writes.
 const IDLE_ROUNDS_MAX: u32 = 3;
@@ -30,7 +32,8 @@ const IDLE_ROUNDS_MAX: u32 = 3;
 #[derive(clap::Args)]
 #[command(
     after_help = "Bad lines are listed on stdout and passed over, and make the exit code 1. Put the mended lines in a \
-    new file.\nAfter an interruption, run the same command again: no row is lost or written twice.\n\
+    new file.\nIf stray quotes hide where a record ends, the import names its line and stops there. Put that line and \
+    all later ones in the new file.\nAfter an interruption, run the same command again: no row is lost or written twice.\n\
     Lines may commit out of order, but one is called bad only once all those before it have been settled."
 )]
 pub struct Args {
@@ -63,6 +66,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     // An import goes by what the file holds, so that a moved file is resumed and a changed one is not.
     let (mut file, mut identity) = (files::open(&args.file)?, blake3::Hasher::new());
     identity.update(&network.id.0).update(&key.public().0).update(&id.0.to_be_bytes());
+    let before_file = identity.clone();
     identity.update_reader(&file).with_context(|| format!("cannot read {name}"))?;
     file.rewind().with_context(|| format!("cannot read {name} a second time; give a file, not a pipe"))?;
     let (record, progress) = Record::open(&args.connect.home()?, &identity.finalize().to_hex())?;
@@ -73,7 +77,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
     let style = ProgressStyle::with_template("{msg} {wide_bar} {percent}%, {eta} left").expect("the template is sound");
     let bar = ProgressBar::new(file.metadata()?.len()).with_style(style).with_finish(ProgressFinish::AndClear);
-    let mut rows = Rows::new(bar.wrap_read(file), table);
+    let mut rows = Rows::new(bar.wrap_read(Unchanged::new(file, before_file, identity.finalize())), table);
     let mut import = Import { phone, network: network.id, key, table: id, record, progress, bar };
     let ended = tokio::runtime::Runtime::new()?.block_on(import.all(&mut rows));
     import.bar.finish_and_clear();
@@ -89,7 +93,7 @@ impl Import {
         let (mut has_more, mut idle_rounds) = (Ok(true), 0);
         loop {
             if matches!(has_more, Ok(true)) {
-                has_more = self.read(rows);
+                has_more = self.read(rows)?;
             }
             let round = self.sign_round().await?;
             // Nothing is sent before this, and every bad line so far has been printed.
@@ -105,11 +109,15 @@ impl Import {
         }
     }
 
-    /// Reads until there is enough for a round, and says whether the file has more.
-    fn read(&mut self, rows: &mut Rows<impl Read>) -> Result<bool> {
+    /// Reads until there is enough for a round, and says whether the file has more, or why it cannot be read on.
+    ///
+    /// The outer error is a bad line that could not be printed. The progress must then not be stored, or no run would name it.
+    fn read(&mut self, rows: &mut Rows<impl Read>) -> io::Result<Result<bool>> {
         while self.progress.wants_more() {
-            if !rows.advance().with_context(|| format!("line {}, and nothing after it was read", rows.line()))? {
-                return Ok(false);
+            let has_more =
+                rows.advance().with_context(|| format!("line {}, and nothing after it was read", rows.line()));
+            if !matches!(has_more, Ok(true)) {
+                return Ok(has_more);
             }
             let line = rows.line();
             if line > self.progress.last_line {
@@ -117,7 +125,7 @@ impl Import {
                 self.progress.take(line, row).into_iter().try_for_each(|line| self.print(line))?;
             }
         }
-        Ok(true)
+        Ok(Ok(true))
     }
 
     async fn sign_round(&mut self) -> Result<Vec<SignedTransaction>> {

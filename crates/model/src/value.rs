@@ -87,8 +87,7 @@ impl Type {
         }
     }
 
-    /// Reads a value as it is written in a CSV file, which may also hold unix seconds, and hex without `\x`.
-    /// The error says how to write one.
+    /// Reads a value as it is written in a CSV file, which may also hold unix seconds. The error says how to write one.
     pub fn parse(&self, text: &str) -> Result<Value, String> {
         if text.contains('\0') {
             return Err("this holds a NUL byte, which no text may: remove it".into());
@@ -96,9 +95,13 @@ impl Type {
         let word = text.trim();
         let value = match self {
             Self::Time | Self::TimeWithoutZone if let Ok(seconds) = word.parse() => {
+                // 20260301, 260301, 2026, 202603011200 and a spreadsheet's 46082 are dates to whoever wrote them.
+                let is_padded = word.len() > 1 && word.starts_with('0');
+                if is_padded || matches!(seconds, 1_000..100_000_000 | 100_000_000_000..) {
+                    return Err(format!("{text:?} may be a date or a unix time: write it as in 2026-03-01T12:00:00Z"));
+                }
                 time::checked(seconds).map(Value::Int)
             }
-            Self::Bytes => hex::decode(word.strip_prefix("\\x").unwrap_or(word)).ok().map(Value::Bytes),
             _ => self.parse_literal(text),
         };
         value.ok_or_else(|| format!("{text:?} is not a {self}: write {}", self.spelling()))

@@ -1,0 +1,21 @@
+# Q1: an import dropped the rows after a carriage return
+
+**How it showed.** Of a file whose lines end in a carriage return alone, `troth import` stored one row and exited with 0. In other files, a stray
+carriage return cut a field short, and what followed it on that line vanished.
+
+**Cause.** `csv-core` ends a record at a carriage return, but counts only line feeds. The import tells records apart by their lines, so it took the
+later ones for those of an earlier run.
+
+**Fix.** A strict reader of our own replaces `csv-core`, which cannot report an error. Every record starts on a later line than the last one ended on.
+A carriage return alone ends a line if the header ended so, and otherwise makes its line bad.
+
+Three more ways to lose a record in silence were found and closed:
+
+- An empty line in a file of one column, which is how NULL is written, was passed over. It is now a bad line.
+- If a bad line could not be printed, the import still recorded it as reported, so no later run named it.
+- If the file was cut short during the import, its torn last line was stored. The import now hashes what it reads, and fails at the end if the file has changed.
+
+**Tests.** In `import`: `lines_that_end_in_a_carriage_return`, `a_stray_carriage_return`, `a_bad_line_that_could_not_be_printed` and `a_file_that_is_cut_short`.
+`csv/against_postgres.rs` reads 5,000 randomly damaged files. Every line must be accounted for, and PostgreSQL's `COPY` must read the same rows.
+
+**Cost.** An import hashes its file twice. A line feed outside quotes always ends a line, also among lines that end in CR LF, where `COPY` refuses the file.
