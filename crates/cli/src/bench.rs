@@ -24,7 +24,7 @@ use troth_lab::{
     openhand::{self, Keys, Rules},
     workload::{Class, Ids, Ledger, Scale},
 };
-use troth_server::Addresses;
+use troth_server::{Addresses, Extras};
 
 #[derive(clap::Args)]
 #[command(after_help = "A local run keeps its data under TMPDIR, and removes it.\n\
@@ -331,10 +331,8 @@ fn found(
     tls: bool,
     interrupt: &Interrupt,
 ) -> Result<ExitCode> {
-    openhand::found(dir, ledger, rules, addresses, interrupt)?;
     let mirrors = Vec::from_iter(mirrors.into_iter().map(|mirror| mirror.http));
-    let network = troth_server::add_mirrors(dir, &mirrors)?;
-    cluster::describe(dir, &if tls { troth_server::enable_tls(dir)? } else { network })?;
+    cluster::describe(dir, &openhand::found(dir, ledger, rules, addresses, &Extras { mirrors, tls }, interrupt)?)?;
     let (dir, seed, rows) = (dir.display(), ledger.seed(), ledger.scale().rows);
     let ids = if ledger.scale().ids == Ids::Random { " --ids random" } else { "" };
     show::note(&format!(

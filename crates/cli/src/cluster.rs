@@ -23,7 +23,7 @@ use troth_lab::{
     openhand,
 };
 use troth_model::{Catalogue, Network};
-use troth_server::{Addresses, Plan};
+use troth_server::{Addresses, Extras, Plan};
 use troth_sql::Schema;
 
 const SERVERS: usize = 12;
@@ -107,11 +107,7 @@ fn up(Up { dir, servers, mirrors, port, tls, liars, contents }: &Up, interrupt: 
     if !network_file.exists() {
         let (voters, mirrors) =
             cluster::loopback_with_mirrors(port.unwrap_or(PORT), servers.unwrap_or(SERVERS), mirrors.unwrap_or(0))?;
-        found(dir, voters, contents, interrupt)?;
-        troth_server::add_mirrors(dir, &mirrors)?;
-        if *tls {
-            troth_server::enable_tls(dir)?;
-        }
+        found(dir, voters, &Extras { mirrors, tls: *tls }, contents, interrupt)?;
     } else if servers.or(*mirrors).is_some()
         || port.is_some()
         || *tls
@@ -149,8 +145,7 @@ fn up(Up { dir, servers, mirrors, port, tls, liars, contents }: &Up, interrupt: 
 }
 
 fn init(Init { dir, servers, tls, contents }: Init, interrupt: &Interrupt) -> Result<()> {
-    let network = found(&dir, servers, &contents, interrupt)?;
-    describe(&dir, &if tls { troth_server::enable_tls(&dir)? } else { network })
+    describe(&dir, &found(&dir, servers, &Extras { mirrors: Vec::new(), tls }, &contents, interrupt)?)
 }
 
 /// Says what to do with a network that was founded for separate machines.
@@ -167,13 +162,19 @@ pub fn describe(dir: &Path, network: &Network) -> Result<()> {
     Ok(())
 }
 
-fn found(dir: &Path, servers: Vec<Addresses>, contents: &Contents, interrupt: &Interrupt) -> Result<Network> {
+fn found(
+    dir: &Path,
+    servers: Vec<Addresses>,
+    extras: &Extras,
+    contents: &Contents,
+    interrupt: &Interrupt,
+) -> Result<Network> {
     let catalogue = catalogue(&contents.schema)?;
     let sources = contents.load.iter().map(|load| load.open(&catalogue)).collect::<Result<Vec<_>>>()?;
     let progress = load::progress_bar(&sources);
     let (members, member_name) = (openhand::MEMBERS, openhand::MEMBER_NAME.into());
     let plan = Plan { catalogue: catalogue.clone(), members, member_name, servers };
-    troth_server::found(dir, plan, |genesis| {
+    troth_server::found_with(dir, plan, extras, |genesis| {
         sources.into_iter().try_for_each(|source| source.pour(genesis, &progress, interrupt))?;
         load::follow(genesis, &progress);
         anyhow::Ok(())

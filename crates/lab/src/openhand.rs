@@ -10,7 +10,7 @@ use std::{
 use troth_client::{Outcome, Phone, Selected, Unsent};
 use troth_database::{Genesis, GenesisError};
 use troth_model::{Catalogue, Height, Network, SecretKey, Version};
-use troth_server::{Addresses, Plan};
+use troth_server::{Addresses, Extras, Plan};
 use troth_sql::{Command, Schema, SqlError};
 
 pub const SCHEMA: &str = include_str!("../../../examples/openhand/schema.sql");
@@ -72,10 +72,11 @@ pub fn found(
     ledger: &Ledger,
     rules: Rules,
     servers: Vec<Addresses>,
+    extras: &Extras,
     interrupt: &Interrupt,
 ) -> Result<Network, OpenhandError> {
     let plan = Plan { catalogue: catalogue(rules), members: MEMBERS, member_name: MEMBER_NAME.into(), servers };
-    troth_server::found(dir, plan, |genesis| fill_before_first_block(genesis, ledger, interrupt))
+    troth_server::found_with(dir, plan, extras, |genesis| fill_before_first_block(genesis, ledger, interrupt))
 }
 
 /// Builds the state that [`found`] built, in a server's folder that came without its data.

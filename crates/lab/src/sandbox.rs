@@ -9,6 +9,7 @@ use crate::{
 use std::path::Path;
 use tempfile::TempDir;
 use troth_model::Network;
+use troth_server::Extras;
 
 /// A local cluster on free ports and in a temporary folder. Dropping it leaves no process and no file.
 pub struct Sandbox {
@@ -48,11 +49,7 @@ impl Sandbox {
     ) -> Result<Self, OpenhandError> {
         let (dir, ports) = (TempDir::with_prefix("troth-").map_err(OpenhandError::Scratch)?, Ports::reserve()?);
         let (voters, mirrors) = cluster::loopback_with_mirrors(ports.first(), servers, mirrors)?;
-        openhand::found(dir.path(), ledger, rules, voters, interrupt)?;
-        troth_server::add_mirrors(dir.path(), &mirrors)?;
-        if tls {
-            troth_server::enable_tls(dir.path())?;
-        }
+        openhand::found(dir.path(), ledger, rules, voters, &Extras { mirrors, tls }, interrupt)?;
         let keys = Keys::read(&dir.path().join("keys"))?;
         let mut cluster = Cluster::start(binary, dir.path())?;
         cluster.wait_until_ready(interrupt)?;

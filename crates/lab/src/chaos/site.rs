@@ -17,7 +17,7 @@ use std::{
 use tokio::{runtime::Handle, time::timeout};
 use troth_client::Servers;
 use troth_model::{Network, ServerAddress};
-use troth_server::Plan;
+use troth_server::{Extras, Plan};
 
 const POLL: Duration = Duration::from_millis(100);
 
@@ -55,8 +55,8 @@ impl Site {
             member_name: openhand::MEMBER_NAME.into(),
             servers: addresses.clone(),
         };
-        troth_server::found(dir, plan, |_| Ok::<_, OpenhandError>(()))?;
-        let network = troth_server::add_mirrors(dir, &mirrors).map_err(OpenhandError::from)?;
+        let extras = Extras { mirrors, tls: false };
+        let network = troth_server::found_with(dir, plan, &extras, |_| Ok::<_, OpenhandError>(()))?;
 
         let door = |server: &ServerAddress| runtime.block_on(Relay::start(host(&server.url)));
         let (doors, mut links) = (network.servers.iter().map(door).collect::<io::Result<Vec<_>>>()?, Vec::new());

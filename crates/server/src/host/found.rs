@@ -16,8 +16,14 @@ use troth_trie::DiskStore;
 use super::{
     address::Address,
     folder::{self, Folder, Settings, cannot},
+    mirror::add_mirrors,
+    tls::enable_tls,
 };
 use crate::{Error, Limits, Timing, peer_keys};
+
+const DRAFT_PREFIX: &str = ".troth-founding-";
+/// The folder within a draft that becomes the network's.
+const DRAFT_NETWORK: &str = "network";
 
 pub struct Plan {
     pub catalogue: Catalogue,
@@ -26,6 +32,15 @@ pub struct Plan {
     /// What a member is called: with `school`, the keys are `keys/school-N.key`.
     pub member_name: String,
     pub servers: Vec<Addresses>,
+}
+
+/// What a founding makes beside the servers' folders and the members' keys.
+#[derive(Default)]
+pub struct Extras {
+    /// Where phones reach each mirror, as `HOST:PORT`. Each gets a folder.
+    pub mirrors: Vec<String>,
+    /// A private certificate authority, and a certificate for each server and mirror.
+    pub tls: bool,
 }
 
 /// Where others reach one server. Each is `HOST:PORT`, and the host may be a name.
@@ -41,6 +56,16 @@ pub struct Addresses {
 pub fn found<E: From<Error>>(
     dir: &Path,
     plan: Plan,
+    first_rows: impl FnOnce(&mut Genesis) -> Result<(), E>,
+) -> Result<Network, E> {
+    found_with(dir, plan, &Extras::default(), first_rows)
+}
+
+/// Like [`found`]. The extras are made before the rename too, so no crash leaves a network that lacks them.
+pub fn found_with<E: From<Error>>(
+    dir: &Path,
+    plan: Plan,
+    extras: &Extras,
     first_rows: impl FnOnce(&mut Genesis) -> Result<(), E>,
 ) -> Result<Network, E> {
     let (peers, https) = parse_addresses(&plan.servers)?;
@@ -78,6 +103,8 @@ pub fn found<E: From<Error>>(
     let copied = (1..peers.len()).into_par_iter().try_for_each(copy);
     copied.map_err(cannot("copy the first state within", dir))?;
     folder::write_network(&draft.network(), &network)?;
+    let network = add_mirrors(&draft.network(), &extras.mirrors)?;
+    let network = if extras.tls { enable_tls(&draft.network())? } else { network };
     draft.publish()?;
     Ok(network)
 }
@@ -170,6 +197,8 @@ fn new_key() -> SecretKey {
 /// A network's folder in the making. It is removed unless it is published.
 struct Draft<'a> {
     temporary: tempfile::TempDir,
+    /// Tells other foundings that this one is alive.
+    _lock: File,
     destination: &'a Path,
 }
 
@@ -183,14 +212,20 @@ impl<'a> Draft<'a> {
         let create = || {
             let destination = std::path::absolute(destination)?;
             let parent = destination.parent().unwrap_or(&destination);
-            fs::create_dir_all(parent)?;
-            tempfile::Builder::new().prefix(".troth-founding-").tempdir_in(parent)
+            create_synced(parent)?;
+            remove_dead_drafts(parent);
+            let temporary = tempfile::Builder::new().prefix(DRAFT_PREFIX).tempdir_in(parent)?;
+            let lock = File::open(&temporary)?;
+            lock.lock()?;
+            fs::create_dir(temporary.path().join(DRAFT_NETWORK))?;
+            Ok((temporary, lock))
         };
-        Ok(Self { temporary: create().map_err(cannot("create", destination))?, destination })
+        let (temporary, _lock) = create().map_err(cannot("create", destination))?;
+        Ok(Self { temporary, _lock, destination })
     }
 
     fn network(&self) -> PathBuf {
-        self.temporary.path().join("network")
+        self.temporary.path().join(DRAFT_NETWORK)
     }
 
     fn server(&self, number: usize) -> PathBuf {
@@ -205,6 +240,28 @@ impl<'a> Draft<'a> {
             File::open(self.destination.join(".."))?.sync_all()
         };
         publish().map_err(cannot("create", self.destination))
+    }
+}
+
+/// Creates the missing folders of an absolute path, and syncs the name of each.
+fn create_synced(path: &Path) -> io::Result<()> {
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
+    create_synced(parent)?;
+    fs::create_dir_all(path)?;
+    File::open(parent)?.sync_all()
+}
+
+/// A founding that was killed leaves its draft, which may be large. One that cannot be removed hinders no other founding.
+fn remove_dead_drafts(parent: &Path) {
+    for entry in fs::read_dir(parent).into_iter().flatten().flatten() {
+        // A draft is locked before anything is put into it.
+        let is_draft = entry.file_name().to_string_lossy().starts_with(DRAFT_PREFIX);
+        if is_draft
+            && entry.path().join(DRAFT_NETWORK).is_dir()
+            && File::open(entry.path()).is_ok_and(|draft| draft.try_lock().is_ok())
+        {
+            drop(fs::remove_dir_all(entry.path()));
+        }
     }
 }
 

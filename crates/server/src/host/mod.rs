@@ -17,11 +17,10 @@ mod sockets;
 pub mod tls;
 mod usage;
 
-pub use found::{Addresses, Plan, found, rebuild_genesis};
+pub use found::{Addresses, Extras, Plan, found, found_with, rebuild_genesis};
 pub use http::{Status, cors};
 pub use memory::fit_to_memory;
-pub use mirror::{Mirror, add_mirrors};
+pub use mirror::Mirror;
 pub use run::run;
 pub use sockets::make_room_for_sockets;
-pub use tls::enable_tls;
 pub use usage::{Usage, cpu_time, disk_bytes};

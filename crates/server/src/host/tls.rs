@@ -5,7 +5,7 @@ mod files;
 mod reload;
 mod undecrypted;
 
-pub use authority::enable_tls;
+pub(super) use authority::enable_tls;
 pub use files::Files;
 
 use rustls::{ServerConfig, server::NoServerSessionStorage};

@@ -45,7 +45,7 @@ impl Settings {
     }
 }
 
-/// Lists mirrors at these `HOST:PORT`s in the `network.json` of a network that was just founded in `dir`, after its
+/// Lists mirrors at these `HOST:PORT`s in the `network.json` of the draft of a network in `dir`, after its
 /// voters. Each gets a folder, `mirror-N`, with a copy of that file and of the first state. N is its place in the list.
 pub fn add_mirrors(dir: &Path, addresses: &[String]) -> Result<Network, Error> {
     let path = dir.join(NETWORK);

@@ -15,7 +15,7 @@ mod readings;
 mod upstreams;
 mod writes;
 
-pub use folder::add_mirrors;
+pub(super) use folder::add_mirrors;
 
 use futures::future::{self, Either};
 use std::{

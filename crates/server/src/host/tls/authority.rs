@@ -23,7 +23,7 @@ const AUTHORITY_DAYS: u32 = 3650;
 const SERVER_DAYS: u32 = 730;
 const SERVER_SETTINGS: &str = "\n[tls]\ncertificate = \"tls/certificate.pem\"\nkey = \"tls/key.pem\"\n";
 
-/// Switches the network that was just created in `dir` to TLS. It makes an authority in `dir/tls`, issues a certificate
+/// Switches the draft of a network in `dir` to TLS. It makes an authority in `dir/tls`, issues a certificate
 /// to each server and mirror, and rewrites every `network.json` with `https://` URLs and that authority as a root.
 pub fn enable_tls(dir: &Path) -> Result<Network, Error> {
     let mut network: Network = parse(&dir.join(NETWORK), |text| serde_json::from_str(text))?;
