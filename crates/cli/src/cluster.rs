@@ -1,7 +1,8 @@
-//! `troth cluster up` and `troth cluster init`.
+//! `troth cluster`: founding a network, and running one on this machine.
 
 mod liars;
 mod load;
+mod parties;
 
 pub use liars::help as liar_help;
 
@@ -16,6 +17,7 @@ use std::{
     thread,
     time::Duration,
 };
+use troth_database::Genesis;
 use troth_lab::{
     Interrupt,
     cluster::{self, Cluster, PEER_PORT_OFFSET},
@@ -39,8 +41,12 @@ pub struct Args {
 enum Command {
     /// Run a network on this machine until Ctrl-C. It is founded on first use, and resumed afterwards
     Up(Up),
-    /// Found a network for separate machines: write one folder to copy to each, and run there with `troth serve`
+    /// Found a network for separate machines: from the parties' public keys, or for a trial with keys made here
     Init(Init),
+    /// Check a founding from public keys, and write the folder of your own server, to run with `troth serve`
+    Join(parties::Join),
+    /// Check that a founding from public keys holds what was agreed on, and gives a member its own key and no other
+    Check(parties::Check),
 }
 
 #[derive(clap::Args)]
@@ -67,10 +73,12 @@ struct Up {
 
 #[derive(clap::Args)]
 struct Init {
-    /// Where to write network.json, the members' keys and the servers' folders
+    /// Where to write network.json. With --server, also the members' keys and a folder to copy to each server
     dir: PathBuf,
+    #[arg(long, value_name = "FILE", help = parties::HELP, conflicts_with_all = ["servers", "tls"])]
+    parties: Option<PathBuf>,
     /// Where phones reach a server, on port 7400 unless given. Its peers reach it 50 ports above. Give one for each
-    #[arg(long = "server", value_name = "HOST[:PORT]", required = true, value_delimiter = ',', value_parser = addresses)]
+    #[arg(long = "server", value_name = "HOST[:PORT]", required_unless_present = "parties", value_delimiter = ',', value_parser = addresses)]
     servers: Vec<Addresses>,
     /// Serve over TLS, with certificates from a private authority that network.json names
     #[arg(long)]
@@ -98,6 +106,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
     match args.command {
         Command::Up(args) => up(&args, &interrupt),
         Command::Init(args) => init(args, &interrupt),
+        Command::Join(args) => parties::join(args, &interrupt),
+        Command::Check(args) => parties::check(args, &interrupt),
     }?;
     Ok(ExitCode::SUCCESS)
 }
@@ -144,7 +154,10 @@ fn up(Up { dir, servers, mirrors, port, tls, liars, contents }: &Up, interrupt: 
     Ok(())
 }
 
-fn init(Init { dir, servers, tls, contents }: Init, interrupt: &Interrupt) -> Result<()> {
+fn init(Init { dir, parties, servers, tls, contents }: Init, interrupt: &Interrupt) -> Result<()> {
+    if let Some(file) = parties {
+        return parties::found(&dir, &file, &contents, interrupt);
+    }
     describe(&dir, &found(&dir, servers, &Extras { mirrors: Vec::new(), tls }, &contents, interrupt)?)
 }
 
@@ -155,6 +168,9 @@ pub fn describe(dir: &Path, network: &Network) -> Result<()> {
     for (n, server) in network.servers.iter().enumerate() {
         writeln!(out, "{} serves {}", cluster::folder(dir, network, n).display(), server.url)?;
     }
+    show::note(
+        "You hold every secret key, so this is for a trial. Found a real network with `cluster init --parties`.",
+    );
     show::note("Move each folder to its machine, and run `troth serve` on it there. Give phones network.json.");
     if network.servers.len() > network.founding.committee.0.len() {
         show::note("For a mirror, run `troth mirror FOLDER --network FOLDER/network.json --listen 0.0.0.0:PORT`.");
@@ -169,16 +185,31 @@ fn found(
     contents: &Contents,
     interrupt: &Interrupt,
 ) -> Result<Network> {
-    let catalogue = catalogue(&contents.schema)?;
-    let sources = contents.load.iter().map(|load| load.open(&catalogue)).collect::<Result<Vec<_>>>()?;
-    let progress = load::progress_bar(&sources);
+    let catalogue = contents.catalogue()?;
     let (members, member_name) = (openhand::MEMBERS, openhand::MEMBER_NAME.into());
     let plan = Plan { catalogue: catalogue.clone(), members, member_name, servers };
-    troth_server::found_with(dir, plan, extras, |genesis| {
-        sources.into_iter().try_for_each(|source| source.pour(genesis, &progress, interrupt))?;
-        load::follow(genesis, &progress);
-        anyhow::Ok(())
-    })
+    troth_server::found_with(dir, plan, extras, contents.first_rows(&catalogue, interrupt)?)
+}
+
+impl Contents {
+    fn catalogue(&self) -> Result<Catalogue> {
+        catalogue(&self.schema)
+    }
+
+    /// Opens the files, and returns what loads them.
+    fn first_rows<'a>(
+        &'a self,
+        catalogue: &'a Catalogue,
+        interrupt: &'a Interrupt,
+    ) -> Result<impl FnOnce(&mut Genesis) -> Result<()>> {
+        let sources = self.load.iter().map(|load| load.open(catalogue)).collect::<Result<Vec<_>>>()?;
+        Ok(move |genesis: &mut Genesis| {
+            let progress = load::progress_bar(&sources);
+            sources.into_iter().try_for_each(|source| source.pour(genesis, &progress, interrupt))?;
+            load::follow(genesis, &progress);
+            Ok(())
+        })
+    }
 }
 
 pub fn catalogue(schema_files: &[PathBuf]) -> Result<Catalogue> {

@@ -41,7 +41,10 @@ pub fn run(Args { action }: Args) -> Result<ExitCode> {
         Action::New { file } => {
             let key = SecretKey::from_seed(rand::random());
             create(&file, &key).with_context(|| format!("cannot make {}; name a new file", file.display()))?;
-            show::note(&format!("Next: troth key prove {} --network FILE --member N", file.display()));
+            show::note(&format!(
+                "Keep the file secret. If the key is for staff, run: troth key prove {} --network FILE --member N",
+                file.display()
+            ));
             key.public().to_string()
         }
         Action::Prove { file, network, member } => {

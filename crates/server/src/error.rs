@@ -21,6 +21,12 @@ pub enum Error {
     RepeatedAddress(String),
     #[error("a committee needs 1 to 65,535 servers, whose keys are valid, distinct and in order")]
     BadCommittee,
+    #[error("{0} is not a sound public key; give the one that `troth key show` prints")]
+    WeakKey(PublicKey),
+    #[error("the key {0} is given twice; each server and each member needs a key of its own")]
+    RepeatedKey(PublicKey),
+    #[error("this network.json is not the founding that was agreed on: it differs in {0}. Do not use it")]
+    NotAgreed(&'static str),
     #[error("the key {0} is not in this network's committee; use the key that was made for this server")]
     Outsider(PublicKey),
     #[error("{} is not empty; name a new folder for a new network", .0.display())]

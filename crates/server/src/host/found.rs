@@ -1,5 +1,9 @@
 //! Founding a network: its keys, its first state, and a folder for each server.
 
+mod parties;
+
+pub use parties::{Agreement, Parties, Validator};
+
 use rand::RngExt;
 use rayon::prelude::*;
 use std::{
@@ -51,6 +55,7 @@ pub struct Addresses {
 }
 
 /// Writes `network.json`, `keys/` and each `server-N/` into `dir`, which must be absent or empty.
+/// It makes every secret key. [`Parties`] founds a network without seeing any.
 ///
 /// All of it is made in a folder beside `dir` and then renamed, so a failure leaves nothing behind.
 pub fn found<E: From<Error>>(
@@ -87,14 +92,7 @@ pub fn found_with<E: From<Error>>(
     };
 
     for (number, key) in keys.into_iter().enumerate() {
-        let settings = Settings {
-            http_listen: https[number].listen(),
-            peer_listen: peers[number].listen(),
-            peers: peers.clone(),
-            tls: None,
-            timing: Timing::default(),
-            limits: Limits::default(),
-        };
+        let settings = settings(number, &peers, &https);
         Folder { settings, key, network: network.clone() }.write(&draft.server(number))?;
     }
     let state = |number| draft.server(number).join(folder::STATE);
@@ -137,6 +135,17 @@ pub fn rebuild_genesis<E: From<Error>>(
         File::open(dir)?.sync_all()
     };
     Ok(publish().map_err(cannot("create", &data))?)
+}
+
+fn settings(number: usize, peers: &[Address], https: &[Address]) -> Settings {
+    Settings {
+        http_listen: https[number].listen(),
+        peer_listen: peers[number].listen(),
+        peers: peers.to_vec(),
+        tls: None,
+        timing: Timing::default(),
+        limits: Limits::default(),
+    }
 }
 
 /// The servers' addresses for peers, and those for HTTP.

@@ -17,7 +17,7 @@ mod sockets;
 pub mod tls;
 mod usage;
 
-pub use found::{Addresses, Extras, Plan, found, found_with, rebuild_genesis};
+pub use found::{Addresses, Agreement, Extras, Parties, Plan, Validator, found, found_with, rebuild_genesis};
 pub use http::{Status, cors};
 pub use memory::fit_to_memory;
 pub use mirror::Mirror;

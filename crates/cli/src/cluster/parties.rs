@@ -1,0 +1,136 @@
+//! Founding from public keys: `troth cluster init --parties`, `troth cluster join` and `troth cluster check`.
+
+use super::{Contents, addresses};
+use crate::{files, show};
+use anyhow::{Context, Result, bail, ensure};
+use std::{
+    io::{self, Write},
+    path::{Path, PathBuf},
+};
+use troth_lab::Interrupt;
+use troth_model::{Network, PublicKey};
+use troth_server::{Agreement, Parties, Validator};
+
+pub const HELP: &str = "The parties' public keys, on lines of the forms `server [https://]HOST[:PORT] KEY`, `member N KEY` \
+    and `tls-root FILE`. Members are listed in order, from 0";
+
+#[derive(clap::Args)]
+pub struct Join {
+    /// Where to write the server's folder
+    dir: PathBuf,
+    /// The server's secret key
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    #[command(flatten)]
+    agreed: Agreed,
+}
+
+#[derive(clap::Args)]
+pub struct Check {
+    /// The member's secret key
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// The number that the member was promised
+    #[arg(long, value_name = "N")]
+    member: usize,
+    #[command(flatten)]
+    agreed: Agreed,
+}
+
+#[derive(clap::Args)]
+struct Agreed {
+    /// The network.json that the founder has handed out
+    #[arg(long, value_name = "FILE")]
+    network: PathBuf,
+    #[arg(long, value_name = "FILE", help = HELP)]
+    parties: PathBuf,
+    #[command(flatten)]
+    contents: Contents,
+}
+
+pub fn found(dir: &Path, file: &Path, contents: &Contents, interrupt: &Interrupt) -> Result<()> {
+    let parties = read(file, contents)?;
+    let network = parties.found(dir, contents.first_rows(&parties.agreement().catalogue, interrupt)?)?;
+    writeln!(io::stdout(), "founded {}", summary(&network, &parties))?;
+    let file = dir.join("network.json");
+    show::note(&format!(
+        "Give {} to all. Operators run `troth cluster join`, and members `troth cluster check`.",
+        file.display()
+    ));
+    Ok(())
+}
+
+pub fn join(Join { dir, key, agreed }: Join, interrupt: &Interrupt) -> Result<()> {
+    let (network, parties) = (files::network(&agreed.network)?, read(&agreed.parties, &agreed.contents)?);
+    let first_rows = agreed.contents.first_rows(&parties.agreement().catalogue, interrupt)?;
+    let number = parties.join(&dir, &network, files::key(&key)?, first_rows)?;
+    conclude(&format!("{} is server {number}, at {}", dir.display(), network.servers[number].url), &network, &parties)?;
+    if parties.agreement().servers[number].has_tls {
+        show::note(&format!("Put its certificate.pem and key.pem into {}.", dir.join("tls").display()));
+    }
+    show::note(&format!("Then run `troth serve {}`.", dir.display()));
+    Ok(())
+}
+
+pub fn check(Check { key, member, agreed }: Check, interrupt: &Interrupt) -> Result<()> {
+    let (network, parties) = (files::network(&agreed.network)?, read(&agreed.parties, &agreed.contents)?);
+    let key = files::key(&key)?.public();
+    let is_listed = parties.agreement().members.get(member) == Some(&key);
+    ensure!(is_listed, "{} does not give member {member} the key {key}", agreed.parties.display());
+    parties.check(&network, agreed.contents.first_rows(&parties.agreement().catalogue, interrupt)?)?;
+    conclude(&format!("{key} is the only key of member {member}"), &network, &parties)
+}
+
+fn conclude(finding: &str, network: &Network, parties: &Parties) -> Result<()> {
+    writeln!(io::stdout(), "checked {}\n{finding}", summary(network, parties))?;
+    show::note("Compare the first line with every other party's, and not through the founder. All must be the same.");
+    Ok(())
+}
+
+fn summary(network: &Network, parties: &Parties) -> String {
+    let Agreement { servers, members, .. } = parties.agreement();
+    let (servers, members) = (show::count(servers.len() as u64, "server"), show::count(members.len() as u64, "member"));
+    format!("network {}, with {servers} and {members}", network.id)
+}
+
+fn read(path: &Path, contents: &Contents) -> Result<Parties> {
+    let catalogue = contents.catalogue()?;
+    let mut agreement = Agreement { catalogue, servers: Vec::new(), members: Vec::new(), tls_roots: Vec::new() };
+    for (number, line) in (1..).zip(files::text(path)?.lines()) {
+        read_line(line, path, &mut agreement).with_context(|| format!("{}, line {number}", path.display()))?;
+    }
+    ensure!(!agreement.members.is_empty(), "{} lists no member, so nobody could ever write", path.display());
+    Parties::new(agreement).with_context(|| path.display().to_string())
+}
+
+fn read_line(line: &str, path: &Path, agreement: &mut Agreement) -> Result<()> {
+    // A line must mean to this program what it means to the party that reads it on a terminal.
+    ensure!(!line.contains(|c: char| c.is_control() && c != '\t'), "it holds a control character; remove it");
+    match Vec::from_iter(line.split_ascii_whitespace().take_while(|word| !word.starts_with('#')))[..] {
+        [] => {}
+        ["server", address, key] => {
+            let secure = address.strip_prefix("https://");
+            let addresses = addresses(secure.unwrap_or(address))?;
+            agreement.servers.push(Validator { key: public_key(key)?, addresses, has_tls: secure.is_some() });
+        }
+        ["member", number, key] => {
+            let next = agreement.members.len();
+            ensure!(number.parse() == Ok(next), "member {next} must come next; list each member once, in order");
+            agreement.members.push(public_key(key)?);
+        }
+        ["tls-root", file] => {
+            let pem = files::text(&path.with_file_name(file))?;
+            // All of the file goes into network.json, which is public.
+            let is_certificate = |line: &str| !line.contains("-----") || line.contains(" CERTIFICATE-----");
+            let is_public = pem.contains("BEGIN CERTIFICATE") && pem.lines().all(is_certificate);
+            ensure!(is_public, "{file} must hold a certificate in PEM, and no key");
+            agreement.tls_roots.push(pem);
+        }
+        _ => bail!("write `server HOST[:PORT] KEY`, `member N KEY` or `tls-root FILE`"),
+    }
+    Ok(())
+}
+
+fn public_key(text: &str) -> Result<PublicKey> {
+    hex::FromHex::from_hex(text).map(PublicKey).context("write the 64 hex digits that `troth key show` prints")
+}

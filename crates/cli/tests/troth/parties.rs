@@ -1,0 +1,191 @@
+//! A network that is founded from public keys, by a founder whom nobody trusts.
+
+use crate::harness::{Output, Site, payment};
+use rcgen::{CertificateParams, CertifiedKey, DnType, KeyPair};
+use serde_json::json;
+use std::fs;
+use troth_model::{Network, PublicKey, SecretKey, Timestamp};
+
+const AGREED: &str = "--parties parties.txt --load funds=funds.csv";
+const FOUNDER: u8 = 99;
+
+/// Servers have the keys 0 to 3, and members 10 and 11.
+fn key(n: u8) -> SecretKey {
+    SecretKey::from_seed([n; 32])
+}
+
+fn public(n: u8) -> String {
+    key(n).public().to_string()
+}
+
+fn run(site: &Site, command: &str) -> Output {
+    site.run(&Vec::from_iter(command.split(' ')))
+}
+
+#[track_caller]
+fn succeed(site: &Site, command: &str) -> String {
+    let output = run(site, command);
+    assert_eq!(output.code, 0, "{}", output.stderr);
+    output.stdout
+}
+
+/// Writes what the parties have agreed on, and their secret keys.
+fn agree(scheme: &str) -> Site {
+    let site = Site::new();
+    let server = |n: u8| format!("server {scheme}127.0.0.1:{} {}\n", site.ports.first() + u16::from(n), public(n));
+    let members = format!("\n# The charities\nmember 0 {}\nmember 1 {} # Wells\n", public(10), public(11));
+    site.write("parties.txt", (0..4).map(server).collect::<String>() + &members);
+    site.write("funds.csv", "id,charity,name\n7,1,Wells\n");
+    [0, 1, 2, 3, 10, 11].into_iter().for_each(|n| site.write(&format!("{n}.key"), key(n).to_hex()));
+    site
+}
+
+fn self_signed(server: u8) -> CertifiedKey<KeyPair> {
+    let signing_key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).unwrap();
+    let mut params = CertificateParams::new(["127.0.0.1".into()]).unwrap();
+    params.distinguished_name.push(DnType::CommonName, format!("server {server}"));
+    CertifiedKey { cert: params.self_signed(&signing_key).unwrap(), signing_key }
+}
+
+fn join(n: u8, network: &str) -> String {
+    format!("cluster join net/server-{n} --network {network}/network.json --key {n}.key {AGREED}")
+}
+
+fn check(member: u8, network: &str) -> String {
+    format!("cluster check --network {network}/network.json --key 1{member}.key --member {member} {AGREED}")
+}
+
+#[test]
+fn a_network_with_tls_runs_though_its_founder_has_seen_no_secret() {
+    let (mut site, founder) = (agree("https://"), Site::new());
+    let certificates = [0, 1, 2, 3].map(self_signed);
+    for (n, certificate) in certificates.iter().enumerate() {
+        site.write("parties.txt", site.read("parties.txt") + &format!("tls-root {n}.pem\n"));
+        [&site, &founder].iter().for_each(|site| site.write(&format!("{n}.pem"), certificate.cert.pem()));
+    }
+    ["parties.txt", "funds.csv"].iter().for_each(|name| founder.write(name, site.read(name)));
+    succeed(&founder, &format!("cluster init net {AGREED}"));
+    assert_eq!(fs::read_dir(founder.path("net")).unwrap().count(), 1);
+    fs::create_dir(site.path("net")).unwrap();
+    site.write("net/network.json", founder.read("net/network.json"));
+
+    let first_line = format!("checked network {}, with 4 servers and 2 members\n", site.network().id);
+    assert!(succeed(&site, &check(1, "net")).starts_with(&first_line));
+    for (n, certificate) in (0..).zip(certificates) {
+        assert!(succeed(&site, &join(n, "net")).starts_with(&first_line));
+        fs::create_dir(site.path(format!("net/server-{n}/tls"))).unwrap();
+        site.write(&format!("net/server-{n}/tls/certificate.pem"), certificate.cert.pem());
+        site.write(&format!("net/server-{n}/tls/key.pem"), certificate.signing_key.serialize_pem());
+        site.serve(n.into());
+    }
+    site.sql_with(&["--key", "11.key"], &payment(65, 1, 7, 100)).expect("committed");
+    let rows = |sql| site.sql_with(&["--key", "11.key"], sql).expect("verified")["rows"].take();
+    assert_eq!(rows("SELECT member FROM troth_keys ORDER BY member"), json!([[0], [1]]));
+    assert_eq!(rows("SELECT id FROM entries"), json!([[65]]));
+    run(&site, &join(0, "net")).expect_complaint(&["not empty"]);
+}
+
+#[test]
+fn every_party_notices_a_founding_that_is_not_the_agreed_one() {
+    let site = agree("");
+    let (parties, funds) = (site.read("parties.txt"), site.read("funds.csv"));
+    site.write("other.sql", troth_lab::openhand::SCHEMA.replace("OWNED BY (charity),", ""));
+    let refuse = |network: &str, part: &str| {
+        run(&site, &check(1, network)).expect_complaint(&["Do not use it", part]);
+        run(&site, &join(0, network)).expect_complaint(&["Do not use it", part]);
+        assert!(!site.path("net/server-0").exists());
+    };
+    let forgeries = [
+        (parties.replace(&public(3), &public(FOUNDER)), funds.clone(), "", "servers' keys"),
+        (format!("{parties}server extra {}", public(FOUNDER)), funds.clone(), "", "servers' keys"),
+        (parties.replace(&public(10), &public(FOUNDER)), funds.clone(), "", "members' keys"),
+        (format!("{parties}member 2 {}", public(FOUNDER)), funds.clone(), "", "members' keys"),
+        (parties.replace("127.0.0.1", "founder.example"), funds.clone(), "", "addresses"),
+        (parties.clone(), format!("{funds}8,1,Forged\n"), "", "first rows"),
+        (parties.clone(), funds.clone(), " --schema other.sql", "schema"),
+    ];
+    for (n, (parties, funds, schema, part)) in forgeries.into_iter().enumerate() {
+        site.write("forged.txt", parties);
+        site.write("forged.csv", funds);
+        succeed(&site, &format!("cluster init {n} --parties forged.txt --load funds=forged.csv{schema}"));
+        refuse(&n.to_string(), part);
+    }
+
+    succeed(&site, &format!("cluster init net {AGREED}"));
+    let honest = site.network();
+    let edit = |change: fn(&mut Network), part| {
+        let mut network = honest.clone();
+        change(&mut network);
+        site.write("net/network.json", serde_json::to_string(&network).unwrap());
+        refuse("net", part);
+    };
+    // The id that the parties compare must be the id of what each has checked.
+    edit(|network| network.founding.time.0 -= 1, "its id");
+    edit(|network| network.tls_roots.push("the founder's".into()), "TLS roots");
+    edit(|network| network.catalogue.push(0), "schema");
+    let postdate = |network: &mut Network| {
+        network.founding.time = Timestamp(u64::MAX);
+        network.id = network.founding.id();
+    };
+    edit(postdate, "date");
+}
+
+/// Each party's list of parties comes from the founder here, who keeps the other seats in each.
+#[test]
+fn a_founder_who_also_forges_the_list_cannot_show_all_parties_the_same_id() {
+    let site = agree("");
+    let parties = site.read("parties.txt");
+    let found_without = |member: u8| {
+        site.write("parties.txt", parties.replace(&public(10 + member), &public(FOUNDER)));
+        succeed(&site, &format!("cluster init without-{member} {AGREED}"));
+        let network = format!("without-{member}");
+        run(&site, &check(member, &network)).expect_complaint(&["does not give member"]);
+        succeed(&site, &check(1 - member, &network)).lines().next().unwrap().to_string()
+    };
+    assert_ne!(found_without(0), found_without(1));
+
+    site.write("parties.txt", parties.replace(&public(0), &public(FOUNDER)));
+    succeed(&site, &format!("cluster init net {AGREED}"));
+    run(&site, &join(0, "net")).expect_complaint(&["not in this network's committee"]);
+}
+
+#[test]
+fn a_list_with_a_weak_or_repeated_key_founds_nothing() {
+    let site = agree("");
+    let parties = site.read("parties.txt");
+    let refuse = |list: String, words: &[&str]| {
+        site.write("parties.txt", list);
+        run(&site, &format!("cluster init net {AGREED}")).expect_complaint(words);
+        assert!(!site.path("net").exists());
+    };
+    // Points of order 4 and 1, the latter also in an encoding that is not canonical, and bytes that are no point.
+    let weak = [
+        "00".repeat(32),
+        format!("01{}", "00".repeat(31)),
+        format!("ee{}7f", "ff".repeat(30)),
+        format!("02{}", "00".repeat(31)),
+    ];
+    // Adding the point of order 2 turns (x, y) into (-x, -y), which is another key that the same secret can sign for.
+    let twin = PublicKey(negated(key(1).public().0)).to_string();
+    for place in [public(0), public(10)] {
+        for weak in weak.iter().chain([&twin]) {
+            refuse(parties.replace(&place, weak), &[weak, "not a sound public key"]);
+        }
+        for taken in [public(1), public(11)] {
+            refuse(parties.replace(&place, &taken), &[&taken, "twice"]);
+        }
+    }
+    refuse(parties.replace("member 1", "member 0"), &["line 8", "member 1 must come next"]);
+    refuse(parties.replace(&public(2), "abc"), &["line 3", "64 hex digits"]);
+    refuse(format!("{parties}server hidden {} #\r# Nothing here", public(FOUNDER)), &["line 9", "control"]);
+    let own = self_signed(0);
+    site.write("both.pem", own.cert.pem() + &own.signing_key.serialize_pem());
+    refuse(format!("{parties}tls-root both.pem"), &["both.pem", "no key"]);
+}
+
+/// Negates both coordinates of a point: y becomes 2^255 - 19 - y, and the sign of x flips.
+fn negated(point: [u8; 32]) -> [u8; 32] {
+    let [low, high] = [&point[..16], &point[16..]].map(|half| u128::from_le_bytes(half.try_into().unwrap()));
+    let (low, borrow) = (u128::MAX - 18).overflowing_sub(low);
+    [low, !high - u128::from(borrow)].map(u128::to_le_bytes).concat().try_into().unwrap()
+}
