@@ -47,7 +47,8 @@ impl Process {
     /// Starts the log, and returns what says when to stop.
     pub fn start(self) -> Result<impl Future<Output = ()>> {
         let filter = EnvFilter::try_new(format!("{ECHOES},{}", self.log))?;
-        let log = tracing_subscriber::fmt().with_env_filter(filter);
+        // It would report a failed write with `eprintln!`, which panics when stderr is what has failed.
+        let log = tracing_subscriber::fmt().with_env_filter(filter).log_internal_errors(false);
         log.with_writer(io::stderr).with_ansi(io::stderr().is_terminal()).init();
         let stop = stop_signal()?;
         if self.tethered {

@@ -1,0 +1,11 @@
+# T3: a server died when its log messages could not be written
+
+**How it showed.** `troth serve net/server-0 2>/dev/full` exited at once with 101. Servers whose log collector had ended died together at their next message.
+
+**Cause.** `tracing_subscriber` reports a failed write with `eprintln!`, which panics when stderr is what has failed.
+
+**Fix.** That report is switched off, for validators and mirrors. A message that cannot be written is lost, and nothing else happens.
+
+**Test.** `troth: faults::a_server_whose_messages_cannot_be_written_goes_on_voting`, which fails without the fix.
+
+**Cost.** None.
