@@ -29,6 +29,8 @@ use crate::{
 /// Up to here a server is only lagging, and a peer that trims its log has the blocks anyway.
 const BLOCKS_BEHIND_MAX: u64 = 256;
 const BLOCKS_BETWEEN_TRIMS: u64 = 64;
+/// After a longer silence between two new final blocks, this server was cut off or the chain stood still.
+const TIP_GAP_MAX: Duration = Duration::from_secs(2);
 
 pub struct Executor {
     pub server: u16,
@@ -46,8 +48,8 @@ pub struct Executor {
     pub patience: Duration,
     /// Of the newest block known to be final, which may be far ahead of the last one executed.
     pub final_height: Height,
-    /// By the monotonic clock.
-    pub stuck_since: Option<SystemTime>,
+    /// How long the next block has been missing, and when that was last counted by the monotonic clock.
+    pub stuck: Option<(Duration, SystemTime)>,
     pub priority: Priority,
 }
 
@@ -78,7 +80,7 @@ impl Executor {
 
     async fn apply(&mut self, block: &Block, is_next_waiting: bool, runtime: &impl Runtime) -> Result<(), Error> {
         let height = block.head().height;
-        self.stuck_since = None;
+        self.stuck = None;
         if let Some(kept) = self.blocks_kept.filter(|_| height.0.is_multiple_of(BLOCKS_BETWEEN_TRIMS)) {
             self.log.trim(height, kept);
         }
@@ -122,10 +124,16 @@ impl Executor {
         let _ = self.certifier.send(uncertified).await; // A certifier that has failed is already stopping the server.
     }
 
+    /// Only time in which new final blocks keep coming counts. Peers that are out of reach may well have the next block,
+    /// and a state sync cannot begin while the chain waits for this server.
     fn check_not_stuck(&mut self, runtime: &impl Runtime) -> Result<(), Error> {
-        if self.is_far_behind() && elapsed(runtime, *self.stuck_since.get_or_insert(runtime.current())) > self.patience
-        {
-            return Err(Error::FarBehind(self.replica.header().height));
+        if self.is_far_behind() {
+            let (waited, counted_at) = self.stuck.unwrap_or((Duration::ZERO, runtime.current()));
+            let waited = waited + elapsed(runtime, counted_at).min(TIP_GAP_MAX);
+            if waited > self.patience {
+                return Err(Error::FarBehind(self.replica.header().height));
+            }
+            self.stuck = Some((waited, runtime.current()));
         }
         Ok(())
     }

@@ -233,7 +233,7 @@ impl Server {
             clock_check,
             blocks_kept: limits.blocks_kept,
             patience: millis(timing.catch_up_timeout_ms),
-            stuck_since: None,
+            stuck: None,
             priority: Priority::default(),
         };
 

@@ -75,3 +75,30 @@ fn a_server_that_a_snapshot_would_silence_replays() {
         assert!(!offers_to_skip(simulation, 3).await);
     });
 }
+
+/// With another server dead the chain needs this one, so there is no new block at which a state sync could begin.
+#[test]
+fn a_server_that_is_cut_off_while_it_replays_goes_on_replaying() {
+    for seed in 61..66 {
+        Simulation::run(seed, 4, async |simulation| {
+            commit(simulation, 3, 1).await;
+            simulation.kill(3).await;
+            simulation.service(0).reached(Height(400)).await;
+            simulation.start(3).await;
+            while simulation.service(3).executed_view() < 40 {
+                simulation.wait(SECOND / 100).await;
+            }
+            simulation.cut_off(3).await;
+            simulation.wait(5 * SECOND).await;
+            simulation.kill(3).await;
+            simulation.start(3).await;
+            simulation.wait(35 * SECOND).await;
+            simulation.kill(0).await;
+            simulation.reconnect(3).await;
+            simulation.wait(20 * SECOND).await;
+            let failure = simulation.take_failure(3);
+            assert!(failure.is_none(), "seed {seed}: server 3 stopped: {}", failure.unwrap());
+            commit(simulation, 1, 2).await;
+        });
+    }
+}
