@@ -81,6 +81,7 @@ impl Server {
             Feed::new(limits.feed_bytes),
             SharedProofs::new(limits.shared_proof_bytes),
         );
+        service.note_silent_through(u64::MAX);
         if let Some((_, finalization)) = database.anchor() {
             seat.anchor_at(finalization)?;
         }
