@@ -21,6 +21,13 @@ pub enum Handover {
     Unusable,
 }
 
+impl Handover {
+    /// Judges one cursor, for a caller that pages through `scan` by itself.
+    pub fn of_cursor(cursor: &Cursor, scan: &Scan, catalogue: &Catalogue) -> Self {
+        judge(&cursor.order, scan, false, catalogue)
+    }
+}
+
 impl Answer {
     /// Judges all the cursors that the rest of the answer depends on.
     pub fn handover(&self, catalogue: &Catalogue) -> Handover {

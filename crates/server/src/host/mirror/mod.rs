@@ -123,7 +123,7 @@ impl Mirror {
 
         let (runs, pulled) = mpsc::channel(1);
         let chain = Chain::new(&self.network.founding)?;
-        let puller = Puller::new(upstreams, chain, header.height, millis(timing.catch_up_timeout_ms));
+        let puller = Puller::new(upstreams, chain, &header, millis(timing.catch_up_timeout_ms));
         let follower = Follower { database, service, started, timing, limits };
         thread::scope(|scope| {
             let follower = scope.spawn(|| follower.run(header, saved, pulled));

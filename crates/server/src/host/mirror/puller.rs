@@ -11,7 +11,7 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 use troth_client::{Call, Delivery, Fault};
-use troth_model::Height;
+use troth_model::{Header, Height, Timestamp};
 
 use super::Upstreams;
 use crate::{Error, consensus::Chain, feed::Run};
@@ -29,18 +29,21 @@ pub struct Puller {
     chain: Chain,
     /// The last block that was handed on.
     height: Height,
+    time: Timestamp,
     /// When each upstream may be asked again. `None` while it is being asked.
     free_at: Vec<Option<Instant>>,
     last_rival: usize,
-    /// Since when a later block is known to be final, and nobody has supplied the next.
-    stuck_since: Option<Instant>,
+    /// For each upstream that lacked the next block: the later height that it proved, and since when that is overdue.
+    /// Blocks earn back only half of the time that they span, so a liar cannot dole them out for ever.
+    overdue: Vec<Option<(Height, Instant)>>,
     stuck_max: Duration,
 }
 
 impl Puller {
-    pub fn new(upstreams: Upstreams, chain: Chain, height: Height, stuck_max: Duration) -> Self {
+    pub fn new(upstreams: Upstreams, chain: Chain, header: &Header, stuck_max: Duration) -> Self {
         let (free_at, last_rival) = (vec![Some(Instant::now()); upstreams.count()], upstreams.quickest.get());
-        Self { upstreams, chain, height, free_at, last_rival, stuck_since: None, stuck_max }
+        let overdue = vec![None; upstreams.count()];
+        Self { upstreams, chain, height: header.height, time: header.time, free_at, last_rival, overdue, stuck_max }
     }
 
     /// Runs until nobody takes the runs, or the next block is not to be had.
@@ -52,7 +55,9 @@ impl Puller {
             match timeout_at(due, calls.next()).await {
                 Ok(Some((upstream, from, reply))) => match self.hear(upstream, from, reply) {
                     Some(run) => {
+                        let began = Instant::now();
                         drop(runs.send(run).await);
+                        self.forgive(began.elapsed());
                         calls.push(self.ask(upstream));
                         late_at = Instant::now() + PATIENCE;
                         continue;
@@ -63,13 +68,17 @@ impl Puller {
                 Ok(None) => tokio::time::sleep(PAUSE).await,
                 Err(_) => {}
             }
-            if self.stuck_since.is_some_and(|since| since.elapsed() > self.stuck_max) {
+            if self.overdue.iter().flatten().any(|(_, since)| since.elapsed() > self.stuck_max) {
                 return Err(Error::FarBehind(self.height));
             }
             calls.extend(self.next_rival().map(|rival| self.ask(rival)));
             (late_at, rival_at) = (Instant::now() + PATIENCE, Instant::now() + RIVAL_EVERY);
         }
         Ok(())
+    }
+
+    fn forgive(&mut self, time: Duration) {
+        self.overdue.iter_mut().flatten().for_each(|(_, since)| *since = Instant::now().min(*since + time));
     }
 
     fn next_rival(&mut self) -> Option<usize> {
@@ -105,11 +114,13 @@ impl Puller {
         let Some(last) = run.blocks.last() else {
             // Only a certificate starts this clock, so no liar can send a mirror for a snapshot while the chain is halted.
             if run.newest.header().height > self.height {
-                self.stuck_since.get_or_insert_with(Instant::now);
+                self.overdue[upstream].get_or_insert((run.newest.header().height, Instant::now()));
             }
             return None;
         };
-        (self.height, self.stuck_since) = (last.head().height, None);
+        self.forgive(last.head().time.since(self.time) / 2);
+        (self.height, self.time) = (last.head().height, last.head().time);
+        self.overdue.iter_mut().for_each(|overdue| _ = overdue.take_if(|(height, _)| *height <= self.height));
         self.upstreams.quickest.set(upstream);
         Some(run)
     }

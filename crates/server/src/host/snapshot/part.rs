@@ -28,6 +28,8 @@ use scale::Scale;
 
 /// A piece that an honest peer cuts nearly always holds far more rows than this.
 const PIECE_BYTES_MIN: usize = 64 << 10;
+/// See [`more_patient`]. A reply that takes longer has a header that is too old in any case.
+const PATIENCE_MAX: Duration = Duration::from_secs(10);
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Part {
@@ -95,13 +97,14 @@ impl Part {
         let rows = Some(Rows { order: self.order.clone(), limit: None });
         let mut scan = Scan { versions: Versions::All, rows, ..Scan::new(self.table, self.condition.clone()) };
         let mut file = block_in_place(|| FrameFile::open(&path, seed)).map_err(cannot("open", &path))?;
-        let mut phone = Phone::new(&peers, Limits::default());
+        let mut limits = Limits::default();
+        let mut phone = Phone::new(&peers, limits);
         loop {
             let stored = block_in_place(|| file.read()).map_err(cannot("read", &path))?;
             let mut piece = match stored {
                 Some(piece) => piece,
                 None => {
-                    let piece = self.next_piece(&peers, &mut phone, height, &scan).await?;
+                    let piece = self.next_piece(&peers, &mut phone, &mut limits, height, &scan).await?;
                     block_in_place(|| file.append(&piece)).map_err(cannot("write", &path))?;
                     piece
                 }
@@ -121,6 +124,7 @@ impl Part {
         &self,
         peers: &Servers,
         phone: &mut Phone,
+        limits: &mut Limits,
         height: Height,
         scan: &Scan,
     ) -> Result<Piece, Error> {
@@ -130,17 +134,25 @@ impl Part {
             // later piece costlier, so another peer is drawn.
             let is_next = |end: &Cursor| end.order == self.order && scan.after.iter().all(|last| end.passes(last));
             if !found.end.iter().all(is_next) {
-                *phone = Phone::new(peers, Limits::default());
+                *limits = more_patient(*limits);
+                *phone = Phone::new(peers, *limits);
                 continue;
             }
             let rows: Vec<_> = found.rows.into_iter().map(|values| row::encode(&row::cells(&values))).collect();
             // Otherwise one peer could hold up the part with pieces that are true but nearly empty.
             if rows.iter().map(Vec::len).sum::<usize>() < PIECE_BYTES_MIN && found.end.is_some() {
-                *phone = Phone::new(peers, Limits::default());
+                *limits = more_patient(*limits);
+                *phone = Phone::new(peers, *limits);
             }
             return Ok(Piece { rows, end: found.end });
         }
     }
+}
+
+/// A new phone asks further peers as soon as the first is late, and takes the first reply. An empty piece is quick to
+/// make, so a liar would win every such race. Each piece of little use therefore doubles the first peer's head start.
+pub fn more_patient(limits: Limits) -> Limits {
+    Limits { patience: PATIENCE_MAX.min(2 * limits.patience), ..limits }
 }
 
 /// How many versions a table has, and the range of `column` among them.

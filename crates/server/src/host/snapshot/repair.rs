@@ -16,8 +16,9 @@ use std::{
 use tokio::time::{sleep, timeout};
 use troth_client::{Limits, Phone, Servers};
 use troth_database::{Damage, MemoryBudget, Repair, StoreError};
-use troth_model::{Height, Moment, Query, row, system};
+use troth_model::{Catalogue, Cursor, Height, Moment, Query, Scan, row, system};
 use troth_trie::DiskStore;
+use troth_verify::Handover;
 
 use super::{blocking, part};
 use crate::{Error, host::folder::STATE};
@@ -129,13 +130,13 @@ struct Fetcher<'a> {
 impl Fetcher<'_> {
     /// The segment's own seal vouches for the rows, so a header of any age will do. A repair therefore also works while
     /// the chain stands still for want of this server.
-    fn phone(&self) -> Phone {
-        Phone::new(self.peers, Limits { max_age: Duration::MAX, ..Limits::default() })
+    fn phone(&self, limits: Limits) -> Phone {
+        Phone::new(self.peers, Limits { max_age: Duration::MAX, ..limits })
     }
 
     /// Peers that are down are a reason to wait, since a state sync would need them too. Returns one peer's newest height.
     async fn wait_for(&self, moment: Moment) -> Result<Height, Error> {
-        let found = part::ask(&self.phone(), moment, part::survey(system::keys::TABLE, None)).await?;
+        let found = part::ask(&self.phone(Limits::default()), moment, part::survey(system::keys::TABLE, None)).await?;
         Ok(found.header().header().height)
     }
 
@@ -166,25 +167,35 @@ impl Fetcher<'_> {
 
     async fn lost_rows(&self, repair: &Repair, damage: &Damage, height: Height) -> Result<Vec<Vec<u8>>, RepairError> {
         let mut query = Query { as_of: Moment::Height(height), scans: vec![damage.scan.clone()] };
-        let mut lost = Vec::new();
+        let (mut lost, mut limits) = (Vec::new(), Limits::default());
         loop {
             // Each page draws its own peer.
-            let phone = self.phone();
+            let phone = self.phone(limits);
+            limits = part::more_patient(limits);
             let accepted = timeout(PAGE_WAIT, part::ask_until_proven(&phone, &query)).await;
             let accepted = accepted.map_err(|_| RepairError::Unanswered)??;
             self.wire_bytes.fetch_add(accepted.warrant.wire_bytes, Relaxed);
             let page = accepted.value.into_inner().pieces.remove(0);
-            let rows = page.rows.iter().map(|values| row::cells(values));
-            lost.extend(rows.filter(|row| repair.is_lost(damage, row)).map(|row| row::encode(&row)));
-
             let cost = PAGE_ROWS_MIN.max(page.rows.len() as u64);
             if self.rows.fetch_add(cost, Relaxed) + cost > self.rows_max {
                 return Err(RepairError::TooManyRows);
             }
+            if page.end.as_ref().is_some_and(|end| !may_follow(end, &query.scans[0], &phone.catalogue())) {
+                continue;
+            }
+            let rows = page.rows.iter().map(|values| row::cells(values));
+            lost.extend(rows.filter(|row| repair.is_lost(damage, row)).map(|row| row::encode(&row)));
             match page.end {
                 Some(end) => query.scans[0].resume(end),
                 None => return Ok(lost),
             }
         }
     }
+}
+
+/// An honest peer cuts along an index, and beyond the last cursor in that order. Any other cursors would pile up in the
+/// scan until honest peers refused it.
+fn may_follow(end: &Cursor, scan: &Scan, catalogue: &Catalogue) -> bool {
+    Handover::of_cursor(end, scan, catalogue) != Handover::Unusable
+        && scan.after.iter().all(|last| last.order != end.order || end.passes(last))
 }
