@@ -1,5 +1,6 @@
 //! `troth cluster`: founding a network, and running one on this machine.
 
+mod exposure;
 mod liars;
 mod load;
 mod parties;
@@ -192,8 +193,17 @@ fn found(
 }
 
 impl Contents {
+    /// Also warns of what the schema leaves open.
     fn catalogue(&self) -> Result<Catalogue> {
-        catalogue(&self.schema)
+        let catalogue = catalogue(&self.schema)?;
+        let warnings = exposure::warnings(&catalogue);
+        warnings.iter().for_each(|warning| show::note(&format!("Warning: {warning}")));
+        if !warnings.is_empty() {
+            show::note(
+                "examples/openhand/safeguards.sql shows these cures. The schema is fixed once the network is founded.",
+            );
+        }
+        Ok(catalogue)
     }
 
     /// Opens the files, and returns what loads them.

@@ -46,10 +46,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 fn play(app: Option<App>, interrupt: &Interrupt) -> Result<()> {
-    let ledger = Ledger::new(7, Scale::thin(MONTHS, ROWS_PER_MONTH, now())).with_fund_names(&funds::NAMES);
+    let ledger =
+        Ledger::new(7, Scale::thin(MONTHS, ROWS_PER_MONTH, now())).with_fund_names(&funds::NAMES).with_own_ids();
     story::open(&ledger, SERVERS);
     let binary = std::env::current_exe()?;
-    let sandbox = Sandbox::start(&binary, &ledger, Rules::Solvent, SERVERS, interrupt)?;
+    let sandbox = Sandbox::start(&binary, &ledger, Rules::Safeguarded, SERVERS, interrupt)?;
     let (story, phone) =
         (Story::new(&sandbox, now()), Phone::new(&Servers::new(sandbox.network())?, Limits::default()));
     let runtime = Runtime::new()?;

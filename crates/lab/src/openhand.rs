@@ -15,6 +15,9 @@ use troth_sql::{Command, Schema, SqlError};
 
 pub const SCHEMA: &str = include_str!("../../../examples/openhand/schema.sql");
 pub const SOLVENCY: &str = include_str!("../../../examples/openhand/solvency.sql");
+pub const SAFEGUARDS: &str = include_str!("../../../examples/openhand/safeguards.sql");
+/// Under [`SAFEGUARDS`], an id divided by this leaves its charity's number.
+pub const ID_STEP: i64 = 100;
 pub const MEMBERS: u16 = 40;
 /// What Openhand calls a member.
 pub const MEMBER_NAME: &str = "charity";
@@ -29,6 +32,8 @@ pub enum Rules {
     Plain,
     /// [`SOLVENCY`] as well.
     Solvent,
+    /// [`SOLVENCY`] and [`SAFEGUARDS`]. A ledger must be made [`Ledger::with_own_ids`].
+    Safeguarded,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -60,8 +65,11 @@ pub enum OpenhandError {
 pub fn catalogue(rules: Rules) -> Catalogue {
     let mut schema = Schema::new();
     schema.read(SCHEMA).expect("the example is valid");
-    if rules == Rules::Solvent {
+    if rules != Rules::Plain {
         schema.read(SOLVENCY).expect("the example is valid");
+    }
+    if rules == Rules::Safeguarded {
+        schema.read(SAFEGUARDS).expect("the example is valid");
     }
     schema.finish()
 }

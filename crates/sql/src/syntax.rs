@@ -222,6 +222,7 @@ pub struct Constraint {
 pub enum Rule {
     Nullable(Name, bool),
     Default(Name, Expr),
+    Type(Name, TypeName),
     PrimaryKey { columns: Vec<Name>, include: Vec<Name> },
     Unique(Vec<Name>),
     Check(Expr),

@@ -144,6 +144,13 @@ fn what_cannot_be_enforced_is_refused_at_its_place() {
         ("CREATE UNIQUE INDEX ON t (magnitude(n))", "magnitude(n)", "plain columns"),
         ("CREATE TYPE e AS ENUM ('a', 'a')", "'a'", "exists already"),
         ("ALTER TABLE t ADD PRIMARY KEY (n)", "PRIMARY KEY (n)", "one primary key"),
+        ("ALTER TABLE t ALTER n TYPE TEXT", "ALTER n TYPE TEXT", "length of text"),
+        ("ALTER TABLE t ALTER s TYPE BYTEA", "ALTER s TYPE BYTEA", "length of text"),
+        (
+            "CREATE TABLE u (s TEXT DEFAULT 'ab' PRIMARY KEY); ALTER TABLE u ALTER s TYPE VARCHAR(1)",
+            "ALTER s TYPE VARCHAR(1)",
+            "default",
+        ),
         ("ALTER TABLE t ADD COLUMN m INT", "COLUMN", "declared in CREATE TABLE"),
         ("ALTER TABLE troth_keys ADD CHECK (member > 0)", "troth_keys", "network's own"),
         ("ALTER TABLE t ADD CHECK (sum(n) > 0)", "sum(n)", "FOR EACH"),

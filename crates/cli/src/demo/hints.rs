@@ -16,11 +16,11 @@ pub fn give(binary: &Path, sandbox: &Sandbox, story: &Story, liar_url: &str, lin
          D={dir}; export TROTH_NETWORK=\"$D/network.json\" TROTH_HOME=\"$D/phone\""
     ));
     voice::caption("Record another late bill, and find it");
-    let payment = story.payment(9_000_002, 250_000, "Mine");
+    let payment = story.payment(900_000_207, 250_000, "Mine");
     voice::code(&format!("troth sql --key \"$D/keys/charity-{OWNER}.key\" -c \"{payment}\""));
     voice::code(&format!("troth sql -c \"SELECT id, at, amount, memo FROM entries\n{}\"", story.condition()));
     voice::caption("Ask only a liar, and get no answer rather than a wrong one");
-    voice::code(&format!("troth sql --server {liar_url} -c \"SELECT * FROM entries WHERE id = 9000001\""));
+    voice::code(&format!("troth sql --server {liar_url} -c \"SELECT * FROM entries WHERE id = 900000107\""));
     voice::caption("Kill three servers. The other nine carry on");
     voice::code(
         "kill -9 $(cat \"$D\"/server-[012]/pid)\n\

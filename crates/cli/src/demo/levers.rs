@@ -64,7 +64,7 @@ impl Levers {
         let mut network = sandbox.network().clone();
         let phone = Phone::new(&Servers::new(&network)?, Limits::default());
         let url = &mut network.servers[LYING_SERVER].url;
-        let liar = Liar::start(LIES[0], url, openhand::catalogue(Rules::Solvent).into()).await?;
+        let liar = Liar::start(LIES[0], url, openhand::catalogue(Rules::Safeguarded).into()).await?;
         liar.switch(None);
         *url = liar.url().into();
         Ok((Self { liar, phone, key: sandbox.keys().of(OWNER).clone() }, network))

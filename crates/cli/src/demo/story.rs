@@ -99,7 +99,8 @@ impl<'a> Story<'a> {
         voice::heading("1. A charity signs a payment");
         voice::say("Charity 7 finds a bill from last March. Amounts are in cents.");
         let started = Instant::now();
-        let (receipt, warrant) = self.write(OWNER, &self.payment(9_000_001, 125_000, "Blankets, a late bill")).await?;
+        let (receipt, warrant) =
+            self.write(OWNER, &self.payment(900_000_107, 125_000, "Blankets, a late bill")).await?;
         ensure!(receipt.ending == Ending::Committed, "the payment was not committed: {:?}", receipt.ending);
         voice::proven(&format!(
             "committed at height {} · signed by {} servers · receipt proven after {}",
@@ -128,7 +129,8 @@ impl<'a> Story<'a> {
     /// The liar hears the query once before the payment, so that it has an old answer to repeat.
     async fn dupe(&self, (lie, deed): (Lie, &'static str), server: usize) -> Result<Dupe> {
         let mut network = self.sandbox.network().clone();
-        let liar = Liar::start(lie, &network.servers[server].url, openhand::catalogue(Rules::Solvent).into()).await?;
+        let liar =
+            Liar::start(lie, &network.servers[server].url, openhand::catalogue(Rules::Safeguarded).into()).await?;
         network.servers[server].url = liar.url().into();
         let dupe = Dupe { deed, liar, server, phone: self.phone(&network)? };
         dupe.phone.prefer(server);
@@ -149,7 +151,7 @@ impl<'a> Story<'a> {
 
     async fn tamper(&self) -> Result<()> {
         voice::heading("4. Charity 8 tries to change charity 7's payment");
-        let (receipt, _) = self.write(STRANGER, "UPDATE entries SET amount = 1 WHERE id = 9000001").await?;
+        let (receipt, _) = self.write(STRANGER, "UPDATE entries SET amount = 1 WHERE id = 900000107").await?;
         let Ending::Rejected(reason) = receipt.ending else { bail!("the update was not rejected") };
         voice::refused(&format!("rejected at height {}, with proof: {reason}", receipt.version.height()));
         Ok(())

@@ -136,7 +136,7 @@ async fn a_granted_key_can_pay(browser: &Browser, phone: &Phone) {
     for _ in 0..2 {
         assert_eq!(browser.grant(key.public(), proof).await, (200, json!({ "charity": 7 })));
     }
-    let outcome = openhand::write(phone, &key, &payment(9_000_003, 7, 7, 500)).await.unwrap();
+    let outcome = openhand::write(phone, &key, &payment(900_000_307, 7, 7, 500)).await.unwrap();
     assert!(
         matches!(&outcome, Outcome::Included { receipt, .. } if receipt.ending == Ending::Committed),
         "{outcome:?}"
@@ -155,7 +155,7 @@ async fn a_granted_key_can_pay(browser: &Browser, phone: &Phone) {
 async fn the_ledger_has_names_and_reaches_today(phone: &Phone) {
     let fund = openhand::ask(phone, "SELECT name FROM funds WHERE id = 7").await.unwrap();
     assert_eq!(fund.rows, [[Datum::Text("Flood Relief".into())]]);
-    let founded = openhand::ask(phone, "SELECT max(at) FROM entries WHERE id < 156000").await.unwrap();
+    let founded = openhand::ask(phone, "SELECT max(at) FROM entries WHERE id < 15600000").await.unwrap();
     let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() as i64;
     assert!(matches!(founded.rows[0][0], Datum::Time(at) if (now - 3600..=now).contains(&at)), "{:?}", founded.rows);
 }

@@ -138,3 +138,17 @@ async fn bad_requests_and_signatures_change_nothing() {
     site.sql(&payment(1, 1, 7, 10)).expect("committed");
     assert_eq!(site.rows("SELECT budget FROM funds WHERE id = 7"), json!([[0]]));
 }
+
+#[test]
+fn a_founding_says_what_its_schema_lets_one_member_do_to_the_others() {
+    let site = Site::new();
+    let plain = site.run(&["cluster", "init", "plain", "--server", "a"]);
+    for words in
+        ["INSERT into funds", "CHECK (id % 100 = charity)", "entries.memo", "entries_by_party", "safeguards.sql"]
+    {
+        assert!(plain.code == 0 && plain.stderr.contains(words), "{}", plain.stderr);
+    }
+    site.write("safe.sql", [troth_lab::openhand::SCHEMA, troth_lab::openhand::SAFEGUARDS].concat());
+    let safe = site.run(&["cluster", "init", "safe", "--server", "a", "--schema", "safe.sql"]);
+    assert!(safe.code == 0 && !safe.stderr.contains("Warning"), "{}", safe.stderr);
+}

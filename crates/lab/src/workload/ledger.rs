@@ -7,7 +7,7 @@ use super::{
     calendar::{Calendar, DAY},
     dice::Zipf,
 };
-use crate::openhand::MEMBERS;
+use crate::openhand::{ID_STEP, MEMBERS};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -71,6 +71,7 @@ pub struct Ledger {
     pub(super) calendar: Calendar,
     pub(super) popularity: Zipf,
     fund_names: &'static [&'static str],
+    has_own_ids: bool,
 }
 
 /// One signed transaction of one row.
@@ -94,12 +95,28 @@ pub(super) enum Role {
 impl Ledger {
     pub fn new(seed: u64, scale: Scale) -> Self {
         let scale = Scale { rows: scale.rows.max(2 * scale.funds), ..scale };
-        Self { seed, scale, calendar: Calendar::new(&scale), popularity: Zipf::new(scale.funds), fund_names: &[] }
+        Self {
+            seed,
+            scale,
+            calendar: Calendar::new(&scale),
+            popularity: Zipf::new(scale.funds),
+            fund_names: &[],
+            has_own_ids: false,
+        }
     }
 
     /// Names the first funds. The rest are named by their numbers.
     pub fn with_fund_names(self, fund_names: &'static [&'static str]) -> Self {
         Self { fund_names, ..self }
+    }
+
+    /// Has each entry's id end in its charity's number. A fund's does if each charity has one fund.
+    pub fn with_own_ids(self) -> Self {
+        Self { has_own_ids: true, ..self }
+    }
+
+    fn entry_id(&self, n: u64, charity: i64) -> i64 {
+        if self.has_own_ids { n as i64 * ID_STEP + charity } else { self.scale.ids.of(n) }
     }
 
     pub fn seed(&self) -> u64 {
@@ -144,7 +161,7 @@ impl Ledger {
             Role::Reversal => {
                 let old = self.ordinary_before(id, &mut dice);
                 let (at, memo) = (self.date(id, &mut dice).max(old.at), Memo::Reversal { of: old.id });
-                Entry { id: self.scale.ids.of(id), amount: -old.amount, at, memo, ..old }
+                Entry { id: self.entry_id(id, old.charity), amount: -old.amount, at, memo, ..old }
             }
             Role::Ordinary | Role::Correction => self.ordinary(id, &mut dice),
         }
@@ -171,7 +188,18 @@ impl Ledger {
         let amount = rounded(7_000 * rows as i64 + 2 * AMOUNT_MAX);
         let (id, at) = (fund as i64, self.calendar.time_of(0));
         let (kind, memo) = (Kind::Donation, Memo::Grant);
-        Entry { charity: owner(id), fund: id, kind, amount, at, party: 0, memo, ..self.ordinary(fund, dice) }
+        let charity = owner(id);
+        Entry {
+            id: self.entry_id(fund, charity),
+            charity,
+            fund: id,
+            kind,
+            amount,
+            at,
+            party: 0,
+            memo,
+            ..self.ordinary(fund, dice)
+        }
     }
 
     fn ordinary(&self, id: u64, dice: &mut Dice) -> Entry {
@@ -181,7 +209,7 @@ impl Ledger {
             false => (Kind::Payment, (FIRST_PAYEE + dice.below(PAYEES)) as i64),
         };
         Entry {
-            id: self.scale.ids.of(id),
+            id: self.entry_id(id, owner(fund)),
             charity: owner(fund),
             fund,
             kind,

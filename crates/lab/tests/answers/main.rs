@@ -8,6 +8,7 @@ mod hostile_keys;
 mod language;
 mod meaning;
 mod pages;
+mod safeguards;
 mod transactions;
 
 use troth_database::Budget;

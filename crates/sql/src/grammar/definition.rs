@@ -21,7 +21,14 @@ fn alter(input: &mut Input) -> Parsed<AlterTable> {
     let name = preceded(("alter", symbol("TABLE"), opt("only")), table_name).parse_next(input)?;
     let constraint = |input: &mut Input| constraint(input, None);
     let added = preceded(symbol("ADD"), need(constraint, "a constraint: columns are declared in CREATE TABLE"));
-    Ok(AlterTable { name, constraints: list(added).parse_next(input)? })
+    Ok(AlterTable { name, constraints: list(alt((new_type, added))).parse_next(input)? })
+}
+
+fn new_type(input: &mut Input) -> Parsed<Constraint> {
+    let start = next(input).span;
+    let (_, _, column, (), of_type) =
+        ("alter", opt("column"), column_name, symbol("TYPE"), type_name).parse_next(input)?;
+    Ok(Constraint { name: None, rule: Rule::Type(column, of_type), span: since(start, input) })
 }
 
 fn enumeration(input: &mut Input) -> Parsed<Definition> {

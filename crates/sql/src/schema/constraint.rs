@@ -38,6 +38,19 @@ impl Schema {
                 table.columns[column].default = Binder::new(&[]).stored(default, &table.columns[column])?;
                 return Ok(());
             }
+            Rule::Type(column, written) => {
+                let (place, kind) = (find_column(table, column)?.index(), self.find_type(written)?);
+                let column = &mut table.columns[place];
+                // All text is stored and summarised alike, so the indexes and rules that exist stay valid.
+                if !matches!((&column.kind, &kind), (Type::Text { .. }, Type::Text { .. })) {
+                    let mistake = span.mistake("only the length of text can be altered", "change the CREATE TABLE");
+                    return Err(mistake.of(ErrorKind::Unsupported));
+                } else if !kind.admits(column.default.cell()) {
+                    return Err(span.mistake("the column's default is longer than this", "allow more"));
+                }
+                column.kind = kind;
+                return Ok(());
+            }
             Rule::Check(condition) => {
                 let mut binder = Binder::new(&[]);
                 binder.see(&table.name, table);

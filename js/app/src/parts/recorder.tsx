@@ -31,7 +31,7 @@ export function Recorder({ staff: { key, funds } }: { staff: Staff }) {
     if (!kind || !fund) throw new Error("choose a fund");
     const at = fields.date === today ? new Date(Math.floor(Date.now() / 1000) * 1000) : date;
     setEntry({
-      id: newId(),
+      id: newId(fund.charity),
       charity: fund.charity,
       fund: fund.id,
       kind,
@@ -120,8 +120,11 @@ export function Recorder({ staff: { key, funds } }: { staff: Staff }) {
 
 const focus = (element: HTMLElement | null) => queueMicrotask(() => element?.focus());
 
-/** Drawn at random, since an offline phone cannot ask which are free. It has 15 digits, the most that a spreadsheet keeps. */
-function newId(): bigint {
+/**
+ * Drawn at random, since an offline phone cannot ask which are free. It has 15 digits, the most that a spreadsheet keeps.
+ * The last two are the charity's number, so that under safeguards.sql no other charity can take it first.
+ */
+function newId(charity: bigint): bigint {
   const [random = 0n] = crypto.getRandomValues(new BigUint64Array(1));
-  return 10n ** 14n + (random % (9n * 10n ** 14n));
+  return (10n ** 12n + (random % (9n * 10n ** 12n))) * 100n + charity;
 }

@@ -1,0 +1,15 @@
+# H5: one member's rows spoiled others' answers and writes
+
+**How it showed.** After a member had put 4,480 large rows under one donor, that donor's total was refused as too large, and another member's `UPDATE` was rejected.
+
+**Cause.** Text had no bound, and `entries_by_party` summarises neither the kind nor the charity, so those rows had to be read.
+
+**Fix.** `examples/openhand/safeguards.sql` bounds names and memos, and adds an index on `(party, kind, at)` that summarises the charity. For the bounds,
+a schema file now takes `ALTER COLUMN ... TYPE VARCHAR(n)`. A founding warns of unbounded columns in owned tables, and of indexes that do not summarise the owner.
+
+**Tests.** `answers/safeguards: no_member_can_make_a_row_large` and `anothers_rows_under_a_donor`.
+
+**Cost.** A third index. We did not measure this one; the one in `countries.sql` adds 70% to the CPU of a write. The benchmark's schema is unchanged.
+A member can still add rows to any donor's list. The donor sees whose they are, and can leave that charity out.
+
+**A wrong guess.** The prototype only summarised the kind. Rows whose kinds alternate would then still open every subtree, so the kind is in the key.
