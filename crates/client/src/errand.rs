@@ -178,6 +178,10 @@ impl<Q: Question> Errand<Q> {
         if let Event::Returned { server, result } = event {
             match result.and_then(|delivery| self.accept(client, now, server, delivery)) {
                 Ok(accepted) => return Step::Done(Ok(accepted)),
+                // This is proven, so no other server could say anything else.
+                Err(fault @ Fault::Rejected(Rejection::BeforeFounding)) => {
+                    return Step::Done(Err(Error::Refused(Failures(vec![Failure { server, fault }]))));
+                }
                 Err(Fault::Endless) if self.turn_of(server).bytes_max() < Reply::BYTES_MAX => {
                     self.fail(client, now, server, Fault::OverShare)
                 }

@@ -16,7 +16,7 @@ pub enum Error {
     /// Only a write ends so. More servers than could be lying have signed that they hold too many of its member's.
     #[error("the network is overloaded; try again in a while: {0}")]
     Busy(Failures),
-    /// Every server lied, or refused for good.
+    /// Every server lied or refused for good, or one proved that the query is about a time before the founding.
     #[error("no server gave an acceptable reply: {0}")]
     Refused(Failures),
     #[error(

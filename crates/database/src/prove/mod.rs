@@ -82,7 +82,10 @@ impl State {
         let as_of = match *as_of {
             Moment::Now => self.height(),
             Moment::Height(past) if past <= self.height() => past,
-            Moment::Time(past) if past < header_in(head)?.time => self.prove_height_at(past, utmost, out)?,
+            Moment::Time(past) if past < header_in(head)?.time => match self.prove_height_at(past, utmost, out)? {
+                Some(height) => height,
+                None => return Ok(()), // That piece proves that the time is before the founding.
+            },
             _ => return Err(ProveError::NotYet(self.height())),
         };
 
@@ -106,16 +109,17 @@ impl State {
         Ok(lineage)
     }
 
-    fn prove_height_at(&self, time: Timestamp, budget: Budget, out: &mut Vec<u8>) -> Result<Height, ProveError> {
+    fn prove_height_at(
+        &self,
+        time: Timestamp,
+        budget: Budget,
+        out: &mut Vec<u8>,
+    ) -> Result<Option<Height>, ProveError> {
         let scan = Scan::last_header_by(time);
         let piece = Piece { state: self, demand: Demand::new(&scan, Condition::TRUE, None), gathers: true };
         let rows = piece.prove(budget, budget, out)?;
         let height = rows.first().and_then(|header| header[headers::HEIGHT.index()].cell().int());
-        Ok(
-            Height(
-                height.ok_or(ProveError::Unanswerable("it asks about a time before the network was founded"))? as u64
-            ),
-        )
+        Ok(height.map(|height| Height(height as u64)))
     }
 }
 
