@@ -22,7 +22,7 @@ mod syntax;
 
 use troth_model::{Catalogue, Datum, Index, Statement, Table};
 
-pub use bind::constants::Constants;
+pub use bind::constants::{Arguments, Constants};
 pub use error::{ErrorKind, SqlError};
 pub use formula::Formula;
 pub use grammar::{Boundary, boundary};

@@ -130,6 +130,7 @@ fn what_cannot_be_enforced_is_refused_at_its_place() {
         ("CREATE TABLE u (a INT PRIMARY KEY, b VARCHAR(2) DEFAULT 'abc')", "'abc'", "does not fit"),
         ("CREATE TABLE u (a INT PRIMARY KEY CHECK (abs(a) > 1))", "abs(a) > 1", "servers cannot"),
         ("CREATE TABLE u (a INT PRIMARY KEY REFERENCES t ON DELETE CASCADE)", "CASCADE", "RESTRICT"),
+        ("CREATE TABLE u (a INT PRIMARY KEY REFERENCES t ON UPDATE RESTRICT)", "RESTRICT", "NO ACTION"),
         ("CREATE TABLE u (a INT PRIMARY KEY REFERENCES t (n))", "REFERENCES t (n)", "primary key of t"),
         ("CREATE TABLE u (a TEXT PRIMARY KEY REFERENCES t)", "REFERENCES t", "same types"),
         ("CREATE TABLE u (a TEXT PRIMARY KEY, OWNED BY (a))", "a", "member's number"),

@@ -103,6 +103,15 @@ impl Connection<'_> {
         if statements.is_empty() {
             self.wire.send(EmptyQueryResponse::new());
         }
+        if statements.len() > 1 {
+            let mut read = statements
+                .iter()
+                .map(|(before, sql)| self.session.check_readable(sql).map_err(|problem| problem.after(before)));
+            if let Some(problem) = read.find_map(Result::err) {
+                self.session.abandon(statements.iter().map(|(_, sql)| sql.as_str()));
+                return Err(problem);
+            }
+        }
         for (n, (before, sql)) in statements.iter().enumerate() {
             let result = self.simple_statement(before, sql, n + 1 == statements.len());
             result.inspect_err(|_| self.session.abandon(statements[n..].iter().map(|(_, sql)| sql.as_str())))?;
@@ -112,6 +121,10 @@ impl Connection<'_> {
 
     fn simple_statement(&mut self, before: &str, sql: &str, is_last: bool) -> Checked<()> {
         let statement = self.session.prepare(sql, &[]).map_err(|problem| problem.after(before))?;
+        if !statement.parameters.is_empty() {
+            return Err(Problem::new("42P02", "a simple query has no parameters")
+                .hint("use PREPARE, or pass values through a driver"));
+        }
         let mut portal = Portal::new(Rc::new(statement), Vec::new());
         self.session.start(&mut portal, is_last).map_err(|problem| problem.after(before))?;
         portal.statement.fields.iter().for_each(|fields| self.describe(Some(fields), &[]));

@@ -88,6 +88,10 @@ impl<'a> Words<'a> {
 
     /// `None` if it is another kind of statement.
     pub fn control(&self) -> Checked<Option<Control>> {
+        if !matches!(self.tokens.first().map(|first| &first.token), Some(Token::Word(word)) if word.quote_style.is_none())
+        {
+            return Ok(None);
+        }
         let all: Vec<&str> = self.words.iter().map(String::as_str).collect();
         let words = match all[..] {
             [first @ ("begin" | "commit" | "end" | "rollback" | "abort"), "work" | "transaction", ..] => {
@@ -116,7 +120,7 @@ impl<'a> Words<'a> {
             ["close", name] => Control::Close(one(name)),
             ["fetch", ref how @ .., cursor] => Control::Fetch { cursor: cursor.into(), rows: fetched(how)? },
             ["execute", name] => Control::Execute { name: name.into(), arguments: String::new() },
-            ["execute", name, "(", .., ")"] => {
+            ["execute", name, "(", _, .., ")"] => {
                 let arguments = self.text.get(self.start_of(3)..self.start_of(words.len() - 1)).unwrap_or_default();
                 Control::Execute { name: name.into(), arguments: arguments.into() }
             }

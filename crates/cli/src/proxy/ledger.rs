@@ -23,14 +23,16 @@ pub struct Ledger<'a> {
     may_sign: bool,
     is_cancelled: watch::Sender<bool>,
     deadline: Option<Instant>,
+    /// Whether the present statement has committed. Neither a timeout nor a cancellation can stop it then.
+    has_committed: bool,
     /// They stay outstanding in the home until the client has been told, so that no crash can lose their endings.
     settled: Vec<TransactionId>,
 }
 
 impl<'a> Ledger<'a> {
     pub fn new(proxy: &'a Proxy, may_sign: bool, is_cancelled: watch::Sender<bool>) -> Self {
-        let (notices, warrant, deadline, settled) = Default::default();
-        Self { notices, warrant, proxy, may_sign, is_cancelled, deadline, settled }
+        let (notices, warrant, deadline, has_committed, settled) = Default::default();
+        Self { notices, warrant, proxy, may_sign, is_cancelled, deadline, has_committed, settled }
     }
 
     pub fn catalogue(&self) -> Arc<Catalogue> {
@@ -48,6 +50,7 @@ impl<'a> Ledger<'a> {
     /// A cancellation that came before this is forgotten.
     pub fn begin_statement(&mut self, timeout: Option<Duration>) {
         self.is_cancelled.send_replace(false);
+        self.has_committed = false;
         self.deadline = timeout.map(|timeout| Instant::now() + timeout);
     }
 
@@ -103,6 +106,7 @@ impl<'a> Ledger<'a> {
             ),
             Ending::Rejected(reason) => ("rejected", Err(Problem::rejected(&reason))),
         };
+        self.has_committed = result.is_ok();
         let signers = show::count(warrant.header.signers().len() as u64, "signer");
         self.warrant =
             format!("{ending} · height {} · {signers} · transaction {id}", show::number(receipt.version.height().0));
@@ -123,6 +127,9 @@ impl<'a> Ledger<'a> {
     }
 
     fn wait<T>(&self, work: impl Future<Output = T>) -> Checked<T> {
+        if self.has_committed {
+            return Ok(self.proxy.runtime.block_on(work));
+        }
         let mut is_cancelled = self.is_cancelled.subscribe();
         self.proxy.runtime.block_on(async {
             tokio::select! {

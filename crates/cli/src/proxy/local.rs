@@ -135,18 +135,6 @@ fn has_own_from(tokens: &[TokenWithSpan]) -> bool {
     })
 }
 
-/// The types and values of expressions with commas between them.
-pub fn constants(list: &str, sight: &Sight) -> Checked<Vec<(Oid, Option<String>)>> {
-    if list.is_empty() {
-        return Ok(Vec::new());
-    }
-    let tokens = super::control::Words::new(&format!("SELECT {list}")).into_tokens();
-    let query =
-        Query::read(tokens, &[], sight).unwrap_or_else(|| Err(Problem::new("42601", "these are not constants")))?;
-    let row = query.run(&[], sight)?.pop().unwrap_or_default();
-    Ok(query.fields.iter().map(|field| field.oid).zip(row).collect())
-}
-
 /// Each is of its declared type, or else of that to which it is cast, or else text.
 fn parameters(tokens: &[TokenWithSpan], declared: &[Oid]) -> Option<Vec<Oid>> {
     let mut met = vec![None; declared.len()];

@@ -14,6 +14,8 @@ use troth_sql::{Command, Constants, Description, ErrorKind, Kind};
 
 /// For all of one client's named statements. Each counts as a kibibyte at least.
 const TEXT_BYTES_MAX: usize = 16 << 20;
+/// A statement that the proxy answers itself keeps its syntax tree, which is far larger than its text.
+const TREE_BYTES_PER_BYTE: usize = 32;
 
 pub struct Prepared {
     pub text: String,
@@ -43,8 +45,8 @@ pub enum Body {
         query: Rc<Prepared>,
     },
     Execute {
-        statement: Rc<Prepared>,
-        values: Vec<Datum>,
+        name: String,
+        arguments: String,
     },
 }
 
@@ -187,9 +189,15 @@ fn fields(command: Command, catalogue: &Catalogue) -> Option<Vec<Field>> {
     }
 }
 
+/// Roughly the memory that it holds.
 fn size(name: &str, statement: &Prepared) -> usize {
     let described = size_of_val(&statement.parameters[..]) + 128 * statement.fields.as_ref().map_or(0, Vec::len);
-    1024 + name.len() + statement.text.len() + described
+    let body = match &statement.body {
+        Body::Prepare { statement, .. } | Body::Declare { query: statement, .. } => size("", statement),
+        Body::Constants(_) | Body::Local(_) => TREE_BYTES_PER_BYTE * statement.text.len(),
+        _ => 0,
+    };
+    1024 + name.len() + statement.text.len() + described + body
 }
 
 fn missing(name: &str) -> Problem {

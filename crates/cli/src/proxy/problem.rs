@@ -6,7 +6,7 @@ use std::{fmt::Display, io};
 use troth_client::{Error, Invalid, Unsent};
 use troth_model::Reason;
 use troth_sql::SqlError;
-use troth_verify::AnswerError;
+use troth_verify::{AnswerError, Unforeseen};
 
 pub type Checked<T> = Result<T, Problem>;
 
@@ -37,8 +37,23 @@ impl Problem {
         Self { position, ..Self::new(sqlstate::of_error(kind), problem).hint(mend) }
     }
 
+    /// Its position would count from the first argument, and not from the start of the statement.
+    pub fn in_arguments(error: SqlError) -> Self {
+        Self { position: None, ..Self::in_sql("", error) }
+    }
+
     pub fn rejected(reason: &Reason) -> Self {
         Self::new(sqlstate::of_reason(reason), format!("rejected: {reason}"))
+    }
+
+    /// Whether a query's failure may say something about the rows that it read, and not only about the servers.
+    pub fn may_depend_on_rows(&self) -> bool {
+        !matches!(&self.code[..2], "53" | "57" | "58" | "XX")
+    }
+
+    /// Whether the proxy cannot read a statement, whatever the tables hold and the session has done.
+    pub fn is_unreadable(&self) -> bool {
+        matches!(self.code, "42601" | "0A000" | "54000" | "54001")
     }
 
     pub fn hint(self, hint: impl Display) -> Self {
@@ -66,7 +81,7 @@ impl From<Error> for Problem {
             Error::Busy(_) => "53000",
             Error::Refused(_) | Error::Fork(_) => "XX001",
             Error::Answer(AnswerError::Undefined(undefined)) => sqlstate::of_arithmetic(*undefined),
-            Error::Answer(AnswerError::Unforeseen(_)) => "0A000",
+            Error::Answer(AnswerError::Unforeseen(Unforeseen::Versions | Unforeseen::Keys)) => "0A000",
             Error::Answer(_) => "54000",
             Error::UnknownKey { .. } => "42501",
             Error::Home(_) => "58030",

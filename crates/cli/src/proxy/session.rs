@@ -146,6 +146,7 @@ impl<'a> Session<'a> {
 
     fn run(&mut self, statement: &Prepared, values: &[Datum], is_last: bool) -> Checked<Progress> {
         let done = |tag: &str| Progress::Done(tag.into());
+        self.transaction.has_run |= matches!(statement.body, Body::Ledger { .. } | Body::Constants(_) | Body::Local(_));
         match &statement.body {
             Body::Empty => Ok(done("")),
             Body::Ledger { verb, .. } => {
@@ -170,7 +171,16 @@ impl<'a> Session<'a> {
             Body::Prepare { name, statement } => {
                 self.statements.insert(name.clone(), statement.clone()).map(|()| done("PREPARE"))
             }
-            Body::Execute { statement, values } => self.run(statement, values, is_last),
+            Body::Execute { name, arguments } => {
+                // The name may have been given to another statement since this one was prepared.
+                let named = self.statements.get(name)?;
+                if named.fields != statement.fields || matches!(named.body, Body::Execute { .. }) {
+                    return Err(Problem::unsupported(
+                        "an EXECUTE of an EXECUTE, or of a statement whose columns have changed",
+                    ));
+                }
+                self.run(&named, &self.arguments(&named, arguments)?, is_last)
+            }
             Body::Declare { name, is_held, query } => {
                 let writes = self.transaction.writes();
                 if *is_held && writes > 0 {
@@ -214,9 +224,9 @@ impl<'a> Session<'a> {
             self.ledger.warrant = "none yet: nothing is sent until the transaction commits".into();
             count
         };
-        Ok(match (verb, count) {
-            ("INSERT", Some(count)) => format!("INSERT 0 {count}"),
-            ("UPDATE" | "DELETE", Some(count)) => format!("{verb} {count}"),
+        Ok(match verb {
+            "INSERT" => format!("INSERT 0 {count}"),
+            "UPDATE" | "DELETE" => format!("{verb} {count}"),
             _ => verb.into(),
         })
     }

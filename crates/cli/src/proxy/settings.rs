@@ -8,16 +8,40 @@ pub const VERSION: &str = concat!("15.0 (Troth ", env!("CARGO_PKG_VERSION"), ")"
 
 const SETTINGS_MAX: usize = 256;
 const SETTING_BYTES_MAX: usize = 1024;
+const MODES: [&str; 2] = ["transaction_isolation", "transaction_read_only"];
 const LEVELS: [&str; 4] = ["read uncommitted", "read committed", "repeatable read", "serializable"];
+
+const UTC_NAMES: &[&str] = &[
+    "etc/utc",
+    "gmt",
+    "etc/gmt",
+    "uct",
+    "etc/uct",
+    "universal",
+    "etc/universal",
+    "zulu",
+    "etc/zulu",
+    "utc0",
+    "gmt0",
+    "gmt+0",
+    "gmt-0",
+    "gmt+00:00",
+    "gmt-00:00",
+    "z",
+    "0",
+    "+00",
+    "+00:00",
+    "local",
+];
 
 /// Each with the other spellings of its value. All are told to a client as it connects.
 const FIXED: [(&str, &str, &[&str]); 11] = [
     ("server_version", VERSION, &[]),
     ("server_encoding", "UTF8", &[]),
-    ("client_encoding", "UTF8", &["utf-8", "unicode"]),
+    ("client_encoding", "UTF8", &["utf-8", "'utf-8'", "'utf8'", "unicode", "sql_ascii"]),
     ("DateStyle", "ISO, MDY", &["iso", "iso, ymd", "iso, dmy"]),
     ("IntervalStyle", "postgres", &["iso_8601"]),
-    ("TimeZone", "UTC", &["etc/utc", "gmt", "z", "0", "+00", "+00:00", "local"]),
+    ("TimeZone", "UTC", UTC_NAMES),
     ("integer_datetimes", "on", &[]),
     ("standard_conforming_strings", "on", &["true"]),
     ("is_superuser", "off", &[]),
@@ -54,7 +78,7 @@ pub struct Settings {
 }
 
 impl Settings {
-    /// Drivers send their machine's time zone and encoding unasked, and then go by what they are told.
+    /// A client that asks for another time zone is refused. It would mean local time by every time without an offset.
     pub fn new(parameters: &Values) -> Checked<Self> {
         let given = |name| parameters.get(name).map(String::as_str);
         let user = given("user").unwrap_or("troth");
@@ -65,8 +89,8 @@ impl Settings {
             .split_whitespace()
             .filter_map(|option| option.trim_start_matches("-c").trim_start_matches("--").split_once('='));
         for (name, value) in parameters.iter().map(|(name, value)| (&name[..], &value[..])).chain(options) {
-            if fixed(name).is_none() && !["user", "database", "options"].contains(&name) {
-                settings.set(&name.to_lowercase(), Some(&value.replace('\0', " ")), false)?;
+            if !["user", "database", "options"].contains(&name) {
+                settings.set(&name.to_lowercase().replace('-', "_"), Some(&value.replace('\0', " ")), false)?;
             }
         }
         Ok(Self { first: settings.session.clone(), ..settings })
@@ -87,15 +111,39 @@ impl Settings {
             _ if let Some((value, _)) = fixed(name) => Ok(value),
             Some(value) => Ok(value),
             None if name == "session_authorization" => Ok(&self.user),
-            None if matches!(name, "transaction_isolation" | "transaction_read_only") => {
-                self.get(&format!("default_{name}"))
-            }
+            None if MODES.contains(&name) => self.get(&format!("default_{name}")),
             None => usual().ok_or_else(|| Problem::new("42704", format!("there is no setting `{name}`"))),
         }
     }
 
+    /// Once it `is_too_late`, the transaction keeps its isolation level, and READ ONLY cannot be lifted.
+    pub fn set_in_transaction(
+        &mut self,
+        name: &str,
+        value: Option<&str>,
+        is_local: bool,
+        is_too_late: bool,
+    ) -> Checked<()> {
+        self.keep_modes();
+        if is_too_late && MODES.contains(&name) {
+            let wanted = value.map(|value| checked(name, value)).transpose()?;
+            if !wanted.is_some_and(|wanted| wanted == "on" || self.get(name).is_ok_and(|now| now == wanted)) {
+                return Err(Problem::new("25001", format!("{name} must be set before any query or savepoint")));
+            }
+        }
+        self.set(name, value, is_local)
+    }
+
+    /// A transaction takes its modes from the defaults as it begins, so this comes before any change to those.
+    pub fn keep_modes(&mut self) {
+        for name in MODES {
+            let value = self.get(name).expect("each mode has a default").to_owned();
+            self.local.insert(name.into(), value);
+        }
+    }
+
     /// `None` resets it. A setting that means nothing here is only kept.
-    pub fn set(&mut self, name: &str, value: Option<&str>, is_local: bool) -> Checked<()> {
+    fn set(&mut self, name: &str, value: Option<&str>, is_local: bool) -> Checked<()> {
         let value = value.map(|value| checked(name, value)).transpose()?.or_else(|| self.first.get(name).cloned());
         self.local.remove(name);
         let Some(value) = value else {
@@ -136,13 +184,17 @@ fn fixed(name: &str) -> Option<(&'static str, &'static [&'static str])> {
 }
 
 /// The value as SHOW will give it.
-fn checked(name: &str, value: &str) -> Checked<String> {
+pub fn checked(name: &str, value: &str) -> Checked<String> {
     let word = value.to_lowercase();
     let shown = match name {
         _ if let Some((fixed, others)) = fixed(name) => {
             let is_same = fixed.eq_ignore_ascii_case(value) || others.contains(&word.as_str());
             return if is_same {
                 Ok(fixed.into())
+            } else if name == "timezone" {
+                Err(Problem::new("0A000", format!("the time zone is always UTC, and cannot be {value:.63}")).hint(
+                    "JDBC asks for the JVM's zone, so start Java with -Duser.timezone=UTC. For libpq, unset PGTZ.",
+                ))
             } else {
                 Err(Problem::new("0A000", format!("{name} is always {fixed}")))
             };

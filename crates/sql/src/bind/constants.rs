@@ -3,8 +3,8 @@
 use troth_model::{Catalogue, Datum};
 
 use super::{Binder, heading, parameter};
-use crate::error::{Checked, ErrorKind};
-use crate::syntax::Item;
+use crate::error::{Checked, ErrorKind, Span};
+use crate::syntax::{Expr, Item};
 use crate::{Formula, Heading, Kind, SqlError, grammar};
 
 /// A SELECT of constants and parameters.
@@ -33,6 +33,36 @@ impl Constants {
         let columns = Binder { all_tables: catalogue.tables(), kinds: &self.parameters, ..Binder::new(parameters) }
             .constants(&self.items);
         Ok(columns.map_err(|mistake| mistake.within(&self.text))?.into_iter().map(|(_, value)| value).collect())
+    }
+}
+
+/// Constants with commas between them, as `EXECUTE` takes them.
+#[derive(Debug)]
+pub struct Arguments<'a> {
+    text: &'a str,
+    exprs: Vec<Expr>,
+}
+
+impl<'a> Arguments<'a> {
+    pub fn read(text: &'a str) -> Result<Self, SqlError> {
+        let exprs = if text.is_empty() { Ok(Vec::new()) } else { grammar::expressions(text) };
+        Ok(Self { text, exprs: exprs.map_err(|mistake| mistake.within(text))? })
+    }
+
+    /// Each is typed as it would be in an INSERT into a column of its parameter's type.
+    pub fn values(&self, kinds: &[Kind], catalogue: &Catalogue) -> Result<Vec<Datum>, SqlError> {
+        if self.exprs.len() != kinds.len() {
+            let problem = format!("there are {} arguments for {} parameters", self.exprs.len(), kinds.len());
+            return Err(Span::default().mistake(problem, "give one for each").within(self.text));
+        }
+        let mut binder = Binder { all_tables: catalogue.tables(), ..Binder::new(&[]) };
+        let values = self.exprs.iter().zip(kinds).map(|(expr, kind)| {
+            let constant = binder.constant(expr, kind)?;
+            kind.show_checked(constant).map_err(|undefined| {
+                expr.span.mistake(undefined.to_string(), "change the numbers").of(ErrorKind::Arithmetic(undefined))
+            })
+        });
+        values.collect::<Checked<_>>().map_err(|mistake| mistake.within(self.text))
     }
 }
 

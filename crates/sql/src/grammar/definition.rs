@@ -106,9 +106,15 @@ fn check(input: &mut Input) -> Parsed<Expr> {
 
 fn references(input: &mut Input) -> Parsed<(Name, Option<Vec<Name>>)> {
     let target = preceded("references", (table_name, opt(column_names))).parse_next(input)?;
-    let refusal = alt(("restrict".void(), ("no", "action").void()));
-    let action =
-        ("on", alt(("delete", "update")), need(refusal, "RESTRICT or NO ACTION: no write spreads to other rows"));
+    let no_action = || ("no", "action").void();
+    let on_delete =
+        need(alt(("restrict".void(), no_action())), "RESTRICT or NO ACTION: no write spreads to other rows");
+    // RESTRICT would also forbid an UPDATE that gives a row's key to another row, which servers do not check.
+    let on_update = need(
+        no_action(),
+        "NO ACTION: keys are checked only at the end of a statement, and no write spreads to other rows",
+    );
+    let action = ("on", alt((preceded("delete", on_delete), preceded("update", on_update))));
     repeat::<_, _, (), _, _>(0.., action).parse_next(input)?;
     Ok(target)
 }

@@ -84,7 +84,7 @@ fn messages_are_answered_as_postgresql_would_and_garbage_harms_nothing() {
         (vec![query("SELECT 'é'; SELECT nam FROM funds; SELECT 2")], "T D C(SELECT 1) E(42703 at 20) Z(I)"),
         (
             vec![query("BEGIN; SELEKT"), query("SELECT 1"), query("COMMIT")],
-            "C(BEGIN) E(42601 at 8) Z(E) E(25P02) Z(E) C(ROLLBACK) Z(I)",
+            "E(42601 at 8) Z(E) E(25P02) Z(E) C(ROLLBACK) Z(I)",
         ),
         // A BEGIN that is refused or skipped leaves a failed transaction, so the write after it does not commit.
         (vec![query("BEGN"), query(&insert(20)), query("COMMIT")], "E(42601 at 1) Z(E) E(25P02) Z(E) C(ROLLBACK) Z(I)"),

@@ -1,0 +1,10 @@
+# Q10: `READ ONLY` could be lifted
+
+**How it showed.** After `BEGIN READ ONLY` and a query, `SET TRANSACTION READ WRITE` succeeded, and a write committed.
+
+**Cause.** Only the isolation level was guarded. Both modes were also looked up in the session's defaults at each statement, so to change a default changed the open transaction.
+
+**Fix.** As in PostgreSQL, neither mode can be relaxed after a query, a write or a savepoint, a default holds only for later transactions, and `DISCARD ALL`
+is refused inside a transaction. It costs nothing.
+
+**Test.** `proxy::read_only_cannot_be_lifted_after_a_query`.

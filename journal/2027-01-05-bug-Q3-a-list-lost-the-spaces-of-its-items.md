@@ -1,0 +1,10 @@
+# Q3: `= ANY($1)` deleted the wrong row
+
+**How it showed.** With rows `Ana` and `Ana` followed by a no-break space, psycopg's `DELETE ... WHERE s = ANY(%s)` for the second deleted the first.
+
+**Cause.** The proxy's reader of array literals trimmed all of Unicode's white space. PostgreSQL trims six ASCII characters, so drivers quote no others.
+
+**Fix.** The reader now follows PostgreSQL's rules. Trimming only ASCII was not enough: it also dropped an escaped last space, read `\NULL` as NULL,
+and accepted `{a,,b}` and `{"a"b}`.
+
+**Tests.** `proxy::an_item_of_a_list_keeps_its_spaces` and `items_are_read_as_postgresql_reads_them`. It costs nothing.
