@@ -25,6 +25,9 @@ pub struct Args {
     /// Refuse a header that is older than this [default: 10]
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     max_age: Option<Duration>,
+    /// Fail a query whose rows are older than this when the last has come. A long answer is otherwise as old as it took
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    max_answer_age: Option<Duration>,
     /// Ask first in a way that an HTTP cache in front of a server can answer. Every check stays the same
     #[arg(long)]
     cached: bool,
@@ -46,8 +49,8 @@ impl Args {
     /// `usual` has the limits that these options do not set.
     pub fn phone(&self, usual: Limits) -> Result<Phone> {
         let (timeout, max_age) = (self.timeout.unwrap_or(usual.timeout), self.max_age.unwrap_or(usual.max_age));
-        Ok(Phone::new(&Servers::new(&self.network()?)?, Limits { timeout, max_age, cached: self.cached, ..usual })
-            .with_home(&self.home()?)?)
+        let limits = Limits { timeout, max_age, max_answer_age: self.max_answer_age, cached: self.cached, ..usual };
+        Ok(Phone::new(&Servers::new(&self.network()?)?, limits).with_home(&self.home()?)?)
     }
 }
 

@@ -26,6 +26,9 @@ pub struct Limits {
     pub timeout: Duration,
     /// A header dated longer ago than this is refused.
     pub max_age: Duration,
+    /// An answer about the present fails if the state that it shows is older than this when its last page comes. Without
+    /// it, only each page's header must be within `max_age`, so an answer of many pages is as old as it took.
+    pub max_answer_age: Option<Duration>,
     /// Whether a query must see every write that was confirmed, to anyone, before it began. It takes over a second.
     pub strict: bool,
     /// Whether to ask first in a way that an HTTP cache can answer. What it gives is checked like any reply.
@@ -46,6 +49,7 @@ impl Default for Limits {
         Self {
             timeout: Duration::from_secs(20),
             max_age: Duration::from_secs(10),
+            max_answer_age: None,
             strict: false,
             cached: false,
             patience: Duration::from_millis(200),
@@ -69,6 +73,7 @@ impl Limits {
 impl Client {
     /// A client that has seen nothing, and can ask `servers` servers. `seed` must be random and secret.
     pub fn new(certifier: Arc<Certifier>, servers: usize, limits: Limits, seed: [u8; 32]) -> Self {
+        let limits = Limits { max_age: limits.max_age.min(limits.max_answer_age.unwrap_or(Duration::MAX)), ..limits };
         let mut clock = Clock::new(seed);
         let choice = Choice::new(servers, u64::from_le_bytes(std::array::from_fn(|_| clock.draw().0[0])));
         Self { memory: Memory::blank(&certifier), certifier, clock, turns: Turns::default(), limits, choice }

@@ -2,6 +2,9 @@
 //!
 //! A server that is late is not given up on, since the fault may lie in the phone's own link, but another is asked as
 //! well. The first acceptable reply wins. [`Tempo`] says when to call, and [`crate::choice`] whom.
+//!
+//! A long reply is not late while it keeps arriving, since a second one would only halve a slow link. But a liar could
+//! hold a small answer that way. So another server is *probed* in each turn: it is asked too, and cut off after that turn.
 
 mod route;
 mod tempo;
@@ -44,6 +47,7 @@ pub struct Errand<Q> {
     attempts: Vec<Attempt>,
     /// It ends once this many servers have lied, or refused for good.
     refusals_max: usize,
+    failed_probes: usize,
 }
 
 #[derive(Debug)]
@@ -79,6 +83,8 @@ pub struct Call {
     pub target: String,
     pub body: Vec<u8>,
     pub bytes_max: usize,
+    /// When to end it as silent, if it is a probe. [`crate::PhoneOn`] does that, so a device need not.
+    pub until: Option<Duration>,
 }
 
 #[derive(Debug)]
@@ -88,6 +94,7 @@ struct Attempt {
     /// with a nonce. It is still owed its turn.
     tries: u32,
     is_spare: bool,
+    is_probe: bool,
     is_first: bool,
     /// This and all other times are by the steady clock.
     called_at: Duration,
@@ -111,7 +118,7 @@ impl Call {
 
     /// A call whose reply may be as large as any.
     pub fn new(server: usize, target: String, body: Vec<u8>) -> Self {
-        Self { server, target, body, bytes_max: Reply::BYTES_MAX }
+        Self { server, target, body, bytes_max: Reply::BYTES_MAX, until: None }
     }
 }
 
@@ -138,6 +145,7 @@ impl<Q: Question> Errand<Q> {
             lagging: Vec::new(),
             attempts: Vec::new(),
             refusals_max: client.choice.servers(),
+            failed_probes: 0,
         }
     }
 
@@ -204,7 +212,8 @@ impl<Q: Question> Errand<Q> {
         } else if let Some(until) = client.turns.held_until(self.began, self.tempo.deadline - self.began, now.steady) {
             Step::Wait { call: None, until }
         } else {
-            let call = self.tempo.is_due(&client.choice, now.steady).then(|| self.call(client, now)).flatten();
+            let is_due = self.tempo.is_due(&client.choice, now.steady);
+            let call = if is_due { self.call(client, now) } else { self.probe(client, now) };
             Step::Wait { call, until: self.tempo.next() }
         }
     }
@@ -220,12 +229,34 @@ impl<Q: Question> Errand<Q> {
         self.attempts.iter().any(|attempt| matches!(attempt.state, State::Called(_)))
     }
 
-    fn call(&mut self, client: &mut Client, now: Now) -> Option<Call> {
-        let tries = |server| match self.attempts.iter().find(|attempt| attempt.server == server) {
+    /// How often `server` has been tried, if it can be called now.
+    fn tries(&self, server: usize, now: Now) -> Option<u32> {
+        match self.attempts.iter().find(|attempt| attempt.server == server) {
             None => Some(0),
             Some(&Attempt { tries, state: State::Paused { until }, .. }) if until <= now.steady => Some(tries),
             Some(_) => None,
+        }
+    }
+
+    fn probe(&mut self, client: &mut Client, now: Now) -> Option<Call> {
+        let has_turn = |attempt: &Attempt| {
+            matches!(attempt.state, State::Called(_)) && (attempt.is_probe || now.steady < attempt.called_at + TURN)
         };
+        // Once f + 1 servers have been slow, an honest one has, and so the link is.
+        if !self.tempo.is_arriving || self.failed_probes >= faults(client).max(1) || self.attempts.iter().any(has_turn)
+        {
+            return None;
+        }
+        let place = |server| {
+            Some((self.tries(server, now)?, 0)).filter(|_| self.routes.get(server).is_some_and(|route| route.may_probe))
+        };
+        let server = client.choice.pick(now.steady, &place)?;
+        self.routes[server].may_probe = false;
+        Some(self.call_server(client, now, server, true))
+    }
+
+    fn call(&mut self, client: &mut Client, now: Now) -> Option<Call> {
+        let tries = |server| self.tries(server, now);
         let is_spare = self.tempo.is_spare(now.steady);
         let place = |server| Some((tries(server)?, self.turn_of(server).rank(is_spare)?));
         let Some(server) = client.choice.pick(now.steady, &place) else {
@@ -235,7 +266,11 @@ impl<Q: Question> Errand<Q> {
             self.tempo.rest(owed_at.or_else(|| pauses.min()));
             return None;
         };
+        Some(self.call_server(client, now, server, false))
+    }
 
+    fn call_server(&mut self, client: &mut Client, now: Now, server: usize, is_probe: bool) -> Call {
+        let is_spare = !is_probe && self.tempo.is_spare(now.steady);
         let (request, mut terms) = client.request(self.question_for(server), self.may_overlap, self.needs_reading, now);
         // A liar's stamp can make every server seem to lag, so at most f are passed over.
         let passes_max = faults(client).min(client.choice.servers() - 1);
@@ -257,6 +292,7 @@ impl<Q: Question> Errand<Q> {
             server,
             tries: tries + 1,
             is_spare,
+            is_probe,
             is_first,
             called_at: now.steady,
             state,
@@ -277,12 +313,14 @@ impl<Q: Question> Errand<Q> {
             (true, false) => "?again",
             (true, true) => "?again&hedge",
         };
-        self.tempo.called(&mut client.choice, patience, unasked, now.steady);
+        if !is_probe {
+            self.tempo.called(&mut client.choice, patience, unasked, now.steady);
+        }
         let (target, body) = match shared {
             Some(target) => (target, Vec::new()),
             None => ([Q::PATH, mark].concat(), self.question_for(server).encode(request)),
         };
-        Some(Call { server, target, body, bytes_max })
+        Call { server, target, body, bytes_max, until: is_probe.then(|| now.steady + TURN) }
     }
 
     fn accept(
@@ -374,6 +412,12 @@ impl<Q: Question> Errand<Q> {
             if fault.may_pass() { State::Paused { until: now.steady + pause } } else { State::GivenUp }
         };
         attempt.fault = Some(fault.clone());
+        // The long reply is still arriving, so no other call is owed.
+        if attempt.is_probe {
+            self.routes[server].may_probe = fault.is_blameless() || is_passed_over;
+            self.failed_probes += usize::from(!self.routes[server].may_probe);
+            return;
+        }
 
         self.tempo.failed(&fault, self.unasked(client), now.steady);
         if self.is_backlogged {

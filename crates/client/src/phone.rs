@@ -1,8 +1,8 @@
 //! A client at work on a [`Device`]: the loop that carries errands, and the pages of an answer.
 
 use crate::{
-    Accepted, Backoff, Certifier, Client, Device, Errand, Error, Event, Limits, Now, Page, PageRequest, Question,
-    Reading, SharedClient, Step, Warrant, clock::Fix,
+    Accepted, Backoff, Call, Certifier, Client, Delivery, Device, Errand, Error, Event, Fault, Limits, Now, Page,
+    PageRequest, Question, Reading, SharedClient, Step, Warrant, clock::Fix,
 };
 use futures_util::future::{Either, select};
 use std::{
@@ -218,7 +218,7 @@ impl<D: Device> PhoneOn<D> {
             if let Some(call) = call {
                 called.add(call.server);
                 calls.push(Box::pin(async {
-                    Event::Returned { server: call.server, result: self.device.call(call, heard).await }
+                    Event::Returned { server: call.server, result: self.call(call, heard).await }
                 }));
             }
             let sleep = pin!(self.device.sleep_until(until));
@@ -227,6 +227,18 @@ impl<D: Device> PhoneOn<D> {
                 Either::Right(_) => Event::Wake,
             };
         }
+    }
+
+    async fn call(&self, call: Call, heard: &AtomicUsize) -> Result<Delivery, Fault> {
+        let mut cut_off = pin!(call.until.map(|until| self.device.sleep_until(until)));
+        let mut reply = pin!(self.device.call(call, heard));
+        poll_fn(|context| match reply.as_mut().poll(context) {
+            Poll::Pending if cut_off.as_mut().as_pin_mut().is_some_and(|cut_off| cut_off.poll(context).is_ready()) => {
+                Poll::Ready(Err(Fault::Silent))
+            }
+            polled => polled,
+        })
+        .await
     }
 
     pub(crate) fn client(&self) -> MutexGuard<'_, Client> {

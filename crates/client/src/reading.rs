@@ -16,7 +16,7 @@ mod allowance;
 mod requests;
 mod shares;
 
-use crate::{Accepted, Failure, Warrant};
+use crate::{Accepted, Failure, Fault, Warrant};
 use allowance::TimeAllowance;
 pub use requests::PageRequest;
 use shares::Shares;
@@ -45,6 +45,10 @@ pub struct Reading {
     has_retried: bool,
     /// If replies are kept, the hash of the catalogue that they need not carry.
     first_catalogue: Option<Hash>,
+    /// [`crate::Limits::max_answer_age`], if the answer is about the present.
+    age_max: Option<Duration>,
+    /// Whether the shared state has passed that age.
+    is_too_old: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -96,6 +100,8 @@ impl Reading {
             warrant: None,
             has_retried: false,
             first_catalogue: None,
+            age_max: None,
+            is_too_old: false,
         }
     }
 
@@ -162,39 +168,57 @@ impl Reading {
         during: Range<Duration>,
     ) -> Result<(), AnswerError> {
         let server = reply.warrant.server;
-        let is_cut = reply.value.pieces.iter().any(|piece| piece.end.is_some());
         let timing = self.time.end_page(&reply, during);
         self.shares.record(&reply, timing);
 
         let own = self.attempts.iter().position(|(owner, _)| *owner == server);
-        let mut attempt = own.map(|place| self.attempts.swap_remove(place).1);
-        // With no cursor in it and no rival, the reply is what any server would have sent, and needs no attempt.
-        if attempt.is_none() && (is_cut || !self.attempts.is_empty()) {
-            attempt = Some(self.shared.clone());
-        }
-        let advanced = attempt.as_mut().unwrap_or(&mut self.shared);
+        // Even a reply with no cursor needs an attempt. It may be too large only because its server did not cut it.
+        let mut attempt = own.map_or_else(|| self.shared.clone(), |place| self.attempts.swap_remove(place).1);
         let time = reply.warrant.header.header().time;
-        reply.warrant.age += time.since(*advanced.dated.get_or_insert(time));
+        reply.warrant.age += time.since(*attempt.dated.get_or_insert(time));
+        let (height, age) = (reply.value.as_of, reply.warrant.age);
+        let too_old =
+            self.age_max.filter(|&max_age| age > max_age).map(|max_age| Fault::TooOld { height, age, max_age });
         let keep = |first| KeptReply { warrant: reply.warrant.clone(), bytes: reply.to_reply(catalogue, first) };
-        advanced.replies.extend(self.first_catalogue.map(keep));
-        let ending = advanced.answer.accept(reply.value);
+        attempt.replies.extend(self.first_catalogue.map(keep));
+        let ending = attempt.answer.accept(reply.value);
 
         self.page.failures.append(&mut reply.warrant.failures.clone());
         self.warrant = Some(match self.warrant.take() {
             Some(earlier) => earlier.followed_by(reply.warrant),
             None => reply.warrant,
         });
-        match (attempt, ending) {
-            (None, Ok(())) => self.share(server),
-            (Some(attempt), Ok(())) if self.shares.is_outdated(server) => self.keep_outdated(server, attempt),
-            (Some(attempt), Ok(())) => self.place(server, attempt, catalogue),
+        match ending {
+            Ok(()) => {}
             // This server's cursors may be to blame.
-            (Some(_), Err(error @ (AnswerError::TooCostly(_) | AnswerError::TooLarge(_)))) => {
+            Err(error @ (AnswerError::TooCostly(_) | AnswerError::TooLarge(_))) => {
                 self.shares.give_up(server, error);
+                return Ok(());
             }
-            (_, Err(error)) => return Err(error),
+            Err(error) => return Err(error),
+        }
+        let handover = attempt.answer.next_query().map(|_| attempt.answer.handover(catalogue));
+        match too_old {
+            // Every leaf of each later page would be compared with that cursor, and with as many more as it sent.
+            _ if handover == Some(Handover::Unusable) => self.dismiss(server, Fault::Stalled),
+            _ if self.shares.is_outdated(server) => self.keep_outdated(server, attempt),
+            Some(fault) => {
+                // Until a page is shared, another server can still begin at a newer height.
+                self.is_too_old |= self.shared.dated.is_some();
+                self.dismiss(server, fault);
+            }
+            None => self.place(server, attempt, handover),
         }
         Ok(())
+    }
+
+    fn dismiss(&mut self, server: usize, fault: Fault) {
+        self.shares.dismiss(server);
+        self.page.failures.push(Failure { server, fault });
+        if let Some(warrant) = &mut self.warrant {
+            warrant.failures.retain(|failure| failure.server != server);
+            warrant.failures.extend(self.page.failures.last().cloned());
+        }
     }
 
     fn take_page(&mut self) -> Page {
@@ -202,19 +226,18 @@ impl Reading {
         mem::take(&mut self.page)
     }
 
-    /// Makes `attempt` the shared state, or leaves it to `server`, or gives it up.
-    fn place(&mut self, server: usize, attempt: Attempt, catalogue: &Catalogue) {
+    /// Makes `attempt` the shared state, or leaves it to `server`, or gives it up. It has no `handover` if it is complete.
+    fn place(&mut self, server: usize, attempt: Attempt, handover: Option<Handover>) {
         let AnswerBudget { memory_bytes, proof_bytes } = AnswerBudget::default();
         let yield_bytes = attempt.answer.final_bytes();
-        let is_shared = attempt.answer.next_query().is_none()
-            || match attempt.answer.handover(catalogue) {
-                // Otherwise liars could spend the budget on padding, and leave honest servers none.
-                Handover::Harmless if attempt.answer.fruitless_bytes() > proof_bytes / 4 => false,
-                Handover::Harmless => yield_bytes >= self.shares.yield_needed(server),
-                // Its rows cannot wait any longer. An honest export can get here, by changing its order halfway.
-                Handover::Costly => yield_bytes > memory_bytes,
-                Handover::Unusable => false,
-            };
+        let is_shared = handover.is_none_or(|handover| match handover {
+            // Otherwise liars could spend the budget on padding, and leave honest servers none.
+            Handover::Harmless if attempt.answer.fruitless_bytes() > proof_bytes / 4 => false,
+            Handover::Harmless => yield_bytes >= self.shares.yield_needed(server),
+            // Its rows cannot wait any longer. An honest export can get here, by changing its order halfway.
+            Handover::Costly => yield_bytes > memory_bytes,
+            Handover::Unusable => false,
+        });
         if is_shared {
             self.shared = attempt;
             self.share(server);

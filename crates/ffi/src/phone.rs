@@ -33,6 +33,9 @@ pub struct Options {
     /// Whether a query must see every write that was confirmed, to anyone, before it began. It takes over a second.
     #[uniffi(default = false)]
     pub strict: bool,
+    /// Fail a query whose rows are older than this when the last has come. A long answer is otherwise as old as it took.
+    #[uniffi(default = None)]
+    pub max_answer_age: Option<Duration>,
 }
 
 /// `network` is the text of network.json: all that the phone takes on trust. In the folder `home` it keeps the newest
@@ -82,10 +85,10 @@ impl Options {
     fn limits(&self) -> Result<Limits> {
         let usual = Limits::default();
         let (timeout, max_age) = (self.timeout.unwrap_or(usual.timeout), self.max_age.unwrap_or(usual.max_age));
-        if !WAITS.contains(&timeout) || !WAITS.contains(&max_age) {
+        if ![timeout, max_age].iter().chain(&self.max_answer_age).all(|wait| WAITS.contains(wait)) {
             return Err(invalid("a timeout or an age must lie between a millisecond and a year"));
         }
-        Ok(Limits { timeout, max_age, strict: self.strict, ..usual })
+        Ok(Limits { timeout, max_age, max_answer_age: self.max_answer_age, strict: self.strict, ..usual })
     }
 }
 

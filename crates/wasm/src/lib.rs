@@ -39,13 +39,15 @@ impl Core {
         timeout_ms: Option<u32>,
         max_age_ms: Option<u32>,
         strict: bool,
+        max_answer_age_ms: Option<u32>,
     ) -> Result<Core, Thrown> {
         let network = network::read(network).ok_or_else(|| invalid("this is not a network's file"))?;
         let certifier = Arc::new(Certifier::new(&network).map_err(invalid)?);
         let (usual, millis) = (Limits::default(), |ms: u32| Duration::from_millis(ms.into()));
         let (timeout, max_age) = (timeout_ms.map_or(usual.timeout, millis), max_age_ms.map_or(usual.max_age, millis));
         let device = Script { host, certifier: certifier.clone() };
-        let phone = PhoneOn::on(device, certifier.clone(), servers, Limits { timeout, max_age, strict, ..usual });
+        let limits = Limits { timeout, max_age, max_answer_age: max_answer_age_ms.map(millis), strict, ..usual };
+        let phone = PhoneOn::on(device, certifier.clone(), servers, limits);
         Ok(Self { phone: phone.into(), certifier, first_catalogue: network.founding.catalogue })
     }
 

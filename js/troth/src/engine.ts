@@ -14,6 +14,7 @@ export interface Settings {
   servers: string[];
   timeoutMs?: number;
   maxAgeMs?: number;
+  maxAnswerAgeMs?: number;
   strict: boolean;
 }
 
@@ -53,9 +54,9 @@ export class LocalEngine {
   }
 
   /** It must be called first. Gives the network's id. */
-  async open({ file, servers, timeoutMs, maxAgeMs, strict }: Settings): Promise<string> {
+  async open({ file, servers, timeoutMs, maxAgeMs, maxAnswerAgeMs, strict }: Settings): Promise<string> {
     this.#host = new Host(servers, this.#storage, this.#fetch);
-    this.#core = new Core(file, this.#host, servers.length, timeoutMs, maxAgeMs, strict);
+    this.#core = new Core(file, this.#host, servers.length, timeoutMs, maxAgeMs, strict, maxAnswerAgeMs);
     this.#host.network = this.#core.network;
     await this.#core.recall(await this.#host.experience());
     return this.#host.network;

@@ -7,6 +7,8 @@ pub(crate) struct Route<Q> {
     /// Asked in place of the errand's question.
     pub question: Option<Q>,
     pub turn: Turn,
+    /// Whether it may be probed for a small answer while another server's long reply is arriving.
+    pub may_probe: bool,
 }
 
 /// A reply is cut off after `bytes_max`. Among servers with the same turn, [`crate::choice`] decides.

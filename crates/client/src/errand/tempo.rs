@@ -49,6 +49,8 @@ pub(super) struct Tempo {
     backoff_max: Duration,
     /// Since the last call, or the last time that it would have been late.
     bytes_heard: usize,
+    /// Whether a call is being put off because a long reply is arriving.
+    pub is_arriving: bool,
     calls: u32,
     may_double: bool,
     hedging: bool,
@@ -76,6 +78,7 @@ impl Tempo {
             patience: Duration::ZERO,
             backoff_max: BACKOFF_MAX.min(timeout / (choice.servers() as u32 + 4)).max(BACKOFF_MIN),
             bytes_heard: 0,
+            is_arriving: false,
             calls: 0,
             may_double: match expected {
                 Expected::Short => !choice.is_connected(now),
@@ -101,7 +104,8 @@ impl Tempo {
             return false;
         }
         let is_arriving = std::mem::take(&mut self.bytes_heard) >= ARRIVING_BYTES_MIN;
-        if self.expected == Expected::Long && is_arriving && now < self.half_time {
+        self.is_arriving = self.expected == Expected::Long && is_arriving && now < self.half_time;
+        if self.is_arriving {
             self.late_at = now.saturating_add(self.patience).min(self.half_time);
             self.owed_at = self.owed_at.max(self.late_at);
             return false;

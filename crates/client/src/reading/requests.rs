@@ -14,7 +14,7 @@ use std::{
     },
     time::Duration,
 };
-use troth_model::{Catalogue, Query};
+use troth_model::{Catalogue, Moment, Query};
 use troth_verify::{AnswerBudget, Findings, Verified};
 
 /// Identifies an errand from [`Reading::next_errand`].
@@ -38,6 +38,9 @@ impl Reading {
         client: &mut Client,
         now: Now,
     ) -> Result<Option<(PageRequest, Errand<Query>)>, Error> {
+        if self.is_too_old {
+            return Err(Error::Timeout(self.failures()));
+        }
         if let Some(server) = self.shares.restart_outdated_leader() {
             self.attempts.retain(|(owner, _)| *owner != server);
         }
@@ -48,11 +51,15 @@ impl Reading {
         }
         let timeout = self.time.begin_page(timeout)?;
         let faults = client.certifier.trust().committee().faults();
-        let Some(turns) = self.shares.turns(client.choice.servers(), faults)? else { return Ok(None) };
+        let usual_turns = self.shares.turns(client.choice.servers(), faults)?;
+        let place = |server| self.shares.is_untried(server).then_some((0, 0));
+        let untried = self.shares.is_overdue().then(|| client.choice.pick(now.steady, &place)).flatten();
+        let Some(turns) = untried.map(|server| self.shares.turns_after(server)).or(usual_turns) else {
+            return Ok(None);
+        };
         // Errands that overlap can each catch the server that the other relied on.
         if turns.iter().all(|turn| matches!(turn, Turn::Never)) {
-            let failures = self.warrant.iter().flat_map(|warrant| warrant.failures.clone()).collect();
-            return if self.requests.is_empty() { Err(Error::Refused(Failures(failures))) } else { Ok(None) };
+            return if self.requests.is_empty() { Err(Error::Refused(self.failures())) } else { Ok(None) };
         }
 
         // Its first server is chosen here, so that the next errand does not choose the same.
@@ -75,10 +82,13 @@ impl Reading {
                 Turn::First { bytes_max } if first.is_some_and(|first| first != server) => Turn::Next { bytes_max },
                 turn => turn,
             };
-            Route { question, turn }
+            Route { question, turn, may_probe: self.shares.is_untried(server) }
         };
         let routes = turns.into_iter().enumerate().map(route).collect();
         let query = self.shared.answer.next_query().expect("the answer is not complete").clone();
+        if query.as_of == Moment::Now {
+            self.age_max = client.limits.max_answer_age;
+        }
         let errand = Errand::within(timeout, query, client, now).routed(routes, may_overlap);
 
         let request =
@@ -152,6 +162,10 @@ impl Reading {
         self.shares.waste(wasted_bytes, &failures, took);
         self.warrant.iter_mut().for_each(|warrant| warrant.recall(failures.clone()));
         self.page.failures.append(&mut failures);
+    }
+
+    fn failures(&self) -> Failures {
+        Failures(self.warrant.as_ref().map_or(Vec::new(), |warrant| warrant.failures.clone()))
     }
 
     fn replies(&self) -> u32 {

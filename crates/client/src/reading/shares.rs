@@ -13,6 +13,9 @@
 //! Before the room runs out, it asks the server ranked j + 1 for a *second opinion*, alongside that attempt. So the
 //! attempt waits only if a second opinion is late. A second opinion always adds to its server's depth, because it goes on
 //! from that server's last page even if the shared state has moved on. `docs/guarantees.md` has the bound that follows.
+//!
+//! Bytes say nothing of time, and a liar could spin out a small answer in small pages. So for each turn that an answer has
+//! waited, one further server is asked for a page. If the answer is small, an honest one then completes it.
 
 use super::allowance::Timing;
 use crate::{
@@ -62,6 +65,8 @@ pub(super) struct Shares {
     faults: usize,
     /// Why an attempt was last given up.
     failure: Option<AnswerError>,
+    /// How long all errands have taken.
+    waited: Duration,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -80,6 +85,8 @@ struct Share {
     lost_bytes: u64,
     /// Whether its latest page was mostly padding.
     is_padding: bool,
+    /// Whether a call to it has failed by its own fault.
+    has_failed: bool,
     has_lied: bool,
     is_given_up: bool,
     /// The most that its reply may take, if one is on its way. Otherwise several liars could each fill the same room.
@@ -94,6 +101,10 @@ impl Share {
     /// A server that is out ranks first, as the faulty one that it is, so that the rule never calls for it.
     fn depth(&self) -> u64 {
         if self.is_out() { u64::MAX } else { self.depth }
+    }
+
+    fn is_untried(&self) -> bool {
+        self.depth() == 0 && !self.has_failed
     }
 
     fn is_busy(&self) -> bool {
@@ -178,6 +189,28 @@ impl Shares {
         Ok(Some(self.servers.iter().map(turn).collect()))
     }
 
+    /// Whether `server` has neither sent a page nor failed to.
+    pub fn is_untried(&self, server: usize) -> bool {
+        self.servers.get(server).is_none_or(Share::is_untried)
+    }
+
+    /// Whether the answer has waited so long that an untried server must be asked. Only one is asked at a time, since the
+    /// cause may be a slow link.
+    pub fn is_overdue(&self) -> bool {
+        let tried = self.servers.iter().filter(|share| !share.is_untried()).count() as u32;
+        self.waited >= TURN * tried.max(1) && !self.servers.iter().any(|share| share.is_untried() && share.is_busy())
+    }
+
+    /// The turns of an errand in which the server `first` has a whole turn to itself.
+    pub fn turns_after(&self, first: usize) -> Vec<Turn> {
+        let turn = |(server, share): (usize, &Share)| match server == first {
+            true => Turn::USUAL,
+            false if share.is_out() => Turn::Never,
+            false => Turn::LastResort { bytes_max: self.room_needed() as usize },
+        };
+        self.servers.iter().enumerate().map(turn).collect()
+    }
+
     /// The depth of a server that should be asked now, so that the leading attempt will not have to wait for it.
     ///
     /// The j deepest servers can only be asked while the limit for j has room, and several may be asked at once. So the
@@ -223,6 +256,7 @@ impl Shares {
     /// Counts bytes that added to no attempt, and the failures that came with them.
     pub fn waste(&mut self, bytes: u64, failures: &[Failure], took: Duration) {
         self.bytes += bytes;
+        self.waited += took;
         // A server that merely lost to a hedged request within its turn has not failed.
         for failure in failures.iter().filter(|failure| failure.fault != Fault::Silent || took >= TURN) {
             self.fail(failure.server, &failure.fault, bytes);
@@ -262,6 +296,7 @@ impl Shares {
     fn fail(&mut self, server: usize, fault: &Fault, lost_bytes: u64) {
         let share = self.of(server);
         share.has_lied |= fault.is_lie();
+        share.has_failed |= !fault.is_blameless();
         share.lost_bytes += lost_bytes;
         // A page clears a server's strikes, so a liar could otherwise break off a large reply between any two small ones.
         let strikes = if share.lost_bytes > ROOM_MIN + share.depth { STRIKES } else { 1 };
@@ -326,6 +361,12 @@ impl Shares {
             self.restart(leader);
             leader
         })
+    }
+
+    /// `server` is asked for no further page of this answer.
+    pub fn dismiss(&mut self, server: usize) {
+        let share = self.of(server);
+        (share.has_lied, share.attempt_bytes) = (true, 0);
     }
 
     pub fn give_up(&mut self, server: usize, error: AnswerError) {

@@ -45,7 +45,9 @@ impl Answer {
         // scans to the others.
         let has_more_batches = self.waiting.len() > 1 || self.reader.unfinished().is_some();
         let is_fragmented = has_more_batches && self.waiting.iter().any(|batch| batch.len() < BATCH_ROWS_MIN);
-        worst.max(if is_fragmented { Handover::Costly } else { Handover::Harmless })
+        // The partners of a whole batch of an ordered join must fit in memory, and its server chose how large it is.
+        let holds_rows_back = !self.plan.order.is_empty() && !self.waiting.is_empty();
+        worst.max(if is_fragmented || holds_rows_back { Handover::Costly } else { Handover::Harmless })
     }
 }
 

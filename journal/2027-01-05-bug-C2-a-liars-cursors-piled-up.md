@@ -1,0 +1,13 @@
+# C2: a liar's cursors piled up, and made one reply take minutes to check
+
+**How it showed.** A liar ended each small, true page at a new cursor of 506 sorts, and then sent 1.2 MB of rows. After 300 such pages,
+that reply took 15 s of CPU natively and 151 s in wasm, whatever the timeout.
+
+**The cause.** A cursor that no honest server would make was kept from other servers, but the liar's own attempt kept each one.
+Every leaf of a later reply was compared with all of them.
+
+**The fix.** A server is dropped from the answer at its first such cursor. A scan then holds at most one cursor for each index, and one for its own order.
+
+**The test.** `spoilers: the_time_for_a_reply_depends_only`. Before the fix, the same reply took 0.09 s, 1.1 s and 6.2 s after 0, 14 and 100 cursors.
+
+**The cost.** A later version of the server cannot cut pages in a new order without new clients.
