@@ -7,7 +7,8 @@ from common import Flag, Halted, call, now
 from liar import Front
 
 VISITS_PER_S, BUSY = 40, 0.75  # of near-capacity
-ALL, GROUPS, EVERYONE = {}, {"general": [], "known": []}, SERVERS + MIRRORS
+LIGHT = dict(long=0, rows_per_s=200, readers=4, writers=10)  # the load beside a scenario that brings requests of its own
+ALL, GROUPS, EVERYONE = {}, {"general": [], "known": [], "further": []}, SERVERS + MIRRORS
 
 
 def scenario(group=None, **mix):
