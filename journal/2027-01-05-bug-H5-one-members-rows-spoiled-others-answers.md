@@ -9,7 +9,8 @@ a schema file now takes `ALTER COLUMN ... TYPE VARCHAR(n)`. A founding warns of 
 
 **Tests.** `answers/safeguards: no_member_can_make_a_row_large` and `anothers_rows_under_a_donor`.
 
-**Cost.** A third index. We did not measure this one; the one in `countries.sql` adds 70% to the CPU of a write. The benchmark's schema is unchanged.
+**Cost.** A third index. In one run of `troth measure` from 200,000 rows, on a busy machine, a row took 109 µs of CPU instead of 97, and 327 bytes of disk instead of 257.
+The benchmark's schema is unchanged.
 A member can still add rows to any donor's list. The donor sees whose they are, and can leave that charity out.
 
 **A wrong guess.** The prototype only summarised the kind. Rows whose kinds alternate would then still open every subtree, so the kind is in the key.

@@ -17,5 +17,6 @@ Three more ways to lose a record in silence were found and closed:
 
 **Tests.** In `import`: `lines_that_end_in_a_carriage_return`, `a_stray_carriage_return`, `a_bad_line_that_could_not_be_printed` and `a_file_that_is_cut_short`.
 `csv/against_postgres.rs` reads 5,000 randomly damaged files. Every line must be accounted for, and PostgreSQL's `COPY` must read the same rows.
+We also gave 3,000 such files to the real `troth import`, to `--load` and to `COPY`. No stored row differed, and no line went unnamed.
 
 **Cost.** An import hashes its file twice. A line feed outside quotes always ends a line, also among lines that end in CR LF, where `COPY` refuses the file.
