@@ -3,6 +3,8 @@
 //! A request takes a few dozen bytes and its reply can take megabytes, so a limit on the number of requests would let a
 //! faulty validator fill this server's link and disk. A peer that has overdrawn its budget has its requests delayed
 //! rather than dropped, because an honest peer notices a dropped request only when it times out.
+//!
+//! Each peer is also served one request at a time. The block log would read, decode and encode a whole burst at once.
 
 use commonware_actor::{Feedback, Unreliable};
 use commonware_p2p::{CheckedSender, LimitedSender, Message, Receiver, Recipients};
@@ -16,6 +18,7 @@ use std::{
     sync::Arc,
     time::{Duration, SystemTime},
 };
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::PeerKey;
 
@@ -27,20 +30,28 @@ const SAVED_MAX: Duration = Duration::from_secs(8);
 const DELAY_MAX: Duration = Duration::from_secs(1);
 /// Requests and replies share a channel, and their format is private to the library. Any longer message is a reply.
 const REQUEST_BYTES_MAX: usize = 128;
+/// Any shorter one says that the peer lacks a block.
+const REQUEST_BYTES_MIN: usize = 10;
 
 /// Wraps both ends of the channel for missing blocks.
 pub fn limit_replies<S, R, C>(clock: C, (sender, receiver): (S, R)) -> (ReplySender<S, C>, RequestReceiver<R, C>) {
-    let budgets = Arc::new(Budgets { clock, full_at: Mutex::default() });
+    let budgets = Arc::new(Budgets { clock, full_at: Mutex::default(), serving: Mutex::default() });
     (
         ReplySender { network: sender, budgets: budgets.clone() },
-        RequestReceiver { network: receiver, budgets, delayed: FuturesUnordered::new() },
+        RequestReceiver { network: receiver, budgets, turns: BTreeMap::new(), delayed: FuturesUnordered::new() },
     )
+}
+
+fn is_request(bytes: usize) -> bool {
+    (REQUEST_BYTES_MIN..=REQUEST_BYTES_MAX).contains(&bytes)
 }
 
 struct Budgets<C> {
     clock: C,
     /// When each peer's budget will be full again.
     full_at: Mutex<BTreeMap<PeerKey, SystemTime>>,
+    /// Since when each peer has been owed a reply.
+    serving: Mutex<BTreeMap<PeerKey, (SystemTime, OwnedSemaphorePermit)>>,
 }
 
 impl<C: Clock> Budgets<C> {
@@ -51,6 +62,28 @@ impl<C: Clock> Budgets<C> {
         let full_at = peers.entry(peer.clone()).or_insert(now);
         *full_at = now.max(*full_at) + Duration::from_nanos(bytes as u64 * 1_000_000_000 / BYTES_PER_SECOND);
         full_at.duration_since(now + SAVED_MAX).unwrap_or_default()
+    }
+
+    fn end_turn(&self, peer: &PeerKey) {
+        self.serving.lock().remove(peer);
+    }
+
+    /// Waits until the peer's last request has been answered, and then for its budget. `None` if either takes too long.
+    async fn admit(&self, peer: &PeerKey, turn: Arc<Semaphore>) -> Option<()> {
+        // A request that the library leaves unanswered must not shut the peer out for good.
+        let now = self.clock.current();
+        self.serving.lock().retain(|_, (since, _)| now < *since + DELAY_MAX);
+        let turn = tokio::select! {
+            biased;
+            turn = turn.acquire_owned() => turn.ok()?,
+            () = self.clock.sleep(DELAY_MAX) => return None,
+        };
+        let delay = Some(self.charge(peer, 0)).filter(|&delay| delay <= DELAY_MAX)?;
+        if !delay.is_zero() {
+            self.clock.sleep(delay).await;
+        }
+        self.serving.lock().insert(peer.clone(), (self.clock.current(), turn));
+        Some(())
     }
 }
 
@@ -70,7 +103,13 @@ impl<S: LimitedSender<PublicKey = PeerKey>, C: Clock> LimitedSender for ReplySen
     type Checked<'a> = ReplySender<S::Checked<'a>, C>;
 
     fn check(&mut self, recipients: Recipients<PeerKey>) -> Result<Self::Checked<'_>, SystemTime> {
-        Ok(ReplySender { network: self.network.check(recipients)?, budgets: self.budgets.clone() })
+        let peer = if let Recipients::One(peer) = &recipients { Some(peer.clone()) } else { None };
+        // A reply that is over the channel's quota is never sent, and must not hold up the peer's other requests.
+        let end_turn = |_: &SystemTime| peer.iter().for_each(|peer| self.budgets.end_turn(peer));
+        Ok(ReplySender {
+            network: self.network.check(recipients).inspect_err(end_turn)?,
+            budgets: self.budgets.clone(),
+        })
     }
 }
 
@@ -81,12 +120,15 @@ impl<S: CheckedSender<PublicKey = PeerKey>, C: Clock> CheckedSender for ReplySen
         self.network.recipients()
     }
 
-    /// A burst of requests gets in before any of its replies is charged, so replies are checked too. One that is dropped
-    /// is still charged, since its block was read.
+    /// A reply that is dropped is still charged, since its block was read.
     fn send(self, message: impl Into<IoBufs> + Send, priority: bool) -> Unreliable<Feedback> {
         let message = message.into();
         let is_too_dear = |peer: &PeerKey| self.budgets.charge(peer, message.len()) > DELAY_MAX;
-        if message.len() > REQUEST_BYTES_MAX && self.recipients().iter().any(is_too_dear) {
+        let is_dropped = message.len() > REQUEST_BYTES_MAX && self.recipients().iter().any(is_too_dear);
+        if !is_request(message.len()) {
+            self.recipients().iter().for_each(|peer| self.budgets.end_turn(peer));
+        }
+        if is_dropped {
             return Unreliable::Rejected;
         }
         self.network.send(message, priority)
@@ -96,8 +138,9 @@ impl<S: CheckedSender<PublicKey = PeerKey>, C: Clock> CheckedSender for ReplySen
 pub struct RequestReceiver<R, C> {
     network: R,
     budgets: Arc<Budgets<C>>,
+    turns: BTreeMap<PeerKey, Arc<Semaphore>>,
     /// The channel's quota and [`DELAY_MAX`] bound their number.
-    delayed: FuturesUnordered<BoxFuture<'static, Message<PeerKey>>>,
+    delayed: FuturesUnordered<BoxFuture<'static, Option<Message<PeerKey>>>>,
 }
 
 impl<R: Receiver<PublicKey = PeerKey>, C: Clock> Receiver for RequestReceiver<R, C> {
@@ -108,20 +151,18 @@ impl<R: Receiver<PublicKey = PeerKey>, C: Clock> Receiver for RequestReceiver<R,
         loop {
             let (peer, bytes) = tokio::select! {
                 biased;
-                Some(request) = self.delayed.next() => return Ok(request),
+                Some(request) = self.delayed.next() => match request {
+                    Some(request) => return Ok(request),
+                    None => continue,
+                },
                 message = self.network.recv() => message?,
             };
-            let delay = self.budgets.charge(&peer, 0);
-            if delay.is_zero() || bytes.len() > REQUEST_BYTES_MAX {
+            if !is_request(bytes.len()) {
                 return Ok((peer, bytes));
             }
-            if delay <= DELAY_MAX {
-                let wait = self.budgets.clock.sleep(delay);
-                self.delayed.push(Box::pin(async move {
-                    wait.await;
-                    (peer, bytes)
-                }));
-            }
+            let turn = self.turns.entry(peer.clone()).or_insert_with(|| Semaphore::new(1).into()).clone();
+            let budgets = self.budgets.clone();
+            self.delayed.push(Box::pin(async move { budgets.admit(&peer, turn).await.map(|()| (peer, bytes)) }));
         }
     }
 

@@ -1,0 +1,12 @@
+# Y1: a burst of requests for one block killed servers
+
+**How it showed.** A faulty validator asked each peer 64 times for one block of 3.9 MB. Beside ordinary writes, all three honest servers of 512 MB were killed.
+
+**The cause.** Only replies were charged to a peer's budget, so a whole burst was let in. The block log then read, decoded and encoded up to 32 copies at once.
+
+**The fix.** A peer's next request is let in only when its last has been answered, and its budget is checked then. A request that waits for over a second is dropped, as before.
+The prototype took any message to the peer for the answer, even a request of our own, and missed a reply that the channel's quota refused.
+
+**The test.** `links::reply_budget: a_burst_of_requests_is_not_let_in_all_at_once`. Under real caps, the same attack now leaves the servers at 227 MB or less, and writes go on.
+
+**The cost.** A peer reads the blocks of one replay one after another. On a slow disk the end of a burst may be dropped, and asked for again. We did not measure that.
