@@ -61,6 +61,8 @@ pub enum Error {
         available_bytes / 1_000_000
     )]
     TooLittleMemory { needed_bytes: u64, available_bytes: u64 },
+    #[error("a server needs at least {needed} open files, and this one may have {available}; raise its hard limit")]
+    TooFewFiles { needed: u64, available: u64 },
     #[error("the system refused threads or signals: {0}")]
     System(io::Error),
     #[error("the first state cannot be built: {0}")]

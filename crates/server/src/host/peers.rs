@@ -7,7 +7,7 @@ use commonware_stream::{cups, sake};
 use commonware_utils::{NZUsize, ordered::Map};
 use std::time::Duration;
 
-use super::{address::Address, folder::Folder, machine::RealContext};
+use super::{address::Address, folder::Folder, machine::RealContext, sockets};
 use crate::{CHANNELS, Error, Links, PeerKey, consensus, message_bytes_max, peer_keys};
 
 /// A connection that has carried nothing for this long, not even a ping, is dialled afresh.
@@ -40,6 +40,7 @@ pub fn connect(runtime: &RealContext, folder: &Folder) -> Result<(TcpLinks, Hand
     );
     let config = lookup::Config {
         bypass_ip_check: true,
+        max_concurrent_handshakes: sockets::handshakes_max(),
         dial_frequency: Duration::from_millis(50),
         peer_connection_cooldown: Duration::from_millis(500),
         dial_timeout: Duration::from_secs(3),

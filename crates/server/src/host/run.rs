@@ -55,6 +55,7 @@ pub(super) fn keep_running(
     let cores = memory::cores(memory_bytes, servers);
     let _claim = Claim::take(dir)?;
     super::make_room_for_sockets().map_err(Error::System)?;
+    super::sockets::check_limit()?;
     crate::scheduling::take_short_turns();
     // It fails only if this process has a pool already, which will do.
     let _ = rayon::ThreadPoolBuilder::new()

@@ -1,16 +1,38 @@
-//! Room for many connections.
+//! Divides the files that a server may open, so that strangers cannot keep the store or the block log from opening one.
 
-use std::{fs::File, io};
+use std::{fs::File, io, num::NonZeroU32};
+
+use crate::Error;
 
 /// The table takes 8 bytes for each.
 const FILES_READY_MAX: u64 = 1 << 16;
-/// Clients never get these, or they could keep the store and the block log from opening a file.
-const FILES_RESERVED: u64 = 2048;
+const FILES_MIN: u64 = 256;
+/// For the store, the block log, and the connections to peers. A new server has about 120 of them open.
+const OWN_FILES_MIN: u64 = 192;
+const OWN_FILES_MAX: u64 = 1024;
+const HANDSHAKES_MAX: u64 = 1024;
 
 /// How many sockets clients may have open at once.
 pub fn available() -> usize {
-    let files = rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 24);
-    (files - FILES_RESERVED.min(files / 2)) as usize
+    (for_strangers() - u64::from(handshakes_max().get())) as usize
+}
+
+/// How many connections to the port for peers may be in their handshake, before which anyone can hold them.
+pub fn handshakes_max() -> NonZeroU32 {
+    NonZeroU32::new((for_strangers() / 3).min(HANDSHAKES_MAX) as u32).expect("there are some files")
+}
+
+pub fn check_limit() -> Result<(), Error> {
+    if files() < FILES_MIN { Err(Error::TooFewFiles { needed: FILES_MIN, available: files() }) } else { Ok(()) }
+}
+
+fn for_strangers() -> u64 {
+    let files = files().max(FILES_MIN);
+    files - (files / 4).clamp(OWN_FILES_MIN, OWN_FILES_MAX)
+}
+
+fn files() -> u64 {
+    rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 24)
 }
 
 /// Each connection is an open file, and the usual allowance is 1,024.
