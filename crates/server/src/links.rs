@@ -69,14 +69,16 @@ pub fn bounded<S: Clone, R: Receiver<PublicKey = PeerKey>>(
     channels: [(S, R); CHANNELS.len()],
     chain: &Chain,
     own: &PeerKey,
+    peer_queue_bytes: usize,
 ) -> ([(BoundedSender<S>, BoundedReceiver); CHANNELS.len()], impl Future<Output = ()> + use<S, R>) {
     let bytes_max = channel_bytes_max(chain);
     let mut drains = Vec::new();
     let channels = channels.map(|(sender, receiver)| {
         let message_bytes_max = bytes_max[drains.len()];
-        let (receiver, drain) = inbound::bounded(receiver, CHANNELS[drains.len()], message_bytes_max);
+        let (receiver, drain) = inbound::bounded(receiver, CHANNELS[drains.len()], message_bytes_max, peer_queue_bytes);
         drains.push(drain);
-        (BoundedSender::new(sender, chain.servers.iter().filter(|&peer| peer != own), message_bytes_max), receiver)
+        let peers = chain.servers.iter().filter(|&peer| peer != own);
+        (BoundedSender::new(sender, peers, message_bytes_max, 2 * peer_queue_bytes), receiver)
     });
     (channels, future::join_all(drains).map(drop))
 }

@@ -160,7 +160,7 @@ impl Server {
         } = self;
         let Inbox { news, wishes, mut failures } = inbox;
         let Links { channels, peers, blocker } = links;
-        let (channels, drain) = links::bounded(channels, &seat.chain, &seat.key);
+        let (channels, drain) = links::bounded(channels, &seat.chain, &seat.key, limits.peer_queue_bytes);
         // Its end closes the receivers, and so ends the parts that read them.
         runtime.child("inbound").spawn(|_| drain);
         let [

@@ -73,6 +73,9 @@ pub struct Limits {
     /// What this server may use of its machine. It is found out, not set.
     #[serde(skip)]
     pub memory_bytes: u64,
+    /// What one peer may queue here on each channel. Twice as much may wait to be sent to it, and for its state sync.
+    #[serde(skip)]
+    pub peer_queue_bytes: usize,
     /// The cache of segments, for reading.
     pub cache_bytes: CacheBytes,
     /// The proofs that are kept under the newest header, for phones that ask the same. With 0, each is made anew.
@@ -102,6 +105,7 @@ impl Default for Limits {
             member_bytes_per_s: 4 << 20,
             member_work: 600_000,
             memory_bytes: 2 << 30,
+            peer_queue_bytes: 16 << 20,
             cache_bytes: CacheBytes::Auto,
             shared_proof_bytes: 4 << 20,
             unsaved_bytes: 128 << 20,

@@ -3,9 +3,10 @@
 //! A transaction counts as good only if its statements also decode. That is checked second, so a forger cannot make a
 //! server decode anything.
 
+use parking_lot::Mutex;
 use rand::{CryptoRng, SeedableRng, rngs::StdRng};
 use rayon::prelude::*;
-use troth_model::SignedTransaction;
+use troth_model::{Malformed, SignedTransaction};
 
 use crate::pending::Pending;
 
@@ -25,14 +26,22 @@ pub fn check_new(transactions: &[&SignedTransaction], pending: &Pending, random:
 pub fn all_good(transactions: &[SignedTransaction], random: &mut impl CryptoRng) -> bool {
     let batches: Vec<_> = transactions.chunks(BATCH).map(|batch| (batch, StdRng::from_rng(random))).collect();
     batches.into_par_iter().all(|(batch, random)| SignedTransaction::all_signed(batch, random))
-        && transactions.par_iter().with_min_len(16).all(|transaction| transaction.check_well_formed().is_ok())
+        && transactions.par_iter().with_min_len(16).all(|transaction| check_well_formed(transaction).is_ok())
+}
+
+/// A decoded transaction can be 72 times larger than its bytes, so only one thread at a time decodes a large one.
+pub fn check_well_formed(transaction: &SignedTransaction) -> Result<(), Malformed> {
+    const SMALL_BYTES_MAX: usize = 32 << 10;
+    static TURN: Mutex<()> = Mutex::new(());
+    let _turn = (transaction.bytes().len() > SMALL_BYTES_MAX).then(|| TURN.lock());
+    transaction.check_well_formed()
 }
 
 fn check_each(transactions: &[&SignedTransaction], random: &mut impl CryptoRng) -> Vec<bool> {
     let batches: Vec<_> = transactions.chunks(BATCH).map(|batch| (batch, StdRng::from_rng(random))).collect();
     let check = |(batch, random): (&[&SignedTransaction], StdRng)| {
         let all_good = batch.len() > 1 && SignedTransaction::all_signed(batch.iter().copied(), random);
-        let is_good = |one: &&SignedTransaction| (all_good || one.is_signed()) && one.check_well_formed().is_ok();
+        let is_good = |one: &&SignedTransaction| (all_good || one.is_signed()) && check_well_formed(one).is_ok();
         batch.iter().map(is_good).collect::<Vec<_>>()
     };
     match batches.len() {

@@ -83,7 +83,8 @@ impl<'a> Draft<'a> {
         Ok((self.root, self.new_bytes))
     }
 
-    fn apply_waiting(&mut self) -> Result<(), StoreError> {
+    /// This changes the forecasts, so every server must call it at the same points.
+    pub fn apply_waiting(&mut self) -> Result<(), StoreError> {
         let changes = self.waiting.take();
         if !changes.is_empty() {
             self.root = Root(merge(self.access, self.root.0.as_ref(), &changes)?);

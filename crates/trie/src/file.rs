@@ -12,7 +12,10 @@ use space::FreeSpace;
 use std::{
     mem,
     ops::Range,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -24,6 +27,12 @@ pub struct File {
     pub store: Arc<dyn Store>,
     free: Mutex<FreeSpace>,
     dropped: Dropped,
+    /// The same for extents that no save ever pointed to, whose blocks are free at once.
+    discarded: Dropped,
+    /// What was written early since the last sync.
+    early_bytes: AtomicU64,
+    /// The system reports a lost write to only one sync, so after one has failed, all do. It is locked during a sync.
+    sync_failure: Mutex<Option<StoreError>>,
 }
 
 /// The blocks of extents that were dropped since the last save. The state on disk may still need them.
@@ -45,7 +54,14 @@ pub struct Extent {
 
 impl File {
     pub fn new(store: Arc<dyn Store>) -> Self {
-        Self { store, free: Mutex::new(FreeSpace::after(RESERVED_BLOCKS)), dropped: Dropped::default() }
+        Self {
+            store,
+            free: Mutex::new(FreeSpace::after(RESERVED_BLOCKS)),
+            dropped: Dropped::default(),
+            discarded: Dropped::default(),
+            early_bytes: 0.into(),
+            sync_failure: None.into(),
+        }
     }
 
     /// The new extent is durable after the next sync.
@@ -57,6 +73,24 @@ impl File {
         let location = Location { first_block, length, checksum };
         self.store.write(location.offset(), &bytes).map_err(StoreError::of_write)?;
         Ok(self.adopt(location))
+    }
+
+    /// Writes an extent that no save may point to until it is [kept](Self::keep). A block can replace one image thousands
+    /// of times, so its blocks are reused without waiting for a save. Dirty pages count against a container's memory, so
+    /// this syncs now and then.
+    pub fn write_early(&self, bytes: Vec<u8>, unsynced_bytes_max: u64) -> Result<Extent, StoreError> {
+        self.reuse(&self.discarded);
+        let mut extent = self.write(bytes)?;
+        extent.dropped = self.discarded.clone();
+        if self.early_bytes.fetch_add(extent.location.padded_bytes(), Relaxed) > unsynced_bytes_max {
+            self.sync()?;
+        }
+        Ok(extent)
+    }
+
+    /// From now on, the extent's blocks are reused only after a save.
+    pub fn keep(&self, extent: &mut Extent) {
+        extent.dropped = self.dropped.clone();
     }
 
     /// Returns exactly the bytes that were written, or an error.
@@ -75,7 +109,12 @@ impl File {
     }
 
     pub fn sync(&self) -> Result<(), StoreError> {
-        self.store.sync().map_err(StoreError::of_sync)
+        let mut failure = lock(&self.sync_failure);
+        if failure.is_none() {
+            self.early_bytes.store(0, Relaxed);
+            *failure = self.store.sync().map_err(StoreError::of_sync).err();
+        }
+        failure.clone().map_or(Ok(()), Err)
     }
 
     pub fn prefetch(&self, location: Location) {
@@ -99,7 +138,12 @@ impl File {
 
     /// Frees the blocks of dropped extents. Call it just after a save has become durable.
     pub fn reuse_dropped(&self) {
-        let dropped = mem::take(&mut *lock(&self.dropped));
+        self.reuse(&self.dropped);
+        self.reuse(&self.discarded);
+    }
+
+    fn reuse(&self, dropped: &Dropped) {
+        let dropped = mem::take(&mut *lock(dropped));
         let mut free = lock(&self.free);
         for blocks in dropped {
             free.give_back(blocks);

@@ -18,6 +18,7 @@ mod superblock;
 mod usage;
 
 pub use recovery::Recovery;
+pub(crate) use superblock::Recovered;
 pub use usage::Usage;
 
 use crate::{Root, Shape, Storage, StoreError, file::Extent, segment::Segment};
@@ -25,7 +26,7 @@ use cleaner::Cleaner;
 use foldhash::HashMap;
 use log::Log;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
-use superblock::{Recovered, Superblock};
+use superblock::Superblock;
 
 /// The mark of a node that has been saved. Each save also has a greater mark of its own.
 const SAVED: u32 = 1;
@@ -41,8 +42,6 @@ pub struct Journal {
     usage: Usage,
     /// The number of the last save.
     sequence: u64,
-    /// The superblock that recovery found, until the first save has made sure of it.
-    recovered: Option<Recovered>,
     /// After a failure, memory and disk may disagree, so every later save fails too.
     failure: Option<StoreError>,
 }
@@ -58,7 +57,6 @@ impl Journal {
             saved: Vec::new(),
             usage: Usage::default(),
             sequence: 0,
-            recovered: None,
             failure: None,
         })
     }
@@ -80,9 +78,7 @@ impl Journal {
 
     fn try_save(&mut self, shapes: &[Shape], roots: &[Root], note: &[u8]) -> Result<(), StoreError> {
         let storage = self.storage.clone();
-        if let Some(recovered) = self.recovered.take() {
-            recovered.make_durable(&storage.file)?;
-        }
+        storage.prepare_to_write()?;
         self.sequence += 1;
 
         let written_before = self.log.written_bytes();
@@ -130,6 +126,7 @@ impl Journal {
         let file = &self.storage.file;
         for segment in added {
             self.usage.add(segment);
+            segment.set_charge(None);
             if let Some(n) = image_of(segment).and_then(|image| by_image.remove(&image))
                 && let Some(before) = removed[n]
                 && self.log.append_gained_rows(file, before, segment)?

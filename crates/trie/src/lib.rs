@@ -32,6 +32,7 @@ mod segment;
 mod shape;
 mod storage;
 mod store;
+mod unsaved;
 mod waiting;
 mod walk;
 

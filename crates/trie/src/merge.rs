@@ -75,7 +75,7 @@ fn merge_subtree(access: Access, old: Option<Old>, changes: &[NetChange]) -> Res
 
 fn change_segment(access: Access, segment: &Segment, changes: &[NetChange]) -> Result<Option<Subtree>, StoreError> {
     match segment.change_tail(access, changes)? {
-        Some(changed) => Ok(Some(Subtree::Tree(Tree::Segment(changed)))),
+        Some(changed) => access.admit(&changed).map(|()| Some(Subtree::Tree(Tree::Segment(changed)))),
         None => segment::rebuild(access, segment, changes),
     }
 }

@@ -8,7 +8,7 @@ use std::cell::Cell;
 #[derive(Clone, Copy, Debug)]
 pub struct Ration {
     /// A page is about 20 rows, 16 branches of a crown, or the top of a segment. It counts each time that it is entered,
-    /// whether or not it is cached.
+    /// whether or not it is cached. Large rows make large pages, so this limits [their memory](Self::bytes) too.
     pub pages: usize,
     /// Otherwise it reads only what the operating system has cached.
     pub may_wait: bool,
@@ -17,6 +17,7 @@ pub struct Ration {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Spent {
     pub pages: usize,
+    pub bytes: usize,
     pub reads: u32,
     /// What ran out, if the work was stopped with [`StoreError::OverRation`]. The pages that it had read stay cached.
     pub short_of: Option<Shortage>,
@@ -31,6 +32,11 @@ pub enum Shortage {
 thread_local!(static ACCOUNT: Cell<Option<(Ration, Spent)>> = const { Cell::new(None) });
 
 impl Ration {
+    /// What the parts that the reader opens may take in all.
+    pub const fn bytes(self) -> usize {
+        if self.pages < 64 { 1 << 20 } else { self.pages.saturating_mul(16 << 10) }
+    }
+
     pub fn run<T>(self, work: impl FnOnce() -> T) -> (T, Spent) {
         ACCOUNT.set(Some((self, Spent::default())));
         let done = work();
@@ -45,6 +51,17 @@ pub(crate) fn enter_page() -> Result<(), StoreError> {
         return stop(ration, spent, Shortage::Pages);
     }
     ACCOUNT.set(Some((ration, Spent { pages: spent.pages + 1, ..spent })));
+    Ok(())
+}
+
+/// The reader keeps so many more bytes alive.
+#[inline]
+pub(crate) fn hold(bytes: usize) -> Result<(), StoreError> {
+    let Some((ration, spent)) = ACCOUNT.get() else { return Ok(()) };
+    if spent.bytes + bytes > ration.bytes() {
+        return stop(ration, spent, Shortage::Pages);
+    }
+    ACCOUNT.set(Some((ration, Spent { bytes: spent.bytes + bytes, ..spent })));
     Ok(())
 }
 

@@ -23,6 +23,7 @@ use crate::{
     lock,
     run::{self, Item},
     storage::Access,
+    unsaved::Charge,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::{Arc, Mutex, atomic::AtomicU64};
@@ -38,7 +39,13 @@ pub struct SegmentBody {
     /// Only the stored part of a comb has one.
     pub spine: Option<Arc<Spine>>,
     /// The journal may change where the rows are kept, but never what they are.
-    contents: Mutex<Contents>,
+    stored: Mutex<Stored>,
+}
+
+struct Stored {
+    contents: Contents,
+    /// For the tail and the patch, until they are saved or parked.
+    charge: Option<Charge>,
 }
 
 /// What a write must know of a base without reading it.
@@ -62,16 +69,16 @@ pub struct Contents {
 
 impl SegmentBody {
     pub fn new(weight: u32, base: BaseFacts, contents: Contents) -> Self {
-        Self { weight, base, record: 0.into(), spine: None, contents: Mutex::new(contents) }
+        Self { weight, base, record: 0.into(), spine: None, stored: Mutex::new(Stored { contents, charge: None }) }
     }
 
     pub fn contents(&self) -> Contents {
-        lock(&self.contents).clone()
+        lock(&self.stored).contents.clone()
     }
 
     /// Looks at the contents without the cost of cloning them. `look` must be quick, since it holds a lock.
     pub fn with_contents<T>(&self, look: impl FnOnce(&Contents) -> T) -> T {
-        look(&lock(&self.contents))
+        look(&lock(&self.stored).contents)
     }
 
     /// Where the image is, if there is one and it has been written.
@@ -86,7 +93,11 @@ impl SegmentBody {
 
     /// `contents` must hold the same rows as before.
     pub fn relocate(&self, contents: Contents) {
-        *lock(&self.contents) = contents;
+        *lock(&self.stored) = Stored { contents, charge: None };
+    }
+
+    pub fn set_charge(&self, charge: Option<Charge>) {
+        lock(&self.stored).charge = charge;
     }
 }
 

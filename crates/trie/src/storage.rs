@@ -8,11 +8,13 @@ use crate::{
     comb::{Comb, Links},
     expanded::Expanded,
     file::File,
-    ration,
+    journal::Recovered,
+    lock, ration,
     segment::{Loaded, Segment, Tail},
+    unsaved::Unsaved,
 };
 use quick_cache::{OptionsBuilder, Weighter, sync::Cache};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, atomic::Ordering::Relaxed};
 use troth_model::{Hash, TrieId, seal};
 
 /// The share of the cache for parts that were asked for twice. A part that a block changes gets a new hash, so newcomers
@@ -23,6 +25,9 @@ const USUAL_PART_BYTES: u64 = 8 << 10;
 pub struct Storage {
     pub(crate) file: File,
     pub(crate) budget: MemoryBudget,
+    pub(crate) unsaved: Unsaved,
+    /// The superblock that recovery found, until the first write has made sure of it.
+    pub(crate) recovered: Mutex<Option<Recovered>>,
     cache: Cache<(TrieId, Part, Hash), Cached, ByMemory>,
 }
 
@@ -68,6 +73,16 @@ impl MemoryBudget {
     pub fn index_bytes(self) -> u64 {
         self.server_bytes / Self::SERVER_BYTES_PER_INDEX_BYTE
     }
+
+    /// What the images, tails and patches that are not yet saved may take.
+    pub fn unsaved_bytes(self) -> u64 {
+        self.server_bytes / 10
+    }
+
+    /// What the segments that one thread has opened for a proof may take.
+    pub fn proof_bytes(self) -> u64 {
+        (self.server_bytes / 512).clamp(12 << 20, 128 << 20)
+    }
 }
 
 impl Storage {
@@ -80,7 +95,24 @@ impl Storage {
             .build()
             .expect("the options are complete");
         let cache = Cache::with_options(options, ByMemory, Default::default(), Default::default());
-        Arc::new(Self { file: File::new(store), budget, cache })
+        Arc::new(Self { file: File::new(store), budget, unsaved: Unsaved::default(), recovered: None.into(), cache })
+    }
+
+    pub fn budget(&self) -> MemoryBudget {
+        self.budget
+    }
+
+    /// The bytes of all the images, tails and patches that have been made since the store was opened.
+    pub fn made_bytes(&self) -> u64 {
+        self.unsaved.made_bytes.load(Relaxed)
+    }
+
+    /// Must come before any write to a store that was recovered, since that may reuse the blocks of an older save.
+    pub(crate) fn prepare_to_write(&self) -> Result<(), StoreError> {
+        let mut recovered = lock(&self.recovered);
+        recovered.iter().try_for_each(|recovered| recovered.make_durable(&self.file))?;
+        *recovered = None;
+        Ok(())
     }
 }
 

@@ -150,7 +150,9 @@ impl<'a> Walk<'a> {
                     let [left, right] = branch.each_ref().map(|child| Node(Place::Crown(child)));
                     return Ok(Opened::Branch { left, right });
                 }
-                Place::Crown(Tree::Segment(segment)) => node = self.keep(segment, self.access.open_segment(segment)?),
+                Place::Crown(Tree::Segment(segment)) => {
+                    node = self.keep(segment, self.access.open_segment(segment)?)?
+                }
                 Place::Crown(Tree::Comb(comb)) => node = self.open_comb(comb)?,
                 Place::Link { comb, open, link } => return Ok(open_link(comb, open, link)),
                 Place::Side { open, link, .. } => node = self.open_side(open, link)?,
@@ -160,8 +162,8 @@ impl<'a> Walk<'a> {
                         let [left, right] = [left, at - 1].map(|node| Node(Place::InSegment { segment, part, node }));
                         return Ok(Opened::Branch { left, right });
                     }
-                    Kind::Page => node = self.keep(segment, self.access.open_page(part, at)?),
-                    Kind::Base => node = self.keep(segment, self.access.open_base(segment, part.seal(at))?),
+                    Kind::Page => node = self.keep(segment, self.access.open_page(part, at)?)?,
+                    Kind::Base => node = self.keep(segment, self.access.open_base(segment, part.seal(at))?)?,
                 },
             }
         }
@@ -204,7 +206,7 @@ impl<'a> Walk<'a> {
         (0..usize::from(comb.spine().facts.links).div_ceil(BRANCHES_PER_PAGE))
             .try_for_each(|_| ration::enter_page())?;
         let open = self.arenas_of_combs().0.alloc(comb.open(self.access)?);
-        self.count_opened(open.links.memory_bytes());
+        self.count_opened(open.links.memory_bytes())?;
         Ok(Node(Place::Link { comb, open, link: open.links.top() }))
     }
 
@@ -212,22 +214,23 @@ impl<'a> Walk<'a> {
         let rows_bytes_before = open.rows_memory_bytes();
         let side = self.arenas_of_combs().1.alloc(open.side(link)?);
         let part = self.access.open_segment(side)?;
-        self.count_opened(SIDE_BYTES + side.label().seal.len() + open.rows_memory_bytes() - rows_bytes_before);
-        Ok(self.keep(side, part))
+        self.count_opened(SIDE_BYTES + side.label().seal.len() + open.rows_memory_bytes() - rows_bytes_before)?;
+        self.keep(side, part)
     }
 
     fn arenas_of_combs(&self) -> &(Arena<OpenComb>, Arena<Segment>) {
         self.of_combs.get_or_init(|| (Arena::with_capacity(4), Arena::with_capacity(4)))
     }
 
-    fn count_opened(&self, bytes: usize) {
+    fn count_opened(&self, bytes: usize) -> Result<(), StoreError> {
         self.opened_bytes.set(self.opened_bytes.get() + bytes);
+        ration::hold(bytes)
     }
 
-    fn keep<'n>(&'n self, segment: &'n Segment, part: Arc<Expanded>) -> Node<'n> {
-        self.count_opened(part.memory_bytes());
+    fn keep<'n>(&'n self, segment: &'n Segment, part: Arc<Expanded>) -> Result<Node<'n>, StoreError> {
+        self.count_opened(part.memory_bytes())?;
         let part = self.opened.alloc(part);
-        Node(Place::InSegment { segment, part, node: part.root() })
+        Ok(Node(Place::InSegment { segment, part, node: part.root() }))
     }
 }
 

@@ -31,6 +31,10 @@ use troth_model::{
 use troth_trie::StoreError;
 use work::Spending;
 
+/// A decoded transaction can be 72 times larger than its bytes. So only a block's first transactions are decoded and read
+/// ahead together, and each of the others is decoded in its turn.
+const DECODED_AHEAD_BYTES_MAX: usize = SignedTransaction::BYTES_MAX;
+
 pub struct Executed {
     pub state: State,
     /// The candidates that the block may not include, by their place among the candidates.
@@ -64,12 +68,18 @@ pub fn block(
     allowance: &Allowance,
 ) -> Result<Executed, StoreError> {
     let height = parent.height().next();
-    let decoded: Vec<_> = candidates.par_iter().with_min_len(16).map(SignedTransaction::transaction).collect();
+    let mut bytes = 0;
+    let fits = |candidate: &&SignedTransaction| {
+        bytes += candidate.bytes().len();
+        bytes <= DECODED_AHEAD_BYTES_MAX
+    };
+    let first = &candidates[..candidates.iter().take_while(fits).count()];
+    let decoded: Vec<_> = first.par_iter().with_min_len(16).map(SignedTransaction::transaction).collect();
     let admit = |candidate| parent.admits(candidate, time);
     let signers = candidates.par_iter().with_min_len(16).map(admit).collect::<Result<Vec<_>, _>>()?;
     let may_start = work::may_start(allowance, candidates, &signers);
     // Reading ahead is not charged, so a leader must not get it for transactions that plainly will not run.
-    let likely = (0..candidates.len()).filter(|&n| may_start[n]).map(|n| (&candidates[n], &decoded[n]));
+    let likely = (0..decoded.len()).filter(|&n| may_start[n]).map(|n| (&candidates[n], &decoded[n]));
     let likely = ahead::affordable(parent, likely);
     let cache_rows = || likely.par_iter().with_min_len(16).try_for_each(|one| parent.cache_replaced_rows(one));
     let (cached, balances) = rayon::join(cache_rows, || Balances::foresee(parent, &likely));
@@ -78,7 +88,7 @@ pub fn block(
     let (mut tables, mut spending) = (Tables::new(parent), Spending::within(allowance));
     tables.network = parent_header.network;
     tables.balances = balances;
-    let left_out = run_in_turn(&mut tables, &mut spending, height, time, candidates, &decoded, signers)?;
+    let left_out = run_in_turn(&mut tables, &mut spending, height, time, candidates, decoded, signers)?;
 
     // A header cannot be in the state that it commits to, so each block adds its parent's.
     let (since, bytes) = (Version::new(height, 0), wire::encode(parent_header));
@@ -100,16 +110,17 @@ fn run_in_turn(
     height: Height,
     time: Timestamp,
     candidates: &[SignedTransaction],
-    decoded: &[Transaction],
+    decoded: Vec<Transaction>,
     signers: Vec<Result<Signer, Inadmissible>>,
 ) -> Result<Vec<(usize, Inadmissible)>, StoreError> {
     let (mut included, mut revoked, mut left_out) =
         (HashSet::with_capacity(candidates.len()), BTreeSet::new(), Vec::new());
+    let mut decoded = decoded.into_iter();
     for (n, (candidate, signer)) in candidates.iter().zip(signers).enumerate() {
-        let transaction = &decoded[n];
+        let decoded = decoded.next();
         let admitted = match (signer, u16::try_from(included.len())) {
             (Err(why), _) => Err(why),
-            _ if revoked.contains(&transaction.signer) => Err(Inadmissible::UnknownKey),
+            _ if revoked.contains(&candidate.signer()) => Err(Inadmissible::UnknownKey),
             _ if included.contains(&candidate.id()) => Err(Inadmissible::AlreadyIncluded),
             (Ok(signer), Ok(position)) if spending.has_room_for(signer.member) => {
                 Ok((signer, Version::new(height, position)))
@@ -118,6 +129,8 @@ fn run_in_turn(
         };
         let Ok((signer, version)) = admitted.map_err(|why| left_out.push((n, why))) else { continue };
 
+        let transaction = &decoded.unwrap_or_else(|| candidate.transaction());
+        tables.apply_if_much_waits()?;
         tables.begin(version, work::TRANSACTION_MAX);
         let ending = match statement::run(tables, signer, transaction) {
             Ok(()) => Ending::Committed,

@@ -19,6 +19,9 @@ use troth_model::{
 };
 use troth_trie::{Change, Draft, Shape, StoreError};
 
+/// An update can make 65 KB of a row for 1,000 units, so a block's new rows do not all wait for its end.
+const WAITING_BYTES_MAX: usize = 8 << 20;
+
 pub struct Tables<'a> {
     parent: &'a State,
     /// Set for a block. The genesis state comes before the network's id, and runs no transaction.
@@ -30,6 +33,10 @@ pub struct Tables<'a> {
     undo: Vec<(usize, Change)>,
     /// By trie, the price of the transaction's changes that no scan has applied yet.
     unapplied: BTreeMap<usize, u64>,
+    /// The bytes of the rows that have come or gone since all changes were last applied.
+    waiting_bytes: usize,
+    /// See [`troth_trie::Storage::made_bytes`].
+    made_bytes_before: u64,
     pub work: Work,
     pub balances: Balances,
 }
@@ -45,6 +52,8 @@ impl<'a> Tables<'a> {
             version: Version::default(),
             undo: Vec::new(),
             unapplied: BTreeMap::new(),
+            waiting_bytes: 0,
+            made_bytes_before: parent.0.storage.made_bytes(),
             work: Work::default(),
             balances: Balances::default(),
         }
@@ -78,6 +87,16 @@ impl<'a> Tables<'a> {
         while let Some((position, (key, row))) = self.undo.pop() {
             self.drafts[position].undo(key, row);
         }
+    }
+
+    /// Call it between transactions. It goes by the rows alone, since later changes pay for their paths again.
+    pub fn apply_if_much_waits(&mut self) -> Result<(), StoreError> {
+        if self.waiting_bytes > WAITING_BYTES_MAX {
+            self.waiting_bytes = 0;
+            self.undo.clear();
+            self.drafts.par_iter_mut().try_for_each(Draft::apply_waiting)?;
+        }
+        Ok(())
     }
 
     /// Adds a row whose primary key is free.
@@ -121,6 +140,7 @@ impl<'a> Tables<'a> {
         bytes: &Arc<[u8]>,
         deletes: bool,
     ) -> Result<(), Failure> {
+        self.waiting_bytes += bytes.len();
         for position in self.schema().indexes(table, era) {
             let shape = &self.schema().shapes[position];
             let key = key_within_bounds(shape, row).map_err(Failure::Rejected)?;
@@ -178,12 +198,14 @@ impl<'a> Tables<'a> {
         let sealed = self.drafts.into_par_iter().map(Draft::finish).collect::<Result<Vec<_>, _>>()?;
         let (roots, new_bytes): (_, Vec<usize>) = sealed.into_iter().unzip();
         let parent = &self.parent.0;
+        // The estimate covers the crowns, but a writer can make far larger images and tails than it expects.
+        let made_bytes = (parent.storage.made_bytes() - self.made_bytes_before) as usize;
         Ok(State::new(
             parent.height.next(),
             parent.schema.clone(),
             parent.storage.clone(),
             roots,
-            new_bytes.iter().sum(),
+            made_bytes.max(new_bytes.iter().sum()),
         ))
     }
 }

@@ -2,6 +2,7 @@
 
 use super::{Budget, ProveError, frontier::Survey, prune::Pruning, search};
 use crate::{State, choose};
+use std::{cell::Cell, rc::Rc};
 use troth_model::{
     Demand, Era, Layout, Malformed, Order, Sort, Summary, Value,
     proof::{PieceHead, ProofWriter},
@@ -9,9 +10,9 @@ use troth_model::{
 };
 use troth_trie::{Node, Opened, StoreError, Walk};
 
-/// How much of one trie's segments an attempt at a piece may hold in memory. The budget does not bound this, since a
-/// segment of 100 KB may add only two seals to the proof.
-pub const OPENED_BYTES_MAX: usize = 128 << 20;
+/// What the last attempt at a piece may open. It must not fail, and it needs no limit of its own: its search stops at half
+/// of the usual limit, and beyond that it opens only the paths to the page's ends.
+const LAST_OPENED_BYTES_MAX: usize = 128 << 20;
 
 /// Why one attempt at a piece ended early.
 pub enum Stop {
@@ -40,9 +41,12 @@ impl<'a> Piece<'a> {
         let budget = Budget { nodes: budget.nodes * 32 / size, bytes: budget.bytes * 32 / size };
         let index = choose::index(state, &self.demand)?;
 
+        // The budget does not bound memory, since a segment of 100 KB may add only two seals to the proof.
+        let opened_bytes = state.0.storage.budget().proof_bytes() as usize;
+
         let is_limited = scan.rows.as_ref().is_some_and(|rows| rows.limit.is_some());
         if scan.after.is_empty() || is_limited {
-            let tries = self.tries(index);
+            let tries = self.tries(index, opened_bytes);
             let whole =
                 self.find_last(&tries, budget).and_then(|survey| self.write(index, &tries, &survey, budget, out));
             if let Some(rows) = unless_over_budget(whole)? {
@@ -54,16 +58,20 @@ impl<'a> Piece<'a> {
         let by_index = Order::total(key.columns().map(Sort::ascending), table, scan.versions);
         let by_primary_key = Order::total([], table, scan.versions);
         let roomy = Budget { nodes: utmost.nodes.min(2 * budget.nodes), bytes: utmost.bytes.min(2 * budget.bytes) };
-        let by_query = scan.rows.iter().map(|rows| (index, &rows.order, roomy));
-        for (index, order, limit) in by_query.chain([(index, &by_index, roomy), (0, &by_primary_key, utmost)]) {
+        let by_query = scan.rows.iter().map(|rows| (index, &rows.order, roomy, opened_bytes));
+        let last = (0, &by_primary_key, utmost, LAST_OPENED_BYTES_MAX);
+        for (index, order, limit, opened_bytes_max) in by_query.chain([(index, &by_index, roomy, opened_bytes), last]) {
             (self.demand.end, self.demand.last) = (None, None);
-            let tries = self.tries(index);
-            let end = search::end_of_piece(&tries, &self.demand, order, budget, limit);
+            // Each step releases what it has opened before the next begins.
+            let tries = self.tries(index, opened_bytes_max);
+            let end = search::end_of_piece(&tries, &self.demand, order, budget, limit, opened_bytes / 2);
+            drop(tries);
             let Some(end) = unless_over_budget(end)? else { continue };
             self.demand.end = end;
             // The search may read far more rows than the piece holds. The piece fits even if it shows them all.
-            let survey = unless_over_budget(self.find_last(&tries, limit))?.unwrap_or_default();
-            if let Some(rows) = unless_over_budget(self.write(index, &tries, &survey, limit, out))? {
+            unless_over_budget(self.find_last(&self.tries(index, opened_bytes), limit).map(drop))?;
+            let tries = self.tries(index, opened_bytes_max);
+            if let Some(rows) = unless_over_budget(self.write(index, &tries, &Survey::default(), limit, out))? {
                 return Ok(rows);
             }
         }
@@ -100,12 +108,15 @@ impl<'a> Piece<'a> {
         Ok(gathered)
     }
 
-    fn tries(&self, index: u8) -> Vec<Trie<'a>> {
+    /// Together they open at most about `opened_bytes_max`.
+    fn tries(&self, index: u8, opened_bytes_max: usize) -> Vec<Trie<'a>> {
+        let room = Rc::new(Cell::new(opened_bytes_max));
         let (state, table) = (self.state, self.demand.scan.table);
         let open = |&era| {
             let position = state.0.schema.position(table, index, era);
             let walk = state.walk(position);
-            Trie { layout: walk.shape().layout(), walk, top: state.0.roots[position].node(), era, position }
+            let top = state.0.roots[position].node();
+            Trie { layout: walk.shape().layout(), walk, top, era, position, room: room.clone(), counted: 0.into() }
         };
         self.demand.eras().iter().map(open).collect()
     }
@@ -118,15 +129,35 @@ pub struct Trie<'a> {
     pub layout: &'a Layout,
     era: Era,
     position: usize,
+    /// How many more bytes the piece's tries may open.
+    room: Rc<Cell<usize>>,
+    /// How many of the walk's bytes have been taken from that.
+    counted: Cell<usize>,
 }
 
 impl Trie<'_> {
     #[inline]
     pub fn open<'n>(&'n self, node: Node<'n>) -> Result<Opened<'n>, Stop> {
-        if self.walk.opened_bytes() > OPENED_BYTES_MAX {
-            return Err(Stop::OverBudget);
-        }
-        Ok(self.walk.open(node)?)
+        let opened = self.walk.open(node)?;
+        self.count_opened().map(|()| opened)
+    }
+
+    /// [`Walk::visit_all`], within the limit on memory.
+    #[inline]
+    pub fn visit_all<'n>(
+        &'n self,
+        top: Node<'n>,
+        mut visit: impl FnMut(usize, Option<&'n [u8]>) -> Result<(), Stop>,
+    ) -> Result<(), Stop> {
+        self.walk.visit_all(top, |weight, row| self.count_opened().and_then(|()| visit(weight, row)))
+    }
+
+    #[inline]
+    fn count_opened(&self) -> Result<(), Stop> {
+        let opened_bytes = self.walk.opened_bytes();
+        let room = self.room.get().checked_sub(opened_bytes - self.counted.replace(opened_bytes));
+        self.room.set(room.ok_or(Stop::OverBudget)?);
+        Ok(())
     }
 
     #[inline]

@@ -66,7 +66,7 @@ impl<'a> Pruning<'a> {
                     self.gather_group(&summary);
                     self.seal(node, &summary)?;
                 }
-                Need::Everything => trie.walk.visit_all(node, |weight, row| self.show(weight, row))?,
+                Need::Everything => trie.visit_all(node, |weight, row| self.show(weight, row))?,
                 Need::Open => match trie.open(node)? {
                     Opened::Row(row) => self.show(proof::weight(node.seal()), Some(row))?,
                     Opened::Branch { left, right, .. } => {

@@ -3,7 +3,7 @@
 use super::{
     Budget,
     frontier::{Finding, Frontier, Ranks, Survey},
-    piece::{OPENED_BYTES_MAX, Stop, Trie},
+    piece::{Stop, Trie},
 };
 use std::collections::BinaryHeap;
 use troth_model::{
@@ -46,7 +46,7 @@ pub fn last_within_limit<'t>(
             frontier.open(place)?;
         } else {
             let mut ordinal = 0;
-            tries[first.trie].walk.visit_all(first.node, |_, bytes| {
+            tries[first.trie].visit_all(first.node, |_, bytes| {
                 frontier.spent.nodes += 1;
                 let Some(bytes) = bytes else { return Ok(()) };
                 frontier.spent.bytes += bytes.len();
@@ -107,7 +107,8 @@ impl<'a> Best<'a> {
     }
 }
 
-/// Where along `order` to end a piece so that it takes about half of `budget`, or `None` if the rest will fit.
+/// Where along `order` to end a piece so that it takes about half of `budget` and opens about `opened_bytes_max`, or
+/// `None` if the rest will fit.
 ///
 /// Subtrees that straddle the last piece's end have to be opened again. If they alone take half of `limit`, the index
 /// does not suit the order.
@@ -117,6 +118,7 @@ pub fn end_of_piece(
     order: &Order,
     budget: Budget,
     limit: Budget,
+    opened_bytes_max: usize,
 ) -> Result<Option<Cursor>, Stop> {
     let is_summarised = |trie: &Trie| order.0.iter().all(|sort| trie.layout.slot(sort.column).is_some());
     if order.0.is_empty() || !tries.iter().all(is_summarised) {
@@ -130,10 +132,9 @@ pub fn end_of_piece(
         if seen.is_none_or(|seen| ranks.all.iter().copied().gt(seen.ranks())) {
             let opened_bytes: usize = tries.iter().map(|trie| trie.walk.opened_bytes()).sum();
             let (before, opened_before) = *spent_catching_up.get_or_insert((spent, opened_bytes));
-            // The piece's segments are opened twice more: to find its last row, and to write it.
             if 2 * (spent.nodes - before.nodes) > budget.nodes
                 || 2 * (spent.bytes - before.bytes) > budget.bytes
-                || 4 * (opened_bytes - opened_before) > OPENED_BYTES_MAX
+                || opened_bytes - opened_before > opened_bytes_max
             {
                 return Some(ranks.cursor(order)).filter(Cursor::is_well_formed).map(Some).ok_or(Stop::OverBudget);
             }

@@ -4,7 +4,10 @@
 use std::thread;
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 use troth_database::MemoryBudget;
+use troth_model::Committee;
+use troth_trie::Ration;
 
+use super::http::{CHEAP_PAGES, COLD_THREADS};
 use crate::{CacheBytes, Error, Limits};
 
 /// A flood of scans and connections killed a server that had 384 MB, once its tries had filled their share.
@@ -13,11 +16,17 @@ const MEMORY_BYTES_MIN: u64 = 512_000_000;
 const ROUNDING_BYTES: u64 = 64 << 10;
 /// The program, the engine's buffers, and the blocks that are being executed.
 const FIXED_BYTES: u64 = 64_000_000;
-/// The threads of one core hold the segments that their queries have opened, and heaps of their own.
-const CORE_BYTES: u64 = 40_000_000;
+/// Of the share for what is unsaved, so much is left for the block that is being executed.
+const BLOCK_UNSAVED_BYTES: u64 = 37_000_000;
 /// A server with less memory than this for each core uses fewer cores.
-const MEMORY_BYTES_PER_CORE_MIN: u64 = 160_000_000;
+const MEMORY_BYTES_PER_CORE_MIN: u64 = 200_000_000;
 const MEMORY_BYTES_PER_COLD_THREAD: u64 = 64_000_000;
+/// The queues of all faulty validators together may take one part in so many, if each still has room for a block.
+const FAULTY_PEERS_PARTS: u64 = 16;
+const PEER_QUEUE_BYTES_MIN: usize = 6 << 20;
+/// A peer has a queue on each of three channels for large messages, two more for what is sent to it on each, and two for
+/// its state sync.
+const QUEUES_PER_PEER: u64 = 11;
 /// One part in so many is left for memory that the allocator has yet to give back, and for dirty pages.
 const SLACK_PARTS: u64 = 6;
 /// With less, a server gives up some speed to stay small.
@@ -37,6 +46,13 @@ pub fn fit_to_memory(limits: Limits, servers: usize) -> Result<Limits, Error> {
     Ok(divide(limits, memory_bytes, cores(memory_bytes, servers)))
 }
 
+/// Lowers the limits on peers' queues for a validator, whose other limits have been fitted.
+pub fn fit_to_committee(limits: Limits, committee: &Committee) -> Limits {
+    let faulty = committee.faults().max(1) as u64;
+    let share = (limits.memory_bytes / FAULTY_PEERS_PARTS / faulty / QUEUES_PER_PEER) as usize;
+    Limits { peer_queue_bytes: limits.peer_queue_bytes.min(share.max(PEER_QUEUE_BYTES_MIN)), ..limits }
+}
+
 /// How many cores one of so many servers should use. An idle thread spins for a while before it sleeps, so servers that
 /// share a machine must not each take all its cores.
 pub fn cores(memory_bytes: u64, servers: usize) -> usize {
@@ -44,19 +60,38 @@ pub fn cores(memory_bytes: u64, servers: usize) -> usize {
     share.min(cores_max(memory_bytes)).max(2)
 }
 
-/// How many threads may wait for the disk on behalf of queries. Each keeps a heap of about 5 MB, out of the cores' share.
+/// A quarter of the cores is left to the chain, whatever phones do.
+pub fn serving_threads(cores: usize) -> usize {
+    cores - cores / 4
+}
+
+/// How many threads may wait for the disk on behalf of queries.
 pub fn cold_threads_max(memory_bytes: u64) -> usize {
-    (memory_bytes / MEMORY_BYTES_PER_COLD_THREAD).max(1) as usize
+    (memory_bytes / MEMORY_BYTES_PER_COLD_THREAD).clamp(1, COLD_THREADS as u64) as usize
 }
 
 fn cores_max(memory_bytes: u64) -> usize {
-    (memory_bytes / MEMORY_BYTES_PER_CORE_MIN) as usize
+    (memory_bytes / MEMORY_BYTES_PER_CORE_MIN.max(8 * budget(memory_bytes).proof_bytes())) as usize
 }
 
-/// Lowers each limit to its share of `memory_bytes`. The tries keep to their third by themselves.
+fn budget(memory_bytes: u64) -> MemoryBudget {
+    MemoryBudget { cache_bytes: 0, server_bytes: memory_bytes }
+}
+
+/// What all proofs may hold at once. Each serving thread tries queries within a ration, as do those that wait for the disk,
+/// and has a thread for costly queries and one for state sync beside it.
+fn proofs_bytes(memory_bytes: u64, cores: usize) -> u64 {
+    let cheap_bytes = Ration { pages: CHEAP_PAGES, may_wait: false }.bytes() as u64;
+    serving_threads(cores) as u64 * (cheap_bytes + 2 * budget(memory_bytes).proof_bytes())
+        + cold_threads_max(memory_bytes) as u64 * cheap_bytes
+}
+
+/// Lowers each limit to its share of `memory_bytes`. The tries and the proofs keep to their shares by themselves.
 fn divide(limits: Limits, memory_bytes: u64, cores: usize) -> Limits {
-    let tries_bytes = MemoryBudget { cache_bytes: 0, server_bytes: memory_bytes }.index_bytes();
-    let rest = memory_bytes - tries_bytes - memory_bytes / SLACK_PARTS - FIXED_BYTES - cores as u64 * CORE_BYTES;
+    let budget = budget(memory_bytes);
+    let tries_bytes = budget.index_bytes() + budget.unsaved_bytes();
+    let rest =
+        memory_bytes - tries_bytes - memory_bytes / SLACK_PARTS - FIXED_BYTES - proofs_bytes(memory_bytes, cores);
     let percent = |share: u64| (rest / 100 * share) as usize;
     let cache_bytes = match limits.cache_bytes {
         CacheBytes::Auto => u64::MAX,
@@ -64,14 +99,14 @@ fn divide(limits: Limits, memory_bytes: u64, cores: usize) -> Limits {
     };
     Limits {
         memory_bytes,
-        cache_bytes: CacheBytes::Exactly(cache_bytes.min(percent(26) as u64)),
+        cache_bytes: CacheBytes::Exactly(cache_bytes.min(percent(32) as u64)),
         // Execution waits for the disk only at twice this limit.
-        unsaved_bytes: limits.unsaved_bytes.min(percent(20) / 2),
-        connection_bytes: limits.connection_bytes.min(percent(30)),
-        large_message_bytes: limits.large_message_bytes.min(percent(12)),
+        unsaved_bytes: limits.unsaved_bytes.min((budget.unsaved_bytes() - BLOCK_UNSAVED_BYTES) as usize / 2),
+        connection_bytes: limits.connection_bytes.min(percent(38)),
+        large_message_bytes: limits.large_message_bytes.min(percent(15)),
         // The mempool counts a transaction's own bytes, and its indexes take about as much again.
-        pending_bytes: limits.pending_bytes.min(percent(8) / 2),
-        feed_bytes: limits.feed_bytes.min(percent(3)),
+        pending_bytes: limits.pending_bytes.min(percent(10) / 2),
+        feed_bytes: limits.feed_bytes.min(percent(4)),
         shared_proof_bytes: limits.shared_proof_bytes.min(percent(1)),
         ..limits
     }
@@ -119,21 +154,53 @@ mod tests {
         large_message_bytes = 900000000000\npending_bytes = 900000000000\nfeed_bytes = 900000000000\n\
         shared_proof_bytes = 900000000000";
 
+    /// All that the division counts, on as many cores as the server would use.
+    fn divided_bytes(memory: u64) -> u64 {
+        let cores = cores_max(memory);
+        let limits = divide(toml::from_str(GREEDY).unwrap(), memory, cores);
+        assert!(limits.pending_bytes >= limits.block_bytes, "{memory}");
+        assert!(2 * limits.unsaved_bytes as u64 + BLOCK_UNSAVED_BYTES <= budget(memory).unsaved_bytes());
+        let held = limits.connection_bytes
+            + limits.large_message_bytes
+            + 2 * limits.pending_bytes
+            + limits.feed_bytes
+            + limits.shared_proof_bytes;
+        let tries = limits.cache_size() + budget(memory).index_bytes() + budget(memory).unsaved_bytes();
+        held as u64 + tries + FIXED_BYTES + proofs_bytes(memory, cores)
+    }
+
     #[test]
     fn the_limits_add_up_within_any_memory_whatever_the_settings_say() {
-        for memory in [MEMORY_BYTES_MIN, 640_000_000, 1_620_000_000, 2 << 30, 6_500_000_000, 512 << 30] {
-            let cores = cores_max(memory);
-            let limits = divide(toml::from_str(GREEDY).unwrap(), memory, cores);
-            let held = 2 * limits.unsaved_bytes
-                + limits.connection_bytes
-                + limits.large_message_bytes
-                + 2 * limits.pending_bytes
-                + limits.feed_bytes
-                + limits.shared_proof_bytes;
-            let all = held as u64 + limits.cache_size() + limits.memory_budget().index_bytes() + FIXED_BYTES;
-            assert!(all + cores as u64 * CORE_BYTES <= memory - memory / SLACK_PARTS, "{all} of {memory}");
-            assert!(limits.pending_bytes >= limits.block_bytes);
+        let small = (MEMORY_BYTES_MIN..8 << 30).step_by(4_000_000);
+        for memory in small.chain([2 << 30, 6_500_000_000, 64 << 30, 512 << 30]) {
+            let all = divided_bytes(memory);
+            assert!(all <= memory - memory / SLACK_PARTS, "{all} of {memory}");
         }
+    }
+
+    /// Neither the worst block nor faulty validators have a share of their own, so they must fit in the slack.
+    fn assert_the_worst_case_fits(memory: u64) {
+        // One transaction is decoded for a check and one to be executed. The rows that wait, those that a transaction finds
+        // and makes, and the new nodes of the crowns take the rest. docs/storage.md has the sum.
+        const WORST_BLOCK_BYTES: u64 = 210_000_000;
+        let committee = Committee(vec![troth_model::PublicKey([0; 32]); 12]);
+        let queue_bytes = fit_to_committee(divide(Limits::default(), memory, 2), &committee).peer_queue_bytes as u64;
+        // A state sync has at least 16 MiB, and the channels for small messages take about 2.
+        let peer_bytes = (QUEUES_PER_PEER - 2) * queue_bytes + (2 * queue_bytes).max(16 << 20) + (2 << 20);
+        let all = divided_bytes(memory) + WORST_BLOCK_BYTES + 3 * peer_bytes;
+        assert!(all <= memory, "the worst case takes more memory than there is: {all} of {memory}");
+    }
+
+    #[test]
+    fn the_worst_block_and_three_faulty_validators_fit_in_a_server_of_2700_mb_or_more() {
+        [2_700_000_000, 2_925_000_000, 6_500_000_000, 512 << 30].into_iter().for_each(assert_the_worst_case_fits);
+    }
+
+    /// Known issue J5.
+    #[test]
+    #[should_panic(expected = "the worst case takes more memory than there is")]
+    fn the_worst_block_and_three_faulty_validators_fit_in_the_least_server() {
+        assert_the_worst_case_fits(MEMORY_BYTES_MIN);
     }
 
     #[test]

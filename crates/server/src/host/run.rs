@@ -40,6 +40,7 @@ pub fn run(dir: &Path, stop: impl Future<Output = ()>) -> Result<(), Error> {
     let mut folder = Folder::read(dir)?;
     let servers = servers_here(&folder.settings.peers);
     folder.settings.limits = memory::fit_to_memory(folder.settings.limits, servers)?;
+    folder.settings.limits = memory::fit_to_committee(folder.settings.limits, &folder.network.founding.committee);
     keep_running(dir, folder.settings.limits.memory_bytes, servers, |phones, threads, trouble| {
         serve(dir, &folder, phones, threads, trouble, stop.as_mut())
     })
@@ -71,9 +72,8 @@ pub(super) fn keep_running(
             .enable_all()
             .build();
         let phones = phones.map_err(Error::System)?;
-        // A quarter of the cores is left to the chain, whatever phones do.
-        let threads =
-            http::Threads::start(cores - cores / 4, memory::cold_threads_max(memory_bytes)).map_err(Error::System)?;
+        let threads = http::Threads::start(memory::serving_threads(cores), memory::cold_threads_max(memory_bytes))
+            .map_err(Error::System)?;
         match serve(&phones, &threads, trouble.as_ref()) {
             Err(failure) if failure.calls_for_snapshot() => {
                 tracing::warn!("{failure}; fetching from peers");

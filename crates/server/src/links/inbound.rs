@@ -16,9 +16,6 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use crate::PeerKey;
 
-/// Further messages from that peer are dropped, as they are when the library's own queue is full.
-const PEER_BYTES_MAX: usize = 16 << 20;
-
 #[derive(Debug)]
 pub struct BoundedReceiver {
     queue: mpsc::UnboundedReceiver<(Message<PeerKey>, OwnedSemaphorePermit)>,
@@ -26,15 +23,18 @@ pub struct BoundedReceiver {
 }
 
 /// The future fills the receiver, and must run from the start. It ends when the network does.
+///
+/// A peer's messages beyond `peer_bytes_max` are dropped, as they are when the library's own queue is full.
 pub fn bounded(
     mut network: impl Receiver<PublicKey = PeerKey>,
     (channel, quota): (Channel, Quota),
     message_bytes_max: usize,
+    peer_bytes_max: usize,
 ) -> (BoundedReceiver, impl Future<Output = ()>) {
     let (accepted, queue) = mpsc::unbounded_channel();
     let receiver = BoundedReceiver { queue, capacity: network.capacity() };
     // Charging small messages this much also holds each peer to one burst of its quota.
-    let least_charge = PEER_BYTES_MAX / quota.burst_size().get() as usize;
+    let least_charge = peer_bytes_max / quota.burst_size().get() as usize;
     let drain = async move {
         let mut budgets = BTreeMap::new();
         let mut offenders = BTreeSet::new();
@@ -45,7 +45,7 @@ pub fn bounded(
                 }
                 continue;
             }
-            let budget = budgets.entry(peer.clone()).or_insert_with(|| Arc::new(Semaphore::new(PEER_BYTES_MAX)));
+            let budget = budgets.entry(peer.clone()).or_insert_with(|| Arc::new(Semaphore::new(peer_bytes_max)));
             if let Ok(charge) = budget.clone().try_acquire_many_owned(bytes.len().max(least_charge) as u32) {
                 let _ = accepted.send(((peer, bytes), charge)); // The server may be stopping.
             }
@@ -82,7 +82,7 @@ mod tests {
         let [faulty, honest] = [1, 2].map(|seed| PrivateKey::from_seed(seed).public_key());
         let flood = std::iter::repeat_n((faulty, vec![0; bytes]), count);
         let network = Waiting(flood.chain([(honest.clone(), vec![0; message_bytes_max])]).collect());
-        let (mut receiver, drain) = bounded(network, (0, Quota::per_second(NZU32!(32))), message_bytes_max);
+        let (mut receiver, drain) = bounded(network, (0, Quota::per_second(NZU32!(32))), message_bytes_max, 16 << 20);
         block_on(drain);
         let mut senders = Vec::from_iter(std::iter::from_fn(|| Some(block_on(receiver.recv()).ok()?.0)));
         assert_eq!(senders.pop(), Some(honest));

@@ -12,10 +12,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::PeerKey;
 
-/// Further messages to that peer are dropped. An honest peer then asks for what it lacks.
-const PEER_BYTES_MAX: usize = 32 << 20;
 /// The library's limit on their number is enough for a channel whose messages are no longer than this.
-const SMALL_MESSAGE_BYTES_MAX: usize = PEER_BYTES_MAX / 1024;
+const SMALL_MESSAGE_BYTES_MAX: usize = 32 << 10;
 
 #[derive(Clone)]
 pub enum BoundedSender<S> {
@@ -43,14 +41,20 @@ struct Charged {
 }
 
 impl<S: Clone> BoundedSender<S> {
-    pub fn new<'a>(network: S, peers: impl IntoIterator<Item = &'a PeerKey>, message_bytes_max: usize) -> Self {
+    /// Messages to a peer beyond `peer_bytes_max` are dropped. An honest peer then asks for what it lacks.
+    pub fn new<'a>(
+        network: S,
+        peers: impl IntoIterator<Item = &'a PeerKey>,
+        message_bytes_max: usize,
+        peer_bytes_max: usize,
+    ) -> Self {
         if message_bytes_max <= SMALL_MESSAGE_BYTES_MAX {
             return Self::Small(network);
         }
         let sender = |peer: &PeerKey| PeerSender {
             peer: peer.clone(),
             network: network.clone(),
-            budget: Arc::new(Semaphore::new(PEER_BYTES_MAX)),
+            budget: Arc::new(Semaphore::new(peer_bytes_max)),
         };
         Self::Large(peers.into_iter().map(sender).collect())
     }
@@ -162,7 +166,7 @@ mod tests {
     fn a_peer_that_does_not_read_is_sent_no_more_until_it_does() {
         let [slow, honest] = [1, 2].map(|seed| PrivateKey::from_seed(seed).public_key());
         let network = Stalled::default();
-        let mut sender = BoundedSender::new(network.clone(), [&slow, &honest], 4 << 20);
+        let mut sender = BoundedSender::new(network.clone(), [&slow, &honest], 4 << 20, 32 << 20);
         let block = Bytes::from(vec![0; 4 << 20]);
         let mut accepted = |peer: &PeerKey| {
             (0..100).flat_map(|_| sender.send(Recipients::One(peer.clone()), block.clone(), false)).count()
@@ -176,7 +180,7 @@ mod tests {
     fn broadcasts_wait_for_a_slow_peer_only_within_its_budget_and_still_reach_the_others() {
         let [slow, honest] = [1, 2].map(|seed| PrivateKey::from_seed(seed).public_key());
         let network = Stalled::default();
-        let mut sender = BoundedSender::new(network.clone(), [&slow, &honest], 1 << 20);
+        let mut sender = BoundedSender::new(network.clone(), [&slow, &honest], 1 << 20, 32 << 20);
         let gossip = Bytes::from(vec![0; 1 << 20]);
         for _ in 0..100 {
             sender.send(Recipients::All, gossip.clone(), false);

@@ -73,10 +73,14 @@ impl Unpacked {
             Some((old, spine)) => (spine.clone(), old.spine.as_ref().map(|spine| spine.image.clone()), old.contents()),
             None => {
                 let (spine, rows) = self.write(access)?;
-                (spine, None, Contents { image: Some(Image::unfiltered(rows)), patch: None, tail: Tail::Empty })
+                (
+                    spine,
+                    None,
+                    Contents { image: Some(Image::unfiltered(access.storage, rows)), patch: None, tail: Tail::Empty },
+                )
             }
         };
-        let image = spine_image.unwrap_or_else(|| Image::unfiltered(spine.clone()));
+        let image = spine_image.unwrap_or_else(|| Image::unfiltered(access.storage, spine.clone()));
         let links = Links::new(access.shape, spine, self.hole.label())?;
         let facts = SpineFacts {
             links: self.sides.len() as u16,
@@ -94,6 +98,7 @@ impl Unpacked {
         body.spine = Some(Arc::new(Spine { image, facts }));
         let top = links.top();
         let stored = Segment::new(body, links.seal(top).to_vec(), self.hole.label().prefix, links.bit(top));
+        access.admit(&stored)?;
         access.cache_links(links);
         Ok(Tree::Comb(Arc::new(Comb { stored, hole: self.hole })))
     }

@@ -10,7 +10,7 @@ use super::{
     superblock::{Recovered, Superblock},
 };
 use crate::{
-    MemoryBudget, Root, Shape, Storage, Store, StoreError, bits, comb::Comb, crown::Tree, segment::Segment,
+    MemoryBudget, Root, Shape, Storage, Store, StoreError, bits, comb::Comb, crown::Tree, lock, segment::Segment,
     storage::Access, waiting::NetChange, with_stack,
 };
 use foldhash::{HashMap, HashSet};
@@ -84,6 +84,7 @@ impl Recovery {
             (!segments.is_empty()).then(|| build_crown(shape, &segments)).transpose().map(Root)
         });
         let roots = roots.collect::<Result<Vec<_>, _>>()?;
+        *lock(&storage.recovered) = Some(recovered);
         let journal = Journal {
             metadata: storage.file.adopt(superblock.metadata),
             storage,
@@ -92,7 +93,6 @@ impl Recovery {
             saved: roots.clone(),
             usage,
             sequence: superblock.sequence,
-            recovered: Some(recovered),
             failure: None,
         };
         Ok((journal, roots))

@@ -65,7 +65,7 @@ impl Superblock {
 impl Recovered {
     /// The process before this one may have written the recovered copy and then died, or failed to sync it, so that it is
     /// only in the operating system's cache. It must be on the disk before the blocks of an older save are reused.
-    pub fn make_durable(self, file: &File) -> Result<(), StoreError> {
+    pub fn make_durable(&self, file: &File) -> Result<(), StoreError> {
         write_copy(file, 1 - self.copy, &self.block)?;
         file.sync()
     }

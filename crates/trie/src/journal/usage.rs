@@ -4,7 +4,7 @@ use crate::{MemoryBudget, StoreError, segment::Segment};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// A segment's node, the branch above it and its image's handle, apart from their seals and prefixes.
-const NODES_BYTES: usize = 280;
+const NODES_BYTES: usize = 296;
 /// What a comb takes in addition: the handle of its spine, and the pointer to its hole.
 const COMB_BYTES: usize = 176;
 /// A record's fixed fields and lengths.

@@ -49,7 +49,7 @@ pub fn unite(access: Access, segments: &[Segment]) -> Result<Segment, StoreError
             items[first].fork = bits::fork(segments[n - 1].label().prefix, segments[n].label().prefix) as u16;
         }
     }
-    Ok(build_segment(access.shape, &items, None)?)
+    build_segment(access, &items, None)
 }
 
 impl Segment {
@@ -79,7 +79,7 @@ impl Segment {
         let items = loaded.base(access.shape)?;
         run::write(access.shape, &items, BASE_PAGE_ROWS, &mut base)?;
         let filter = Filter::of(access.shape, &with_tail(access.shape, items, tail.as_ref())?)?;
-        let image = Image::in_memory(ImageBytes::new(&base, tail.as_ref()), filter);
+        let image = Image::in_memory(access.storage, ImageBytes::new(&base, tail.as_ref()), filter);
         Ok(Contents { image: Some(image), patch: None, tail: tail.map_or(Tail::Empty, |_| Tail::Parked) })
     }
 }
@@ -93,7 +93,7 @@ fn with_tail<'a>(shape: &Shape, base: Vec<Item<'a>>, tail: Option<&'a TailBytes>
 
 fn build_tree(access: Access, items: &[Item], reusable: Reusable) -> Result<Subtree, StoreError> {
     if items.len() < SEGMENT_WEIGHT as usize && run::weight(items) < SEGMENT_WEIGHT {
-        return Ok(Subtree::Tree(Tree::Segment(build_segment(access.shape, items, reusable)?)));
+        return Ok(Subtree::Tree(Tree::Segment(build_segment(access, items, reusable)?)));
     }
     let (left, right) = run::split(items);
     let build_side = |items| with_stack(|| build_tree(access, items, None));
@@ -101,7 +101,8 @@ fn build_tree(access: Access, items: &[Item], reusable: Reusable) -> Result<Subt
     join(access, left?, right?)
 }
 
-fn build_segment(shape: &Shape, items: &[Item], reusable: Reusable) -> Result<Segment, Malformed> {
+fn build_segment(access: Access, items: &[Item], reusable: Reusable) -> Result<Segment, StoreError> {
+    let shape = access.shape;
     let mut arrivals = Vec::with_capacity(items.len());
     for (position, item) in items.iter().enumerate() {
         arrivals.push(((rule::version(shape.id.era, item.row)?, position), rule::weight(item.row)));
@@ -127,12 +128,14 @@ fn build_segment(shape: &Shape, items: &[Item], reusable: Reusable) -> Result<Se
     } else if let Some((image, patch)) = patched {
         Contents { image: Some(image.clone()), patch: Some(patch), tail: tail.map_or(Tail::Empty, Tail::Dirty) }
     } else {
-        let image = Image::in_memory(ImageBytes::new(&base_run, tail.as_ref()), Filter::of(shape, items)?);
+        let image =
+            Image::in_memory(access.storage, ImageBytes::new(&base_run, tail.as_ref()), Filter::of(shape, items)?);
         Contents { image: Some(image), patch: None, tail: tail.map_or(Tail::Empty, Tail::Clean) }
     };
 
     let key = shape.key_of(items[0].row)?;
     let prefix_bits = items[1..].iter().map(|item| item.fork.into()).min().unwrap_or(8 * key.len());
     let base = BaseFacts { newest_version: last_in_base.0, pages: written.pages, bytes: base_run.len() as u32 };
-    Ok(Segment::new(SegmentBody::new(run::weight(items), base, contents), seal, &key, prefix_bits))
+    let segment = Segment::new(SegmentBody::new(run::weight(items), base, contents), seal, &key, prefix_bits);
+    access.admit(&segment).map(|()| segment)
 }

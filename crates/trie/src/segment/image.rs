@@ -6,9 +6,10 @@
 
 use super::{TailBytes, filter::Filter};
 use crate::{
-    StoreError,
+    Storage, StoreError,
     file::{Extent, File, Location},
     lock,
+    unsaved::Charge,
 };
 use std::sync::{Arc, Mutex, OnceLock};
 use troth_model::{
@@ -24,8 +25,11 @@ pub struct Image {
 }
 
 enum Place {
-    /// Execution never writes to the disk. Images that are replaced before the next save never reach it.
-    Memory(ImageBytes),
+    /// Unless memory is short, an image that is replaced before the next save never reaches the disk.
+    Memory {
+        bytes: ImageBytes,
+        _charge: Charge,
+    },
     Disk(Extent),
     /// A side of a comb, by its number. A save gives it an extent of its own only if it has left the comb.
     InBundle(Arc<Bundle>, u16),
@@ -42,12 +46,13 @@ pub struct Bundle {
 pub struct ImageBytes(pub Arc<Vec<u8>>);
 
 impl Image {
-    pub fn in_memory(bytes: ImageBytes, filter: Filter) -> Arc<Self> {
-        Arc::new(Self { filter, place: Mutex::new(Place::Memory(bytes)) })
+    pub fn in_memory(storage: &Storage, bytes: ImageBytes, filter: Filter) -> Arc<Self> {
+        let _charge = storage.unsaved.charge(bytes.0.capacity());
+        Arc::new(Self { filter, place: Mutex::new(Place::Memory { bytes, _charge }) })
     }
 
-    pub fn unfiltered(bytes: ImageBytes) -> Arc<Self> {
-        Self::in_memory(bytes, Filter(Box::default()))
+    pub fn unfiltered(storage: &Storage, bytes: ImageBytes) -> Arc<Self> {
+        Self::in_memory(storage, bytes, Filter(Box::default()))
     }
 
     pub fn in_bundle(bundle: Arc<Bundle>, position: u16, filter_bits: &[u8]) -> Arc<Self> {
@@ -61,7 +66,7 @@ impl Image {
     /// The checksum is in the same journal record as the segment's seal, so what this returns is what was sealed.
     pub fn read(&self, file: &File) -> Result<ImageBytes, StoreError> {
         let location = match &*lock(&self.place) {
-            Place::Memory(bytes) => return Ok(bytes.clone()),
+            Place::Memory { bytes, .. } => return Ok(bytes.clone()),
             Place::Disk(extent) => extent.location,
             Place::InBundle(bundle, position) => return bundle.read(file, *position),
         };
@@ -70,22 +75,42 @@ impl Image {
         Ok(ImageBytes(bytes.into()))
     }
 
-    /// Moves the image to the file, unless it is there already. Only one thread at a time may call this.
+    /// Moves the image to the file, unless it is there already, so that a save may point to it.
     pub fn write(&self, file: &File) -> Result<Location, StoreError> {
-        if let Some(location) = self.location() {
-            return Ok(location);
+        if self.location().is_none() {
+            self.move_to(file.write(self.compress(file)?)?);
         }
-        let bytes = self.read(file)?;
-        let extent = file.write(lz4_flex::compress_prepend_size(&bytes.0))?;
-        let location = extent.location;
-        *lock(&self.place) = Place::Disk(extent);
-        Ok(location)
+        let Place::Disk(extent) = &mut *lock(&self.place) else { unreachable!("it has been written") };
+        file.keep(extent);
+        Ok(extent.location)
+    }
+
+    /// Moves the image to the file only to free its memory.
+    pub fn write_early(&self, storage: &Storage) -> Result<(), StoreError> {
+        if self.location().is_none() {
+            storage.prepare_to_write()?;
+            let unsynced_bytes_max = storage.budget.unsaved_bytes();
+            self.move_to(storage.file.write_early(self.compress(&storage.file)?, unsynced_bytes_max)?);
+        }
+        Ok(())
+    }
+
+    fn compress(&self, file: &File) -> Result<Vec<u8>, StoreError> {
+        Ok(lz4_flex::compress_prepend_size(&self.read(file)?.0))
+    }
+
+    /// Execution and a save may both have written the image. The first copy stays, since the save may point to it.
+    fn move_to(&self, extent: Extent) {
+        let mut place = lock(&self.place);
+        if !matches!(*place, Place::Disk(_)) {
+            *place = Place::Disk(extent);
+        }
     }
 
     /// `None` until the image is written.
     pub fn location(&self) -> Option<Location> {
         match &*lock(&self.place) {
-            Place::Memory(_) | Place::InBundle(..) => None,
+            Place::Memory { .. } | Place::InBundle(..) => None,
             Place::Disk(extent) => Some(extent.location),
         }
     }

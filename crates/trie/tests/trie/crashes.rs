@@ -7,7 +7,10 @@ use crate::{
 };
 use rand::{RngExt, seq::IndexedRandom};
 use std::sync::Arc;
-use troth_trie::{Fault, MemoryBudget, StoreError};
+use troth_trie::{Draft, Fault, MemoryBudget, StoreError};
+
+/// It has room for the crown of a hundred rows, but not for their image.
+const WRITES_EARLY: MemoryBudget = MemoryBudget { cache_bytes: 0, server_bytes: 30_000 };
 
 #[test]
 fn a_recovery_finds_the_last_confirmed_save_or_the_one_that_was_under_way() {
@@ -54,8 +57,38 @@ fn a_recovery_finds_the_last_confirmed_save_or_the_one_that_was_under_way() {
 /// The random test seldom hits the few operations around the superblock, so this one tries each of them.
 #[test]
 fn every_pair_of_points_in_two_saves_is_safe() {
+    try_every_pair_of_points(MemoryBudget::of_cache(0));
+}
+
+/// Each block's image is written before its save begins, into the blocks of an older save.
+#[test]
+fn so_it_is_when_blocks_write_their_own_images() {
+    try_every_pair_of_points(WRITES_EARLY);
+}
+
+/// The system reports a lost write only once, and may do so to execution's sync and not to the save's.
+#[test]
+fn no_save_succeeds_after_the_sync_of_a_block_has_failed() {
+    let mut world = World::new(WRITES_EARLY);
+    let (shape, storage) = (&world.shapes[0], &world.storage);
+    let mut draft = Draft::new(shape, storage, &world.state.roots[0]);
+    (0..2000).map(|id| world.insert(id, 1)).for_each(|(key, row)| draft.set(key, row));
+    world.store.fail_after(0, Fault::FailedSync);
+    assert!(matches!(draft.finish(), Err(StoreError::SyncFailed(_))));
+    world.store.clear_fault();
+    assert!(matches!(world.save(), Err(StoreError::SyncFailed(_))));
+}
+
+#[test]
+fn images_that_are_written_early_and_replaced_before_a_save_do_not_fill_the_disk() {
+    let mut world = World::new(WRITES_EARLY);
+    (0..200).for_each(|block| rewrite(&mut world, block));
+    assert!((4 * 4096..16 * 4096).contains(&world.store.size_bytes()), "{}", world.store.size_bytes());
+}
+
+fn try_every_pair_of_points(budget: MemoryBudget) {
     let start = |blocks: i64| {
-        let mut world = World::new(MemoryBudget::of_cache(0));
+        let mut world = World::new(budget);
         (0..blocks).for_each(|block| rewrite(&mut world, block));
         world.save().unwrap();
         world

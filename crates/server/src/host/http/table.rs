@@ -17,7 +17,7 @@ use crate::Limits;
 
 /// A state sync fetches eight parts at once, in replies of about 2 MiB.
 const VALIDATOR_CONNECTIONS: usize = 16;
-const VALIDATOR_BYTES: usize = 32 << 20;
+const VALIDATOR_BYTES_MIN: usize = 16 << 20;
 
 pub struct Table {
     strangers: Allocation,
@@ -53,7 +53,8 @@ impl Table {
         let spare = (sockets / 32 + validators * VALIDATOR_CONNECTIONS).min(sockets / 2);
         let newcomers = (threads * NEWCOMERS_PER_THREAD).min(sockets / 16);
         let connections = limits.connections.min(sockets - spare - 2 * newcomers);
-        let for_validator = |_| Allocation::new(VALIDATOR_CONNECTIONS, usize::MAX, VALIDATOR_BYTES);
+        let validator_bytes = VALIDATOR_BYTES_MIN.max(2 * limits.peer_queue_bytes);
+        let for_validator = |_| Allocation::new(VALIDATOR_CONNECTIONS, usize::MAX, validator_bytes);
         Arc::new(Self {
             strangers: Allocation::new(connections, limits.connection_bytes, limits.large_message_bytes),
             by_validator: (0..validators).map(for_validator).collect(),

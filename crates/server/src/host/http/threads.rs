@@ -10,7 +10,7 @@ use super::policy::COSTLY_NICENESS;
 use crate::scheduling;
 
 /// They mostly sleep, and a disk serves many reads at once about as fast as one.
-const COLD_THREADS: usize = 32;
+pub const COLD_THREADS: usize = 32;
 
 pub struct Threads {
     desks: Vec<Desk>,

@@ -1,0 +1,69 @@
+//! Bounds the memory of the images, tails and patches that no save has written yet.
+//!
+//! A delete of 100 work units can make an image of 100 KB, and an insert of 20 a tail of 4 KB, so the limit on a block's
+//! work does not bound them. Each is counted for as long as it is held. Beyond the budget, execution writes new ones to
+//! the file itself. That changes only where rows are kept, so no root and no charge depends on a server's memory.
+
+use crate::{
+    StoreError,
+    segment::{Contents, Image, Segment},
+    storage::Access,
+};
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+#[derive(Default)]
+pub struct Unsaved {
+    held_bytes: Arc<AtomicU64>,
+    /// All that was ever counted, even if it was written at once.
+    pub made_bytes: AtomicU64,
+}
+
+/// Bytes that count as unsaved until this is dropped.
+pub struct Charge {
+    held_bytes: Arc<AtomicU64>,
+    bytes: u64,
+}
+
+impl Unsaved {
+    pub fn held_bytes(&self) -> u64 {
+        self.held_bytes.load(Relaxed)
+    }
+
+    pub fn charge(&self, bytes: usize) -> Charge {
+        let bytes = bytes as u64;
+        self.made_bytes.fetch_add(bytes, Relaxed);
+        self.held_bytes.fetch_add(bytes, Relaxed);
+        Charge { held_bytes: self.held_bytes.clone(), bytes }
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.held_bytes.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+impl Access<'_> {
+    /// Counts the tail and the patch of a segment that was just made, and writes what there is no room for.
+    ///
+    /// Images go first, since a save would write them anyway. To park a tail, its base must be read and written again.
+    pub fn admit(self, segment: &Segment) -> Result<(), StoreError> {
+        let Self { storage, .. } = self;
+        let charge = storage.unsaved.charge(segment.with_contents(Contents::resident_bytes));
+        let (held_bytes, bytes_max) = (storage.unsaved.held_bytes(), storage.budget.unsaved_bytes());
+        if held_bytes > bytes_max {
+            segment.relocate(segment.parked_contents(self)?);
+        } else {
+            segment.set_charge(Some(charge));
+        }
+        if held_bytes > bytes_max / 2 {
+            let contents = segment.contents();
+            let mut images = contents.image.iter().chain(segment.spine.as_ref().map(|spine| &spine.image));
+            images.try_for_each(|image| Image::write_early(image, storage))?;
+        }
+        Ok(())
+    }
+}
