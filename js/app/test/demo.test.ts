@@ -6,7 +6,16 @@ import { expectChecked, look, press, test } from "./phone";
 test("in `troth demo` a visitor makes a server lie, sees it caught, and records a payment", async ({ page }) => {
   const demo = await startTroth(["demo", "--app", DIST, "--app-port", "0"], /Ctrl-C/);
   try {
-    await page.goto(/http:\S+#\/\?network=\w+/.exec(demo.output)?.[0] ?? "");
+    const link = /http:\S+#\/\?network=\w+/.exec(demo.output)?.[0] ?? "";
+    const liar = (await (await fetch(new URL("network.json", link))).json()).servers[3].url;
+    // A phone that hedges stays with the quicker server, and so would never hear a late lie.
+    const lies: Promise<unknown>[] = [];
+    await page.context().route("**/v1/query*", async (route) => {
+      if (route.request().url().startsWith(liar)) lies.push(route.request().response());
+      else await Promise.allSettled(lies);
+      await route.continue();
+    });
+    await page.goto(link);
     await expectChecked(page);
     for (const lie of ["Answer another question", "Alter a row", "Hide a row"]) {
       await press(page, /^Make a server lie|is lying$/);
