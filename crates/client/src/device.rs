@@ -19,6 +19,7 @@ pub trait Device {
 
     /// Runs `act` on the client once it knows all that the home does, and stores what it learnt before returning.
     /// All who share the home must take turns at this, so that they accept replies in one order, as one client would.
+    /// Waiting for a turn must not block the thread, since the future is dropped if that outlasts the request.
     async fn at_home<T>(&self, client: &SharedClient, act: impl FnOnce(&mut Client) -> T) -> Result<T, Error>;
 
     /// Keeps [`Client::experience`], if it has anywhere to. Failing to is no error.

@@ -162,6 +162,11 @@ impl<Q: Question> Errand<Q> {
         self.routes.get(server).map_or(Turn::USUAL, |route| route.turn)
     }
 
+    /// When it times out, by the steady clock.
+    pub(crate) fn deadline(&self) -> Duration {
+        self.tempo.deadline
+    }
+
     /// Before each step, say how many bytes of replies have arrived since the last, whole or not.
     pub fn hear(&mut self, bytes: usize) {
         self.bytes_heard += bytes as u64;

@@ -11,7 +11,7 @@ use std::{
     pin::{Pin, pin},
     sync::{
         Arc, Mutex, MutexGuard,
-        atomic::{AtomicUsize, Ordering},
+        atomic::{AtomicBool, AtomicUsize, Ordering},
     },
     task::Poll,
     time::Duration,
@@ -22,6 +22,8 @@ use troth_verify::{Findings, Verified};
 
 /// So that two phones do not pass one reading back and forth, and round its time down at each turn.
 const SHARING_GAIN_MIN: Duration = Duration::from_secs(1);
+
+const HOME_WAIT_MIN: Duration = Duration::from_secs(1);
 
 /// One light client. It is cheap to make, and its requests may overlap.
 #[derive(Debug)]
@@ -73,7 +75,8 @@ impl<D: Device> PhoneOn<D> {
 
     /// Takes in what its home holds, as it will again at each step.
     pub async fn recall(&self) -> Result<(), Error> {
-        self.device.at_home(&self.client, |_| ()).await
+        let timeout = self.limits().timeout;
+        self.at_home(self.now().steady.saturating_add(timeout), |_| ()).await
     }
 
     /// See [`Client::recall_experience`].
@@ -202,12 +205,13 @@ impl<D: Device> PhoneOn<D> {
         loop {
             let heard_now = heard.load(Ordering::Relaxed);
             errand.hear(heard_now - mem::replace(&mut heard_before, heard_now));
+            let deadline = errand.deadline();
             let step = |client: &mut Client| {
                 let now = self.now();
                 client.clock.reseed(self.device.random());
                 (errand.step(client, now, event), now)
             };
-            let (call, until) = match self.device.at_home(&self.client, step).await? {
+            let (call, until) = match self.at_home(deadline, step).await? {
                 (Step::Done(mut result), then) => {
                     // Storing the header took time, and the device may have slept in it.
                     result.iter_mut().for_each(|accepted| accepted.warrant.age += self.now().since(then));
@@ -239,6 +243,32 @@ impl<D: Device> PhoneOn<D> {
             polled => polled,
         })
         .await
+    }
+
+    /// Gives up at `deadline`, since another process or tab may keep the home locked for good.
+    async fn at_home<T>(&self, deadline: Duration, act: impl FnOnce(&mut Client) -> T) -> Result<T, Error> {
+        let has_acted = AtomicBool::new(false);
+        let visit = self.device.at_home(&self.client, |client| {
+            has_acted.store(true, Ordering::Relaxed);
+            act(client)
+        });
+        match select(pin!(visit), pin!(self.wait_for_home(deadline, &has_acted))).await {
+            Either::Left((visited, _)) => visited,
+            Either::Right(_) => Err(Error::Home(
+                "cannot keep what this client has seen: another process or tab keeps its home locked, or it is too slow"
+                    .into(),
+            )),
+        }
+    }
+
+    async fn wait_for_home(&self, deadline: Duration, has_acted: &AtomicBool) {
+        // The step that ends a request at its deadline needs the home too, and a busy device is slow to give it.
+        let least = HOME_WAIT_MIN.max(self.client().limits.timeout / 4);
+        self.device.sleep_until(deadline.max(self.now().steady + least)).await;
+        // The time went on checking a reply, and what was learnt has yet to be stored.
+        if has_acted.load(Ordering::Relaxed) {
+            self.device.sleep_until(self.now().steady + least).await;
+        }
     }
 
     pub(crate) fn client(&self) -> MutexGuard<'_, Client> {

@@ -1,13 +1,17 @@
 //! A client's [`Memory`] and its [`Outbox`], kept in a folder that several processes may share.
 
 use super::outbox::Outbox;
-use crate::{Certifier, Client, Error, Memory};
+use crate::{Certifier, Client, Error, Memory, SharedClient};
 use std::{
-    fs::{self, File},
+    fs::{self, File, TryLockError},
     io::{self, Read, Write},
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
+
+/// How often to try for a lock that another process holds.
+const LOCK_POLL: Duration = Duration::from_millis(1);
 
 #[derive(Debug)]
 pub(super) struct Home {
@@ -27,20 +31,40 @@ impl Home {
 
     /// Runs `act` on a client that knows all that the home does, and stores what it learnt before returning.
     /// The lock spans both, so processes that share a home accept replies in one order, as if they were one client.
-    pub fn with<T>(&self, client: &mut Client, act: impl FnOnce(&mut Client) -> T) -> Result<T, Error> {
-        let _lock = self.lock().map_err(|error| self.unusable(error))?;
-        let stored = self.load()?;
-        client.recall(stored.clone());
-        let result = act(client);
-        if *client.memory() != stored {
-            self.store(client.memory()).map_err(|error| self.unusable(error))?;
+    ///
+    /// Its holder may have been stopped. So waiting for it blocks neither the thread nor the client, and can be cancelled.
+    pub async fn with<T>(&self, client: &SharedClient, act: impl FnOnce(&mut Client) -> T) -> Result<T, Error> {
+        loop {
+            {
+                let mut client = client.lock();
+                if let Some(_lock) = self.try_lock().map_err(|error| self.unusable(error))? {
+                    let stored = self.load()?;
+                    client.recall(stored.clone());
+                    let result = act(&mut client);
+                    if *client.memory() != stored {
+                        self.store(client.memory()).map_err(|error| self.unusable(error))?;
+                    }
+                    return Ok(result);
+                }
+            }
+            tokio::time::sleep(LOCK_POLL).await;
         }
-        Ok(result)
     }
 
-    fn lock(&self) -> io::Result<File> {
-        let lock = File::options().create(true).append(true).open(self.file.with_extension("lock"))?;
-        lock.lock().map(|()| lock)
+    /// Tells `client` what the home holds. The file is always whole, so this need not wait for the lock.
+    pub fn recall(&self, client: &mut Client) -> Result<(), Error> {
+        let _lock = self.try_lock().map_err(|error| self.unusable(error))?;
+        client.recall(self.load()?);
+        Ok(())
+    }
+
+    fn try_lock(&self) -> io::Result<Option<Lock>> {
+        let file = File::options().create(true).append(true).open(self.file.with_extension("lock"))?;
+        match file.try_lock() {
+            Ok(()) => Ok(Some(Lock(file))),
+            Err(TryLockError::WouldBlock) => Ok(None),
+            Err(TryLockError::Error(error)) => Err(error),
+        }
     }
 
     fn load(&self) -> Result<Memory, Error> {
@@ -80,7 +104,32 @@ impl Home {
     }
 }
 
+/// Closing the file is not enough: a process that was forked meanwhile has it open too, and would keep the lock.
+struct Lock(File);
+
+impl Drop for Lock {
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
+    }
+}
+
 fn unusable(dir: &Path, error: io::Error) -> Error {
     let dir = dir.display();
     Error::Home(format!("cannot keep what this client has seen in {dir}: {error}; mend that, or use another home"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_forked_child_does_not_keep_the_lock() {
+        let dir = tempfile::tempdir().unwrap();
+        let open = || File::create(dir.path().join("lock")).unwrap();
+        let lock = Lock(open());
+        lock.0.lock().unwrap();
+        let _inherited = lock.0.try_clone().unwrap();
+        drop(lock);
+        open().try_lock().unwrap();
+    }
 }

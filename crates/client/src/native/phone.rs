@@ -32,7 +32,7 @@ impl Phone {
     /// Each new header then blocks the thread for one small synchronous write.
     pub fn with_home(mut self, dir: &Path) -> Result<Self, Error> {
         let home = Home::open(dir, self.device.servers.certifier.clone())?;
-        home.with(&mut self.client(), |_| ())?;
+        home.recall(&mut self.client())?;
         let diary = Diary::new(dir, &self.device.servers);
         self.recall_experience(&diary.read());
         let device = Arc::get_mut(&mut self.device).expect("a phone is given its home before it begins a write");
@@ -63,7 +63,7 @@ impl Device for Native {
 
     async fn at_home<T>(&self, client: &SharedClient, act: impl FnOnce(&mut Client) -> T) -> Result<T, Error> {
         match &self.home {
-            Some(home) => home.with(&mut client.lock(), act),
+            Some(home) => home.with(client, act).await,
             None => Ok(act(&mut client.lock())),
         }
     }
