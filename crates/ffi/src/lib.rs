@@ -7,6 +7,7 @@ mod background;
 mod error;
 mod key;
 mod phone;
+mod python;
 mod reading;
 mod transaction;
 mod value;

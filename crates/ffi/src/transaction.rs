@@ -15,7 +15,8 @@ use std::sync::{
 use tokio::sync::Mutex;
 use troth_client::Draft;
 
-const ENDED: &str = "this transaction has ended: it was signed, or a statement failed or was cancelled; begin again";
+const ENDED: &str =
+    "this transaction has ended: it was signed, or a statement failed, was cancelled or was not awaited; begin again";
 
 /// Its queries all show one height, together with its own writes. No server hears of those before it is whole, so to
 /// roll it back, drop it.
@@ -37,8 +38,8 @@ impl Phone {
 
 #[uniffi::export]
 impl Transaction {
-    /// Gives the statement's rows: none, if it is a write. After a `TrothError` or a cancellation the transaction
-    /// cannot commit.
+    /// Gives the statement's rows: none, if it is a write. After an error or a cancellation the transaction cannot
+    /// commit.
     #[uniffi::method(default(parameters = []))]
     pub async fn run(&self, sql: String, parameters: Vec<Cell>) -> Result<Vec<Vec<Cell>>> {
         self.unfinished.fetch_add(1, Ordering::Relaxed);
@@ -48,6 +49,11 @@ impl Transaction {
         *place = Some(draft);
         self.unfinished.fetch_sub(1, Ordering::Relaxed);
         Ok(rows)
+    }
+
+    /// Keeps it from being signed. The bindings call this when a statement fails before it reaches the library.
+    pub fn abandon(&self) {
+        self.unfinished.fetch_add(1, Ordering::Relaxed);
     }
 
     /// Signs it, and submits it. After an error nothing has been sent, but if this is cancelled it may still commit.

@@ -58,14 +58,20 @@ impl Phone {
 
     /// The home keeps the transaction from before it is sent until its outcome is proven.
     pub async fn submit(self: Arc<Self>, signed: Signed) -> Result<Outcome> {
-        background::run(async move {
-            let transaction = SignedTransaction::decode(self.core.network(), &signed.bytes).ok();
+        let phone = self.clone();
+        let (id, outcome) = background::run(async move {
+            let transaction = SignedTransaction::decode(phone.core.network(), &signed.bytes).ok();
             let transaction = transaction
                 .filter(|transaction| transaction.id().to_string() == signed.id && transaction.is_signed())
                 .ok_or_else(|| invalid("this signed transaction is damaged, or is another network's"))?;
-            Ok(self.outcome(transaction.id(), self.core.submit(&transaction).await))
+            let outcome = match phone.core.keep(&transaction) {
+                Ok(()) => phone.core.send(&transaction).await,
+                Err(error) => troth_client::Outcome::Unknown(error),
+            };
+            Result::<_>::Ok((transaction.id(), outcome))
         })
-        .await
+        .await?;
+        Ok(self.hand_over(id, outcome))
     }
 
     /// The ids of what was submitted and has no proven outcome yet, by this phone or an earlier one with its home.
@@ -76,14 +82,9 @@ impl Phone {
     /// Finds out how any transaction ended. One that is outstanding is sent again, which never applies it twice.
     pub async fn settle(self: Arc<Self>, id: String) -> Result<Outcome> {
         let id = TransactionId::parse(self.core.network(), &id).map_err(invalid)?;
-        background::run(async move {
-            let outcome = self.core.settle(id).await;
-            if !matches!(outcome, troth_client::Outcome::Unknown(_)) {
-                self.core.forget(id);
-            }
-            Ok(self.outcome(id, outcome))
-        })
-        .await
+        let phone = self.clone();
+        let outcome = background::run(async move { phone.core.settle(id).await }).await;
+        Ok(self.hand_over(id, outcome))
     }
 }
 
@@ -93,7 +94,12 @@ impl Phone {
         Ok(Signed { id: transaction.id().to_string(), bytes: transaction.bytes().to_vec() })
     }
 
-    fn outcome(&self, id: TransactionId, outcome: troth_client::Outcome) -> Outcome {
+    /// This must run on the caller's thread, as the call's last step. A call that is cancelled once its outcome has
+    /// been proven tells nobody, and so must leave the transaction outstanding.
+    fn hand_over(&self, id: TransactionId, outcome: troth_client::Outcome) -> Outcome {
+        if !matches!(outcome, troth_client::Outcome::Unknown(_)) {
+            self.core.forget(id);
+        }
         let (id, retry_after) = (id.to_string(), self.core.wait_before_retry(&outcome).unwrap_or_default());
         match outcome {
             troth_client::Outcome::Included { receipt, warrant } => {

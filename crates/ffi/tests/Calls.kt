@@ -21,6 +21,12 @@ fun main(args: Array<String>): Unit = runBlocking {
     check(outcome is Outcome.Committed) { outcome }
     check(phone.query("SELECT s, n FROM samples WHERE id = -1").rows == listOf(listOf(Value.Text("Kotlin"), Value.Null)))
 
+    // Half of a surrogate pair has no UTF-8, so this statement fails before it reaches the library.
+    val half = phone.begin()
+    half.run("INSERT INTO samples (id) VALUES (-2)")
+    check(runCatching { half.run("INSERT INTO samples (id, s) VALUES (-3, $1)", listOf(Value.Text("\uD800"))) }.isFailure)
+    check(runCatching { half.commit(key) }.exceptionOrNull() is TrothException.Invalid) { "half of it was committed" }
+
     val stranger = phone.write(generateKey(), "DELETE FROM samples WHERE id = -1")
     check(stranger is Outcome.Unknown && stranger.error is TrothException.UnknownKey) { stranger }
     check(runCatching { phone.query("SELECT nothing FROM funds") }.exceptionOrNull() is TrothException.Invalid)

@@ -6,6 +6,7 @@ import unittest
 from datetime import datetime, timedelta, timezone
 from decimal import Decimal
 from pathlib import Path
+from time import sleep
 
 import troth
 from cluster import LARGEST, LONG, PATIENCE, cluster
@@ -229,6 +230,39 @@ class Cancelling(WithPhone):
         second.cancel()
         await first
         await self.refuses(transaction.commit(self.key), "has ended")
+
+    async def test_so_does_one_that_never_reaches_the_library(self):
+        async def cancelled_before_it_starts(statement):
+            task = asyncio.create_task(statement(5))
+            task.cancel()
+            await asyncio.wait([task])
+
+        async def with_a_float(statement):
+            with self.assertRaises(TypeError):
+                await statement(0.5)
+
+        async def not_awaited(statement):
+            statement(5).close()
+
+        for spoil in cancelled_before_it_starts, with_a_float, not_awaited:
+            for end in troth.Transaction.sign, troth.Transaction.commit:
+                with self.subTest(spoil.__name__):
+                    transaction = self.phone.begin()
+                    await transaction.run("INSERT INTO samples (id, n) VALUES (31, -5)")
+                    await spoil(lambda n: transaction.run("INSERT INTO samples (id, n) VALUES (32, $1)", [n]))
+                    await self.refuses(end(transaction, self.key), "has ended")
+
+    async def test_a_write_that_is_cancelled_once_it_has_ended_stays_outstanding(self):
+        signed = await self.phone.sign(self.key, "INSERT INTO samples (id) VALUES (22)")
+        task = asyncio.create_task(self.phone.submit(signed))
+        await asyncio.sleep(0)
+        # These block the loop, so that the task cannot take its outcome.
+        while not cluster().rows("SELECT id FROM samples WHERE id = 22"):
+            pass
+        sleep(0.5)
+        task.cancel()
+        await asyncio.wait([task])
+        self.assertEqual((task.cancelled(), await self.phone.outstanding()), (True, [signed.id]))
 
     async def test_a_cancelled_write_stays_outstanding(self):
         signed = await self.phone.sign(self.key, "INSERT INTO samples (id) VALUES (20)")

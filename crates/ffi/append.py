@@ -1,0 +1,121 @@
+
+
+# Troth's changes to the code above, which UniFFI generated. scripts/build-bindings appends this file to it.
+
+import functools as _functools
+import itertools as _itertools
+import os as _os
+import threading as _threading
+
+__all__ = [name for name in __all__ if not name.startswith("internal_")]
+
+
+# Waiting for a call. The library never calls into Python, which would abort an exiting process: see src/python.rs.
+
+_CALLBACK = _UNIFFI_RUST_FUTURE_CONTINUATION_CALLBACK(internal_callback_address())
+_polls = _itertools.count(1)
+_waiting = {}
+_waker = None
+_waker_lock = _threading.Lock()
+
+
+def _wake_for_ever():
+    while True:
+        _wake(_waiting.get(internal_next_woken()))
+
+
+def _wake(future):
+    try:
+        if future:
+            future.get_loop().call_soon_threadsafe(_uniffi_set_future_result, future, None)
+    except RuntimeError:
+        pass  # Its loop has been closed.
+
+
+def _start_waker():
+    global _waker
+    with _waker_lock:
+        if not _waker:
+            waker = _threading.Thread(target=_wake_for_ever, name="troth", daemon=True)
+            waker.start()
+            _waker = waker
+
+
+async def _uniffi_rust_call_async(rust_future, ffi_poll, ffi_complete, ffi_free, lift, error_converter):
+    """Unlike UniFFI's own, this does not yield once the call has ended, so no cancellation can lose its result."""
+    poll = 0
+    try:
+        _refuse_if_forked()
+        _start_waker()
+        while True:
+            poll = next(_polls)
+            future = _waiting[poll] = _uniffi_get_event_loop().create_future()
+            ffi_poll(rust_future, _CALLBACK, poll)
+            if internal_take_ready(poll):
+                return lift(_uniffi_rust_call_with_error(error_converter, ffi_complete, rust_future))
+            await future
+            del _waiting[poll]
+    finally:
+        _waiting.pop(poll, None)
+        if not _is_forked:
+            ffi_free(rust_future)
+            internal_take_ready(poll)
+
+
+# Forking. The child has none of the library's threads, and any lock that one of them held stays locked.
+
+_is_forked = False
+
+
+def _refuse_if_forked(*_):
+    if _is_forked:
+        raise TrothError.Invalid(reason="the library's threads do not survive a fork; start this process with `spawn`")
+
+
+def _after_fork():
+    global _is_forked, _waker_lock
+    _waker_lock = _threading.Lock()
+    if _waker:
+        _is_forked = True
+        for shared in Phone, Rest, Transaction:
+            # Every method begins with the first of these.
+            shared._uniffi_clone_handle = _refuse_if_forked
+            shared.__del__ = lambda self: None
+
+
+if hasattr(_os, "register_at_fork"):
+    _os.register_at_fork(after_in_child=_after_fork)
+
+
+# Transactions. Rust never hears of a statement that is cancelled before it starts, is not awaited, or has a parameter
+# of the wrong type. So statements are counted here, from the call until they succeed.
+
+
+def _counted(run):
+    @_functools.wraps(run)
+    def counted(self, *args, **kwargs):
+        async def statement():
+            rows = await run(self, *args, **kwargs)
+            unfinished.pop()
+            return rows
+
+        unfinished = vars(self).setdefault("_unfinished", [])
+        unfinished.append(None)
+        return statement()
+
+    return counted
+
+
+def _only_if_whole(end):
+    @_functools.wraps(end)
+    async def checked(self, *args, **kwargs):
+        if vars(self).get("_unfinished"):
+            self.abandon()
+        return await end(self, *args, **kwargs)
+
+    return checked
+
+
+Transaction.run = _counted(Transaction.run)
+Transaction.sign = _only_if_whole(Transaction.sign)
+Transaction.commit = _only_if_whole(Transaction.commit)
