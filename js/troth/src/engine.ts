@@ -6,7 +6,7 @@ import { Host } from "./host.js";
 import { type Key, signWith } from "./key.js";
 import type { PackedRows } from "./rows.js";
 import type { Sql } from "./sql.js";
-import type { Storage } from "./storage.js";
+import { inTime, type Storage } from "./storage.js";
 import type { Column, Failure, Outcome, Warrant } from "./types.js";
 
 export interface Settings {
@@ -58,7 +58,7 @@ export class LocalEngine {
     this.#host = new Host(servers, this.#storage, this.#fetch);
     this.#core = new Core(file, this.#host, servers.length, timeoutMs, maxAgeMs, strict, maxAnswerAgeMs);
     this.#host.network = this.#core.network;
-    await this.#core.recall(await this.#host.experience());
+    await this.#core.recall(await inTime(this.#host.experience(), timeoutMs));
     return this.#host.network;
   }
 

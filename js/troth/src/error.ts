@@ -44,5 +44,7 @@ export function fromCore(thrown: unknown): unknown {
 /** The innermost cause is the one that says something, such as "connection refused". */
 export function cause(error: unknown): string {
   if (!(error instanceof Error)) return String(error);
-  return error.cause === undefined ? error.message : cause(error.cause);
+  // Chromium gives this error no message.
+  if (error.name === "QuotaExceededError") return "the storage is full";
+  return error.cause === undefined ? error.message || error.name : cause(error.cause);
 }

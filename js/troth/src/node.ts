@@ -1,11 +1,11 @@
 import { readFile } from "node:fs/promises";
 import { homedir } from "node:os";
 import { join } from "node:path";
-import load from "../core/core.js";
 import { LocalEngine } from "./engine.js";
 import { fileStorage } from "./files.js";
 import { fetchTrusting } from "./node-tls.js";
 import { type Options, Phone, parseNetwork } from "./phone.js";
+import { failingOnTrap, loadGuarded } from "./trap.js";
 
 export * from "./common.js";
 export { fileStorage };
@@ -17,12 +17,12 @@ let loaded: Promise<unknown> | undefined;
  * What the phone has seen is kept in `~/.local/state/troth-js`, unless another storage is given.
  */
 export async function connect(network: string | object, options: Options = {}): Promise<Phone> {
-  loaded ??= load({ module_or_path: readFile(new URL("../core/core_bg.wasm", import.meta.url)) });
+  loaded ??= loadGuarded({ module_or_path: readFile(new URL("../core/core_bg.wasm", import.meta.url)) });
   await loaded;
   const home = join(process.env.XDG_STATE_HOME || join(homedir(), ".local/state"), "troth-js");
   const file: { tls_roots?: unknown } | null = parseNetwork(network);
   const roots = Array.isArray(file?.tls_roots) ? file.tls_roots.map(String) : [];
   const fetch = options.fetch ?? (roots.length > 0 ? fetchTrusting(roots) : undefined);
   const storage = options.storage ?? fileStorage(home);
-  return Phone.open(new LocalEngine(storage, fetch), network, { ...options, storage });
+  return Phone.open(failingOnTrap(new LocalEngine(storage, fetch)), network, { ...options, storage });
 }

@@ -24,6 +24,21 @@ export function memoryStorage(): Storage {
   };
 }
 
+/** Another tab or process may hold the storage for good. `work` is not stopped, and may still take effect. */
+export function inTime<T>(work: Promise<T>, timeoutMs = 20_000, beganMs = performance.now()): Promise<T> {
+  return new Promise((resolve, reject) => {
+    // Bare fields, like the core's errors, because the class of an error does not survive being posted.
+    const giveUp = () =>
+      reject({ kind: "storage", message: "the storage is too slow, or another tab keeps it locked" });
+    // Even with no time left, a storage that works gets long enough.
+    const timer = setTimeout(
+      giveUp,
+      Math.min(Math.max(beganMs + timeoutMs - performance.now(), timeoutMs / 4, 1000), 2 ** 30),
+    );
+    work.then(resolve, reject).then(() => clearTimeout(timer));
+  });
+}
+
 export async function read(storage: Storage, name: string): Promise<Uint8Array | undefined> {
   let found: Uint8Array | undefined;
   const look: Change = (stored) => {

@@ -1,16 +1,19 @@
 // The Web Worker in which a page's clients make their requests and check the replies.
 
-import load from "../core/core.js";
 import { type Engine, LocalEngine } from "./engine.js";
 import { indexedDbStorage } from "./indexed-db.js";
 import { type Reply, stopwatch, type ToWorker } from "./messages.js";
+import { loadGuarded, trap, trapListeners } from "./trap.js";
 
 const storage = indexedDbStorage();
 const engines = new Map<number, Engine>();
 const cancellers = new Map<number, () => void>();
 
+// The page then ends this worker, and fails its calls.
+trapListeners.add((error) => reportError(error));
+
 addEventListener("message", ({ data }: MessageEvent<ToWorker>) => {
-  if ("module" in data) load({ module_or_path: data.module }).then(() => postMessage("ready"), reportError);
+  if ("module" in data) loadGuarded({ module_or_path: data.module }).then(() => postMessage("ready"), reportError);
   else if ("cancel" in data) cancellers.get(data.cancel)?.();
   else if ("drop" in data) engines.delete(data.drop);
   else serve(data).catch(reportError);
@@ -29,5 +32,5 @@ async function serve({ call, engine: id, method, args }: Extract<ToWorker, { cal
   // The core holds on to `cancelled` until it settles.
   cancellers.get(call)?.();
   cancellers.delete(call);
-  postMessage({ call, took: elapsed(), ...ending } satisfies Reply);
+  if (!trap) postMessage({ call, took: elapsed(), ...ending } satisfies Reply);
 }

@@ -13,5 +13,14 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     output.wasm_mut().emit_wasm_file(uncut)?;
     output.wasm_mut().exports.remove("core_verdict")?;
     walrus::passes::gc::run(output.wasm_mut());
-    Ok(output.emit(dir)?)
+    output.emit(dir)?;
+
+    // See js/troth/src/trap.ts.
+    let (file, plain) = (std::path::Path::new(dir).join("core.js"), "wasm = instance.exports;");
+    let script = std::fs::read_to_string(&file)?;
+    if script.matches(plain).count() != 1 {
+        return Err("wasm-bindgen no longer takes the module's exports in the way that this expects".into());
+    }
+    let guarded = "wasm = __wbg_init.guard?.(instance.exports) ?? instance.exports;";
+    Ok(std::fs::write(file, script.replace(plain, guarded))?)
 }
