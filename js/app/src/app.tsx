@@ -9,7 +9,7 @@ import { Page } from "./parts/page";
 import { href, type Route, route } from "./route";
 import { isPending } from "./staff/outbox";
 import { kept } from "./staff/store";
-import { invitationIn, trusted } from "./trust";
+import { hasFailedToStart, invitationIn, trusted } from "./trust";
 import { Authorise } from "./views/authorise";
 import { Charities, Charity, Funds } from "./views/browse";
 import { FundView } from "./views/fund";
@@ -39,7 +39,14 @@ export function App({ problem }: { problem?: unknown }) {
       <main>
         {trusted && <Notices />}
         <Boundary key={isForeign ? invitation.id + invitation.from : here.path}>
-          {isForeign ? (
+          {hasFailedToStart ? (
+            <Page title="Openhand could not start">
+              <p class="problem">{trouble(problem)}</p>
+              <button type="button" class="primary" onClick={() => location.reload()}>
+                Try again
+              </button>
+            </Page>
+          ) : isForeign ? (
             <Invited invitation={invitation} view={view} />
           ) : trusted ? (
             pick(here)

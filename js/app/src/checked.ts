@@ -1,7 +1,7 @@
 // The only way in which a view reads the ledger. An answer comes with its age, and is asked again while it is in sight.
 
 import { useLayoutEffect, useState } from "preact/hooks";
-import type { Sql, Warrant } from "troth";
+import { type Sql, sql, type Warrant } from "troth";
 import { Cell, useCell } from "./cell";
 import { elapsedMs } from "./clock";
 import { rememberServer } from "./head-start";
@@ -15,10 +15,17 @@ const CURRENT_MS = 45_000;
 /** A page that nobody touches stops spending the phone's data, and so goes out of date. */
 const IDLE_S = 300;
 
-export type Ask = <Row>(statement: Sql) => Promise<Row[]>;
+/** `asOf` goes after a table's name. It holds each statement of a question to the height of the first. */
+export type Ask = <Row>(statement: (asOf: Sql) => Sql) => Promise<Row[]>;
+
+/** It may `show` what it has so far, so that a view need not stay empty until all of it has come. */
+export type Question<T> = (ask: Ask, show: (part: T) => void) => Promise<T>;
 
 export interface Checked<T> {
-  answer?: { value: T; warrants: Warrant[]; askedMs: number; epoch: number };
+  /** All its warrants are of one height. */
+  answer?: { value: T; warrants: Warrant[]; askedMs: number; epoch: number; extent: unknown };
+  /** Whether some of the answer is still missing. */
+  isPartial?: boolean;
   /** Why the last try failed. An older answer may still be there. */
   error?: unknown;
 }
@@ -40,9 +47,9 @@ for (const event of ["pointerdown", "keydown", "scroll", "visibilitychange", "ha
 
 /**
  * Asks `question`, and again whenever `subject` or `extent` changes. The answer about another subject is dropped at
- * once. One about the same subject stays until the next has come.
+ * once. One about the same subject stays until the next has come. A view asks one question, so that it shows one height.
  */
-export function useChecked<T>(question: (ask: Ask) => Promise<T>, subject: string, extent?: unknown): Checked<T> {
+export function useChecked<T>(question: Question<T>, subject: string, extent?: unknown): Checked<T> {
   const [state, setState] = useState<Checked<T> & { subject: string }>({ subject });
   const now = useCell(epoch);
 
@@ -52,18 +59,31 @@ export function useChecked<T>(question: (ask: Ask) => Promise<T>, subject: strin
     async function check() {
       dueMs = Infinity;
       const [askedMs, warrants] = [elapsedMs(), [] as Warrant[]];
+      const answerOf = (value: T) => ({ value, warrants: [...warrants], askedMs, epoch: now, extent });
+      let [part, isOver] = [undefined as Checked<T>["answer"], false];
+      const update = (change: (old: Checked<T>) => Checked<T>) => {
+        if (stop.signal.aborted || isOver) return;
+        setState((old) => ({ ...change(old.subject === subject ? old : {}), subject }));
+      };
+      function show(value: T) {
+        const answer = answerOf(value);
+        part = answer;
+        update((old) => (old.answer && old.answer.askedMs !== askedMs ? old : { ...old, answer, isPartial: true }));
+      }
       try {
-        const value = await question(async <Row>(statement: Sql) => {
-          const answer = await witness(trusted.phone.query<Row>(statement, { signal: stop.signal }));
-          warrants.push(answer.warrant);
-          rememberServer(trusted.phone.servers[answer.warrant.server]);
-          return answer.rows;
-        });
-        if (!stop.signal.aborted) setState({ subject, answer: { value, warrants, askedMs, epoch: now } });
+        const answer = answerOf(await question(atOneHeight(warrants, stop.signal), show));
+        update(() => ({ answer }));
         if (warrants.length) answered();
         dueMs = elapsedMs() + REFRESH_MS;
       } catch (error) {
-        if (!stop.signal.aborted) setState((old) => ({ ...(old.subject === subject && old), subject, error }));
+        // Where one statement keeps failing, a part of what was asked is worth more than an answer to something else.
+        const answer = part;
+        update((old) =>
+          answer && (old.isPartial || old.answer?.extent !== extent)
+            ? { answer, isPartial: true, error }
+            : { ...old, error },
+        );
+        isOver = true;
         dueMs = elapsedMs() + RETRY_MS;
       }
     }
@@ -78,15 +98,32 @@ export function useChecked<T>(question: (ask: Ask) => Promise<T>, subject: strin
   return state.subject === subject ? state : {};
 }
 
-/** How far a view made of these parts can be believed: as far as the oldest, and not while one is missing. */
-export function judge(parts: Checked<unknown>[]) {
-  const answers = parts.flatMap(({ answer }) => (answer?.warrants.length ? [answer] : []));
-  const error = parts.find((part) => part.error)?.error;
+/** The first statement is about the present. The others wait for it, and are about its height. */
+function atOneHeight(warrants: Warrant[], signal: AbortSignal): Ask {
+  let first: Promise<Warrant> | undefined;
+  async function query<Row>(statement: (asOf: Sql) => Sql, height?: bigint) {
+    const asOf = height === undefined ? sql`` : sql`FOR SYSTEM_TIME AS OF HEIGHT ${height}`;
+    const answer = await witness(trusted.phone.query<Row>(statement(asOf), { signal }));
+    if (answer.warrant.asOf !== (height ?? answer.warrant.asOf)) throw new Error("this view's parts are of two blocks");
+    warrants.push(answer.warrant);
+    rememberServer(trusted.phone.servers[answer.warrant.server]);
+    return answer;
+  }
+  return async <Row>(statement: (asOf: Sql) => Sql) => {
+    if (first) return (await query<Row>(statement, (await first).asOf)).rows;
+    const asking = query<Row>(statement);
+    first = asking.then(({ warrant }) => warrant);
+    await first;
+    return (await asking).rows;
+  };
+}
+
+/** How far a view can be believed: as far as its oldest warrant, and not while a part is missing. */
+export function judge({ answer, isPartial, error }: Checked<unknown>) {
+  if (!answer?.warrants.length) return { status: error ? "failed" : "waiting", ageMs: 0, error, warrants: [] } as const;
+  const { warrants, askedMs } = answer;
   // Counted from the asking, since the phone may have slept between accepting an answer and showing it.
-  const ages = answers.flatMap(({ warrants, askedMs }) => warrants.map(({ ageMs }) => ageMs + elapsedMs() - askedMs));
-  const ageMs = Math.max(...ages);
-  const current = !error && ageMs < CURRENT_MS && answers.every((answer) => answer.epoch === epoch.value);
-  const fresh = parts.every(({ answer }) => answer) ? "current" : "waiting";
-  const status = !answers.length ? (error ? "failed" : "waiting") : current ? fresh : "old";
-  return { status, ageMs, error, warrants: answers.flatMap(({ warrants }) => warrants) } as const;
+  const ageMs = Math.max(...warrants.map(({ ageMs }) => ageMs)) + elapsedMs() - askedMs;
+  const isCurrent = !error && ageMs < CURRENT_MS && answer.epoch === epoch.value;
+  return { status: !isCurrent ? "old" : isPartial ? "waiting" : "current", ageMs, error, warrants } as const;
 }

@@ -59,17 +59,22 @@ export const ofDonor = (donor: bigint) => sql`party = ${donor} AND kind = 'donat
 
 /** By charity, since a charity chooses its funds' ids and could put its own first. */
 export const funds = (ask: Ask, limit?: number) =>
-  ask<Fund>(sql`SELECT id, charity, name FROM funds ORDER BY charity, id ${limit ? sql`LIMIT ${limit}` : sql``}`);
+  ask<Fund>(
+    (asOf) =>
+      sql`SELECT id, charity, name FROM funds ${asOf} ORDER BY charity, id ${limit ? sql`LIMIT ${limit}` : sql``}`,
+  );
 
 export const fundsOf = (ask: Ask, charity: bigint) =>
-  ask<Fund>(sql`SELECT id, charity, name FROM funds WHERE charity = ${charity} ORDER BY id`);
+  ask<Fund>((asOf) => sql`SELECT id, charity, name FROM funds ${asOf} WHERE charity = ${charity} ORDER BY id`);
 
 export const fundsNumbered = async (ask: Ask, ids: bigint[]) =>
-  ids.length ? ask<Fund>(sql`SELECT id, charity, name FROM funds WHERE id IN (${sql.list([...new Set(ids)])})`) : [];
+  ids.length
+    ? ask<Fund>((asOf) => sql`SELECT id, charity, name FROM funds ${asOf} WHERE id IN (${sql.list([...new Set(ids)])})`)
+    : [];
 
 export const charities = (ask: Ask) =>
   ask<{ charity: bigint; funds: bigint }>(
-    sql`SELECT charity, count(*) AS funds FROM funds GROUP BY charity ORDER BY charity`,
+    (asOf) => sql`SELECT charity, count(*) AS funds FROM funds ${asOf} GROUP BY charity ORDER BY charity`,
   );
 
 // Totals are grouped by kind, which entries_audit answers from summaries. `sum(...) FILTER (...) OVER ()` beside the
@@ -77,27 +82,31 @@ export const charities = (ask: Ask) =>
 const TOTAL = sql`kind, count(*) AS count, sum(amount) AS sum`;
 
 export const totals = (ask: Ask, where: Sql) =>
-  ask<Total>(sql`SELECT ${TOTAL} FROM entries WHERE ${where} GROUP BY kind`);
+  ask<Total>((asOf) => sql`SELECT ${TOTAL} FROM entries ${asOf} WHERE ${where} GROUP BY kind`);
 
 export const totalsByFund = async (ask: Ask, ids: bigint[]) =>
   ids.length
     ? ask<Total & { fund: bigint }>(
-        sql`SELECT fund, ${TOTAL} FROM entries WHERE fund IN (${sql.list(ids)}) GROUP BY fund, kind`,
+        (asOf) => sql`SELECT fund, ${TOTAL} FROM entries ${asOf} WHERE fund IN (${sql.list(ids)}) GROUP BY fund, kind`,
       )
     : [];
 
 /** A fund and its totals by month. As a join they take one round trip, on one connection. */
 export async function overview(ask: Ask, id: bigint) {
-  const rows = await ask<Fund & Total & { month: Date }>(sql`
-    SELECT f.id, f.charity, f.name, month(at) AS month, ${TOTAL} FROM funds f LEFT JOIN entries e ON e.fund = f.id
-    WHERE f.id = ${id} GROUP BY f.id, f.charity, f.name, month(at), kind`);
+  const rows = await ask<Fund & Total & { month: Date }>(
+    (asOf) => sql`
+    SELECT f.id, f.charity, f.name, month(at) AS month, ${TOTAL}
+    FROM funds ${asOf} f LEFT JOIN entries e ON e.fund = f.id
+    WHERE f.id = ${id} GROUP BY f.id, f.charity, f.name, month(at), kind`,
+  );
   return { fund: rows[0], totals: rows.filter(({ kind }) => kind !== null) };
 }
 
-export const everyEntry = (where: Sql, order: Sql) => sql`SELECT * FROM entries WHERE ${where} ORDER BY ${order}`;
+export const everyEntry = (where: Sql, order: Sql, asOf = sql``) =>
+  sql`SELECT * FROM entries ${asOf} WHERE ${where} ORDER BY ${order}`;
 
 export const entries = (ask: Ask, where: Sql, order: Sql, limit: number) =>
-  ask<Entry>(sql`${everyEntry(where, order)} LIMIT ${limit}`);
+  ask<Entry>((asOf) => sql`${everyEntry(where, order, asOf)} LIMIT ${limit}`);
 
 /** Newest first. `table` is `entries` or `funds`. */
 export const everyVersion = (table: Sql, id: bigint) => sql`
@@ -108,9 +117,11 @@ LEFT JOIN troth_receipts r ON r._since = t._since
 LEFT JOIN troth_keys FOR SYSTEM_TIME ALL k ON k.key = r.key
 WHERE t.id = ${id} ORDER BY t._since DESC`;
 
+/** It reads every version, and so must be the first statement of its question. */
 export async function grantOf(ask: Ask, publicKey: string): Promise<Grant | undefined> {
   const [row] = await ask<{ member: bigint; staff: string | null; until: bigint | null }>(
-    sql`SELECT member, staff, _until AS until FROM troth_keys FOR SYSTEM_TIME ALL WHERE key = ${`\\x${publicKey}`}`,
+    () =>
+      sql`SELECT member, staff, _until AS until FROM troth_keys FOR SYSTEM_TIME ALL WHERE key = ${`\\x${publicKey}`}`,
   );
   return row && { charity: row.member, staff: row.staff ?? "", revoked: row.until !== null };
 }

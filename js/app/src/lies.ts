@@ -1,5 +1,6 @@
 import { type Failure, TrothError, type Warrant } from "troth";
 import { Cell } from "./cell";
+import { reconnect } from "./trust";
 
 export interface Lie extends Failure {
   /** The server that then proved the answer, if one did. */
@@ -28,6 +29,7 @@ export async function witness<T extends object>(call: Promise<T>): Promise<T> {
 /** Takes a warrant, a page, or whatever was thrown. */
 export function note(ending: unknown) {
   if (ending instanceof TrothError && ending.kind === "fork") fork.set(ending);
+  if (ending instanceof TrothError && ending.kind === "unsupported") reconnect();
   const { failures = [], server: truthful } = (ending ?? {}) as Partial<Warrant>;
   for (const lie of failures.filter(({ lied }) => lied)) {
     lies.set([...lies.value.filter(({ server }) => server !== lie.server), { ...lie, truthful }]);

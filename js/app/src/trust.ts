@@ -1,12 +1,13 @@
 // Whom this phone believes. It is one network.json, and only the person who holds the phone can replace it.
 
-import { connect, type Phone } from "troth";
+import { connect, type Phone, TrothError } from "troth";
 import { Cell } from "./cell";
 import { connectWithHeadStart } from "./head-start";
 import { remember } from "./remember";
 import { href, type Route } from "./route";
 
-const STORED = "openhand.network";
+/** Copies of the app in two folders of one host share a storage, and may be for two networks. */
+const STORED = `openhand.network ${new URL(".", location.href).pathname}`;
 const FILE_BYTES_MAX = 1 << 20;
 const BESIDE = new URL("network.json", location.href).href;
 
@@ -25,8 +26,12 @@ export interface Invitation {
   from: string;
 }
 
-/** Set once, as the app starts. No view of the ledger is drawn without it. */
+/** Set as the app starts, and always the same network. No view of the ledger is drawn without it. */
 export let trusted: Network;
+
+/** Whether this phone has a network that the app failed to start with. No link may then take its place. */
+export let hasFailedToStart = false;
+let storedAtStart: string | null = null;
 
 /** Set if the file that this phone came from now names another network. */
 export const successor = new Cell<Invitation | undefined>(undefined);
@@ -39,23 +44,56 @@ export const moved = new Cell<Network | undefined>(undefined);
  * Any other is only offered.
  */
 export async function start(invitation?: Invitation): Promise<void> {
-  const stored = localStorage.getItem(STORED);
-  if (stored) {
-    const { text, from } = JSON.parse(stored);
-    trusted = { text, from, phone: await connectWithHeadStart(text) };
+  storedAtStart = localStorage.getItem(STORED);
+  if (storedAtStart) {
+    const { text, from } = JSON.parse(storedAtStart);
+    try {
+      trusted = { text, from, phone: await connectWithHeadStart(text) };
+    } catch (error) {
+      // A damaged record will never start, so it must be possible to replace it.
+      hasFailedToStart = !(error instanceof TrothError && error.kind === "invalid");
+      throw error;
+    }
   } else {
     const text = await download(BESIDE).catch(() => undefined);
     // Some hosts answer every unknown path with a page.
     if (!text?.trimStart().startsWith("{")) return;
     const network = { text, from: BESIDE, phone: await connectWithHeadStart(text) };
     if (invitation && invitation.id !== network.phone.network) return;
-    remember(STORED, record(network));
+    if (!localStorage.getItem(STORED)) remember(STORED, record(network));
     trusted = network;
   }
+  followOtherTabs();
+}
+
+/** Whether another tab has chosen another network since this one started. */
+function isReplaced(): boolean {
+  const stored = localStorage.getItem(STORED);
+  return !!stored && JSON.parse(JSON.parse(stored).text).id !== JSON.parse(trusted.text).id;
+}
+
+function followOtherTabs() {
+  if (isReplaced()) location.reload();
+}
+// A page that is frozen, or is in the browser's history, misses the first of these.
+for (const event of ["storage", "pageshow", "visibilitychange"]) {
+  addEventListener(event, () => trusted && followOtherTabs());
+}
+
+let reconnecting: Promise<unknown> | undefined;
+
+/** After the verifier's worker has failed. If this fails too, so does the next request, which tries it again. */
+export function reconnect() {
+  reconnecting ??= connect(trusted.text)
+    .then((phone) => (trusted = { ...trusted, phone }))
+    .catch(() => {})
+    .finally(() => (reconnecting = undefined));
 }
 
 /** Starts the app anew, so that nothing of the old network stays on the screen. */
 export function trust(network: Network, view: string) {
+  // This tab began with no network, and so gave no warning about the one that another tab has chosen since.
+  if (!trusted && localStorage.getItem(STORED) !== storedAtStart) return location.reload();
   localStorage.setItem(STORED, record(network));
   history.replaceState(null, "", view);
   location.reload();
@@ -91,7 +129,7 @@ export async function refresh(): Promise<void> {
   if (!trusted?.from) return;
   const [before, { from = BESIDE, phone }, own] = [localStorage.getItem(STORED), trusted, await beside()];
   if (own?.phone.network === phone.network) {
-    if (before === localStorage.getItem(STORED)) remember(STORED, record(own));
+    if (before === localStorage.getItem(STORED) && !isReplaced()) remember(STORED, record(own));
     return;
   }
   const network = await open(await download(from), from);

@@ -36,6 +36,10 @@ export function trouble(error: unknown): string {
   }
   if (error instanceof TrothError && error.kind === "refused") return "No server gave an answer that held up.";
   if (error instanceof TrothError && error.kind === "busy") return "The servers are too busy to answer.";
-  const message = error instanceof Error ? error.message : String(error);
+  // Chromium gives this error no message.
+  if (error instanceof Error && error.name === "QuotaExceededError") {
+    return "This phone's storage is full. Free some space, and try again.";
+  }
+  const message = error instanceof Error ? error.message || error.name : String(error);
   return message.replace(/^./, (first) => first.toUpperCase()).replace(/\.?$/, ".");
 }

@@ -8,7 +8,7 @@ export const funds = [
   { id: 1, charity: 1, name: "Clean Water" },
   { id: 2, charity: 1, name: "<i id=injected>Winter</i> Shelter" },
   { id: 7, charity: 7, name: "Flood Relief" },
-  ...Array.from({ length: 20 }, (_, n) => ({ id: 10 + n, charity: 10 + n, name: `Appeal ${10 + n}` })),
+  ...Array.from({ length: 30 }, (_, n) => ({ id: 10 + n, charity: 10 + n, name: `Appeal ${10 + n}` })),
 ];
 
 const MEMOS = ["Tents for a camp", "Fuel", "Rice for the hill villages", "Water pumps", "Wages", "Freight, à Maputo"];

@@ -117,7 +117,7 @@ test("new addresses beside the app are taken, whatever file the phone came from"
   const moved = network("net/liars.json");
   await context.route("**/bare/network.json", (route) => route.fulfill({ json: moved }));
   await page.reload();
-  await expect.poll(() => page.evaluate(() => localStorage.getItem("openhand.network"))).toContain("/bare/");
+  await expect.poll(() => page.evaluate(() => localStorage.getItem("openhand.network /bare/"))).toContain("/bare/");
   await page.reload();
   await expect(page.getByText(`At ${moved.servers[0]?.url}`)).toBeVisible();
 });

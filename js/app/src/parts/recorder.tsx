@@ -1,19 +1,30 @@
 import { useState } from "preact/hooks";
+import { Cell, useCell } from "../cell";
 import { parseDay } from "../filter";
 import { type Entry, fundName, type Kind } from "../ledger";
 import { money, parseMoney, parseNumber } from "../money";
 import { send } from "../staff/outbox";
 import { addSlip, type Staff } from "../staff/store";
-import { day, iso } from "../words";
-import { Field, type Fields, Form, useAction } from "./form";
+import { day, iso, trouble } from "../words";
+import { Field, type Fields, Form } from "./form";
 import { FundLabel } from "./fund-label";
 import { Sheet } from "./sheet";
 
 const MEMO_MAX = 200;
 
+/**
+ * Storing an entry can take seconds, and no other may be begun meanwhile: it would be the same payment with a new id.
+ * This outlives the sheet and the view, since either may be closed in that time.
+ */
+const recording = new Cell<{ busy?: boolean; error?: unknown }>({});
+
 /** A row is public and permanent, so it is read back before it is recorded. */
 export function Recorder({ staff: { key, funds } }: { staff: Staff }) {
-  const [[kind, setKind], [entry, setEntry], { run, problem }] = [useState<Kind>(), useState<Entry>(), useAction()];
+  const [[kind, setKind], [entry, setEntry], { busy, error }] = [
+    useState<Kind>(),
+    useState<Entry>(),
+    useCell(recording),
+  ];
   if (!funds.length) return <p class="card empty">This charity has no fund to record anything in.</p>;
   const party = kind === "donation" ? "Donor" : "Payee";
   const today = iso(new Date()).slice(0, 10);
@@ -46,20 +57,39 @@ export function Recorder({ staff: { key, funds } }: { staff: Staff }) {
     setEntry(undefined);
   }
   async function record(entry: Entry) {
-    await addSlip(key, entry);
+    if (recording.value.busy) return;
+    recording.set({ busy: true });
+    try {
+      await addSlip(key, entry);
+    } catch (error) {
+      return recording.set({ error });
+    }
     close();
+    recording.set({});
     send();
   }
+  function begin(kind: Kind) {
+    if (recording.value.busy) return;
+    recording.set({});
+    setKind(kind);
+  }
+  const problem = !!error && (
+    <p class="problem" role="alert">
+      The entry was not recorded. {trouble(error)}
+    </p>
+  );
 
   const fund = funds.find(({ id }) => id === entry?.fund);
   return (
     <div class="buttons">
-      <button type="button" class="primary" onClick={() => setKind("donation")}>
+      <button type="button" class="primary" disabled={busy} onClick={() => begin("donation")}>
         Record a donation
       </button>
-      <button type="button" class="primary" onClick={() => setKind("payment")}>
+      <button type="button" class="primary" disabled={busy} onClick={() => begin("payment")}>
         Record a payment
       </button>
+      {!entry && busy && <p role="status">The last entry is still being recorded.</p>}
+      {!entry && problem}
       {kind && (
         <Sheet title={entry ? `Is this ${kind} right?` : `Record a ${kind}`} onClose={close}>
           <div hidden={!!entry}>
@@ -102,11 +132,11 @@ export function Recorder({ staff: { key, funds } }: { staff: Staff }) {
               </dl>
               <p class="quiet">Anyone will be able to read this, for ever.</p>
               <div class="buttons">
-                <button type="button" onClick={() => setEntry(undefined)}>
+                <button type="button" disabled={busy} onClick={() => recording.value.busy || setEntry(undefined)}>
                   Change
                 </button>
-                <button type="button" class="primary" onClick={() => run(() => record(entry))}>
-                  Record it
+                <button type="button" class="primary" aria-disabled={busy} onClick={() => record(entry)}>
+                  {busy ? "Recording…" : "Record it"}
                 </button>
               </div>
               {problem}

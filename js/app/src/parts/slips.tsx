@@ -14,7 +14,7 @@ const SAVED_SHOWN = 20;
 /** What this phone has recorded, newest first. Only saved slips are ever folded away. */
 export function Slips({ funds }: { funds: Fund[] }) {
   const [slips, [limit, setLimit]] = [useCell(kept)?.slips.toReversed() ?? [], useState(SAVED_SHOWN)];
-  const shown = slips.filter(({ progress }, n) => n < limit || progress.status !== "saved");
+  const shown = slips.filter((slip, n) => n < limit || slip.progress.status !== "saved" || slip.isUnwanted);
   const fundOf = ({ entry: { fund, charity } }: Slip) =>
     funds.find(({ id }) => id === fund) ?? { id: fund, charity, name: "" };
   return (
@@ -72,6 +72,12 @@ function Status({ slip }: { slip: Slip }) {
           </>
         )}
       </span>
+      {slip.isUnwanted && (
+        <p class="problem" role="alert">
+          It was too late to discard this, because it had just been signed.{" "}
+          {progress.status === "saved" ? "It is in the ledger." : "It may still reach the ledger."}
+        </p>
+      )}
       {problem}
     </div>
   );

@@ -8,7 +8,7 @@ import { ago, count, moment, trouble } from "../words";
 import { Icon } from "./icon";
 
 /** Says how far what is inside it can be believed. It stays in sight however far the page is scrolled. */
-export function Stamp({ of, children }: { of: Checked<unknown>[]; children: ComponentChildren }) {
+export function Stamp({ of, children }: { of: Checked<unknown>; children: ComponentChildren }) {
   useCell(epoch);
   const [, tick] = useState({});
   useEffect(() => {
@@ -68,7 +68,7 @@ export function Stamp({ of, children }: { of: Checked<unknown>[]; children: Comp
   );
 }
 
-function Grounds({ warrants }: { warrants: Warrant[] }) {
+function Grounds({ warrants }: { warrants: readonly Warrant[] }) {
   const oldest = warrants.reduce((a, b) => (b.asOf < a.asOf ? b : a));
   const servers = [...new Set(warrants.map(({ server }) => `server ${server}`))];
   const bytes = warrants.reduce((all, { wireBytes }) => all + wireBytes, 0);

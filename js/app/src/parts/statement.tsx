@@ -1,7 +1,7 @@
 import { useState } from "preact/hooks";
 import type { Sql } from "troth";
 import { useCell } from "../cell";
-import { useChecked } from "../checked";
+import { type Ask, useChecked } from "../checked";
 import { condition, FIELDS, inName, inWords, isCheapToTotal, ordering, parseFilter } from "../filter";
 import * as ledger from "../ledger";
 import { money, signedMoney } from "../money";
@@ -16,10 +16,16 @@ import { Sheet } from "./sheet";
 const PAGE_ROWS = 25;
 
 /**
- * The entries in `scope` that pass the link's filter, with their totals. It gives the element, and the answers that
- * the view's stamp must cover. `name` tells one scope from another, and names saved files.
+ * The entries in `scope` that pass the link's filter, with their totals. It gives the element, and the answer that
+ * the view's stamp must cover. `name` tells one scope from another, and names saved files. `askAbove` asks for the
+ * figures that the view shows above the statement, so that they are of the same height.
  */
-export function useStatement(scope: Sql, name: string, of: "fund" | "donor") {
+export function useStatement<Above>(
+  scope: Sql,
+  name: string,
+  of: "fund" | "donor",
+  askAbove?: (ask: Ask) => Promise<Above>,
+) {
   const filter = parseFilter(useCell(route).query);
   const isRead = !(filter instanceof Error);
   const [where, order] = isRead ? [condition(scope, filter), ordering(filter)] : [];
@@ -28,23 +34,42 @@ export function useStatement(scope: Sql, name: string, of: "fund" | "donor") {
   // A longer list is asked for whole, so that it is one answer at one height, with no gap between its pages.
   const [longer, setLonger] = useState({ subject, limit: PAGE_ROWS });
   const limit = longer.subject === subject ? longer.limit : PAGE_ROWS;
-  const list = useChecked(
-    async (ask) => {
-      if (!where || !order) return undefined;
-      const rows = await ledger.entries(ask, where, order, limit + 1);
-      const funds = await ledger.fundsNumbered(ask, of === "donor" ? rows.map(({ fund }) => fund) : []);
-      return { rows: rows.slice(0, limit), hasMore: rows.length > limit, funds };
-    },
-    JSON.stringify([where, order]),
-    limit,
-  );
-
   const [totalled, setTotalled] = useState("");
   const wantsTotals = isRead && (of === "donor" || isCheapToTotal(filter) || totalled === subject);
-  const totals = useChecked(async (ask) => where && wantsTotals && ledger.totals(ask, where), subject, wantsTotals);
 
+  async function askList(ask: Ask, where: Sql, order: Sql) {
+    const rows = await ledger.entries(ask, where, order, limit + 1);
+    const funds = await ledger.fundsNumbered(ask, of === "donor" ? rows.map(({ fund }) => fund) : []);
+    return { rows: rows.slice(0, limit), hasMore: rows.length > limit, funds };
+  }
+  const asked = JSON.stringify([where, order]);
+  type Value = { asked: string; above?: Above; list?: Awaited<ReturnType<typeof askList>>; sums?: ledger.Total[] };
+  const checked = useChecked<Value>(
+    async (ask, show) => {
+      let value: Value = { asked };
+      const add = (part: Partial<Value>) => {
+        value = { ...value, ...part };
+        show(value);
+      };
+      if (askAbove) add({ above: await askAbove(ask) });
+      if (!where || !order) return value;
+      const parts = [
+        askList(ask, where, order).then((list) => add({ list })),
+        wantsTotals && ledger.totals(ask, where).then((sums) => add({ sums })),
+      ];
+      // If one fails, the other is still shown.
+      await Promise.allSettled(parts);
+      await Promise.all(parts);
+      return value;
+    },
+    name,
+    JSON.stringify([asked, limit, wantsTotals]),
+  );
+
+  // Until the answer for a new filter has come, only what stands above the statement stays on the screen.
+  const isAsAsked = checked.answer?.value.asked === asked;
+  const { list: shown, sums } = (isAsAsked && checked.answer?.value) || {};
   const what = isRead ? inWords(filter, of === "donor" ? "gifts" : "entries") : "";
-  const [shown, sums] = [list.answer?.value, totals.answer?.value];
   const element = (
     <section>
       <div class="heading">
@@ -79,7 +104,7 @@ export function useStatement(scope: Sql, name: string, of: "fund" | "donor") {
       )}
     </section>
   );
-  return { element, answers: [list, totals] };
+  return { element, checked: { ...checked, isPartial: checked.isPartial || !isAsAsked } };
 }
 
 function Totals({ totals, of }: { totals: ledger.Total[]; of: "fund" | "donor" }) {

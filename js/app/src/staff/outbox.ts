@@ -6,7 +6,7 @@
 // Only bytes that were read back from the store are sent, and a slip holds one signature at a time. So however many
 // tabs, reloads and lost replies there are, at most one of its transactions can ever be included.
 
-import { type Sql, TrothError } from "troth";
+import { type Sql, sql, TrothError } from "troth";
 import { Cell } from "../cell";
 import { grantOf, insertion } from "../ledger";
 import { witness } from "../lies";
@@ -50,7 +50,7 @@ async function advance({ key, entry, progress }: Slip): Promise<Progress> {
   const { phone } = trusted;
   if (progress.status !== "signed") {
     // Servers give a revoked key no receipt, so its slips would expire and be signed again for ever.
-    const ask = async <Row>(statement: Sql) => (await witness(phone.query<Row>(statement))).rows;
+    const ask = async <Row>(statement: (asOf: Sql) => Sql) => (await witness(phone.query<Row>(statement(sql``)))).rows;
     const grant = await grantOf(ask, key.publicKey);
     if (grant?.revoked) return { status: "refused", reason: `charity ${grant.charity} has revoked this phone's key` };
     try {

@@ -1,6 +1,6 @@
 // What a staff phone keeps: its key, and each entry that it has recorded. Every tab shares it.
 
-import { type DBSchema, type IDBPDatabase, openDB } from "idb";
+import { type DBSchema, type IDBPDatabase, type IDBPObjectStore, type IDBPTransaction, openDB } from "idb";
 import type { Key, Signed } from "troth";
 import { Cell } from "../cell";
 import type { Entry, Fund, Grant } from "../ledger";
@@ -37,6 +37,8 @@ export interface Slip {
   progress: Progress;
   /** Counts the changes, so that a tab that has been overtaken changes nothing. */
   step: number;
+  /** It was discarded when it had just been signed. That signature may be paid, but it gets no other. */
+  isUnwanted?: boolean;
 }
 
 interface Schema extends DBSchema {
@@ -44,11 +46,14 @@ interface Schema extends DBSchema {
   slips: { key: number; value: Slip; indexes: { network: string; row: string } };
 }
 
+/** Another tab may be frozen while it holds a store. */
+const WAIT_MS_MAX = 20_000;
+
 /** Undefined until it has been read. */
 export const kept = new Cell<{ staff?: Staff; slips: Slip[] } | undefined>(undefined);
 
 const tabs = new BroadcastChannel("openhand");
-tabs.onmessage = () => trusted && read();
+tabs.onmessage = () => trusted && reread();
 let database: Promise<IDBPDatabase<Schema>> | undefined;
 
 function open() {
@@ -61,31 +66,39 @@ function open() {
     },
     // Some browsers drop the connection while the app is in the background.
     terminated: () => (database = undefined),
+  }).catch((error) => {
+    database = undefined;
+    throw error;
   });
   return database;
 }
 
 export async function read() {
-  const [transaction, { network }] = [(await open()).transaction(["staff", "slips"]), trusted.phone];
-  const [staff, slips] = await Promise.all([
-    transaction.objectStore("staff").get(network),
-    transaction.objectStore("slips").index("network").getAll(network),
-  ]);
-  const now = { staff, slips: slips.filter((slip) => !localStorage.getItem(discardNote(slip))) };
+  const { network } = trusted.phone;
+  const [staff, slips] = await transact(["staff", "slips"], "readonly", (transaction) =>
+    Promise.all([
+      transaction.objectStore("staff").get(network),
+      transaction.objectStore("slips").index("network").getAll(network),
+    ]),
+  );
+  const now = {
+    staff,
+    slips: slips.filter((slip) => !isDiscarded(slip)).map((slip): Slip => ({ ...slip, isUnwanted: isUnwanted(slip) })),
+  };
   kept.set(now);
   return now;
 }
 
 /** `change` is given what is stored now, which another tab may have written, and may decline. */
-export async function changeStaff(change: (old?: Staff) => Staff | undefined) {
-  const { store, done } = (await open()).transaction("staff", "readwrite", { durability: "strict" });
-  const staff = change(await store.get(trusted.phone.network));
-  await announce(staff && store.put(staff), done);
+export function changeStaff(change: (old?: Staff) => Staff | undefined) {
+  return write("staff", async (store) => {
+    const staff = change(await store.get(trusted.phone.network));
+    if (staff) await store.put(staff);
+  });
 }
 
-/** Adding the same entry again does nothing, so a second tap is harmless. */
-export async function addSlip(key: Key, entry: Entry) {
-  const { store, done } = (await open()).transaction("slips", "readwrite", { durability: "strict" });
+/** Adding the same entry again does nothing, so a second tap is harmless. If this throws, nothing was added. */
+export function addSlip(key: Key, entry: Entry) {
   const slip = {
     network: trusted.phone.network,
     row: `${entry.id}`,
@@ -94,31 +107,70 @@ export async function addSlip(key: Key, entry: Entry) {
     progress: { status: "draft" },
     step: 0,
   };
-  await announce((await store.index("row").count(slip.row)) || store.add(slip as Slip), done);
+  return write("slips", async (store) => (await store.index("row").count(slip.row)) || store.add(slip as Slip));
 }
 
 /** Moves a slip on, unless it has been changed or discarded since it was read. It is on disk when this returns. */
-export async function moveSlip(slip: Slip, progress: Progress) {
-  const { store, done } = (await open()).transaction("slips", "readwrite", { durability: "strict" });
-  const isUnchanged = (await store.get(slip.number))?.step === slip.step && !localStorage.getItem(discardNote(slip));
-  await announce(isUnchanged && store.put({ ...slip, progress, step: slip.step + 1 }), done);
+export function moveSlip({ number, step }: Slip, progress: Progress) {
+  return write("slips", async (store) => {
+    const stored = await store.get(number);
+    if (stored?.step === step && !isDiscarded(stored)) await store.put({ ...stored, progress, step: step + 1 });
+  });
 }
 
 /**
- * Forgets a slip, unless it has moved on since it was read. The wish is noted before anything is awaited: a page that
- * closes takes its IndexedDB transaction with it, and the payment would then be sent after all.
+ * Forgets a slip, or marks it as unwanted if it has been signed meanwhile. The wish is noted before anything is
+ * awaited: a page that closes takes its IndexedDB transaction with it, and the payment would then be sent after all.
  */
 export async function discardSlip(slip: Slip) {
   remember(discardNote(slip), "yes");
-  const { store, done } = (await open()).transaction("slips", "readwrite", { durability: "strict" });
-  await announce((await store.get(slip.number))?.step === slip.step && store.delete(slip.number), done);
+  await write("slips", async (store) => {
+    const stored = await store.get(slip.number);
+    if (stored) await (mayBePaid(stored) ? store.put({ ...stored, isUnwanted: true }) : store.delete(slip.number));
+  });
   localStorage.removeItem(discardNote(slip));
 }
 
-const discardNote = ({ row, step }: Slip) => `openhand.discarded.${row}.${step}`;
+const discardNote = ({ row }: Slip) => `openhand.discarded.${row}`;
+const isUnwanted = (slip: Slip) => !!(slip.isUnwanted || localStorage.getItem(discardNote(slip)));
+const mayBePaid = ({ progress }: Slip) => progress.status === "signed" || progress.status === "saved";
+const isDiscarded = (slip: Slip) => isUnwanted(slip) && !mayBePaid(slip);
 
-async function announce(write: unknown, done: Promise<void>) {
-  await Promise.all([write, done]);
+/** A list that may lack an entry is not shown, or the entry would be recorded again. The outbox reads it anew. */
+const reread = () => read().catch(() => kept.set(undefined));
+
+type Name = "staff" | "slips";
+
+/** It throws only if nothing was written. */
+async function write<N extends Name>(
+  name: N,
+  work: (store: IDBPObjectStore<Schema, N[], N, "readwrite">) => Promise<unknown>,
+) {
+  await transact([name], "readwrite", (transaction) => work(transaction.objectStore(name)));
   tabs.postMessage(null);
-  await read();
+  await reread();
+}
+
+async function transact<N extends Name, Mode extends IDBTransactionMode, T>(
+  names: N[],
+  mode: Mode,
+  work: (transaction: IDBPTransaction<Schema, N[], Mode>) => Promise<T>,
+): Promise<T> {
+  const transaction = (await open()).transaction(names, mode, { durability: "strict" });
+  let stalled: Error | undefined;
+  const timer = setTimeout(() => {
+    // This throws if the transaction is already committing, and its own ending then counts.
+    try {
+      transaction.abort();
+      stalled = new Error("this phone's storage does not answer; close this app's other tabs, and try again");
+    } catch {}
+  }, WAIT_MS_MAX);
+  try {
+    const [, result] = await Promise.all([transaction.done, (async () => work(transaction))()]);
+    return result;
+  } catch (error) {
+    throw stalled ?? error;
+  } finally {
+    clearTimeout(timer);
+  }
 }

@@ -19,7 +19,7 @@ export function Authorise({ publicKey, proof, charity }: { publicKey: string; pr
 
   return (
     <Page title="Authorise a staff phone">
-      <Stamp of={[checked]}>
+      <Stamp of={checked}>
         <div class="card">
           <p class="quiet small">The phone's public key</p>
           <p class="hex">{spaced(publicKey)}</p>

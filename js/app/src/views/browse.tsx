@@ -1,6 +1,6 @@
-import { useEffect, useState } from "preact/hooks";
+import { useState } from "preact/hooks";
 import { useCell } from "../cell";
-import { type Checked, useChecked } from "../checked";
+import { type Ask, useChecked } from "../checked";
 import * as ledger from "../ledger";
 import { money } from "../money";
 import { Form } from "../parts/form";
@@ -14,19 +14,15 @@ import { count } from "../words";
 const PAGE_FUNDS = 20;
 
 export function Funds() {
-  const [here, [limit, setLimit]] = [useCell(route), useState(PAGE_FUNDS)];
+  const here = useCell(route);
   const sought = here.query.get("name") ?? "";
-  const funds = useChecked(
-    async (ask) => {
-      if (!sought) return ledger.funds(ask, limit + 1);
-      // No index finds a word in a name, so the proof would hold every fund anyway. Here case can be ignored.
-      return (await ledger.funds(ask)).filter((fund) =>
-        ledger.fundName(fund).toLowerCase().includes(sought.toLowerCase()),
-      );
-    },
-    sought,
-    limit,
-  );
+  async function find(ask: Ask, limit: number) {
+    if (!sought) return ledger.funds(ask, limit);
+    // No index finds a word in a name, so the proof would hold every fund anyway. Here case can be ignored.
+    return (await ledger.funds(ask)).filter((fund) =>
+      ledger.fundName(fund).toLowerCase().includes(sought.toLowerCase()),
+    );
+  }
   return (
     <Page title="Funds" share={here}>
       <Switch />
@@ -34,7 +30,7 @@ export function Funds() {
         <input type="search" name="name" aria-label="A fund's name" placeholder="A fund's name" defaultValue={sought} />
         <button type="submit">Find</button>
       </Form>
-      <FundList funds={funds} subject={sought} limit={limit} setLimit={setLimit} />
+      <FundList find={find} subject={sought} />
     </Page>
   );
 }
@@ -44,7 +40,7 @@ export function Charities() {
   return (
     <Page title="Charities" share={useCell(route)}>
       <Switch />
-      <Stamp of={[charities]}>
+      <Stamp of={charities}>
         {charities.answer?.value.length === 0 && <p class="card empty">No charity has a fund yet.</p>}
         <ul class="card rows">
           {charities.answer?.value.map(({ charity, funds }) => (
@@ -63,11 +59,9 @@ export function Charities() {
 }
 
 export function Charity({ charity }: { charity: bigint }) {
-  const [limit, setLimit] = useState(PAGE_FUNDS);
-  const funds = useChecked((ask) => ledger.fundsOf(ask, charity), "");
   return (
     <Page title={`Charity ${charity}`} back={["#/charities", "Charities"]} share={useCell(route)}>
-      <FundList funds={funds} subject="" limit={limit} setLimit={setLimit} />
+      <FundList find={(ask) => ledger.fundsOf(ask, charity)} subject="" />
     </Page>
   );
 }
@@ -87,46 +81,48 @@ function Switch() {
 }
 
 interface ListProps {
-  funds: Checked<ledger.Fund[]>;
+  /** It need give no more than `limit` funds. */
+  find(ask: Ask, limit: number): Promise<ledger.Fund[]>;
   subject: string;
-  limit: number;
-  setLimit(limit: number): void;
 }
 
 /** The names come first, and the balances a round trip later. */
-function FundList({ funds, subject, limit, setLimit }: ListProps) {
-  const all = funds.answer?.value;
-  const [ids, setIds] = useState<bigint[]>([]);
-  // An effect runs only once the names are painted.
-  useEffect(() => setIds(all?.slice(0, limit).map(({ id }) => id) ?? []), [all, limit]);
-  const balances = useChecked(
-    async (ask) => {
+function FundList({ find, subject }: ListProps) {
+  const [limit, setLimit] = useState(PAGE_FUNDS);
+  const checked = useChecked<{ funds: ledger.Fund[]; hasMore: boolean; balances?: Map<bigint, string> }>(
+    async (ask, show) => {
+      const all = await find(ask, limit + 1);
+      const names = { funds: all.slice(0, limit), hasMore: all.length > limit };
+      show(names);
+      const ids = names.funds.map(({ id }) => id);
       const totals = await ledger.totalsByFund(ask, ids);
-      return new Map(ids.map((id) => [id, money(ledger.balanceOf(totals.filter(({ fund }) => fund === id)))]));
+      const balanceOf = (id: bigint) => money(ledger.balanceOf(totals.filter(({ fund }) => fund === id)));
+      return { ...names, balances: new Map(ids.map((id) => [id, balanceOf(id)])) };
     },
     subject,
-    ids.join(),
+    limit,
   );
+  const { funds, hasMore, balances } = checked.answer?.value ?? {};
   return (
-    <Stamp of={[funds, balances]}>
-      {all?.length === 0 && <p class="card empty">There is no such fund.</p>}
+    <Stamp of={checked}>
+      {funds?.length === 0 && <p class="card empty">There is no such fund.</p>}
       <ul class="card rows">
-        {all?.slice(0, limit).map((fund) => (
+        {funds?.map((fund) => (
           <li key={`${fund.id}`}>
             <a href={`#/fund/${fund.id}`}>
               <span class="what">
                 <FundLabel fund={fund} />
               </span>
-              {balances.answer?.value.has(fund.id) && (
+              {balances?.has(fund.id) && (
                 <span class="amount">
-                  {balances.answer.value.get(fund.id)} <span class="quiet small">balance</span>
+                  {balances.get(fund.id)} <span class="quiet small">balance</span>
                 </span>
               )}
             </a>
           </li>
         ))}
       </ul>
-      {all && all.length > limit && (
+      {hasMore && (
         <button type="button" class="wide" onClick={() => setLimit(2 * limit)}>
           Show more
         </button>

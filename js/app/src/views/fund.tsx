@@ -1,5 +1,4 @@
 import { useCell } from "../cell";
-import { useChecked } from "../checked";
 import * as ledger from "../ledger";
 import { money } from "../money";
 import { Chart } from "../parts/chart";
@@ -12,10 +11,9 @@ import { monthOf } from "../words";
 
 export function FundView({ id }: { id: bigint }) {
   const here = useCell(route);
-  const overview = useChecked((ask) => ledger.overview(ask, id), "");
-  const statement = useStatement(ledger.ofFund(id), `fund-${id}`, "fund");
-  const { fund, totals = [] } = overview.answer?.value ?? {};
-  const time = overview.answer?.warrants[0]?.time;
+  const { checked, element } = useStatement(ledger.ofFund(id), `fund-${id}`, "fund", (ask) => ledger.overview(ask, id));
+  const { fund, totals = [] } = checked.answer?.value.above ?? {};
+  const time = checked.answer?.warrants[0]?.time;
 
   return (
     <Page
@@ -24,7 +22,7 @@ export function FundView({ id }: { id: bigint }) {
       back={fund ? [`#/charity/${fund.charity}`, `Charity ${fund.charity}`] : ["#/", "Funds"]}
       share={here}
     >
-      <Stamp of={time ? [overview, ...statement.answers] : [overview]}>
+      <Stamp of={checked}>
         {time && !fund && <p class="card empty">There is no fund with this number.</p>}
         {time && fund && (
           <>
@@ -43,7 +41,7 @@ export function FundView({ id }: { id: bigint }) {
               </div>
             </dl>
             <Chart totals={totals} now={monthOf(time)} view={here} />
-            {statement.element}
+            {element}
           </>
         )}
         {time && (

@@ -46,6 +46,6 @@ export function Gifts() {
 }
 
 function Given({ donor }: { donor: bigint }) {
-  const { answers, element } = useStatement(ofDonor(donor), `donor-${donor}`, "donor");
-  return <Stamp of={answers}>{element}</Stamp>;
+  const { checked, element } = useStatement(ofDonor(donor), `donor-${donor}`, "donor");
+  return <Stamp of={checked}>{element}</Stamp>;
 }

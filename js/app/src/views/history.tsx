@@ -15,7 +15,7 @@ type Facts = Record<string, string>;
 export function EntryHistory({ id }: { id: bigint }) {
   type Row = ledger.Entry & ledger.Version & { category: bigint; country: bigint };
   const statement = ledger.everyVersion(sql`entries`, id);
-  const history = useChecked((ask) => ask<Row>(statement), "");
+  const history = useChecked((ask) => ask<Row>(() => statement), "");
   const facts = (row: Row): Facts => ({
     Kind: row.kind === "donation" ? "Donation" : "Payment",
     Amount: money(row.amount),
@@ -36,7 +36,7 @@ export function EntryHistory({ id }: { id: bigint }) {
       back={last ? [`#/fund/${last.fund}`, `Fund ${last.fund}`] : ["#/", "Funds"]}
       share={useCell(route)}
     >
-      <Stamp of={[history]}>
+      <Stamp of={history}>
         {last?.until === null && (
           <div class="card">
             <p class={change > 0n ? "figure in" : "figure"}>{signedMoney(change)}</p>
@@ -52,12 +52,12 @@ export function EntryHistory({ id }: { id: bigint }) {
 export function FundHistory({ id }: { id: bigint }) {
   type Row = ledger.Fund & ledger.Version & { budget: bigint };
   const statement = ledger.everyVersion(sql`funds`, id);
-  const history = useChecked((ask) => ask<Row>(statement), "");
+  const history = useChecked((ask) => ask<Row>(() => statement), "");
   const facts = (row: Row): Facts => ({ Name: row.name, Charity: `${row.charity}`, Budget: money(row.budget) });
   const rows = history.answer?.value;
   return (
     <Page title={`Fund ${id}`} back={[`#/fund/${id}`, "Statement"]} share={useCell(route)}>
-      <Stamp of={[history]}>
+      <Stamp of={history}>
         {rows && <Versions rows={rows} facts={facts} name={`fund-${id}`} statement={statement} />}
       </Stamp>
     </Page>

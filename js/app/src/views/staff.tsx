@@ -98,7 +98,7 @@ function Desk({ staff }: { staff: Staff }) {
   );
   return (
     <>
-      <Stamp of={[checked]}>
+      <Stamp of={checked}>
         <p role="status">
           {standing === "waiting" &&
             `Charity ${charity} has not authorised this phone yet. Send it this link, or let it scan the code.`}
