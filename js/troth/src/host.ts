@@ -1,6 +1,7 @@
 import { cause } from "./error.js";
 import { sleep } from "./sleep.js";
 import { type Change, read, type Storage } from "./storage.js";
+import { trapListeners } from "./trap.js";
 
 /** Something under way. Each promise that it gives must settle once it is cancelled. */
 interface Task {
@@ -45,7 +46,7 @@ export class Host {
   }
 
   sleep(ms: number): Task {
-    return sleep(ms);
+    return endingOnTrap(sleep(ms));
   }
 
   /** Gives the reply's status, then each piece of its body, and then `undefined`. */
@@ -69,7 +70,8 @@ export class Host {
     }
     const parts = exchange();
     let isOver = false;
-    return { next: () => parts.next().then((part) => part.value, asText), cancel: () => isOver || ending.abort() };
+    const next = () => parts.next().then((part) => part.value, asText);
+    return endingOnTrap({ next, cancel: () => isOver || ending.abort() });
   }
 
   /** Once it is cancelled, `change` no longer exists. */
@@ -103,6 +105,18 @@ export class Host {
     const [heading, kept] = [this.#heading, await read(this.storage, `${this.network}.servers`).catch(() => {})];
     return kept && heading.every((byte, n) => kept[n] === byte) ? kept.subarray(heading.length) : new Uint8Array();
   }
+}
+
+/** A core that has trapped cancels nothing, and its timers and connections would keep Node from exiting. */
+function endingOnTrap({ next, cancel }: Task): Task {
+  trapListeners.add(cancel);
+  return {
+    next,
+    cancel() {
+      trapListeners.delete(cancel);
+      cancel();
+    },
+  };
 }
 
 function asText(error: unknown): never {

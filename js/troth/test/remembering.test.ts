@@ -133,15 +133,14 @@ test.each([Uint8Array.of(1), undefined])(
   },
 );
 
-test("a process whose core runs out of memory gets an error, and its home stays whole", async () => {
+test("a process whose core runs out of memory gets an error and exits, and its home stays whole", async () => {
   const home = folder();
   const exhaust = `
     import { connect, fileStorage, sql } from "troth";
     const phone = await connect(process.argv[1], { storage: fileStorage(process.argv[2]), timeoutMs: 60_000 });
     for (const most of [20000, 1]) {
       console.log(await phone.query(sql\`SELECT * FROM lines WHERE id < \${most}\`).catch((error) => error.kind));
-    }
-    process.exit();`;
+    }`;
   const options = ["--wasm-max-mem-pages=50", "--input-type=module", "--eval", exhaust, NETWORK, home];
   expect((await promisify(execFile)(process.execPath, options)).stdout).toBe("unsupported\nunsupported\n");
   expect((await (await phone({ storage: fileStorage(home) })).query(ROW)).rows).toHaveLength(1);
