@@ -18,7 +18,7 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use progress::{BadLine, Batch, Fate, Progress};
 use record::Record;
 use std::{
-    io::{self, Read, Seek, Write},
+    io::{self, Read, Write},
     path::PathBuf,
     process::ExitCode,
 };
@@ -64,11 +64,14 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let (id, table) = csv::table(&catalogue, &args.table)?;
 
     // An import goes by what the file holds, so that a moved file is resumed and a changed one is not.
-    let (mut file, mut identity) = (files::open(&args.file)?, blake3::Hasher::new());
+    let (file, mut identity) = (files::open(&args.file)?, blake3::Hasher::new());
     identity.update(&network.id.0).update(&key.public().0).update(&id.0.to_be_bytes());
-    let before_file = identity.clone();
-    identity.update_reader(&file).with_context(|| format!("cannot read {name}"))?;
-    file.rewind().with_context(|| format!("cannot read {name} a second time; give a file, not a pipe"))?;
+    let length = file.metadata()?.len();
+    let file = Unchanged::new(file, &mut identity).map_err(|error| {
+        let mend =
+            if error.kind() == io::ErrorKind::NotSeekable { " a second time; give a file, not a pipe" } else { "" };
+        anyhow::Error::new(error).context(format!("cannot read {name}{mend}"))
+    })?;
     let (record, progress) = Record::open(&args.connect.home()?, &identity.finalize().to_hex())?;
     if progress.last_line > 0 {
         let (rows, record) = (show::count(progress.imported, "row"), record.path().display());
@@ -76,8 +79,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
 
     let style = ProgressStyle::with_template("{msg} {wide_bar} {percent}%, {eta} left").expect("the template is sound");
-    let bar = ProgressBar::new(file.metadata()?.len()).with_style(style).with_finish(ProgressFinish::AndClear);
-    let mut rows = Rows::new(bar.wrap_read(Unchanged::new(file, before_file, identity.finalize())), table);
+    let bar = ProgressBar::new(length).with_style(style).with_finish(ProgressFinish::AndClear);
+    let mut rows = Rows::new(bar.wrap_read(file), table);
     let mut import = Import { phone, network: network.id, key, table: id, record, progress, bar };
     let ended = tokio::runtime::Runtime::new()?.block_on(import.all(&mut rows));
     import.bar.finish_and_clear();

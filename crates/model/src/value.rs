@@ -95,9 +95,7 @@ impl Type {
         let word = text.trim();
         let value = match self {
             Self::Time | Self::TimeWithoutZone if let Ok(seconds) = word.parse() => {
-                // 20260301, 260301, 2026, 202603011200 and a spreadsheet's 46082 are dates to whoever wrote them.
-                let is_padded = word.len() > 1 && word.starts_with('0');
-                if is_padded || matches!(seconds, 1_000..100_000_000 | 100_000_000_000..) {
+                if is_spelled_as_date(word) {
                     return Err(format!("{text:?} may be a date or a unix time: write it as in 2026-03-01T12:00:00Z"));
                 }
                 time::checked(seconds).map(Value::Int)
@@ -143,6 +141,19 @@ impl Type {
             Self::Bytes => "hex digits, as \\x01ff".into(),
         }
     }
+}
+
+/// Whether a number has the shape of 260301, 20260301 or 202603011200, or starts with a zero as 01032026 does.
+/// All other numbers must remain unix seconds.
+fn is_spelled_as_date(number: &str) -> bool {
+    let month_and_day = match number.len() {
+        6 => number.get(2..),
+        8 | 12 => number.get(4..8),
+        _ => None,
+    };
+    let month_and_day = month_and_day.and_then(|digits| digits.parse::<u16>().ok()).unwrap_or(0);
+    let is_padded = number.len() > 1 && number.starts_with('0');
+    is_padded || (!number.starts_with('-') && matches!((month_and_day / 100, month_and_day % 100), (1..=12, 1..=31)))
 }
 
 impl std::fmt::Display for Type {

@@ -62,7 +62,7 @@ impl<R: Read> Records<R> {
     ///
     /// An empty line is no record, except in a file of one column, where it is how NULL is written.
     pub fn advance(&mut self) -> Result<bool> {
-        while self.peek()?.is_some() {
+        while self.peek().inspect_err(|_| self.line = self.next_line)?.is_some() {
             let has_bare_returns = self.read_record()?;
             if !self.is_empty_line() || self.layout.is_some_and(|layout| layout.has_one_column) {
                 self.layout.get_or_insert(Layout { has_one_column: self.fields.len() == 1, has_bare_returns });
