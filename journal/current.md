@@ -83,6 +83,8 @@ Two things failed first. Lost questions counted against a peer for 2 s after it 
 now an answer cancels earlier questions. And with no stand-ins, a lapse every second gave a p99 of 124 ms, worse than before.
 
 ## Strict reads
+*This argument was unsound. [A later entry](2027-01-05-bug-K2-a-strict-read-missed-confirmed-writes.md) replaces it.*
+
 A block that was final when the nonce was drawn is dated at most 500 ms ahead of its voters' clocks, and those are at most
 500 ms ahead of the honest stamp's. Dates only rise, so a header dated over a second after the latest stamp is later than
 every such block. The server waits for one, so it is still one round trip. Later pages name their height, and do not wait.

@@ -159,7 +159,8 @@ impl Client {
             Some(nonce) => {
                 let reading = reading.ok_or(Rejection::NoReading)?;
                 let time = self.certifier.time(nonce, reading)?;
-                if terms.freshness == Freshness::Strict(nonce) && dated <= reading.strict_bound() {
+                let is_strict = self.certifier.trust().is_strict(reading) && dated > reading.strict_bound();
+                if terms.freshness == Freshness::Strict(nonce) && !is_strict {
                     return Err(Rejection::NotStrict.into());
                 }
                 (terms.wakings == self.clock.wakings).then_some(Fix::new(terms.sent, time))

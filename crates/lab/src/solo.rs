@@ -13,8 +13,9 @@ use std::{path::Path, sync::Arc, time::Duration};
 use troth_client::Intent;
 use troth_database::{Budget, Database, Genesis, GenesisError, Inadmissible, ProveError, State};
 use troth_model::{
-    Catalogue, Committee, Datum, Ending, Founding, Header, Network, Nonce, Query, Receipt, Reply, Request, SecretKey,
-    SignedTransaction, Stamp, StampDomain, Statement, TimeReading, Timestamp, Transaction, TransactionId, wire,
+    Catalogue, Committee, Datum, Ending, Founding, Freshness, Header, Network, Nonce, Query, Receipt, Reply, Request,
+    SecretKey, SignedTransaction, Stamp, StampDomain, Statement, TimeReading, Timestamp, Transaction, TransactionId,
+    wire,
 };
 use troth_sql::{Command, Schema};
 use troth_trie::{MemoryBudget, MemoryStore, Store, StoreError};
@@ -243,7 +244,9 @@ impl Solo {
         let mut reply = Vec::new();
         self.state.prove_within(self.budget, request, &self.head, &mut reply)?;
         if let Some(nonce) = request.freshness.nonce() {
-            Reply::add_reading(&mut reply, &self.reading(nonce, &[0, 1, 2, 3].map(|server| (server, time))));
+            let is_strict = request.freshness == Freshness::Strict(nonce);
+            let stamps = Vec::from_iter((0..if is_strict { 7 } else { 4 }).map(|server| (server, time)));
+            Reply::add_reading(&mut reply, &self.reading(nonce, &stamps));
         }
         Ok(reply)
     }

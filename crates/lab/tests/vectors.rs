@@ -103,6 +103,9 @@ fn readings(solo: &Solo) -> Vec<String> {
     let cases = [
         ("four stamps a second apart", of(nonce, &[(0, 0), (3, 1000), (4, 40), (11, 41)])),
         ("further apart", of(nonce, &[(0, 0), (3, 1001), (4, 40), (11, 41)])),
+        ("seven stamps two seconds apart", of(nonce, &[(0, 0), (1, 2000), (2, 0), (3, 0), (4, 0), (5, 0), (6, 0)])),
+        ("seven further apart", of(nonce, &[(0, 0), (1, 2001), (2, 0), (3, 0), (4, 0), (5, 0), (6, 0)])),
+        ("six stamps", of(nonce, &[(0, 0), (1, 0), (2, 0), (3, 0), (4, 0), (5, 0)])),
         ("three stamps", of(nonce, &[(0, 0), (1, 0), (2, 0)])),
         ("a server twice", of(nonce, &[(0, 0), (1, 0), (2, 0), (2, 1)])),
         ("another nonce", of(Nonce([8; 32]), &[(0, 0), (1, 0), (2, 0), (3, 0)])),

@@ -3,11 +3,11 @@
 //! It sends a [`Nonce`]. The server gathers nonces under one Merkle root, and voters sign that root together with what
 //! their clocks say. None of them could have signed before the nonce was drawn.
 
-use crate::{Domain, Founding, Hash, Signature, Timestamp, Tree, digest, wire};
+use crate::{Committee, Domain, Founding, Hash, Signature, Timestamp, Tree, digest, wire};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::time::Duration;
 
-/// How far honest servers' clocks may differ. A voter waits out a block that is dated further ahead of its own.
+/// A voter waits out a block that is dated further than this ahead of its own clock.
 pub const CLOCK_SKEW_MAX: Duration = Duration::from_millis(500);
 
 /// How a phone will judge the age of a reply.
@@ -17,7 +17,7 @@ pub enum Freshness {
     Known,
     /// By a reading of this nonce, which must come with the reply.
     Nonce(Nonce),
-    /// The same, and the header must be dated after [`TimeReading::strict_bound`].
+    /// By a strict reading of this nonce, and the header must be dated after [`TimeReading::strict_bound`].
     Strict(Nonce),
 }
 
@@ -25,7 +25,7 @@ pub enum Freshness {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Nonce(pub [u8; 32]);
 
-/// What the clocks of f + 1 voters said, some time after a nonce was drawn.
+/// What the clocks of f + 1 voters said, some time after a nonce was drawn. A strict reading has 2f + 1 stamps.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct TimeReading {
     /// The nonce's place in its batch, and its path to the batch's root.
@@ -71,10 +71,18 @@ impl Nonce {
 impl TimeReading {
     /// Room for a voter's batch, and for those of the mirrors on the way to it.
     pub const PATH_MAX: usize = 32;
-    /// How far apart the stamps of one reading may be: the skew of honest clocks, and as much again for the way to them.
-    pub const SPREAD_MAX: Duration = CLOCK_SKEW_MAX.saturating_mul(2);
-    /// How far a final block's date may lead an honest stamp: it may lead its voters' clocks, and they the stamp's.
-    pub const LEAD_MAX: Duration = CLOCK_SKEW_MAX.saturating_mul(2);
+    /// How far apart f + 1 stamps may be, and how far honest servers' clocks may differ.
+    pub const SPREAD_MAX: Duration = Duration::from_secs(1);
+    /// An honest server's stamp is never earlier than this before the date of any header that it has signed.
+    pub const LEAD_MAX: Duration = Duration::from_secs(1);
+
+    /// How many stamps a reading has, and how far apart they may be.
+    ///
+    /// A strict reading may need every honest server. So it allows for their clocks, and as much again for the way to them.
+    pub fn shape(committee: &Committee, is_strict: bool) -> (usize, Duration) {
+        let factor = if is_strict { 2 } else { 1 };
+        (factor as usize * committee.faults() + 1, factor * Self::SPREAD_MAX)
+    }
 
     /// A leaf is a nonce's, or the root of a mirror's batch.
     pub fn batch(leaves: impl IntoIterator<Item = Hash>) -> Tree {
@@ -109,7 +117,10 @@ impl TimeReading {
         Duration::from_millis(self.stamps.iter().map(|stamp| stamp.header_age_ms).min().unwrap_or(0).into())
     }
 
-    /// No block that was final when the nonce was drawn is dated later.
+    /// If this is a strict reading, no header that was certified when the nonce was drawn is dated later.
+    ///
+    /// Any 2f + 1 servers include an honest signer of that header, whose stamp obeys [`Self::LEAD_MAX`] whatever its
+    /// clock says. The one honest server among f + 1 may never have heard of the header.
     pub fn strict_bound(&self) -> Timestamp {
         self.latest().after(Self::LEAD_MAX)
     }

@@ -74,14 +74,24 @@ impl ClockCheck {
         Some(Timestamp(time.0.saturating_sub(elapsed(clock, moment).as_millis() as u64)))
     }
 
-    /// The wall clock's time, unless the peers' clocks show it to be wrong.
-    pub fn time_to_sign(&self, clock: &impl WallClock) -> Option<Timestamp> {
-        let now = read(clock);
-        self.0.lock().error_ms(now).is_none().then_some(now.wall)
+    /// The time for a stamp, unless the peers' clocks or the newest block show the wall clock to be wrong.
+    ///
+    /// A strict read relies on the stamp to bound the date of every header that this server has ever signed. Its disk may
+    /// be an old one, so after a start there is none until it has executed a block that is newer than all of those.
+    pub fn time_to_sign(&self, executed_view: u64, clock: &impl WallClock) -> Option<Timestamp> {
+        let samples = self.0.lock();
+        samples.time_to_sign(read(clock)).filter(|_| executed_view > samples.rejoined_at)
     }
 
+    /// Call this before the block's header is signed.
     pub fn note_final_block(&self, date: Timestamp) {
-        self.0.lock().newest_block = date;
+        let mut samples = self.0.lock();
+        samples.newest_block = samples.newest_block.max(date);
+    }
+
+    /// A block of any later view is no older than the newest that was final when this server started.
+    pub fn note_rejoined_at(&self, view: u64) {
+        self.0.lock().rejoined_at = view;
     }
 
     /// Probes the peers and answers their probes. It reports a wrong clock to the log and to `service`.

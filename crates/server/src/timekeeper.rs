@@ -134,9 +134,9 @@ impl Timekeeper {
         clock: &impl WallClock,
         to_peers: &mut impl Sender<PublicKey = PeerKey>,
     ) {
-        let mut round = Round::new(batch, self.committee.faults() + 1, self.peers.plan(), now(clock));
+        let mut round = Round::new(batch, self.peers.plan(), now(clock));
         if let Some(stamp) = self.stamp(round.root(), clock) {
-            round.add(stamp);
+            round.add(stamp, &self.committee);
         }
         ask(to_peers, &self.servers, round.awaited().map(|(server, _)| server), round.root());
         self.rounds.push_back(round);
@@ -184,7 +184,7 @@ impl Timekeeper {
             self.peers.answered(server, waited);
         }
         if round.is_open() && !is_forged {
-            round.add(stamp);
+            round.add(stamp, &self.committee);
         }
         // Earlier questions were lost. They must not go on counting against a peer that is back.
         let earlier = self.rounds.iter_mut().take_while(|round| round.root() != root);
@@ -195,7 +195,7 @@ impl Timekeeper {
 
     /// A clock that is known to be wrong stamps nothing: with f liars, its stamp could pass an old header off as current.
     fn stamp(&self, root: Hash, clock: &impl WallClock) -> Option<Stamp> {
-        let time = self.clock_check.time_to_sign(clock)?;
+        let time = self.clock_check.time_to_sign(self.service.executed_view(), clock)?;
         let header_age_ms = time.since(self.service.certified_time()).as_millis().try_into().unwrap_or(u16::MAX);
         let signature = self.key.sign(&self.domain.message(root, time, header_age_ms));
         Some(Stamp { server: self.number, time, header_age_ms, signature })

@@ -29,7 +29,7 @@ pub enum Rejection {
     StampsDisagree,
     #[error("server {0} did not stamp the nonce that was sent, so the reply may be of any age")]
     BadStamp(u16),
-    #[error("the header is dated too early for a strictly current read")]
+    #[error("the header is dated too early, or the time reading has too few stamps, for a strictly current read")]
     NotStrict,
     #[error("the two headers may well be in one history")]
     NoFork,

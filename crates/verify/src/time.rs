@@ -3,7 +3,7 @@
 use crate::{Rejection, Trust};
 use troth_model::{Hash, Malformed, Nonce, PublicKey, Stamp, TimeReading, Timestamp};
 
-/// The root of a batch of nonces, and f + 1 stamps on it that agree. Any nonce of that batch may rest on it.
+/// The root of a batch of nonces, and f + 1 or 2f + 1 stamps on it that agree. Any nonce of that batch may rest on it.
 #[derive(Clone, Debug)]
 pub struct Stamped {
     root: Hash,
@@ -16,16 +16,21 @@ impl Trust {
         self.check_leaf(nonce.leaf(), reading)
     }
 
-    /// The same for any leaf of a batch, such as the root of a mirror's.
+    /// Whether `reading` has as many stamps as a strict read needs. That is no check of the stamps themselves.
+    pub fn is_strict(&self, reading: &TimeReading) -> bool {
+        reading.stamps.len() == TimeReading::shape(self.committee(), true).0
+    }
+
+    /// The same as [`Self::check_time`] for any leaf of a batch, such as the root of a mirror's.
     pub fn check_leaf(&self, leaf: Hash, reading: &TimeReading) -> Result<Stamped, Rejection> {
         let (root, stamps) = (root(leaf, reading)?, &reading.stamps);
         // With fewer they might all be liars', and date a week-old header today.
-        let needed = self.committee().faults() + 1;
+        let (needed, spread_max) = TimeReading::shape(self.committee(), self.is_strict(reading));
         if stamps.len() != needed || !stamps.is_sorted_by(|a, b| a.server < b.server) {
             return Err(Rejection::TooFewStamps { needed });
         }
         // The latest counts, so one liar who dated its stamp next week would make every header look old.
-        let is_near = |time: Timestamp| reading.latest().since(time) <= TimeReading::SPREAD_MAX;
+        let is_near = |time: Timestamp| reading.latest().since(time) <= spread_max;
         if !stamps.iter().all(|stamp| is_near(stamp.time)) {
             return Err(Rejection::StampsDisagree);
         }

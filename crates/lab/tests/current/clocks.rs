@@ -146,6 +146,22 @@ fn a_strict_read_takes_only_a_header_from_after_it_began() {
     }
 }
 
+/// The one honest server among f + 1 may never have heard of the newest block.
+#[test]
+fn a_strict_read_takes_no_reading_of_fewer_than_seven_stamps() {
+    for stamps in 4..=7 {
+        let mut solo = chain(1);
+        let mut phone = Handset::new(&solo, 1, Limits { strict: true, ..Limits::default() });
+        let answer = phone.ask(notes(&solo), |_, request, time| {
+            solo.commit_at(time.after(Duration::from_millis(1001)), &[]);
+            let (bytes, times) = (solo.serve(request, time).unwrap(), Vec::from_iter((0..stamps).map(|n| (n, time))));
+            let reading = Some(solo.reading(request.freshness.nonce().unwrap(), &times));
+            Reply { reading, ..Reply::decode(&bytes).unwrap() }.encode()
+        });
+        assert_eq!(answer.is_ok(), stamps == 7, "{stamps} stamps");
+    }
+}
+
 #[test]
 fn an_expiry_counts_from_the_networks_time_even_while_it_makes_no_blocks() {
     let solo = chain(1);

@@ -5,7 +5,7 @@
 //! once, before it can date a block.
 
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
-use troth_model::{TimeReading, Timestamp};
+use troth_model::{CLOCK_SKEW_MAX, TimeReading, Timestamp};
 
 use super::Verdict;
 use crate::PeerKey;
@@ -27,6 +27,8 @@ pub struct Samples {
     faults: usize,
     by_peer: BTreeMap<PeerKey, Sample>,
     pub newest_block: Timestamp,
+    /// See [`super::ClockCheck::note_rejoined_at`].
+    pub rejoined_at: u64,
 }
 
 struct Sample {
@@ -43,7 +45,7 @@ struct Interval {
 
 impl Samples {
     pub fn new(quorum: usize, faults: usize) -> Self {
-        Self { quorum, faults, by_peer: BTreeMap::new(), newest_block: Timestamp(0) }
+        Self { quorum, faults, by_peer: BTreeMap::new(), newest_block: Timestamp(0), rejoined_at: u64::MAX }
     }
 
     /// A liar may choose both `sent` and `wall_time`, which changes only what its own clock seems to say.
@@ -73,6 +75,13 @@ impl Samples {
         };
         let ahead_ms = error_ms(&|clock| now.wall.since(clock.latest));
         ahead_ms.or_else(|| Some(-error_ms(&|clock| clock.earliest.since(now.wall))?))
+    }
+
+    /// A faulty leader may date its block [`CLOCK_SKEW_MAX`] ahead of clocks that are themselves a second ahead of this one.
+    /// A stamp may safely be late, so it then moves up to stay within [`TimeReading::LEAD_MAX`] of that block.
+    pub fn time_to_sign(&self, now: Now) -> Option<Timestamp> {
+        let shortfall = self.newest_block.since(now.wall).saturating_sub(TimeReading::LEAD_MAX);
+        (shortfall <= CLOCK_SKEW_MAX && self.error_ms(now).is_none()).then(|| now.wall.after(shortfall))
     }
 
     pub fn verdict(&self, now: Now) -> Verdict {
@@ -166,6 +175,15 @@ mod tests {
                 samples.add(PrivateKey::from_seed(peer).public_key(), Timestamp(0), Timestamp(TRUE + read_at), now);
             }
             assert_eq!((samples.verdict(now), samples.agreed_time(now)), (Verdict::Right, Some(now.wall)));
+        }
+    }
+
+    #[test]
+    fn no_stamp_is_over_a_second_before_the_newest_block() {
+        let mut samples = hearing(&[TRUE + 1000; 3]);
+        for (lead, stamp) in [(0, Some(0)), (1000, Some(0)), (1400, Some(400)), (1500, Some(500)), (1501, None)] {
+            samples.newest_block = Timestamp(TRUE + lead);
+            assert_eq!(samples.time_to_sign(at(0, TRUE)), stamp.map(|ms| Timestamp(TRUE + ms)));
         }
     }
 

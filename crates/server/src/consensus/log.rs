@@ -20,7 +20,7 @@ use commonware_storage::{
 };
 use commonware_utils::{NZDuration, NZU64, NZUsize};
 use std::num::NonZeroUsize;
-use troth_model::Height;
+use troth_model::{Height, Timestamp};
 
 use super::{
     Block, FETCH_RETRY, LARGE_BUFFER_BYTES, MAILBOX_SIZE, SMALL_BUFFER_BYTES, Scheme, Seat, VIEWS_KEPT,
@@ -100,6 +100,12 @@ impl Log {
     pub(super) async fn newest_finalization(&self) -> Option<Finalization> {
         let (height, _) = self.0.get_info(marshal::Identifier::Latest).await?;
         self.0.get_finalization(height).await
+    }
+
+    /// The date of the newest final block that it holds.
+    pub async fn newest_date(&self) -> Option<Timestamp> {
+        let (height, _) = self.0.get_info(marshal::Identifier::Latest).await?;
+        Some(self.block(Height(height.get())).await?.inner().head().time)
     }
 
     /// Takes a certificate that has been verified, and fetches and delivers all blocks up to the one that it makes final.

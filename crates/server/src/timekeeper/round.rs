@@ -2,13 +2,14 @@
 
 use std::{mem, time::Duration};
 use tokio::sync::oneshot;
-use troth_model::{Hash, Stamp, TimeReading, Timestamp, Tree};
+use troth_model::{Committee, Hash, Stamp, TimeReading, Timestamp, Tree};
 
 use super::peers::Plan;
 
 /// The leaf of a phone's nonce or of a mirror's batch, and where to send its reading. Dropping it says that there is none.
 pub struct Wish {
     pub leaf: Hash,
+    pub is_strict: bool,
     pub reading: oneshot::Sender<TimeReading>,
 }
 
@@ -22,19 +23,22 @@ pub struct Round {
     patience: Duration,
     began: Timestamp,
     batch: Tree,
-    /// Empty once they are granted.
-    wishes: Vec<Wish>,
-    needed: usize,
+    /// Those that are not granted yet, with their positions in the batch.
+    wishes: Vec<(usize, Wish)>,
     /// At most one of each server, earliest first.
     stamps: Vec<Stamp>,
 }
 
 impl Round {
-    pub fn new(wishes: Vec<Wish>, needed: usize, plan: Plan, began: Timestamp) -> Self {
+    pub fn new(wishes: Vec<Wish>, plan: Plan, began: Timestamp) -> Self {
         let batch = TimeReading::batch(wishes.iter().map(|wish| wish.leaf));
-        let Plan { first, patience, rest: unasked } = plan;
+        let Plan { mut first, patience, rest: mut unasked } = plan;
+        if wishes.iter().any(|wish| wish.is_strict) {
+            first.append(&mut unasked);
+        }
+        let wishes = wishes.into_iter().enumerate().collect();
         let awaited = first.into_iter().map(|server| (server, Duration::ZERO)).collect();
-        Self { age: Duration::ZERO, awaited, unasked, patience, began, batch, wishes, needed, stamps: Vec::new() }
+        Self { age: Duration::ZERO, awaited, unasked, patience, began, batch, wishes, stamps: Vec::new() }
     }
 
     pub fn root(&self) -> Hash {
@@ -71,13 +75,16 @@ impl Round {
     }
 
     /// Any stamps that agree will do, so one with a wild time is never in the way: it just finds no company.
-    pub fn add(&mut self, stamp: Stamp) {
+    pub fn add(&mut self, stamp: Stamp, committee: &Committee) {
         self.stamps.insert(self.stamps.partition_point(|other| other.time < stamp.time), stamp);
-        let agree = |stamps: &&[Stamp]| stamps[self.needed - 1].time.since(stamps[0].time) <= TimeReading::SPREAD_MAX;
-        let Some(mut stamps) = self.stamps.windows(self.needed).find(agree).map(<[Stamp]>::to_vec) else { return };
-        stamps.sort_by_key(|stamp| stamp.server);
-        for (position, wish) in self.wishes.drain(..).enumerate() {
-            drop(wish.reading.send(TimeReading::new(&self.batch, position, stamps.clone()))); // The phone may have left.
+        for is_strict in [false, true] {
+            let (needed, spread_max) = TimeReading::shape(committee, is_strict);
+            let agree = |stamps: &&[Stamp]| stamps[needed - 1].time.since(stamps[0].time) <= spread_max;
+            let Some(mut stamps) = self.stamps.windows(needed).find(agree).map(<[Stamp]>::to_vec) else { continue };
+            stamps.sort_by_key(|stamp| stamp.server);
+            for (position, wish) in self.wishes.extract_if(.., |(_, wish)| wish.is_strict == is_strict) {
+                drop(wish.reading.send(TimeReading::new(&self.batch, position, stamps.clone()))); // The phone may have left.
+            }
         }
     }
 }

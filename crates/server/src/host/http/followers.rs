@@ -17,7 +17,7 @@ use troth_model::{Hash, Height, Malformed, wire};
 use utoipa::ToSchema;
 
 use super::{
-    Admission, Api,
+    Admission, Api, has_flag,
     openapi::{BINARY, Binary},
     policy::CHEAP_PAGES,
 };
@@ -76,18 +76,19 @@ pub async fn blocks(
 #[utoipa::path(
     post,
     path = "/v1/time",
+    params(("strict" = Option<String>, Query, description = "Asks for the 2f + 1 stamps that a strict read needs. It takes no value")),
     request_body(description = "The root of the batch", content = Root, content_type = BINARY),
     responses(
         (status = OK, description = "A `TimeReading`: section 8 of docs/protocol.md", body = Binary, content_type = BINARY),
         Refusal
     )
 )]
-pub async fn time(State(api): State<Arc<Api>>, body: Body) -> Result<Vec<u8>, Refusal> {
+pub async fn time(State(api): State<Arc<Api>>, RawQuery(flags): RawQuery, body: Body) -> Result<Vec<u8>, Refusal> {
     let bytes_max = size_of::<Hash>();
     let body = axum::body::to_bytes(body, bytes_max).await.map_err(|_| Refusal::TooLarge(bytes_max))?;
     api.service.newest()?;
     let leaf = wire::decode(&body, bytes_max, "root of a batch")?;
-    Ok(wire::encode(&api.service.stamp(leaf).await?))
+    Ok(wire::encode(&api.service.stamp(leaf, has_flag(flags.as_deref(), "strict")).await?))
 }
 
 /// Name a height at which a validator can begin after a state sync

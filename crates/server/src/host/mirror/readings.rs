@@ -15,7 +15,7 @@ use troth_model::{Hash, TimeReading, wire};
 use super::Upstreams;
 use crate::timekeeper::{BATCH_MAX, Wish};
 
-/// The pause after each batch. However many nonces come, upstreams get at most one root in this time.
+/// The pause after each batch. However many nonces come, upstreams get at most two roots in this time, one of them strict.
 const BEAT: Duration = Duration::from_millis(10);
 /// An upstream needs a round trip to its own peers. After this long another is asked as well.
 const PATIENCE: Duration = Duration::from_millis(250);
@@ -36,25 +36,34 @@ pub async fn relay(upstreams: Upstreams, mut wishes: mpsc::Receiver<Wish>) {
     let disfavoured = vec![Instant::now(); upstreams.count()].into();
     let (relay, mut batch) = (Arc::new(Relay { upstreams, disfavoured }), Vec::new());
     while wishes.recv_many(&mut batch, BATCH_MAX).await > 0 {
-        tokio::spawn(timeout(TIME_MAX, relay.clone().grant(std::mem::take(&mut batch))));
+        // Apart, since an ordinary reading must not wait for 2f + 1 stamps.
+        let strict = Vec::from_iter(batch.extract_if(.., |wish| wish.is_strict));
+        for (wishes, is_strict) in [(std::mem::take(&mut batch), false), (strict, true)] {
+            if !wishes.is_empty() {
+                tokio::spawn(timeout(TIME_MAX, relay.clone().grant(wishes, is_strict)));
+            }
+        }
         sleep(BEAT).await;
     }
 }
 
 impl Relay {
-    async fn grant(self: Arc<Self>, wishes: Vec<Wish>) {
+    async fn grant(self: Arc<Self>, wishes: Vec<Wish>, is_strict: bool) {
         let batch = TimeReading::batch(wishes.iter().map(|wish| wish.leaf));
-        let Some(upper) = self.read(batch.hash(), TimeReading::PATH_MAX - batch.path(0).count()).await else { return };
+        let Some(upper) = self.read(batch.hash(), is_strict, TimeReading::PATH_MAX - batch.path(0).count()).await
+        else {
+            return;
+        };
         for (position, wish) in wishes.into_iter().enumerate() {
             drop(wish.reading.send(upper.below(&batch, position))); // The phone may have left.
         }
     }
 
     /// The first true reading of `root` that has no more than `path_max` hashes.
-    async fn read(&self, root: Hash, path_max: usize) -> Option<TimeReading> {
+    async fn read(&self, root: Hash, is_strict: bool, path_max: usize) -> Option<TimeReading> {
         let (order, mut calls) = (self.order(), FuturesUnordered::new());
         for upstream in order {
-            calls.push(self.ask(upstream, root, path_max));
+            calls.push(self.ask(upstream, root, is_strict, path_max));
             if let Ok(Some(Some(reading))) = timeout(PATIENCE, calls.next()).await {
                 return Some(reading);
             }
@@ -64,13 +73,15 @@ impl Relay {
         calls.filter_map(std::future::ready).next().await
     }
 
-    async fn ask(&self, server: usize, root: Hash, path_max: usize) -> Option<TimeReading> {
+    async fn ask(&self, server: usize, root: Hash, is_strict: bool, path_max: usize) -> Option<TimeReading> {
         let servers = &self.upstreams.servers;
-        let reply = servers.send(Call::new(server, "/v1/time".into(), root.0.into())).await.ok()?;
+        let target = if is_strict { "/v1/time?strict" } else { "/v1/time" };
+        let reply = servers.send(Call::new(server, target.into(), root.0.into())).await.ok()?;
         let reading: TimeReading = wire::decode(&reply.body, 1 << 20, "time reading").ok()?;
         // A phone would blame this mirror for passing on a false one.
-        servers.certifier().trust().check_leaf(root, &reading).ok()?;
-        (reading.path.len() <= path_max).then(|| {
+        let trust = servers.certifier().trust();
+        trust.check_leaf(root, &reading).ok()?;
+        (reading.path.len() <= path_max && (!is_strict || trust.is_strict(&reading))).then(|| {
             self.disfavoured.lock()[server] = Instant::now();
             reading
         })
