@@ -102,6 +102,8 @@ that it took, and never for more than half of their timeout. Nothing is held unt
 that share a home share the floor, but do not wait for each other.
 
 ## Catching up
+*A phone [now asks for the lineage every time](2027-01-05-bug-C8-a-client-in-use-missed-a-fork.md).*
+
 Every state holds all earlier headers as rows. So one lookup, the *lineage*, shows that the phone's last header is in this
 history, and there is no second tree or kind of proof. A phone asks for it when it has no reading, or when its newest header
 is over a minute old. On every reply it would double a small answer, to guard against something that takes six liars.
@@ -133,8 +135,7 @@ named forgeries that need a phone.
 
 - If *both* of a phone's clocks stop and nobody calls `resume`, liars can show it the state of when it slept, for up to the five
   minutes that its reading has left. Any honest reply ends that.
-- A phone in use that is moved to another history, two or more blocks ahead, does not notice. Nor does one that only ever
-  sees a single history. People can compare `troth header`.
+- A phone that only ever sees a single history notices no fork. People can compare `troth header`.
 - With fewer than f + 1 servers up, a phone with no reading gets no answer, whatever age it would allow.
 - All of this assumes that honest servers' clocks are within 500 ms of each other. Nothing else that a phone believes does.
 

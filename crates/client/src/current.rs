@@ -6,8 +6,6 @@ use std::time::Duration;
 use troth_model::{Catalogue, Freshness, Height, Query, Reply, Request, TimeReading};
 use troth_verify::{Certified, Fork, Rejection, Verified};
 
-/// A phone whose newest header is older than this has been away, whether or not it slept.
-const ABSENCE: Duration = Duration::from_secs(60);
 const DETOUR: Duration = Duration::from_millis(100);
 /// Written out, it fits in the URLs that caches allow.
 const SHARED_BYTES_MAX: usize = 2000;
@@ -18,7 +16,7 @@ pub(crate) struct Terms {
     pub sent: Now,
     pub freshness: Freshness,
     floor: Height,
-    /// The header at the floor, if the reply must show that it descends from it.
+    /// The newest header when the request was made. The reply must show that it descends from it.
     left_at: Option<Certified>,
     wakings: u32,
     /// Whether other servers may be sending pages of the same answer meanwhile.
@@ -42,43 +40,41 @@ impl Client {
     /// Each call has a nonce of its own, since a reading is the looser the longer ago its nonce was drawn.
     ///
     /// A request that `may_overlap` follows an earlier page of its answer. If that page was strict, it has raised the floor
-    /// past every write that the answer must show, so this one need not wait for another block.
+    /// past every write that the answer must show, so this one need not wait for another block. Nor need one that follows a
+    /// reply which failed only as [`Fault::Unlinked`], if it is held to the height at which that was `unlinked`.
     pub(crate) fn request(
         &mut self,
         question: &impl Question,
         may_overlap: bool,
         needs_reading: bool,
+        unlinked: Option<Height>,
         now: Now,
     ) -> (Request, Terms) {
         let time = self.clock.time(now);
         let freshness = match time {
-            _ if self.is_strict_about(question) && !may_overlap => Freshness::Strict(self.clock.draw()),
+            _ if self.is_strict_about(question) && !may_overlap && unlinked.is_none() => {
+                Freshness::Strict(self.clock.draw())
+            }
             Some(_) if !needs_reading => Freshness::Known,
             _ => Freshness::Nonce(self.clock.draw()),
         };
-        let was_away = |newest: &&Certified| time.is_none_or(|time| time.since(newest.header().time) > ABSENCE);
-        let (floor, left_at) = (self.memory.floor(), self.memory.newest.as_ref().filter(was_away).cloned());
+        let (floor, left_at) = (self.memory.floor(), self.memory.newest.clone());
         let (catching_up, catalogue) = (left_at.is_some(), self.memory.catalogue.hash());
         let request = Request { floor, catching_up, freshness, catalogue, query: question.query() };
+        let floor = unlinked.map_or(floor, |height| height.max(floor));
         (
             request,
             Terms { sent: now, freshness, floor, left_at, wakings: self.clock.wakings, may_overlap, may_lag: true },
         )
     }
 
-    /// The target of a GET that every phone with this question would make, if there is one and it is wanted.
-    ///
-    /// It names no floor, since each phone has its own. The reply is still held to this phone's, and if it is below that
-    /// it counts as overtaken. A page that may overlap is never overtaken, so it must name its floor.
-    pub(crate) fn shared_target(&self, request: &Request, terms: &mut Terms) -> Option<String> {
-        if !self.limits.cached || terms.may_overlap || request.freshness != Freshness::Known || request.catching_up {
+    /// The target of a GET that every phone with this question and floor would make, if there is one and it is wanted.
+    pub(crate) fn shared_target(&self, request: &Request, terms: &Terms) -> Option<String> {
+        if !self.limits.cached || terms.may_overlap || request.freshness != Freshness::Known {
             return None;
         }
-        let bytes = Request { floor: Height(0), ..request.clone() }.encode();
-        (bytes.len() <= SHARED_BYTES_MAX).then(|| {
-            terms.floor = Height(0);
-            format!("{}?request={}", Query::PATH, hex::encode(bytes))
-        })
+        let bytes = request.encode();
+        (bytes.len() <= SHARED_BYTES_MAX).then(|| format!("{}?request={}", Query::PATH, hex::encode(bytes)))
     }
 
     /// Judges a reply by what is known at this moment. Returns its answer, and the most that its age can be.
@@ -112,6 +108,14 @@ impl Client {
             fix.header_age = reading.map_or(fix.header_age, |_| age);
         }
 
+        // The lineage leads to the header that was the newest when this request was made. If another has come since, the
+        // two may be in different histories, and replacing that one would forget the only sign of it.
+        let (height, seen) = (header.header().height, self.memory.floor());
+        let linked_to = terms.left_at.as_ref().map_or(Height(0), |left_at| left_at.header().height);
+        if linked_to != seen && header.header().needs_lineage_to(seen) {
+            return Err(Fault::Unlinked(height));
+        }
+
         // Only now, or a liar could hand out the newest header with a bad proof, and so shut out every honest
         // server that is one block behind.
         if !is_overtaken {
@@ -128,7 +132,7 @@ impl Client {
         catalogue: &Catalogue,
         lineage: &[u8],
     ) -> Result<(), Fault> {
-        let (got, seen) = (header.header().height, self.memory.floor());
+        let (got, seen) = (header.header().height, self.memory.floor().max(terms.floor));
         if self.finds_fork(header) {
             return Err(Fault::Forked);
         }

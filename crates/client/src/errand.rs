@@ -17,7 +17,7 @@ pub(crate) use route::{Route, Turn};
 use std::time::Duration;
 pub(crate) use tempo::TURN;
 use tempo::{BACKOFF_MIN, Tempo};
-use troth_model::Reply;
+use troth_model::{Freshness, Height, Reply};
 use troth_verify::{Rejection, Verified};
 
 /// A write that is proven to stand in its member's backlog goes to no further server for this long.
@@ -41,6 +41,8 @@ pub struct Errand<Q> {
     is_backlogged: bool,
     /// Whether a reply has shown that the client's time reading will not do.
     needs_reading: bool,
+    /// The height of a strict reply that failed only as [`Fault::Unlinked`]. Any header from there on is as current.
+    unlinked: Option<Height>,
     /// The servers that were passed over for an old header.
     lagging: Vec<usize>,
     /// One for each server asked so far, in the order of their latest calls.
@@ -142,6 +144,7 @@ impl<Q: Question> Errand<Q> {
             tempo,
             is_backlogged: false,
             needs_reading: false,
+            unlinked: None,
             lagging: Vec::new(),
             attempts: Vec::new(),
             refusals_max: client.choice.servers(),
@@ -276,13 +279,14 @@ impl<Q: Question> Errand<Q> {
 
     fn call_server(&mut self, client: &mut Client, now: Now, server: usize, is_probe: bool) -> Call {
         let is_spare = !is_probe && self.tempo.is_spare(now.steady);
-        let (request, mut terms) = client.request(self.question_for(server), self.may_overlap, self.needs_reading, now);
+        let (request, mut terms) =
+            client.request(self.question_for(server), self.may_overlap, self.needs_reading, self.unlinked, now);
         // A liar's stamp can make every server seem to lag, so at most f are passed over.
         let passes_max = faults(client).min(client.choice.servers() - 1);
         terms.may_lag = self.lagging.contains(&server) || self.lagging.len() >= passes_max;
         // A cache gets one chance, since it would only give the same reply again.
         let may_share = self.attempts.is_empty() && self.question_for(server).is_about_now();
-        let shared = may_share.then(|| client.shared_target(&request, &mut terms)).flatten();
+        let shared = may_share.then(|| client.shared_target(&request, &terms)).flatten();
         let is_hedge = self.is_waiting();
         let earlier = self.attempts.extract_if(.., |attempt| attempt.server == server).next();
         let is_first = earlier.is_none();
@@ -391,8 +395,11 @@ impl<Q: Question> Errand<Q> {
 
     fn fail(&mut self, client: &mut Client, now: Now, server: usize, fault: Fault) {
         let (place, terms) = self.called(server);
-        if fault == Fault::Overtaken {
+        if matches!(fault, Fault::Overtaken | Fault::Unlinked(_)) {
             client.turns.claim(self.began, now.steady - terms.sent.steady, now.steady);
+        }
+        if let (Fault::Unlinked(height), Freshness::Strict(_)) = (&fault, terms.freshness) {
+            self.unlinked = Some(*height);
         }
         self.is_backlogged = match (&fault, self.question.writer()) {
             (Fault::Refused { backlog_proof, .. }, Some(key)) => {

@@ -106,6 +106,9 @@ pub enum Fault {
     /// Nobody's fault.
     #[error("answered, but a newer header had come meanwhile")]
     Overtaken,
+    /// Nor is this. The reply was sound, but another header had come meanwhile, and nothing shows them to be in one history.
+    #[error("answered at height {0}, but another header had come meanwhile")]
+    Unlinked(Height),
     /// Nor is this. The next request carries a new nonce.
     #[error("answered, but this client had to read the time again")]
     Lapsed,
@@ -163,7 +166,7 @@ impl Fault {
 
     /// Whether the server did as it was asked, and may be asked again at once.
     pub(crate) fn is_blameless(&self) -> bool {
-        matches!(self, Self::Overtaken | Self::Lapsed | Self::WasIdle)
+        matches!(self, Self::Overtaken | Self::Unlinked(_) | Self::Lapsed | Self::WasIdle)
     }
 
     /// Whether asking the same server again might end differently.

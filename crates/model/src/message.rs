@@ -12,7 +12,7 @@ pub const FORMAT: u8 = 1;
 pub struct Request {
     /// The newest height that the phone has seen. It will accept nothing older.
     pub floor: Height,
-    /// Whether the phone has been away, and wants [`Reply::lineage`].
+    /// Whether the phone holds the header at its floor, and wants [`Reply::lineage`].
     pub catching_up: bool,
     pub freshness: Freshness,
     /// The catalogue that the phone holds. If the server's differs, the reply carries it.
@@ -47,7 +47,7 @@ pub struct Reply<'a> {
 impl Request {
     pub const BYTES_MAX: usize = 256 << 10;
 
-    /// From a phone that knows the time and has not been away.
+    /// With no nonce, and asking for no lineage.
     pub fn new(floor: Height, catalogue: Hash, query: Query) -> Self {
         Self { floor, catching_up: false, freshness: Freshness::Known, catalogue, query }
     }

@@ -56,7 +56,9 @@ async fn select(phone: &Phone, sql: &str) -> Selected {
 #[tokio::test]
 async fn a_cached_reply_serves_other_phones_until_it_is_below_their_floor_or_too_old() {
     let site = Site::openhand(4);
-    let ((cache, hits), long) = (cache(&site, str::to_owned), Duration::from_secs(600));
+    // It overlooks the floor and `catching_up`, which follow the first byte of the request.
+    let any_floor = |target: &str| target.chars().skip("/v1/query?request=".len() + 2 * 10).collect();
+    let ((cache, hits), long) = (cache(&site, any_floor), Duration::from_secs(600));
     let first = select(&phone(&site, &[&cache], long).await, COUNT).await;
     site.sql(&payment(1, 1, 7, 500)).expect("committed");
 

@@ -5,6 +5,7 @@ mod asking;
 mod backlog;
 mod crowd;
 mod device;
+mod history;
 #[cfg(feature = "native")]
 mod native;
 mod overlapping;

@@ -1,11 +1,16 @@
 //! A network of twelve keys whose tables are all empty, and a clock that jumps from one event to the next.
 
+use super::history::{History, position};
 use crate::{Accepted, Call, Certifier, Client, Delivery, Errand, Error, Event, Fault, Limits, Now, Question, Step};
-use std::{sync::LazyLock, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{LazyLock, Mutex},
+    time::Duration,
+};
 use troth_model::{
     Catalogue, Cell, Committee, Condition, Era, Founding, Header, HeaderDomain, HeaderId, Moment, Network, Nonce,
     Order, PublicKey, Query, Reply, Request, Rows, Scan, SecretKey, Signer, Stamp, StampDomain, Submission, Table,
-    TableId, TimeReading, Timestamp, Tree, TrieId,
+    TableId, TimeReading, Timestamp, Tree,
     proof::{Node, PieceHead, ProofWriter},
     row, seal, state, system, wire,
 };
@@ -15,6 +20,8 @@ pub const START: Timestamp = Timestamp(1_800_000_000_000);
 pub const SERVERS: usize = 12;
 
 static STAGE: LazyLock<Stage> = LazyLock::new(Stage::new);
+/// By [`Script::block_ms`].
+static HISTORIES: Mutex<BTreeMap<u64, History>> = Mutex::new(BTreeMap::new());
 
 pub struct Stage {
     pub network: Network,
@@ -26,6 +33,8 @@ pub struct Stage {
 pub struct Script {
     pub height: u64,
     pub time: Timestamp,
+    /// How far apart the headers before it are dated.
+    pub block_ms: u64,
     pub signers: usize,
     pub table: TableId,
     pub catalogue: Catalogue,
@@ -87,21 +96,25 @@ impl Stage {
 
     fn reply_with_row(
         &self,
-        Script { height, time, signers, table, catalogue }: Script,
+        Script { height, time, block_ms, signers, table, catalogue }: Script,
         row: Option<&[Cell]>,
     ) -> Vec<u8> {
         let layout = catalogue.table(table).unwrap().indexes[0].layout(Era::Live);
-        let position = catalogue.position(TrieId { table, index: 0, era: Era::Live });
+        let position = position(&catalogue, table);
         let row_bytes = row.map(row::encode);
         let mut seal = Vec::new();
         row.iter().zip(&row_bytes).for_each(|(row, bytes)| seal::leaf(layout, bytes, row, &mut seal));
-        let mut hashes = vec![state::trie_hash(&[]); catalogue.trie_count()];
+        // Every header follows those of the honest scripts.
+        let (honest, mut hashes) = {
+            let mut histories = HISTORIES.lock().unwrap();
+            let history =
+                histories.entry(block_ms).or_insert_with(|| History::new(self.network.founding.header(), block_ms));
+            (history.header(height as usize), history.trie_hashes(height as usize, &catalogue))
+        };
         hashes[position] = state::trie_hash(&seal);
         let (founding, tries) = (&self.network.founding, state::tries(&hashes));
         let state = state::root(catalogue.hash(), tries.hash());
-        // Every header follows those of the honest scripts.
-        let next = |parent: Header, _| Header { height: parent.height.next(), parent: parent.hash(), ..parent };
-        let header = Header { time, state, ..(0..height).fold(founding.header(), next) };
+        let header = Header { time, state, ..honest };
 
         let mut proofs = wire::encode(&PieceHead::default());
         ProofWriter::new(layout, &mut proofs).write(row_bytes.as_deref().map_or(Node::Empty, Node::Row)).unwrap();
@@ -113,7 +126,7 @@ impl Stage {
         Reply::new(header, &certificate, &catalogue, &proofs).encode()
     }
 
-    /// Gives `reply` the reading that the request in `body` asks for, unless it has one already.
+    /// Gives `reply` the reading and the lineage that the request in `body` asks for, unless it has them already.
     /// It says that the reply's header is the newest.
     pub fn date(&self, body: &[u8], reply: Vec<u8>, time: Timestamp) -> Vec<u8> {
         let header_age = Reply::decode(&reply).map_or(Duration::ZERO, |reply| time.since(reply.header.time));
@@ -124,7 +137,20 @@ impl Stage {
         let header_age_ms = header_age.as_millis().try_into().unwrap_or(u16::MAX);
         let request = Request::decode(body).or_else(|_| Submission::decode(body).map(|submission| submission.request));
         let is_undated = Reply::decode(&reply).is_ok_and(|reply| reply.reading.is_none());
-        if let Some(nonce) = request.unwrap().freshness.nonce().filter(|_| is_undated) {
+        let Request { floor, catching_up, freshness, .. } = request.unwrap();
+        if let Ok(bare) = Reply::decode(&reply)
+            && catching_up
+            && bare.lineage.is_empty()
+            && bare.header.needs_lineage_to(floor)
+        {
+            let (height, mut histories) = (bare.header.height.0 as usize, HISTORIES.lock().unwrap());
+            let prove = |history: &mut History| {
+                (history.header(height).parent == bare.header.parent).then(|| history.lineage(floor.0 as usize, height))
+            };
+            let lineage = histories.values_mut().find_map(prove).unwrap_or_default();
+            reply = Reply { lineage: &lineage, ..bare }.encode();
+        }
+        if let Some(nonce) = freshness.nonce().filter(|_| is_undated) {
             let (batch, domain) = (Nonce::batch([nonce]), StampDomain::new(&self.network.founding));
             let signature =
                 |server: u16| self.keys[usize::from(server)].sign(&domain.message(batch.hash(), time, header_age_ms));
@@ -147,7 +173,7 @@ impl Stage {
 impl Script {
     pub fn at(height: u64) -> Self {
         let catalogue = Catalogue::new(system::tables());
-        Self { height, time: START, signers: 9, table: system::keys::TABLE, catalogue }
+        Self { height, time: START, block_ms: 0, signers: 9, table: system::keys::TABLE, catalogue }
     }
 }
 

@@ -50,10 +50,18 @@ fn a_long_absence_takes_one_round_trip_and_under_two_kilobytes() {
         assert_eq!(phone.requests.len(), 1);
         assert!(back.lineage_bytes > 0 && more <= 2_000 && kept <= 64_000);
     }
+
+    for blocks in [2, 8, 40] {
+        solo.idle(blocks);
+        phone.wait(solo.header().time.since(phone.time));
+        let more = phone.ask_of(query.clone(), &solo).unwrap().warrant.lineage_bytes;
+        println!("in use, {blocks} blocks later: {more} bytes more");
+        assert!(more <= 2_000);
+    }
 }
 
 #[test]
-fn a_phone_asks_for_its_lineage_only_when_it_has_been_away() {
+fn a_reply_has_a_lineage_unless_its_header_is_the_last_one_seen_or_its_child() {
     let mut solo = chain(1);
     let mut phone = awake(&solo);
     let mut lineage_after = |time, blocks: u64| {
@@ -62,10 +70,10 @@ fn a_phone_asks_for_its_lineage_only_when_it_has_been_away() {
         solo.commit_at(phone.time, &[]);
         phone.ask_of(notes(&solo), &solo).unwrap().warrant.lineage_bytes
     };
-    assert_eq!(lineage_after(59 * SECOND, 5), 0);
+    assert_ne!(lineage_after(59 * SECOND, 5), 0);
     assert_ne!(lineage_after(61 * SECOND, 5), 0);
     assert_eq!(lineage_after(61 * SECOND, 1), 0, "a header names its parent");
-    assert_eq!(lineage_after(SECOND, 2), 0);
+    assert_ne!(lineage_after(SECOND, 2), 0);
 }
 
 #[test]

@@ -86,6 +86,7 @@ fn a_server_that_has_restarted_makes_no_early_strict_bound_whatever_its_disk_hol
             let old = simulation.backup(1);
             simulation.cut_off(3).await;
             set_clocks(simulation, 4, 20_000).await;
+            simulation.wait(5 * SECOND).await;
             let confirmed = confirm(simulation, 2).await;
             set_clocks(simulation, 4, 0).await;
             simulation.crash(&[0, 1, 2], 0.0).await;

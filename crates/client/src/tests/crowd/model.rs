@@ -263,13 +263,14 @@ impl World<'_> {
         let Call { server, body, .. } = &self.calls[call].call;
         let conduct = self.conduct(*server);
         let request = Request::decode(body).unwrap();
-        // Heights go in twos, since the stage's headers do not name each other as parents.
-        let height_at = |age: Duration| (PAST + self.now - age).as_millis() as u64 / BLOCK_MS * 2;
+        let height_at = |age: Duration| (PAST + self.now - age).as_millis() as u64 / BLOCK_MS;
         let age = if let Conduct::Stale(age) = conduct { age } else { self.scenario.chain_lag };
         let height = height_at(age).max(request.floor.0);
-        let time = START.after(Duration::from_millis(height / 2 * BLOCK_MS));
-        let reply =
-            self.replies.entry(height).or_insert_with(|| self.stage.reply(Script { time, ..Script::at(height) }));
+        let time = START.after(Duration::from_millis(height * BLOCK_MS));
+        let reply = self
+            .replies
+            .entry(height)
+            .or_insert_with(|| self.stage.reply(Script { time, block_ms: BLOCK_MS, ..Script::at(height) }));
         let reply = self.stage.date_with_age(body, reply.clone(), now(PAST + self.now).wall, self.scenario.chain_lag);
 
         // One query in 200 has to wait for the disk.
