@@ -8,6 +8,7 @@
 long names that `*` repeats, keys of `ORDER BY`, `row_number()`, the items of `unnest` in `FROM`, and the parts of a huge text. Those are counted or bounded.
 A prepared statement now counts its syntax tree, and a prepared `EXECUTE` no longer keeps a deallocated statement alive.
 
-**Tests.** `proxy::no_statement_can_abort_the_proxy` and `proxy::copies_of_a_table_count_as_steps`.
+**Tests.** `proxy::no_statement_can_abort_the_proxy`, `proxy::copies_of_a_table_count_as_steps` and
+`proxy::nothing_else_takes_memory_without_being_counted`.
 
 **Cost.** In the interpreter, a value takes at most 2 MiB and a name 63 bytes.

@@ -2,9 +2,11 @@
 //!
 //! Tools ask for the list of tables in SQL far richer than any that can be proven. So this is a small, slow interpreter
 //! of it, over tables made from the proven catalogue. It is never given a phone, and knows no table of the ledger's by
-//! name, so nothing that it says can pass for a ledger's row. It refuses what it does not know only on coming to work it
-//! out: most of the odd things that tools write are about tables that are empty here.
+//! name, so nothing that it says can pass for a ledger's row.
+//!
+//! A query is first *sketched*, which finds its columns and has `check` type every expression. Then it is run.
 
+mod check;
 mod expression;
 mod functions;
 mod join;
@@ -36,6 +38,10 @@ use value::{Table, Value};
 /// They bound the depth of a query, and its time and memory.
 const TOKENS_MAX: usize = 8192;
 const STEPS_MAX: usize = 10_000_000;
+/// For one value, which is 2 MiB of text. To cut a text into parts takes many times its memory before any is counted.
+const VALUE_STEPS_MAX: usize = 1 << 16;
+/// PostgreSQL would cut a longer name short.
+const NAME_BYTES_MAX: usize = 63;
 
 /// All that one such query can see.
 pub struct Sight<'a> {
@@ -50,11 +56,15 @@ struct Local<'a> {
     objects: objects::Objects<'a>,
     tables: RefCell<HashMap<String, Rc<Table>>>,
     steps: Cell<usize>,
+    notes: check::Notes,
+    shapes: select::Shapes,
 }
 
 pub struct Query {
     pub parameters: Vec<Oid>,
     pub fields: Vec<Field>,
+    /// For each parameter, whether the client or a cast gave its type. If not, it takes that of what it meets.
+    are_typed: Vec<bool>,
     tree: Box<ast::Query>,
 }
 
@@ -68,6 +78,7 @@ struct Scope<'a> {
     /// What WITH has named.
     named: &'a [(String, Rc<Table>)],
     sources: &'a [join::Source<'a>],
+    uses: &'a check::Uses<'a>,
     row: &'a join::Joined,
     group: Option<&'a [Vec<Option<usize>>]>,
     /// Present in a select list: which item of a function such as `unnest` is wanted, and the most that any has.
@@ -77,8 +88,8 @@ struct Scope<'a> {
 
 impl<'a> Local<'a> {
     fn new(&Sight { catalogue, settings }: &Sight<'a>) -> Self {
-        let (tables, steps) = Default::default();
-        Self { catalogue, settings, objects: objects::Objects::new(catalogue), tables, steps }
+        let (tables, steps, notes, shapes) = Default::default();
+        Self { catalogue, settings, objects: objects::Objects::new(catalogue), tables, steps, notes, shapes }
     }
 
     fn charge(&self, steps: usize) -> Checked<()> {
@@ -95,17 +106,24 @@ impl Query {
     /// `None` if it is no query, or reads a table that is not one of PostgreSQL's own.
     pub fn read(tokens: Vec<TokenWithSpan>, declared: &[Oid], sight: &Sight) -> Option<Checked<Self>> {
         let parameters = parameters(&tokens, declared).filter(|_| tokens.len() <= TOKENS_MAX)?;
-        let has_from = has_own_from(&tokens);
+        let (has_from, is_misread) = (has_own_from(&tokens), is_misread(&tokens));
         let mut parser = Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokens);
         let tree = parser.parse_query().ok().filter(|_| parser.peek_token() == Token::EOF)?;
         // The parser takes the FROM of `SELECT a < FROM ledger` for a column, and no table would be read.
         if has_from && tree.body.as_select().is_some_and(|select| select.from.is_empty()) {
             return None;
         }
-        let query = Self { parameters, fields: Vec::new(), tree };
+        let are_typed = parameters.iter().map(Option::is_some).collect();
+        let parameters = parameters.iter().map(|oid| oid.unwrap_or(types::TEXT)).collect();
+        let query = Self { parameters, fields: Vec::new(), are_typed, tree };
         match query.table(None, sight) {
             Err(problem) if problem.code == tables::NOT_OURS => None,
-            sketch => Some(sketch.map(|Table { fields, .. }| Self { fields, ..query })),
+            _ if is_misread => None,
+            sketch => Some(sketch.map(|Table { mut fields, .. }| {
+                let is_known = |oid| types::find(types::array::element(oid).unwrap_or(oid)).is_some();
+                fields.iter_mut().filter(|field| !is_known(field.oid)).for_each(|field| field.oid = types::TEXT);
+                Self { fields, ..query }
+            })),
         }
     }
 
@@ -113,17 +131,40 @@ impl Query {
         Ok(self.table(Some(values), sight)?.rows.iter().map(|row| row.iter().map(Value::text).collect()).collect())
     }
 
+    /// Without `values`, it is only sketched.
     fn table(&self, values: Option<&[Datum]>, sight: &Sight) -> Checked<Table> {
-        let parameters = self.parameters.iter().enumerate().map(|(n, &oid)| {
+        let parameters = self.parameters.iter().zip(&self.are_typed).enumerate().map(|(n, (&oid, &is_typed))| {
             let text = values.and_then(|values| types::text(values.get(n)?.clone()));
-            Ok((oid, Value::from(text).cast(oid)?))
+            let known = types::find(types::array::element(oid).unwrap_or(oid)).map(|known| known.spelling);
+            let is_label = oid >= types::FIRST_USER_OID;
+            if !is_label && known.is_none_or(|name| expression::cast_type(name).is_err()) {
+                return Err(Problem::unsupported(format!("parameters of the type with OID {oid}")));
+            }
+            Ok((if is_typed && !is_label { oid } else { types::UNKNOWN }, Value::from(text).cast(oid)?))
         });
         let parameters = &parameters.collect::<Checked<Vec<_>>>()?;
-        let local = &Local::new(sight);
+        let (local, uses) = (&Local::new(sight), &check::Uses::default());
         let (named, sources, row, group, expansion, outer) = Default::default();
-        Scope { local, parameters, is_sketch: values.is_none(), named, sources, row, group, expansion, outer }
-            .query(&self.tree)
+        let scope = Scope { local, parameters, is_sketch: true, named, sources, uses, row, group, expansion, outer };
+        let sketch = scope.query(&self.tree)?;
+        match local.notes.put_off.take().filter(|_| local.tables.borrow().is_empty()) {
+            Some(problem) => Err(problem),
+            None if values.is_none() => Ok(sketch),
+            None => Scope { is_sketch: false, ..scope }.query(&self.tree),
+        }
     }
+}
+
+/// Whether the parser would take any of these for something else than PostgreSQL does, such as an alias.
+fn is_misread(tokens: &[TokenWithSpan]) -> bool {
+    tokens.iter().enumerate().any(|(n, each)| match (&each.token, tokens.get(n + 1).map(|next| &next.token)) {
+        (Token::Word(word), _) if word.value.is_empty() || word.value.len() > NAME_BYTES_MAX => true,
+        (Token::Word(word), _) => word.quote_style.is_none() && word.value.eq_ignore_ascii_case("isnull"),
+        (Token::Number(_, true) | Token::DoubleEq, _) => true,
+        (Token::Number(..), Some(Token::Word(_))) => each.span.end == tokens[n + 1].span.start,
+        (Token::SingleQuotedString(_) | Token::EscapedStringLiteral(_), Some(Token::SingleQuotedString(_))) => true,
+        _ => false,
+    })
 }
 
 /// Whether there is a FROM outside all brackets.
@@ -135,8 +176,8 @@ fn has_own_from(tokens: &[TokenWithSpan]) -> bool {
     })
 }
 
-/// Each is of its declared type, or else of that to which it is cast, or else text.
-fn parameters(tokens: &[TokenWithSpan], declared: &[Oid]) -> Option<Vec<Oid>> {
+/// Each is of its declared type, or else of that to which it is cast.
+fn parameters(tokens: &[TokenWithSpan], declared: &[Oid]) -> Option<Vec<Option<Oid>>> {
     let mut met = vec![None; declared.len()];
     for (place, token) in tokens.iter().enumerate() {
         let Token::Placeholder(name) = &token.token else { continue };
@@ -148,9 +189,7 @@ fn parameters(tokens: &[TokenWithSpan], declared: &[Oid]) -> Option<Vec<Oid>> {
             met[n] = met[n].or(kind.ok().and_then(|kind| types::named(&kind.to_string())));
         }
     }
-    Some(
-        met.iter().enumerate().map(|(n, cast)| types::declared(declared, n).or(*cast).unwrap_or(types::TEXT)).collect(),
-    )
+    Some(met.iter().enumerate().map(|(n, cast)| types::declared(declared, n).or(*cast)).collect())
 }
 
 /// As SQL folds it.

@@ -1,21 +1,28 @@
-//! The value of an expression, and its type.
+//! The value of an expression that has been checked.
 
-use super::{Scope, functions, name, qualified, value::Value};
+use super::{Scope, VALUE_STEPS_MAX, functions, name, value::Value};
 use crate::proxy::{
     problem::{Checked, Problem},
-    types::{self, BOOL, INT2, INT4, INT8, NUMERIC, Oid, TEXT, array},
+    types::{self, BOOL, INT4, INT8, NUMERIC, Oid, TEXT, UNKNOWN},
 };
-use regex::RegexBuilder;
+use regex::{Regex, RegexBuilder};
 use sqlparser::ast::{
-    self, AccessExpr, BinaryOperator, DataType, Expr, FunctionArguments, Ident, InTarget, Query, Subscript,
-    UnaryOperator,
+    self, AccessExpr, BinaryOperator, DataType, Expr, Ident, InTarget, Query, Subscript, UnaryOperator,
 };
-use std::slice;
+use std::{slice, sync::LazyLock};
 use troth_model::like;
 
 /// What it costs to compile one.
 const REGEX_STEPS: usize = 100;
 const REGEX_BYTES_MAX: usize = 128 << 10;
+
+/// The regular expressions that mean the same to the `regex` crate as to PostgreSQL. Their `\b`, `\d` and `(?` differ.
+static PLAIN_REGEX: LazyLock<Regex> = LazyLock::new(|| {
+    let letter = r"[^\\\[\]{}()|^$*+?]|\\[\\\[\]{}()|^$*+?.]";
+    let class = r"\[\^?(?:[^\\\[\]^&~-](?:-[^\\\[\]^&~-])?)+\]";
+    let repeat = r"[*+?]|\{[0-9]{1,2}(?:,[0-9]{0,2})?\}";
+    Regex::new(&format!(r"^(?:[(|^$]|(?:{letter}|{class}|\))(?:{repeat})?)*$")).expect("it is valid")
+});
 
 impl Scope<'_> {
     pub fn holds(&self, condition: &Expr) -> Checked<bool> {
@@ -27,6 +34,7 @@ impl Scope<'_> {
     }
 
     pub fn value(&self, expr: &Expr) -> Checked<Value> {
+        let conversion = self.local.notes.fate(expr)?;
         let truth = |expr| self.value(expr)?.truth();
         let unless = |negated: &bool, truth: Option<bool>| Value::from(truth.map(|truth| truth != *negated));
         let value = match expr {
@@ -48,18 +56,6 @@ impl Scope<'_> {
             Expr::UnaryOp { op: UnaryOperator::Minus, expr } => self.apply(&Value::Int(0), "-", &self.value(expr)?)?,
             Expr::BinaryOp { left, op: op @ (BinaryOperator::And | BinaryOperator::Or), right } => {
                 decided_by(*op == BinaryOperator::Or, [left, right].into_iter().map(|side| self.value(side)))?.into()
-            }
-            Expr::BinaryOp { left, right, .. } if self.is_decimal(left) || self.is_decimal(right) => {
-                return Err(Problem::unsupported(
-                    "operators on decimal numbers, in a query on no table of the ledger's",
-                ));
-            }
-            Expr::BinaryOp { left, op, right } if is_arithmetic(op) => {
-                // Finding the type takes as long as the expression is, and a small number fits in any.
-                match self.apply(&self.value(left)?, &sign(op), &self.value(right)?)? {
-                    Value::Int(n) if i16::try_from(n).is_err() => Value::Int(n).cast(self.type_of(expr))?,
-                    small => small,
-                }
             }
             Expr::BinaryOp { left, op, right } => self.apply(&self.value(left)?, &sign(op), &self.value(right)?)?,
             Expr::Between { expr, negated, low, high } => {
@@ -91,26 +87,26 @@ impl Scope<'_> {
             | Expr::ILike { negated, expr: text, pattern, escape_char, .. } => {
                 let fold =
                     |text: String| if matches!(expr, Expr::ILike { .. }) { text.to_ascii_lowercase() } else { text };
-                let escape =
-                    escape_char.as_ref().map(|escape| self.value(escape)).transpose()?.and_then(|escape| escape.text());
-                let pattern = self
-                    .value(pattern)?
-                    .text()
-                    .map(|pattern| with_backslashes(&fold(pattern), escape.as_deref().unwrap_or("\\")));
+                let escape = escape_char.as_ref().map_or(Ok("\\".into()), |escape| self.value(escape))?.text();
+                let pattern = self.value(pattern)?.text().zip(escape);
+                let pattern =
+                    pattern.map(|(pattern, escape)| with_backslashes(&pattern, &escape).map(fold)).transpose()?;
                 let both = pattern.zip(self.value(text)?.text());
                 both.iter().try_for_each(|(pattern, text)| self.charge_search(pattern, text))?;
                 unless(negated, both.map(|(pattern, text)| like::matches(&pattern, fold(text).as_bytes())))
             }
             Expr::Case { operand, conditions, else_result, .. } => {
+                let mut chosen = else_result.as_deref();
                 for branch in conditions {
                     let when = self.value(&branch.condition)?;
                     let when =
                         if let Some(operand) = operand { self.apply(&self.value(operand)?, "=", &when)? } else { when };
                     if when.truth()? == Some(true) {
-                        return self.value(&branch.result);
+                        chosen = Some(&branch.result);
+                        break;
                     }
                 }
-                else_result.as_ref().map(|otherwise| self.value(otherwise)).transpose()?.into()
+                chosen.map(|result| self.value(result)).transpose()?.into()
             }
             Expr::Exists { subquery, negated } => (self.query(subquery)?.rows.is_empty() == *negated).into(),
             Expr::Subquery(query) => match self.first_column(query)? {
@@ -123,25 +119,16 @@ impl Scope<'_> {
                 expr,
                 trim_characters: None,
             } => {
-                let letters = trim_what
-                    .as_ref()
-                    .map(|what| self.value(what))
-                    .transpose()?
-                    .and_then(|what| what.text())
-                    .unwrap_or(" ".into());
-                let text = self.value(expr)?.text();
-                text.iter().try_for_each(|text| self.charge_search(&letters, text))?;
-                text.as_deref().map(|text| text.trim_matches(|letter| letters.contains(letter))).into()
+                let letters = trim_what.as_ref().map_or(Ok(" ".into()), |what| self.value(what))?.text();
+                let both = letters.zip(self.value(expr)?.text());
+                both.iter().try_for_each(|(letters, text)| self.charge_search(letters, text))?;
+                both.as_ref().map(|(letters, text)| text.trim_matches(|letter| letters.contains(letter))).into()
             }
             _ => return Err(Problem::unsupported(expr)),
         };
-        self.local.charge(value.size()).and(Ok(value))
-    }
-
-    /// Such a number is only passed through, as text or as an integer, so an operator would get it wrong.
-    fn is_decimal(&self, expr: &Expr) -> bool {
-        !matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_) | Expr::BinaryOp { .. })
-            && types::is_decimal(self.type_of(expr))
+        let value = conversion.into_iter().try_fold(value, Value::cast)?;
+        let size = value.size();
+        self.local.charge(if size > VALUE_STEPS_MAX { usize::MAX } else { size }).and(Ok(value))
     }
 
     /// At worst, all of the pattern is tried at each place in the text.
@@ -155,12 +142,11 @@ impl Scope<'_> {
 
     /// A column, or a function that needs no brackets.
     fn named_value(&self, written: &[Ident]) -> Checked<Value> {
-        match (self.column(written), written) {
-            (Ok((_, value)), _) => {
-                value.cloned().ok_or_else(|| Problem::new("42P10", "a table is used before it is joined"))
+        match self.column(written) {
+            Ok(column) => {
+                column.value.cloned().ok_or_else(|| Problem::new("42P10", "a table is used before it is joined"))
             }
-            (Err(_), [word]) if name(word).starts_with("current_") => self.scalar(&name(word), &[]),
-            (Err(problem), _) => Err(problem),
+            Err(problem) => self.scalar(&functions::without_brackets(written).ok_or(problem)?, &[]),
         }
     }
 
@@ -186,9 +172,9 @@ impl Scope<'_> {
         Ok(value)
     }
 
-    fn literal(&self, literal: &ast::Value) -> Checked<(Oid, Value)> {
+    pub fn literal(&self, literal: &ast::Value) -> Checked<(Oid, Value)> {
         Ok(match literal {
-            ast::Value::Null => (TEXT, Value::Null),
+            ast::Value::Null => (UNKNOWN, Value::Null),
             ast::Value::Boolean(truth) => (BOOL, Value::Bool(*truth)),
             ast::Value::Number(digits, _) => match digits.parse::<i64>() {
                 Ok(n) => (if i32::try_from(n).is_ok() { INT4 } else { INT8 }, Value::Int(n)),
@@ -200,32 +186,27 @@ impl Scope<'_> {
             {
                 parameter.clone()
             }
-            ast::Value::HexStringLiteral(_) | ast::Value::SingleQuotedByteStringLiteral(_) => {
-                return Err(Problem::unsupported("strings of bits"));
+            ast::Value::SingleQuotedString(text)
+            | ast::Value::EscapedStringLiteral(text)
+            | ast::Value::DollarQuotedString(ast::DollarQuotedString { value: text, .. }) => {
+                (UNKNOWN, text.as_str().into())
             }
-            other => (TEXT, other.clone().into_string().ok_or_else(|| Problem::unsupported(other))?.into()),
+            other => return Err(Problem::unsupported(other)),
         })
     }
 
-    fn cast(&self, value: Value, to: &DataType) -> Checked<Value> {
+    pub fn cast(&self, value: Value, to: &DataType) -> Checked<Value> {
         let to = to.to_string().to_lowercase();
-        match (to.trim_start_matches("pg_catalog."), types::named(&to)) {
+        match (to.trim_start_matches("pg_catalog."), cast_type(&to)) {
             _ if value == Value::Null => Ok(value),
-            // These would cut, pad or round the value.
-            (name, _)
-                if ["(", "float", "real", "double"].iter().any(|part| name.contains(part))
-                    || ["char", "character"].contains(&name) =>
-            {
-                Err(Problem::unsupported(format!("a cast to {to} here")))
-            }
-            (_, Some(oid)) => value.cast(oid),
+            (_, Ok(oid)) => value.cast(oid),
             ("regproc", _) => value.cast(TEXT),
             (class @ ("regclass" | "regtype" | "regnamespace"), _) => {
                 let missing =
                     || Problem::new("42P01", format!("there is no {class} `{:.63}`", value.text().unwrap_or_default()));
                 self.local.objects.find(class, &value).ok_or_else(missing)
             }
-            _ => Err(Problem::unsupported(format!("the type {to}"))),
+            (_, Err(problem)) => Err(problem),
         }
     }
 
@@ -241,12 +222,10 @@ impl Scope<'_> {
             result.map(Value::Int).ok_or_else(|| Problem::new("22012", "division by zero, or a number out of range"))
         };
         Ok(match (sign, left, right) {
-            ("||", Value::Array(_), _) | ("||", _, Value::Array(_)) => [left.clone().items()?, right.clone().items()?]
-                .into_iter()
-                .flatten()
-                .flatten()
-                .collect::<Vec<_>>()
-                .into(),
+            ("||", Value::Array(left), Value::Array(right)) => Value::Array([&left[..], right].concat()),
+            ("||", array @ Value::Array(_), Value::Null) | ("||", Value::Null, array @ Value::Array(_)) => {
+                array.clone()
+            }
             (_, Value::Null, _) | (_, _, Value::Null) => Value::Null,
             ("=", ..) => order()?.map(|order| order.is_eq()).into(),
             ("<>" | "!=", ..) => order()?.map(|order| order.is_ne()).into(),
@@ -264,76 +243,39 @@ impl Scope<'_> {
             ("~" | "!~" | "~*" | "!~*", Value::Text(text), Value::Text(pattern)) => {
                 self.local.charge(REGEX_STEPS)?;
                 self.charge_search(pattern, text)?;
-                let pattern = RegexBuilder::new(pattern)
-                    .case_insensitive(sign.ends_with('*'))
-                    .size_limit(REGEX_BYTES_MAX)
-                    .build();
+                // Under the C collation, only ASCII letters have cases.
+                let ignores_case = sign.ends_with('*');
+                let is_plain =
+                    PLAIN_REGEX.is_match(pattern) && (!ignores_case || (pattern.is_ascii() && text.is_ascii()));
+                let mut builder = RegexBuilder::new(pattern);
+                builder.case_insensitive(ignores_case).dot_matches_new_line(true).size_limit(REGEX_BYTES_MAX);
+                let pattern = is_plain.then(|| builder.build().ok()).flatten();
                 let pattern =
-                    pattern.map_err(|_| Problem::new("2201B", "this regular expression is not understood"))?;
+                    pattern.ok_or_else(|| Problem::new("2201B", "this regular expression is not understood"))?;
                 (pattern.is_match(text) != sign.starts_with('!')).into()
             }
             _ => return Err(Problem::unsupported(format!("the operator {sign}"))),
         })
     }
-
-    /// Text, unless it is plainly something else.
-    pub fn type_of(&self, expr: &Expr) -> Oid {
-        let of_column =
-            |written| self.column(written).ok().and_then(|(field, _)| field).map_or(TEXT, |field| field.oid);
-        let of_query = |query| {
-            Scope { is_sketch: true, ..*self }
-                .query(query)
-                .ok()
-                .and_then(|table| Some(table.fields.first()?.oid))
-                .unwrap_or(TEXT)
-        };
-        match expr {
-            _ if self.local.charge(1).is_err() => TEXT,
-            Expr::Identifier(ident) => of_column(slice::from_ref(ident)),
-            Expr::CompoundIdentifier(parts) => of_column(parts),
-            Expr::Value(literal) => self.literal(&literal.value).map_or(TEXT, |(oid, _)| oid),
-            Expr::Cast { data_type, .. } | Expr::TypedString(ast::TypedString { data_type, .. }) => {
-                types::named(&data_type.to_string()).unwrap_or(TEXT)
-            }
-            Expr::Nested(inner)
-            | Expr::Collate { expr: inner, .. }
-            | Expr::UnaryOp { op: UnaryOperator::Minus, expr: inner } => self.type_of(inner),
-            Expr::Array(array) => array::of(self.type_of_any(&array.elem)),
-            Expr::Case { conditions, else_result, .. } => {
-                self.type_of_any(conditions.iter().map(|branch| &branch.result).chain(else_result.as_deref()))
-            }
-            Expr::Subquery(query) => of_query(query),
-            Expr::Function(call) => match &call.args {
-                FunctionArguments::Subquery(query) => array::of(of_query(query)),
-                _ => self.type_of_call(&qualified(&call.name).1, &functions::arguments(call)),
-            },
-            Expr::BinaryOp { left, op, right } if is_arithmetic(op) => {
-                let sides = [self.type_of(left), self.type_of(right)];
-                [INT8, INT4, INT2].into_iter().find(|widest| sides.contains(widest)).unwrap_or(INT8)
-            }
-            Expr::BinaryOp { left, op, right } => match &*sign(op) {
-                "||" => Some(self.type_of_any([&**left, &**right]))
-                    .filter(|&oid| array::element(oid).is_some())
-                    .unwrap_or(TEXT),
-                _ => BOOL,
-            },
-            Expr::CompoundFieldAccess { .. } | Expr::Trim { .. } => TEXT,
-            _ => BOOL,
-        }
-    }
-
-    /// Of values that share a type, quoted text and NULL take that of the others.
-    pub fn type_of_any<'q>(&self, exprs: impl IntoIterator<Item = &'q Expr>) -> Oid {
-        exprs.into_iter().map(|expr| self.type_of(expr)).find(|&oid| oid != TEXT).unwrap_or(TEXT)
-    }
 }
 
-fn is_arithmetic(operator: &BinaryOperator) -> bool {
+/// The type with this name, unless a cast to it would cut, pad or round a value.
+pub fn cast_type(name: &str) -> Checked<Oid> {
+    let is_exact = |&oid: &Oid| {
+        let is_inexact = types::find(types::array::element(oid).unwrap_or(oid)).is_some_and(|known| {
+            ["float4", "float8", "bpchar"].contains(&known.name) || (known.name == "char" && !name.contains('"'))
+        });
+        !is_inexact && !name.contains('(')
+    };
+    types::named(name).filter(is_exact).ok_or_else(|| Problem::unsupported(format!("the type {name} here")))
+}
+
+pub fn is_arithmetic(operator: &BinaryOperator) -> bool {
     matches!(&*sign(operator), "+" | "-" | "*" | "/" | "%" | "&")
 }
 
 /// `OPERATOR(pg_catalog.~)` is `~`.
-fn sign(operator: &BinaryOperator) -> String {
+pub fn sign(operator: &BinaryOperator) -> String {
     match operator {
         BinaryOperator::PGCustomBinaryOperator(parts) => parts.last().cloned().unwrap_or_default(),
         other => other.to_string(),
@@ -353,11 +295,12 @@ fn decided_by(decisive: bool, parts: impl Iterator<Item = Checked<Value>>) -> Ch
     Ok(truth)
 }
 
-fn with_backslashes(pattern: &str, escape: &str) -> String {
+fn with_backslashes(pattern: &str, escape: &str) -> Checked<String> {
     let mut letters = pattern.chars();
     let parts = std::iter::from_fn(|| match letters.next()? {
-        letter if escape.starts_with(letter) => Some(format!("\\{}", letters.next()?)),
-        letter => Some(letter.to_string().replace('\\', r"\\")),
+        letter if escape.starts_with(letter) => Some(letters.next().map(|escaped| format!("\\{escaped}"))),
+        letter => Some(Some(letter.to_string().replace('\\', r"\\"))),
     });
-    parts.collect()
+    let pattern = parts.collect::<Option<_>>().filter(|_| escape.chars().count() <= 1);
+    pattern.ok_or_else(|| Problem::new("22025", "an escape is one character, and cannot end a pattern"))
 }

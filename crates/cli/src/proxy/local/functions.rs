@@ -1,18 +1,34 @@
 //! Those of PostgreSQL's functions that tools use.
 
-use super::{Scope, objects::quoted, qualified, select::sorted, value::Value};
+use super::{
+    Scope,
+    check::{self, ANY, OBJECT},
+    name,
+    objects::quoted,
+    qualified,
+    select::sorted,
+    value::Value,
+};
 use crate::proxy::{
     problem::{Checked, Problem},
     settings::VERSION,
-    types::{self, BOOL, INT4, INT8, OID, Oid, TEXT, array},
+    types::{self, BOOL, INT2, INT4, INT8, NUMERIC, OID, Oid, TEXT, array},
 };
 use sqlparser::ast::{
-    DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments,
+    self, DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments,
+    Ident,
 };
 use std::{collections::BTreeSet, time::SystemTime};
 use troth_model::Datum;
 
 const AGGREGATES: [&str; 8] = ["count", "sum", "min", "max", "bool_and", "bool_or", "array_agg", "string_agg"];
+
+/// The rest of PostgreSQL's, by how their names begin. They are refused even if there are no rows.
+const OTHER_AGGREGATES: &str = "avg bit_and bit_or bit_xor corr covar_ every json_agg json_object_agg jsonb_agg \
+    jsonb_object_agg mode percentile_ range_agg range_intersect_agg regr_ stddev var_ variance xmlagg";
+
+const SETS: [&str; 5] =
+    ["unnest", "generate_subscripts", "_pg_expandarray", "generate_series", "pg_partition_ancestors"];
 
 /// Nothing has a comment, and sizes are not known without asking a server.
 const UNKNOWN: [&str; 11] = [
@@ -54,6 +70,7 @@ impl Scope<'_> {
         let items = |array: &Value| array.clone().items().map(|items| items.into_iter().flatten());
         Ok(Some(match (name, values) {
             ("unnest", [array]) => items(array)?.collect(),
+            ("generate_subscripts", [_, dimension]) if *dimension != Value::Int(1) => Vec::new(),
             ("generate_subscripts", [array, _]) => {
                 items(array)?.zip(array.first_subscript()..).map(|(_, n)| n.into()).collect()
             }
@@ -78,11 +95,15 @@ impl Scope<'_> {
             ("version", []) => format!("PostgreSQL {VERSION}").into(),
             ("current_schema", []) => "public".into(),
             ("current_schemas", [Value::Bool(true)]) => vec!["pg_catalog", "public"].into(),
-            ("current_schemas", [_]) => vec!["public"].into(),
+            ("current_schemas", [Value::Bool(false)]) => vec!["public"].into(),
             ("current_database" | "current_catalog", []) => settings.database.clone().into(),
             ("current_user" | "current_role" | "session_user" | "user", []) => settings.user.clone().into(),
-            ("current_setting", [Value::Text(name)]) => settings.get(&name.to_lowercase())?.into(),
-            ("current_setting", [Value::Text(name), _]) => settings.get(&name.to_lowercase()).ok().into(),
+            ("current_setting", [Value::Text(name)] | [Value::Text(name), Value::Bool(false)]) => {
+                settings.get(&name.to_lowercase())?.into()
+            }
+            ("current_setting", [Value::Text(name), Value::Bool(true)]) => {
+                settings.get(&name.to_lowercase()).ok().into()
+            }
             ("now" | "current_timestamp", []) => {
                 let seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
                 types::text(Datum::Time(seconds as i64)).into()
@@ -96,19 +117,20 @@ impl Scope<'_> {
             }
             ("concat", _) => values.iter().filter_map(Value::text).collect::<String>().into(),
             _ if UNKNOWN.contains(&name) => Value::Null,
-            (_, [Value::Null, ..]) => Value::Null,
-            // Every row is public.
-            _ if name.ends_with("_is_visible") || name.ends_with("_privilege") || name == "pg_has_role" => true.into(),
+            ("format_type", [oid, modifier]) => objects.spell_type(oid.int()?, modifier.int()?).into(),
+            // Not every function gives NULL for NULL, so one that is not known gives nothing.
+            _ if values.contains(&Value::Null) && result_of(name).is_some() => Value::Null,
+            _ if is_always_true(name) => true.into(),
             ("pg_get_userbyid", [_]) => super::tables::OWNER.into(),
             ("pg_encoding_to_char", [_]) => "UTF8".into(),
             ("pg_get_expr", [text, ..]) => text.clone(),
-            ("format_type", [oid, modifier]) => objects.spell_type(oid.int()?, modifier.int()?).into(),
             ("to_regclass" | "to_regtype" | "to_regnamespace", [object]) => objects.find(&name[3..], object).into(),
             ("pg_get_constraintdef", [oid, ..]) => objects.constraint_definition(oid.int()?).into(),
             ("pg_get_indexdef", [oid, rest @ ..]) => {
                 objects.index_definition(oid.int()?, rest.first().map_or(Ok(None), Value::int)?).into()
             }
             ("array_to_string", [array, Value::Text(between)]) => self.joined(texts(array)?.collect(), between)?,
+            ("array_length" | "array_upper", [_, dimension]) if *dimension != Value::Int(1) => Value::Null,
             ("array_length" | "array_upper", [array, _]) => {
                 let before = if name == "array_upper" { array.first_subscript() - 1 } else { 0 };
                 array.clone().items()?.filter(|items| !items.is_empty()).map(|items| before + items.len() as i64).into()
@@ -120,7 +142,7 @@ impl Scope<'_> {
             ("replace", [Value::Text(text), Value::Text(from), Value::Text(to)]) if !from.is_empty() => {
                 self.joined(text.split(from).map(String::from).collect(), to)?
             }
-            _ => return Err(Problem::new("42883", format!("the proxy has no function `{name:.63}` that takes this"))),
+            _ => return Err(no_function(name)),
         })
     }
 
@@ -137,6 +159,7 @@ impl Scope<'_> {
         });
         let (order, mut keyed, mut seen) = (order.unwrap_or_default(), Vec::new(), BTreeSet::new());
         for row in group {
+            self.local.charge(1)?;
             let scope = Scope { row, group: None, ..*self };
             let values = scope.values(arguments(call))?;
             let is_wanted = call.filter.as_ref().map_or(Ok(true), |filter| scope.holds(filter))?
@@ -147,6 +170,9 @@ impl Scope<'_> {
                 keyed.push((scope.values(order.iter().map(|key| &key.expr))?, values));
             }
         }
+        if list.duplicate_treatment == Some(DuplicateTreatment::Distinct) {
+            keyed.sort_by(|(_, a), (_, b)| a.cmp(b));
+        }
         let rows = sorted(keyed, order);
         let values = rows.iter().filter_map(|values| values.first().cloned());
         Ok(match name {
@@ -155,30 +181,196 @@ impl Scope<'_> {
             "min" | "bool_and" => values.min().into(),
             "max" | "bool_or" => values.max().into(),
             "array_agg" => Value::Array(values.collect()),
-            "string_agg" => self.joined(
-                values.filter_map(|value| value.text()).collect(),
-                &rows[0].get(1).and_then(Value::text).unwrap_or_default(),
-            )?,
+            // Each value but the first comes after the delimiter of its own row.
+            "string_agg" => {
+                rows.iter().flat_map(|row| row.iter().rev()).skip(1).filter_map(Value::text).collect::<String>().into()
+            }
             _ => values.into_iter().try_fold(Value::Int(0), |sum, value| self.apply(&sum, "+", &value))?,
         })
     }
 
-    pub fn type_of_call(&self, name: &str, arguments: &[&Expr]) -> Oid {
-        let first = || self.type_of_any(arguments.first().copied());
-        match name {
-            "coalesce" | "nullif" | "min" | "max" => self.type_of_any(arguments.iter().copied()),
-            "array_agg" => array::of(first()),
-            "unnest" => array::element(first()).unwrap_or(TEXT),
-            "current_schemas" => array::of(TEXT),
-            "count" | "sum" | "row_number" | "generate_series" => INT8,
-            "generate_subscripts" | "array_length" | "array_upper" | "length" | "pg_backend_pid" => INT4,
-            "pg_my_temp_schema" => OID,
-            "now" | "current_timestamp" => types::TIMESTAMPTZ,
-            _ if name.ends_with("_size") => INT8,
-            _ if ["bool_", "has_", "_is_"].iter().any(|part| name.contains(part)) => BOOL,
-            _ => TEXT,
+    pub fn check_call(&self, call: &Function) -> Checked<Oid> {
+        let (name, arguments) = (qualified(&call.name).1, arguments(call));
+        let list = match &call.args {
+            FunctionArguments::Subquery(query) if name == "array" => return check::array_of(self.check_column(query)?),
+            FunctionArguments::Subquery(_) => return Err(Problem::unsupported(call)),
+            FunctionArguments::List(list) => Some(list),
+            FunctionArguments::None => None,
+        };
+        let has_options = call.filter.is_some()
+            || list.is_some_and(|list| list.duplicate_treatment.is_some() || !list.clauses.is_empty());
+        let is_star = |argument: &FunctionArg| matches!(argument, FunctionArg::Unnamed(FunctionArgExpr::Wildcard));
+        let counts_rows = name == "count"
+            && list.is_some_and(|list| {
+                list.duplicate_treatment.is_none() && matches!(&list.args[..], [only] if is_star(only))
+            });
+        let is_odd = call.over.is_some()
+            || !call.within_group.is_empty()
+            || call.null_treatment.is_some()
+            || call.parameters != FunctionArguments::None
+            || (!counts_rows && list.is_some_and(|list| list.args.len() != arguments.len()))
+            || (has_options && !is_aggregate(&name));
+        if is_odd {
+            return Err(Problem::unsupported(call));
+        } else if !is_aggregate(&name) {
+            return self.check_function(&call.name, &arguments);
+        }
+
+        let (own, all) = (self.uses.columns.borrow().len(), self.local.notes.columns.get());
+        let oids = arguments.iter().map(|argument| self.check_plain(argument)).collect::<Checked<Vec<_>>>()?;
+        call.filter.iter().try_for_each(|filter| self.expect(filter, self.check_plain(filter)?, BOOL))?;
+        let is_distinct = list.is_some_and(|list| list.duplicate_treatment == Some(DuplicateTreatment::Distinct));
+        for clause in list.iter().flat_map(|list| &list.clauses) {
+            let FunctionArgumentClause::OrderBy(order) = clause else { return Err(Problem::unsupported(clause)) };
+            for key in order {
+                super::select::check_direction(key)?;
+                check::check_ordered(self.check_plain(&key.expr)?)?;
+                if is_distinct && !arguments.contains(&&key.expr) {
+                    return Err(Problem::new("42P10", "with DISTINCT, an aggregate is ordered by its arguments"));
+                }
+            }
+        }
+        oids.iter().filter(|_| is_distinct).try_for_each(|&oid| check::check_ordered(oid))?;
+        // If it names only the columns of an outer query, PostgreSQL totals that query's rows.
+        if self.uses.columns.borrow().len() == own && self.local.notes.columns.get() > all {
+            return Err(check::misplaced("an aggregate of an outer query's columns"));
+        }
+        self.uses.columns.borrow_mut().truncate(own);
+        self.uses.aggregates.update(|count| count + 1);
+        let expect = |wanted| {
+            arguments.iter().zip(&oids).try_for_each(|(expr, &oid)| self.expect(expr, oid, wanted)).and(Ok(wanted))
+        };
+        match (&*name, &oids[..]) {
+            ("count", _) if counts_rows || oids.len() == 1 => Ok(INT8),
+            ("sum", [INT2 | INT4]) => Ok(INT8),
+            ("sum", [INT8]) => Ok(NUMERIC),
+            ("sum", [ANY]) => Ok(ANY),
+            ("min" | "max", &[oid]) if oid == types::UNKNOWN || check::is_text(oid) => Ok(TEXT),
+            ("min" | "max", &[oid]) if ![BOOL, types::BYTEA, OBJECT].contains(&oid) => {
+                check::check_ordered(oid).and(Ok(oid))
+            }
+            ("bool_and" | "bool_or", [_]) => expect(BOOL),
+            ("array_agg", &[oid]) => check::array_of(oid),
+            ("string_agg", [_, _]) => expect(TEXT),
+            _ => Err(no_function(&name)),
         }
     }
+
+    /// The type of a function that is no aggregate, or of each row that it gives.
+    pub fn check_function(&self, written: &ast::ObjectName, arguments: &[&Expr]) -> Checked<Oid> {
+        let ((schema, name), sets) = (qualified(written), self.uses.sets.get());
+        if schema.is_some_and(|schema| !["pg_catalog", "information_schema"].contains(&&*schema)) || is_aggregate(&name)
+        {
+            return Err(no_function(&name));
+        }
+        let oid = if name == "coalesce" && !arguments.is_empty() {
+            self.check_alike(arguments.iter().copied())?
+        } else {
+            self.check_signature(&name, arguments)?
+        };
+        let is_set = is_set(&name);
+        if self.uses.sets.get() > sets && (is_set || name == "coalesce") {
+            return Err(check::misplaced("a function that gives rows"));
+        }
+        self.uses.sets.update(|count| count + usize::from(is_set));
+        Ok(oid)
+    }
+
+    fn check_signature(&self, name: &str, arguments: &[&Expr]) -> Checked<Oid> {
+        let oids = arguments.iter().map(|argument| self.check(argument)).collect::<Checked<Vec<_>>>()?;
+        let expect_from = |first: usize, wanted| {
+            arguments.iter().zip(&oids).skip(first).try_for_each(|(expr, &oid)| self.expect(expr, oid, wanted))
+        };
+        match (name, &oids[..]) {
+            ("nullif", &[left, right]) => {
+                self.compare((arguments[0], left), (arguments[1], right))?;
+                let oid = if left == types::UNKNOWN { right } else { left };
+                return Ok(if [types::UNKNOWN, types::VARCHAR].contains(&oid) { TEXT } else { oid });
+            }
+            ("unnest", &[array]) => return check::element(array),
+            ("generate_series", [_, _]) if let oid @ (INT4 | INT8 | ANY) = check::shared(&oids)? => {
+                return expect_from(0, if oid == ANY { INT8 } else { oid }).and(Ok(oid));
+            }
+            ("generate_subscripts" | "array_length" | "array_upper", &[array, _]) => {
+                check::element(array).and_then(|_| expect_from(1, INT4))?;
+            }
+            ("array_to_string", &[array, _]) => check::element(array).and_then(|_| expect_from(1, TEXT))?,
+            ("lower" | "upper" | "length" | "quote_ident", [_]) | ("replace", [_, _, _]) => expect_from(0, TEXT)?,
+            ("current_schemas", [_]) => expect_from(0, BOOL)?,
+            ("concat", [_, ..]) => {}
+            _ if OF_VALUES.split(' ').any(|known| known == name) => return Err(no_function(name)),
+            _ => {}
+        }
+        Ok(result_of(name).unwrap_or_else(|| self.local.notes.put_off(no_function(name))))
+    }
+}
+
+/// The functions whose arguments are checked. Those of the others only name things in the catalogues.
+const OF_VALUES: &str = "coalesce nullif unnest generate_series generate_subscripts array_length array_upper \
+    array_to_string lower upper length quote_ident replace current_schemas concat";
+
+/// `None` if the function is not known, or its type depends on its arguments.
+fn result_of(name: &str) -> Option<Oid> {
+    Some(match name {
+        "current_schema" | "current_database" | "current_catalog" | "current_user" | "current_role"
+        | "session_user" | "user" => check::NAME,
+        "current_schemas" => array::of(check::NAME),
+        "generate_subscripts" | "array_length" | "array_upper" | "length" | "pg_backend_pid" => INT4,
+        "pg_my_temp_schema" => OID,
+        "now" | "current_timestamp" => types::TIMESTAMPTZ,
+        "to_regclass" | "to_regtype" | "to_regnamespace" | "pg_partition_ancestors" => OBJECT,
+        "_pg_expandarray" => ANY,
+        "version"
+        | "current_setting"
+        | "concat"
+        | "format_type"
+        | "array_to_string"
+        | "quote_ident"
+        | "lower"
+        | "upper"
+        | "replace"
+        | "pg_get_userbyid"
+        | "pg_encoding_to_char"
+        | "pg_get_expr"
+        | "pg_get_constraintdef"
+        | "pg_get_indexdef" => TEXT,
+        "pg_is_in_recovery" | "pg_is_other_temp_schema" | "pg_relation_is_publishable" => BOOL,
+        _ if is_always_true(name) => BOOL,
+        _ if UNKNOWN.contains(&name) => {
+            if name.ends_with("_size") {
+                INT8
+            } else {
+                TEXT
+            }
+        }
+        _ => return None,
+    })
+}
+
+/// Every row is public.
+fn is_always_true(name: &str) -> bool {
+    (name.starts_with("pg_") && name.ends_with("_is_visible"))
+        || (name.starts_with("has_") && name.ends_with("_privilege"))
+        || name == "pg_has_role"
+}
+
+/// The function that a name stands for, if no column has it.
+pub fn without_brackets(written: &[Ident]) -> Option<String> {
+    let [word @ Ident { quote_style: None, .. }] = written else { return None };
+    Some(name(word))
+        .filter(|name| ["current_schema", "current_role", "current_catalog", "current_user"].contains(&&**name))
+}
+
+pub fn is_set(name: &str) -> bool {
+    SETS.contains(&name)
+}
+
+pub fn is_aggregate(name: &str) -> bool {
+    AGGREGATES.contains(&name) || OTHER_AGGREGATES.split(' ').any(|start| name.starts_with(start))
+}
+
+fn no_function(name: &str) -> Problem {
+    Problem::new("42883", format!("the proxy has no function `{name:.63}` that takes this"))
 }
 
 pub fn arguments(call: &Function) -> Vec<&Expr> {
@@ -190,18 +382,4 @@ pub fn unnamed(arguments: &[FunctionArg]) -> Vec<&Expr> {
         if let FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) = argument { Some(expr) } else { None }
     });
     exprs.collect()
-}
-
-pub fn has_aggregate(expr: &Expr) -> bool {
-    match expr {
-        Expr::Function(call) => {
-            AGGREGATES.contains(&&*qualified(&call.name).1) || arguments(call).into_iter().any(has_aggregate)
-        }
-        Expr::Nested(expr) | Expr::Cast { expr, .. } | Expr::UnaryOp { expr, .. } => has_aggregate(expr),
-        Expr::BinaryOp { left, right, .. } => has_aggregate(left) || has_aggregate(right),
-        Expr::Case { conditions, .. } => {
-            conditions.iter().any(|branch| has_aggregate(&branch.condition) || has_aggregate(&branch.result))
-        }
-        _ => false,
-    }
 }

@@ -2,6 +2,7 @@
 
 use super::value::Value;
 use crate::{proxy::types, sql::spell};
+use std::{collections::HashSet, sync::LazyLock};
 use troth_model::{Catalogue, Column, ColumnId, RuleKind, Table, Type};
 use troth_sql::Kind;
 
@@ -12,6 +13,22 @@ pub const PUBLIC: i64 = 2200;
 const FIRST_OID: i64 = 16_384;
 /// PostgreSQL adds the length of a header to that of a VARCHAR.
 const HEADER_BYTES: i64 = 4;
+
+/// Those that PostgreSQL puts in quotes when it writes them as names.
+const KEYWORDS: &str = "\
+    all analyse analyze and any array as asc asymmetric authorization between bigint binary bit boolean both case \
+    cast char character check coalesce collate collation column concurrently constraint create cross current_catalog \
+    current_date current_role current_schema current_time current_timestamp current_user dec decimal default \
+    deferrable desc distinct do else end except exists extract false fetch float for foreign freeze from full grant \
+    greatest group grouping having ilike in initially inner inout int integer intersect interval into is isnull join \
+    lateral leading least left like limit localtime localtimestamp national natural nchar none normalize not notnull \
+    null nullif numeric offset on only or order out outer overlaps overlay placing position precision primary real \
+    references returning right row select session_user setof similar smallint some substring symmetric table \
+    tablesample then time timestamp to trailing treat trim true union unique user using values varchar variadic \
+    verbose when where window with xmlattributes xmlconcat xmlelement xmlexists xmlforest xmlnamespaces xmlparse \
+    xmlpi xmlroot xmlserialize xmltable";
+
+static QUOTED: LazyLock<HashSet<&str>> = LazyLock::new(|| KEYWORDS.split(' ').collect());
 
 #[derive(Default)]
 pub struct Objects<'a> {
@@ -162,7 +179,9 @@ impl<'a> Objects<'a> {
                 tables.chain(self.indexes.iter().map(|index| (index.oid, quoted(index.name)))).chain(own).collect()
             }
             "regtype" => {
-                let own = types::BUILT_IN.iter().map(|known| (known.oid.into(), known.spelling.into()));
+                let own = types::BUILT_IN.iter().flat_map(|known| {
+                    [(known.oid.into(), known.spelling.into()), (known.array.into(), format!("{}[]", known.spelling))]
+                });
                 own.chain(self.enumerations.iter().map(|(oid, name, _)| (*oid, quoted(name)))).collect()
             }
             _ => SCHEMAS.map(|(oid, name)| (oid, name.into())).into(),
@@ -211,7 +230,8 @@ pub fn numbers(columns: &[ColumnId]) -> Vec<i64> {
 
 pub fn quoted(name: &str) -> String {
     let is_plain = name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'))
-        && !name.starts_with(char::is_numeric);
+        && name.starts_with(|first: char| !first.is_numeric())
+        && !QUOTED.contains(name);
     if is_plain { name.into() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
 }
 

@@ -1,7 +1,9 @@
 //! The rest of a query: its list, groups, order, limit and unions.
 
 use super::{
-    Scope, functions, join, name, qualified,
+    Scope,
+    check::{self, Uses},
+    functions, name, qualified,
     value::{Table, Value},
 };
 use crate::proxy::{
@@ -11,13 +13,14 @@ use crate::proxy::{
 use sqlparser::ast::{
     AccessExpr, DataType, Distinct, Expr, GroupByExpr, Ident, LimitClause, OrderByExpr, OrderByKind, OrderBySort,
     Query, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr, SetOperator, SetQuantifier, TypedString,
-    WindowType,
+    Values, WildcardAdditionalOptions, WindowSpec, WindowType,
 };
 use std::{
     borrow::Cow,
-    cell::Cell,
+    cell::{Cell, RefCell},
     cmp::Ordering,
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, HashMap},
+    ptr,
     rc::Rc,
 };
 
@@ -28,32 +31,56 @@ const UNNAMED: &str = "?column?";
 
 type Rows = Vec<Vec<Option<usize>>>;
 
+/// What the sketch found of each SELECT and VALUES, by its address: its columns, and whether it has an aggregate.
+pub type Shapes = RefCell<HashMap<*const SetExpr, (Vec<Field>, bool)>>;
+
 impl Scope<'_> {
     pub fn query(&self, query: &Query) -> Checked<Table> {
+        let is_odd = query.with.as_ref().is_some_and(|with| with.recursive)
+            || !query.locks.is_empty()
+            || query.for_clause.is_some()
+            || query.settings.is_some()
+            || query.format_clause.is_some()
+            || !query.pipe_operators.is_empty();
         let mut named = self.named.to_vec();
+        self.local.charge(named.len())?;
         for each in query.with.iter().flat_map(|with| &with.cte_tables) {
+            if named[self.named.len()..].iter().any(|(known, _)| *known == name(&each.alias.name)) {
+                return Err(Problem::new("42712", "WITH gives one name to two queries"));
+            }
             let table = Rc::new(Scope { named: &named, ..*self }.query(&each.query)?);
-            named.push((name(&each.alias.name), join::renamed(table, &each.alias)));
+            named.push((name(&each.alias.name), self.renamed(table, &each.alias)?));
         }
         let order = match query.order_by.as_ref().map(|order| &order.kind) {
             Some(OrderByKind::Expressions(order)) => &order[..],
-            _ => &[],
+            Some(_) => return Err(Problem::unsupported("this ORDER BY")),
+            None => &[],
         };
-        let mut table = Scope { named: &named, ..*self }.body(&query.body, order)?;
+        order.iter().try_for_each(check_direction)?;
+        let scope = Scope { named: &named, ..*self };
+        let mut table = scope.body(&query.body, order)?;
+        if is_odd {
+            return Err(Problem::unsupported("RECURSIVE, FOR UPDATE or the like"));
+        }
+        table.fields.iter_mut().filter(|field| field.oid == types::UNKNOWN).for_each(|field| field.oid = types::TEXT);
         let (limit, offset) = match (&query.limit_clause, &query.fetch) {
             (None, None) => (None, None),
-            (Some(LimitClause::LimitOffset { limit, offset, .. }), None) => {
+            (Some(LimitClause::LimitOffset { limit, offset, limit_by }), None) if limit_by.is_empty() => {
                 (limit.as_ref(), offset.as_ref().map(|offset| &offset.value))
             }
             _ => return Err(Problem::unsupported("FETCH FIRST").hint("use LIMIT")),
         };
         let count = |expr: Option<&Expr>| -> Checked<Option<usize>> {
-            Ok(expr
-                .filter(|_| !self.is_sketch)
-                .map(|expr| self.value(expr)?.int())
-                .transpose()?
-                .flatten()
-                .map(|n| n.max(0) as usize))
+            let Some(expr) = expr else { return Ok(None) };
+            if self.is_sketch {
+                let columns = self.local.notes.columns.get();
+                scope.expect(expr, scope.check_plain(expr)?, types::INT8)?;
+                // The query's own columns are out of sight here, so a name would be taken for an outer query's.
+                let is_constant = self.local.notes.columns.get() == columns;
+                return if is_constant { Ok(None) } else { Err(Problem::unsupported("columns in LIMIT or OFFSET")) };
+            }
+            let count = scope.value(expr)?.int()?.map(usize::try_from).transpose();
+            count.map_err(|_| Problem::new("2201W", "LIMIT and OFFSET cannot be negative"))
         };
         table.rows = table
             .rows
@@ -66,57 +93,189 @@ impl Scope<'_> {
 
     fn body(&self, body: &SetExpr, order: &[OrderByExpr]) -> Checked<Table> {
         let mut table = match body {
-            SetExpr::Select(select) => return self.select(select, order),
+            SetExpr::Select(select) => return self.select(body, select, order),
             SetExpr::Query(query) => self.query(query)?,
             SetExpr::SetOperation { left, op: SetOperator::Union, set_quantifier, right } => {
-                let (mut left, right) = (self.body(left, &[])?, self.body(right, &[])?);
-                left.rows.extend(right.rows);
-                if *set_quantifier != SetQuantifier::All {
-                    left.rows = BTreeSet::from_iter(left.rows).into_iter().collect();
-                }
-                left
+                let is_distinct = match set_quantifier {
+                    SetQuantifier::All => false,
+                    SetQuantifier::Distinct | SetQuantifier::None => true,
+                    other => return Err(Problem::unsupported(other)),
+                };
+                self.union([self.body(left, &[])?, self.body(right, &[])?], is_distinct)?
             }
-            SetExpr::Values(values) => {
-                let first = values.rows.iter().take(1).flat_map(|row| &row.content).zip(1..);
-                let fields =
-                    first.map(|(expr, n)| Field { name: format!("column{n}"), oid: self.type_of(expr) }).collect();
-                let rows = values.rows.iter().filter(|_| !self.is_sketch).map(|row| self.values(&row.content));
-                Table { fields, rows: rows.collect::<Checked<_>>()?, is_vacant: false }
-            }
+            SetExpr::Values(values) => self.listed(body, values)?,
             // Such as INSERT. Whatever is wrong with it is for `troth_sql` to say.
             _ => return Err(Problem::new(super::tables::NOT_OURS, "the proxy does not support this kind of query")),
         };
-        if table.rows.iter().any(|row| row.len() != table.fields.len()) {
-            return Err(Problem::new("42601", "every row must have as many columns as the first"));
+        let mut places = Vec::new();
+        for key in order {
+            let n = place(&key.expr, &table.fields)?.ok_or_else(|| Problem::unsupported(format!("ORDER BY {key}")))?;
+            check::check_ordered(table.fields[n].oid)?;
+            self.local.charge(table.rows.iter().map(|row| row[n].size()).sum())?;
+            places.push(n);
         }
-        let places = order
-            .iter()
-            .map(|key| place(&key.expr, &table.fields).ok_or_else(|| Problem::unsupported(format!("ORDER BY {key}"))));
-        let places = places.collect::<Checked<Vec<_>>>()?;
         let keyed = table.rows.into_iter().map(|row| (places.iter().map(|&n| row[n].clone()).collect(), row));
         table.rows = sorted(keyed.collect(), order);
         Ok(table)
     }
 
-    fn select(&self, select: &Select, order: &[OrderByExpr]) -> Checked<Table> {
+    fn union(&self, sides: [Table; 2], is_distinct: bool) -> Checked<Table> {
+        if sides[0].fields.len() != sides[1].fields.len() {
+            return Err(uneven());
+        }
+        let mut table = Table { fields: sides[0].fields.clone(), ..Table::default() };
+        for (field, other) in table.fields.iter_mut().zip(&sides[1].fields) {
+            field.oid = check::shared(&[field.oid, other.oid])?;
+            if is_distinct {
+                check::check_ordered(field.oid)?;
+            }
+        }
+        for Table { fields, rows, .. } in sides {
+            self.local.charge(fields.len() * (1 + rows.len()))?;
+            for row in rows {
+                let values = row.into_iter().zip(&fields).zip(&table.fields).map(|((value, from), to)| {
+                    if from.oid == to.oid || to.oid == check::ANY { Ok(value) } else { value.cast(to.oid) }
+                });
+                table.rows.push(values.collect::<Checked<_>>()?);
+            }
+        }
+        if is_distinct {
+            table.rows = BTreeSet::from_iter(table.rows).into_iter().collect();
+        }
+        Ok(table)
+    }
+
+    /// VALUES.
+    fn listed(&self, body: &SetExpr, values: &Values) -> Checked<Table> {
+        if !self.is_sketch {
+            let rows = values.rows.iter().map(|row| self.values(&row.content)).collect::<Checked<_>>()?;
+            return Ok(Table { fields: self.shape(body)?.0, rows, is_vacant: false });
+        }
+        let width = values.rows.first().map_or(0, |row| row.content.len());
+        if width == 0 || values.rows.iter().any(|row| row.content.len() != width) {
+            return Err(uneven());
+        }
+        let uses = &Uses::default();
+        let scope = Scope { sources: &[], uses, row: &[], outer: Some(self), ..*self };
+        let fields = (0..width).map(|n| {
+            let oid = scope.check_alike(values.rows.iter().map(|row| &row.content[n]))?;
+            Ok(Field { name: format!("column{}", n + 1), oid })
+        });
+        let fields = fields.collect::<Checked<Vec<_>>>()?;
+        if uses.aggregates.get() + uses.sets.get() > 0 {
+            return Err(check::misplaced("an aggregate, or a function that gives rows,"));
+        }
+        Ok(self.sketched(body, fields, false))
+    }
+
+    fn sketched(&self, body: &SetExpr, fields: Vec<Field>, is_totalled: bool) -> Table {
+        self.local.shapes.borrow_mut().insert(body, (fields.clone(), is_totalled));
+        Table { fields, ..Table::default() }
+    }
+
+    fn shape(&self, body: &SetExpr) -> Checked<(Vec<Field>, bool)> {
+        let shape = self.local.shapes.borrow().get(&ptr::from_ref(body)).cloned();
+        shape.ok_or_else(|| Problem::unsupported("this subquery"))
+    }
+
+    /// Gives `fields` their types, and returns whether the query has an aggregate.
+    fn check_select(
+        &self,
+        select: &Select,
+        fields: &mut [Field],
+        outputs: &[Cow<Expr>],
+        keys: &[&Expr],
+        order: &[OrderByExpr],
+    ) -> Checked<bool> {
+        let uses = &Uses::default();
+        let scope = Scope { uses, ..*self };
+        select.selection.iter().try_for_each(|filter| scope.expect(filter, scope.check_plain(filter)?, types::BOOL))?;
+        keys.iter().try_for_each(|key| check::check_ordered(scope.check_plain(key)?))?;
+        let grouped = Vec::from_iter(keys.iter().filter_map(|key| self.own_column(key)));
+
+        let uses = &Uses { keys, ..Uses::default() };
+        let scope = Scope { uses, ..*self };
+        let is_distinct = select.distinct == Some(Distinct::Distinct);
+        for (field, output) in fields.iter_mut().zip(outputs) {
+            field.oid = match numbering(output) {
+                // Rows are numbered before HAVING has dropped any.
+                Some(window) if select.having.is_none() => {
+                    window.order_by.iter().try_for_each(check_direction)?;
+                    let mut keys = window.partition_by.iter().chain(window.order_by.iter().map(|key| &key.expr));
+                    keys.try_for_each(|key| check::check_ordered(scope.check_plain(key)?)).and(Ok(types::INT8))?
+                }
+                _ => scope.check(output)?,
+            };
+            if is_distinct {
+                check::check_ordered(field.oid)?;
+            }
+            // A UNION may still give quoted text another type, unless it has been compared as text.
+            if field.oid == types::UNKNOWN && (is_distinct || !keys.is_empty()) {
+                field.oid = types::TEXT;
+            }
+        }
+        let sets = uses.sets.get();
+        select.having.iter().try_for_each(|having| scope.expect(having, scope.check(having)?, types::BOOL))?;
+        for OrderByExpr { expr, .. } in order {
+            let is_output = |output: &Cow<Expr>| {
+                **output == *expr || self.own_column(output).is_some_and(|column| Some(column) == self.own_column(expr))
+            };
+            check::check_ordered(match place(expr, fields)? {
+                Some(n) => fields[n].oid,
+                None if is_distinct && !outputs.iter().any(is_output) => {
+                    return Err(Problem::new("42P10", "with DISTINCT, rows are ordered by what is selected"));
+                }
+                None => scope.check(expr)?,
+            })?;
+        }
+        if uses.sets.get() > sets {
+            return Err(check::misplaced("a function that gives rows"));
+        }
+        let is_totalled = select.having.is_some() || uses.aggregates.get() > 0;
+        if uses.columns.borrow().iter().any(|column| !grouped.contains(column)) {
+            let loose = Problem::new("42803", "a column must be in GROUP BY, or inside an aggregate");
+            // PostgreSQL allows it if the key of the column's catalogue is grouped by.
+            if !keys.is_empty() {
+                self.local.notes.put_off(loose);
+            } else if is_totalled {
+                return Err(loose);
+            }
+        }
+        Ok(is_totalled)
+    }
+
+    /// The source and the place of the column that `expr` is, if it is one of this SELECT's own.
+    fn own_column(&self, expr: &Expr) -> Option<(usize, usize)> {
+        let written = match expr {
+            Expr::Identifier(ident) => std::slice::from_ref(ident),
+            Expr::CompoundIdentifier(parts) => parts,
+            Expr::Nested(inner) => return self.own_column(inner),
+            _ => return None,
+        };
+        Scope { outer: None, ..*self }.column(written).ok().map(|column| column.place)
+    }
+
+    fn select(&self, body: &SetExpr, select: &Select, order: &[OrderByExpr]) -> Checked<Table> {
         let sources = self.sources_of(&select.from)?;
         let scope = Scope { sources: &sources, row: &[], group: None, expansion: None, outer: Some(self), ..*self };
-        let (fields, outputs) = scope.outputs(&select.projection)?;
-        if select.into.is_some() || matches!(select.distinct, Some(Distinct::On(_))) {
-            return Err(Problem::unsupported("INTO or DISTINCT ON"));
-        } else if self.is_sketch {
-            return Ok(Table { fields, ..Table::default() });
-        }
-        let resolve = |expr| place(expr, &fields).map_or(expr, |n| &*outputs[n]);
-        let GroupByExpr::Expressions(keys, _) = &select.group_by else {
-            return Err(Problem::unsupported(&select.group_by));
+        let (mut fields, outputs) = scope.outputs(&select.projection)?;
+        let keys = match &select.group_by {
+            GroupByExpr::Expressions(keys, modifiers) if modifiers.is_empty() && is_plain(select) => keys,
+            _ => return Err(Problem::unsupported("INTO, DISTINCT ON, WINDOW or the like")),
         };
-        let is_totalled = select.having.is_some() || outputs.iter().any(|output| functions::has_aggregate(output));
-        let groups = scope.groups(
-            scope.join(select.selection.as_ref())?,
-            &Vec::from_iter(keys.iter().map(resolve)),
-            is_totalled,
-        )?;
+        // Unlike in ORDER BY, a name means a column of the tables before it means one of the select list.
+        let keys = keys.iter().map(|key| match scope.own_column(key) {
+            Some(_) => Ok(key),
+            None => Ok(place(key, &fields)?.map_or(key, |n| &*outputs[n])),
+        });
+        let keys = keys.collect::<Checked<Vec<_>>>()?;
+        if self.is_sketch {
+            let is_totalled = scope.check_select(select, &mut fields, &outputs, &keys, order)?;
+            return Ok(self.sketched(body, fields, is_totalled));
+        }
+        let (fields, is_totalled) = self.shape(body)?;
+        let places = order.iter().map(|key| place(&key.expr, &fields)).collect::<Checked<Vec<_>>>()?;
+        let groups = scope.groups(scope.join(select.selection.as_ref())?, &keys, is_totalled)?;
         let numbers = outputs.iter().map(|output| scope.row_numbers(output, &groups)).collect::<Checked<Vec<_>>>()?;
 
         let (mut rows, mut seen, blank) = (Vec::new(), BTreeSet::new(), vec![None; sources.len()]);
@@ -141,8 +300,9 @@ impl Scope<'_> {
                     break;
                 }
                 if select.distinct != Some(Distinct::Distinct) || seen.insert(row.clone()) {
-                    let keys = order.iter().map(|key| {
-                        place(&key.expr, &fields).map_or_else(|| scope.value(&key.expr), |n| Ok(row[n].clone()))
+                    let keys = order.iter().zip(&places).map(|(key, place)| match *place {
+                        Some(n) => self.local.charge(row[n].size()).map(|()| row[n].clone()),
+                        None => scope.value(&key.expr),
                     });
                     rows.push((keys.collect::<Checked<_>>()?, row));
                 }
@@ -154,6 +314,7 @@ impl Scope<'_> {
         Ok(Table { rows: sorted(rows, order), fields, is_vacant: false })
     }
 
+    /// The fields have no types yet.
     fn outputs<'q>(&self, items: &'q [SelectItem]) -> Checked<(Vec<Field>, Vec<Cow<'q, Expr>>)> {
         let mut outputs = Vec::new();
         let all_of = |table: Option<String>| {
@@ -166,12 +327,24 @@ impl Scope<'_> {
                 source.table.fields.iter().map(move |field| (field.name.clone(), Cow::Owned(column(&field.name))))
             })
         };
+        let is_bare = |options: &WildcardAdditionalOptions| options.to_string().is_empty();
         for item in items {
             match item {
                 SelectItem::UnnamedExpr(expr) => outputs.push((heading(expr), Cow::Borrowed(expr))),
-                SelectItem::ExprWithAlias { expr, alias } => outputs.push((name(alias), Cow::Borrowed(expr))),
-                SelectItem::Wildcard(_) => outputs.extend(all_of(None)),
-                SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), _) => {
+                SelectItem::ExprWithAlias { expr, alias } if alias.quote_style != Some('\'') => {
+                    outputs.push((name(alias), Cow::Borrowed(expr)));
+                }
+                // PostgreSQL would put the column of a USING first, and only once.
+                SelectItem::Wildcard(options)
+                    if is_bare(options)
+                        && !self.sources.is_empty()
+                        && self.sources.iter().all(|source| source.merged.is_none()) =>
+                {
+                    outputs.extend(all_of(None).take(FIELDS_MAX + 1));
+                }
+                SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), options)
+                    if is_bare(options) && self.sources.iter().any(|source| source.name == qualified(table).1) =>
+                {
                     outputs.extend(all_of(Some(qualified(table).1)))
                 }
                 _ => return Err(Problem::unsupported(item)),
@@ -180,8 +353,8 @@ impl Scope<'_> {
                 return Err(Problem::new("54011", format!("a query gives at most {FIELDS_MAX} columns")));
             }
         }
-        self.local.charge(outputs.len())?;
-        Ok(outputs.into_iter().map(|(name, expr)| (Field { name, oid: self.type_of(&expr) }, expr)).unzip())
+        self.local.charge(4 * outputs.len())?;
+        Ok(outputs.into_iter().map(|(name, expr)| (Field { name, oid: check::ANY }, expr)).unzip())
     }
 
     /// Without keys or totals, each row is a group by itself.
@@ -198,10 +371,8 @@ impl Scope<'_> {
 
     /// One for each group, if the output is `row_number() OVER (...)`.
     fn row_numbers(&self, output: &Expr, groups: &[Rows]) -> Checked<Option<Vec<usize>>> {
-        let Expr::Function(call) = output else { return Ok(None) };
-        let (Some(WindowType::WindowSpec(window)), "row_number") = (&call.over, &*qualified(&call.name).1) else {
-            return Ok(None);
-        };
+        let Some(window) = numbering(output) else { return Ok(None) };
+        self.local.charge(groups.len())?;
         let (mut keyed, mut counts, mut numbers) = (Vec::new(), BTreeMap::new(), vec![1; groups.len()]);
         for (n, row) in groups.iter().filter_map(|group| group.first()).enumerate() {
             let scope = Scope { row, ..*self };
@@ -231,18 +402,63 @@ pub fn sorted<T>(mut keyed: Vec<(Vec<Value>, T)>, order: &[OrderByExpr]) -> Vec<
 }
 
 /// The output that `expr` means, if it is a number or a name from the select list.
-fn place(expr: &Expr, fields: &[Field]) -> Option<usize> {
+fn place(expr: &Expr, fields: &[Field]) -> Checked<Option<usize>> {
     match expr {
-        Expr::Value(number) => number.to_string().parse::<usize>().ok()?.checked_sub(1).filter(|&n| n < fields.len()),
-        Expr::Identifier(ident) => fields.iter().position(|field| field.name == name(ident)),
-        _ => None,
+        Expr::Nested(inner) => place(inner, fields),
+        Expr::Identifier(ident) => {
+            let mut found = fields.iter().enumerate().filter(|(_, field)| field.name == name(ident)).map(|(n, _)| n);
+            match (found.next(), found.next()) {
+                (only, None) => Ok(only),
+                _ => Err(Problem::new("42702", format!("`{}` is ambiguous", ident.value))),
+            }
+        }
+        _ if check::signed_number(expr).is_some() || matches!(expr, Expr::Value(_)) => {
+            let n = check::signed_number(expr).and_then(|n| usize::try_from(n).ok()?.checked_sub(1));
+            let wrong = || Problem::new("42P10", "a constant here must be the number of a selected column");
+            n.filter(|&n| n < fields.len()).map(Some).ok_or_else(wrong)
+        }
+        _ => Ok(None),
     }
+}
+
+/// The window of `row_number() OVER (...)`.
+fn numbering(output: &Expr) -> Option<&WindowSpec> {
+    let Expr::Function(call) = output else { return None };
+    let Some(WindowType::WindowSpec(window)) = &call.over else { return None };
+    let is_plain = window.window_name.is_none() && call.filter.is_none() && functions::arguments(call).is_empty();
+    (is_plain && qualified(&call.name).1 == "row_number").then_some(window)
+}
+
+/// Whether it has none of the clauses that the interpreter would pass over, most of which are other databases'.
+fn is_plain(select: &Select) -> bool {
+    !matches!(select.distinct, Some(Distinct::On(_)))
+        && select.into.is_none()
+        && select.top.is_none()
+        && select.exclude.is_none()
+        && select.prewhere.is_none()
+        && select.qualify.is_none()
+        && select.lateral_views.is_empty()
+        && select.connect_by.is_empty()
+        && select.cluster_by.is_empty()
+        && select.distribute_by.is_empty()
+        && select.sort_by.is_empty()
+        && select.named_window.is_empty()
+}
+
+pub fn check_direction(key: &OrderByExpr) -> Checked<()> {
+    if matches!(key.options.sort, Some(OrderBySort::Using(_))) { Err(Problem::unsupported(key)) } else { Ok(()) }
+}
+
+fn uneven() -> Problem {
+    Problem::new("42601", "every row must have as many columns as the first")
 }
 
 fn heading(expr: &Expr) -> String {
     inner_name(expr).unwrap_or_else(|| match expr {
         Expr::Cast { data_type, .. } | Expr::TypedString(TypedString { data_type, .. }) => type_heading(data_type),
-        Expr::Nested(inner) | Expr::Collate { expr: inner, .. } => heading(inner),
+        Expr::Nested(inner) | Expr::Collate { expr: inner, .. } | Expr::CompoundFieldAccess { root: inner, .. } => {
+            heading(inner)
+        }
         Expr::Case { .. } => "case".into(),
         _ => UNNAMED.into(),
     })
@@ -253,9 +469,17 @@ fn inner_name(expr: &Expr) -> Option<String> {
     match expr {
         Expr::Identifier(ident) => Some(name(ident)),
         Expr::CompoundIdentifier(parts) => parts.last().map(name),
-        Expr::CompoundFieldAccess { access_chain, .. } if let Some(AccessExpr::Dot(last)) = access_chain.last() => {
-            inner_name(last)
+        Expr::CompoundFieldAccess { root, access_chain } => {
+            let last = access_chain
+                .iter()
+                .rev()
+                .find_map(|access| if let AccessExpr::Dot(field) = access { Some(field) } else { None });
+            inner_name(last.unwrap_or(root))
         }
+        Expr::Array(_) => Some("array".into()),
+        Expr::Exists { negated: false, .. } => Some("exists".into()),
+        Expr::Trim { .. } => Some("btrim".into()),
+        Expr::Subquery(query) => first_heading(&query.body),
         Expr::Function(call) => Some(qualified(&call.name).1),
         Expr::Nested(inner)
         | Expr::Cast { expr: inner, .. }
@@ -265,8 +489,21 @@ fn inner_name(expr: &Expr) -> Option<String> {
     }
 }
 
+fn first_heading(body: &SetExpr) -> Option<String> {
+    match body {
+        SetExpr::Select(select) => match select.projection.first()? {
+            SelectItem::UnnamedExpr(expr) => Some(heading(expr)),
+            SelectItem::ExprWithAlias { alias, .. } => Some(name(alias)),
+            _ => None,
+        },
+        SetExpr::Query(query) => first_heading(&query.body),
+        SetExpr::SetOperation { left, .. } => first_heading(left),
+        _ => Some("column1".into()),
+    }
+}
+
 fn type_heading(kind: &DataType) -> String {
-    match (kind, types::named(&kind.to_string()).and_then(types::find)) {
+    match (kind, types::named(kind.to_string().trim_end_matches("[]")).and_then(types::find)) {
         (_, Some(known)) => known.name.into(),
         (DataType::Custom(name, _), None) => qualified(name).1,
         _ => UNNAMED.into(),

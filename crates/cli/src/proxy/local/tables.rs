@@ -58,7 +58,8 @@ impl Local<'_> {
         for column in &layout[1..] {
             let (column, constant) =
                 column.split_once('=').map_or((*column, None), |(column, text)| (column, Some(text)));
-            let (name, oid) = column.split_once(':').map_or((column, None), |(name, kind)| (name, types::named(kind)));
+            let named = |kind| types::named(kind).or((kind == "int2vector").then_some(super::check::VECTOR));
+            let (name, oid) = column.split_once(':').map_or((column, None), |(name, kind)| (name, named(kind)));
             fields.push(Field { name: name.into(), oid: oid.unwrap_or(types::TEXT) });
             constants.push(Value::from(constant.map(|text| text.replace('+', " "))).cast(oid.unwrap_or(types::TEXT))?);
         }

@@ -74,9 +74,16 @@ impl Value {
     }
 
     pub fn cast(self, oid: Oid) -> Checked<Self> {
-        Ok(match (self, types::kind_of(oid)) {
+        let value = match (self, types::kind_of(oid)) {
             (Self::Null, _) => Self::Null,
-            (Self::Object(n, _), Some(Kind::Of(kind))) if kind.is_integer() => Self::Int(n),
+            (object @ Self::Object(..), _) if oid == super::check::OBJECT => object,
+            (_, _) if [super::check::OBJECT, super::check::VECTOR].contains(&oid) => {
+                return Err(Problem::unsupported("this conversion").hint("cast the value"));
+            }
+            (Self::Object(n, _), Some(Kind::Of(kind))) if kind.is_integer() => Self::Int(n).cast(oid)?,
+            (Self::Int(n), Some(Kind::Of(Type::Boolean))) => Self::Bool(n != 0),
+            // Its subscripts still count from 0.
+            (vector @ Self::Vector(_), _) if array::element(oid).is_some() => vector,
             (Self::Int(n), Some(Kind::Of(Type::Integer))) => Self::Int(n),
             (Self::Bool(truth), Some(Kind::Of(Type::Integer32))) => Self::Int(truth.into()),
             (Self::Bool(truth), Some(Kind::Of(Type::Boolean))) => Self::Bool(truth),
@@ -89,7 +96,15 @@ impl Value {
                 troth_model::Datum::Integer(n) if let Ok(n) = n.try_into() => Self::Int(n),
                 other => types::text(other).map(|text| types::without_zone(oid, text)).into(),
             },
-        })
+        };
+        // PostgreSQL would wrap or cut these.
+        match (&value, types::find(oid).map(|known| known.name)) {
+            (Self::Int(n), Some("oid")) if u32::try_from(*n).is_err() => {}
+            (Self::Text(text), Some("name")) if text.len() > super::NAME_BYTES_MAX => {}
+            (Self::Text(text), Some("char")) if text.len() > 1 => {}
+            _ => return Ok(value),
+        }
+        Err(Problem::new("22003", "a value is out of the range of its type"))
     }
 
     /// Text takes the type of what it meets. `None` is SQL's unknown.
@@ -100,7 +115,7 @@ impl Value {
                 self.int()?.cmp(&other.int()?)
             }
             (Self::Bool(_), _) | (_, Self::Bool(_)) => self.clone().truth()?.cmp(&other.clone().truth()?),
-            (Self::Array(_), Self::Text(_)) | (Self::Text(_), Self::Array(_)) => self.text().cmp(&other.text()),
+            (Self::Vector(_), _) | (_, Self::Vector(_)) => self.clone().items()?.cmp(&other.clone().items()?),
             _ => self.cmp(other),
         }))
     }
@@ -108,7 +123,7 @@ impl Value {
     /// Roughly, in steps.
     pub fn size(&self) -> usize {
         match self {
-            Self::Text(text) => 1 + text.len() / size_of::<Self>(),
+            Self::Text(text) | Self::Object(_, text) => 1 + text.len() / size_of::<Self>(),
             // As text, each array around another doubles its backslashes.
             Self::Array(items) => {
                 1 + items.iter().map(|item| item.size() << u8::from(matches!(item, Self::Array(_)))).sum::<usize>()

@@ -1,7 +1,7 @@
 //! Random statements get the same columns, types and printed values from `troth proxy` as from PostgreSQL.
 
 #[path = "../../../../lab/tests/agreement/postgres/oracle.rs"]
-mod oracle;
+pub mod oracle;
 
 use super::{KEY, Proxy};
 use crate::harness::Site;

@@ -19,6 +19,8 @@ mod server;
 mod wire;
 
 pub use counts::Counts;
+#[allow(unused_imports, reason = "only the tests of the proxy use it")]
+pub use dice::Dice;
 pub use server::Server;
 pub use wire::{Connection, oid};
 

@@ -1,0 +1,16 @@
+# Q12: the proxy's own interpreter disagreed with PostgreSQL
+
+**How it showed.** `SELECT 10.5 BETWEEN 9.5 AND 11.5, length('a')` gave false. A new comparison with PostgreSQL 15 found far more: of 6,000 random
+queries, 2,010 had other rows, names or types, or an answer where PostgreSQL has an error.
+
+**Cause.** The interpreter guessed types from values as it went. It held decimals as text, gave NULL for any unknown function of NULL, took the first of
+two columns with one name, and passed over clauses that it did not know.
+
+**Fix.** `local/check.rs` now types each query by PostgreSQL's rules before it runs, notes where values must be converted, and refuses what the interpreter
+cannot do exactly. Names, grouping, `UNION`, `USING`, `LIKE` and several functions were corrected. The parser's precedence is not PostgreSQL's, so
+a tree that PostgreSQL would not have built is refused. Tools write unknown functions against catalogues that are empty here, so in a query on the
+catalogues those are still refused only when a row reaches them.
+
+**Test.** `proxy::interpreter`, with a fixed seed. By hand, 35 commands of psql, JDBC's `DatabaseMetaData` and SQLAlchemy's reflection printed the same before and after.
+
+**Cost.** It refuses about one in six of the random queries that PostgreSQL answers, mostly for comparing decimals or computing with them or with dates.
