@@ -82,6 +82,7 @@ impl Prepared {
         use ErrorKind::*;
         let is_plain = declared.iter().all(|&oid| types::array::element(oid).is_none() && oid != types::OID);
         match Constants::describe(text, &declared_kinds(declared).ok().filter(|_| is_plain)?, catalogue) {
+            Ok(constants) if constants.headings.len() > types::FIELDS_MAX => Some(Err(types::too_many_fields())),
             Ok(constants) => {
                 let kinds = constants.parameters.iter().enumerate();
                 let parameters = kinds.map(|(n, kind)| types::declared(declared, n).unwrap_or(types::of_kind(kind)));

@@ -31,7 +31,7 @@ const SETS: [&str; 5] =
     ["unnest", "generate_subscripts", "_pg_expandarray", "generate_series", "pg_partition_ancestors"];
 
 /// Nothing has a comment, and sizes are not known without asking a server.
-const UNKNOWN: [&str; 11] = [
+const UNKNOWN: [&str; 10] = [
     "obj_description",
     "col_description",
     "shobj_description",
@@ -40,7 +40,6 @@ const UNKNOWN: [&str; 11] = [
     "pg_indexes_size",
     "pg_total_relation_size",
     "pg_database_size",
-    "pg_size_pretty",
     "pg_get_serial_sequence",
     "pg_advisory_unlock_all",
 ];
@@ -117,14 +116,20 @@ impl Scope<'_> {
             }
             ("concat", _) => values.iter().filter_map(Value::text).collect::<String>().into(),
             _ if UNKNOWN.contains(&name) => Value::Null,
-            ("format_type", [oid, modifier]) => objects.spell_type(oid.int()?, modifier.int()?).into(),
+            ("format_type", [Value::Null, _]) => Value::Null,
+            ("format_type", [oid, modifier]) if let Some(name) = objects.spell_type(oid.int()?, modifier.int()?) => {
+                name.into()
+            }
+            ("format_type", _) => return Err(no_function(name)),
             // Not every function gives NULL for NULL, so one that is not known gives nothing.
             _ if values.contains(&Value::Null) && result_of(name).is_some() => Value::Null,
             _ if is_always_true(name) => true.into(),
-            ("pg_get_userbyid", [_]) => super::tables::OWNER.into(),
-            ("pg_encoding_to_char", [_]) => "UTF8".into(),
+            ("pg_get_userbyid", [Value::Int(10)]) => super::tables::OWNER.into(),
+            ("pg_encoding_to_char", [Value::Int(6)]) => "UTF8".into(),
             ("pg_get_expr", [text, ..]) => text.clone(),
-            ("to_regclass" | "to_regtype" | "to_regnamespace", [object]) => objects.find(&name[3..], object).into(),
+            ("to_regclass" | "to_regtype" | "to_regnamespace", [object]) => {
+                objects.find(&name[3..], object).filter(|_| object.int().is_err()).into()
+            }
             ("pg_get_constraintdef", [oid, ..]) => objects.constraint_definition(oid.int()?).into(),
             ("pg_get_indexdef", [oid, rest @ ..]) => {
                 objects.index_definition(oid.int()?, rest.first().map_or(Ok(None), Value::int)?).into()
@@ -314,6 +319,7 @@ fn result_of(name: &str) -> Option<Oid> {
     Some(match name {
         "current_schema" | "current_database" | "current_catalog" | "current_user" | "current_role"
         | "session_user" | "user" => check::NAME,
+        "pg_get_userbyid" | "pg_encoding_to_char" => check::NAME,
         "current_schemas" => array::of(check::NAME),
         "generate_subscripts" | "array_length" | "array_upper" | "length" | "pg_backend_pid" => INT4,
         "pg_my_temp_schema" => OID,
@@ -329,8 +335,7 @@ fn result_of(name: &str) -> Option<Oid> {
         | "lower"
         | "upper"
         | "replace"
-        | "pg_get_userbyid"
-        | "pg_encoding_to_char"
+        | "pg_size_pretty"
         | "pg_get_expr"
         | "pg_get_constraintdef"
         | "pg_get_indexdef" => TEXT,

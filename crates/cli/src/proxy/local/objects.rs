@@ -161,13 +161,14 @@ impl<'a> Objects<'a> {
         }
     }
 
+    /// `None` for a type that is not known here, or a modifier that no column can have.
     pub fn spell_type(&self, oid: Option<i64>, modifier: Option<i64>) -> Option<String> {
         let name = self.find("regtype", &oid.into())?.text()?;
-        Some(
-            modifier
-                .filter(|&modifier| modifier > HEADER_BYTES)
-                .map_or(name.clone(), |modifier| format!("{name}({})", modifier - HEADER_BYTES)),
-        )
+        match modifier.unwrap_or(-1) {
+            ..0 => Some(name),
+            modifier => (oid == Some(types::VARCHAR.into()) && modifier > HEADER_BYTES)
+                .then(|| format!("{name}({})", modifier - HEADER_BYTES)),
+        }
     }
 
     /// The `regclass`, `regtype` or `regnamespace` with this name or OID.
@@ -194,7 +195,12 @@ impl<'a> Objects<'a> {
         known.retain(|(known, spelling)| {
             oid.map_or(spelling.trim_matches('"') == name.trim_matches('"'), |oid| oid == *known)
         });
-        known.pop().map(|(oid, name)| Value::Object(oid, name)).or(oid.map(|oid| Value::Object(oid, oid.to_string())))
+        // PostgreSQL shows an OID that is nothing's as a number. But it has many types that are not known here.
+        let unnamed = || match oid? {
+            0 => Some((0, "-".into())),
+            oid => (class != "regtype").then(|| (oid, oid.to_string())),
+        };
+        known.pop().or_else(unnamed).map(|(oid, name)| Value::Object(oid, name))
     }
 
     pub fn constraint_definition(&self, oid: Option<i64>) -> Option<&str> {

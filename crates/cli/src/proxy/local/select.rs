@@ -8,7 +8,7 @@ use super::{
 };
 use crate::proxy::{
     problem::{Checked, Problem},
-    types::{self, Field},
+    types::{self, FIELDS_MAX, Field},
 };
 use sqlparser::ast::{
     AccessExpr, DataType, Distinct, Expr, GroupByExpr, Ident, LimitClause, OrderByExpr, OrderByKind, OrderBySort,
@@ -23,9 +23,6 @@ use std::{
     ptr,
     rc::Rc,
 };
-
-/// PostgreSQL's limit.
-const FIELDS_MAX: usize = 1664;
 
 const UNNAMED: &str = "?column?";
 
@@ -350,7 +347,7 @@ impl Scope<'_> {
                 _ => return Err(Problem::unsupported(item)),
             }
             if outputs.len() > FIELDS_MAX {
-                return Err(Problem::new("54011", format!("a query gives at most {FIELDS_MAX} columns")));
+                return Err(types::too_many_fields());
             }
         }
         self.local.charge(4 * outputs.len())?;
