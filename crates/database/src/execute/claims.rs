@@ -3,7 +3,7 @@
 use super::{
     Failure, ahead, price,
     search::{self, Search},
-    tables::Tables,
+    tables::{Tables, pinned_primary_key},
     work::{self, Work},
 };
 use crate::{State, choose::Sought};
@@ -18,8 +18,13 @@ use troth_model::{
 
 pub fn check_guard(tables: &mut Tables, Guard { figures, claim }: &Guard) -> Result<(), Failure> {
     tables.work.charge((claim.left.size() + claim.right.size()) as u64 / 8)?;
-    let tally =
-        |(table, figure): &(TableId, Figure)| tables.search(*table, Era::Live, Sought::Figure(figure))?.figure(figure);
+    let tally = |(table, figure): &(TableId, Figure)| {
+        // A search has to apply the transaction's waiting changes first, which costs far more than a look-up.
+        if figure.measure.is_none() && pinned_primary_key(tables.table(*table)?, &figure.condition).is_some() {
+            return Ok(Tally::Count(tables.select(*table, &figure.condition, 1)?.len() as u64));
+        }
+        tables.search(*table, Era::Live, Sought::Figure(figure))?.figure(figure)
+    };
     let tallies = figures.iter().map(tally).collect::<Result<Vec<_>, _>>()?;
     let figures: Vec<_> = tallies.iter().map(scalar).collect();
     claim.check(&figures).map_err(|unmet| {

@@ -1,0 +1,12 @@
+# Q16: through the proxy, 800 updates of one row each were rejected
+
+**How it showed.** In a table of 2,000 rows, `troth sql` committed a transaction of 2,000 such updates. Through the proxy 800 passed the limit on work.
+
+**Cause.** The proxy puts a guard on the count before each update. Servers searched the trie for it, and a search first applies all the transaction's
+waiting changes, which is charged. The update itself needs only a look-up.
+
+**Fix.** A guard's count whose condition names a whole primary key is a look-up too.
+
+**Test.** `proxy::the_counts_of_single_rows_do_not_use_up_the_limit_on_work`.
+
+**Cost.** Such a guard is charged less work, so servers of the old and the new version could disagree on whether a transaction fits.
