@@ -8,6 +8,8 @@ is not in the log and the log may be trimmed.
 
 ## Votes: catch up, let the chain pass, and only then start the engine
 
+(A server [now notices](2027-01-05-bug-K3-restored-servers-voted-twice.md) every restore but that of a whole disk, and then waits longer. These rules remain for the rest.)
+
 A server cannot know that its disk is old, so every start is the same. With no engine running, and so unable to sign, it asks
 its peers ten times a second for their highest certificates and the newest thing that they saw it sign. It hands their newest
 final certificate to the block log, and so follows and executes the chain. Let M be the highest view in each peer's first

@@ -7,6 +7,7 @@ mod compare;
 mod connect;
 mod csv;
 mod demo;
+mod disk;
 mod files;
 mod header;
 mod import;
@@ -57,6 +58,8 @@ enum Command {
     Cluster(cluster::Args),
     /// Run one server
     Serve(serve::Args),
+    /// Say that a stopped server's disk was restored, or vouch that it was not
+    Disk(disk::Args),
     /// Run a mirror: a server without a vote, which needs nobody's permission
     Mirror(mirror::Args),
     /// Offer Openhand's work to a cluster, check the answers and measure the waits
@@ -84,6 +87,7 @@ fn main() -> ExitCode {
         Command::Status(args) => status::run(args),
         Command::Cluster(args) => cluster::run(args),
         Command::Serve(args) => serve::run(args),
+        Command::Disk(args) => disk::run(args),
         Command::Mirror(args) => mirror::run(args),
         Command::Bench(args) => bench::run(*args),
         Command::Liar(args) => liar::run(args),

@@ -47,7 +47,8 @@ pub use expected::Expected;
 pub use memory::Memory;
 #[cfg(feature = "native")]
 pub use native::{
-    HttpClient, Native, Phone, ServerStatus, Servers, SetupError, Sighting, Transacted, Transaction, tls_provider,
+    HttpClient, Native, Phone, Restore, ServerStatus, Servers, SetupError, Sighting, Transacted, Transaction,
+    tls_provider,
 };
 pub use phone::{PhoneOn, Selected};
 pub use question::{Outcome, Question};

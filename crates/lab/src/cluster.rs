@@ -21,6 +21,8 @@ use troth_client::{Servers, SetupError};
 use troth_model::Network;
 
 const POLL: Duration = Duration::from_millis(50);
+/// A restored server whose peers are sound is ready sooner than this.
+const ADVICE_WAIT: Duration = Duration::from_secs(10);
 /// A server that has not stopped by then is killed, which costs it nothing but a slower start.
 const STOP_TIME_MAX: Duration = Duration::from_secs(3);
 
@@ -84,7 +86,17 @@ impl Cluster {
             tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(unusable(&self.dir))?;
         let servers = Servers::new(&self.network)?;
         for server in 0..self.processes.len() {
-            while self.pid(server).is_some() && !runtime.block_on(servers.status(server)).is_ok_and(|is| is.ready) {
+            let mut unadvised_since = Some(Instant::now());
+            while self.pid(server).is_some() {
+                let status = runtime.block_on(servers.status(server)).ok();
+                if status.is_some_and(|status| status.ready) {
+                    break;
+                }
+                if let Some(restore) = status.and_then(|status| status.restore)
+                    && unadvised_since.take_if(|since| since.elapsed() > ADVICE_WAIT).is_some()
+                {
+                    eprintln!("server {server}: {}", restore.advice(&self.folder(server).display().to_string()));
+                }
                 thread::sleep(POLL);
                 if interrupt.happened() {
                     return Err(ClusterError::Interrupted);

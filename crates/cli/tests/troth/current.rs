@@ -38,6 +38,8 @@ fn when_every_server_goes_back_in_time_the_client_stops_and_keeps_evidence() {
     run(&mut site, &|site| drop(site.sql("INSERT INTO funds VALUES (7, 1, 'Wells', 0)").expect("committed")));
     fs::remove_dir_all(site.path("net")).unwrap();
     fs::rename(site.path("copy"), site.path("net")).unwrap();
+    // The servers notice that they were restored, so it takes a false word to make them start another history.
+    (0..4).for_each(|server| assert_eq!(site.run(&["disk", "vouch", &format!("net/server-{server}")]).code, 0));
 
     let evidence = format!("home/{}.fork", site.network().id);
     run(&mut site, &|site| {

@@ -91,6 +91,8 @@ pub struct ServerStatus {
     /// How far ahead its clock is, if it knows that to be wrong.
     #[serde(default)]
     pub clock_error_ms: Option<i64>,
+    #[serde(default)]
+    pub restore: Option<Restore>,
     /// Whole days until its TLS certificate expires, or -1 once it has.
     #[serde(default)]
     pub certificate_days_left: Option<i64>,
@@ -111,6 +113,33 @@ pub struct ServerStatus {
     pub read_bytes: u64,
     #[serde(default)]
     pub written_bytes: u64,
+}
+
+/// Why a validator does not vote yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Restore {
+    /// It has no evidence that its disk is the one that it last voted from.
+    Suspected,
+    /// Its journal lacks a vote that it is known to have sent.
+    Certain,
+}
+
+impl Restore {
+    /// Returns what to tell the operator of the server in `folder`.
+    pub fn advice(self, folder: &str) -> String {
+        match self {
+            Self::Suspected => format!(
+                "it may have been restored from a copy, so it waits for the chain to move on without it. If its folder \
+                 was only moved, or it has never voted, you can stop it, run `troth disk vouch {folder}`, and start it again"
+            ),
+            Self::Certain => format!(
+                "its data lacks votes that it has cast, so it waits for the chain to move on without it. If the chain \
+                 cannot, put back its newest data. The last resort, which can undo confirmed writes, is to stop it and \
+                 run `troth disk vouch --despite-lost-votes {folder}`"
+            ),
+        }
+    }
 }
 
 impl ServerStatus {

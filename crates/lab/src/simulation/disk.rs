@@ -1,6 +1,8 @@
 //! What one machine keeps across a crash.
 
+use parking_lot::Mutex;
 use std::sync::Arc;
+use troth_server::VoteRecord;
 use troth_trie::MemoryStore;
 
 use super::files::Files;
@@ -10,11 +12,22 @@ pub struct Disk {
     pub(super) state: Arc<MemoryStore>,
     /// The block log and the journal of votes.
     pub(super) log: Arc<Files>,
+    /// Writing it takes no time.
+    pub(super) voted: Arc<Mutex<VoteRecord>>,
 }
 
 impl Disk {
     /// See [`Files::after_crash`]. `seed` decides which of the state's unsynced sectors survive.
     pub(super) fn after_crash(&self, seed: u64, survives: impl FnMut() -> bool) -> Self {
-        Self { state: Arc::new(self.state.after_power_loss(seed)), log: Arc::new(self.log.after_crash(survives)) }
+        Self {
+            state: Arc::new(self.state.after_power_loss(seed)),
+            log: Arc::new(self.log.after_crash(survives)),
+            voted: Arc::new(Mutex::new(*self.voted.lock())),
+        }
+    }
+
+    /// The same disk, as a server finds it if it was restored by copying files, or if an operator has declared a restore.
+    pub fn in_doubt(self) -> Self {
+        Self { voted: Arc::new(VoteRecord::Doubtful.into()), ..self }
     }
 }

@@ -4,6 +4,7 @@ use commonware_runtime::{BlobVersion, Clock, Error, Storage, Supervisor, determi
 use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::StdRng};
 use std::{
+    io,
     ops::RangeInclusive,
     sync::{
         Arc,
@@ -11,7 +12,7 @@ use std::{
     },
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
-use troth_server::Machine;
+use troth_server::{Machine, Step, VoteRecord};
 
 use super::{
     START, Speed,
@@ -21,6 +22,7 @@ use super::{
 pub struct Hardware {
     skew: Skew,
     files: Arc<Files>,
+    voted: Arc<Mutex<VoteRecord>>,
     drive: Arc<Drive>,
     speed: SharedSpeed,
     /// The source of its noise, if it had a speed at its start.
@@ -50,9 +52,22 @@ impl Skew {
 }
 
 impl Hardware {
-    pub fn new(context: &mut Context, skew: Skew, files: Arc<Files>, sync_time: Duration, speed: SharedSpeed) -> Self {
+    pub fn new(
+        context: &mut Context,
+        skew: Skew,
+        (files, voted): (Arc<Files>, Arc<Mutex<VoteRecord>>),
+        sync_time: Duration,
+        speed: SharedSpeed,
+    ) -> Self {
         let random = speed.lock().map(|_| StdRng::from_rng(context).into());
-        Self { skew, files, drive: Arc::new(Drive { context: context.child("drive"), sync_time }), speed, random }
+        Self {
+            skew,
+            files,
+            voted,
+            drive: Arc::new(Drive { context: context.child("drive"), sync_time }),
+            speed,
+            random,
+        }
     }
 }
 
@@ -75,6 +90,15 @@ impl Machine for Hardware {
 
     fn disk(&self) -> &Self {
         self
+    }
+
+    fn vote_record(&self) -> VoteRecord {
+        *self.voted.lock()
+    }
+
+    fn record_vote(&self, vote: Step) -> io::Result<()> {
+        *self.voted.lock() = VoteRecord::Last(vote);
+        Ok(())
     }
 }
 

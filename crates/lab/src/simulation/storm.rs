@@ -34,6 +34,7 @@ struct Storm<'a> {
     servers: Vec<Condition>,
     record: Record,
     counts: Counts,
+    restores_are_noticed: bool,
     /// What is offered to traitors that fill their blocks, and how many they have been offered.
     costly: Option<(Weight, i64)>,
 }
@@ -51,10 +52,25 @@ struct Condition {
 
 /// Panics if a promise is broken. Returns what happened, and the hash of the last header.
 pub fn storm(seed: u64, servers: usize) -> (Counts, Hash) {
+    run(seed, servers, false)
+}
+
+/// The same, but old disks come back as copies of files, and no server is excused a second vote.
+pub fn storm_of_noticed_restores(seed: u64, servers: usize) -> (Counts, Hash) {
+    run(seed, servers, true)
+}
+
+fn run(seed: u64, servers: usize, restores_are_noticed: bool) -> (Counts, Hash) {
     Simulation::run_unstarted(seed, servers, async |simulation| {
         let conditions = (0..servers).map(|_| Condition::default()).collect();
-        let mut storm =
-            Storm { simulation, servers: conditions, record: Record::default(), counts: Counts::new(), costly: None };
+        let mut storm = Storm {
+            simulation,
+            servers: conditions,
+            record: Record::default(),
+            counts: Counts::new(),
+            restores_are_noticed,
+            costly: None,
+        };
         storm.begin(seed as usize).await;
         storm.rage().await;
         storm.heal().await;

@@ -73,7 +73,9 @@ fn a_server_that_has_forgotten_votes_never_contradicts_them() {
 
 #[test]
 fn with_its_gate_held_open_it_would() {
-    for loss in [Loss::ManyRounds, Loss::Everything, Loss::LastVote] {
+    // Blank answers cannot open the gate of a server whose disk was empty.
+    assert_eq!(misdeeds_after(Loss::Everything, Meddling::BlankInquiriesOnly), []);
+    for loss in [Loss::ManyRounds, Loss::LastVote] {
         let mut misdeeds = misdeeds_after(loss, Meddling::BlankInquiriesOnly);
         misdeeds.retain(|misdeed| !matches!(misdeed, Misdeed::VotedWhileBehind { server: 3, .. }));
         assert!(matches!(misdeeds[..], [Misdeed::VotedTwice { server: 3, .. }, ..]), "{loss:?}: {misdeeds:?}");

@@ -3,18 +3,28 @@
 
 use std::{iter, panic, sync::Mutex, thread};
 use tracing_subscriber::EnvFilter;
-use troth_lab::simulation::{Counts, Treachery, storm};
+use troth_lab::simulation::{Counts, Treachery, storm, storm_of_noticed_restores};
 
 const STORMS_AT_ONCE: usize = 8;
 
 #[test]
 fn of_4_servers() {
-    weather(4, 40);
+    weather("of_4_servers", 40, |seed| storm(seed, 4).0);
 }
 
 #[test]
 fn of_12_servers() {
-    weather(12, 4);
+    weather("of_12_servers", 4, |seed| storm(seed, 12).0);
+}
+
+#[test]
+fn with_noticed_restores_among_4() {
+    weather("with_noticed_restores_among_4", 16, |seed| storm_of_noticed_restores(seed, 4).0);
+}
+
+#[test]
+fn with_noticed_restores_among_12() {
+    weather("with_noticed_restores_among_12", 1, |seed| storm_of_noticed_restores(seed, 12).0);
 }
 
 #[test]
@@ -23,7 +33,7 @@ fn replay_from_their_seeds() {
     assert_ne!(storm(1, 4), storm(2, 4));
 }
 
-fn weather(servers: usize, seeds_in_ci: u64) {
+fn weather(test: &str, seeds_in_ci: u64, storm: fn(u64) -> Counts) {
     if let Ok(filter) = EnvFilter::try_from_default_env() {
         // Another test may have done this already.
         let _ = tracing_subscriber::fmt().with_env_filter(filter).without_time().with_test_writer().try_init();
@@ -31,10 +41,9 @@ fn weather(servers: usize, seeds_in_ci: u64) {
     let (first, count) = (setting("TROTH_SEED", 0), setting("TROTH_SEEDS", seeds_in_ci));
     let seeds = Mutex::new(first..first + count);
     let run = |seed| {
-        let replay = format!(
-            "TROTH_SEED={seed} TROTH_SEEDS=1 cargo test -p troth-lab --test simulation storms::of_{servers}_servers\n"
-        );
-        panic::catch_unwind(|| storm(seed, servers).0).map_err(|_| replay).inspect_err(|replay| print!("{replay}"))
+        let replay =
+            format!("TROTH_SEED={seed} TROTH_SEEDS=1 cargo test -p troth-lab --test simulation storms::{test}\n");
+        panic::catch_unwind(|| storm(seed)).map_err(|_| replay).inspect_err(|replay| print!("{replay}"))
     };
     let work = || iter::from_fn(|| seeds.lock().unwrap().next()).map(run).collect::<Vec<_>>();
     let storms: Vec<_> = thread::scope(|scope| {

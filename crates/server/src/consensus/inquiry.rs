@@ -1,4 +1,4 @@
-//! When a server that has just started may vote, and in which rounds. It cannot know that its disk is not an old one.
+//! When a server that has just started may vote, and in which rounds.
 //!
 //! Let M be the highest view certified in its peers' first answers. It has never voted after M + 2: to vote in view v it
 //! needed a certificate for v - 1, some honest signer of that is among those who answer, and that one holds a certificate
@@ -8,19 +8,29 @@
 //! A vote is journalled before it is sent, so a server with a sound journal is never shown a newer one, and votes at once.
 //! One that is shown a newer vote, or that has a snapshot and no journal, stays silent through M + 2 all the same.
 //!
-//! Either way it first executes all that its peers showed to be final. `journal/rejoining.md` says what is not covered.
+//! That is the last defence, for a whole disk that was rolled back unnoticed. Any other loss shows in the [`VoteRecord`]:
+//!
+//! - A server whose record is ahead of its journal knows the last round in which it voted, and is silent through that.
+//! - A server with no record to trust is silent through M + 2 whatever it is shown. Others may have forgotten too, so it
+//!   waits until 2f + 1 peers *that vote* have answered. f + 1 of those are honest, and so one is in every quorum.
+//! - A server without any record may instead be new. It is taken for that if every peer answers, and no round has ended.
+//!
+//! In every case it first executes all that its peers showed to be final.
+//! `journal/2027-01-05-bug-K3-restored-servers-voted-twice.md` has the argument, and says what is not covered.
 
 use commonware_consensus::Viewable;
 use commonware_cryptography::{blake3::Digest, certificate::Scheme as _};
 use commonware_parallel::Sequential;
 use commonware_utils::Participant;
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     time::{Duration, SystemTime},
 };
+use troth_client::Restore;
 
 use super::{
     Scheme, Seat, VIEWS_KEPT,
+    vote_record::VoteRecord,
     witness::{Finalization, Signed, Step, Testimony, Vote, Witness},
 };
 use crate::{Runtime, settings::millis};
@@ -38,6 +48,8 @@ pub struct Inquiry {
     patience: Duration,
     disk: Remembered,
     answers: BTreeMap<Participant, Answer>,
+    /// The peers that have said that they vote.
+    voters: BTreeSet<Participant>,
     /// M, and the newest final view in those same answers.
     first_highest_view: u64,
     first_final_view: u64,
@@ -50,13 +62,17 @@ pub struct Inquiry {
 }
 
 pub struct Decision {
+    /// This is to outlast restarts, after which its grounds may be out of reach.
     pub silent_through: u64,
+    /// What the [`VoteRecord`] calls for. The next start finds that again, unless an operator has vouched for the disk.
+    pub unsure_through: u64,
     /// Where the engine begins, if not at the first block.
     pub floor: Option<Finalization>,
 }
 
 /// What this server's own disk says.
 struct Remembered {
+    record: VoteRecord,
     vote: Option<Step>,
     highest_view: u64,
     /// The view of the snapshot that the state began from, or 0.
@@ -70,10 +86,11 @@ struct Answer {
 
 impl Inquiry {
     /// `journal` has read this server's journal, and nothing else.
-    pub fn new(seat: &Seat, journal: &Witness, now: SystemTime) -> Self {
+    pub fn new(seat: &Seat, journal: &Witness, record: VoteRecord, now: SystemTime) -> Self {
         let me = Participant::new(seat.number.into());
         let (highest, finalized, _, vote) = journal.testify(me);
         let disk = Remembered {
+            record,
             vote: vote.map(|vote| vote.step()),
             highest_view: highest.map_or(0, |certificate| certificate.step().view),
             snapshot_view: view_of(seat.anchor.as_ref()),
@@ -85,12 +102,27 @@ impl Inquiry {
             patience: millis(seat.timing.silence_timeout_ms),
             disk,
             answers: BTreeMap::new(),
+            voters: BTreeSet::new(),
             first_highest_view: 0,
             first_final_view: 0,
             highest_view: 0,
             last_news: now,
             finalized: finalized.into_iter().chain(seat.anchor.clone()).max_by_key(Viewable::view),
             own: Step::default(),
+        }
+    }
+
+    /// What the disk alone shows of a restore.
+    pub fn restore(&self) -> Option<Restore> {
+        match self.disk.record {
+            // The engine prunes the votes of rounds that are long over.
+            VoteRecord::Last(vote)
+                if self.disk.lacks(vote) && vote.view + VIEWS_KEPT.get() > self.disk.highest_view =>
+            {
+                Some(Restore::Certain)
+            }
+            VoteRecord::Last(_) => None,
+            VoteRecord::Missing | VoteRecord::Doubtful => Some(Restore::Suspected),
         }
     }
 
@@ -103,7 +135,8 @@ impl Inquiry {
         let (before, time) = (self.highest_view, runtime.current());
         self.weigh(testimony, runtime);
         let is_first = self.answers.insert(peer, Answer { time, is_voting }).is_none();
-        if is_first {
+        let is_new_voter = is_voting && self.voters.insert(peer);
+        if is_first || is_new_voter && self.is_in_doubt() {
             (self.first_highest_view, self.first_final_view) = (self.highest_view, view_of(self.finalized()));
         }
         if self.highest_view > before || is_first && self.answers.len() <= self.answers_needed() {
@@ -147,7 +180,11 @@ impl Inquiry {
         // Nobody is left to hear, and too few vote. Liars who claim this falsely could as well stop voting.
         let cannot_move =
             fresh.len() == self.peers() && fresh.iter().filter(|answer| !answer.is_voting).count() >= self.faults;
-        fresh.len() >= self.answers_needed() && is_caught_up && (has_passed || stands_still || cannot_move)
+        let knows_its_past = !self.is_in_doubt() || self.voters.len() > 2 * self.faults;
+        fresh.len() >= self.answers_needed()
+            && knows_its_past
+            && is_caught_up
+            && (has_passed || stands_still || cannot_move)
     }
 
     pub fn decide(self) -> Decision {
@@ -157,7 +194,26 @@ impl Inquiry {
             silent_through = silent_through.max(self.own.view).max(self.first_highest_view + 2);
             tracing::info!(own = ?self.own, silent_through, "this server may have forgotten votes, so it sits some out");
         }
-        Decision { silent_through, floor: self.finalized }
+        let unsure_through = match self.disk.record {
+            VoteRecord::Last(vote) if self.disk.lacks(vote) => vote.view,
+            // It has left every earlier round, and the journal may have lost its votes in those.
+            VoteRecord::Last(_) => self.disk.vote.unwrap_or_default().view.saturating_sub(1),
+            _ if self.is_in_doubt() => self.own.view.max(self.first_highest_view + 2),
+            _ => 0,
+        };
+        Decision { silent_through, unsure_through, floor: self.finalized }
+    }
+
+    /// Whether only its peers can tell it how far it may have voted.
+    fn is_in_doubt(&self) -> bool {
+        match self.disk.record {
+            VoteRecord::Last(_) => false,
+            VoteRecord::Missing => {
+                let ended = self.highest_view.max(self.disk.highest_view).max(view_of(self.finalized()));
+                ended > 0 || self.answers.len() < self.peers()
+            }
+            VoteRecord::Doubtful => true,
+        }
     }
 
     fn has_forgotten(&self) -> bool {
@@ -179,6 +235,12 @@ impl Inquiry {
 
     fn peers(&self) -> usize {
         self.scheme.participants().len() - 1
+    }
+}
+
+impl Remembered {
+    fn lacks(&self, vote: Step) -> bool {
+        self.vote.unwrap_or_default() < vote
     }
 }
 

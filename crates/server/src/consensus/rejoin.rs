@@ -21,7 +21,7 @@ use crate::{PeerKey, Runtime, Service, ordering::Orderer};
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
 
-/// A number that the asker drew as it started. An answer adds a testimony, and whether the witness's engine runs.
+/// A number that the asker drew as it started. An answer adds a testimony, and whether the witness votes.
 type Message = (u64, Option<(Testimony, bool)>);
 
 pub struct Rejoin {
@@ -64,8 +64,10 @@ impl Rejoin {
             };
             let Some(number) = self.scheme.participants().index(&peer) else { continue };
             match (Message::decode_cfg(message, &((), ((limit, limit, limit, ()), ()))), &mut asking) {
-                (Ok((start, None)), asking) => {
-                    let answer: Message = (start, Some((self.witness.testify(number), asking.is_none())));
+                (Ok((start, None)), _) => {
+                    // This comes first, so that the testimony reaches as far as any vote that this server has lost.
+                    let is_voting = self.witness.certified_view() >= self.service.silent_through();
+                    let answer: Message = (start, Some((self.witness.testify(number), is_voting)));
                     to_peers.send(Recipients::One(peer), answer.encode(), true);
                 }
                 (Ok((start, Some((testimony, is_voting)))), Some((inquiry, _))) if start == this_start => {

@@ -37,7 +37,7 @@ struct Seen {
 pub struct Step {
     pub view: u64,
     /// A vote to finalise the round's block, or to give the round up.
-    is_second: bool,
+    pub is_second: bool,
 }
 
 pub trait Signed: Clone {

@@ -6,6 +6,7 @@
 //! network.json    the network that it belongs to
 //! tls/            its certificate and that certificate's key, if a private authority issued them
 //! pid             its process id, while it runs
+//! voted/          the record of its last vote, by which it notices a restore
 //! data/state/     the tries
 //! data/log/       the engine's blocks, certificates and votes
 //! data/snapshot/  a state that is being fetched from peers
@@ -26,7 +27,7 @@ use std::{
 };
 use troth_model::{Network, SecretKey};
 
-use super::{address::Address, tls};
+use super::{address::Address, tls, voted};
 use crate::{Error, Limits, Timing};
 
 const DYING_TIME_MAX: Duration = Duration::from_secs(3);
@@ -34,6 +35,7 @@ pub const SETTINGS: &str = "settings.toml";
 pub const KEY: &str = "key";
 pub const NETWORK: &str = "network.json";
 const PID: &str = "pid";
+pub const VOTED: &str = "voted";
 pub const DATA: &str = "data";
 pub const STATE: &str = "data/state";
 pub const LOG: &str = "data/log";
@@ -48,6 +50,10 @@ pub struct Settings {
     pub peer_listen: SocketAddr,
     /// Where each server of the committee is reached, in order, this one included.
     pub peers: Vec<Address>,
+    /// For a machine whose whole disk may be rolled back unannounced. The server then takes every start for a restore,
+    /// unless an operator has just vouched for it.
+    #[serde(default)]
+    pub every_start_is_a_restore: bool,
     /// With this, `http_listen` speaks only TLS.
     pub tls: Option<tls::Files>,
     #[serde(default)]
@@ -110,6 +116,7 @@ impl Claim {
             Err(TryLockError::WouldBlock) => return Err(Error::AlreadyRunning(dir.into())),
             Err(TryLockError::Error(cause)) => return Err(cannot("lock", dir)(cause)),
         }
+        voted::notice_move(dir)?;
         let pid = dir.join(PID);
         fs::write(&pid, format!("{}\n", std::process::id())).map_err(cannot("write", &pid))?;
         Ok(Self { _lock: lock, pid })

@@ -22,6 +22,7 @@ use super::{
     folder::{self, Folder, Settings, cannot},
     mirror::add_mirrors,
     tls::enable_tls,
+    voted,
 };
 use crate::{Error, Limits, Timing, peer_keys};
 
@@ -104,13 +105,15 @@ pub fn found_with<E: From<Error>>(
     let network = add_mirrors(&draft.network(), &extras.mirrors)?;
     let network = if extras.tls { enable_tls(&draft.network())? } else { network };
     draft.publish()?;
+    // A record from before the rename would be void. A server does without one if all its peers are up at its first start.
+    (0..peers.len()).try_for_each(|number| voted::begin(&dir.join(format!("server-{number}"))))?;
     Ok(network)
 }
 
 /// Builds a network's genesis state in the folder of one of its servers, which has no data. For generated rows that is
 /// quicker than copying the state to each machine.
 ///
-/// The server will take itself for one that has never voted. So this is only for a network that starts afresh.
+/// The server loses the record of its last vote. So this is only for a network that starts afresh.
 pub fn rebuild_genesis<E: From<Error>>(
     dir: &Path,
     members: &[PublicKey],
@@ -131,6 +134,9 @@ pub fn rebuild_genesis<E: From<Error>>(
     let publish = || {
         fs::create_dir(draft.path().join(folder::LOG))?;
         sync_tree(draft.path())?;
+        if dir.join(folder::VOTED).exists() {
+            fs::remove_dir_all(dir.join(folder::VOTED))?;
+        }
         fs::rename(draft.path().join(folder::DATA), &data)?;
         File::open(dir)?.sync_all()
     };
@@ -142,6 +148,7 @@ fn settings(number: usize, peers: &[Address], https: &[Address]) -> Settings {
         http_listen: https[number].listen(),
         peer_listen: peers[number].listen(),
         peers: peers.to_vec(),
+        every_start_is_a_restore: false,
         tls: None,
         timing: Timing::default(),
         limits: Limits::default(),

@@ -1,9 +1,14 @@
 //! The real clocks and the real disk.
 
 use commonware_runtime::{Supervisor, tokio as engine};
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use parking_lot::Mutex;
+use std::{
+    io,
+    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
+};
 
-use crate::{Context, LogFailure, Machine};
+use super::voted::Voted;
+use crate::{Context, LogFailure, Machine, Step, VoteRecord};
 
 /// The monotonic clock starts in 1970, so that nobody can mistake it for a date. It starts after the first day of that
 /// year, because the engine takes the epoch itself to mean "long ago".
@@ -14,10 +19,12 @@ pub type RealContext = Context<engine::Context, RealMachine>;
 pub struct RealMachine {
     started: Instant,
     disk: engine::Context,
+    voted: Mutex<Voted>,
+    record: VoteRecord,
 }
 
-pub fn context(engine: engine::Context, log_failure: LogFailure) -> RealContext {
-    let machine = RealMachine { started: Instant::now(), disk: engine.child("disk") };
+pub fn context(engine: engine::Context, log_failure: LogFailure, (voted, record): (Voted, VoteRecord)) -> RealContext {
+    let machine = RealMachine { started: Instant::now(), disk: engine.child("disk"), voted: voted.into(), record };
     Context::new(engine, machine, log_failure)
 }
 
@@ -38,5 +45,14 @@ impl Machine for RealMachine {
 
     fn disk(&self) -> &engine::Context {
         &self.disk
+    }
+
+    fn vote_record(&self) -> VoteRecord {
+        self.record
+    }
+
+    fn record_vote(&self, vote: Step) -> io::Result<()> {
+        let recorded = tokio::task::block_in_place(|| self.voted.lock().record(vote));
+        recorded.map_err(|cause| io::Error::new(cause.kind(), format!("no vote can be recorded in `voted`: {cause}")))
     }
 }

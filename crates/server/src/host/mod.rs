@@ -16,6 +16,7 @@ mod snapshot;
 mod sockets;
 pub mod tls;
 mod usage;
+mod voted;
 
 pub use found::{Addresses, Agreement, Extras, Parties, Plan, Validator, found, found_with, rebuild_genesis};
 pub use http::{Status, cors};
@@ -24,3 +25,4 @@ pub use mirror::Mirror;
 pub use run::run;
 pub use sockets::make_room_for_sockets;
 pub use usage::{Usage, cpu_time, disk_bytes};
+pub use voted::{declare_restored, vouch};

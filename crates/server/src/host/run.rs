@@ -5,7 +5,7 @@ use futures::future::{self, Either};
 use std::{
     io,
     net::{SocketAddr, TcpListener},
-    path::Path,
+    path::{Path, PathBuf},
     pin::{Pin, pin},
     sync::Arc,
     time::Duration,
@@ -21,10 +21,13 @@ use super::{
     snapshot::{self, shortcut},
     tls,
     usage::Meter,
+    voted::Voted,
 };
-use crate::{Error, LogFailure, Server, settings::millis};
+use crate::{Error, LogFailure, Server, Service, settings::millis};
 
 const STOP_WAIT: Duration = Duration::from_secs(2);
+/// A restored server whose peers are sound votes again sooner than this.
+const RESTORE_PATIENCE: Duration = Duration::from_secs(5);
 /// A block has too little work for more threads than this.
 const HASHERS_MAX: usize = 8;
 
@@ -132,6 +135,8 @@ fn serve(
 
     let store = Arc::new(DiskStore::open(&dir.join(folder::STATE))?);
     let server = Server::open(&network.founding, key, store, settings.timing, limits)?;
+    let voted = Voted::open(dir, settings.every_start_is_a_restore)?;
+    phones.spawn(advise_while_restored(server.service(), dir.into()));
     let meter = Meter::start(phones.handle(), dir);
     phones.spawn(http::serve(
         listener,
@@ -159,7 +164,7 @@ fn serve(
         .with_catch_panics(false);
     let log_failure = &LogFailure::new(&log);
     let serve = |runtime: engine::Context| async move {
-        let runtime = machine::context(runtime, log_failure.clone());
+        let runtime = machine::context(runtime, log_failure.clone(), voted);
         let (links, connections) = peers::connect(&runtime, folder)?;
         tokio::select! {
             Err(failure) = server.run(runtime.child("server"), links) => Err(failure),
@@ -184,6 +189,16 @@ fn serve(
         Some(ended) => ended,
     };
     ended.map_err(diagnosis::follow_up)
+}
+
+async fn advise_while_restored(service: Service, dir: PathBuf) {
+    loop {
+        tokio::time::sleep(RESTORE_PATIENCE).await;
+        if let Some(restore) = service.restore() {
+            tracing::warn!("{}", restore.advice(&dir.display().to_string()));
+            tokio::time::sleep(2 * RESTORE_PATIENCE).await;
+        }
+    }
 }
 
 fn taken(setting: &'static str, address: SocketAddr) -> impl FnOnce(io::Error) -> Error {

@@ -13,12 +13,14 @@ use rand::{CryptoRng, TryCryptoRng, TryRng};
 use std::{
     convert::Infallible,
     fmt::Display,
+    io,
     net::{IpAddr, SocketAddr},
     sync::Arc,
     time::{Duration, SystemTime},
 };
 
 use super::{LogFailure, Processor, WallClock};
+use crate::{Step, VoteRecord};
 
 /// What a [`Context`] takes from the engine's real or deterministic runtime. Of its clock, only `sleep` is used.
 pub trait Engine: Spawner + Clock + Metrics + CryptoRng {}
@@ -40,6 +42,12 @@ pub trait Machine: Send + Sync + 'static {
 
     /// Holds the block log and the engine's other journals.
     fn disk(&self) -> &Self::Disk;
+
+    /// What it knew, as this server started, of the votes that have left it.
+    fn vote_record(&self) -> VoteRecord;
+
+    /// Makes `vote` the record. It blocks until that is durable.
+    fn record_vote(&self, vote: Step) -> io::Result<()>;
 }
 
 pub struct Context<E, M> {
@@ -61,6 +69,16 @@ impl<E: Engine, M: Machine> Context<E, M> {
     /// Runs the tasks of this context and of its children under [`LogFailure::catch_damage`].
     pub(crate) fn reading_log(self) -> Self {
         Self { reads_log: true, ..self }
+    }
+
+    pub(crate) fn vote_record(&self) -> VoteRecord {
+        self.machine.vote_record()
+    }
+
+    /// Returns whether the vote may leave. A failure stops the server, as any other of its disk does.
+    pub(crate) fn record_vote(&self, vote: Step) -> bool {
+        let note = |cause: io::Error| self.log_failure.note_error(cause.into());
+        !self.log_failure.has_happened() && self.machine.record_vote(vote).map_err(note).is_ok()
     }
 
     pub(super) fn disk(&self) -> &M::Disk {

@@ -165,8 +165,14 @@ impl Storm<'_> {
 
     fn roll_back(&mut self, server: usize) {
         let (disk, remembered) = self.servers[server].backup.take().expect("there is a backup");
-        self.simulation.replace_disk(server, disk);
         self.servers[server].needs_snapshot = false;
-        self.simulation.watch().rolled_back(server, remembered);
+        if !self.restores_are_noticed {
+            self.simulation.replace_disk(server, disk);
+            self.simulation.watch().rolled_back(server, remembered);
+        } else if self.simulation.runtime.random() {
+            self.simulation.replace_disk(server, disk.in_doubt());
+        } else {
+            self.simulation.replace_data(server, disk);
+        }
     }
 }

@@ -1,0 +1,39 @@
+//! `troth disk`: what only an operator can know about the disk of a stopped server.
+
+use anyhow::Result;
+use std::{path::PathBuf, process::ExitCode};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Say that a server's disk was rolled back, as to a snapshot. Run this before the server starts
+    Restored {
+        /// The server's folder, such as DIR/server-0
+        #[arg(required = true, value_name = "FOLDER")]
+        dirs: Vec<PathBuf>,
+    },
+    /// Say that a server's folder holds every vote that it has cast. If that is untrue, the chain can fork
+    Vouch {
+        /// The server's folder, such as DIR/server-0
+        #[arg(required = true, value_name = "FOLDER")]
+        dirs: Vec<PathBuf>,
+        /// Let it vote again even in rounds whose votes it knows to be lost. Confirmed writes can then be undone
+        #[arg(long)]
+        despite_lost_votes: bool,
+    },
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    match args.command {
+        Command::Restored { dirs } => dirs.iter().try_for_each(|dir| troth_server::declare_restored(dir))?,
+        Command::Vouch { dirs, despite_lost_votes } => {
+            dirs.iter().try_for_each(|dir| troth_server::vouch(dir, despite_lost_votes))?;
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}

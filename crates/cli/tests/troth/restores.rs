@@ -1,0 +1,127 @@
+//! A server notices a restore by copying files, and an operator can tell it what it cannot know.
+
+use crate::{
+    harness::{Site, payment, until},
+    mirrors::status,
+};
+use std::process::Command;
+use troth_lab::cluster;
+use troth_server::Plan;
+
+fn shell(site: &Site, script: &str) {
+    assert!(Command::new("sh").args(["-ec", script]).current_dir(site.path("")).status().unwrap().success());
+}
+
+fn until_ready(site: &Site, server: u16) {
+    until("the server is ready", || status(site, server)["ready"] == true);
+}
+
+fn until_advised(site: &Site, server: u16, restore: &str, command: &str) {
+    let said = || site.read(&format!("said-{server}"));
+    until("the server logs the command", || said().contains(&format!("`{command} net/server-{server}`")));
+    let status = status(site, server);
+    assert_eq!((&status["ready"], &status["restore"]), (&false.into(), &restore.into()));
+    assert!(status["advice"].as_str().unwrap().contains(command));
+    assert!(site.run(&["status", "--network", "net/network.json"]).stdout.contains(command));
+}
+
+/// Server 2 is the liar: it goes back too, and its operator vouches for it falsely. Server 1 has missed the payment.
+fn stage_a_fork(back_up: &str, restore: &str, finding: &str, command: &str) {
+    let mut site = Site::openhand(4);
+    site.kill(0..4);
+    shell(&site, &format!("cp -a net/server-2 liar; {back_up}"));
+    [0, 2, 3].into_iter().for_each(|server| site.serve(server));
+    site.sql(&payment(1, 1, 7, 500)).expect("committed");
+    site.kill([0, 2, 3]);
+
+    shell(&site, &format!("rm -r net/server-2; mv liar net/server-2; {restore}"));
+    assert_eq!(site.run(&["disk", "vouch", "net/server-2"]).code, 0);
+    (1..4).for_each(|server| site.serve_aloud(server));
+    until_advised(&site, 3, finding, command);
+    assert!((1..4).all(|server| status(&site, server)["height"].is_null()), "they have made a block");
+}
+
+#[test]
+fn no_fork_after_old_data_is_put_back() {
+    let restore = "rm -r net/server-3/data; cp -a old net/server-3/data";
+    stage_a_fork("cp -a net/server-3/data old", restore, "certain", "troth disk vouch --despite-lost-votes");
+}
+
+#[test]
+fn no_fork_after_a_whole_folder_is_restored() {
+    let restore = "rm -r net/server-3; tar xf old.tar";
+    stage_a_fork("tar cf old.tar net/server-3", restore, "suspected", "troth disk vouch");
+}
+
+#[test]
+fn a_declared_restore_lasts_until_the_server_has_voted_again() {
+    let mut site = Site::openhand(4);
+    site.run(&["disk", "restored", "net/server-0"]).expect_complaint(&["stop it first"]);
+    site.kill([0, 1]);
+    assert_eq!(site.run(&["disk", "restored", "net/server-0"]).code, 0);
+    site.serve(0);
+    until("it is in doubt", || status(&site, 0)["restore"] == "suspected");
+    site.kill([0]);
+    site.serve_aloud(0);
+    until_advised(&site, 0, "suspected", "troth disk vouch");
+
+    site.serve(1);
+    until_ready(&site, 0);
+    site.kill([0, 1]);
+    site.serve(0);
+    site.sql(&payment(1, 1, 7, 500)).expect("committed");
+}
+
+#[test]
+fn a_network_that_was_moved_goes_on_once_a_quorum_is_vouched_for() {
+    let mut site = Site::openhand(4);
+    site.sql(&payment(1, 1, 7, 500)).expect("committed");
+    site.kill(0..4);
+    shell(&site, "cp -a net moved; rm -r net; mv moved net");
+    site.serve_aloud(0);
+    until_advised(&site, 0, "suspected", "troth disk vouch");
+
+    assert_eq!(site.run(&["disk", "vouch", "net/server-1", "net/server-2", "net/server-3"]).code, 0);
+    (1..4).for_each(|server| site.serve(server));
+    until_ready(&site, 0);
+    assert_eq!(site.rows("SELECT amount FROM entries")[0][0], 500);
+}
+
+#[test]
+fn a_setting_takes_every_start_for_a_restore() {
+    let mut site = Site::openhand(4);
+    site.kill([0, 1]);
+    let settings = site.read("net/server-0/settings.toml");
+    site.write("net/server-0/settings.toml", settings.replace("a_restore = false", "a_restore = true"));
+    site.serve_aloud(0);
+    until_advised(&site, 0, "suspected", "troth disk vouch");
+
+    site.kill([0]);
+    assert_eq!(site.run(&["disk", "vouch", "net/server-0"]).code, 0);
+    site.serve(0);
+    site.sql(&payment(1, 1, 7, 500)).expect("committed");
+    site.kill([0]);
+    site.serve(0);
+    until("it is in doubt again", || status(&site, 0)["restore"] == "suspected");
+    site.serve(1);
+    until_ready(&site, 0);
+}
+
+/// A copy of a folder that has never run looks the same before the first start as long after it.
+#[test]
+fn copies_of_new_folders_start_by_themselves_only_while_the_chain_has_not_begun() {
+    let mut site = Site::new();
+    let servers = cluster::loopback(site.ports.first(), 4).unwrap();
+    let plan =
+        Plan { catalogue: troth_sql::Schema::new().finish(), members: 1, member_name: "charity".into(), servers };
+    troth_server::found(&site.path("net"), plan, |_| Ok::<_, troth_server::Error>(())).unwrap();
+    shell(&site, "mv net founded; cp -a founded net");
+    (0..4).for_each(|server| site.serve(server));
+    (0..4).for_each(|server| until_ready(&site, server));
+
+    site.kill(0..4);
+    shell(&site, "for n in 1 2 3; do rm -r net/server-$n; cp -a founded/server-$n net; done");
+    (1..4).for_each(|server| site.serve_aloud(server));
+    until_advised(&site, 3, "suspected", "troth disk vouch");
+    assert!((1..4).all(|server| status(&site, server)["height"].is_null()), "they have made a block");
+}

@@ -1,0 +1,177 @@
+//! Restored servers beside liars. A liar here is a server that goes back to an old disk and does not mind.
+
+use crate::{SECOND, assert_kept, commit};
+use std::{ops::Range, time::Duration};
+use troth_client::Restore;
+use troth_lab::simulation::{Disk, Meddling, Misdeed, Simulation};
+
+#[derive(Clone, Copy, Debug)]
+enum Way {
+    /// Its folder `data` is replaced by an old copy.
+    DataCopied,
+    /// Its whole folder is, or its whole disk is rolled back and its operator says so.
+    CopiedOrDeclared,
+    /// Its disk is emptied, and it takes a snapshot from a server that is behind.
+    Emptied,
+    /// Its log is set aside, with the same snapshot.
+    LogLost,
+    /// Its whole disk is rolled back, and nobody says so.
+    Undeclared,
+}
+
+const NOTICED: [Way; 4] = [Way::DataCopied, Way::CopiedOrDeclared, Way::Emptied, Way::LogLost];
+
+/// The servers before `liars` commit a note with the liars and the `restored`, and stop. Those return to old disks, and meet
+/// the rest, who were cut off meanwhile. Panics if these then prove, under a certificate, that the note is not there.
+fn stage_a_fork(servers: usize, liars: Range<usize>, restored: Range<usize>, way: Way) {
+    let (ahead, going_back, behind) = (0..liars.start, liars.start..restored.end, restored.end..servers);
+    Simulation::run(66, servers, async |simulation| {
+        commit(simulation, 0, 1).await;
+        for server in behind.clone() {
+            simulation.cut_off(server).await;
+        }
+        let copies = Vec::from_iter(going_back.clone().map(|server| simulation.backup(server)));
+        simulation.wait(5 * SECOND).await;
+        let confirmed = commit(simulation, 0, 2).await;
+
+        simulation.crash(&Vec::from_iter(0..restored.end), 0.0).await;
+        for server in behind.clone() {
+            simulation.reconnect(server).await;
+        }
+        for (server, copy) in going_back.zip(copies) {
+            let way = if liars.contains(&server) { Way::Undeclared } else { way };
+            match way {
+                Way::DataCopied => simulation.replace_data(server, copy),
+                Way::CopiedOrDeclared => simulation.replace_disk(server, copy.in_doubt()),
+                Way::Emptied => simulation.replace_disk(server, Disk::default()),
+                Way::LogLost => simulation.replace_log(server, Disk::default()),
+                Way::Undeclared => simulation.replace_disk(server, copy),
+            }
+            if let Way::Emptied | Way::LogLost = way {
+                simulation.take_snapshot(server, behind.start);
+            }
+            simulation.start(server).await;
+        }
+        // What a restored server has found out outlasts its next restart.
+        simulation.wait(10 * SECOND).await;
+        simulation.crash(&Vec::from_iter(restored.clone()), 0.0).await;
+        for server in restored.clone() {
+            simulation.start(server).await;
+        }
+        simulation.wait(20 * SECOND).await;
+        let shown = simulation.receipt(behind.start, confirmed.id).unwrap();
+        let is_forked = shown.header().header().height >= confirmed.version.height() && shown.is_none();
+        assert!(!is_forked, "the chain has forked: {way:?}");
+        if let Way::Undeclared = way {
+            return;
+        }
+        assert!(restored.clone().all(|server| simulation.service(server).restore().is_some()), "{way:?}");
+
+        for server in ahead {
+            simulation.start(server).await;
+        }
+        simulation.wait(10 * SECOND).await;
+        let is_restored =
+            |misdeed: &Misdeed| matches!(misdeed, Misdeed::VotedTwice { server, .. } if restored.contains(server));
+        assert!(!simulation.misdeeds().iter().any(is_restored), "{way:?}: {:?}", simulation.misdeeds());
+    });
+}
+
+#[test]
+fn a_restored_server_of_4_joins_no_liar_in_a_fork() {
+    NOTICED.into_iter().for_each(|way| stage_a_fork(4, 1..2, 2..3, way));
+}
+
+#[test]
+fn three_restored_servers_of_12_join_no_three_liars_in_a_fork() {
+    NOTICED.into_iter().for_each(|way| stage_a_fork(12, 3..6, 6..9, way));
+}
+
+/// Those that are in doubt must not take each other's word for how far the chain has come.
+#[test]
+fn nor_do_six_without_any_liar() {
+    stage_a_fork(12, 3..3, 3..9, Way::CopiedOrDeclared);
+}
+
+#[test]
+fn twelve_servers_bear_two_undeclared_rollbacks_beside_three_liars() {
+    stage_a_fork(12, 4..7, 7..9, Way::Undeclared);
+}
+
+/// A known issue. Nothing tells this from a power loss, after which servers must go on by themselves.
+#[test]
+#[should_panic(expected = "the chain has forked")]
+fn twelve_servers_bear_three_undeclared_rollbacks_beside_three_liars() {
+    stage_a_fork(12, 3..6, 6..9, Way::Undeclared);
+}
+
+/// The same known issue.
+#[test]
+#[should_panic(expected = "the chain has forked")]
+fn four_servers_bear_one_undeclared_rollback_beside_a_liar() {
+    stage_a_fork(4, 1..2, 2..3, Way::Undeclared);
+}
+
+/// Server 3 votes to finalise a block, unheard, and loses that vote. Once it is back, the chain stands still.
+#[test]
+fn a_vote_that_nobody_heard_is_not_contradicted() {
+    type Loss = fn(&mut Simulation, Disk);
+    let losses: [Loss; 4] = [
+        |simulation, old| simulation.replace_data(3, old),
+        |simulation, old| simulation.replace_log(3, old),
+        |simulation, old| simulation.replace_disk(3, old.in_doubt()),
+        // The engine takes this for a torn write, and drops the vote without a word.
+        |simulation, _| simulation.damage_log(3, "votes"),
+    ];
+    for (number, lose) in losses.into_iter().enumerate() {
+        Simulation::run(31, 4, async |simulation| {
+            commit(simulation, 3, 1).await;
+            until(simulation, || simulation.last_vote(3).view % 4 == 1 && simulation.last_vote(3).is_final).await;
+            until(simulation, || !simulation.last_vote(3).is_final).await;
+            let old = simulation.backup(3);
+            simulation.wait(Duration::from_millis(20)).await;
+            simulation.meddle(Some(Meddling::InquiriesOnly));
+            until(simulation, || simulation.last_vote(3).is_final).await;
+            simulation.kill(3).await;
+            lose(simulation, old);
+            simulation.start(3).await;
+            simulation.wait(5 * SECOND).await;
+            assert_eq!(simulation.misdeeds(), [], "loss {number}");
+            assert!(simulation.service(3).restore().is_some(), "loss {number}");
+
+            simulation.meddle(None);
+            until(simulation, || simulation.service(3).restore().is_none()).await;
+            simulation.kill(0).await;
+            commit(simulation, 3, 2).await;
+            assert_eq!(simulation.misdeeds(), [], "loss {number}");
+        });
+    }
+}
+
+/// Four are too many for the chain to move on without them, so they have begun to sit rounds out that never end.
+#[test]
+fn a_word_for_disks_that_were_only_moved_ends_their_silence() {
+    Simulation::run(67, 12, async |simulation| {
+        let before = commit(simulation, 0, 1).await;
+        simulation.crash(&[8, 9, 10, 11], 0.0).await;
+        for server in 8..12 {
+            simulation.replace_disk(server, simulation.backup(server).in_doubt());
+            simulation.start(server).await;
+        }
+        simulation.wait(10 * SECOND).await;
+        assert!((8..12).all(|server| simulation.service(server).restore() == Some(Restore::Suspected)));
+
+        simulation.kill(8).await;
+        simulation.vouch(8);
+        simulation.start(8).await;
+        assert_kept(simulation, 0..12, &[before]).await;
+        until(simulation, || (8..12).all(|server| simulation.service(server).restore().is_none())).await;
+        assert_eq!(simulation.misdeeds(), []);
+    });
+}
+
+async fn until(simulation: &Simulation, is_so: impl Fn() -> bool) {
+    while !is_so() {
+        simulation.wait(Duration::from_millis(1)).await;
+    }
+}

@@ -1,0 +1,238 @@
+//! The folder `voted`, which holds a server's [`VoteRecord`] in a way that no copy of files preserves.
+//!
+//! The record is the *name* of a folder, the mark, which is renamed and synced before each vote leaves. A rename is
+//! atomic, so no crash damages it, and no copy can overwrite it in place. The name also holds the mark's own birth time
+//! and the inode number of the one file in it. A copy keeps the name but gets others, and so gives itself away. The
+//! device number is left out, since it can change at a reboot.
+//!
+//! The mark is outside `data`, so it stays true when that is replaced. Anything else in `voted` puts it in doubt: a
+//! copied mark, or the file `restored`. The server's next vote, or an operator who vouches, removes all of those.
+
+use std::{
+    fs::{self, File, Metadata},
+    io,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    thread,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use super::folder::{Claim, Folder, VOTED, cannot};
+use crate::{Error, Step, VoteRecord};
+
+const RESTORED: &str = "restored";
+/// A mark in the making.
+const DRAFT: &str = "draft";
+const INNER_FILE: &str = "identity";
+
+/// Says that the stopped server in `dir` may have lost votes. That holds until it has safely voted again.
+pub fn declare_restored(dir: &Path) -> Result<(), Error> {
+    let _claim = claim(dir)?;
+    Voted::read(dir).and_then(|voted| voted.doubt()).map_err(cannot("write in", &dir.join(VOTED)))
+}
+
+/// Says that the stopped server in `dir` has sent no vote that its folder does not know of. If that is untrue, the server
+/// counts among those that lie.
+///
+/// It still sits out any round in which its record shows a vote that its journal lacks, unless `despite_lost_votes`.
+pub fn vouch(dir: &Path, despite_lost_votes: bool) -> Result<(), Error> {
+    let _claim = claim(dir)?;
+    let vouch = |mut voted: Voted| {
+        let last = voted.entries.iter().filter_map(|entry| Some(entry.mark?.vote)).max();
+        voted.write(last.filter(|_| !despite_lost_votes).unwrap_or_default(), true)
+    };
+    Voted::read(dir).and_then(vouch).map_err(cannot("write in", &dir.join(VOTED)))
+}
+
+fn claim(dir: &Path) -> Result<Claim, Error> {
+    Folder::read(dir)?;
+    Claim::take(dir)
+}
+
+/// Records that the server of a folder that has just been founded has never voted.
+pub fn begin(dir: &Path) -> Result<(), Error> {
+    Voted::read(dir).and_then(|mut voted| voted.write(Step::default(), false)).map_err(cannot("write in", dir))
+}
+
+/// Doubts the record if the server's folder, or one above it, has been renamed since the last vote. It may have been
+/// moved aside while another ran in its place. Any change to the folder's entries hides that, so this must come first.
+pub fn notice_move(dir: &Path) -> Result<(), Error> {
+    let notice = |voted: Voted| match voted.genuine() {
+        Some((path, mark)) if last_move(&voted.path)? > mark.last_move && is_still_moved(&voted.path, mark)? => {
+            // A folder that had never run is no more in doubt than a copy of it.
+            if mark.vote == Step::default() { remove(path).and_then(|()| sync(&voted.path)) } else { voted.doubt() }
+        }
+        _ => Ok(()),
+    };
+    Voted::read(dir).and_then(notice).map_err(cannot("check", &dir.join(VOTED)))
+}
+
+/// A folder's two times are not read at once, so a busy one can seem moved for a moment.
+fn is_still_moved(voted: &Path, mark: Mark) -> io::Result<bool> {
+    thread::sleep(Duration::from_millis(100));
+    Ok(last_move(voted)? > mark.last_move)
+}
+
+pub struct Voted {
+    path: PathBuf,
+    entries: Vec<Entry>,
+}
+
+struct Entry {
+    path: PathBuf,
+    /// What its name says, if it is a mark.
+    mark: Option<Mark>,
+    is_genuine: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Mark {
+    vote: Step,
+    /// An operator has vouched for the disk, and the server has not started since.
+    is_vouched: bool,
+    /// What [`last_move`] said when this was written.
+    last_move: u64,
+    /// An inode number and a birth time.
+    identity: (u64, u64),
+}
+
+impl Voted {
+    /// Reads the record for one start, which uses up an operator's word.
+    pub fn open(dir: &Path, every_start_is_a_restore: bool) -> Result<(Self, VoteRecord), Error> {
+        let open = |mut voted: Self| {
+            match voted.genuine() {
+                Some((_, mark)) if mark.is_vouched && !voted.is_in_doubt() => voted.write(mark.vote, false)?,
+                _ if every_start_is_a_restore => voted = voted.doubt().and_then(|()| Self::read(dir))?,
+                _ => {}
+            }
+            let record = match voted.genuine() {
+                _ if voted.is_in_doubt() => VoteRecord::Doubtful,
+                Some((_, mark)) => VoteRecord::Last(mark.vote),
+                None => VoteRecord::Missing,
+            };
+            Ok((voted, record))
+        };
+        Self::read(dir).and_then(open).map_err(cannot("use", &dir.join(VOTED)))
+    }
+
+    /// Makes `vote` the record, durably, and ends any doubt.
+    pub fn record(&mut self, vote: Step) -> io::Result<()> {
+        self.write(vote, false)
+    }
+
+    fn read(dir: &Path) -> io::Result<Self> {
+        let (path, mut entries) = (dir.canonicalize()?.join(VOTED), Vec::new());
+        let listed = if path.try_exists()? { Some(fs::read_dir(&path)?) } else { None };
+        for entry in listed.into_iter().flatten() {
+            let entry = entry?;
+            let mark = entry.file_name().to_str().and_then(Mark::parse);
+            let is_genuine = mark.is_some_and(|mark| identity(&entry.path()).is_ok_and(|is| is == mark.identity));
+            entries.push(Entry { path: entry.path(), mark, is_genuine });
+        }
+        Ok(Self { path, entries })
+    }
+
+    fn genuine(&self) -> Option<(&Path, Mark)> {
+        self.entries.iter().find(|entry| entry.is_genuine).and_then(|entry| Some((entry.path.as_path(), entry.mark?)))
+    }
+
+    /// A copy of a mark without a vote says nothing: every folder that is copied to its machine after the founding has one.
+    fn is_in_doubt(&self) -> bool {
+        let is_harmless = |entry: &Entry| match entry.mark {
+            Some(mark) => entry.is_genuine || mark.vote == Step::default(),
+            None => entry.path.ends_with(DRAFT),
+        };
+        !self.entries.iter().all(is_harmless) || self.entries.iter().filter(|entry| entry.is_genuine).count() > 1
+    }
+
+    fn doubt(&self) -> io::Result<()> {
+        self.create()?;
+        File::create(self.path.join(RESTORED))?;
+        sync(&self.path)
+    }
+
+    /// The grounds for a doubt go last, so that a crash before then leaves the doubt.
+    fn write(&mut self, vote: Step, is_vouched: bool) -> io::Result<()> {
+        let (old, identity) = match self.genuine() {
+            Some((path, mark)) => (path.into(), mark.identity),
+            None => self.draft()?,
+        };
+        let mark = Mark { vote, is_vouched, last_move: last_move(&self.path)?, identity };
+        let path = self.path.join(mark.name());
+        fs::rename(&old, &path)?;
+        sync(&self.path)?;
+        self.entries.retain(|entry| entry.path != old && entry.path != path);
+        if !self.entries.is_empty() {
+            self.entries.iter().try_for_each(|entry| remove(&entry.path))?;
+            sync(&self.path)?;
+        }
+        self.entries = vec![Entry { path, mark: Some(mark), is_genuine: true }];
+        Ok(())
+    }
+
+    fn draft(&self) -> io::Result<(PathBuf, (u64, u64))> {
+        let draft = self.path.join(DRAFT);
+        self.create()?;
+        remove(&draft)?;
+        fs::create_dir(&draft)?;
+        File::create(draft.join(INNER_FILE))?.sync_all()?;
+        sync(&draft)?;
+        Ok((draft.clone(), identity(&draft)?))
+    }
+
+    fn create(&self) -> io::Result<()> {
+        fs::create_dir_all(&self.path)?;
+        sync(&self.path.join(".."))
+    }
+}
+
+impl Mark {
+    fn name(self) -> String {
+        let Self { vote: Step { view, is_second }, is_vouched, last_move, identity: (inode, birth) } = self;
+        format!("{view}-{}-{}-{last_move}-{inode}-{birth}", u8::from(is_second), u8::from(is_vouched))
+    }
+
+    fn parse(name: &str) -> Option<Self> {
+        let numbers: Vec<u64> = name.split('-').map(|number| number.parse().ok()).collect::<Option<_>>()?;
+        let [view, second, vouched, last_move, inode, birth] = numbers.try_into().ok()?;
+        let vote = Step { view, is_second: second > 0 };
+        Some(Self { vote, is_vouched: vouched > 0, last_move, identity: (inode, birth) })
+    }
+}
+
+/// The inode number is a file's, since overlay file systems do not keep those of folders. The birth time is a folder's,
+/// since no hard link can share that. Where there are no birth times, the file's change time serves: no program can set it.
+fn identity(mark: &Path) -> io::Result<(u64, u64)> {
+    let file = fs::symlink_metadata(mark.join(INNER_FILE))?;
+    let birth = fs::symlink_metadata(mark)?.created().ok().and_then(|birth| birth.duration_since(UNIX_EPOCH).ok());
+    let birth = birth.filter(|birth| !birth.is_zero());
+    Ok((file.ino(), birth.map_or_else(|| change_time(&file), |birth| birth.as_nanos() as u64)))
+}
+
+/// When `voted` or a folder above it was last renamed, or 0. A rename sets a folder's change time and leaves its
+/// modification time, where a change to its entries sets both. A change of its owner or mode looks like a rename.
+fn last_move(voted: &Path) -> io::Result<u64> {
+    let folders = voted.ancestors().map(fs::metadata).collect::<io::Result<Vec<_>>>()?;
+    // A mount point cannot be renamed, and the folders above one may be made anew at each boot.
+    let movable = folders.windows(2).take_while(|pair| pair[0].dev() == pair[1].dev()).map(|pair| &pair[0]);
+    let moved = movable.filter(|it| (it.ctime(), it.ctime_nsec()) != (it.mtime(), it.mtime_nsec()));
+    Ok(moved.map(change_time).max().unwrap_or(0))
+}
+
+fn change_time(file: &Metadata) -> u64 {
+    (file.ctime() as u64).wrapping_mul(1_000_000_000).wrapping_add(file.ctime_nsec() as u64)
+}
+
+fn sync(folder: &Path) -> io::Result<()> {
+    File::open(folder)?.sync_all()
+}
+
+fn remove(path: &Path) -> io::Result<()> {
+    match if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) } {
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(()),
+        removed => removed,
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,89 @@
+use std::process::Command;
+use tempfile::TempDir;
+
+use super::*;
+
+fn vote(view: u64) -> Step {
+    Step { view, is_second: true }
+}
+
+/// Runs a script beside `net/server`. File times are as coarse as the kernel's tick, so it first lets one pass.
+fn shell(root: &TempDir, script: &str) {
+    thread::sleep(Duration::from_millis(20));
+    assert!(Command::new("sh").args(["-ec", script]).current_dir(root).status().unwrap().success(), "{script}");
+}
+
+fn founded() -> TempDir {
+    let root = TempDir::new().unwrap();
+    shell(&root, "mkdir -p net/server/data");
+    begin(&root.path().join("net/server")).unwrap();
+    root
+}
+
+/// What a start finds. It then casts a vote in each of `views`.
+fn start(root: &TempDir, views: &[u64]) -> VoteRecord {
+    let dir = root.path().join("net/server");
+    let _claim = Claim::take(&dir).unwrap();
+    let (mut voted, found) = Voted::open(&dir, false).unwrap();
+    views.iter().for_each(|&view| voted.record(vote(view)).unwrap());
+    found
+}
+
+#[test]
+fn no_copy_of_an_older_folder_passes_for_the_last_one() {
+    let stories = [
+        ("cp -a net/server old", "rm -r net/server; cp -a old net/server"),
+        ("cp -a net/server old", "rm -r net/server; mv old net/server"),
+        ("cp -a net/server old", "cp -a old/. net/server"),
+        ("cp -r net/server old", "cp -r old/. net/server"),
+        ("cp -r net/server old", "rm -r net/server/voted/*; cp -r old/. net/server"),
+        ("cp -al net/server old", "rm -r net/server; cp -al old net/server"),
+        ("tar cf old.tar net", "tar xf old.tar"),
+        ("tar cf old.tar net", "rm -r net; tar xf old.tar"),
+        ("mv net/server old; cp -a old net/server", "rm -r net/server; mv old net/server"),
+        ("mv net old; cp -a old net", "rm -r net; mv old net"),
+        ("mv net/server/voted old; cp -a old net/server/voted", "rm -r net/server/voted; mv old net/server/voted"),
+    ];
+    for (back_up, restore) in stories {
+        let root = founded();
+        start(&root, &[1, 2]);
+        shell(&root, back_up);
+        start(&root, &[3]);
+        shell(&root, restore);
+        // The doubt outlasts a start that ends before its first vote.
+        assert_eq!([start(&root, &[]), start(&root, &[9])], [VoteRecord::Doubtful; 2], "{back_up}; {restore}");
+        assert_eq!(start(&root, &[]), VoteRecord::Last(vote(9)), "{back_up}; {restore}");
+    }
+}
+
+#[test]
+fn the_record_outlasts_its_data_and_ordinary_work_around_it() {
+    let root = founded();
+    assert_eq!(start(&root, &[1, 2]), VoteRecord::Last(Step::default()));
+    for script in ["cp -a net copy", "mv net/server/data net/server/old", "mkdir net/server/data; touch net/log log"] {
+        shell(&root, script);
+        assert_eq!(start(&root, &[]), VoteRecord::Last(vote(2)), "{script}");
+    }
+}
+
+#[test]
+fn a_folder_that_is_copied_or_renamed_before_its_first_start_has_no_record() {
+    for script in ["mv net/server old; cp -a old net/server", "mv net old; mv old net", "rm -r net/server/voted"] {
+        let root = founded();
+        shell(&root, script);
+        assert_eq!(start(&root, &[]), VoteRecord::Missing, "{script}");
+        // A crash in the middle of making the first mark.
+        shell(&root, "mkdir -p net/server/voted/draft; touch net/server/voted/draft/identity");
+        assert_eq!([start(&root, &[1]), start(&root, &[])], [VoteRecord::Missing, VoteRecord::Last(vote(1))]);
+    }
+}
+
+#[test]
+fn where_every_start_is_a_restore_a_word_holds_for_one_start() {
+    let root = founded();
+    let dir = root.path().join("net/server");
+    let start = || Voted::open(&dir, true).unwrap().1;
+    assert_eq!(start(), VoteRecord::Doubtful);
+    Voted::read(&dir).unwrap().write(vote(5), true).unwrap();
+    assert_eq!([start(), start()], [VoteRecord::Last(vote(5)), VoteRecord::Doubtful]);
+}
