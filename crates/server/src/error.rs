@@ -56,6 +56,11 @@ pub enum Error {
     #[error("the state here is not this network's at height {0}")]
     Foreign(Height),
     #[error(
+        "the folder `data` belongs to another network than network.json does, and has been left as it is; \
+         put the right one in its place, or move it away to fetch a state from peers"
+    )]
+    OtherNetwork,
+    #[error(
         "a server needs at least {} MB of memory, and this one has {} MB; raise its limit",
         needed_bytes / 1_000_000,
         available_bytes / 1_000_000

@@ -74,6 +74,7 @@ impl Server {
         limits.check()?;
         let mut seat = Seat::new(founding, key, timing, limits)?;
         let (database, saved) = Database::open(store, limits.memory_budget())?;
+        check_network(founding, &database, &saved)?;
         let pending = Pending::new(limits.pending_bytes, limits.member_bytes_per_s);
         let (service, inbox) = Service::new(
             founding.id(),
@@ -185,10 +186,7 @@ impl Server {
         let (shelf, own) = Shelf::new(seat.key.clone());
         let (log, marshal) =
             Log::start(&runtime, &seat, orderer.clone(), peers, blocker.clone(), shelf.clone(), missing_blocks).await?;
-        if header.network != seat.chain.network
-            || header.state != saved.root()
-            || !log_has(&log, &header, &database).await
-        {
+        if header.state != saved.root() || !log_has(&log, &header, &database).await {
             return Err(Error::Mismatched(saved.height()));
         }
         tracing::info!(server = seat.number, height = %header.height, "started");
@@ -271,6 +269,13 @@ impl Server {
             failure = ended => Err(failure),
         }
     }
+}
+
+/// Fails if the saved state is another network's. A first state has no header, but the founding names its root.
+pub(crate) fn check_network(founding: &Founding, database: &Database, saved: &State) -> Result<(), Error> {
+    let first = founding.header();
+    let is_own = database.header().map_or(saved.root() == first.state, |header| header.network == first.network);
+    if is_own { Ok(()) } else { Err(Error::OtherNetwork) }
 }
 
 /// Whether the saved state, whose header this is, belongs with the block log.

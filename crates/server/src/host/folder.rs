@@ -7,6 +7,7 @@
 //! tls/            its certificate and that certificate's key, if a private authority issued them
 //! pid             its process id, while it runs
 //! voted/          the record of its last vote, by which it notices a restore
+//! data/network-ID an empty file that names the network, as another does in data/log/
 //! data/state/     the tries
 //! data/log/       the engine's blocks, certificates and votes
 //! data/snapshot/  a state that is being fetched from peers

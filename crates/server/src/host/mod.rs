@@ -10,6 +10,7 @@ mod http;
 mod machine;
 mod memory;
 mod mirror;
+mod ownership;
 mod peers;
 mod run;
 mod snapshot;

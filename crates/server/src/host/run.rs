@@ -17,7 +17,7 @@ use super::{
     address::Address,
     diagnosis,
     folder::{self, Claim, Folder},
-    http, machine, memory, peers,
+    http, machine, memory, ownership, peers,
     snapshot::{self, shortcut},
     tls,
     usage::Meter,
@@ -112,6 +112,9 @@ fn serve(
     let signer = validators.clone();
     let peers = Servers::new(network)?.authorised(move |recipient| signer.credential(recipient));
     let is_fetching = trouble.is_some() || snapshot::is_needed(dir);
+    if trouble.is_none() {
+        ownership::check(dir, &network.founding, &limits, is_fetching)?;
+    }
     if is_fetching {
         if network.servers.len() < 2 {
             return Err(Error::NoPeers);
@@ -135,6 +138,7 @@ fn serve(
 
     let store = Arc::new(DiskStore::open(&dir.join(folder::STATE))?);
     let server = Server::open(&network.founding, key, store, settings.timing, limits)?;
+    ownership::label(dir, &network.founding, &[folder::DATA, folder::LOG])?;
     let voted = Voted::open(dir, settings.every_start_is_a_restore)?;
     phones.spawn(advise_while_restored(server.service(), dir.into()));
     let meter = Meter::start(phones.handle(), dir);

@@ -32,13 +32,13 @@ use troth_trie::DiskStore;
 
 use super::{
     address::Address,
-    folder::{SNAPSHOT, STATE},
-    http, memory, run, snapshot, tls,
+    folder::{DATA, SNAPSHOT, STATE},
+    http, memory, ownership, run, snapshot, tls,
     usage::Meter,
 };
 use crate::{
-    Error, Service, consensus::Chain, feed::Feed, pending::Pending, service::Inbox, settings::millis,
-    shared_proofs::SharedProofs,
+    Error, Service, consensus::Chain, feed::Feed, pending::Pending, server::check_network, service::Inbox,
+    settings::millis, shared_proofs::SharedProofs,
 };
 use folder::Settings;
 use follower::Follower;
@@ -100,7 +100,11 @@ impl Mirror {
         phones.spawn(http::serve(listener, threads.handles(), service.clone(), meter, None, timing, limits));
 
         let upstreams = Upstreams::new(&self.network)?;
-        if trouble.is_some() || dir.join(SNAPSHOT).exists() || !dir.join(STATE).exists() {
+        let is_fetching = trouble.is_some() || dir.join(SNAPSHOT).exists() || !dir.join(STATE).exists();
+        if trouble.is_none() {
+            ownership::check(dir, &self.network.founding, &limits, is_fetching)?;
+        }
+        if is_fetching {
             let fetch = pin!(snapshot::fetch(dir, &upstreams.servers, None, &limits, trouble));
             match phones.block_on(future::select(fetch, &mut stop)) {
                 Either::Left((fetched, _)) => fetched?,
@@ -109,6 +113,8 @@ impl Mirror {
         }
         let store = DiskStore::open(&dir.join(STATE))?;
         let (database, saved) = Database::open(Arc::new(store), limits.memory_budget())?;
+        check_network(&self.network.founding, &database, &saved)?;
+        ownership::label(dir, &self.network.founding, &[DATA])?;
         let (header, started) = match phones.block_on(future::select(pin!(upstreams.header(saved.height())), &mut stop))
         {
             Either::Left((header, _)) => header?,

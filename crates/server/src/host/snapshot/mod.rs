@@ -23,7 +23,7 @@ use std::{
 };
 use troth_client::Servers;
 use troth_database::StoreError;
-use troth_model::{Founding, Height};
+use troth_model::{Founding, Hash, Height};
 
 use super::folder::{DAMAGED_LOG, LOG, SHORTCUT, SNAPSHOT, STATE, cannot};
 use crate::{Error, Limits};
@@ -34,6 +34,11 @@ const COMPLAIN_EVERY: Duration = Duration::from_secs(15);
 /// Without its log, a server that had saved nothing yet would take itself for one that has never voted.
 pub fn is_needed(dir: &Path) -> bool {
     dir.join(SNAPSHOT).exists() || !dir.join(STATE).exists() || !dir.join(LOG).exists()
+}
+
+/// The network whose state is being fetched into `dir`, if any is.
+pub fn planned_network(dir: &Path) -> Option<Hash> {
+    Some(Plan::load(&dir.join(SNAPSHOT))?.header.network)
 }
 
 /// Returns once the server's state is repaired, or replaced by a recent one. It waits for as long as no peer answers.

@@ -86,7 +86,8 @@ impl Plan {
     }
 
     pub fn load(work: &Path) -> Option<Self> {
-        FrameFile::open(&work.join(FILE_NAME), 0).ok()?.read().ok()?
+        let path = Some(work.join(FILE_NAME)).filter(|path| path.exists())?;
+        FrameFile::open(&path, 0).ok()?.read().ok()?
     }
 
     /// Fetches what the files in `work` lack, makes it durable there, and sorts all the rows as they come.
