@@ -94,6 +94,11 @@ impl Database {
         self.progress().usage
     }
 
+    /// Has each save park tails and patches until they take at most this much, even if their share has room for more.
+    pub fn limit_resident_bytes(&self, bytes: u64) {
+        self.0.journal.lock().expect("no holder panics").limit_resident_bytes(bytes);
+    }
+
     /// Makes the newest finalised state durable, atomically, and returns its height. Other work goes on meanwhile.
     pub fn save(&self) -> Result<Height, StoreError> {
         let mut journal = self.0.journal.lock().expect("no holder panics");

@@ -200,7 +200,7 @@ impl Server {
         let [simplex, rejoin, noting] =
             seat.vote(&runtime, &log, orderer.clone(), service.clone(), blocker, channels).await?;
 
-        let (saving, saver) = execution::saver(database.clone(), millis(timing.save_interval_ms), limits.unsaved_bytes);
+        let (saving, saver) = execution::saver(database.clone(), millis(timing.save_interval_ms), limits);
         let gossip =
             Gossip { service: service.clone(), pending: pending.clone(), interval: millis(timing.gossip_interval_ms) };
         let (unchecked, (checker, heard)) = (Unchecked::default(), mpsc::unbounded_channel());

@@ -73,6 +73,9 @@ pub struct Limits {
     /// What this server may use of its machine. It is found out, not set.
     #[serde(skip)]
     pub memory_bytes: u64,
+    /// While the process really holds more than this, saves move tails to the disk. A simulation has no such limit.
+    #[serde(skip)]
+    pub process_bytes: Option<u64>,
     /// What one peer may queue here on each channel. Twice as much may wait to be sent to it, and for its state sync.
     #[serde(skip)]
     pub peer_queue_bytes: usize,
@@ -105,6 +108,7 @@ impl Default for Limits {
             member_bytes_per_s: 4 << 20,
             member_work: 600_000,
             memory_bytes: 2 << 30,
+            process_bytes: None,
             peer_queue_bytes: 16 << 20,
             cache_bytes: CacheBytes::Auto,
             shared_proof_bytes: 4 << 20,

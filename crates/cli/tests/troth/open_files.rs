@@ -39,7 +39,8 @@ fn strangers_on_both_ports_leave_a_server_the_files_that_it_needs() {
             let [high, low] = n.to_be_bytes();
             let stranger = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
             stranger.bind(&SocketAddr::from((Ipv4Addr::new(127, 1 + high, low, 1), 0)).into()).unwrap();
-            stranger.connect(&address(port).into()).unwrap();
+            // A full server may have closed the connection before this returns.
+            let _ = stranger.connect(&address(port).into());
             held.push(stranger);
         }
         let open = fs::read_dir(format!("/proc/{}/fd", site.pid(0))).unwrap().count();

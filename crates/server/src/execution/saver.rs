@@ -7,13 +7,13 @@ use std::time::Duration;
 use tokio::sync::mpsc;
 use troth_database::Database;
 
-use crate::{Error, consensus::UNSAVED_BLOCKS_MAX};
+use crate::{Error, Limits, consensus::UNSAVED_BLOCKS_MAX, host::make_headroom};
 
 pub struct Saver {
     database: Database,
     finalized: mpsc::UnboundedReceiver<Exact>,
     interval: Duration,
-    unsaved_bytes: usize,
+    limits: Limits,
 }
 
 /// The executor's end of the saver.
@@ -23,13 +23,13 @@ pub struct Saving {
     unsaved_bytes_max: usize,
 }
 
-/// Saves after `interval`, or sooner once there are `unsaved_bytes`.
-pub fn saver(database: Database, interval: Duration, unsaved_bytes: usize) -> (Saving, Saver) {
+/// Saves after `interval`, or sooner once there are [`Limits::unsaved_bytes`].
+pub fn saver(database: Database, interval: Duration, limits: Limits) -> (Saving, Saver) {
     let (sender, receiver) = mpsc::unbounded_channel();
-    let unsaved_bytes_max = unsaved_bytes.saturating_mul(2);
+    let unsaved_bytes_max = limits.unsaved_bytes.saturating_mul(2);
     (
         Saving { database: database.clone(), finalized: sender, unsaved_bytes_max },
-        Saver { database, finalized: receiver, interval, unsaved_bytes },
+        Saver { database, finalized: receiver, interval, limits },
     )
 }
 
@@ -50,7 +50,9 @@ impl Saver {
             let due = clock.current() + self.interval;
             let mut blocks = vec![first];
             // Half the log's allowance, so that execution goes on while these are saved.
-            while blocks.len() < UNSAVED_BLOCKS_MAX.get() / 2 && self.database.unsaved_bytes() < self.unsaved_bytes {
+            while blocks.len() < UNSAVED_BLOCKS_MAX.get() / 2
+                && self.database.unsaved_bytes() < self.limits.unsaved_bytes
+            {
                 tokio::select! {
                     biased;
                     Some(block) = self.finalized.recv() => blocks.push(block),
@@ -58,6 +60,7 @@ impl Saver {
                 }
             }
             blocks.extend(std::iter::from_fn(|| self.finalized.try_recv().ok()));
+            make_headroom(&self.database, &self.limits);
             let height = self.database.save()?;
             tracing::debug!(%height, blocks = blocks.len(), "saved");
             blocks.into_iter().for_each(Exact::acknowledge);

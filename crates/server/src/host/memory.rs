@@ -1,9 +1,9 @@
 //! The one place that divides a server's memory, so that all its limits together stay within what it may use.
 //! `docs/storage.md` has the same division as a table.
 
-use std::thread;
+use std::{fs, thread};
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
-use troth_database::MemoryBudget;
+use troth_database::{Database, MemoryBudget};
 use troth_model::Committee;
 use troth_trie::Ration;
 
@@ -29,8 +29,15 @@ const PEER_QUEUE_BYTES_MIN: usize = 6 << 20;
 const QUEUES_PER_PEER: u64 = 11;
 /// One part in so many is left for memory that the allocator has yet to give back, and for dirty pages.
 const SLACK_PARTS: u64 = 6;
+/// A server that really has less than this left, or less than its slack, moves tails to the disk.
+const HEADROOM_BYTES_MIN: u64 = 160_000_000;
+/// Each save then moves one part in so many, since each tail takes a read and a write. That share of the memory stays for
+/// the busiest tails.
+const PARKED_PARTS: u64 = 64;
 /// With less, a server gives up some speed to stay small.
 const AMPLE_BYTES: u64 = 2 << 30;
+/// With less, its slack cannot hold the memory that the allocator keeps for reuse.
+const SCARCE_BYTES: u64 = 1_200_000_000;
 
 /// The limits of one of so many servers on this machine.
 pub fn fit_to_memory(limits: Limits, servers: usize) -> Result<Limits, Error> {
@@ -43,7 +50,35 @@ pub fn fit_to_memory(limits: Limits, servers: usize) -> Result<Limits, Error> {
     if memory_bytes < AMPLE_BYTES {
         let _ = rustix::thread::disable_transparent_huge_pages(true);
     }
-    Ok(divide(limits, memory_bytes, cores(memory_bytes, servers)))
+    if memory_bytes < SCARCE_BYTES {
+        give_back_at_once();
+    }
+    let process_bytes = Some(memory_bytes - HEADROOM_BYTES_MIN.max(memory_bytes / SLACK_PARTS));
+    Ok(Limits { process_bytes, ..divide(limits, memory_bytes, cores(memory_bytes, servers)) })
+}
+
+/// Call it before each save. Tails grow through every size, so the allocator wastes more on them than any share expects.
+/// They are also the one large part that can be given up at any time.
+pub fn make_headroom(database: &Database, limits: &Limits) {
+    let is_short = limits.process_bytes.is_some_and(|most| anonymous_bytes().is_some_and(|bytes| bytes > most));
+    if is_short {
+        give_back_at_once();
+    }
+    let tails_bytes = database.usage().resident_bytes;
+    let fewer = (tails_bytes - tails_bytes / PARKED_PARTS).max(limits.memory_bytes / PARKED_PARTS);
+    database.limit_resident_bytes(if is_short { fewer } else { u64::MAX });
+}
+
+/// The allocator of the `troth` binary otherwise keeps freed memory for a while, which under load came to about 200 MB.
+fn give_back_at_once() {
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
+}
+
+/// The memory of this process that the system cannot take back. Only Linux tells.
+fn anonymous_bytes() -> Option<u64> {
+    let status = fs::read_to_string("/proc/self/status").ok()?;
+    let kibibytes = status.lines().find_map(|line| line.strip_prefix("RssAnon:")?.strip_suffix("kB"))?;
+    kibibytes.trim().parse::<u64>().ok().map(|kibibytes| kibibytes << 10)
 }
 
 /// Lowers the limits on peers' queues for a validator, whose other limits have been fitted.
@@ -201,6 +236,34 @@ mod tests {
     #[should_panic(expected = "the worst case takes more memory than there is")]
     fn the_worst_block_and_three_faulty_validators_fit_in_the_least_server() {
         assert_the_worst_case_fits(MEMORY_BYTES_MIN);
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn saves_park_tails_only_while_the_process_really_holds_too_much() {
+        use troth_model::{Height, TableId, Version};
+        let mut schema = troth_sql::Schema::new();
+        schema.read("CREATE TABLE t (id BIGINT PRIMARY KEY, memo TEXT)").unwrap();
+        let (store, scratch) = (std::sync::Arc::new(troth_trie::MemoryStore::default()), tempfile::tempdir().unwrap());
+        let mut genesis = troth_database::Genesis::new(store.clone(), schema.finish(), scratch.path()).unwrap();
+        // Each group has two segments that are only tails, and a load leaves those in memory.
+        for (id, bytes) in [(0, 32_700), (1, 32_700), (2, 3000), (4, 3000)] {
+            for group in 0..100_i64 {
+                let row = [(8 * group + id).into(), "a".repeat(bytes).as_str().into()];
+                genesis.insert_at(TableId(3), Version::new(Height(1), 0), &row).unwrap();
+            }
+        }
+        genesis.finish().unwrap();
+        let (database, _) = Database::open(store, MemoryBudget::of_cache(0)).unwrap();
+        let tails_after_saves = |process_bytes| {
+            for _ in 0..50 {
+                make_headroom(&database, &Limits { process_bytes, memory_bytes: 0, ..Limits::default() });
+                database.save().unwrap();
+            }
+            database.usage().resident_bytes
+        };
+        assert!(tails_after_saves(None) > 600_000 && tails_after_saves(Some(u64::MAX)) > 600_000);
+        assert!((100_000..300_000).contains(&tails_after_saves(Some(1))));
     }
 
     #[test]

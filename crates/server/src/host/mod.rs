@@ -21,7 +21,7 @@ mod voted;
 
 pub use found::{Addresses, Agreement, Extras, Parties, Plan, Validator, found, found_with, rebuild_genesis};
 pub use http::{Status, cors};
-pub use memory::fit_to_memory;
+pub use memory::{fit_to_memory, make_headroom};
 pub use mirror::Mirror;
 pub use run::run;
 pub use sockets::make_room_for_sockets;

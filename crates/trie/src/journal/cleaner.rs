@@ -42,8 +42,7 @@ struct Queued {
 }
 
 impl Journal {
-    /// Parks tails and patches once they take this much, even if the budget has room for more. Tests need it: a budget
-    /// that is sure to hold a small trie's crown holds its tails too.
+    /// Parks tails and patches once they take this much, even if the budget has room for more.
     pub fn limit_resident_bytes(&mut self, bytes: u64) {
         self.cleaner.resident_bytes_max = Some(bytes);
     }

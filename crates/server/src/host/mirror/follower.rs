@@ -7,7 +7,8 @@ use troth_model::{Header, Timestamp};
 use troth_verify::Certified;
 
 use crate::{
-    Error, Limits, Service, Timing, consensus::UNSAVED_BLOCKS_MAX, execution::Replica, feed::Run, settings::millis,
+    Error, Limits, Service, Timing, consensus::UNSAVED_BLOCKS_MAX, execution::Replica, feed::Run, host::make_headroom,
+    settings::millis,
 };
 
 pub struct Follower {
@@ -24,7 +25,11 @@ impl Follower {
         // It holds nothing, so a save can be asked for only once the last has ended.
         let (saves, wanted) = sync::sync_channel(0);
         thread::scope(|scope| {
-            let saver = scope.spawn(|| wanted.into_iter().try_for_each(|()| self.database.save().map(drop)));
+            let save = |()| {
+                make_headroom(&self.database, &self.limits);
+                self.database.save().map(drop)
+            };
+            let saver = scope.spawn(move || wanted.into_iter().try_for_each(save));
             let followed = self.follow(Replica::new(self.database.clone(), header, saved), runs, saves);
             saver.join().expect("the saver does not panic")?;
             followed
