@@ -1,6 +1,9 @@
 //! `troth serve`.
 
+mod messages;
+
 use anyhow::Result;
+use messages::Messages;
 use signal_hook::{
     consts::{SIGINT, SIGTERM},
     iterator::Signals,
@@ -10,6 +13,7 @@ use std::{
     io::{self, IsTerminal},
     path::PathBuf,
     process::ExitCode,
+    sync::Mutex,
     thread,
 };
 use tokio::sync::oneshot;
@@ -49,7 +53,7 @@ impl Process {
         let filter = EnvFilter::try_new(format!("{ECHOES},{}", self.log))?;
         // It would report a failed write with `eprintln!`, which panics when stderr is what has failed.
         let log = tracing_subscriber::fmt().with_env_filter(filter).log_internal_errors(false);
-        log.with_writer(io::stderr).with_ansi(io::stderr().is_terminal()).init();
+        log.with_writer(Mutex::new(Messages::start())).with_ansi(io::stderr().is_terminal()).init();
         let stop = stop_signal()?;
         if self.tethered {
             thread::spawn(|| {
