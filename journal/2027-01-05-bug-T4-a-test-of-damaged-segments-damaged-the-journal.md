@@ -5,5 +5,7 @@
 **Cause.** The test flipped a bit in each of 900 blocks of the file, and assumed that all of them hold segments. A save can put a frame of the store's journal
 between those. A damaged journal takes a state sync at once, so the repair that the test is about was never tried.
 
-**Fix.** The test damages the file while the server is stopped, and undoes any flip after which the journal does not open. Its assertions are unchanged.
-The server still meets the damage only when a query reads it. The system did not change, so there is no cost.
+**Fix.** While the server is stopped, the test finds the blocks whose damage leaves the journal readable. It damages those of them that are still the same once the server runs.
+Its assertions are unchanged. The system did not change, so there is no cost.
+
+**Review.** The first fix damaged a stopped server, where the test had damaged a running one. An independent review found that less strict, and put the old order back.
