@@ -21,3 +21,7 @@ again from the agreed list, schema and rows, and compare all of it. `join` keeps
 
 **A wrong guess.** The first prototype had each party look at `troth_keys` by a query. But the founder builds the tries, and can put a key into the
 primary index and leave it out of the index by member. Only building the state again rules that out.
+
+**Review.** An independent review found nothing in `network.json` that `check` does not compare. But a founder could hand out the founding of a rehearsal with the same keys again.
+The ids would match, and the rehearsal's headers would be valid at the real network's heights. `join` now leaves a file beside the key, and refuses that network a second time.
+An operator who only replaces a folder deletes the file. The test is `parties::a_founder_cannot_hand_out_the_founding_of_a_rehearsal_again`.

@@ -4,6 +4,7 @@ use super::{Contents, addresses};
 use crate::{files, show};
 use anyhow::{Context, Result, bail, ensure};
 use std::{
+    fs::File,
     io::{self, Write},
     path::{Path, PathBuf},
 };
@@ -63,7 +64,18 @@ pub fn found(dir: &Path, file: &Path, contents: &Contents, interrupt: &Interrupt
 pub fn join(Join { dir, key, agreed }: Join, interrupt: &Interrupt) -> Result<()> {
     let (network, parties) = (files::network(&agreed.network)?, read(&agreed.parties, &agreed.contents)?);
     let first_rows = agreed.contents.first_rows(&parties.agreement().catalogue, interrupt)?;
+    // A founder can hand out the founding of a rehearsal again. All that was signed in it would then pass for this network's.
+    let joined = key.with_added_extension(format!("joined-{}", network.id));
+    ensure!(
+        !joined.exists() || dir.join("network.json").exists(),
+        "this key has joined this very network before. If the network is meant to be new, the founder has reused an old \
+        founding; do not use it. If you are only replacing your server's folder, delete {}",
+        joined.display()
+    );
     let number = parties.join(&dir, &network, files::key(&key)?, first_rows)?;
+    if let Err(error) = File::create(&joined) {
+        show::note(&format!("Warning: cannot write {}: {error}. Never use this key again.", joined.display()));
+    }
     conclude(&format!("{} is server {number}, at {}", dir.display(), network.servers[number].url), &network, &parties)?;
     if parties.agreement().servers[number].has_tls {
         show::note(&format!("Put its certificate.pem and key.pem into {}.", dir.join("tls").display()));

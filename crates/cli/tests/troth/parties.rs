@@ -149,6 +149,18 @@ fn a_founder_who_also_forges_the_list_cannot_show_all_parties_the_same_id() {
     run(&site, &join(0, "net")).expect_complaint(&["not in this network's committee"]);
 }
 
+/// The rehearsal's headers and saved answers would be valid in the real network, at the same heights.
+#[test]
+fn a_founder_cannot_hand_out_the_founding_of_a_rehearsal_again() {
+    let site = agree("");
+    succeed(&site, &format!("cluster init rehearsal {AGREED}"));
+    succeed(&site, &join(0, "rehearsal"));
+    fs::remove_dir_all(site.path("net")).unwrap();
+    run(&site, &join(0, "rehearsal")).expect_complaint(&["reused an old founding", "delete 0.key.joined-"]);
+    succeed(&site, &format!("cluster init real {AGREED}"));
+    succeed(&site, &join(0, "real"));
+}
+
 #[test]
 fn a_list_with_a_weak_or_repeated_key_founds_nothing() {
     let site = agree("");
