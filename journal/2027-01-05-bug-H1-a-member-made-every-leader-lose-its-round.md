@@ -18,3 +18,5 @@ Both fail without the fix. On 12 real servers with those uplinks, the first writ
 Timeouts that grow (P8) would let such a block through, so the rest of this fix should be designed with them.
 
 **A wrong guess.** The prototype counted a member's two lanes together. A thief with a staff key could then have crowded out the revocation of that key.
+
+**Review.** An independent review read the fix, and found nothing beyond what is listed as open.

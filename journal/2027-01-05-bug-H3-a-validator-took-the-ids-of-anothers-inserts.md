@@ -13,3 +13,7 @@ recommends it, and the app draws its ids so. A founding warns of each primary or
 **Cost.** Writers must choose such ids, and the example allows 100 charities. The benchmark's schema is unchanged, and so stays open. Two ids in the test `app` changed with the demo's.
 
 **A wrong guess.** The README advised putting the owner into the primary key. For `funds`, that would let any charity have a fund 7, and add to its totals.
+
+**Review.** An independent review ran the thieving validator again. It had 39 of 40 inserts rejected without the safeguards, and none with them. In a browser, a payment was saved
+although another charity had tried its id first. The warnings missed tables without an owner, foreign keys that let one member block another's `DELETE`,
+and rules over sums that members share. They now name those, as `exposure::tests::each_way_to_spoil` shows.

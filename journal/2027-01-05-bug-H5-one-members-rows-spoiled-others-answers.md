@@ -14,3 +14,7 @@ The benchmark's schema is unchanged.
 A member can still add rows to any donor's list. The donor sees whose they are, and can leave that charity out.
 
 **A wrong guess.** The prototype only summarised the kind. Rows whose kinds alternate would then still open every subtree, so the kind is in the key.
+
+**Review.** An independent review repeated the attack on a donor. The total took 1.4 KB, and the other member's write committed. The largest amounts do not overflow that total either.
+But the app's search by name reads all funds, and nothing limited how many one charity adds. The safeguards now allow each 500: see `no_member_can_swell_the_list_of_funds`.
+The warning also took `VARCHAR(100000)` for a bound, and no longer does.

@@ -14,3 +14,5 @@ So a replay is given up only while the chain is moving without this server, whic
 
 **A wrong guess.** The prototype counted while a quorum was in reach, and looked once a second even if the chain stood still. A slow replay could then be given up
 just when no state sync is possible. That look belongs with the fix of K5, which lets a state sync begin on a chain that stands still.
+
+**Review.** An independent review read the fix, and found nothing.

@@ -10,3 +10,5 @@ change a published founding. Parent folders that the founding creates are synced
 **Test.** `founding_crashes: all_that_a_founding_makes_is_synced` records each `fsync`, and wants one for every file and folder.
 
 **Cost.** None that we noticed.
+
+**Review.** An independent review read the order of the syncs, also for `cluster join` and `key new`, and repeated the tests. It found nothing.

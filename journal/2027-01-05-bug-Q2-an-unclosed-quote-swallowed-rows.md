@@ -13,3 +13,5 @@ tell where it ends, so the import names the line and stops. A bad record of seve
 Two stray quotes that happen to form a valid field are valid CSV, and no reader can notice them.
 
 **A wrong guess.** Refusing text after a closing quote is not enough. With a space before the opening quote, the lines inside a memo were imported as rows.
+
+**Review.** An independent review tried quotes among mixed line ends, and records that are too long, with `import` and `--load`. Each was stored unchanged or named.

@@ -15,3 +15,5 @@ a block of that view or a later one has been executed. `troth status` says "catc
 
 **A wrong guess.** The first form of the test only took the next server down, and passed without the fix when the chain was quick enough. It now also checks
 that the server has decided which rounds to sit out.
+
+**Review.** An independent review compared `ready` with the gate that holds votes back, and repeated the test on a busy machine. It found nothing.

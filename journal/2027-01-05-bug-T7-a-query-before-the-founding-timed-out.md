@@ -10,3 +10,5 @@ The piece is checked against the state root before it is believed, so a liar can
 **Test.** `troth: faults::a_query_about_a_time_before_the_founding_is_refused_though_a_server_is_away`, which ends in `timeout` without the fix.
 
 **Cost.** None. Such a query now gets a reply with status 200 in place of a refusal.
+
+**Review.** An independent review confirmed that the piece must be whole, and is checked against the state root, before it can end a query.

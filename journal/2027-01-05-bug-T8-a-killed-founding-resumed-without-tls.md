@@ -9,3 +9,5 @@ A founding that is killed earlier leaves a hidden draft, which the next founding
 **Tests.** `founding_crashes` kills the process just before and just after the rename, and tries a bad mirror.
 
 **Cost.** None.
+
+**Review.** An independent review read the order of the syncs, also for `cluster join` and `key new`, and repeated the tests. It found nothing.

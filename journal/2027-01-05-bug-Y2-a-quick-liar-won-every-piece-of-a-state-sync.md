@@ -12,3 +12,6 @@ A repair drops a page whose cursor no honest peer would make, or that does not a
 and `a_liars_long_cursors_do_not_spoil_a_repair`. All four fail without the fix.
 
 **Cost.** Once a part has met such a liar, a silent peer can cost it 10 s in place of 200 ms. No format changed.
+
+**Review.** An independent review repeated the tests on a busy machine. It read that a liar's pages still count against a repair's limit on rows.
+So a liar may turn a repair of dozens of segments into a state sync.

@@ -11,6 +11,9 @@ ALTER TABLE entries ADD CONSTRAINT own_entry_id CHECK (id % 100 = charity);
 ALTER TABLE funds ALTER COLUMN name TYPE VARCHAR(1000);
 ALTER TABLE entries ALTER COLUMN memo TYPE VARCHAR(1000);
 
+-- A search by name reads all funds, so no charity may have very many.
+ALTER TABLE funds ADD CONSTRAINT few_funds FOR EACH (charity) CHECK (count(*) <= 500);
+
 -- Any charity can write under any donor's number. Here a donor's gifts lie apart from payments, and the summaries tell
 -- whose rows they are, so a total needs no rows and a charity's rows can be passed over. Like any third index, it makes writes dearer.
 CREATE INDEX entries_by_party_and_kind ON entries (party, kind, at) INCLUDE (amount, charity);

@@ -1,24 +1,79 @@
 //! What a schema lets one member do to the writes and answers of the others. It cannot be changed after the founding.
 
-use troth_model::{Catalogue, ColumnId, Comparison, Condition, Era, Expression, Index, RuleKind, Table, Type};
+use troth_model::{Catalogue, ColumnId, Comparison, Condition, Era, Expression, Index, RuleKind, Table, Type, row};
 
-/// Each names a weakness and its cure. Tables without an owner are left out, since any member may change all their rows.
+/// So many characters can fill a row.
+const LONG_TEXT: usize = row::BYTES_MAX / 4;
+
+/// Each names a weakness and its cure.
 pub fn warnings(catalogue: &Catalogue) -> Vec<String> {
     let mut warnings = Vec::new();
-    for table in catalogue.tables() {
-        let owner =
-            |rule: &troth_model::Rule| if let RuleKind::OwnedBy(owner) = rule.kind { Some(owner) } else { None };
-        if let Some(owner) = table.rules.iter().find_map(owner) {
-            warnings.extend(shared_keys(table, owner).chain(large_values(table)).chain(blind_indexes(table, owner)));
+    for table in catalogue.tables().iter().filter(|table| table.rules.iter().all(|rule| rule.kind != RuleKind::System))
+    {
+        match owner_of(table) {
+            Some(owner) => {
+                warnings.extend(shared_keys(catalogue, table, owner).chain(shared_sums(catalogue, table, owner)));
+                warnings.extend(large_values(table).chain(blind_indexes(table, owner)));
+            }
+            None => warnings.push(format!(
+                "Any member can change the others' rows in {}, or take their keys. Add a column for the member, and OWNED BY.",
+                table.name
+            )),
         }
+        warnings.extend(foreign_references(catalogue, table));
     }
     warnings
 }
 
-fn shared_keys(table: &Table, owner: ColumnId) -> impl Iterator<Item = String> {
+fn owner_of(table: &Table) -> Option<ColumnId> {
+    table.rules.iter().find_map(|rule| if let RuleKind::OwnedBy(owner) = rule.kind { Some(owner) } else { None })
+}
+
+fn keys(table: &Table) -> impl Iterator<Item = &Vec<ColumnId>> {
     let uniques =
         table.rules.iter().filter_map(|rule| if let RuleKind::Unique(key) = &rule.kind { Some(key) } else { None });
-    [&table.primary_key].into_iter().chain(uniques).filter(move |key| !tells_owner(table, key, owner)).map(move |key| {
+    [&table.primary_key].into_iter().chain(uniques)
+}
+
+/// Each foreign key into a table that has owners: the parent, its owner, and each column with the parent's that it matches.
+fn references<'a>(
+    catalogue: &'a Catalogue,
+    table: &'a Table,
+) -> impl Iterator<Item = (&'a Table, ColumnId, Vec<(ColumnId, ColumnId)>)> {
+    table.rules.iter().filter_map(|rule| {
+        let RuleKind::References { columns, parent, parent_columns } = &rule.kind else { return None };
+        let parent = catalogue.table(*parent)?;
+        Some((parent, owner_of(parent)?, columns.iter().copied().zip(parent_columns.iter().copied()).collect()))
+    })
+}
+
+fn foreign_references<'a>(catalogue: &'a Catalogue, table: &'a Table) -> impl Iterator<Item = String> {
+    references(catalogue, table).filter_map(|(parent, theirs, pairs)| {
+        let is_own = owner_of(table).is_some_and(|ours| pairs.contains(&(ours, theirs)));
+        (!is_own).then(|| {
+            format!(
+                "Any member can have another's DELETE from {} rejected, by a row of {} that refers to it. \
+                Add the owners of both tables to that foreign key.",
+                parent.name, table.name
+            )
+        })
+    })
+}
+
+fn shared_sums<'a>(catalogue: &'a Catalogue, table: &'a Table, owner: ColumnId) -> impl Iterator<Item = String> {
+    table.rules.iter().filter_map(move |rule| {
+        let RuleKind::Balance(balance) = &rule.kind else { return None };
+        (!tells_owner(catalogue, table, &balance.group_by, owner)).then(|| {
+            format!(
+                "Any member can have another's writes to {} rejected, by using up what the rule {} allows. Add {} to its FOR EACH.",
+                table.name, rule.name, name(table, owner)
+            )
+        })
+    })
+}
+
+fn shared_keys<'a>(catalogue: &'a Catalogue, table: &'a Table, owner: ColumnId) -> impl Iterator<Item = String> {
+    keys(table).filter(move |key| !tells_owner(catalogue, table, key, owner)).map(move |key| {
         let (names, owner) = (Vec::from_iter(key.iter().map(|&column| name(table, column))), name(table, owner));
         let cure = match key.iter().find(|column| table.columns[column.index()].kind.is_integer()) {
             Some(&column) => {
@@ -35,7 +90,7 @@ fn shared_keys(table: &Table, owner: ColumnId) -> impl Iterator<Item = String> {
 }
 
 /// Whether two rows that agree in `key` must have the same owner.
-fn tells_owner(table: &Table, key: &[ColumnId], owner: ColumnId) -> bool {
+fn tells_owner(catalogue: &Catalogue, table: &Table, key: &[ColumnId], owner: ColumnId) -> bool {
     let is_owner = |side: &Expression| *side == Expression::Column(owner);
     let is_of_key = |side: &Expression| {
         let mut columns = (0..table.columns.len() as u8).map(ColumnId);
@@ -55,7 +110,14 @@ fn tells_owner(table: &Table, key: &[ColumnId], owner: ColumnId) -> bool {
             _ => {}
         }
     }
+    // Or `key` singles out one row of a parent, whose owner the row must share. A NULL would lift that rule.
     key.contains(&owner)
+        || references(catalogue, table).any(|(parent, theirs, pairs)| {
+            let is_given = |column: &ColumnId| pairs.iter().any(|pair| pair.1 == *column && key.contains(&pair.0));
+            pairs.contains(&(owner, theirs))
+                && pairs.iter().all(|&(column, _)| column == owner || !table.columns[column.index()].nullable)
+                && keys(parent).any(|parents_key| parents_key.iter().all(is_given))
+        })
 }
 
 fn mentions(expression: &Expression, wanted: ColumnId) -> bool {
@@ -68,14 +130,16 @@ fn mentions(expression: &Expression, wanted: ColumnId) -> bool {
 }
 
 fn large_values(table: &Table) -> impl Iterator<Item = String> {
-    table.declared().iter().filter(|column| matches!(column.kind, Type::Text { chars_max: None } | Type::Bytes)).map(
-        |column| {
-            format!(
-                "Any member can swell the others' answers with 64 KiB in each {}.{}. Use VARCHAR(n).",
-                table.name, column.name
-            )
-        },
-    )
+    let is_large = |kind: &Type| match kind {
+        Type::Text { chars_max } => chars_max.is_none_or(|max| max as usize >= LONG_TEXT),
+        _ => *kind == Type::Bytes,
+    };
+    table.declared().iter().filter(move |column| is_large(&column.kind)).map(|column| {
+        format!(
+            "Any member can swell the others' answers with 64 KiB in each {}.{}. Use a short VARCHAR(n).",
+            table.name, column.name
+        )
+    })
 }
 
 /// An index may leave the owner out of its summaries if another that starts alike has it.
@@ -117,5 +181,34 @@ mod tests {
                 "{rules}"
             );
         }
+    }
+
+    #[test]
+    fn each_way_to_spoil_anothers_writes_or_answers_is_named() {
+        let parent = "CREATE TABLE p (id INT PRIMARY KEY, member INT, OWNED BY (member), CHECK (id % 100 = member));";
+        let own = "OWNED BY (member), FOREIGN KEY (p, member) REFERENCES p (id, member)";
+        let sum = "; ALTER TABLE t ADD CONSTRAINT few FOR EACH (p) CHECK (count(*) <= 5)";
+        for (columns, more, words) in [
+            (format!("p INT NOT NULL, {own}"), sum, None),
+            (format!("p INT, {own}"), sum, Some("FOR EACH")),
+            ("p INT NOT NULL, OWNED BY (member)".into(), sum, Some("FOR EACH")),
+            ("p INT REFERENCES p, OWNED BY (member)".into(), "", Some("DELETE from p")),
+            ("memo VARCHAR(100000), OWNED BY (member)".into(), "", Some("t.memo")),
+            ("n INT".into(), "", Some("OWNED BY")),
+        ] {
+            let mut schema = troth_sql::Schema::new();
+            let table = format!("CREATE TABLE t (id INT, member INT, PRIMARY KEY (id, member), {columns}){more}");
+            schema.read(&format!("{parent} {table}")).unwrap();
+            let said = warnings(&schema.finish());
+            assert!(
+                said.len() == words.iter().len() && words.is_none_or(|words| said[0].contains(words)),
+                "{table}: {said:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn the_demos_schema_leaves_nothing_open() {
+        assert_eq!(warnings(&troth_lab::openhand::catalogue(troth_lab::openhand::Rules::Safeguarded)), [""; 0]);
     }
 }

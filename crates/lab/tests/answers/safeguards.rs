@@ -55,6 +55,18 @@ fn no_member_can_make_a_row_large() {
     }
 }
 
+/// The app's search by name asks for every fund.
+#[test]
+fn no_member_can_swell_the_list_of_funds() {
+    let mut solo = ledger(0, 2);
+    let funds = |ids: std::ops::Range<i64>| {
+        format!("INSERT INTO funds VALUES {}", Vec::from_iter(ids.map(|n| format!("({n}13, 13)"))).join(", "))
+    };
+    assert_eq!(solo.write(13, &funds(1..500)), Ending::Committed);
+    assert!(matches!(solo.write(13, &funds(500..501)), Ending::Rejected(_)));
+    assert_eq!(solo.write(1, "INSERT INTO funds VALUES (101, 1)"), Ending::Committed);
+}
+
 #[test]
 fn anothers_rows_under_a_donor_swell_no_answer_and_get_no_write_rejected() {
     for others in [1000, 300_000] {
