@@ -52,7 +52,7 @@ impl History {
         if !heights.contains(&shown) {
             out.write(Node::Sealed(&self.seal(heights))).unwrap();
         } else if heights.len() == 1 {
-            out.write(Node::Row(&self.with_row(shown, |row| row::encode(row)))).unwrap();
+            out.write(Node::Row(&self.with_row(shown, row::encode))).unwrap();
         } else {
             out.write(Node::Branch).unwrap();
             halves(heights).into_iter().for_each(|half| self.prune(half, shown, out));
