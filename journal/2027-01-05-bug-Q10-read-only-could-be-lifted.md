@@ -5,6 +5,8 @@
 **Cause.** Only the isolation level was guarded. Both modes were also looked up in the session's defaults at each statement, so to change a default changed the open transaction.
 
 **Fix.** As in PostgreSQL, neither mode can be relaxed after a query, a write or a savepoint, a default holds only for later transactions, and `DISCARD ALL`
-is refused inside a transaction. It costs nothing.
+is refused inside a transaction. A `SET` that was rolled back could lift the session's default too, so a rollback now undoes it.
 
-**Test.** `proxy::read_only_cannot_be_lifted_after_a_query`.
+**Cost.** A transaction can make at most 10,000 changes to settings.
+
+**Tests.** `proxy::read_only_cannot_be_lifted_after_a_query` and `proxy::a_rollback_undoes_a_set`.

@@ -72,13 +72,18 @@ impl<'a> Session<'a> {
     /// Outside BEGIN, the statements since the last Sync are one transaction, which ends here.
     pub fn sync(&mut self) -> Checked<()> {
         self.ledger.begin_statement(self.settings.statement_timeout());
-        if self.transaction.is_block { Ok(()) } else { self.end().commit(&mut self.ledger) }
+        if !self.transaction.is_block {
+            self.end().commit(&mut self.ledger)?;
+            self.settings.commit();
+        }
+        Ok(())
     }
 
     /// After any error, nothing that the transaction wrote may commit.
     pub fn fail(&mut self) {
         self.transaction.has_failed = true;
         if !self.transaction.is_block {
+            self.settings.roll_back_to(0);
             self.end();
         }
     }

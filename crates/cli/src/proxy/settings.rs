@@ -7,6 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 pub const VERSION: &str = concat!("15.0 (Troth ", env!("CARGO_PKG_VERSION"), ")");
 
 const SETTINGS_MAX: usize = 256;
+const CHANGES_MAX: usize = 10_000;
 const SETTING_BYTES_MAX: usize = 1024;
 const MODES: [&str; 2] = ["transaction_isolation", "transaction_read_only"];
 const LEVELS: [&str; 4] = ["read uncommitted", "read committed", "repeatable read", "serializable"];
@@ -75,6 +76,8 @@ pub struct Settings {
     session: Values,
     /// They end with the transaction.
     local: Values,
+    /// Each setting that the transaction has set, with the values that it had in `session` and in `local`.
+    changes: Vec<(String, [Option<String>; 2])>,
 }
 
 impl Settings {
@@ -93,7 +96,7 @@ impl Settings {
                 settings.set(&name.to_lowercase().replace('-', "_"), Some(&value.replace('\0', " ")), false)?;
             }
         }
-        Ok(Self { first: settings.session.clone(), ..settings })
+        Ok(Self { first: settings.session.clone(), changes: Vec::new(), ..settings })
     }
 
     pub fn reported(&self) -> impl Iterator<Item = (&str, String)> {
@@ -135,7 +138,7 @@ impl Settings {
     }
 
     /// A transaction takes its modes from the defaults as it begins, so this comes before any change to those.
-    pub fn keep_modes(&mut self) {
+    fn keep_modes(&mut self) {
         for name in MODES {
             let value = self.get(name).expect("each mode has a default").to_owned();
             self.local.insert(name.into(), value);
@@ -145,6 +148,7 @@ impl Settings {
     /// `None` resets it. A setting that means nothing here is only kept.
     fn set(&mut self, name: &str, value: Option<&str>, is_local: bool) -> Checked<()> {
         let value = value.map(|value| checked(name, value)).transpose()?.or_else(|| self.first.get(name).cloned());
+        self.record(name)?;
         self.local.remove(name);
         let Some(value) = value else {
             self.session.remove(name);
@@ -158,8 +162,37 @@ impl Settings {
         Ok(())
     }
 
-    pub fn reset_all(&mut self) {
-        self.session = self.first.clone();
+    pub fn reset_all(&mut self) -> Checked<()> {
+        self.keep_modes();
+        let names = Vec::from_iter(self.session.keys().chain(self.local.keys()).cloned());
+        names.iter().filter(|name| !MODES.contains(&name.as_str())).try_for_each(|name| self.set(name, None, false))
+    }
+
+    fn record(&mut self, name: &str) -> Checked<()> {
+        if self.changes.len() == CHANGES_MAX || name.len() > SETTING_BYTES_MAX {
+            return Err(Problem::new("54000", "this transaction has set too many settings, or this one is too long"));
+        }
+        self.changes.push((name.into(), [self.session.get(name).cloned(), self.local.get(name).cloned()]));
+        Ok(())
+    }
+
+    /// How many changes the transaction has made.
+    pub fn changes(&self) -> usize {
+        self.changes.len()
+    }
+
+    /// Undoes all but the transaction's first `kept` changes.
+    pub fn roll_back_to(&mut self, kept: usize) {
+        for (name, before) in self.changes.drain(kept..).rev() {
+            for (values, value) in [&mut self.session, &mut self.local].into_iter().zip(before) {
+                values.remove(&name);
+                values.extend(value.map(|value| (name.clone(), value)));
+            }
+        }
+    }
+
+    pub fn commit(&mut self) {
+        self.changes.clear();
     }
 
     pub fn end_transaction(&mut self) {
