@@ -11,6 +11,7 @@ cannot do exactly. Names, grouping, `UNION`, `USING`, `LIKE` and several functio
 a tree that PostgreSQL would not have built is refused. Tools write unknown functions against catalogues that are empty here, so in a query on the
 catalogues those are still refused only when a row reaches them.
 
-**Test.** `proxy::interpreter`, with a fixed seed. By hand, 35 commands of psql, JDBC's `DatabaseMetaData` and SQLAlchemy's reflection printed the same before and after.
+**Test.** `proxy::interpreter`, with a fixed seed. Other seeds, of 30,000 to 50,000 queries each, found four more differences, which are fixed.
+By hand, 35 commands of psql, JDBC's `DatabaseMetaData` and SQLAlchemy's reflection printed the same before and after.
 
 **Cost.** It refuses about one in six of the random queries that PostgreSQL answers, mostly for comparing decimals or computing with them or with dates.

@@ -8,5 +8,7 @@ waiting changes, which is charged. The update itself needs only a look-up.
 **Fix.** A guard's count whose condition names a whole primary key is a look-up too.
 
 **Test.** `proxy::the_counts_of_single_rows_do_not_use_up_the_limit_on_work`.
+Through the proxy, 800 and 1,000 updates now commit. Each count still reads back all the earlier writes, so on a busy machine 2,000 had not reached
+their commit after several minutes.
 
 **Cost.** Such a guard is charged less work, so servers of the old and the new version could disagree on whether a transaction fits.

@@ -38,8 +38,8 @@ const TIMES: [Oid; 3] = [DATE, TIMESTAMP, TIMESTAMPTZ];
 /// What the check of a query leaves for its run. Each expression is known by its address.
 #[derive(Default)]
 pub struct Notes {
-    /// The type to convert it to, or why it cannot be worked out.
-    fates: RefCell<HashMap<*const Expr, Checked<Oid>>>,
+    /// The types to convert it to, in turn, or why it cannot be worked out.
+    fates: RefCell<HashMap<*const Expr, Checked<Vec<Oid>>>>,
     /// The first refusal that was put off. Only a query on the catalogues is let off with that.
     pub put_off: RefCell<Option<Problem>>,
     /// How many columns have been named so far.
@@ -59,8 +59,8 @@ pub struct Uses<'a> {
 }
 
 impl Notes {
-    pub fn fate(&self, expr: &Expr) -> Checked<Option<Oid>> {
-        self.fates.borrow().get(&ptr::from_ref(expr)).cloned().transpose()
+    pub fn fate(&self, expr: &Expr) -> Checked<Vec<Oid>> {
+        self.fates.borrow().get(&ptr::from_ref(expr)).cloned().unwrap_or(Ok(Vec::new()))
     }
 
     pub fn put_off(&self, problem: Problem) -> Oid {
@@ -68,7 +68,7 @@ impl Notes {
         ANY
     }
 
-    fn note(&self, expr: &Expr, fate: Checked<Oid>) {
+    fn note(&self, expr: &Expr, fate: Checked<Vec<Oid>>) {
         self.fates.borrow_mut().insert(expr, fate);
     }
 }
@@ -133,8 +133,20 @@ impl Scope<'_> {
                 self.expect(expr, oid, TEXT).and(Ok(oid))
             }
             Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, format: None } => {
-                let is_empty = matches!(&**expr, Expr::Array(array) if array.elem.is_empty());
-                self.check_cast(if is_empty { array::of(TEXT) } else { self.check(expr)? }, data_type)
+                match (without_brackets(expr), types::named(&data_type.to_string()).and_then(array::element)) {
+                    // Each item is cast by itself, and they need not share a type.
+                    (Expr::Array(ast::Array { elem, named: true }), Some(to)) => {
+                        for item in elem {
+                            let from = self.check(item)?;
+                            if !can_cast(from, to) || array::element(from).is_some() {
+                                return Err(Problem::unsupported(format!("this item of {data_type}")));
+                            }
+                            self.convert(item, from, to)?;
+                        }
+                        self.check_cast(ANY, data_type)
+                    }
+                    _ => self.check_cast(self.check(expr)?, data_type),
+                }
             }
             Expr::Array(ast::Array { elem, named: true }) if !elem.is_empty() => array_of(self.check_alike(elem)?),
             Expr::Function(call) => self.check_call(call),
@@ -146,7 +158,9 @@ impl Scope<'_> {
                 condition(left).and_then(|_| condition(right))
             }
             Expr::BinaryOp { left, op, right } => self.check_operator(expr, left, op, right),
-            Expr::Between { expr, low, high, .. } => self.check_compared(expr, [&**low, &**high]),
+            Expr::Between { expr, low, high, .. } if !low.to_string().contains(" COLLATE ") => {
+                self.check_compared(expr, [&**low, &**high])
+            }
             Expr::In { expr, target: InTarget::List(list), global: false, .. } if !list.is_empty() => {
                 self.check_compared(expr, list)
             }
@@ -365,7 +379,9 @@ impl Scope<'_> {
         if from == to || from == ANY || to == ANY {
             return Ok(());
         }
-        self.local.notes.note(expr, Ok(to));
+        let mut conversions = self.local.notes.fate(expr)?;
+        conversions.extend((conversions.last() != Some(&to)).then_some(to));
+        self.local.notes.note(expr, Ok(conversions));
         // Text that is not of its type is an error even if there are no rows.
         if matches!(expr, Expr::Value(_)) { self.value(expr).map(drop) } else { Ok(()) }
     }

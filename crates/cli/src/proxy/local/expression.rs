@@ -34,7 +34,7 @@ impl Scope<'_> {
     }
 
     pub fn value(&self, expr: &Expr) -> Checked<Value> {
-        let conversion = self.local.notes.fate(expr)?;
+        let conversions = self.local.notes.fate(expr)?;
         let truth = |expr| self.value(expr)?.truth();
         let unless = |negated: &bool, truth: Option<bool>| Value::from(truth.map(|truth| truth != *negated));
         let value = match expr {
@@ -126,7 +126,7 @@ impl Scope<'_> {
             }
             _ => return Err(Problem::unsupported(expr)),
         };
-        let value = conversion.into_iter().try_fold(value, Value::cast)?;
+        let value = conversions.into_iter().try_fold(value, Value::cast)?;
         let size = value.size();
         self.local.charge(if size > VALUE_STEPS_MAX { usize::MAX } else { size }).and(Ok(value))
     }

@@ -41,6 +41,7 @@ const KNOWN: &[&str] = &[
     "SELECT format_type(1700, 655366)",
     "SELECT pg_size_pretty(1000::int8)",
     "SELECT * FROM information_schema._pg_expandarray(ARRAY[5])",
+    "SELECT ARRAY[true, 'no']::text[], ARRAY[]::int[]",
     "SELECT (-1)::oid, length('a')",
     "SELECT 'abc'::\"char\", length('a')",
     "SELECT \"A\", a FROM (VALUES (1, 2)) t (\"A\", a)",
@@ -58,20 +59,20 @@ fn the_interpreter_agrees_with_postgresql_or_refuses() {
     let (generator, count) =
         (Generator(Dice::new(setting("TROTH_SEED", 0))), setting("TROTH_STATEMENTS", STATEMENTS_IN_CI));
     let queries = KNOWN.iter().map(|&known| known.into()).chain((0..count).map(|_| generator.query()));
-    let (mut agreed, mut refused, mut differences) = (0, 0, Vec::new());
+    let (mut agreed, mut refused, mut spared, mut differences) = (0, 0, 0, Vec::new());
     for query in queries {
         let statement = query.as_str().into();
         let comparable = |answer| comparable(answer, query.ends_with("/* ordered */"));
         match (troth.run(&statement).map(comparable), postgres.run(&statement).map(comparable)) {
             (Ok(ours), Ok(theirs)) if ours == theirs => agreed += 1,
             (Err(_), theirs) => refused += u64::from(theirs.is_ok()),
-            (Ok(_), Err(failure)) if ERRORS_OF_ROWS.contains(&&*failure.code) => {}
+            (Ok(_), Err(failure)) if ERRORS_OF_ROWS.contains(&&*failure.code) => spared += 1,
             (ours, theirs) => {
                 differences.push(format!("{}\n  Troth: {ours:?}\n  PostgreSQL: {theirs:?}", query.replace(TABLE, "T")))
             }
         }
     }
-    println!("{agreed} agree, and only Troth refuses {refused}");
+    println!("{agreed} agree, only Troth refuses {refused}, and only PostgreSQL meets a bad value in {spared}");
     differences.sort_by_key(String::len);
     assert!(
         differences.is_empty(),
@@ -80,6 +81,7 @@ fn the_interpreter_agrees_with_postgresql_or_refuses() {
         differences[..differences.len().min(25)].join("\n")
     );
     assert!(agreed > count / 3 && agreed > 2 * refused, "{agreed} agree, and only Troth refuses {refused}");
+    assert!(spared < count / 100, "Troth answered {spared} in which PostgreSQL met a bad value");
     assert!(!proxy.stop().contains("panicked"));
 }
 
@@ -99,31 +101,36 @@ const FORMS: [(char, &str, &str, &str); 7] = [
         'i',
         "t.i; t.g; i",
         "0; 1; 2; -1; 10; 32767::int2; 2147483647; -2147483648; 3000000000; '2'; NULL; 2::int2",
-        "#i + #i; #i - #i; #i * #i; #i / #i; #i % #i; #i & #i; - #i; length(#s); #i::int8; #i::int2; #b::int; #n::int; \
-         CAST(#s AS int); (#a)[#i]; array_length(#a, #i); array_upper(#a, 1); #i::oid; \
-         (SELECT count(*) FROM unnest(#a) x WHERE x > #i); (SELECT sum(x) FROM generate_series(1, 3) x WHERE x <> #i)",
+        "#i + #i; #i - #i; #i * #i; #i / #i; #i % #i; #i & #i; - #i; length(#s); #i::int8; #i::int2; #b::int; \
+         #n::int; CAST(#s AS int); (#a)[#i]; array_length(#a, #i); array_upper(#a, 1); #i::oid; \
+         (SELECT count(*) FROM unnest(#a) x WHERE x > #i); \
+         (SELECT sum(x) FROM generate_series(1, 3) x WHERE x <> #i)",
     ),
     (
         's',
         "t.s; s",
-        r"'a'; 'A'; ''; ' a '; 'É'; '10'; '9'; 'a%'; '_'; 'a\'; 'true'; '{a}'; 'x,y'; NULL; 'a'::varchar; 'b'::name; E'a\nb'",
-        r#"#s || #s; #s || #*; #* || #s; lower(#s); upper(#s); #*::text; #*::varchar; concat(#*, #*); trim(#s); trim(#s FROM #s);
-         replace(#s, #s, #s); quote_ident(#s); array_to_string(#a, #s); #s COLLATE "C"; ARRAY[#s, #s]::text; (ARRAY[#s, #s])[#i]"#,
+        r"'a'; 'A'; ''; ' a '; 'É'; '10'; '9'; 'a%'; '_'; 'a\'; 'true'; '{a}'; 'x,y'; NULL; 'a'::varchar;
+         'b'::name; E'a\nb'",
+        r#"#s || #s; #s || #*; #* || #s; lower(#s); upper(#s); #*::text; #*::varchar; concat(#*, #*); trim(#s);
+         trim(#s FROM #s); replace(#s, #s, #s); quote_ident(#s); array_to_string(#a, #s); #s COLLATE "C";
+         ARRAY[#s, #s]::text; (ARRAY[#s, #s])[#i]"#,
     ),
     (
         'b',
         "t.b",
         "true; false; NULL; 't'; 'no'",
-        r"#= = #=; #= <> #=; #= < #=; #= >= #=; #i > #n; #b AND #b; #b OR #b; NOT #b; #* IS NULL; #* IS NOT NULL; #b IS TRUE;
-         #b IS NOT TRUE; #b IS FALSE; #= BETWEEN #= AND #=; #= NOT BETWEEN #= AND #=; #= IN (#=, #=); #= NOT IN (#=, #=);
-         #i = ANY (#a); #i < ALL (#a); #= = ANY (ARRAY[#=, #=]); #s LIKE #s; #s NOT ILIKE #s; #s LIKE #s ESCAPE #s; #s ~ #r;
-         #s !~* #r; #= IN (SELECT #=); #i <> ALL (SELECT unnest(#a)); EXISTS (SELECT 1 WHERE #b); #i::bool; #s::bool",
+        r"#= = #=; #= <> #=; #= < #=; #= >= #=; #i > #n; #b AND #b; #b OR #b; NOT #b; #* IS NULL; #* IS NOT NULL;
+         #b IS TRUE; #b IS NOT TRUE; #b IS FALSE; #= BETWEEN #= AND #=; #= NOT BETWEEN #= AND #=;
+         #= IN (#=, #=); #= NOT IN (#=, #=); #i = ANY (#a); #i < ALL (#a); #= = ANY (ARRAY[#=, #=]); #s LIKE #s;
+         #s NOT ILIKE #s; #s LIKE #s ESCAPE #s; #s ~ #r; #s !~* #r; #= IN (SELECT #=);
+         #i <> ALL (SELECT unnest(#a)); EXISTS (SELECT 1 WHERE #b); #i::bool; #s::bool",
     ),
     ('n', "t.n", "1.5; 9.5; 10.50; 2.0; '1.5'; NULL; 3::numeric", "#n + #n; - #n; #i::numeric; #s::numeric; #n * #i"),
     (
         'd',
         "t.d",
-        "DATE '2026-03-01'; '2026-03-01'; TIMESTAMP '2026-03-01 12:00:00'; TIMESTAMPTZ '2026-03-01 00:30:00+01'; NULL",
+        "DATE '2026-03-01'; '2026-03-01'; TIMESTAMP '2026-03-01 12:00:00'; TIMESTAMPTZ '2026-03-01 00:30:00+01'; \
+         NULL",
         "#d::date; #d::timestamp; #d::timestamptz; #d + #i; #d - #d",
     ),
     (
@@ -135,7 +142,8 @@ const FORMS: [(char, &str, &str, &str); 7] = [
     (
         'r',
         "t.s",
-        r"'^a'; 'a.b'; '^(a|10)$'; '[a-b]+'; '[^a]$'; '\d'; '\bé'; '\w$'; 'é'; 'a{2}|0'; '^$'; '(?i)A'; 'a**'; '\.'; '[[:alpha:]]$'",
+        r"'^a'; 'a.b'; '^(a|10)$'; '[a-b]+'; '[^a]$'; '\d'; '\bé'; '\w$'; 'é'; 'a{2}|0'; '^$'; '(?i)A'; 'a**';
+         '\.'; '[[:alpha:]]$'",
         "#s",
     ),
 ];
@@ -144,20 +152,26 @@ const FORMS: [(char, &str, &str, &str); 7] = [
 const FORMS_OF_ALL: &str = "coalesce(#., #.); nullif(#., #.); CASE WHEN #b THEN #. ELSE #. END; \
     CASE #= WHEN #= THEN #. END; (SELECT #.); (SELECT #. WHERE #b)";
 
-const AGGREGATES: &str = "count(*); count(#*); count(DISTINCT #*); sum(#i); sum(#n); min(#*); max(#*); bool_and(#b); \
-    bool_or(#b); count(*) FILTER (WHERE #b); array_agg(#* ORDER BY t.i DESC, t.s); array_agg(DISTINCT #*); avg(#i); \
-    string_agg(#s, #s ORDER BY t.i NULLS FIRST, t.s); max(#i) IS NULL; max(#i) IN (1, 2); CASE WHEN #b THEN 1 ELSE count(*) END";
+const AGGREGATES: &str = "count(*); count(#*); count(DISTINCT #*); sum(#i); sum(#n); min(#*); max(#*); \
+    bool_and(#b); bool_or(#b); count(*) FILTER (WHERE #b); array_agg(#* ORDER BY t.i DESC, t.s); \
+    array_agg(DISTINCT #*); avg(#i); string_agg(#s, #s ORDER BY t.i NULLS FIRST, t.s); max(#i) IS NULL; \
+    max(#i) IN (1, 2); CASE WHEN #b THEN 1 ELSE count(*) END";
 
 /// `@` is the table, `#+` an aggregate, and `#^` a direction.
-const QUERIES: &str = "SELECT #*, #* FROM @; SELECT #* FROM @; SELECT #* FROM @ WHERE #b; SELECT t.* FROM @ WHERE #b; \
-    SELECT DISTINCT #* FROM @; SELECT #+, #+ FROM @ WHERE #b; SELECT #*, #+ FROM @ GROUP BY 1; SELECT #* AS i, #+ FROM @ GROUP BY i; \
+const QUERIES: &str = "SELECT #*, #* FROM @; SELECT #* FROM @; SELECT #* FROM @ WHERE #b; \
+    SELECT t.* FROM @ WHERE #b; SELECT DISTINCT #* FROM @; SELECT #+, #+ FROM @ WHERE #b; \
+    SELECT #*, #+ FROM @ GROUP BY 1; SELECT #* AS i, #+ FROM @ GROUP BY i; \
     SELECT t.i, #+ FROM @ GROUP BY t.i HAVING #+ IS NOT NULL; SELECT #* FROM @ ORDER BY 1 #^ /* ordered */; \
-    SELECT t.s FROM @ ORDER BY #* #^, s LIMIT #i OFFSET 1 /* ordered */; SELECT DISTINCT t.s FROM @ ORDER BY #s, 1 /* ordered */; \
-    SELECT #= FROM @ UNION SELECT #= FROM @; SELECT #= FROM @ UNION ALL SELECT #= FROM @ ORDER BY 1 #^ /* ordered */; \
-    SELECT x FROM @, (VALUES (1), (2)) u (x) WHERE x = #i; SELECT s, x FROM @ LEFT JOIN generate_series(1, 2) x ON x = #i AND #b WHERE #b; \
-    SELECT (SELECT max(x) FROM (VALUES (#=), (#=)) u (x)) FROM @; WITH w (x) AS (SELECT #= FROM @) SELECT x FROM w, @ WHERE x = #=; \
+    SELECT t.s FROM @ ORDER BY #* #^, s LIMIT #i OFFSET 1 /* ordered */; \
+    SELECT DISTINCT t.s FROM @ ORDER BY #s, 1 /* ordered */; SELECT #= FROM @ UNION SELECT #= FROM @; \
+    SELECT #= FROM @ UNION ALL SELECT #= FROM @ ORDER BY 1 #^ /* ordered */; \
+    SELECT x FROM @, (VALUES (1), (2)) u (x) WHERE x = #i; \
+    SELECT s, x FROM @ LEFT JOIN generate_series(1, 2) x ON x = #i AND #b WHERE #b; \
+    SELECT (SELECT max(x) FROM (VALUES (#=), (#=)) u (x)) FROM @; \
+    WITH w (x) AS (SELECT #= FROM @) SELECT x FROM w, @ WHERE x = #=; \
     SELECT unnest(#a), generate_series(1, 2) FROM @; SELECT generate_subscripts(#a, #i), #* FROM @; \
-    SELECT s, row_number() OVER (PARTITION BY #* ORDER BY #* #^, s) FROM @; SELECT *, #* FROM @ JOIN unnest(ARRAY[2, 1]) WITH ORDINALITY u (x, y) ON x = i";
+    SELECT s, row_number() OVER (PARTITION BY #* ORDER BY #* #^, s) FROM @; \
+    SELECT *, #* FROM @ JOIN unnest(ARRAY[2, 1]) WITH ORDINALITY u (x, y) ON x = i";
 
 struct Generator(Dice);
 
