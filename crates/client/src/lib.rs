@@ -11,6 +11,7 @@
 
 mod backlog;
 mod backoff;
+mod buffers;
 mod certifier;
 mod choice;
 mod client;
@@ -36,6 +37,7 @@ mod warrant;
 mod writing;
 
 pub use backoff::Backoff;
+pub use buffers::Body;
 pub use certifier::Certifier;
 pub use client::{Client, Limits};
 pub use clock::Now;

@@ -2,7 +2,7 @@
 
 use crate::{
     Accepted, Backoff, Call, Certifier, Client, Delivery, Device, Errand, Error, Event, Fault, Limits, Now, Page,
-    PageRequest, Question, Reading, SharedClient, Step, Warrant, clock::Fix,
+    PageRequest, Question, Reading, SharedClient, Step, Warrant, buffers::Buffers, clock::Fix,
 };
 use futures_util::future::{Either, select};
 use std::{
@@ -134,12 +134,13 @@ impl<D: Device> PhoneOn<D> {
     /// Asks for at least one more reply towards `reading`, which must not be complete.
     pub async fn next_page(&self, reading: &mut Reading) -> Result<Page, Error> {
         reading.forget_errands();
+        let buffers = &Buffers::default();
         let mut errands = Vec::new();
         loop {
             while let Some((request, errand)) = self.next_errand(reading)? {
                 errands.push(Box::pin(async move {
                     let mut called = Called { phone: self, servers: Vec::new() };
-                    let result = self.carry(errand, &mut called, &request.heard).await;
+                    let result = self.carry(errand, &mut called, &request.heard, buffers).await;
                     (request, result, called)
                 }));
             }
@@ -190,7 +191,8 @@ impl<D: Device> PhoneOn<D> {
     }
 
     pub(crate) async fn run<Q: Question>(&self, errand: Errand<Q>) -> Result<Accepted<Verified<Q::Answer>>, Error> {
-        self.carry(errand, &mut Called { phone: self, servers: Vec::new() }, &AtomicUsize::new(0)).await
+        self.carry(errand, &mut Called { phone: self, servers: Vec::new() }, &AtomicUsize::new(0), &Buffers::default())
+            .await
     }
 
     async fn carry<Q: Question>(
@@ -198,6 +200,7 @@ impl<D: Device> PhoneOn<D> {
         mut errand: Errand<Q>,
         called: &mut Called<'_, D>,
         heard: &AtomicUsize,
+        buffers: &Buffers,
     ) -> Result<Accepted<Verified<Q::Answer>>, Error> {
         let mut heard_before = 0;
         let mut calls = Vec::new();
@@ -222,7 +225,7 @@ impl<D: Device> PhoneOn<D> {
             if let Some(call) = call {
                 called.add(call.server);
                 calls.push(Box::pin(async {
-                    Event::Returned { server: call.server, result: self.call(call, heard).await }
+                    Event::Returned { server: call.server, result: self.call(call, heard, buffers).await }
                 }));
             }
             let sleep = pin!(self.device.sleep_until(until));
@@ -233,14 +236,30 @@ impl<D: Device> PhoneOn<D> {
         }
     }
 
-    async fn call(&self, call: Call, heard: &AtomicUsize) -> Result<Delivery, Fault> {
+    /// Makes a call, and ends it early if it is a probe or its reply must make room for others.
+    async fn call(&self, call: Call, heard: &AtomicUsize, buffers: &Buffers) -> Result<Delivery, Fault> {
+        let (buffer, arrived) = (buffers.open(), AtomicUsize::new(0));
         let mut cut_off = pin!(call.until.map(|until| self.device.sleep_until(until)));
-        let mut reply = pin!(self.device.call(call, heard));
-        poll_fn(|context| match reply.as_mut().poll(context) {
-            Poll::Pending if cut_off.as_mut().as_pin_mut().is_some_and(|cut_off| cut_off.poll(context).is_ready()) => {
-                Poll::Ready(Err(Fault::Silent))
+        let mut reply = pin!(self.device.call(call, &arrived));
+        poll_fn(|context| {
+            if buffer.is_evicted() {
+                return Poll::Ready(Err(Fault::OverShare));
             }
-            polled => polled,
+            let polled = reply.as_mut().poll(context);
+            let bytes = arrived.swap(0, Ordering::Relaxed);
+            heard.fetch_add(bytes, Ordering::Relaxed);
+            if polled.is_ready() {
+                return polled;
+            }
+            // All calls of a request are in one task, so this also wakes the one that was evicted.
+            if buffer.grow(bytes) {
+                context.waker().wake_by_ref();
+            }
+            cut_off
+                .as_mut()
+                .as_pin_mut()
+                .map_or(Poll::Pending, |cut_off| cut_off.poll(context))
+                .map(|()| Err(Fault::Silent))
         })
         .await
     }

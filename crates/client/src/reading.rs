@@ -9,6 +9,8 @@
 //! The other attempts are then *outdated*. They can add no row any more, but they are kept for second opinions: a server
 //! that had to start again would repeat its earlier work before it showed anything new, and the answer would wait for that.
 //!
+//! All attempts share one budget of memory. Past it, the largest are dropped, except for the leading one.
+//!
 //! [`shares`] decides whose turn it is, [`requests`] keeps track of the pages that are on their way, and [`allowance`]
 //! says how long the whole answer may take.
 
@@ -20,17 +22,22 @@ use crate::{Accepted, Failure, Fault, Warrant};
 use allowance::TimeAllowance;
 pub use requests::PageRequest;
 use shares::Shares;
-use std::{mem, ops::Range, time::Duration};
+use std::{mem, ops::Range, sync::Arc, time::Duration};
 use troth_model::{Catalogue, Datum, Hash, Height, Query, Reads, Statement, Timestamp};
 use troth_sql::{Heading, Plan};
 use troth_verify::{Answer, AnswerBudget, AnswerError, Findings, Handover, Verified};
 
+/// The memory for the shared state and all attempts together. The leading attempt alone may take [`AnswerBudget`]'s.
+const ATTEMPTS_BYTES_MAX: usize = 20 << 20;
+/// An attempt that is no larger than this is never dropped. That of a total is far smaller.
+const SMALL_ATTEMPT_BYTES: usize = 256 << 10;
+
 /// A `SELECT` in progress. Give it to [`crate::PhoneOn::next_page`] until it is complete.
 #[derive(Debug)]
 pub struct Reading {
-    shared: Attempt,
+    shared: Arc<Attempt>,
     /// Each server's own, if it has gone beyond the shared state or an earlier one.
-    attempts: Vec<(usize, Attempt)>,
+    attempts: Vec<(usize, Arc<Attempt>)>,
     shares: Shares,
     time: TimeAllowance,
     /// Those that are under way.
@@ -58,6 +65,15 @@ struct Attempt {
     dated: Option<Timestamp>,
     /// Those since the shared state.
     replies: Vec<KeptReply>,
+    /// Roughly the memory that it takes.
+    bytes: usize,
+}
+
+impl Attempt {
+    fn measured(mut self) -> Arc<Self> {
+        self.bytes = self.answer.held_bytes() + self.replies.iter().map(|reply| reply.bytes.len()).sum::<usize>();
+        Arc::new(self)
+    }
 }
 
 /// What one or more replies have added to an answer, which may be nothing.
@@ -80,7 +96,9 @@ pub struct KeptReply {
 
 impl Reading {
     pub fn new(plan: Plan) -> Self {
-        Self::of(Answer::new(plan, AnswerBudget::default()))
+        // DISTINCT hands rows over as it goes, so those that it has met are in the shared state and in each copy of that.
+        let memory_bytes = AnswerBudget::default().memory_bytes / if plan.distinct { 2 } else { 1 };
+        Self::of(Answer::new(plan, AnswerBudget { memory_bytes, ..AnswerBudget::default() }))
     }
 
     /// Its rows say how the plan's were proven, and what that cost.
@@ -90,7 +108,7 @@ impl Reading {
 
     fn of(answer: Answer) -> Self {
         Self {
-            shared: Attempt { answer, dated: None, replies: Vec::new() },
+            shared: Attempt { answer, dated: None, replies: Vec::new(), bytes: 0 }.into(),
             attempts: Vec::new(),
             shares: Shares::default(),
             time: TimeAllowance::default(),
@@ -112,14 +130,15 @@ impl Reading {
         writes: &[Statement],
         catalogue: &Catalogue,
     ) -> Result<Self, AnswerError> {
-        let reading = Self::of(self.shared.answer.in_transaction(writes, catalogue)?);
+        let reading = Self::of(Arc::unwrap_or_clone(self.shared).answer.in_transaction(writes, catalogue)?);
         Ok(height.into_iter().fold(reading, Self::pinned_at))
     }
 
     /// Reads at `height`, unless the query names a moment itself.
     #[must_use]
     pub fn pinned_at(mut self, height: Height) -> Self {
-        self.shared.answer = self.shared.answer.pinned_at(height);
+        let shared = Arc::unwrap_or_clone(self.shared);
+        self.shared = Attempt { answer: shared.answer.pinned_at(height), ..shared }.into();
         self
     }
 
@@ -173,7 +192,8 @@ impl Reading {
 
         let own = self.attempts.iter().position(|(owner, _)| *owner == server);
         // Even a reply with no cursor needs an attempt. It may be too large only because its server did not cut it.
-        let mut attempt = own.map_or_else(|| self.shared.clone(), |place| self.attempts.swap_remove(place).1);
+        let attempt = own.map_or_else(|| self.shared.clone(), |place| self.attempts.swap_remove(place).1);
+        let mut attempt = Arc::unwrap_or_clone(attempt);
         let time = reply.warrant.header.header().time;
         reply.warrant.age += time.since(*attempt.dated.get_or_insert(time));
         let (height, age) = (reply.value.as_of, reply.warrant.age);
@@ -191,7 +211,9 @@ impl Reading {
         match ending {
             Ok(()) => {}
             // This server's cursors may be to blame.
-            Err(error @ (AnswerError::TooCostly(_) | AnswerError::TooLarge(_))) => {
+            Err(error @ (AnswerError::TooCostly(_) | AnswerError::TooLarge(_)))
+                if !attempt.answer.is_too_large_however_cut() =>
+            {
                 self.shares.give_up(server, error);
                 return Ok(());
             }
@@ -209,7 +231,21 @@ impl Reading {
             }
             None => self.place(server, attempt, handover),
         }
+        while let Some(place) = self.attempt_to_evict() {
+            self.shares.evict(self.attempts.swap_remove(place).0);
+        }
         Ok(())
+    }
+
+    fn attempt_to_evict(&self) -> Option<usize> {
+        let (mut bytes, mut largest, leader) = (self.shared.bytes, None, self.shares.leader());
+        for (place, (owner, attempt)) in self.attempts.iter().enumerate() {
+            if !Arc::ptr_eq(attempt, &self.shared) {
+                bytes += attempt.bytes;
+                largest = largest.max((leader != Some(*owner)).then_some((attempt.bytes, place)));
+            }
+        }
+        largest.filter(|&(size, _)| bytes > ATTEMPTS_BYTES_MAX && size > SMALL_ATTEMPT_BYTES).map(|(_, place)| place)
     }
 
     fn dismiss(&mut self, server: usize, fault: Fault) {
@@ -233,26 +269,28 @@ impl Reading {
         let is_shared = handover.is_none_or(|handover| match handover {
             // Otherwise liars could spend the budget on padding, and leave honest servers none.
             Handover::Harmless if attempt.answer.fruitless_bytes() > proof_bytes / 4 => false,
+            // Each page goes into a copy of the shared state, so a large one would take its memory twice.
+            Handover::Harmless if yield_bytes == 0 && attempt.answer.held_bytes() > memory_bytes / 8 => false,
             Handover::Harmless => yield_bytes >= self.shares.yield_needed(server),
             // Its rows cannot wait any longer. An honest export can get here, by changing its order halfway.
             Handover::Costly => yield_bytes > memory_bytes,
             Handover::Unusable => false,
         });
         if is_shared {
-            self.shared = attempt;
-            self.share(server);
+            self.share(server, attempt);
         } else if yield_bytes > memory_bytes {
             self.shares.give_up(server, AnswerError::TooLarge(memory_bytes));
         } else if self.shares.may_go_on(server) {
-            self.attempts.push((server, attempt));
+            self.attempts.push((server, attempt.measured()));
         }
     }
 
-    /// Collects what `server` has just added to the shared state.
-    fn share(&mut self, server: usize) {
-        self.page_bytes += self.shared.answer.final_bytes();
-        self.page.rows.append(&mut self.shared.answer.take_rows());
-        self.page.replies.append(&mut self.shared.replies);
+    /// Makes the attempt of `server` the shared state, and collects what it adds.
+    fn share(&mut self, server: usize, mut attempt: Attempt) {
+        self.page_bytes += attempt.answer.final_bytes();
+        self.page.rows.append(&mut attempt.answer.take_rows());
+        self.page.replies.append(&mut attempt.replies);
+        self.shared = attempt.measured();
         self.shares.share(server);
         self.attempts.retain(|(owner, _)| self.shares.is_outdated(*owner));
     }
@@ -264,11 +302,11 @@ impl Reading {
         if attempt.answer.next_query().is_none() {
             self.shares.restart(server);
         } else if self.shares.may_go_on(server) {
-            self.attempts.push((server, attempt));
+            self.attempts.push((server, attempt.measured()));
         }
     }
 
-    fn attempt_of(&self, server: usize) -> Option<&Attempt> {
+    fn attempt_of(&self, server: usize) -> Option<&Arc<Attempt>> {
         self.attempts.iter().find(|(owner, _)| *owner == server).map(|(_, attempt)| attempt)
     }
 

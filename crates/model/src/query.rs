@@ -5,7 +5,8 @@
 //! order its index suits, so pieces from different servers still fit together without gap or overlap.
 
 use crate::{
-    ColumnId, Comparison, Condition, Cursor, Height, Order, Sort, Table, TableId, Timestamp, Totals, Value, system,
+    Catalogue, ColumnId, Comparison, Condition, Cursor, Height, Order, Sort, Table, TableId, Timestamp, Totals, Value,
+    system,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -67,6 +68,21 @@ pub struct Link {
 
 impl Query {
     pub const SCANS_MAX: usize = 8;
+
+    /// The most rows and groups that one reply may show, in all its pieces. A NULL takes one bit in a reply, but a client
+    /// holds each value apart, and makes each row as wide as all the tables of its join.
+    pub fn rows_max(&self, catalogue: &Catalogue) -> usize {
+        const VALUES_MAX: usize = 1 << 19;
+        const ROW_OVERHEAD: usize = 4;
+        let width = |scan: &Scan| match scan.only_totals() {
+            Some(totals) if totals.group_by.is_empty() => 0,
+            totals => {
+                let columns = catalogue.table(scan.table).map_or(0, |table| table.columns.len());
+                columns + totals.map_or(0, |totals| totals.measures.len())
+            }
+        };
+        VALUES_MAX / (ROW_OVERHEAD + self.scans.iter().map(width).sum::<usize>())
+    }
 
     /// Says why servers refuse this query whatever their state, if they do.
     pub fn check_bounds(&self) -> Result<(), &'static str> {

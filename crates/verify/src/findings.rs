@@ -30,7 +30,7 @@ pub fn verify(
         return Err(Malformed("query: it has no scan").into());
     }
     let (height, time) = (header.header().height, header.header().time);
-    let mut proofs = Proofs::new(proofs, catalogue, header.header().state);
+    let mut proofs = Proofs::new(proofs, catalogue, header.header().state, asked.rows_max(catalogue));
     let as_of = match asked.as_of {
         Moment::Now => height,
         Moment::Height(past) if past <= height => past,

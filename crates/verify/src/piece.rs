@@ -50,6 +50,7 @@ pub(crate) struct Proofs<'a> {
     /// The hash of all tries, once a proof has led to the state root.
     tries: Hash,
     nodes_left: usize,
+    rows_left: usize,
 }
 
 /// The leaves of a pruned trie.
@@ -61,8 +62,15 @@ struct Leaves<'a> {
 }
 
 impl<'a> Proofs<'a> {
-    pub fn new(bytes: &'a [u8], catalogue: &'a Catalogue, state_root: Hash) -> Self {
-        Self { reader: Reader(bytes), catalogue, state_root, tries: Hash::default(), nodes_left: NODES_MAX }
+    pub fn new(bytes: &'a [u8], catalogue: &'a Catalogue, state_root: Hash, rows_max: usize) -> Self {
+        Self {
+            reader: Reader(bytes),
+            catalogue,
+            state_root,
+            tries: Hash::default(),
+            nodes_left: NODES_MAX,
+            rows_left: rows_max,
+        }
     }
 
     pub fn next_piece(&mut self, mut demand: Demand) -> Result<Piece, Rejection> {
@@ -71,7 +79,7 @@ impl<'a> Proofs<'a> {
         let table = self.catalogue.table(scan.table).ok_or(Malformed("query: it names no table"))?;
         let layouts = table.indexes.get(usize::from(index)).ok_or(Malformed("proof: it names no index"))?;
 
-        let mut found = Found { demand: &demand, piece: Piece::default() };
+        let mut found = Found { demand: &demand, piece: Piece::default(), rows_left: self.rows_left };
         for &era in demand.eras() {
             let layout = layouts.layout(era);
             let (root, leaves) = self.rebuild(table, layout)?;
@@ -80,6 +88,7 @@ impl<'a> Proofs<'a> {
             found.rows(table, &leaves.rows)?;
         }
 
+        self.rows_left = found.rows_left;
         let mut piece = found.into_piece()?;
         piece.cost = Cost { index, bytes: bytes_before - self.reader.0.len(), ..piece.cost };
         Ok(Piece { end: demand.end, ..piece })
@@ -178,6 +187,7 @@ impl<'a> Proofs<'a> {
 struct Found<'d> {
     demand: &'d Demand<'d>,
     piece: Piece,
+    rows_left: usize,
 }
 
 impl Found<'_> {
@@ -192,7 +202,7 @@ impl Found<'_> {
             self.note_progress(seal::HASH_BYTES + bytes.len(), |cursor| cursor.judge(&summary));
             match self.demand.need(layout, &summary) {
                 Need::Nothing => {}
-                Need::Summary => self.count(totals.and_then(|totals| totals.of_summary(layout, &summary))),
+                Need::Summary => self.count(totals.and_then(|totals| totals.of_summary(layout, &summary)))?,
                 // Otherwise a server could drop one payment, and the root would still match.
                 Need::Open | Need::Everything => return Err(Rejection::Incomplete { hidden: summary.count }),
             }
@@ -210,9 +220,12 @@ impl Found<'_> {
             match self.demand.place(&row) {
                 Place::Outside => continue,
                 Place::Counted => {}
-                Place::Shown => self.piece.rows.push(row::values(&row)),
+                Place::Shown => {
+                    self.spend_row()?;
+                    self.piece.rows.push(row::values(&row));
+                }
             }
-            self.count(self.demand.scan.totals.as_ref().map(|totals| totals.of_row(&row)));
+            self.count(self.demand.scan.totals.as_ref().map(|totals| totals.of_row(&row)))?;
         }
         Ok(())
     }
@@ -225,12 +238,21 @@ impl Found<'_> {
         }
     }
 
-    fn count(&mut self, rows: Option<(Vec<Value>, Group)>) {
-        let Some((key, more)) = rows else { return };
+    fn count(&mut self, rows: Option<(Vec<Value>, Group)>) -> Result<(), Malformed> {
+        let Some((key, more)) = rows else { return Ok(()) };
         match self.piece.groups.get_mut(&key) {
             Some(group) => group.merge(more),
-            None => drop(self.piece.groups.insert(key, more)),
+            None => {
+                self.spend_row()?;
+                self.piece.groups.insert(key, more);
+            }
         }
+        Ok(())
+    }
+
+    fn spend_row(&mut self) -> Result<(), Malformed> {
+        self.rows_left = self.rows_left.checked_sub(1).ok_or(Malformed("proof: it shows too many rows"))?;
+        Ok(())
     }
 
     fn into_piece(mut self) -> Result<Piece, Rejection> {

@@ -11,7 +11,7 @@ use std::{
     },
     time::Duration,
 };
-use troth_client::{Call, Certifier, Client, Delivery, Device, Error, Fault, Memory, Now, SharedClient};
+use troth_client::{Body, Call, Certifier, Client, Delivery, Device, Error, Fault, Memory, Now, SharedClient};
 use troth_model::Timestamp;
 use wasm_bindgen::prelude::*;
 use wasm_bindgen_futures::JsFuture;
@@ -116,18 +116,19 @@ impl Script {
 /// An exchange gives its status first, and then the pieces of its body.
 async fn receive(exchange: Running, bytes_max: usize, heard: &AtomicUsize) -> Result<Delivery, Fault> {
     let next = async || exchange.next().await.map_err(|why| Fault::Unreachable(why.as_string().unwrap_or_default()));
-    let (status, mut body) = (next().await?.as_f64().unwrap_or_default() as u16, Vec::new());
+    let (status, mut body) = (next().await?.as_f64().unwrap_or_default() as u16, Body::default());
     while let Some(piece) = Some(next().await?).filter(|piece| !piece.is_undefined()).map(Uint8Array::unchecked_from_js)
     {
-        if piece.length() as usize > bytes_max - body.len() {
+        if piece.length() as usize > bytes_max - body.bytes() {
             return Err(Fault::Endless);
         }
         heard.fetch_add(piece.length() as usize, Ordering::Relaxed);
-        body.extend(piece.to_vec());
+        body.push(&piece.to_vec());
     }
+    let body = body.finish();
     match status {
         // A script cannot see HTTP's own lines.
-        200 => Ok(Delivery { wire_bytes: body.len() as u64, body: body.into() }),
+        200 => Ok(Delivery { wire_bytes: body.len() as u64, body }),
         _ => Err(refusal(status, &body)),
     }
 }

@@ -281,17 +281,17 @@ impl Server {
 
 /// Pieces are copied as they come. Kept as they are, each byte of a trickle could pin a whole buffer.
 async fn receive(mut body: Incoming, bytes_max: usize, heard: &AtomicUsize) -> Result<Bytes, Fault> {
-    let mut bytes = Vec::new();
+    let mut bytes = crate::Body::default();
     while let Some(frame) = body.frame().await {
         let piece = frame.map_err(|error| unreachable(&error))?.into_data().unwrap_or_default();
         let promised = body.size_hint().lower();
-        if promised.saturating_add((bytes.len() + piece.len()) as u64) > bytes_max as u64 {
+        if promised.saturating_add((bytes.bytes() + piece.len()) as u64) > bytes_max as u64 {
             return Err(Fault::Endless);
         }
         heard.fetch_add(piece.len(), Ordering::Relaxed);
-        bytes.extend_from_slice(&piece);
+        bytes.push(&piece);
     }
-    Ok(bytes.into())
+    Ok(bytes.finish())
 }
 
 fn refusal(status: StatusCode, body: &[u8]) -> Fault {

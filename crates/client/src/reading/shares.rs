@@ -354,9 +354,21 @@ impl Shares {
         share.attempt_bytes = 0;
     }
 
+    /// The attempt of `server` has been dropped to save memory. The pages that it sends again still add to its depth,
+    /// or the leading attempt would wait for its second opinion for ever.
+    pub fn evict(&mut self, server: usize) {
+        let share = self.of(server);
+        share.is_outdated = false;
+        share.shared_bytes += std::mem::take(&mut share.attempt_bytes);
+    }
+
+    pub fn leader(&self) -> Option<usize> {
+        (0..self.servers.len()).min_by_key(|&server| self.servers[server].lead())
+    }
+
     /// If only servers with outdated attempts are left to lead, one of them must drop its attempt. Returns that server.
     pub fn restart_outdated_leader(&mut self) -> Option<usize> {
-        let leader = (0..self.servers.len()).min_by_key(|&server| self.servers[server].lead())?;
+        let leader = self.leader()?;
         self.is_outdated(leader).then(|| {
             self.restart(leader);
             leader

@@ -79,6 +79,9 @@ impl State {
         let as_of_time = matches!(as_of, Moment::Time(_));
         let (budget, utmost) = (budget.share(scans.len()), Budget::UTMOST.share(scans.len() + usize::from(as_of_time)));
 
+        // Half of a piece's nodes can be rows or groups. It may also show the row that ends it, and a group of all its rows.
+        let nodes_max = 2 * ((query.rows_max(self.catalogue()) - 1) / scans.len()).saturating_sub(2);
+
         let as_of = match *as_of {
             Moment::Now => self.height(),
             Moment::Height(past) if past <= self.height() => past,
@@ -95,7 +98,7 @@ impl State {
             let demand = Demand::new(scan, linked, (as_of < self.height()).then_some(as_of));
             let gathers =
                 scans[n + 1..].iter().flat_map(|later| &later.links).any(|link| usize::from(link.source) == n);
-            gathered.push(Piece { state: self, demand, gathers }.prove(budget, utmost, out)?);
+            gathered.push(Piece { state: self, demand, gathers, nodes_max }.prove(budget, utmost, out)?);
         }
         Ok(())
     }
@@ -104,7 +107,11 @@ impl State {
         let (query, mut lineage) = (Header::query(floor), Vec::new());
         if header_in(head)?.needs_lineage_to(floor) {
             let demand = Demand::new(&query.scans[0], Condition::TRUE, None);
-            Piece { state: self, demand, gathers: false }.prove(Budget::DEFAULT, Budget::DEFAULT, &mut lineage)?;
+            Piece { state: self, demand, gathers: false, nodes_max: NODES_MAX }.prove(
+                Budget::DEFAULT,
+                Budget::DEFAULT,
+                &mut lineage,
+            )?;
         }
         Ok(lineage)
     }
@@ -116,7 +123,12 @@ impl State {
         out: &mut Vec<u8>,
     ) -> Result<Option<Height>, ProveError> {
         let scan = Scan::last_header_by(time);
-        let piece = Piece { state: self, demand: Demand::new(&scan, Condition::TRUE, None), gathers: true };
+        let piece = Piece {
+            state: self,
+            demand: Demand::new(&scan, Condition::TRUE, None),
+            gathers: true,
+            nodes_max: NODES_MAX,
+        };
         let rows = piece.prove(budget, budget, out)?;
         let height = rows.first().and_then(|header| header[headers::HEIGHT.index()].cell().int());
         Ok(height.map(|height| Height(height as u64)))

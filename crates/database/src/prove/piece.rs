@@ -28,6 +28,8 @@ pub struct Piece<'a> {
     pub demand: Demand<'a>,
     /// Whether to return the rows as well.
     pub gathers: bool,
+    /// Lowers the budget, so that the reply stays within [`troth_model::Query::rows_max`].
+    pub nodes_max: usize,
 }
 
 impl<'a> Piece<'a> {
@@ -38,7 +40,7 @@ impl<'a> Piece<'a> {
         let table = state.catalogue().table(scan.table).ok_or(ProveError::Unanswerable("it names no table"))?;
         // A large scan costs more at every node and at every byte of text, so it gets fewer of both.
         let size = scan.size().max(32);
-        let budget = Budget { nodes: budget.nodes * 32 / size, bytes: budget.bytes * 32 / size };
+        let budget = Budget { nodes: self.nodes_max.min(budget.nodes * 32 / size), bytes: budget.bytes * 32 / size };
         let index = choose::index(state, &self.demand)?;
 
         // The budget does not bound memory, since a segment of 100 KB may add only two seals to the proof.

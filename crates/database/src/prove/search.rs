@@ -127,12 +127,16 @@ pub fn end_of_piece(
     let seen = demand.scan.after.iter().filter(|seen| seen.order == *order).max_by(|a, b| a.ranks().cmp(b.ranks()));
     let arena = Arena::new();
     let (mut frontier, mut spent_catching_up) = (Frontier::new(tries, demand, order, &arena)?, None);
-    while let Some((ranks, place, _)) = frontier.pop() {
+    // Catching up may have reached many single rows, which then cost no further node.
+    let mut rows = 0;
+    while let Some((ranks, place, reached)) = frontier.pop() {
         let spent = frontier.spent;
         if seen.is_none_or(|seen| ranks.all.iter().copied().gt(seen.ranks())) {
             let opened_bytes: usize = tries.iter().map(|trie| trie.walk.opened_bytes()).sum();
             let (before, opened_before) = *spent_catching_up.get_or_insert((spent, opened_bytes));
+            rows += usize::from(reached.rows == 1);
             if 2 * (spent.nodes - before.nodes) > budget.nodes
+                || 2 * rows > budget.nodes
                 || 2 * (spent.bytes - before.bytes) > budget.bytes
                 || opened_bytes - opened_before > opened_bytes_max
             {

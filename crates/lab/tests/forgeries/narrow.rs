@@ -153,11 +153,13 @@ fn the_deepest_and_longest_reply_fits_the_stack_and_the_memory() {
     assert_eq!(vouched(&solo, "SELECT * FROM t", nodes).unwrap().len(), count);
 }
 
-/// A NULL takes nothing on the wire, so this reply of 350 KB has 8 million values.
+/// A NULL takes nothing on the wire, so a reply of 350 KB could have 8 million values.
 #[test]
 fn the_widest_reply_fits_the_memory() {
     let columns: String = (1..Table::COLUMNS_MAX).map(|n| format!(", c{n} TEXT")).collect();
-    let (solo, count) = (Solo::new(&format!("CREATE TABLE t (id BIGINT PRIMARY KEY{columns})")), NODES_MAX / 2);
-    let nodes = chain((0..count).map(|id| row_of(id, Cell::Null)).collect());
-    assert_eq!(vouched(&solo, "SELECT * FROM t OFFSET 65000", nodes).unwrap().len(), count - 65_000);
+    let solo = Solo::new(&format!("CREATE TABLE t (id BIGINT PRIMARY KEY{columns})"));
+    let most = (1 << 19) / (4 + troth_model::ColumnId::HIDDEN + Table::COLUMNS_MAX);
+    let nodes = |count| chain((0..count).map(|id| row_of(id, Cell::Null)).collect());
+    assert_eq!(vouched(&solo, "SELECT * FROM t", nodes(most)).unwrap().len(), most);
+    assert!(vouched(&solo, "SELECT * FROM t", nodes(most + 1)).is_err());
 }

@@ -23,7 +23,7 @@ pub struct Total {
 
 impl Groups {
     pub fn add(&mut self, Aggregation { keys, aggregates, .. }: &Aggregation, row: &Row) -> Result<(), Undefined> {
-        let key: Vec<_> = keys.iter().map(|key| key.evaluate(&row.values)).collect::<Result<_, _>>()?;
+        let key = collect_exact(keys.iter().map(|key| key.evaluate(&row.values)))?;
         if key.iter().any(|part| part.scale() > 0)
             && let Some((known, totals)) = self.0.remove_entry(&key)
         {
@@ -101,7 +101,8 @@ impl Total {
     }
 
     pub fn bytes(&self) -> usize {
-        mem::size_of::<Total>() + bytes_of(self.seen.iter().chain([&self.value]))
+        // The nodes of a set are partly empty.
+        mem::size_of::<Total>() + 32 * self.seen.len() + bytes_of(self.seen.iter().chain([&self.value]))
     }
 
     fn count_in(&mut self, rows: u64) -> Result<(), Undefined> {
@@ -128,6 +129,17 @@ impl Total {
 /// let a server choose, since it chooses the order in which rows arrive.
 fn longer((one, other): (Operand, Operand)) -> Operand {
     if other.scale() > one.scale() { other } else { one }
+}
+
+/// `collect` would leave room for at least four, which the budget does not count.
+pub fn collect_exact(
+    operands: impl ExactSizeIterator<Item = Result<Operand, Undefined>>,
+) -> Result<Vec<Operand>, Undefined> {
+    let mut all = Vec::with_capacity(operands.len());
+    for operand in operands {
+        all.push(operand?);
+    }
+    Ok(all)
 }
 
 pub fn bytes_of<'a>(operands: impl IntoIterator<Item = &'a Operand>) -> usize {

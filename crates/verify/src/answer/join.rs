@@ -37,6 +37,10 @@ impl Batch {
         self.rows.len()
     }
 
+    pub fn rows(&self) -> &[Row] {
+        &self.rows
+    }
+
     pub fn ends(&self) -> &[Cursor] {
         &self.ends
     }

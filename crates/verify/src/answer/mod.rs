@@ -180,6 +180,20 @@ impl Answer {
         self.output.ready_bytes()
     }
 
+    /// Roughly the memory of all the rows and groups that it holds, final or not.
+    pub fn held_bytes(&self) -> usize {
+        let waiting =
+            self.waiting.iter().flat_map(Batch::rows).chain(self.reader.rows()).map(Row::bytes).sum::<usize>();
+        waiting + self.own.bytes() + self.groups.bytes() + self.output.bytes() + self.final_bytes()
+    }
+
+    /// Whether it has failed for groups or rows that it would have to hold at once wherever its pieces were cut.
+    pub fn is_too_large_however_cut(&self) -> bool {
+        let keeps_every_row = self.plan.sources.len() == 1 && self.plan.limit.is_none();
+        let bytes = self.groups.bytes() + if keeps_every_row { self.output.bytes() } else { 0 };
+        self.failure.is_some() && self.failure == self.budget.allow_memory(bytes).err()
+    }
+
     pub fn accept(&mut self, findings: Verified<Findings>) -> Result<(), AnswerError> {
         let Findings { asked, as_of, pieces } = findings.into_inner();
         // A late reply to an earlier page is genuine too, and would count its rows twice.
@@ -246,12 +260,13 @@ impl Answer {
         if let Some(totals) = self.reader.take_page_totals() {
             self.output.add_totals(plan, &totals)?;
         }
-        for row in &rows {
+        // Each row is freed as soon as it is used.
+        for row in rows {
             match &plan.aggregation {
                 _ if !plan.filter.holds(&row.values)? => {}
-                Some(aggregation) => self.groups.add(aggregation, row)?,
+                Some(aggregation) => self.groups.add(aggregation, &row)?,
                 None => {
-                    let place = self.footprint.as_ref().and_then(|footprint| footprint.place(plan, row));
+                    let place = self.footprint.as_ref().and_then(|footprint| footprint.place(plan, &row));
                     made += self.output.add(plan, &row.values, place)?;
                     budget::allow_made(made)?;
                 }

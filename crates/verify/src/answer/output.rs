@@ -7,7 +7,7 @@ use std::mem;
 use troth_model::{Cursor, Datum, Group, Undefined, sorting};
 use troth_sql::{Operand, Plan, SortKey};
 
-use super::groups::{Total, bytes_of};
+use super::groups::{Total, bytes_of, collect_exact};
 
 #[derive(Clone, Debug)]
 pub struct Output {
@@ -88,14 +88,14 @@ impl Output {
             self.count(plan, row, None)?;
         }
         let values = plan.outputs.iter().map(|output| output.evaluate(row));
-        if plan.distinct && !self.seen.insert(values.clone().collect::<Result<_, _>>()?) {
+        if plan.distinct && !self.seen.insert(collect_exact(values.clone())?) {
             return Ok(0);
         }
         let mut shown = Vec::with_capacity(plan.headings.len());
         for (value, heading) in values.zip(&plan.headings) {
             shown.push(heading.kind.show_checked(value?)?);
         }
-        let sort_keys = plan.order.iter().map(|key| key.by.evaluate(row)).collect::<Result<_, _>>()?;
+        let sort_keys = collect_exact(plan.order.iter().map(|key| key.by.evaluate(row)))?;
         Ok(self.held.push_mut(Held { sort_keys, row: shown, place }).bytes())
     }
 
@@ -124,7 +124,7 @@ impl Output {
 
     /// Roughly the memory taken by all that is not yet final.
     pub fn bytes(&self) -> usize {
-        let (seen, totals) = (self.seen.iter().map(bytes_of), self.totals.iter().map(Total::bytes));
+        let (seen, totals) = (self.seen.iter().map(|row| 64 + bytes_of(row)), self.totals.iter().map(Total::bytes));
         self.held.iter().map(Held::bytes).chain(seen).chain(totals).sum()
     }
 
@@ -143,7 +143,8 @@ impl Output {
 
 impl Held {
     fn bytes(&self) -> usize {
-        mem::size_of::<Held>() + bytes_of(&self.sort_keys) + row_bytes(&self.row)
+        // The vector that holds them may be half empty.
+        2 * mem::size_of::<Held>() + bytes_of(&self.sort_keys) + row_bytes(&self.row)
     }
 }
 

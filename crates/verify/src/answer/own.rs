@@ -97,6 +97,11 @@ impl OwnWrites {
         Ok(())
     }
 
+    /// Roughly the memory of the touched rows.
+    pub fn bytes(&self) -> usize {
+        self.0.values().map(|written| written.touched_bytes).sum()
+    }
+
     /// Has `scans` pass over the touched rows.
     pub fn adapt(&self, scans: &mut Vec<Scan>) -> Result<(), Unforeseen> {
         if self.is_empty() {

@@ -43,6 +43,11 @@ impl Reader {
         self.state == State::Done
     }
 
+    /// Those that wait for the end of the round.
+    pub fn rows(&self) -> &[Row] {
+        &self.best
+    }
+
     /// What remains to be read.
     pub fn unfinished(&self) -> Option<&Scan> {
         (!self.is_done()).then_some(&self.scan)
