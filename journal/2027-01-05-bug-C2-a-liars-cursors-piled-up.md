@@ -6,8 +6,10 @@ that reply took 15 s of CPU natively and 151 s in wasm, whatever the timeout.
 **The cause.** A cursor that no honest server would make was kept from other servers, but the liar's own attempt kept each one.
 Every leaf of a later reply was compared with all of them.
 
-**The fix.** A server is dropped from the answer at its first such cursor. A scan then holds at most one cursor for each index, and one for its own order.
+**The fix.** A server that has sent such a cursor is dropped from the answer once its cursors have over 128 sorts in all.
 
 **The test.** `spoilers: the_time_for_a_reply_depends_only`. Before the fix, the same reply took 0.09 s, 1.1 s and 6.2 s after 0, 14 and 100 cursors.
 
-**The cost.** A later version of the server cannot cut pages in a new order without new clients.
+**The cost.** None.
+
+**A wrong guess.** Dropping a server at its first odd cursor fails `forgeries: way_of_cutting` in the wasm build, which requires that any true cut be accepted.

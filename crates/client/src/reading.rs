@@ -31,6 +31,9 @@ use troth_verify::{Answer, AnswerBudget, AnswerError, Findings, Handover, Verifi
 const ATTEMPTS_BYTES_MAX: usize = 20 << 20;
 /// An attempt that is no larger than this is never dropped. That of a total is far smaller.
 const SMALL_ATTEMPT_BYTES: usize = 256 << 10;
+/// Every leaf of a page is compared with all earlier cursors. So a server that cuts pages as no honest one does is dropped once
+/// its cursors have this many sorts, counting one more for each cursor.
+const CURSOR_SORTS_MAX: usize = 128;
 
 /// A `SELECT` in progress. Give it to [`crate::PhoneOn::next_page`] until it is complete.
 #[derive(Debug)]
@@ -220,9 +223,18 @@ impl Reading {
             Err(error) => return Err(error),
         }
         let handover = attempt.answer.next_query().map(|_| attempt.answer.handover(catalogue));
+        let sorts = attempt
+            .answer
+            .next_query()
+            .iter()
+            .flat_map(|query| &query.scans)
+            .flat_map(|scan| &scan.after)
+            .map(|cursor| 1 + cursor.order.0.len())
+            .sum::<usize>();
         match too_old {
-            // Every leaf of each later page would be compared with that cursor, and with as many more as it sent.
-            _ if handover == Some(Handover::Unusable) => self.dismiss(server, Fault::Stalled),
+            _ if handover == Some(Handover::Unusable) && sorts > CURSOR_SORTS_MAX => {
+                self.dismiss(server, Fault::Stalled)
+            }
             _ if self.shares.is_outdated(server) => self.keep_outdated(server, attempt),
             Some(fault) => {
                 // Until a page is shared, another server can still begin at a newer height.
