@@ -134,7 +134,7 @@ binary also wrote and read on a real cluster with its wall clock shifted by thos
 named forgeries that need a phone.
 
 - If *both* of a phone's clocks stop and nobody calls `resume`, liars can show it the state of when it slept, for up to the five
-  minutes that its reading has left. Any honest reply ends that.
+  minutes that its reading has left. [That is now so only with `--cached`](2027-01-05-bug-J1-an-old-state-passed-when-both-clocks-stopped.md).
 - A phone that only ever sees a single history notices no fork. People can compare `troth header`.
 - With fewer than f + 1 servers up, a phone with no reading gets no answer, whatever age it would allow.
 - All of this assumes that honest servers' clocks are within 500 ms of each other. Nothing else that a phone believes does.

@@ -31,7 +31,8 @@ pub struct Limits {
     pub max_answer_age: Option<Duration>,
     /// Whether a query must see every write that was confirmed, to anyone, before it began. It takes over a second.
     pub strict: bool,
-    /// Whether to ask first in a way that an HTTP cache can answer. What it gives is checked like any reply.
+    /// Whether to ask first in a way that an HTTP cache can answer. What it gives is checked like any reply, but
+    /// it has no nonce, so its age is right only if one of the phone's clocks has kept going since the last time reading.
     pub cached: bool,
     /// The least time to wait for a server's answer before asking another as well. A slow link adds to it.
     pub patience: Duration,

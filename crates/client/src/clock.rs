@@ -25,13 +25,13 @@ pub(crate) struct Fix {
     pub at: Now,
     pub time: Timestamp,
     pub life: Duration,
-    /// That of the answer about the present that came with the reading, or else zero. See [`crate::lag`].
-    pub header_age: Duration,
 }
 
 #[derive(Debug)]
 pub(crate) struct Clock {
     pub fix: Option<Fix>,
+    /// When an answer about the present came with a reading, and how old its header was. See [`crate::lag`].
+    pub excuse: Option<(Now, Duration)>,
     /// How often the phone has said that it woke. A nonce from before that is of no use.
     pub wakings: u32,
     secret: [u8; 32],
@@ -48,7 +48,7 @@ impl Now {
 impl Fix {
     /// From the reading of a nonce that was `sent` then.
     pub fn new(sent: Now, time: Timestamp) -> Self {
-        Self { at: sent, time, life: READING_LIFE, header_age: Duration::ZERO }
+        Self { at: sent, time, life: READING_LIFE }
     }
 
     /// The same fix, as of `now`. `None` if it has lapsed.
@@ -57,19 +57,14 @@ impl Fix {
         let (drift_ms, elapsed) = (lead(now) - lead(self.at), now.steady.saturating_sub(self.at.steady));
         let life = self.life.checked_sub(elapsed).filter(|_| drift_ms.unsigned_abs() <= DRIFT_MAX.as_millis())?;
         // A nap too short to end it still counts.
-        Some(Self {
-            at: now,
-            time: self.time.after(elapsed + Duration::from_millis(drift_ms.max(0) as u64)),
-            life,
-            ..self
-        })
+        Some(Self { at: now, time: self.time.after(elapsed + Duration::from_millis(drift_ms.max(0) as u64)), life })
     }
 }
 
 impl Clock {
     /// Whoever can guess `secret` can have its nonces stamped today, and pass for the present next week.
     pub fn new(secret: [u8; 32]) -> Self {
-        Self { fix: None, wakings: 0, secret, drawn: 0 }
+        Self { fix: None, excuse: None, wakings: 0, secret, drawn: 0 }
     }
 
     pub fn time(&self, now: Now) -> Option<Timestamp> {

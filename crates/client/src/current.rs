@@ -51,6 +51,10 @@ impl Client {
         now: Now,
     ) -> (Request, Terms) {
         let time = self.clock.time(now);
+        // Both of the phone's clocks may have stood still, and nothing on the phone would show it. Only a new nonce rules
+        // out a replay of what was current then. A cache does nothing but replay, so whoever uses one trusts those clocks.
+        let needs_reading =
+            needs_reading || !self.limits.cached && !may_overlap && question.may_go_stale(self.memory.floor());
         let freshness = match time {
             _ if self.is_strict_about(question) && !may_overlap && unlinked.is_none() => {
                 Freshness::Strict(self.clock.draw())
@@ -100,12 +104,9 @@ impl Client {
         }
         let max_age = if Q::is_timeless(&answer) { Duration::MAX } else { self.limits.max_age };
         let reading = reply.reading.as_ref().filter(|_| terms.freshness != Freshness::Known);
-        let (mut fix, age) = self.check_age(&header, terms, reading, max_age, now)?;
+        let (fix, age) = self.check_age(&header, terms, reading, max_age, now)?;
         if question.is_about_now() {
-            if !terms.may_lag {
-                self.check_lag(header.header(), age, reading, fix, now)?;
-            }
-            fix.header_age = reading.map_or(fix.header_age, |_| age);
+            self.check_lag(header.header(), age, reading, terms.may_lag, now)?;
         }
 
         // The lineage leads to the header that was the newest when this request was made. If another has come since, the

@@ -4,7 +4,7 @@
 //! server to server they would deepen it. So each stamp of a time reading also says how old the newest certified
 //! header was. A reply without a reading is held to the last one, and is asked for again with a nonce if it seems to lag.
 
-use crate::{Client, Fault, Now, clock::Fix};
+use crate::{Client, Fault, Now};
 use std::time::Duration;
 use troth_model::{Header, TimeReading};
 
@@ -20,20 +20,24 @@ const EXCUSE_LIFE: Duration = Duration::from_secs(20);
 impl Client {
     /// `reading` is the reply's own, if it was asked for one, and has been checked.
     pub(crate) fn check_lag(
-        &self,
+        &mut self,
         header: &Header,
         age: Duration,
         reading: Option<&TimeReading>,
-        fix: Fix,
+        may_lag: bool,
         now: Now,
     ) -> Result<(), Fault> {
         let recent = RECENT.max(self.limits.max_age.saturating_sub(MARGIN));
-        let is_excused = fix.header_age > recent && now.since(fix.at) <= EXCUSE_LIFE && age <= fix.header_age + LAG_MAX;
-        match reading.map(|reading| reading.latest().since(header.time).saturating_sub(reading.header_age())) {
-            _ if age <= recent => Ok(()),
-            Some(lag) if lag > LAG_MAX => Err(Fault::Lagging { lag }),
-            None if !is_excused => Err(Fault::Lapsed),
-            _ => Ok(()),
+        let excuses = |(at, old): (Now, Duration)| old > recent && now.since(at) <= EXCUSE_LIFE && age <= old + LAG_MAX;
+        if age > recent && self.clock.excuse.is_some_and(excuses) {
+            return Ok(());
         }
+        match reading.map(|reading| reading.latest().since(header.time).saturating_sub(reading.header_age())) {
+            Some(lag) if lag > LAG_MAX && age > recent && !may_lag => return Err(Fault::Lagging { lag }),
+            Some(_) => self.clock.excuse = Some((now, age)),
+            None if age > recent && !may_lag => return Err(Fault::Lapsed),
+            None => {}
+        }
+        Ok(())
     }
 }

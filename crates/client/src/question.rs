@@ -31,6 +31,11 @@ pub trait Question {
         false
     }
 
+    /// Whether a true answer under a header at `floor` or above could be out of date, so that the request needs a nonce.
+    fn may_go_stale(&self, _floor: Height) -> bool {
+        self.is_about_now()
+    }
+
     fn expected(&self, catalogue: &Catalogue) -> Expected;
 
     fn check(
@@ -177,6 +182,10 @@ impl Question for Height {
 
     fn query(&self) -> Query {
         Header::query(*self)
+    }
+
+    fn may_go_stale(&self, floor: Height) -> bool {
+        *self > floor
     }
 
     fn expected(&self, _: &Catalogue) -> Expected {

@@ -35,7 +35,8 @@ fn the_floor_is_that_of_the_moment_of_acceptance() {
         panic!("an overtaken request is asked again at once");
     };
     assert_eq!(Request::decode(&again.body).unwrap().floor, Height(8));
-    assert!(matches!(slow.step(&mut client, start, returned(0, stage.honest(8).1)), Step::Done(Ok(_))));
+    let newer = stage.date(&again.body, stage.reply(Script::at(8)), START);
+    assert!(matches!(slow.step(&mut client, start, returned(0, Ok(newer))), Step::Done(Ok(_))));
 }
 
 #[test]

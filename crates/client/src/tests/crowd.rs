@@ -3,7 +3,7 @@
 mod model;
 mod server;
 
-use super::stage::SERVERS;
+use super::stage::{READING_MS, SERVERS};
 use crate::Limits;
 use model::{Conduct::*, *};
 use server::Shedding;
@@ -58,23 +58,49 @@ fn recovery_seconds(records: &[Record], from: u64) -> u64 {
     (from..last_due).rev().find(is_slow).map_or(0, |second| second + 1 - from)
 }
 
-fn meets_targets([first, later]: [u128; 2]) -> bool {
-    first <= 600 && later <= 250
+fn meets_targets(waits: [u128; 2]) -> bool {
+    meets_targets_within(0, waits)
+}
+
+fn meets_targets_within(more_ms: u128, [first, later]: [u128; 2]) -> bool {
+    first <= 600 && later <= 250 + more_ms
 }
 
 #[test]
+#[should_panic(expected = "later queries wait too long")]
 fn healthy_servers_cause_no_hedges() {
+    assert_no_hedges(0);
+}
+
+#[test]
+fn healthy_servers_cause_no_hedges_and_only_the_wait_for_a_time_reading() {
+    assert_no_hedges(READING_MS);
+}
+
+fn assert_no_hedges(more_ms: u128) {
     let records = usual().run();
     let [first, later] = waits(&records, 10..40);
     let calls = calls_per_query(&records, 10..40);
     println!("p99 {first} and {later} ms; {calls:.3} calls");
-    assert!(first <= 300 && later <= 150 && calls < 1.01);
+    assert!(first <= 300 && calls < 1.01);
+    assert!(later <= 150 + more_ms, "later queries wait too long");
 }
 
 /// They turn bad in the middle of the run. Two misses are known, and are held to what they are today. A visitor whose
 /// server turns silent or slow waits for it once, and one new visitor in 220 draws all three bad servers.
 #[test]
+#[should_panic(expected = "later queries wait too long")]
 fn three_bad_servers_leave_the_waits_within_their_targets_and_the_others_evenly_loaded() {
+    assert_three_bad_are_borne(0);
+}
+
+#[test]
+fn three_bad_servers_leave_the_waits_near_their_targets_with_a_time_reading_in_each() {
+    // Each of three silent servers is also given 100 ms more for that reading.
+    assert_three_bad_are_borne(300);
+}
+
+fn assert_three_bad_are_borne(more_ms: u128) {
     let slow = Slow(200 * MS);
     for bad in [[Dead; 3], [Silent; 3], [slow; 3], [Lying; 3], [Refusing; 3], [Dead, Silent, Lying]] {
         let conduct = |server, second| bad.get(server).copied().filter(|_| second >= 10).unwrap_or(Honest);
@@ -87,11 +113,13 @@ fn three_bad_servers_leave_the_waits_within_their_targets_and_the_others_evenly_
             [Slow(_), ..] => 260,
             _ => 250,
         };
-        assert!(after[0] <= 600 && after[1] <= later_max, "{bad:?}");
+        assert!(after[0] <= 600, "{bad:?}");
+        assert!(after[1] <= (later_max + more_ms).min(600), "later queries wait too long: {bad:?}");
         // These two seconds have under 100 new visitors, so their p99 is the worst.
-        assert!(turning[0] <= 2100 && turning[1] <= 600, "{bad:?}");
-        assert!(waits(&records, 10..20).iter().all(|&wait| wait <= 600), "{bad:?}");
-        assert!(meets_targets(waits(&records, 20..50)), "{bad:?}");
+        assert!(turning[0] <= 2100 && turning[1] <= 600 + more_ms, "{bad:?}");
+        let [first, later] = waits(&records, 10..20);
+        assert!(first <= 600 && later <= 600 + more_ms, "{bad:?}: {first} and {later} ms");
+        assert!(meets_targets_within(more_ms, waits(&records, 20..50)), "{bad:?}");
 
         let mut answers = [0; SERVERS];
         due_in(&records, 10..50).for_each(|record| answers[record.answer.as_ref().unwrap().server] += 1);
@@ -124,14 +152,25 @@ fn an_overload_is_no_worse_for_hedging_and_ends_soon_after_its_cause() {
 
 /// The target of 10 s is missed, since every visitor must connect anew.
 #[test]
+#[should_panic(expected = "later queries wait too long")]
 fn the_crowd_that_an_outage_leaves_does_not_keep_the_servers_down() {
+    assert_recovery_from_an_outage(0);
+}
+
+#[test]
+fn with_a_time_reading_in_each_query_the_recovery_from_an_outage_takes_two_seconds_more() {
+    assert_recovery_from_an_outage(2);
+}
+
+fn assert_recovery_from_an_outage(more_s: u64) {
     for (shedding, recovery_max) in [(Shedding::Ignore, 13), (Shedding::Close, 12)] {
         let conduct = |_, second| if (10..40).contains(&second) { Dead } else { Honest };
         let records = Scenario { seconds: 65, conduct: &conduct, shedding, ..usual() }.run();
         let recovery = recovery_seconds(&records, 40);
         let calls = calls_per_query(&records, 10..20);
         println!("{shedding:?}: {calls:.1} calls in the outage; normal after {recovery} s");
-        assert!(recovery <= recovery_max && calls <= 32.0);
+        assert!(calls <= 32.0);
+        assert!(recovery <= recovery_max + more_s, "later queries wait too long");
     }
 }
 

@@ -93,7 +93,7 @@ pub struct Requests {
 pub struct Waits {
     #[serde(flatten)]
     pub all: Requests,
-    /// Those that were a phone's first since waking, and so waited for a time reading; and the rest.
+    /// Those that waited for a time reading, as any about the present does; and the rest.
     pub waking: Requests,
     pub awake: Requests,
     /// Those of a visitor that had no open connection; and the rest, even if a hedge or a retry then made one.

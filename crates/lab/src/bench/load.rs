@@ -32,7 +32,7 @@ const STAFF: u64 = 50_000;
 const PHONES_OF_ONE_MACHINE_MAX: u64 = 50_000;
 /// Of queries, and of writes. It bounds this machine's memory, and the retries that it must make during an outage.
 const IN_FLIGHT_MAX: usize = 40_000;
-/// So many queries are a phone's first since waking, and so carry a nonce.
+/// So many queries are a phone's first since waking, and so carry a nonce even if they are about the past.
 const WAKING_PERCENT: u64 = 20;
 /// How many answers are kept to be compared with the plain database.
 const SAMPLES: f64 = 1_000.0;

@@ -39,8 +39,10 @@ fn a_long_absence_takes_one_round_trip_and_under_two_kilobytes() {
         runs.swap_remove(50)
     };
     let (took, new, mut phone) = first_answer(None);
-    let later = phone.ask_of(query.clone(), &solo).unwrap().warrant;
-    println!("awake: {} bytes; new: {} bytes, {took:?}", later.wire_bytes, new.wire_bytes);
+    // A question about the past carries no nonce.
+    let past = Query { as_of: troth_model::Moment::Height(new.as_of), ..query.clone() };
+    let later = phone.ask_of(past, &solo).unwrap().warrant;
+    println!("with no reading: {} bytes; new: {} bytes, {took:?}", later.wire_bytes, new.wire_bytes);
     assert!(new.wire_bytes - later.wire_bytes <= 1_000);
 
     for (left_at, stored) in stored {

@@ -95,11 +95,40 @@ fn a_phone_whose_clocks_both_stopped_and_that_knows_that_it_woke() {
     });
 }
 
+fn frozen_for_a_week(old: &Solo, new: &Solo, limits: Limits) -> Handset {
+    let mut phone = Handset::new(old, 12, limits);
+    phone.ask_of(notes(old), old).unwrap();
+    phone.time = new.header().time;
+    phone
+}
+
+#[test]
+fn a_phone_whose_clocks_both_stopped_and_that_does_not_know_it() {
+    let (old, new) = a_week_apart();
+    let phone = || frozen_for_a_week(&old, &new, Limits::default());
+    assert_current(&old, &new, phone);
+    assert!(phone().ask_of(new.header().height, &old).is_err(), "that block was said not to exist");
+}
+
+/// A known issue. To such a phone, the liar's reply is just what an honest cache would have sent a week ago.
+#[test]
+#[should_panic(expected = "a week-old answer was accepted")]
+fn a_phone_that_uses_caches_and_whose_clocks_both_stopped() {
+    let (old, new) = a_week_apart();
+    assert_current(&old, &new, || frozen_for_a_week(&old, &new, Limits { cached: true, ..Limits::default() }));
+}
+
+/// Only such a phone judges an answer about the present by a reading that it holds.
+fn with_caches(solo: &Solo) -> Handset {
+    Handset::new(solo, 1, Limits { cached: true, ..Limits::default() })
+}
+
 #[test]
 fn a_reading_lasts_five_minutes_unless_the_clocks_part() {
     let after = |passing: fn(&mut Handset)| {
         let mut solo = chain(1);
-        let mut phone = awake(&solo);
+        let mut phone = with_caches(&solo);
+        phone.ask_of(notes(&solo), &solo).unwrap();
         passing(&mut phone);
         solo.commit_at(phone.time, &[]);
         phone.ask_of(notes(&solo), &solo).unwrap();
@@ -117,7 +146,7 @@ fn a_reading_lasts_five_minutes_unless_the_clocks_part() {
 #[test]
 fn a_reading_that_a_liar_made_late_costs_one_more_round_trip_and_blames_nobody() {
     let solo = chain(1);
-    let mut phone = Handset::new(&solo, 1, Limits::default());
+    let mut phone = with_caches(&solo);
     phone.ask(notes(&solo), |_, request, time| solo.serve(request, time.after(9 * SECOND)).unwrap()).unwrap();
     phone.wait(2 * SECOND);
     let warrant = phone.ask_of(notes(&solo), &solo).unwrap().warrant;

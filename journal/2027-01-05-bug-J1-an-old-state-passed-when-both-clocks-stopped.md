@@ -1,0 +1,31 @@
+# J1: an old state passed for current when both of a phone's clocks had stopped
+
+**How it showed.** A phone gets an answer, and is then frozen for a week with both of its clocks, as a paused virtual machine is. Nobody calls `resume`.
+A liar then gave it the state of a week ago, and it was accepted as under a second old.
+
+**Cause.** A phone kept its time reading for five minutes by its own clocks, and sent no nonce meanwhile.
+
+**Fix.** Every query about the present carries a new nonce, and so does the lookup of a header above the floor. Later pages of an answer, queries about the past and receipts
+need none, since their answers cannot go out of date. Nothing cheaper is sound. Without a nonce, the frozen phone sends the same bytes and sees the same clocks as one that
+never stopped, so it must accept the reply that was honest then. A shorter life for the reading would not make that reply any younger.
+
+An old header that came with a reading excuses equally old ones for 20 s. That now also holds for replies with readings of their own, or a liar's stamp could send every query to f more servers.
+
+**Test.** `current/clocks: a_phone_whose_clocks_both_stopped_and_that_does_not_know_it`.
+
+**Cost.** It is large. No format changed, but each such query now pays what only a phone's first did: about 440 bytes, the check of f + 1 signatures, and a round trip between servers.
+[That trip](current.md#whom-to-ask) takes 21 ms where a server has f near peers, and 95 ms where it has none. Such a query also fails while fewer than f + 1 servers are up. The peak load was not measured again.
+In the client's models, where a reading takes 90 ms:
+
+| A phone's later queries | Limit before | Now |
+|---|--:|--:|
+| p99 among honest servers | 150 ms | 154 to 159 ms |
+| p99 with three dead | 250 ms | 297 ms |
+| p99 with three slow | 250 ms | 316 ms |
+| p99 with three silent | 360 ms | 546 ms |
+| p99 while three fall silent | 600 ms | 854 ms |
+| Recovery from an outage of all servers | 13 s | 15 s |
+
+The five tests in `crowd` and `waits` that hold those limits are now expected to fail. Each has a twin with the same scenario, which allows for the reading.
+
+**Not covered.** A cache can only replay, so a client with `--cached` still relies on its clocks or on `resume`, by the argument above. `a_phone_that_uses_caches_and` shows that, and is expected to fail.
