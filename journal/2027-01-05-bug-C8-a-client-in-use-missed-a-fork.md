@@ -23,3 +23,4 @@ A request that overlaps another may take a second round trip, in which a write i
 
 **Not covered.** Where several servers work on one long answer, a page whose header is two or more *below* the client's newest is held only to the floor of its request, and its header is not kept.
 A fork that begins while that page is under way goes unnoticed if the client meets the other branch in no other reply. Refusing such pages would let one quick liar shut out every slower honest server.
+`overlapping: a_second_opinion_that_is_overtaken` shows this, and is expected to fail.

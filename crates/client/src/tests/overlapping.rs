@@ -1,9 +1,12 @@
 //! Requests that overlap on one phone.
 
 use super::stage::*;
-use crate::{Client, Errand, Event, Step};
+use crate::{
+    Client, Errand, Event, Step,
+    errand::{Route, Turn},
+};
 use std::time::Duration;
-use troth_model::{Height, Query};
+use troth_model::{Cursor, Height, Order, Query, Reply, Sort, proof::PieceHead, system::keys, wire};
 
 const TICK: Duration = Duration::from_millis(10);
 
@@ -71,4 +74,24 @@ fn a_reply_that_slept_on_the_way_says_nothing_of_the_time() {
     assert!(!slept(|_, _| ()));
     assert!(slept(|_, clocks| clocks.wall.0 += 60_000));
     assert!(slept(|client, _| client.resume()));
+}
+
+/// A known issue. The histories part while a second opinion's first page is under way, and that page is overtaken.
+#[test]
+#[should_panic(expected = "a page of another history was accepted")]
+fn a_second_opinion_that_is_overtaken_is_held_to_the_newest_history() {
+    let (stage, start) = (Stage::new(), now(Duration::ZERO));
+    let mut client = stage.client(1, 0);
+    let mut opinion = Errand::new(query(), &client, start)
+        .routed(vec![Route { question: None, turn: Turn::USUAL, may_probe: false }], true);
+    let Step::Wait { call: Some(call), .. } = opinion.step(&mut client, start, Event::Wake) else { panic!() };
+    run(&mut client, query(), |_, _| stage.honest(9)).result.unwrap();
+
+    let theirs = stage.date(&call.body, stage.reply(Script { block_ms: 1, ..Script::at(5) }), START);
+    let whole = Reply::decode(&theirs).unwrap();
+    let end = Cursor { order: Order(vec![Sort::ascending(keys::KEY)]), position: vec!["a".into()] };
+    let head = wire::encode(&PieceHead { end: Some(end), ..PieceHead::default() });
+    let proofs = [&head, &whole.proofs[wire::encode(&PieceHead::default()).len()..]].concat();
+    let step = opinion.step(&mut client, start, returned(0, Ok(Reply { proofs: &proofs, ..whole }.encode())));
+    assert!(!matches!(step, Step::Done(Ok(_))), "a page of another history was accepted");
 }
