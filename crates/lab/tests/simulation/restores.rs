@@ -31,7 +31,9 @@ fn stage_a_fork(servers: usize, liars: Range<usize>, restored: Range<usize>, way
             simulation.cut_off(server).await;
         }
         let copies = Vec::from_iter(going_back.clone().map(|server| simulation.backup(server)));
-        simulation.wait(5 * SECOND).await;
+        simulation.wait(10 * SECOND).await;
+        let later_copies = Vec::from_iter(liars.clone().map(|server| simulation.backup(server)));
+        simulation.wait(SECOND).await;
         let confirmed = commit(simulation, 0, 2).await;
 
         simulation.crash(&Vec::from_iter(0..restored.end), 0.0).await;
@@ -57,6 +59,15 @@ fn stage_a_fork(servers: usize, liars: Range<usize>, restored: Range<usize>, way
         simulation.crash(&Vec::from_iter(restored.clone()), 0.0).await;
         for server in restored.clone() {
             simulation.start(server).await;
+        }
+        // Once it has heard them, the liars show true certificates for more rounds than it would sit out on their word.
+        simulation.wait(5 * SECOND).await;
+        if !matches!(way, Way::Undeclared) {
+            for (server, copy) in liars.clone().zip(later_copies) {
+                simulation.kill(server).await;
+                simulation.replace_disk(server, copy);
+                simulation.start(server).await;
+            }
         }
         simulation.wait(20 * SECOND).await;
         let shown = simulation.receipt(behind.start, confirmed.id).unwrap();

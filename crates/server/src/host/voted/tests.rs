@@ -56,6 +56,18 @@ fn no_copy_of_an_older_folder_passes_for_the_last_one() {
     }
 }
 
+/// A known issue. A new entry in a folder overwrites the only trace of its rename.
+#[test]
+#[should_panic(expected = "the old folder passes for the last one")]
+fn nor_does_one_that_is_put_back_and_then_changed() {
+    let root = founded();
+    start(&root, &[1, 2]);
+    shell(&root, "mv net/server old; cp -a old net/server");
+    start(&root, &[3]);
+    shell(&root, "rm -r net/server; mv old net/server; touch net/server/notes");
+    assert_eq!(start(&root, &[]), VoteRecord::Doubtful, "the old folder passes for the last one");
+}
+
 #[test]
 fn the_record_outlasts_its_data_and_ordinary_work_around_it() {
     let root = founded();
