@@ -8,3 +8,6 @@
 A child whose parent had only imported the module works as usual.
 
 **Tests.** `a_forked_child_does_not_keep_the_lock` in `crates/client/src/native/home.rs`, and the class `Forking` in `crates/ffi/tests/test_process.py`.
+
+**Review.** An independent review found that a child which awaited a call that its parent had begun hung for good. Such calls now fail in the child like any other.
+`test_a_child_that_waits_for_a_call_of_its_parent_is_refused` failed before.

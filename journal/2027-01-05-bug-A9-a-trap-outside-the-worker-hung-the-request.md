@@ -12,3 +12,6 @@ and all requests fail as `unsupported`. In the worker the same guard ends the wo
 **Cost.** A core on the calling thread cannot be replaced, so the page or program must start again. The build changes one line of wasm-bindgen's output, and fails if it cannot find it.
 
 **Rejected.** Listening for the page's `error` event would not work in Node, nor for a trap that a storage catches.
+
+**Review.** An independent review ran two queries and a write at once in Node, under 14 caps on memory. Every call ended, as `unsupported` or truly, and every process exited.
+Deeply nested SQL is refused before it can overflow the stack. That the core cannot be replaced is a known issue, with a test that is expected to fail in `remembering.test.ts`.

@@ -2,6 +2,7 @@
 
 # Troth's changes to the code above, which UniFFI generated. scripts/build-bindings appends this file to it.
 
+import asyncio as _asyncio
 import functools as _functools
 import itertools as _itertools
 import os as _os
@@ -55,6 +56,7 @@ async def _uniffi_rust_call_async(rust_future, ffi_poll, ffi_complete, ffi_free,
                 return lift(_uniffi_rust_call_with_error(error_converter, ffi_complete, rust_future))
             await future
             del _waiting[poll]
+            _refuse_if_forked()
     finally:
         _waiting.pop(poll, None)
         if not _is_forked:
@@ -81,6 +83,9 @@ def _after_fork():
             # Every method begins with the first of these.
             shared._uniffi_clone_handle = _refuse_if_forked
             shared.__del__ = lambda self: None
+        # Nothing else would ever end the calls that were under way.
+        for future in list(_waiting.values()):
+            _wake(future)
 
 
 if hasattr(_os, "register_at_fork"):
@@ -109,6 +114,8 @@ def _counted(run):
 def _only_if_whole(end):
     @_functools.wraps(end)
     async def checked(self, *args, **kwargs):
+        # A task that was created and not awaited gets its turn to call `run`.
+        await _asyncio.sleep(0)
         if vars(self).get("_unfinished"):
             self.abandon()
         return await end(self, *args, **kwargs)

@@ -71,9 +71,12 @@ impl Transaction {
 
 impl Transaction {
     async fn sign_on(&self, phone: Arc<Phone>, key: Arc<Key>) -> Result<Signed> {
-        let draft = self.draft.lock().await.take().filter(|_| self.unfinished.load(Ordering::Relaxed) == 0);
+        let is_whole = || self.unfinished.load(Ordering::Relaxed) == 0;
+        let draft = self.draft.lock().await.take().filter(|_| is_whole());
         let intent = draft.ok_or_else(|| invalid(ENDED))?.close()?;
-        background::run(async move { phone.signed(&key, intent).await }).await
+        let signed = background::run(async move { phone.signed(&key, intent).await }).await?;
+        // A task that the caller did not wait for may have given a statement meanwhile, which this lacks.
+        if is_whole() { Ok(signed) } else { Err(invalid(ENDED)) }
     }
 }
 

@@ -4,8 +4,16 @@ import java.io.File
 import java.net.InetAddress
 import java.net.ServerSocket
 import java.time.Duration
+import kotlin.coroutines.*
 import kotlinx.coroutines.*
 import troth.*
+
+object CancelOnWaking : AbstractCoroutineContextElement(ContinuationInterceptor), ContinuationInterceptor {
+    override fun <T> interceptContinuation(continuation: Continuation<T>) = Continuation<T>(continuation.context) {
+        continuation.context.cancel()
+        Dispatchers.Default.asExecutor().execute { continuation.resumeWith(it) }
+    }
+}
 
 fun main(args: Array<String>): Unit = runBlocking {
     val (network, home, key) = Triple(File(args[0]).readText(), args[1], importKey(File(args[2]).readText()))
@@ -26,6 +34,12 @@ fun main(args: Array<String>): Unit = runBlocking {
     half.run("INSERT INTO samples (id) VALUES (-2)")
     check(runCatching { half.run("INSERT INTO samples (id, s) VALUES (-3, $1)", listOf(Value.Text("\uD800"))) }.isFailure)
     check(runCatching { half.commit(key) }.exceptionOrNull() is TrothException.Invalid) { "half of it was committed" }
+
+    // It is cancelled just as it is woken to take its outcome.
+    val signed = phone.sign(key, "INSERT INTO samples (id) VALUES (-4)")
+    var told: Outcome? = null
+    launch(CancelOnWaking, CoroutineStart.UNDISPATCHED) { told = phone.submit(signed) }.join()
+    check(told is Outcome.Committed || signed.id in phone.outstanding()) { "a cancellation lost an outcome" }
 
     val stranger = phone.write(generateKey(), "DELETE FROM samples WHERE id = -1")
     check(stranger is Outcome.Unknown && stranger.error is TrothException.UnknownKey) { stranger }

@@ -1,6 +1,8 @@
 """All that the library exports, called from Python."""
 
 import asyncio
+import contextlib
+import fcntl
 import json
 import unittest
 from datetime import datetime, timedelta, timezone
@@ -251,6 +253,44 @@ class Cancelling(WithPhone):
                     await transaction.run("INSERT INTO samples (id, n) VALUES (31, -5)")
                     await spoil(lambda n: transaction.run("INSERT INTO samples (id, n) VALUES (32, $1)", [n]))
                     await self.refuses(end(transaction, self.key), "has ended")
+
+    async def half_a_transfer(self, row):
+        transaction = self.phone.begin()
+        await transaction.run("INSERT INTO samples (id, n) VALUES ($1, -5)", [row])
+
+        async def credit():
+            await transaction.run("INSERT INTO samples (id, n) VALUES ($1, 5)", [row + 1])
+
+        return transaction, credit
+
+    async def test_so_does_one_in_a_task_that_was_not_awaited(self):
+        transaction, credit = await self.half_a_transfer(33)
+        task = asyncio.create_task(credit())
+        # If the credit is quick, it is part of what commits.
+        with contextlib.suppress(TrothError.Invalid):
+            await transaction.commit(self.key)
+        await asyncio.gather(task, return_exceptions=True)
+        self.assertIn(await self.rows("SELECT id FROM samples WHERE id IN (33, 34) ORDER BY id"), [[], [[33], [34]]])
+
+    async def test_so_does_one_that_comes_while_it_is_being_signed(self):
+        transaction, credit = await self.half_a_transfer(35)
+        # A new phone must read the time before it signs, and cannot while its home is locked.
+        with open(next(Path(self.home).glob("*.lock"))) as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            commit = asyncio.create_task(transaction.commit(self.key))
+            for _ in range(5):
+                await asyncio.sleep(0)
+            await self.refuses(credit(), "has ended")
+        await self.refuses(commit, "has ended")
+
+    @unittest.expectedFailure
+    async def test_so_does_a_task_that_is_cancelled_before_it_calls_run(self):
+        """A known issue. No line of the task runs, so the library cannot tell it from a statement that was left out."""
+        transaction, credit = await self.half_a_transfer(37)
+        task = asyncio.create_task(credit())
+        task.cancel()
+        await asyncio.wait([task])
+        await self.refuses(transaction.sign(self.key), "has ended")
 
     async def test_a_write_that_is_cancelled_once_it_has_ended_stays_outstanding(self):
         signed = await self.phone.sign(self.key, "INSERT INTO samples (id) VALUES (22)")

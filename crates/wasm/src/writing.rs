@@ -10,7 +10,7 @@ use crate::{
 use js_sys::{Function, Promise, Uint8Array};
 use std::{cell::RefCell, rc::Rc, time::Duration};
 use troth_client::PhoneOn;
-use troth_model::{PublicKey, Signature, SignedTransaction};
+use troth_model::{PublicKey, Signature, SignedTransaction, TransactionId};
 use wasm_bindgen::prelude::*;
 use wasm_bindgen_futures::JsFuture;
 
@@ -37,6 +37,13 @@ impl Core {
         let outcome = unless(cancelled, self.for_write_since(began_ms).send(&signed)).await?;
         let wait = self.phone.wait_before_retry(&outcome).map(|wait| wait.as_secs_f64() * 1000.0);
         Ok(object(&[("outcome", values::outcome(signed.id(), outcome)), ("retryAfterMs", wait.into())]))
+    }
+
+    /// Like `send`, for a transaction of which only the id is left. It can only ask how that ended.
+    pub async fn settle(&self, id: &str, cancelled: Promise) -> Result<JsValue, Thrown> {
+        let id = TransactionId::parse(self.phone.network(), id).map_err(invalid)?;
+        let outcome = unless(cancelled, self.phone.outcome(id)).await?;
+        Ok(object(&[("outcome", values::outcome(id, outcome))]))
     }
 
     /// The steps of a write share one timeout, which began then by the host's steady clock.

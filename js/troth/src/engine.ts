@@ -100,6 +100,10 @@ export class LocalEngine {
     return this.#core.send(signed, this.#host.steady() - elapsedMs, cancelled);
   }
 
+  async settle(id: string, cancelled: Promise<void>): Promise<{ outcome: Outcome }> {
+    return this.#core.settle(id, cancelled);
+  }
+
   /** Frees a query or a transaction, on which no call may be under way. */
   async close(handle: number) {
     this.#queries.get(handle)?.reading.free();

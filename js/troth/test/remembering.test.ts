@@ -145,3 +145,15 @@ test("a process whose core runs out of memory gets an error and exits, and its h
   expect((await promisify(execFile)(process.execPath, options)).stdout).toBe("unsupported\nunsupported\n");
   expect((await (await phone({ storage: fileStorage(home) })).query(ROW)).rows).toHaveLength(1);
 });
+
+// A known issue: a core on the calling thread cannot be replaced. Any other fault shows as a pass, which fails this.
+test.fails("a process whose core has run out of memory can connect again", async () => {
+  const again = `
+    import { connect, memoryStorage, sql } from "troth";
+    const open = () => connect(process.argv[1], { storage: memoryStorage(), timeoutMs: 60_000 });
+    await (await open()).query(sql\`SELECT * FROM lines WHERE id < 20000\`).catch(() => {});
+    await open().catch((error) => console.log(error.message));`;
+  const options = ["--wasm-max-mem-pages=50", "--input-type=module", "--eval", again, NETWORK];
+  const { stdout } = await promisify(execFile)(process.execPath, options).catch(() => ({ stdout: "" }));
+  expect(stdout).not.toContain("start this page or program again");
+});
