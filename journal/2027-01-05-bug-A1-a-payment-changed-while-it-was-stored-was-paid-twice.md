@@ -10,3 +10,5 @@ A write to the store now throws only if nothing was written. If the list cannot 
 **Tests.** In `js/app/test/faults.test.ts`: "while slow storage stores a payment" and "a payment that was stored is not said to have failed".
 
 **Wrong guess.** Disabling the buttons by the view's own state is not enough, because going to another view and back resets it.
+
+**Review.** An independent review read the fix, looked for a second payment through reloads, a second tab and a failed read, and found no flaw. It ran the tests on a busy machine.

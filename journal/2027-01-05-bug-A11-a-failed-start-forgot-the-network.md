@@ -7,3 +7,5 @@
 **Fix.** A phone that has a network and cannot start shows only the error and *Try again*. A record that is damaged can still be replaced, since it would never start.
 
 **Test.** "a phone that could not start" in `js/app/test/faults.test.ts`.
+
+**Review.** An independent review read the fix, followed each way in which a start can fail, and found no flaw. It ran the tests on a busy machine.

@@ -10,3 +10,6 @@ It then says that the discard came too late, in every tab and after a reload. If
 **Tests.** In `js/app/test/faults.test.ts`: "discarded just as it is signed" and "discarded too late is not signed again".
 
 **Cost.** A slip has one more field. The race itself cannot be closed, since another tab may already have sent the bytes.
+
+**Review.** An independent review found that with localStorage full, a draft was still paid in silence if its tab closed as *Discard* was tapped. The wish then had nowhere to go at once.
+It now goes into a cookie, until the store has it. The app's host may see that cookie, which holds only the entry's id. "with localStorage full" in `faults.test.ts` failed before.

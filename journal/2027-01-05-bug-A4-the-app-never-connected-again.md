@@ -9,3 +9,5 @@
 **Test.** "a payment is sent although the verifier's worker has failed" in `js/app/test/faults.test.ts`.
 
 **Cost.** A view that always traps starts a new worker at each retry.
+
+**Review.** An independent review read the fix, followed each way in which the app calls the worker, and found no flaw. It ran the tests on a busy machine.

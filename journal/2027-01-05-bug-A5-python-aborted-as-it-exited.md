@@ -11,3 +11,5 @@
 **Cost.** One more thread, and one more handover for each call. The appended code replaces one private function of UniFFI's, so read it again when UniFFI is upgraded.
 
 **Rejected.** An `atexit` hook that stops all wake-ups also ends the aborts, but any later hook that uses the library then hangs.
+
+**Review.** An independent review read the fix, looked for a thread that could be inside the library as Python exits, and found no flaw. It ran the tests on a busy machine.

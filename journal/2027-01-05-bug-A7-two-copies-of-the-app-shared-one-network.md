@@ -9,3 +9,5 @@
 **Tests.** In `js/app/test/faults.test.ts`: "two copies of the app" and "a tab does not go on". `trust.test.ts` reads the record by its new name.
 
 **Cost.** A phone that was set up before takes its network anew, once.
+
+**Review.** An independent review read the fix, followed two folders and two tabs through a change of network, and found no flaw. It ran the tests on a busy machine.

@@ -12,3 +12,6 @@ The TypeScript package also bounds its waits for the outbox, and the app aborts 
 **Cost.** A contended lock is polled each millisecond. A visit to the home always gets a second, or a quarter of the timeout if that is more, so a lock that is taken just before the deadline makes a request end that much late.
 
 **Rejected.** Polling with a blocking sleep makes overlapping requests wait one timeout after another.
+
+**Review.** An independent review read the fix and ran its tests on a busy machine, where no request failed falsely as `storage`.
+By the code, a page that is frozen past its deadline during a visit to its home may be told `storage` where `timeout` would be truer. It gets no answer either way.

@@ -4,7 +4,6 @@ import { type DBSchema, type IDBPDatabase, type IDBPObjectStore, type IDBPTransa
 import type { Key, Signed } from "troth";
 import { Cell } from "../cell";
 import type { Entry, Fund, Grant } from "../ledger";
-import { remember } from "../remember";
 import { trusted } from "../trust";
 
 export interface Staff {
@@ -48,6 +47,8 @@ interface Schema extends DBSchema {
 
 /** Another tab may be frozen while it holds a store. */
 const WAIT_MS_MAX = 20_000;
+/** The longest that browsers allow. */
+const COOKIE_LIFE_S = 400 * 86_400;
 
 /** Undefined until it has been read. */
 export const kept = new Cell<{ staff?: Staff; slips: Slip[] } | undefined>(undefined);
@@ -123,16 +124,28 @@ export function moveSlip({ number, step }: Slip, progress: Progress) {
  * awaited: a page that closes takes its IndexedDB transaction with it, and the payment would then be sent after all.
  */
 export async function discardSlip(slip: Slip) {
-  remember(discardNote(slip), "yes");
+  try {
+    localStorage.setItem(discardNote(slip), "yes");
+  } catch {
+    setCookie(slip, COOKIE_LIFE_S);
+  }
   await write("slips", async (store) => {
     const stored = await store.get(slip.number);
     if (stored) await (mayBePaid(stored) ? store.put({ ...stored, isUnwanted: true }) : store.delete(slip.number));
   });
   localStorage.removeItem(discardNote(slip));
+  setCookie(slip, 0);
+}
+
+/** If localStorage is full, a cookie is the only other thing that is written at once and is seen by every tab. */
+function setCookie(slip: Slip, lifeS: number) {
+  // biome-ignore lint/suspicious/noDocumentCookie: the Cookie Store API is asynchronous.
+  document.cookie = `${discardNote(slip)}=yes; max-age=${lifeS}; path=/; samesite=strict`;
 }
 
 const discardNote = ({ row }: Slip) => `openhand.discarded.${row}`;
-const isUnwanted = (slip: Slip) => !!(slip.isUnwanted || localStorage.getItem(discardNote(slip)));
+const isUnwanted = (slip: Slip) =>
+  !!(slip.isUnwanted || localStorage.getItem(discardNote(slip))) || document.cookie.includes(`${discardNote(slip)}=`);
 const mayBePaid = ({ progress }: Slip) => progress.status === "signed" || progress.status === "saved";
 const isDiscarded = (slip: Slip) => isUnwanted(slip) && !mayBePaid(slip);
 
