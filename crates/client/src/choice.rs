@@ -50,6 +50,8 @@ struct Standing {
     /// An earlier run ended while it was asking this server, whose reply may be what hung that run. The server comes
     /// after all others that are not avoided. It is not avoided itself, since another process may merely be at work.
     suspected_until: Duration,
+    /// It has not been asked since another server was preferred, so its answers are to earlier calls.
+    is_passed_over: bool,
 }
 
 impl Choice {
@@ -86,6 +88,7 @@ impl Choice {
         });
         let (.., server) = ranked.min()?;
         self.favourite.get_or_insert(server);
+        self.standings[server].is_passed_over = false;
         Some(server)
     }
 
@@ -126,6 +129,7 @@ impl Choice {
 
     /// Forgets what was held against `server`.
     pub fn prefer(&mut self, server: usize) {
+        self.standings.iter_mut().for_each(|standing| standing.is_passed_over = true);
         let standing = &mut self.standings[server];
         *standing = Standing { open_errands: standing.open_errands, ..Standing::default() };
         self.suggest(server);
@@ -153,7 +157,10 @@ impl Choice {
     }
 
     pub fn answered(&mut self, server: usize, now: Duration) {
-        (self.favourite, self.standings[server].open_until) = (Some(server), now + OPEN_FOR);
+        if !self.standings[server].is_passed_over {
+            self.favourite = Some(server);
+        }
+        self.standings[server].open_until = now + OPEN_FOR;
         self.in_debt_until = self.in_debt_until.saturating_sub(SPARE_CALL / ANSWERS_PER_SPARE_CALL);
     }
 
@@ -200,6 +207,20 @@ mod tests {
             server
         };
         (0..100).map(page).collect()
+    }
+
+    #[test]
+    fn an_answer_to_an_earlier_call_does_not_undo_a_preference() {
+        let (mut choice, now) = (Choice::new(2, 0), Duration::ZERO);
+        let first = choice.pick(now, &|_| Some((0, 0))).unwrap();
+        choice.prefer(1 - first);
+        choice.answered(first, now);
+        assert_eq!(choice.pick(now, &|_| Some((0, 0))), Some(1 - first));
+
+        // A hedge that wins still does.
+        choice.pick(now, &|server| (server == first).then_some((0, 0)));
+        choice.answered(first, now);
+        assert_eq!(choice.pick(now, &|_| Some((0, 0))), Some(first));
     }
 
     #[test]

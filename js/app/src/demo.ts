@@ -27,7 +27,10 @@ export async function setLie(now: Liar, lie: string | null) {
   liar.set({ ...now, lie });
   lies.set([]);
   trusted.phone.prefer(now.server);
-  checkAgain();
+  // Not every page has a row to hide, and a fund's statement has. A question that began sooner could hear the lie and
+  // then be cancelled, so that nobody was told.
+  if (lie && !/^#\/(fund|entry)\//.test(location.hash)) location.hash = "#/fund/7";
+  else checkAgain();
 }
 
 export async function grant(key: string, proof: string) {

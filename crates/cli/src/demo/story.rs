@@ -7,7 +7,7 @@ use std::{
     ops::Range,
     time::{Duration, Instant},
 };
-use troth_client::{Limits, Outcome, Phone, Servers, Warrant};
+use troth_client::{Fault, Limits, Outcome, Phone, Selected, Servers, Warrant};
 use troth_lab::{
     Sandbox,
     liar::{Liar, Lie},
@@ -19,6 +19,7 @@ use troth_model::{Datum, Ending, Network, Period, Receipt, time};
 /// The charity that owns fund 7.
 pub const OWNER: i64 = 7;
 const STRANGER: i64 = 8;
+const LIAR_WAIT_MAX: Duration = Duration::from_secs(60);
 
 pub struct Story<'a> {
     sandbox: &'a Sandbox,
@@ -133,14 +134,30 @@ impl<'a> Story<'a> {
             Liar::start(lie, &network.servers[server].url, openhand::catalogue(Rules::Safeguarded).into()).await?;
         network.servers[server].url = liar.url().into();
         let dupe = Dupe { deed, liar, server, phone: self.phone(&network)? };
-        dupe.phone.prefer(server);
-        openhand::ask(&dupe.phone, &self.query()).await?;
+        self.hear(&dupe).await?;
         Ok(dupe)
     }
 
-    async fn catch(&self, Dupe { deed, server, phone, .. }: &Dupe, truth: &[Vec<Datum>]) -> Result<()> {
-        phone.prefer(*server);
-        let answer = openhand::ask(phone, &self.query()).await?;
+    /// Asks until the liar has replied. It cannot while the server behind it is still starting, or is catching up.
+    async fn hear(&self, Dupe { server, phone, .. }: &Dupe) -> Result<Selected> {
+        let started = Instant::now();
+        loop {
+            phone.prefer(*server);
+            let answer = openhand::ask(phone, &self.query()).await?;
+            let is_reply =
+                |fault: &Fault| fault.is_lie() || matches!(fault, Fault::Stale { .. } | Fault::TooOld { .. });
+            let failures = &answer.warrant.failures;
+            if answer.warrant.server == *server || failures.iter().any(|it| it.server == *server && is_reply(&it.fault))
+            {
+                return Ok(answer);
+            }
+            ensure!(started.elapsed() < LIAR_WAIT_MAX, "server {server} does not answer");
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    }
+
+    async fn catch(&self, dupe @ Dupe { deed, server, .. }: &Dupe, truth: &[Vec<Datum>]) -> Result<()> {
+        let answer = self.hear(dupe).await?;
         let caught = answer.warrant.failures.iter().find(|failure| failure.server == *server);
         voice::say(&format!("Server {server} {deed}."));
         voice::refused(&caught.context("the lie went unnoticed")?.to_string());

@@ -16,8 +16,6 @@ export function DemoPanel() {
   if (!now) return null;
   const choose = (lie: string | null) =>
     run(async () => {
-      // Not every page has a row to hide, and a fund's statement has.
-      if (lie && !/^#\/(fund|entry)\//.test(location.hash)) location.hash = "#/fund/7";
       await setLie(now, lie);
       setOpen(false);
     });
