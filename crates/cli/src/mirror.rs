@@ -23,6 +23,7 @@ pub struct Args {
 }
 
 pub fn run(Args { dir, network, listen, follow, process }: Args) -> Result<ExitCode> {
-    Mirror { network: files::network(&network)?, listen, follow }.run(&dir, process.start()?)?;
+    let run = || anyhow::Ok(Mirror { network: files::network(&network)?, listen, follow }.run(&dir, process.start()?)?);
+    run().inspect_err(|_| crate::serve::limit_last_words())?;
     Ok(ExitCode::SUCCESS)
 }

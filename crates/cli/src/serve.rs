@@ -12,9 +12,10 @@ use signal_hook::{
 use std::{
     io::{self, IsTerminal},
     path::PathBuf,
-    process::ExitCode,
+    process::{self, ExitCode},
     sync::Mutex,
     thread,
+    time::Duration,
 };
 use tokio::sync::oneshot;
 use tracing_subscriber::EnvFilter;
@@ -22,6 +23,7 @@ use tracing_subscriber::EnvFilter;
 /// These log a failed disk, or the stop that follows it, in their own words. The server's last error says it better.
 const ECHOES: &str = "commonware_runtime::utils::handle=off,\
     commonware_broadcast::buffered::engine=off,commonware_resolver::p2p::engine=off";
+const LAST_WORDS_MAX: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -43,8 +45,16 @@ pub struct Process {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    troth_server::run(&args.dir, args.process.start()?)?;
+    troth_server::run(&args.dir, args.process.start()?).inspect_err(|_| limit_last_words())?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// Ends a server that has failed even if nobody reads its last error, so that its supervisor can start it again.
+pub fn limit_last_words() {
+    thread::spawn(|| {
+        thread::sleep(LAST_WORDS_MAX);
+        process::exit(1)
+    });
 }
 
 impl Process {

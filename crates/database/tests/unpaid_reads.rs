@@ -8,7 +8,9 @@ use std::{
     },
 };
 use troth_database::{Allowance, Database, Genesis, MemoryBudget};
-use troth_model::{ColumnId, Committee, Condition, Founding, Hash, SecretKey, Statement, Timestamp, Transaction};
+use troth_model::{
+    ColumnId, Committee, Condition, Founding, Hash, SecretKey, Statement, Timestamp, Transaction, Value,
+};
 use troth_trie::{MemoryStore, Store};
 
 const ROWS: i64 = 100_000;
@@ -69,4 +71,52 @@ fn nothing_is_read_ahead_for_transactions_that_plainly_will_not_run() {
     let of_a_stranger = reads(&stranger, &Allowance::WHOLE);
     let without_allowance = reads(&member, &Allowance { block: 0, ..Allowance::WHOLE });
     assert!(of_a_stranger < 100 && without_allowance < 100, "{of_a_stranger} and {without_allowance}");
+}
+
+/// J4 in `docs/bugs.md`. Each transaction fails at its first statement, and then names rows that lie up to 2,000 levels deep.
+#[test]
+fn little_is_read_ahead_for_failing_transactions_that_name_deep_keys() {
+    const DEPTH: usize = 2000;
+    let member = SecretKey::from_seed([1; 32]);
+    let mut schema = troth_sql::Schema::new();
+    schema.read("CREATE TABLE notes (id BYTEA PRIMARY KEY)").unwrap();
+    let catalogue = schema.finish();
+    let table = catalogue.find("notes").unwrap().0;
+    // Each level has a hundred rows beside it in the upper half, and one in the lower, which is stored as combs.
+    let key = |level: usize, n: u8| {
+        let mut key = vec![0xff; level / 8];
+        key.extend([!(0x80 >> (level % 8)), n + 2]);
+        Value::Bytes(key)
+    };
+    let (store, scratch) = (Arc::new(CountingStore::default()), tempfile::tempdir().unwrap());
+    let mut genesis = Genesis::new(store.clone(), catalogue, scratch.path()).unwrap();
+    genesis.add_key(0, member.public()).unwrap();
+    for level in 0..DEPTH {
+        (0..if level < DEPTH / 2 { 100 } else { 1 }).for_each(|n| genesis.insert(table, [key(level, n)]).unwrap());
+    }
+    genesis.finish().unwrap();
+    let (database, state) = Database::open(store.clone(), MemoryBudget::of_cache(64 << 10)).unwrap();
+    let committee = Committee(Vec::new());
+    let header = Founding { time: Timestamp(0), committee, catalogue: Hash::default(), tries: state.tries() }.header();
+
+    for rows in [4, 60] {
+        let delete =
+            |n: usize| Statement::Delete { table, condition: Condition::equal(ColumnId(2), key(n * 7919 % DEPTH, 0)) };
+        let sign = |n: usize| {
+            let failing = Statement::Revoke { key: member.public() };
+            let statements = [failing].into_iter().chain((rows * n..rows * (n + 1)).map(delete)).collect();
+            Transaction { signer: member.public(), salt: [0; 16], expiry: Timestamp(9), reads: None, statements }
+                .sign(Hash::default(), &member)
+        };
+        let block = Vec::from_iter((0..12_000 / rows).map(sign));
+        let (before, began) = (store.reads.load(Relaxed), std::time::Instant::now());
+        let executed = database.propose(&state, &header, Timestamp(1), &block, &Allowance::WHOLE).unwrap();
+        let (reads, work) = (store.reads.load(Relaxed) - before, executed.total_work());
+        println!(
+            "{} bytes took {:?} and {reads} reads, and were charged {work}",
+            block.iter().map(|one| one.bytes().len()).sum::<usize>(),
+            began.elapsed()
+        );
+        assert!(reads > 0 && reads <= 4 * block.len() as u64 && reads <= work / 20, "{reads} reads for {work} units");
+    }
 }

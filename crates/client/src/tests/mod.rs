@@ -6,6 +6,7 @@ mod backlog;
 mod crowd;
 mod device;
 mod history;
+mod known_issues;
 #[cfg(feature = "native")]
 mod native;
 mod overlapping;

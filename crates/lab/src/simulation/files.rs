@@ -84,6 +84,12 @@ impl Files {
         }
     }
 
+    pub fn lengths(&self, journal: &str) -> Vec<usize> {
+        let partitions = self.partitions.lock();
+        let files = partitions.iter().filter(|(name, _)| name.contains(journal)).flat_map(|(_, files)| files.values());
+        files.map(|file| file.lock().bytes.len()).collect()
+    }
+
     /// Also returns the file's length.
     pub fn open(&self, partition: &str, name: &[u8], drive: Arc<Drive>) -> (OpenFile, u64) {
         let file = self.partitions.lock().entry(partition.into()).or_default().entry(name.into()).or_default().clone();

@@ -1,7 +1,11 @@
 //! A connection attempt that the kernel drops is repeated only after a second, so one that takes half of that was dropped.
 
-use super::{super::policy::FLOODERS_MAX, *};
+use super::{
+    super::policy::{FLOODERS_MAX, NEWCOMERS_PER_THREAD},
+    *,
+};
 use std::{
+    collections::VecDeque,
     io::{Read, Write},
     net::{IpAddr, Ipv6Addr},
 };
@@ -97,4 +101,23 @@ async fn the_filter_tells_both_kinds_of_address_apart_on_one_socket() {
     assert_eq!(can_connect(&others), [true, true]);
     assert_eq!(can_connect(&[&others[..], &[local(2).into()]].concat()), [false, true]);
     assert_eq!(can_connect(&[&others[..], &[v6.into()]].concat()), [true, false]);
+}
+
+/// The known issue H7. `docs/overload.md` allows this only to a flood from over a thousand addresses. Each of these is in a
+/// subnet of its own, and has had the time to show that it is no visitor.
+#[tokio::test]
+#[should_panic(expected = "the flood keeps new clients out")]
+async fn a_flood_from_a_hundred_addresses_leaves_room_for_new_clients() {
+    let mut listener = Listener::bind((local(1), 0).into()).unwrap();
+    let newcomers = Newcomers::new(NEWCOMERS_PER_THREAD);
+    let mut flood = (1..=100).cycle().map(|subnet| newcomers.count(IpAddr::from([10, subnet, 0, 1]).into()));
+    let mut waiting = VecDeque::from_iter(flood.by_ref().take(NEWCOMERS_PER_THREAD));
+    let mut is_accepting = false;
+    for next in flood.take(10_000) {
+        waiting.pop_front();
+        waiting.push_back(next);
+        listener.bystander_seen_at = Some(Instant::now());
+        is_accepting = listener.regulate(&newcomers);
+    }
+    assert!(is_accepting, "the flood keeps new clients out, and {} addresses are ignored", listener.ignored.len());
 }

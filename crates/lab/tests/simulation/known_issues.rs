@@ -1,0 +1,223 @@
+//! Open bugs, by their ids in `docs/bugs.md`. Each test asserts what should hold, and is expected to fail until that is so.
+
+use crate::{SECOND, assert_kept, commit, committed};
+use std::time::Duration;
+use troth_lab::simulation::{Disk, Meddling, Simulation, Speed};
+use troth_model::{Height, SecretKey, SignedTransaction, Statement, TableId, Transaction, Value};
+use troth_server::{Error, Limits};
+
+/// Whether a new note commits through server 0 within `limit`.
+async fn commits_within(limit: Duration, simulation: &Simulation, id: i64) -> bool {
+    tokio::select! {
+        biased;
+        _ = commit(simulation, 0, id) => true,
+        () = simulation.wait(limit) => false,
+    }
+}
+
+fn sign(simulation: &Simulation, key: &SecretKey, salt: u128, statements: Vec<Statement>) -> SignedTransaction {
+    let (salt, expiry) = (salt.to_be_bytes(), simulation.now().after(120 * SECOND));
+    Transaction { signer: key.public(), salt, expiry, reads: None, statements }.sign(simulation.network().id, key)
+}
+
+/// P8. All four servers are honest and idle.
+#[test]
+#[should_panic(expected = "syncs of 500ms have stopped the chain")]
+fn the_chain_moves_on_slow_disks() {
+    for sync_time in [20, 500].map(Duration::from_millis) {
+        Simulation::run_unstarted(80, 4, async |simulation| {
+            for server in 0..4 {
+                simulation.set_sync_time(server, sync_time);
+                simulation.start(server).await;
+            }
+            assert!(commits_within(200 * SECOND, simulation, 1).await, "syncs of {sync_time:?} have stopped the chain");
+        });
+    }
+}
+
+/// K6. The limits are the default ones, but each block here stands for 4,096, so 256 of them stand for twelve days.
+/// The log keeps every file open, and an index of every block in memory.
+#[test]
+#[should_panic(expected = "the log's files grow with the chain")]
+fn the_block_log_stops_growing_with_the_default_limits() {
+    const SCALE: u64 = 4096;
+    let usual = Limits::default();
+    let blocks_per_file = (usual.blocks_per_file.get() / SCALE).try_into().unwrap();
+    let limits = Limits { blocks_kept: usual.blocks_kept.map(|kept| kept / SCALE), blocks_per_file, ..usual };
+    Simulation::run_unstarted(81, 4, async |simulation| {
+        for server in 0..4 {
+            simulation.start_with(server, limits).await;
+        }
+        let files_at = async |height| {
+            simulation.service(0).reached(Height(height)).await;
+            simulation.log_files(0, "").len()
+        };
+        let (early, late) = (files_at(288).await, files_at(288 + 256).await);
+        assert!(late <= early + early / 10, "the log's files grow with the chain, from {early} to {late}");
+    });
+}
+
+/// Four of twelve servers lose their disks in one way or another, and all restart. Eight disks are whole.
+fn assert_outlives(lose: impl Fn(&mut Simulation, usize, Disk)) {
+    Simulation::run(82, 12, async |simulation| {
+        commit(simulation, 0, 1).await;
+        let copies = Vec::from_iter((8..12).map(|server| (server, simulation.backup(server))));
+        simulation.wait(5 * SECOND).await;
+        let confirmed = commit(simulation, 0, 2).await;
+        simulation.crash(&[8, 9, 10, 11], 0.0).await;
+        copies.into_iter().for_each(|(server, copy)| lose(simulation, server, copy));
+        simulation.crash(&Vec::from_iter(0..8), 0.0).await;
+        for server in 0..12 {
+            simulation.start(server).await;
+        }
+        assert!(commits_within(60 * SECOND, simulation, 3).await, "the chain has not resumed");
+        assert_kept(simulation, 0..12, &[confirmed]).await;
+    });
+}
+
+/// K4.
+#[test]
+#[should_panic(expected = "the chain has not resumed")]
+fn twelve_servers_go_on_after_four_are_restored_from_old_copies() {
+    assert_outlives(|simulation, server, copy| simulation.replace_data(server, copy));
+}
+
+/// K4. Each has even had the time to fetch a state before its peers stop.
+#[test]
+#[should_panic(expected = "the chain has not resumed")]
+fn twelve_servers_go_on_after_four_disks_are_emptied() {
+    assert_outlives(|simulation, server, _| {
+        simulation.replace_disk(server, Disk::default());
+        simulation.take_snapshot(server, 0);
+    });
+}
+
+/// K8. The servers run throughout, so their monotonic clocks could tell them of the jump.
+#[test]
+#[should_panic(expected = "the chain waits for the false date")]
+fn writes_resume_after_all_clocks_were_a_year_fast() {
+    Simulation::run(83, 4, async |simulation| {
+        commit(simulation, 0, 1).await;
+        (0..4).for_each(|server| simulation.set_clock(server, 365 * 86_400_000));
+        simulation.wait(10 * SECOND).await;
+        (0..4).for_each(|server| simulation.set_clock(server, 0));
+        simulation.wait(180 * SECOND).await;
+        let date = simulation.service(0).newest().unwrap().header.time;
+        let has_resumed = date.since(simulation.now()) < SECOND && commits_within(60 * SECOND, simulation, 2).await;
+        assert!(has_resumed, "the chain waits for the false date, which is {:?} away", date.since(simulation.now()));
+    });
+}
+
+/// L2. The slow machine executes 7,000 rows a second, which is well over the peak. One member takes its whole share of
+/// work for three minutes. A write must then finish within a client's timeout, although the quorum needs the slow server.
+#[test]
+#[should_panic(expected = "the chain waits for the slow server")]
+fn a_crash_does_not_stop_writes_while_a_slower_server_works_off_an_import() {
+    Simulation::run_unstarted(84, 4, async |simulation| {
+        for (server, row_us) in [45, 45, 45, 140].into_iter().enumerate() {
+            let row_time = Duration::from_micros(row_us);
+            simulation.set_speed(server, Speed { row_time, spell_factor: 1.0, spell_phase: Duration::ZERO });
+            simulation.start(server).await;
+        }
+        commit(simulation, 0, 1).await;
+        let mut import = simulation.costliest(1);
+        for _ in 0..1800 {
+            if simulation.service(0).pending() < 4 {
+                let _ = simulation.service(0).offer(import.next().unwrap()); // The member sends more soon.
+            }
+            simulation.wait(SECOND / 10).await;
+        }
+        drop(import);
+        let lag = simulation.now().since(simulation.service(3).newest().unwrap().header.time);
+        simulation.kill(1).await;
+        let has_committed = commits_within(20 * SECOND, simulation, 2).await;
+        assert!(has_committed, "the chain waits for the slow server, which was {lag:?} behind");
+    });
+}
+
+/// H9. A member's cheap transactions make a leader underrate its costly ones. Those use up its share of the block, and
+/// the large ones of its staff, which come behind them, are logged without being run. They then wait for another block.
+#[test]
+#[should_panic(expected = "the same transactions were logged again and again")]
+fn a_member_cannot_have_more_logged_than_twice_what_it_sends() {
+    Simulation::run(85, 4, async |simulation| {
+        commit(simulation, 0, 1).await;
+        let [member, staff] = [1, 101].map(|seed| SecretKey::from_seed([seed; 32]));
+        let proof = staff.prove_possession(simulation.network().id, 1);
+        let grant = Statement::Authorise { key: staff.public(), name: String::new(), proof };
+        let grant = sign(simulation, &member, 0, vec![grant]);
+        simulation.service(0).offer(grant.clone()).unwrap();
+        committed(simulation, 0, &grant).await;
+
+        let padding = vec![Statement::Insert { table: TableId(0), rows: vec![vec![Value::Bytes(vec![0; 100_000])]] }];
+        let (mut costly, mut salts, mut sent) = (simulation.costliest(1), 1.., 0);
+        for step in 0..20 {
+            let mut all = Vec::from_iter(costly.by_ref().take(3));
+            all.extend(salts.by_ref().take(6).map(|salt| sign(simulation, &member, salt, Vec::new())));
+            let large = salts.by_ref().take(if step == 1 { 10 } else { 0 });
+            all.extend(large.map(|salt| sign(simulation, &staff, salt, padding.clone())));
+            for transaction in all {
+                sent += transaction.bytes().len();
+                let _ = simulation.service(0).offer(transaction); // A refusal would be one cure.
+                simulation.wait(3 * SECOND / 1000).await;
+            }
+            simulation.wait(3 * SECOND / 4).await;
+        }
+        let logged: usize = simulation.log_files(0, "-blocks-values").iter().sum();
+        assert!(logged <= 2 * sent, "the same transactions were logged again and again: {logged} bytes for {sent}");
+    });
+}
+
+/// Y5. The guarantees allow forged gossip about 1 s a minute, and a server was measured to screen 140 MB in that time.
+#[test]
+#[should_panic(expected = "its gossip is still heard")]
+fn a_peer_that_floods_gossip_in_a_strangers_name_is_ignored() {
+    Simulation::run(86, 4, async |simulation| {
+        commit(simulation, 0, 1).await;
+        simulation.crash(&[1, 2, 3], 0.0).await;
+        let stranger = SecretKey::from_seed([102; 32]);
+        let batch = Vec::from_iter((0..8000).map(|salt| sign(simulation, &stranger, salt, Vec::new())));
+        let bytes: usize = batch.iter().map(|one| one.bytes().len()).sum();
+        for _ in 0..150_000_000 / bytes {
+            simulation.gossip_as(3, &batch).await;
+            simulation.wait(SECOND / 10).await;
+        }
+        assert_eq!(simulation.service(0).pending(), 0);
+        simulation.gossip_as(3, &[simulation.note(2)]).await;
+        simulation.wait(SECOND).await;
+        assert!(simulation.service(0).pending() == 0, "its gossip is still heard");
+    });
+}
+
+/// Y3, for a validator. The honest peers have trimmed the blocks that server 3 lacks. Server 2 has kept them, and supplies
+/// a few every 20 s, which is far below the chain's pace. Server 3 has no recent vote, so it takes no shortcut.
+#[test]
+#[should_panic(expected = "it has neither caught up nor turned to a snapshot")]
+fn a_peer_that_doles_out_old_blocks_cannot_keep_a_validator_from_its_snapshot() {
+    Simulation::run_unstarted(87, 4, async |simulation| {
+        for (server, blocks_kept) in [Some(0), Some(0), None].into_iter().enumerate() {
+            let limits = Limits { blocks_kept, blocks_per_file: 64.try_into().unwrap(), ..Limits::default() };
+            simulation.start_with(server, limits).await;
+        }
+        simulation.service(0).reached(Height(400)).await;
+        simulation.meddle(Some(Meddling::NoOldBlocksFrom(2)));
+        simulation.start(3).await;
+        let (began, service) = (simulation.now(), simulation.service(3).clone());
+        let (mut doled_at, mut executed) = (began, service.executed_view());
+        // That is four times the server's patience.
+        while simulation.now().since(began) < 120 * SECOND {
+            if service.executed_view() > executed {
+                (doled_at, executed) = (simulation.now(), service.executed_view());
+            }
+            let is_due = simulation.now().since(doled_at) > 20 * SECOND;
+            simulation.meddle((!is_due).then_some(Meddling::NoOldBlocksFrom(2)));
+            simulation.wait(SECOND / 200).await;
+            match simulation.take_failure(3) {
+                Some(failure) => return assert!(matches!(failure, Error::FarBehind(_)), "{failure}"),
+                None if service.newest().is_ok() || service.far_behind().is_some() => return,
+                None => {}
+            }
+        }
+        panic!("it has neither caught up nor turned to a snapshot, and has got to view {executed}");
+    });
+}
