@@ -10,3 +10,5 @@ is refused inside a transaction. A `SET` that was rolled back could lift the ses
 **Cost.** A transaction can make at most 10,000 changes to settings.
 
 **Tests.** `proxy::read_only_cannot_be_lifted_after_a_query` and `proxy::a_rollback_undoes_a_set`.
+
+**Review.** An independent review tried twelve more ways to lift the mode, beside PostgreSQL. Only a `PREPARE` differs: PostgreSQL counts it as the first query, and the proxy, which has read nothing yet, does not.

@@ -7,3 +7,5 @@
 **Fix.** Any such statement fails with 42P02. It costs nothing.
 
 **Test.** `proxy::a_list_without_a_value_is_an_error`.
+
+**Review.** An independent review read the fix and ran its test again. It found no fault.

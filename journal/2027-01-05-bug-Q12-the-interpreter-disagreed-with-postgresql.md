@@ -15,3 +15,7 @@ catalogues those are still refused only when a row reaches them.
 By hand, 35 commands of psql, JDBC's `DatabaseMetaData` and SQLAlchemy's reflection printed the same before and after.
 
 **Cost.** It refuses about one in six of the random queries that PostgreSQL answers, mostly for comparing decimals or computing with them or with dates.
+
+**Review.** An independent review found two syntax errors among the refusals that are put off, `a = b = c` and `XOR`. Both are now refused at once. Unknown aggregates were refused in every form tried.
+It is still open that a query on the catalogues is answered if no row reaches its unknown function or column. Refusing those would refuse psql's own commands. The test that is expected to fail is
+`proxy::a_catalogue_query_with_an_unknown_function_is_refused_though_no_row_reaches_it`.

@@ -10,3 +10,5 @@
 **Test.** `proxy::the_arguments_of_execute_are_right_or_refused`.
 
 **Cost.** An argument can no longer be `now()`, `ARRAY[...]` or anything else that Troth's SQL lacks.
+
+**Review.** An independent review compared arguments that need a conversion with PostgreSQL: numbers, dates, times, text and booleans. Each agreed or was refused.

@@ -10,3 +10,7 @@ and the indexes on them, which servers compute in UTC.
 **Test.** `proxy::a_time_zone_that_a_client_connects_with_is_not_ignored`.
 
 **Cost.** A JVM outside UTC needs `-Duser.timezone=UTC`, even to read. A client that asks for an encoding other than UTF-8 is refused too.
+
+**Review.** An independent review found that the refusal kept every JVM outside UTC from even reading. Such a client now connects, and only a statement that depends on the zone is refused
+(`bind/zone.rs`), so the cost above no longer holds for time zones. Of 5,000 random statements on times in Asia/Kolkata, 2,507 were answered, and none with other values than PostgreSQL's.
+JDBC in Berlin was compared by hand. The test now expects the refusal of each such statement, where it expected that of the connection.

@@ -12,3 +12,7 @@ Through the proxy, 800 and 1,000 updates now commit. Each count still reads back
 their commit after several minutes.
 
 **Cost.** Such a guard is charged less work, so servers of the old and the new version could disagree on whether a transaction fits.
+
+**Review.** An independent review found no unpaid work and no wrong count: the guard takes the same charged look-up as a `DELETE` with that condition, and the whole condition is then tested on the row.
+But 2,000 updates still took minutes. A query now leaves out the earlier writes that demand another value of a column to which no statement assigns. With that, 2,000 updates commit in 3 s, and in 5 s at `SERIALIZABLE`.
+The test is `proxy::a_transaction_updates_two_thousand_rows_one_by_one`.

@@ -8,3 +8,7 @@
 and accepted `{a,,b}` and `{"a"b}`.
 
 **Tests.** `proxy::an_item_of_a_list_keeps_its_spaces` and `items_are_read_as_postgresql_reads_them`. It costs nothing.
+
+**Review.** An independent review read the reader against PostgreSQL's rules and found no fault. `PREPARE p (int[])` was refused for the spelling of its type, and is now accepted.
+asyncpg could not send a list of integers, because it first asks about the type with `WITH RECURSIVE` and `set_config`. Both now work as far as it needs
+(`proxy::a_driver_can_ask_about_array_types`).

@@ -13,3 +13,9 @@ A `SELECT` of more constants than the protocol can count broke the connection, a
 `proxy::nothing_else_takes_memory_without_being_counted`.
 
 **Cost.** In the interpreter, a value takes at most 2 MiB and a name 63 bytes.
+
+**Review.** An independent review found that the bounds held for each client, but not for all together: six clients took 2.1 GB, and 200 may connect. Open portals were not counted at all.
+Now what clients keep comes out of one budget, and long statements and costly queries on the catalogues take turns (`proxy/memory.rs`). The same six clients take 0.5 GB.
+The test is `proxy::all_clients_together_keep_bounded_memory`; the turns were measured by hand. The cost is that such statements wait for each other, and that a client which keeps over 2 MiB can be refused.
+It is still open that a short statement with deeply nested `BETWEEN` takes 50 MB without a turn, so 200 clients could take 10 GB (20 took 1 GB).
+`proxy::a_short_statement_takes_little_memory` is expected to fail.

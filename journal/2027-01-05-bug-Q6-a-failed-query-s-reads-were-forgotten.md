@@ -14,3 +14,5 @@ complete keeps its `Draft` from committing.
 **Test.** `proxy::what_a_failed_query_read_still_counts`.
 
 **Cost.** Such a transaction aborts on any change to those tables. A first query that fails takes two more round trips.
+
+**Review.** An independent review read the fix and ran its test again. It found no fault.

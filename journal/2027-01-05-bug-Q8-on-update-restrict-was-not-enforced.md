@@ -9,3 +9,5 @@
 **Test.** A case among the refused schemas in `crates/sql/tests/schema.rs`.
 
 **Cost.** Such a schema must say `NO ACTION`.
+
+**Review.** An independent review tried other spellings, among them the clause as a table's constraint and after `ON DELETE`. Each was refused.

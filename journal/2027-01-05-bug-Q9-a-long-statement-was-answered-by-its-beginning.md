@@ -7,3 +7,5 @@
 **Fix.** The proxy refuses such a statement with 54000 before any parser sees it. It costs nothing.
 
 **Test.** `proxy::a_statement_that_is_too_long_is_not_answered_by_its_beginning`.
+
+**Review.** An independent review read the fix and ran its test again. It found no fault.

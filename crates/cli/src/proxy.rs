@@ -10,6 +10,7 @@ mod control;
 mod ledger;
 mod lists;
 mod local;
+mod memory;
 mod opening;
 mod peer;
 mod prepared;

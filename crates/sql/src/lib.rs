@@ -49,10 +49,18 @@ pub enum Command {
     Rollback,
 }
 
+/// The time zone of the session that a statement comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Zone {
+    Utc,
+    /// Whatever depends on the zone is refused, such as a time without an offset.
+    Other,
+}
+
 /// Reads one statement, with or without its `;`. `$1` is the first of `parameters`.
 /// Each parameter is typed as a literal of its value would be, so text takes the type of what it meets.
 pub fn parse(text: &str, parameters: &[Datum], catalogue: &Catalogue) -> Result<Command, SqlError> {
-    parse_described(text, parameters, &[], catalogue)
+    parse_described(text, parameters, &[], Zone::Utc, catalogue)
 }
 
 /// The same, for parameters whose types a client declared or [`describe`] found. Their values may be given as text.
@@ -60,10 +68,11 @@ pub fn parse_described(
     text: &str,
     parameters: &[Datum],
     kinds: &[Kind],
+    zone: Zone,
     catalogue: &Catalogue,
 ) -> Result<Command, SqlError> {
     let command =
-        grammar::statement(text).and_then(|statement| bind::command(&statement, parameters, kinds, catalogue));
+        grammar::statement(text).and_then(|statement| bind::command(&statement, parameters, kinds, zone, catalogue));
     command.map_err(|mistake| mistake.within(text))
 }
 

@@ -3,6 +3,7 @@
 use super::{
     Proxy,
     ledger::Ledger,
+    memory::{Kept, Turn},
     opening, peer,
     problem::{Checked, Problem},
     session::{Portal, Progress, Session},
@@ -99,7 +100,12 @@ impl Connection<'_> {
     }
 
     fn simple(&mut self, text: &str) -> Checked<()> {
+        let turn = Turn::to_read(text.len());
         let statements = statements(text);
+        // The text is bounded by the length of a message, but a statement of two bytes takes far more than those.
+        let _kept = Kept::new(128 * statements.len().saturating_sub(1))
+            .inspect_err(|_| self.session.abandon(statements.iter().map(|(_, sql)| sql.as_str())))?;
+        drop(turn);
         if statements.is_empty() {
             self.wire.send(EmptyQueryResponse::new());
         }
@@ -146,7 +152,8 @@ impl Connection<'_> {
                     self.session.abandon([sql.as_str()]);
                     problem.after(before)
                 })?;
-                self.session.statements.insert(parse.name.unwrap_or_default(), statement)?;
+                let kept = self.session.statements.insert(parse.name.unwrap_or_default(), statement);
+                kept.inspect_err(|_| self.session.abandon([sql.as_str()]))?;
                 self.wire.send(ParseComplete::new());
             }
             Request::Bind(bind) => {
@@ -192,10 +199,12 @@ impl Connection<'_> {
             let Some(bytes) = bytes else { return types::datum(oid, None) };
             let read_as = if is_binary(&bind.parameter_format_codes, n) { oid } else { types::TEXT };
             let unreadable = || Problem::new("22P03", format!("${} cannot be read as the type with OID {oid}", n + 1));
-            types::datum(oid, Some(binary::read(read_as, bytes).ok_or_else(unreadable)?))
+            types::parameter(oid, Some(binary::read(read_as, bytes).ok_or_else(unreadable)?))
         });
         let values = values.collect::<Checked<_>>()?;
-        let portal = Portal { formats: bind.result_column_format_codes, ..Portal::new(statement, values) };
+        let portal =
+            Portal::kept(statement.clone(), values).inspect_err(|_| self.session.abandon([&*statement.text]))?;
+        let portal = Portal { formats: bind.result_column_format_codes, ..portal };
         self.session.keep_portal(bind.portal_name.unwrap_or_default(), portal)
     }
 
@@ -234,6 +243,7 @@ impl Connection<'_> {
 
 /// Each statement of a message, with all the text that came before it.
 fn statements(text: &str) -> Vec<(&str, String)> {
+    let _turn = Turn::to_read(text.len());
     let (mut splitter, mut end) = (Splitter::new(), 0);
     splitter.push(text);
     splitter.finish();

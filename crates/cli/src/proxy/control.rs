@@ -110,11 +110,11 @@ impl<'a> Words<'a> {
             ["set", ref rest @ ..] => self.set(rest)?,
             ["reset", "all"] => Control::ResetAll,
             ["reset", ref name @ ..] => {
-                Control::Set { assignments: vec![(setting(name), None)], is_local: false, tag: "RESET" }
+                Control::Set { assignments: vec![(setting(name)?, None)], is_local: false, tag: "RESET" }
             }
-            ["show", ref name @ ..] => Control::Show(setting(name)),
+            ["show", ref name @ ..] => Control::Show(setting(name)?),
             ["discard", "all"] => Control::DiscardAll,
-            ["discard", _] => Control::Nothing("DISCARD"),
+            ["discard", "plans" | "sequences" | "temp" | "temporary"] => Control::Nothing("DISCARD"),
             ["unlisten", _] => Control::Nothing("UNLISTEN"),
             ["deallocate", name] | ["deallocate", "prepare", name] => Control::Deallocate(one(name)),
             ["close", name] => Control::Close(one(name)),
@@ -125,8 +125,13 @@ impl<'a> Words<'a> {
                 Control::Execute { name: name.into(), arguments: arguments.into() }
             }
             ["prepare", name, ref rest @ ..] if let Some(n) = rest.iter().position(|word| *word == "as") => {
-                let types = rest[..n].get(1..n.saturating_sub(1)).unwrap_or_default().split(|word| *word == ",");
-                let types = types.map(|words| words.join(" ")).filter(|name| !name.is_empty()).collect();
+                let types = match &rest[..n] {
+                    [] => Vec::new(),
+                    ["(", types @ .., ")"] => {
+                        types.split(|word| *word == ",").map(|words| words.join(" ").replace(" [ ]", "[]")).collect()
+                    }
+                    _ => return Ok(None),
+                };
                 Control::Prepare { name: name.into(), types, body: self.start_of(n + 3) }
             }
             ["declare", name, ref rest @ ..] if let Some(n) = rest.iter().position(|word| *word == "for") => {
@@ -150,11 +155,11 @@ impl<'a> Words<'a> {
         let assignments = match words.strip_prefix(&["session"]).or(words.strip_prefix(&["local"])).unwrap_or(words) {
             ["characteristics", "as", "transaction", rest @ ..] => modes(rest, "default_")?,
             ["transaction", rest @ ..] => modes(rest, "")?,
-            ["time", "zone", value @ ..] => vec![assignment(&["timezone"], value)],
-            ["names", value @ ..] => vec![assignment(&["client_encoding"], value)],
-            ["schema", value @ ..] => vec![assignment(&["search_path"], value)],
+            ["time", "zone", value @ ..] => vec![assignment(&["timezone"], value)?],
+            ["names", value @ ..] => vec![assignment(&["client_encoding"], value)?],
+            ["schema", value @ ..] => vec![assignment(&["search_path"], value)?],
             rest => match rest.iter().position(|word| ["to", "="].contains(word)) {
-                Some(n @ 1..) if n + 1 < rest.len() => vec![assignment(&rest[..n], &rest[n + 1..])],
+                Some(n @ 1..) if n + 1 < rest.len() => vec![assignment(&rest[..n], &rest[n + 1..])?],
                 _ => return Err(Problem::new("42601", "this SET is not understood").hint("write SET name TO value")),
             },
         };
@@ -171,18 +176,23 @@ impl<'a> Words<'a> {
     }
 }
 
-fn setting(name: &[&str]) -> String {
-    match name {
+fn setting(name: &[&str]) -> Checked<String> {
+    Ok(match name {
         ["time", "zone"] => "timezone".into(),
         ["transaction", "isolation", "level"] => "transaction_isolation".into(),
         ["session", "authorization"] => "session_authorization".into(),
-        _ => name.concat().to_lowercase(),
-    }
+        _ if name.split(|word| *word == ".").all(|part| part.len() == 1) => name.concat().to_lowercase(),
+        _ => return Err(Problem::new("42601", "this is not the name of a setting")),
+    })
 }
 
-fn assignment(name: &[&str], value: &[&str]) -> Assignment {
-    let parts: Vec<_> = value.split(|word| *word == ",").map(<[_]>::concat).collect();
-    (setting(name), (value != ["default"]).then(|| parts.join(", ")))
+fn assignment(name: &[&str], value: &[&str]) -> Checked<Assignment> {
+    let parts = value.split(|word| *word == ",").map(|part| match part {
+        [_] | ["+" | "-", _] => Ok(part.concat()),
+        _ => Err(Problem::new("42601", "this is not a value of a setting").hint("put it in single quotes")),
+    });
+    let parts = parts.collect::<Checked<Vec<_>>>()?;
+    Ok((setting(name)?, (value != ["default"]).then(|| parts.join(", "))))
 }
 
 fn modes(mut words: &[&str], prefix: &str) -> Checked<Vec<Assignment>> {

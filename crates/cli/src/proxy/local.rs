@@ -16,9 +16,11 @@ mod tables;
 mod value;
 
 use super::{
+    memory::Turn,
     problem::{Checked, Problem},
     settings::Settings,
-    types::{self, Field, Oid, Row},
+    spool::Rows,
+    types::{self, Field, Oid},
 };
 use sqlparser::{
     ast,
@@ -28,16 +30,19 @@ use sqlparser::{
     tokenizer::{Token, TokenWithSpan},
 };
 use std::{
-    cell::{Cell, RefCell},
+    cell::{Cell, OnceCell, RefCell},
     collections::HashMap,
     rc::Rc,
 };
 use troth_model::{Catalogue, Datum};
+use troth_sql::Zone;
 use value::{Table, Value};
 
 /// They bound the depth of a query, and its time and memory.
 const TOKENS_MAX: usize = 8192;
 const STEPS_MAX: usize = 10_000_000;
+/// Only one query at a time goes beyond this.
+const SHORT_STEPS: usize = 50_000;
 /// For one value, which is 2 MiB of text. To cut a text into parts takes many times its memory before any is counted.
 const VALUE_STEPS_MAX: usize = 1 << 16;
 /// PostgreSQL would cut a longer name short.
@@ -58,6 +63,8 @@ struct Local<'a> {
     steps: Cell<usize>,
     notes: check::Notes,
     shapes: select::Shapes,
+    /// It is last, so that it is given up after the memory.
+    turn: OnceCell<Option<Turn>>,
 }
 
 pub struct Query {
@@ -88,17 +95,27 @@ struct Scope<'a> {
 
 impl<'a> Local<'a> {
     fn new(&Sight { catalogue, settings }: &Sight<'a>) -> Self {
-        let (tables, steps, notes, shapes) = Default::default();
-        Self { catalogue, settings, objects: objects::Objects::new(catalogue), tables, steps, notes, shapes }
+        let (tables, steps, notes, shapes, turn) = Default::default();
+        Self { catalogue, settings, objects: objects::Objects::new(catalogue), tables, steps, notes, shapes, turn }
     }
 
     fn charge(&self, steps: usize) -> Checked<()> {
         self.steps.set(self.steps.get().saturating_add(steps));
         if self.steps.get() > STEPS_MAX {
-            Err(Problem::new("54000", "this query is too much work for the proxy"))
-        } else {
-            Ok(())
+            return Err(Problem::new("54000", "this query is too much work for the proxy"));
+        } else if self.steps.get() > SHORT_STEPS {
+            self.turn.get_or_init(Turn::take);
         }
+        Ok(())
+    }
+
+    /// PostgreSQL converts to and from a TIMESTAMPTZ in the session's time zone.
+    fn check_zone(&self, from: Oid, to: Oid) -> Checked<()> {
+        let is_zoned = |oid| types::array::element(oid).unwrap_or(oid) == types::TIMESTAMPTZ;
+        if is_zoned(from) != is_zoned(to) && self.settings.zone() == Zone::Other {
+            return Err(Problem::unsupported("this conversion of a time outside UTC").hint("SET TIME ZONE 'UTC'"));
+        }
+        Ok(())
     }
 }
 
@@ -116,7 +133,7 @@ impl Query {
         let are_typed = parameters.iter().map(Option::is_some).collect();
         let parameters = parameters.iter().map(|oid| oid.unwrap_or(types::TEXT)).collect();
         let query = Self { parameters, fields: Vec::new(), are_typed, tree };
-        match query.table(None, sight) {
+        match query.table(None, &Local::new(sight)) {
             Err(problem) if problem.code == tables::NOT_OURS => None,
             _ if is_misread => None,
             sketch => Some(sketch.map(|Table { mut fields, .. }| {
@@ -127,12 +144,14 @@ impl Query {
         }
     }
 
-    pub fn run(&self, values: &[Datum], sight: &Sight) -> Checked<Vec<Row>> {
-        Ok(self.table(Some(values), sight)?.rows.iter().map(|row| row.iter().map(Value::text).collect()).collect())
+    pub fn run(&self, values: &[Datum], sight: &Sight) -> Checked<Rows> {
+        let local = Local::new(sight);
+        let table = self.table(Some(values), &local)?;
+        Ok(Rows::of(table.rows.iter().map(|row| row.iter().map(Value::text).collect()))?)
     }
 
     /// Without `values`, it is only sketched.
-    fn table(&self, values: Option<&[Datum]>, sight: &Sight) -> Checked<Table> {
+    fn table(&self, values: Option<&[Datum]>, local: &Local) -> Checked<Table> {
         let parameters = self.parameters.iter().zip(&self.are_typed).enumerate().map(|(n, (&oid, &is_typed))| {
             let text = values.and_then(|values| types::text(values.get(n)?.clone()));
             let known = types::find(types::array::element(oid).unwrap_or(oid)).map(|known| known.spelling);
@@ -140,10 +159,11 @@ impl Query {
             if !is_label && known.is_none_or(|name| expression::cast_type(name).is_err()) {
                 return Err(Problem::unsupported(format!("parameters of the type with OID {oid}")));
             }
+            local.check_zone(types::TEXT, oid)?;
             Ok((if is_typed && !is_label { oid } else { types::UNKNOWN }, Value::from(text).cast(oid)?))
         });
         let parameters = &parameters.collect::<Checked<Vec<_>>>()?;
-        let (local, uses) = (&Local::new(sight), &check::Uses::default());
+        let uses = &check::Uses::default();
         let (named, sources, row, group, expansion, outer) = Default::default();
         let scope = Scope { local, parameters, is_sketch: true, named, sources, uses, row, group, expansion, outer };
         let sketch = scope.query(&self.tree)?;

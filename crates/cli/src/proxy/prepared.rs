@@ -4,13 +4,14 @@ use super::{
     control::{Control, Words},
     lists::{self, List},
     local::{self, Sight},
+    memory::{Kept, Turn},
     problem::{Checked, Problem},
     types::{self, Field, Oid},
 };
 use std::{collections::HashMap, rc::Rc};
 use troth_client::Reading;
 use troth_model::{Catalogue, Datum};
-use troth_sql::{Command, Constants, Description, ErrorKind, Kind};
+use troth_sql::{Command, Constants, Description, ErrorKind, Kind, Zone};
 
 /// For all of one client's named statements. Each counts as a kibibyte at least.
 const TEXT_BYTES_MAX: usize = 16 << 20;
@@ -53,7 +54,7 @@ pub enum Body {
 /// By name. The unnamed one has the empty name.
 #[derive(Default)]
 pub struct Statements {
-    by_name: HashMap<String, Rc<Prepared>>,
+    by_name: HashMap<String, (Rc<Prepared>, Kept)>,
     bytes: usize,
 }
 
@@ -123,13 +124,15 @@ impl Prepared {
     }
 
     /// What a statement on the ledger asks for, given these values.
-    pub fn command(&self, values: &[Datum], catalogue: &Catalogue) -> Checked<Command> {
+    pub fn command(&self, values: &[Datum], zone: Zone, catalogue: &Catalogue) -> Checked<Command> {
+        let _turn = Turn::to_read(self.text.len() + size_of_values(values));
         let (mut text, mut values, mut oids) = (self.text.clone(), values.to_vec(), self.parameters.clone());
         if let Body::Ledger { lists, .. } = &self.body {
             lists::spread(lists, &mut text, &mut values, &mut oids)?;
         }
         let kinds = oids.into_iter().map(kind).collect::<Checked<Vec<_>>>()?;
-        troth_sql::parse_described(&text, &values, &kinds, catalogue).map_err(|error| Problem::in_sql(&text, error))
+        troth_sql::parse_described(&text, &values, &kinds, zone, catalogue)
+            .map_err(|error| Problem::in_sql(&text, error))
     }
 
     pub fn check_count(&self, given: usize) -> Checked<()> {
@@ -144,7 +147,7 @@ impl Prepared {
 
 impl Statements {
     pub fn get(&self, name: &str) -> Checked<Rc<Prepared>> {
-        self.by_name.get(name).cloned().ok_or_else(|| missing(name))
+        self.by_name.get(name).map(|(statement, _)| statement.clone()).ok_or_else(|| missing(name))
     }
 
     pub fn insert(&mut self, name: String, statement: impl Into<Rc<Prepared>>) -> Checked<()> {
@@ -156,13 +159,14 @@ impl Statements {
             return Err(Problem::new("54000", "there are too many prepared statements").hint("DEALLOCATE some"));
         }
         let statement = statement.into();
-        self.bytes += size(&name, &statement);
-        self.by_name.insert(name, statement);
+        let bytes = size(&name, &statement);
+        self.by_name.insert(name, (statement, Kept::new(bytes)?));
+        self.bytes += bytes;
         Ok(())
     }
 
     pub fn remove(&mut self, name: &str) -> Checked<()> {
-        let statement = self.by_name.remove(name).ok_or_else(|| missing(name))?;
+        let (statement, _) = self.by_name.remove(name).ok_or_else(|| missing(name))?;
         self.bytes -= size(name, &statement);
         Ok(())
     }
@@ -191,7 +195,7 @@ fn fields(command: Command, catalogue: &Catalogue) -> Option<Vec<Field>> {
 }
 
 /// Roughly the memory that it holds.
-fn size(name: &str, statement: &Prepared) -> usize {
+pub fn size(name: &str, statement: &Prepared) -> usize {
     let described = size_of_val(&statement.parameters[..]) + 128 * statement.fields.as_ref().map_or(0, Vec::len);
     let body = match &statement.body {
         Body::Prepare { statement, .. } | Body::Declare { query: statement, .. } => size("", statement),
@@ -199,6 +203,15 @@ fn size(name: &str, statement: &Prepared) -> usize {
         _ => 0,
     };
     1024 + name.len() + statement.text.len() + described + body
+}
+
+pub fn size_of_values(values: &[Datum]) -> usize {
+    let length = |value: &Datum| match value {
+        Datum::Text(text) => text.len(),
+        Datum::Bytes(bytes) => bytes.len(),
+        _ => 0,
+    };
+    size_of_val(values) + values.iter().map(length).sum::<usize>()
 }
 
 fn missing(name: &str) -> Problem {

@@ -7,10 +7,11 @@ use super::{
     control::Control,
     ledger::Ledger,
     local::Sight,
-    prepared::{Body, Prepared, Statements},
+    memory::{Kept, Turn},
+    prepared::{self, Body, Prepared, Statements},
     problem::{Checked, Problem},
     settings::Settings,
-    spool::Rows,
+    spool::{self, Rows},
     transaction::Transaction,
 };
 use pgwire::messages::response::TransactionStatus;
@@ -39,6 +40,7 @@ pub struct Portal {
     pub is_held: bool,
     /// How many of the transaction's statements its rows show. It closes if any of those is rolled back.
     pub writes: usize,
+    pub _memory: Option<Kept>,
 }
 
 /// Each but the first has the client's tag, or the start of it.
@@ -50,7 +52,21 @@ pub enum Progress {
 
 impl Portal {
     pub fn new(statement: Rc<Prepared>, values: Vec<Datum>) -> Self {
-        Self { statement, values, formats: Vec::new(), progress: Progress::Waiting, is_held: false, writes: 0 }
+        Self {
+            statement,
+            values,
+            formats: Vec::new(),
+            progress: Progress::Waiting,
+            is_held: false,
+            writes: 0,
+            _memory: None,
+        }
+    }
+
+    /// One that outlives its message. It may outlive its statement too, and so counts that again.
+    pub fn kept(statement: Rc<Prepared>, values: Vec<Datum>) -> Checked<Self> {
+        let bytes = spool::MEMORY_BYTES_MAX + prepared::size("", &statement) + prepared::size_of_values(&values);
+        Ok(Self { _memory: Some(Kept::new(bytes)?), ..Self::new(statement, values) })
     }
 }
 
@@ -162,15 +178,16 @@ impl<'a> Session<'a> {
             }
             Body::Constants(constants) => {
                 self.ledger.warrant = NO_WARRANT.into();
+                let _turn = Turn::to_read(statement.text.len() + prepared::size_of_values(values));
                 let row = constants
-                    .row(values, &self.ledger.catalogue())
+                    .row(values, self.settings.zone(), &self.ledger.catalogue())
                     .map_err(|error| Problem::in_sql(&statement.text, error))?;
                 let texts = statement.fields.iter().flatten().zip(row).map(|(field, datum)| field.text(datum));
                 Ok(Progress::Rows("SELECT", Rows::of(vec![texts.collect()])?))
             }
             Body::Local(query) => {
                 self.ledger.warrant = NO_WARRANT.into();
-                Ok(Progress::Rows("SELECT", Rows::of(self.look(|sight| query.run(values, sight))?)?))
+                Ok(Progress::Rows("SELECT", self.look(|sight| query.run(values, sight))?))
             }
             Body::Control(control) => self.control(control, statement),
             Body::Prepare { name, statement } => {
@@ -196,7 +213,7 @@ impl<'a> Session<'a> {
                 let progress = self.run(query, values, false)?;
                 self.keep_portal(
                     name.clone(),
-                    Portal { progress, is_held: *is_held, writes, ..Portal::new(query.clone(), Vec::new()) },
+                    Portal { progress, is_held: *is_held, writes, ..Portal::kept(query.clone(), Vec::new())? },
                 )?;
                 Ok(done("DECLARE CURSOR"))
             }
@@ -204,7 +221,7 @@ impl<'a> Session<'a> {
     }
 
     fn on_ledger(&mut self, statement: &Prepared, verb: &str, values: &[Datum], is_last: bool) -> Checked<Progress> {
-        let command = statement.command(values, &self.ledger.catalogue())?;
+        let command = statement.command(values, self.settings.zone(), &self.ledger.catalogue())?;
         let verb = match command {
             Command::Write(statements) => return self.write(verb, statements, is_last).map(Progress::Done),
             Command::Select(_) => "SELECT",

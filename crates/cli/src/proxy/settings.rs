@@ -1,7 +1,11 @@
 //! SET and SHOW. A setting that would change what an answer means is fixed, and to set it otherwise is an error.
 
-use super::problem::{Checked, Problem};
+use super::{
+    memory::Kept,
+    problem::{Checked, Problem},
+};
 use std::{collections::BTreeMap, time::Duration};
+use troth_sql::Zone;
 
 /// Clients choose their catalogue queries by this, and `local` has the catalogues of this version.
 pub const VERSION: &str = concat!("15.0 (Troth ", env!("CARGO_PKG_VERSION"), ")");
@@ -50,12 +54,13 @@ const FIXED: [(&str, &str, &[&str]); 11] = [
     ("transform_null_equals", "off", &["false"]),
 ];
 
-const USUAL: [(&str, &str); 11] = [
+const USUAL: [(&str, &str); 12] = [
     ("application_name", ""),
     ("client_min_messages", "notice"),
     ("default_transaction_isolation", "read committed"),
     ("default_transaction_read_only", "off"),
     ("extra_float_digits", "1"),
+    ("jit", "off"),
     ("max_identifier_length", "63"),
     ("max_index_keys", "32"),
     ("search_path", "\"$user\", public"),
@@ -77,11 +82,11 @@ pub struct Settings {
     /// They end with the transaction.
     local: Values,
     /// Each setting that the transaction has set, with the values that it had in `session` and in `local`.
-    changes: Vec<(String, [Option<String>; 2])>,
+    changes: Vec<(String, [Option<String>; 2], Kept)>,
 }
 
 impl Settings {
-    /// A client that asks for another time zone is refused. It would mean local time by every time without an offset.
+    /// JDBC asks for the JVM's time zone unbidden, so a client may connect with any. See [`Self::zone`].
     pub fn new(parameters: &Values) -> Checked<Self> {
         let given = |name| parameters.get(name).map(String::as_str);
         let user = given("user").unwrap_or("troth");
@@ -92,7 +97,9 @@ impl Settings {
             .split_whitespace()
             .filter_map(|option| option.trim_start_matches("-c").trim_start_matches("--").split_once('='));
         for (name, value) in parameters.iter().map(|(name, value)| (&name[..], &value[..])).chain(options) {
-            if !["user", "database", "options"].contains(&name) {
+            if name.eq_ignore_ascii_case("timezone") && checked("timezone", value).is_err() {
+                settings.session.insert("timezone".into(), "other".into());
+            } else if !["user", "database", "options"].contains(&name) {
                 settings.set(&name.to_lowercase().replace('-', "_"), Some(&value.replace('\0', " ")), false)?;
             }
         }
@@ -147,6 +154,7 @@ impl Settings {
 
     /// `None` resets it. A setting that means nothing here is only kept.
     fn set(&mut self, name: &str, value: Option<&str>, is_local: bool) -> Checked<()> {
+        let value = value.filter(|value| name != "timezone" || !value.eq_ignore_ascii_case("local"));
         let value = value.map(|value| checked(name, value)).transpose()?.or_else(|| self.first.get(name).cloned());
         self.record(name)?;
         self.local.remove(name);
@@ -172,7 +180,9 @@ impl Settings {
         if self.changes.len() == CHANGES_MAX || name.len() > SETTING_BYTES_MAX {
             return Err(Problem::new("54000", "this transaction has set too many settings, or this one is too long"));
         }
-        self.changes.push((name.into(), [self.session.get(name).cloned(), self.local.get(name).cloned()]));
+        let before = [self.session.get(name).cloned(), self.local.get(name).cloned()];
+        let kept = Kept::new(128 + name.len() + before.iter().flatten().map(String::len).sum::<usize>())?;
+        self.changes.push((name.into(), before, kept));
         Ok(())
     }
 
@@ -183,7 +193,7 @@ impl Settings {
 
     /// Undoes all but the transaction's first `kept` changes.
     pub fn roll_back_to(&mut self, kept: usize) {
-        for (name, before) in self.changes.drain(kept..).rev() {
+        for (name, before, _) in self.changes.drain(kept..).rev() {
             for (values, value) in [&mut self.session, &mut self.local].into_iter().zip(before) {
                 values.remove(&name);
                 values.extend(value.map(|value| (name.clone(), value)));
@@ -197,6 +207,12 @@ impl Settings {
 
     pub fn end_transaction(&mut self) {
         self.local.clear();
+    }
+
+    /// Times are shown in UTC all the same, each with its offset, and the client is told so.
+    pub fn zone(&self) -> Zone {
+        let zone = self.local.get("timezone").or(self.session.get("timezone"));
+        if zone.is_some_and(|zone| zone != "UTC") { Zone::Other } else { Zone::Utc }
     }
 
     pub fn is_on(&self, name: &str) -> bool {
@@ -224,10 +240,6 @@ pub fn checked(name: &str, value: &str) -> Checked<String> {
             let is_same = fixed.eq_ignore_ascii_case(value) || others.contains(&word.as_str());
             return if is_same {
                 Ok(fixed.into())
-            } else if name == "timezone" {
-                Err(Problem::new("0A000", format!("the time zone is always UTC, and cannot be {value:.63}")).hint(
-                    "JDBC asks for the JVM's zone, so start Java with -Duser.timezone=UTC. For libpq, unset PGTZ.",
-                ))
             } else {
                 Err(Problem::new("0A000", format!("{name} is always {fixed}")))
             };

@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use std::io::{self, BufReader, BufWriter, Seek};
 use tempfile::SpooledTempFile;
 
-const MEMORY_BYTES_MAX: usize = 256 << 10;
+pub const MEMORY_BYTES_MAX: usize = 256 << 10;
 
 pub struct Spool {
     file: BufWriter<SpooledTempFile>,

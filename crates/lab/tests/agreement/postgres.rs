@@ -68,9 +68,14 @@ impl Engine for Solo {
         });
         let values = values.collect::<Result<Vec<_>, _>>()?;
         if let Ok(constants) = constants {
-            return Ok(answer(&constants.headings, &[constants.row(&values, self.catalogue()).map_err(refusal)?]));
+            return Ok(answer(
+                &constants.headings,
+                &[constants.row(&values, troth_sql::Zone::Utc, self.catalogue()).map_err(refusal)?],
+            ));
         }
-        match troth_sql::parse_described(text, &values, &kinds, self.catalogue()).map_err(refusal)? {
+        match troth_sql::parse_described(text, &values, &kinds, troth_sql::Zone::Utc, self.catalogue())
+            .map_err(refusal)?
+        {
             Command::Select(plan) => select(self, plan),
             Command::Write(statements) => {
                 let signed = self.sign(&Solo::key(0), statements);

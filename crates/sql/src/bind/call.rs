@@ -51,7 +51,10 @@ impl Binder<'_> {
         let arguments =
             call.arguments.as_deref().filter(|_| !call.distinct && call.filter.is_none()).unwrap_or_default();
         match (name, arguments, period(name)) {
-            (_, [time], Some(period)) => start_of(period, self.value(time, &Kind::TIME)?, time.span),
+            (_, [time], Some(period)) => {
+                let typed = self.value(time, &Kind::TIME)?;
+                self.start_of(period, typed, time.span)
+            }
             ("date_trunc", [unit, time], _) => {
                 let named = Kind::TEXT.show(self.constant(unit, &Kind::TEXT)?).to_string();
                 let unknown = || {
@@ -60,7 +63,8 @@ impl Binder<'_> {
                         .of(ErrorKind::InvalidArgument)
                 };
                 let period = period(&named).or(self.unbound.and(Some(Period::Day))).ok_or_else(unknown)?;
-                start_of(period, self.typed(time)?, time.span)
+                let typed = self.typed(time)?;
+                self.start_of(period, typed, time.span)
             }
             ("height", [version], _) => {
                 let sides = [self.integer(version, &Kind::INTEGER)?, integer(1 << Version::POSITION_BITS)];
@@ -154,13 +158,14 @@ impl Binder<'_> {
         let filter = self.optional(call.filter.as_deref())?;
         Ok((Aggregate { function, argument, distinct, filter, measures: 0..0 }, kind))
     }
-}
 
-fn start_of(period: Period, time: Typed, span: Span) -> Checked<Typed> {
-    let kind = match &time.1 {
-        Kind::Of(kind) if kind.is_time() => time.1.clone(),
-        kind if *kind == Kind::Date || is_unix_time(&time, &Kind::TIME) => Kind::TIME,
-        other => return Err(mismatch(span, other, &Kind::TIME)),
-    };
-    Ok((Formula::StartOf(period, Box::new(time.0)), kind))
+    fn start_of(&self, period: Period, time: Typed, span: Span) -> Checked<Typed> {
+        let kind = match &time.1 {
+            Kind::Of(kind) if kind.is_time() => time.1.clone(),
+            kind if *kind == Kind::Date || is_unix_time(&time, &Kind::TIME) => Kind::TIME,
+            other => return Err(mismatch(span, other, &Kind::TIME)),
+        };
+        self.refuse_outside_utc(kind == Kind::TIME, span)?;
+        Ok((Formula::StartOf(period, Box::new(time.0)), kind))
+    }
 }

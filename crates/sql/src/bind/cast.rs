@@ -18,11 +18,15 @@ impl Binder<'_> {
         let target = self.kind_named(to, hint)?;
         let typed = match self.value(value, &target)? {
             (Formula::Constant(Operand::Bytes(text)), kind) if kind.is_text() => {
-                quoted(&String::from_utf8_lossy(&text), &target, value.span)?
+                let text = String::from_utf8_lossy(&text);
+                let typed = quoted(&text, &target, value.span)?;
+                self.check_offset(&text, &target, value.span)?;
+                typed
             }
             (null @ Formula::Constant(Operand::Null), kind) if kind.is_text() => (null, target.clone()),
             typed => typed,
         };
+        self.check_conversion(&typed, &target, value.span)?;
         let common = typed.1.with(&target).or_else(|| is_unix_time(&typed, &target).then_some(Kind::TIME));
         let (formula, kind) = typed;
         let Some(common) = common else {

@@ -5,7 +5,7 @@ use troth_model::{Catalogue, Datum};
 use super::{Binder, heading, parameter};
 use crate::error::{Checked, ErrorKind, Span};
 use crate::syntax::{Expr, Item};
-use crate::{Formula, Heading, Kind, SqlError, grammar};
+use crate::{Formula, Heading, Kind, SqlError, Zone, grammar};
 
 /// A SELECT of constants and parameters.
 #[derive(Debug)]
@@ -29,9 +29,10 @@ impl Constants {
         described.map_err(|mistake| mistake.within(text))
     }
 
-    pub fn row(&self, parameters: &[Datum], catalogue: &Catalogue) -> Result<Vec<Datum>, SqlError> {
-        let columns = Binder { all_tables: catalogue.tables(), kinds: &self.parameters, ..Binder::new(parameters) }
-            .constants(&self.items);
+    pub fn row(&self, parameters: &[Datum], zone: Zone, catalogue: &Catalogue) -> Result<Vec<Datum>, SqlError> {
+        let columns =
+            Binder { all_tables: catalogue.tables(), kinds: &self.parameters, zone, ..Binder::new(parameters) }
+                .constants(&self.items);
         Ok(columns.map_err(|mistake| mistake.within(&self.text))?.into_iter().map(|(_, value)| value).collect())
     }
 }
@@ -50,12 +51,12 @@ impl<'a> Arguments<'a> {
     }
 
     /// Each is typed as it would be in an INSERT into a column of its parameter's type.
-    pub fn values(&self, kinds: &[Kind], catalogue: &Catalogue) -> Result<Vec<Datum>, SqlError> {
+    pub fn values(&self, kinds: &[Kind], zone: Zone, catalogue: &Catalogue) -> Result<Vec<Datum>, SqlError> {
         if self.exprs.len() != kinds.len() {
             let problem = format!("there are {} arguments for {} parameters", self.exprs.len(), kinds.len());
             return Err(Span::default().mistake(problem, "give one for each").within(self.text));
         }
-        let mut binder = Binder { all_tables: catalogue.tables(), ..Binder::new(&[]) };
+        let mut binder = Binder { all_tables: catalogue.tables(), zone, ..Binder::new(&[]) };
         let values = self.exprs.iter().zip(kinds).map(|(expr, kind)| {
             let constant = binder.constant(expr, kind)?;
             kind.show_checked(constant).map_err(|undefined| {

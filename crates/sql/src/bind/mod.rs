@@ -12,6 +12,7 @@ mod parameter;
 mod select;
 mod value;
 mod write;
+mod zone;
 
 use std::ops::Range;
 
@@ -19,12 +20,18 @@ use troth_model::{Catalogue, Column, ColumnId, Datum, Table, TableId};
 
 use crate::error::{Checked, ErrorKind, one_of};
 use crate::syntax::{Name, Statement};
-use crate::{Aggregate, Command, Description, Kind};
+use crate::{Aggregate, Command, Description, Kind, Zone};
 
 pub use call::{period, period_name};
 
-pub fn command(statement: &Statement, parameters: &[Datum], kinds: &[Kind], catalogue: &Catalogue) -> Checked<Command> {
-    bind(Binder { kinds, ..Binder::new(parameters) }, statement, catalogue)
+pub fn command(
+    statement: &Statement,
+    parameters: &[Datum],
+    kinds: &[Kind],
+    zone: Zone,
+    catalogue: &Catalogue,
+) -> Checked<Command> {
+    bind(Binder { kinds, zone, ..Binder::new(parameters) }, statement, catalogue)
 }
 
 pub fn describe(statement: &Statement, declared: &[Option<Kind>], catalogue: &Catalogue) -> Checked<Description> {
@@ -59,6 +66,7 @@ pub struct Binder<'a> {
     parameters: &'a [Datum],
     /// The parameters' types, if they were settled before their values came.
     kinds: &'a [Kind],
+    zone: Zone,
     /// Present if the statement is only being described.
     unbound: Option<&'a parameter::Unbound>,
     tables: Vec<Named<'a>>,
@@ -90,6 +98,7 @@ impl<'a> Binder<'a> {
         Binder {
             parameters,
             kinds: &[],
+            zone: Zone::Utc,
             unbound: None,
             tables: Vec::new(),
             all_tables: &[],
@@ -103,7 +112,13 @@ impl<'a> Binder<'a> {
 
     /// One that has the same parameters, and sees no table.
     fn blank(&self) -> Binder<'a> {
-        Binder { all_tables: self.all_tables, kinds: self.kinds, unbound: self.unbound, ..Binder::new(self.parameters) }
+        Binder {
+            all_tables: self.all_tables,
+            kinds: self.kinds,
+            zone: self.zone,
+            unbound: self.unbound,
+            ..Binder::new(self.parameters)
+        }
     }
 
     /// Makes the table's columns visible, and returns their slots.

@@ -18,6 +18,7 @@ impl Binder<'_> {
     /// An expression that can stand where a `wanted` does.
     pub fn of_kind(&mut self, expr: &Expr, wanted: &Kind) -> Checked<Formula> {
         let typed = self.value(expr, wanted)?;
+        self.check_conversion(&typed, wanted, expr.span)?;
         if typed.1.with(wanted).is_some() || is_unix_time(&typed, wanted) {
             Ok(typed.0)
         } else {
@@ -55,6 +56,13 @@ impl Binder<'_> {
         expr.span.check_depth(self.depth)?;
         self.charge(1, expr.span)?;
         let (formula, kind) = self.form(expr, hint)?;
+        match &expr.form {
+            Form::Text(text) => self.check_offset(text, &kind, expr.span)?,
+            Form::Parameter(number) if let Some(Datum::Text(text)) = self.parameters.get(number - 1) => {
+                self.check_offset(text, &kind, expr.span)?
+            }
+            _ => {}
+        }
         // A text is copied each time that it is bound, and wasm traps once it is out of addresses.
         if let Formula::Constant(Operand::Bytes(bytes)) = &formula {
             self.work += bytes.len() / 16;
@@ -147,6 +155,7 @@ impl Binder<'_> {
             all[n] = typed;
         }
         let shared = shared.unwrap_or(Kind::TEXT);
+        all.iter().zip(exprs).try_for_each(|(typed, expr)| self.check_conversion(typed, &shared, expr.span))?;
         let is_odd = |typed: &Typed| typed.1.with(&shared).is_none() && !is_unix_time(typed, &shared);
         match all.iter().position(is_odd) {
             Some(n) => Err(mismatch(exprs[n].span, &all[n].1, &shared)),

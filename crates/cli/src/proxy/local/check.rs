@@ -157,6 +157,7 @@ impl Scope<'_> {
             Expr::BinaryOp { left, op: BinaryOperator::And | BinaryOperator::Or, right } => {
                 condition(left).and_then(|_| condition(right))
             }
+            Expr::BinaryOp { op: BinaryOperator::Xor, .. } => Err(Problem::new("42601", "XOR is not an operator")),
             Expr::BinaryOp { left, op, right } => self.check_operator(expr, left, op, right),
             Expr::Between { expr, low, high, .. } if !low.to_string().contains(" COLLATE ") => {
                 self.check_compared(expr, [&**low, &**high])
@@ -240,7 +241,7 @@ impl Scope<'_> {
             (_, Err(problem)) => return Ok(self.local.notes.put_off(problem)),
         };
         if can_cast(from, to) {
-            Ok(to)
+            self.local.check_zone(from, to).and(Ok(to))
         } else {
             Err(Problem::new("42846", format!("this cannot be cast to {spelled:.63}")))
         }
@@ -379,6 +380,7 @@ impl Scope<'_> {
         if from == to || from == ANY || to == ANY {
             return Ok(());
         }
+        self.local.check_zone(from, to)?;
         let mut conversions = self.local.notes.fate(expr)?;
         conversions.extend((conversions.last() != Some(&to)).then_some(to));
         self.local.notes.note(expr, Ok(conversions));
@@ -502,6 +504,8 @@ fn check_precedence(expr: &Expr) -> Checked<()> {
     let least = level + u8::from([5, 6].contains(&level));
     if level_of(&left) >= least && right.iter().all(|right| level_of(right) > level) {
         Ok(())
+    } else if level == 5 && level_of(&left) == 5 && matches!(left, Expr::BinaryOp { .. }) {
+        Err(Problem::new("42601", "one comparison cannot follow another").hint("add brackets"))
     } else {
         Err(Problem::unsupported("these operators side by side").hint("add brackets"))
     }

@@ -103,6 +103,13 @@ impl Scope<'_> {
             ("current_setting", [Value::Text(name), Value::Bool(true)]) => {
                 settings.get(&name.to_lowercase()).ok().into()
             }
+            // asyncpg turns `jit` off so. A query cannot change a setting here.
+            ("set_config", [Value::Text(name), Value::Text(value), _])
+                if name == "jit" && value == "off" && settings.get(name)? == value =>
+            {
+                value.clone().into()
+            }
+            ("set_config", _) => return Err(no_function(name)),
             ("now" | "current_timestamp", []) => {
                 let seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
                 types::text(Datum::Time(seconds as i64)).into()
@@ -293,6 +300,7 @@ impl Scope<'_> {
                 return Ok(if [types::UNKNOWN, types::VARCHAR].contains(&oid) { TEXT } else { oid });
             }
             ("unnest", &[array]) => return check::element(array),
+            ("set_config", [types::UNKNOWN, types::UNKNOWN, BOOL]) => return Ok(TEXT),
             ("generate_series", [_, _]) if let oid @ (INT4 | INT8 | ANY) = check::shared(&oids)? => {
                 return expect_from(0, if oid == ANY { INT8 } else { oid }).and(Ok(oid));
             }
@@ -328,6 +336,7 @@ fn result_of(name: &str) -> Option<Oid> {
         "_pg_expandarray" => ANY,
         "version"
         | "current_setting"
+        | "set_config"
         | "concat"
         | "format_type"
         | "array_to_string"

@@ -11,7 +11,7 @@ use crate::proxy::{
     types::{self, FIELDS_MAX, Field},
 };
 use sqlparser::ast::{
-    AccessExpr, DataType, Distinct, Expr, GroupByExpr, Ident, LimitClause, OrderByExpr, OrderByKind, OrderBySort,
+    AccessExpr, Cte, DataType, Distinct, Expr, GroupByExpr, Ident, LimitClause, OrderByExpr, OrderByKind, OrderBySort,
     Query, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr, SetOperator, SetQuantifier, TypedString,
     Values, WildcardAdditionalOptions, WindowSpec, WindowType,
 };
@@ -33,8 +33,7 @@ pub type Shapes = RefCell<HashMap<*const SetExpr, (Vec<Field>, bool)>>;
 
 impl Scope<'_> {
     pub fn query(&self, query: &Query) -> Checked<Table> {
-        let is_odd = query.with.as_ref().is_some_and(|with| with.recursive)
-            || !query.locks.is_empty()
+        let is_odd = !query.locks.is_empty()
             || query.for_clause.is_some()
             || query.settings.is_some()
             || query.format_clause.is_some()
@@ -45,7 +44,11 @@ impl Scope<'_> {
             if named[self.named.len()..].iter().any(|(known, _)| *known == name(&each.alias.name)) {
                 return Err(Problem::new("42712", "WITH gives one name to two queries"));
             }
-            let table = Rc::new(Scope { named: &named, ..*self }.query(&each.query)?);
+            let scope = Scope { named: &named, ..*self };
+            let table = Rc::new(match &query.with {
+                Some(with) if with.recursive => scope.recursive(each, with.cte_tables.len() == 1)?,
+                _ => scope.query(&each.query)?,
+            });
             named.push((name(&each.alias.name), self.renamed(table, &each.alias)?));
         }
         let order = match query.order_by.as_ref().map(|order| &order.kind) {
@@ -57,7 +60,7 @@ impl Scope<'_> {
         let scope = Scope { named: &named, ..*self };
         let mut table = scope.body(&query.body, order)?;
         if is_odd {
-            return Err(Problem::unsupported("RECURSIVE, FOR UPDATE or the like"));
+            return Err(Problem::unsupported("FOR UPDATE or the like"));
         }
         table.fields.iter_mut().filter(|field| field.oid == types::UNKNOWN).for_each(|field| field.oid = types::TEXT);
         let (limit, offset) = match (&query.limit_clause, &query.fetch) {
@@ -86,6 +89,39 @@ impl Scope<'_> {
             .take(count(limit)?.unwrap_or(usize::MAX))
             .collect();
         Ok(table)
+    }
+
+    /// `first UNION ALL next`, where `next` reads the rows that were found last. asyncpg learns about arrays so.
+    fn recursive(&self, Cte { alias, query, .. }: &Cte, is_alone: bool) -> Checked<Table> {
+        let refusal = || Problem::unsupported("this use of RECURSIVE");
+        let SetExpr::SetOperation { left, op: SetOperator::Union, set_quantifier: SetQuantifier::All, right } =
+            &*query.body
+        else {
+            return Err(refusal());
+        };
+        // The query has no other clause, and no name hides another.
+        if !is_alone
+            || (self.is_sketch && query.to_string() != query.body.to_string())
+            || self.named.iter().any(|(known, _)| *known == name(&alias.name))
+        {
+            return Err(refusal());
+        }
+        // PostgreSQL's rules on where `next` may name the table are not checked, so this is for the catalogues only.
+        self.local.notes.put_off(refusal());
+        let mut last = self.body(left, &[])?;
+        let mut all = Table { fields: last.fields.clone(), ..Table::default() };
+        loop {
+            self.local.charge(1 + self.named.len() + last.rows.iter().flatten().map(Value::size).sum::<usize>())?;
+            all.rows.extend_from_slice(&last.rows);
+            let named = [self.named, &[(name(&alias.name), self.renamed(Rc::new(last), alias)?)]].concat();
+            last = Scope { named: &named, ..*self }.body(right, &[])?;
+            if !last.fields.iter().map(|field| field.oid).eq(all.fields.iter().map(|field| field.oid)) {
+                return Err(refusal());
+            } else if self.is_sketch || last.rows.is_empty() {
+                return Ok(all);
+            }
+            last.fields.clone_from(&all.fields);
+        }
     }
 
     fn body(&self, body: &SetExpr, order: &[OrderByExpr]) -> Checked<Table> {
@@ -129,6 +165,7 @@ impl Scope<'_> {
         }
         for Table { fields, rows, .. } in sides {
             self.local.charge(fields.len() * (1 + rows.len()))?;
+            fields.iter().zip(&table.fields).try_for_each(|(from, to)| self.local.check_zone(from.oid, to.oid))?;
             for row in rows {
                 let values = row.into_iter().zip(&fields).zip(&table.fields).map(|((value, from), to)| {
                     if from.oid == to.oid || to.oid == check::ANY { Ok(value) } else { value.cast(to.oid) }
