@@ -21,15 +21,32 @@ struct Inner {
 struct Progress {
     finalized: State,
     header: Option<Header>,
-    unsaved_bytes: usize,
+    /// What all the states that were finalised since the start have made, and how much of that has been saved.
+    made_bytes: u64,
+    saved_bytes: u64,
     usage: Usage,
+}
+
+/// A finalised state, which can be saved even after later ones have been finalised.
+#[derive(Clone)]
+pub struct Checkpoint {
+    state: State,
+    header: Option<Header>,
+    made_bytes: u64,
+}
+
+impl Checkpoint {
+    pub fn height(&self) -> Height {
+        self.state.height()
+    }
 }
 
 impl Database {
     /// Also returns the state that was last saved.
     pub fn open(store: Arc<dyn Store>, budget: MemoryBudget) -> Result<(Self, State), StoreError> {
         let saved::Saved { journal, state, header, anchor } = saved::open(store, budget)?;
-        let progress = Progress { finalized: state.clone(), header, unsaved_bytes: 0, usage: journal.usage() };
+        let progress =
+            Progress { finalized: state.clone(), header, made_bytes: 0, saved_bytes: 0, usage: journal.usage() };
         Ok((Self(Arc::new(Inner { anchor, progress: progress.into(), journal: journal.into() })), state))
     }
 
@@ -74,7 +91,7 @@ impl Database {
         let mut progress = self.progress();
         progress.header = Some(header.clone());
         assert_eq!(state.height(), progress.finalized.height().next(), "blocks are finalised in order");
-        progress.unsaved_bytes += state.0.new_bytes;
+        progress.made_bytes += state.0.new_bytes as u64;
         let parent = std::mem::replace(&mut progress.finalized, state.clone());
         drop(progress);
         // The next block need not wait while the replaced nodes are freed. The job may outlive the database, so it takes
@@ -86,7 +103,8 @@ impl Database {
 
     /// About how much memory the finalised states hold that a save would free.
     pub fn unsaved_bytes(&self) -> usize {
-        self.progress().unsaved_bytes
+        let progress = self.progress();
+        (progress.made_bytes - progress.saved_bytes) as usize
     }
 
     /// How much memory the last saved state takes.
@@ -102,15 +120,26 @@ impl Database {
     /// Makes the newest finalised state durable, atomically, and returns its height. Other work goes on meanwhile.
     pub fn save(&self) -> Result<Height, StoreError> {
         let mut journal = self.0.journal.lock().expect("no holder panics");
-        let progress = self.progress();
-        let state = progress.finalized.clone();
-        let header = progress.header.clone();
-        let bytes = progress.unsaved_bytes;
-        drop(progress);
+        self.write(&mut journal, self.checkpoint())
+    }
 
-        saved::save(&mut journal, &state, header.as_ref())?;
+    /// The newest finalised state.
+    pub fn checkpoint(&self) -> Checkpoint {
+        let Progress { finalized, header, made_bytes, .. } = &*self.progress();
+        Checkpoint { state: finalized.clone(), header: header.clone(), made_bytes: *made_bytes }
+    }
+
+    /// Like [`Self::save`], for a state that may not be the newest. It must not be older than the last that was saved.
+    pub fn save_checkpoint(&self, checkpoint: Checkpoint) -> Result<Height, StoreError> {
+        self.write(&mut self.0.journal.lock().expect("no holder panics"), checkpoint)
+    }
+
+    fn write(&self, journal: &mut Journal, checkpoint: Checkpoint) -> Result<Height, StoreError> {
+        let Checkpoint { state, header, made_bytes } = checkpoint;
+        assert!(made_bytes >= self.progress().saved_bytes, "states are saved in order");
+        saved::save(journal, &state, header.as_ref())?;
         let mut progress = self.progress();
-        progress.unsaved_bytes -= bytes;
+        progress.saved_bytes = made_bytes;
         progress.usage = journal.usage();
         Ok(state.height())
     }

@@ -13,7 +13,7 @@ mod saved;
 mod schema;
 mod state;
 
-pub use database::Database;
+pub use database::{Checkpoint, Database};
 pub use execute::{Allowance, Executed, Inadmissible, Signer, work};
 pub use genesis::{Genesis, GenesisError};
 pub use prove::{Budget, ProveError};

@@ -15,7 +15,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 use tokio::sync::mpsc;
-use troth_database::State;
+use troth_database::{Checkpoint, State};
 use troth_model::{Founding, Header, HeaderDomain, HeaderId, Height, SecretKey, Signature, TransactionId, wire};
 use troth_verify::Validators;
 
@@ -23,6 +23,7 @@ use crate::{
     Error, PeerKey, Runtime, Service,
     clock_check::ClockCheck,
     consensus::{Anchor, Chain},
+    execution::Savable,
 };
 use tally::Tally;
 
@@ -44,6 +45,7 @@ pub enum HeaderMessage {
 pub struct Uncertified {
     pub header: Header,
     pub state: State,
+    pub checkpoint: Checkpoint,
     pub included: Vec<TransactionId>,
     /// See [`Anchor`].
     pub finalization: Option<Vec<u8>>,
@@ -106,6 +108,7 @@ impl Certifier {
         runtime: impl Runtime,
         started: SystemTime,
         mut executed: mpsc::Receiver<Uncertified>,
+        savable: Savable,
         (mut to_peers, mut from_peers): (impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>),
     ) -> Result<(), Error> {
         let mut send = |message: HeaderMessage| drop(to_peers.send(Recipients::All, wire::encode(&message), true));
@@ -135,6 +138,7 @@ impl Certifier {
                 send(HeaderMessage::Certificate(certificate.into()));
             }
             self.compare()?;
+            self.offer_to_save(&savable);
             self.publish(started, &runtime);
         }
     }
@@ -183,6 +187,17 @@ impl Certifier {
         Ok(())
     }
 
+    /// Every certificate for a waiting height has just been compared, so no state that is known to be wrong is offered.
+    fn offer_to_save(&self, savable: &Savable) {
+        let Some((newest, _)) = self.tally.newest() else { return };
+        if let Some((_, one)) = self.waiting.iter().rfind(|(id, _)| self.tally.certificate(id.height).is_some()) {
+            savable.offer_certified(one.checkpoint.clone());
+        }
+        if let Some((_, one)) = self.waiting.iter().rfind(|(id, _)| id.height < newest.height) {
+            savable.offer_overtaken(one.checkpoint.clone());
+        }
+    }
+
     fn publish(&mut self, started: SystemTime, runtime: &impl Runtime) {
         let newest_certified = self.tally.newest().map(|(id, _)| id);
         if let Some(newest) = newest_certified {
@@ -207,7 +222,7 @@ impl Certifier {
 
     /// Any state that is published from now on has this one's receipts.
     fn retire_oldest(&mut self) -> Option<(Header, State)> {
-        let (_, Uncertified { header, state, included, finalization }) = self.waiting.pop_front()?;
+        let (_, Uncertified { header, state, included, finalization, .. }) = self.waiting.pop_front()?;
         self.service.note_included(included);
         if let Some(finalization) = finalization {
             self.anchor = Some(Anchor { header: header.clone(), finalization });

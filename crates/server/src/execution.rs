@@ -8,9 +8,10 @@ mod saver;
 
 pub use priority::Priority;
 pub use replica::{Outcome, Replica};
-pub use saver::{Saving, saver};
+pub use saver::{Savable, Saving, saver};
 
 use commonware_consensus::marshal::Update;
+use commonware_utils::{Acknowledgement, acknowledgement::Exact};
 use std::time::{Duration, SystemTime};
 use tokio::sync::mpsc;
 use troth_database::Inadmissible;
@@ -48,6 +49,8 @@ pub struct Executor {
     pub patience: Duration,
     /// Of the newest block known to be final, which may be far ahead of the last one executed.
     pub final_height: Height,
+    /// See [`Log::acknowledged`]. It is as of the start.
+    pub acknowledged: Height,
     /// How long the next block has been missing, and when that was last counted by the monotonic clock.
     pub stuck: Option<(Duration, SystemTime)>,
     pub priority: Priority,
@@ -62,6 +65,7 @@ impl Executor {
     ) -> Result<(), Error> {
         // If all servers have restarted, no other signature may open the window.
         self.hand_over(Vec::new()).await;
+        self.replay_acknowledged(&runtime).await?;
         while let Some(update) = log.recv().await {
             match update {
                 Update::Tip(_, height, _) => {
@@ -78,11 +82,23 @@ impl Executor {
         Ok(())
     }
 
+    /// Brings the saved state up to the first block that the log will deliver.
+    async fn replay_acknowledged(&mut self, runtime: &impl Runtime) -> Result<(), Error> {
+        while self.replica.header().height < self.acknowledged {
+            let height = self.replica.header().height;
+            let block = self.log.block(height.next()).await.ok_or(Error::Mismatched(height))?;
+            self.apply(block.inner(), true, runtime).await?;
+            // Nobody waits for this acknowledgement, but the saver counts it.
+            self.saving.then_acknowledge(Exact::handle().0, runtime).await;
+        }
+        Ok(())
+    }
+
     async fn apply(&mut self, block: &Block, is_next_waiting: bool, runtime: &impl Runtime) -> Result<(), Error> {
         let height = block.head().height;
         self.stuck = None;
         if let Some(kept) = self.blocks_kept.filter(|_| height.0.is_multiple_of(BLOCKS_BETWEEN_TRIMS)) {
-            self.log.trim(height, kept);
+            self.log.trim(self.saving.saved(), kept);
         }
         if height <= self.replica.header().height {
             return Ok(()); // It was saved, but the server stopped before the log had noted that.
@@ -101,7 +117,9 @@ impl Executor {
         tracing::debug!(%height, transactions = included.len(), left_out, work, took = ?elapsed(runtime, began), "executed");
         self.replica.finalize();
 
-        for &(place, why) in executed.left_out.iter().filter(|(_, why)| *why != Inadmissible::AlreadyIncluded) {
+        // The mempool has heard only of the blocks that the log delivered.
+        let left_out = if height > self.acknowledged { &executed.left_out[..] } else { &[] };
+        for &(place, why) in left_out.iter().filter(|(_, why)| *why != Inadmissible::AlreadyIncluded) {
             let transaction = &block.transactions()[place];
             let signer = match why {
                 Inadmissible::BlockFull => executed.state.admits(transaction, block.head().time)?.ok(),
@@ -120,7 +138,8 @@ impl Executor {
     async fn hand_over(&self, included: Vec<TransactionId>) {
         let header = self.replica.header().clone();
         let finalization = self.log.finalization(header.height).await;
-        let uncertified = Uncertified { header, state: self.replica.state().clone(), included, finalization };
+        let (state, checkpoint) = (self.replica.state().clone(), self.saving.checkpoint());
+        let uncertified = Uncertified { header, state, checkpoint, included, finalization };
         let _ = self.certifier.send(uncertified).await; // A certifier that has failed is already stopping the server.
     }
 

@@ -189,6 +189,7 @@ impl Server {
         if header.state != saved.root() || !log_has(&log, &header, &database).await {
             return Err(Error::Mismatched(saved.height()));
         }
+        let acknowledged = log.acknowledged().await;
         tracing::info!(server = seat.number, height = %header.height, "started");
         service.note_executed(&header, &saved);
         // It may have signed the headers of blocks whose states it had not saved.
@@ -200,7 +201,7 @@ impl Server {
         let [simplex, rejoin, noting] =
             seat.vote(&runtime, &log, orderer.clone(), service.clone(), blocker, channels).await?;
 
-        let (saving, saver) = execution::saver(database.clone(), millis(timing.save_interval_ms), limits);
+        let (saving, savable, saver) = execution::saver(database.clone(), millis(timing.save_interval_ms), limits);
         let gossip =
             Gossip { service: service.clone(), pending: pending.clone(), interval: millis(timing.gossip_interval_ms) };
         let (unchecked, (checker, heard)) = (Unchecked::default(), mpsc::unbounded_channel());
@@ -222,6 +223,7 @@ impl Server {
         let executor = Executor {
             server: seat.number,
             final_height: header.height,
+            acknowledged,
             replica: Replica::new(database, header, saved),
             orderer,
             pending,
@@ -244,8 +246,8 @@ impl Server {
         // These five block, so each has a thread to itself and none holds up the engine.
         let thread = |name| runtime.child(name).dedicated();
         let executor = thread("executor").spawn(|runtime| executor.run(runtime, final_blocks));
-        let certifier =
-            thread("certifier").spawn(move |runtime| certifier.run(runtime, started, executed, header_signatures));
+        let certifier = thread("certifier")
+            .spawn(move |runtime| certifier.run(runtime, started, executed, savable, header_signatures));
         let saver = thread("saver").spawn(|runtime| saver.run(runtime));
         let listening = thread("peers").spawn(|runtime| gossip.listen(runtime, unchecked, heard));
         let stamping = thread("timekeeper").spawn(|runtime| timekeeper.run(runtime, wishes, stamps));

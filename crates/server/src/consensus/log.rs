@@ -28,7 +28,7 @@ use super::{
 };
 use crate::{Context, Engine, Error, Machine, PeerKey, ordering::Orderer, relay::Shelf, settings::millis};
 
-/// The log delivers no further block while this many wait for their states to be saved.
+/// The log delivers no further block while this many are unacknowledged. The saver acknowledges them after each save.
 pub const UNSAVED_BLOCKS_MAX: NonZeroUsize = NZUsize!(64);
 
 type Mailbox = marshal::core::Mailbox<Scheme, Standard<Block>>;
@@ -92,6 +92,11 @@ impl Log {
         self.0.get_block(types::Height::new(height.0)).await
     }
 
+    /// The log delivers no block up to this one again.
+    pub async fn acknowledged(&self) -> Height {
+        Height(self.0.get_processed().await.map_or(0, |processed| processed.height().get()))
+    }
+
     /// A block that became final through a descendant has none of its own.
     pub async fn finalization(&self, height: Height) -> Option<Vec<u8>> {
         Some(self.0.get_finalization(types::Height::new(height.0)).await?.encode().into())
@@ -113,11 +118,11 @@ impl Log {
         self.mailbox().report(Activity::Finalization(finalization));
     }
 
-    /// Lets all but the `kept` blocks before `delivered` go, in whole files.
-    pub fn trim(&self, delivered: Height, kept: u64) {
-        // The engine ignores the whole request if it reaches a block whose state is not yet saved.
+    /// Lets all but the `kept` blocks before `saved` go, in whole files.
+    pub fn trim(&self, saved: Height, kept: u64) {
+        // The engine ignores the whole request if it reaches a block that is not yet acknowledged.
         let kept = kept.max(UNSAVED_BLOCKS_MAX.get() as u64);
-        self.0.prune(types::Height::new(delivered.0.saturating_sub(kept)));
+        self.0.prune(types::Height::new(saved.0.saturating_sub(kept)));
     }
 
     pub(super) fn mailbox(&self) -> Mailbox {

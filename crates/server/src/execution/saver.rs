@@ -1,17 +1,23 @@
-//! Writes final states to the store, several blocks at a time, and only then acknowledges their blocks to the log.
-//! After a crash the log delivers again whatever was not acknowledged.
+//! Writes certified states to the store, several blocks at a time.
+//!
+//! No state is saved above the highest certificate, so a block that divides the executors is met again at the next start.
+//! Blocks are acknowledged to the log whether or not their states are saved, and a start reads those back from the log.
+//! To hold them back would stop each executor at another height, and no header would then get a quorum's signatures.
 
 use commonware_runtime::Clock;
 use commonware_utils::{Acknowledgement, acknowledgement::Exact};
-use std::time::Duration;
-use tokio::sync::mpsc;
-use troth_database::Database;
+use parking_lot::Mutex;
+use std::{sync::Arc, time::Duration};
+use tokio::sync::{Notify, mpsc};
+use troth_database::{Checkpoint, Database};
+use troth_model::Height;
 
 use crate::{Error, Limits, consensus::UNSAVED_BLOCKS_MAX, host::make_headroom};
 
 pub struct Saver {
     database: Database,
-    finalized: mpsc::UnboundedReceiver<Exact>,
+    savable: Savable,
+    executed: mpsc::UnboundedReceiver<Exact>,
     interval: Duration,
     limits: Limits,
 }
@@ -19,52 +25,132 @@ pub struct Saver {
 /// The executor's end of the saver.
 pub struct Saving {
     database: Database,
-    finalized: mpsc::UnboundedSender<Exact>,
+    savable: Savable,
+    executed: mpsc::UnboundedSender<Exact>,
     unsaved_bytes_max: usize,
 }
 
+/// The certifier's end of the saver: the states that may be saved.
+#[derive(Clone)]
+pub struct Savable(Arc<(Mutex<Offers>, Notify)>);
+
+struct Offers {
+    /// The newest state whose own header has a certificate.
+    certified: Option<Checkpoint>,
+    /// A later one that is below a certificate, but has none. A server that replays hears only of the newest.
+    overtaken: Option<Checkpoint>,
+    /// Of the newest state that has been offered, or that the server started from.
+    offered: Height,
+    saved: Height,
+    is_saving: bool,
+}
+
 /// Saves after `interval`, or sooner once there are [`Limits::unsaved_bytes`].
-pub fn saver(database: Database, interval: Duration, limits: Limits) -> (Saving, Saver) {
+pub fn saver(database: Database, interval: Duration, limits: Limits) -> (Saving, Savable, Saver) {
     let (sender, receiver) = mpsc::unbounded_channel();
     let unsaved_bytes_max = limits.unsaved_bytes.saturating_mul(2);
+    let saved = database.checkpoint().height();
+    let offers = Offers { certified: None, overtaken: None, offered: saved, saved, is_saving: false };
+    let savable = Savable(Arc::new((offers.into(), Notify::new())));
     (
-        Saving { database: database.clone(), finalized: sender, unsaved_bytes_max },
-        Saver { database, finalized: receiver, interval, limits },
+        Saving { database: database.clone(), savable: savable.clone(), executed: sender, unsaved_bytes_max },
+        savable.clone(),
+        Saver { database, savable, executed: receiver, interval, limits },
     )
 }
 
 impl Saving {
-    /// Has a block acknowledged once its state, which is final, has been saved. Waits if the disk is too far behind.
+    /// The log must keep every block from this one on.
+    pub fn saved(&self) -> Height {
+        self.savable.0.0.lock().saved
+    }
+
+    pub fn checkpoint(&self) -> Checkpoint {
+        self.database.checkpoint()
+    }
+
+    /// Has a block that has been executed acknowledged. Waits if the disk is too far behind.
+    ///
+    /// It never waits for a certificate, which may lack this very server's next signature. The store bounds the memory of
+    /// what is unsaved by itself, and the window lets no further block have transactions.
     pub async fn then_acknowledge(&self, block: Exact, clock: &impl Clock) {
-        let _ = self.finalized.send(block); // A saver that has failed is already stopping the server.
-        while self.database.unsaved_bytes() > self.unsaved_bytes_max {
+        let _ = self.executed.send(block); // A saver that has failed is already stopping the server.
+        while self.database.unsaved_bytes() > self.unsaved_bytes_max && self.savable.has_work() {
             clock.sleep(Duration::from_millis(10)).await;
         }
+    }
+}
+
+impl Savable {
+    /// A quorum has signed this state's header.
+    pub fn offer_certified(&self, checkpoint: Checkpoint) {
+        self.offer(checkpoint, |offers, checkpoint| (offers.certified, offers.overtaken) = (Some(checkpoint), None));
+    }
+
+    /// A quorum has signed a header above this state's.
+    pub fn offer_overtaken(&self, checkpoint: Checkpoint) {
+        self.offer(checkpoint, |offers, checkpoint| offers.overtaken = Some(checkpoint));
+    }
+
+    fn offer(&self, checkpoint: Checkpoint, keep: impl FnOnce(&mut Offers, Checkpoint)) {
+        let (mut offers, offered) = (self.0.0.lock(), &self.0.1);
+        if checkpoint.height() > offers.offered {
+            offers.offered = checkpoint.height();
+            keep(&mut offers, checkpoint);
+            offered.notify_one();
+        }
+    }
+
+    fn has_work(&self) -> bool {
+        let offers = self.0.0.lock();
+        offers.is_saving || offers.certified.is_some() || offers.overtaken.is_some()
+    }
+
+    fn begin_save(&self) -> Option<Checkpoint> {
+        let mut offers = self.0.0.lock();
+        let checkpoint = offers.certified.take().or_else(|| offers.overtaken.take());
+        offers.is_saving = checkpoint.is_some();
+        checkpoint
+    }
+
+    fn end_save(&self, height: Height) {
+        let mut offers = self.0.0.lock();
+        (offers.saved, offers.is_saving) = (height, false);
     }
 }
 
 impl Saver {
     /// Blocks its thread while it saves.
     pub async fn run(mut self, clock: impl Clock) -> Result<(), Error> {
-        while let Some(first) = self.finalized.recv().await {
-            let due = clock.current() + self.interval;
-            let mut blocks = vec![first];
-            // Half the log's allowance, so that execution goes on while these are saved.
-            while blocks.len() < UNSAVED_BLOCKS_MAX.get() / 2
-                && self.database.unsaved_bytes() < self.limits.unsaved_bytes
-            {
+        loop {
+            let (mut blocks, mut due) = (Vec::new(), None);
+            // Half the log's allowance, so that execution goes on during the save.
+            while blocks.len() < UNSAVED_BLOCKS_MAX.get() / 2 {
+                let has_work = self.savable.has_work();
+                if has_work && self.database.unsaved_bytes() >= self.limits.unsaved_bytes {
+                    break;
+                }
+                if has_work || !blocks.is_empty() {
+                    due.get_or_insert_with(|| clock.current() + self.interval);
+                }
                 tokio::select! {
                     biased;
-                    Some(block) = self.finalized.recv() => blocks.push(block),
-                    () = clock.sleep_until(due) => break,
+                    block = self.executed.recv() => match block {
+                        Some(block) => blocks.push(block),
+                        None => return Ok(()),
+                    },
+                    () = self.savable.0.1.notified() => {}
+                    () = async { clock.sleep_until(due.expect("the branch is enabled")).await }, if due.is_some() => break,
                 }
             }
-            blocks.extend(std::iter::from_fn(|| self.finalized.try_recv().ok()));
+            blocks.extend(std::iter::from_fn(|| self.executed.try_recv().ok()));
             make_headroom(&self.database, &self.limits);
-            let height = self.database.save()?;
-            tracing::debug!(%height, blocks = blocks.len(), "saved");
+            if let Some(checkpoint) = self.savable.begin_save() {
+                let height = self.database.save_checkpoint(checkpoint)?;
+                self.savable.end_save(height);
+                tracing::debug!(%height, blocks = blocks.len(), "saved");
+            }
             blocks.into_iter().for_each(Exact::acknowledge);
         }
-        Ok(())
     }
 }

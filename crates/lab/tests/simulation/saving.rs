@@ -1,0 +1,92 @@
+//! Which states a server saves, and how it goes on from them.
+
+use crate::{SECOND, assert_kept, commit, committed, height};
+use troth_lab::simulation::{Meddling, Simulation};
+use troth_model::Height;
+use troth_server::Limits;
+
+/// If a block divides the executors, operators start a mended binary, which must meet that block again.
+#[test]
+fn a_block_that_has_no_certificate_is_executed_again_after_a_restart() {
+    for blocks_kept in [None, Some(64)] {
+        Simulation::run_unstarted(60, 4, async |simulation| {
+            let limits = Limits { blocks_kept, blocks_per_file: 64.try_into().unwrap(), ..Limits::default() };
+            for server in 0..4 {
+                simulation.start_with(server, limits).await;
+            }
+            let before = commit(simulation, 0, 1).await;
+            simulation.meddle(Some(Meddling::NoHeaders));
+            simulation.wait(SECOND).await;
+            let (certified, note) = ([0, 1, 2, 3].map(|server| height(simulation, server)), simulation.note(2));
+            simulation.service(0).offer(note.clone()).unwrap();
+            simulation.wait(100 * SECOND).await;
+            assert!(simulation.service(0).executed_view() > certified[0] + 256, "empty blocks go on");
+
+            simulation.crash(&[0, 1, 2, 3], 0.0).await;
+            assert_eq!([0, 1, 2, 3].map(|server| simulation.saved_height(server).0), certified);
+            simulation.meddle(None);
+            for server in 0..3 {
+                simulation.start(server).await;
+            }
+            let after = committed(simulation, 0, &note).await;
+            assert_kept(simulation, 0..3, &[before, after]).await;
+            assert_eq!(simulation.misdeeds(), []);
+        });
+    }
+}
+
+/// The log holds every block that the state lacks, and all of this server's votes.
+#[test]
+fn a_state_that_is_older_than_its_log_is_brought_up_from_that_log() {
+    Simulation::run(65, 4, async |simulation| {
+        commit(simulation, 0, 1).await;
+        let old = simulation.backup(2);
+        simulation.wait(10 * SECOND).await;
+        let confirmed = commit(simulation, 0, 2).await;
+        simulation.crash(&[2, 3], 0.0).await;
+        let log = simulation.backup(2);
+        simulation.replace_disk(2, old);
+        simulation.replace_log(2, log);
+        simulation.start(2).await;
+        commit(simulation, 0, 3).await;
+        assert_kept(simulation, 0..3, &[confirmed]).await;
+    });
+}
+
+/// It hears certificates only for the newest heights, and must not hold all that it replays unsaved.
+#[test]
+fn a_server_saves_as_it_replays() {
+    Simulation::run(68, 4, async |simulation| {
+        commit(simulation, 3, 1).await;
+        simulation.kill(3).await;
+        simulation.service(0).reached(Height(600)).await;
+        simulation.start(3).await;
+        while simulation.service(3).executed_view() < 300 {
+            simulation.wait(SECOND / 1000).await;
+        }
+        assert!((100..500).contains(&simulation.saved_height(3).0), "{}", simulation.saved_height(3));
+    });
+}
+
+/// Server 3 has more unsaved than it may, and its certificates come at another moment in each run.
+#[test]
+fn a_late_certificate_leaves_no_executor_paused() {
+    for step in 0..12 {
+        Simulation::run_unstarted(10 + u64::from(step), 4, async |simulation| {
+            for server in 0..4 {
+                simulation.start_with(server, Limits { unsaved_bytes: 20_000, ..Limits::default() }).await;
+            }
+            commit(simulation, 0, 1).await;
+            simulation.meddle(Some(Meddling::NoHeadersTo(3)));
+            simulation.wait(3 * SECOND / 2).await;
+            (2..400).for_each(|id| simulation.service(0).offer(simulation.note(id)).unwrap());
+            simulation.wait(SECOND + SECOND / 7 * step).await;
+            // So there is no moment at which it could wait for a save that waits for it.
+            assert!(simulation.service(3).executed_view() + 1 >= simulation.service(0).executed_view());
+            simulation.meddle(None);
+            simulation.wait(4 * SECOND).await;
+            assert!(height(simulation, 3) + 2 >= height(simulation, 0));
+            assert!(simulation.saved_height(3).0 + 16 >= height(simulation, 0));
+        });
+    }
+}
