@@ -13,6 +13,7 @@ pub struct Database(Arc<Inner>);
 
 struct Inner {
     anchor: Option<(Header, Vec<u8>)>,
+    certificate: Vec<u8>,
     progress: Mutex<Progress>,
     /// Locked for the whole of a save.
     journal: Mutex<Journal>,
@@ -44,15 +45,20 @@ impl Checkpoint {
 impl Database {
     /// Also returns the state that was last saved.
     pub fn open(store: Arc<dyn Store>, budget: MemoryBudget) -> Result<(Self, State), StoreError> {
-        let saved::Saved { journal, state, header, anchor } = saved::open(store, budget)?;
+        let saved::Saved { journal, state, header, certificate, anchor } = saved::open(store, budget)?;
         let progress =
             Progress { finalized: state.clone(), header, made_bytes: 0, saved_bytes: 0, usage: journal.usage() };
-        Ok((Self(Arc::new(Inner { anchor, progress: progress.into(), journal: journal.into() })), state))
+        Ok((Self(Arc::new(Inner { anchor, certificate, progress: progress.into(), journal: journal.into() })), state))
     }
 
     /// The header and finalization that the store began from, if it began from a state sync and not from genesis.
     pub fn anchor(&self) -> Option<(Header, Vec<u8>)> {
         self.0.anchor.clone()
+    }
+
+    /// The certificate that was saved with the state that the store was opened at. It is empty if there was none.
+    pub fn certificate(&self) -> &[u8] {
+        &self.0.certificate
     }
 
     /// The header of the newest finalised state, unless that is the network's first.
@@ -120,7 +126,7 @@ impl Database {
     /// Makes the newest finalised state durable, atomically, and returns its height. Other work goes on meanwhile.
     pub fn save(&self) -> Result<Height, StoreError> {
         let mut journal = self.0.journal.lock().expect("no holder panics");
-        self.write(&mut journal, self.checkpoint())
+        self.write(&mut journal, self.checkpoint(), &[])
     }
 
     /// The newest finalised state.
@@ -130,14 +136,15 @@ impl Database {
     }
 
     /// Like [`Self::save`], for a state that may not be the newest. It must not be older than the last that was saved.
-    pub fn save_checkpoint(&self, checkpoint: Checkpoint) -> Result<Height, StoreError> {
-        self.write(&mut self.0.journal.lock().expect("no holder panics"), checkpoint)
+    /// The `certificate` of its header is saved with it, and may be empty.
+    pub fn save_checkpoint(&self, checkpoint: Checkpoint, certificate: &[u8]) -> Result<Height, StoreError> {
+        self.write(&mut self.0.journal.lock().expect("no holder panics"), checkpoint, certificate)
     }
 
-    fn write(&self, journal: &mut Journal, checkpoint: Checkpoint) -> Result<Height, StoreError> {
+    fn write(&self, journal: &mut Journal, checkpoint: Checkpoint, certificate: &[u8]) -> Result<Height, StoreError> {
         let Checkpoint { state, header, made_bytes } = checkpoint;
         assert!(made_bytes >= self.progress().saved_bytes, "states are saved in order");
-        saved::save(journal, &state, header.as_ref())?;
+        saved::save(journal, &state, header.as_ref(), certificate)?;
         let mut progress = self.progress();
         progress.saved_bytes = made_bytes;
         progress.usage = journal.usage();

@@ -16,6 +16,7 @@ pub struct Repair {
     journal: Journal,
     state: State,
     header: Option<Header>,
+    certificate: Vec<u8>,
 }
 
 /// One segment that cannot be read.
@@ -30,12 +31,16 @@ pub struct Damage {
 impl Repair {
     /// Fails with [`StoreError::Damaged`] if the journal is damaged, which only a whole state sync can repair.
     pub fn open(store: Arc<dyn Store>, budget: MemoryBudget) -> Result<Self, StoreError> {
-        let saved::Saved { journal, state, header, .. } = saved::open(store, budget)?;
-        Ok(Self { journal, state, header })
+        let saved::Saved { journal, state, header, certificate, .. } = saved::open(store, budget)?;
+        Ok(Self { journal, state, header, certificate })
     }
 
     pub fn height(&self) -> Height {
         self.state.height()
+    }
+
+    pub fn catalogue(&self) -> &troth_model::Catalogue {
+        self.state.catalogue()
     }
 
     /// How many rows all the tables hold, counting every version.
@@ -81,7 +86,7 @@ impl Repair {
 
     /// Makes the repairs so far durable.
     pub fn save(&mut self) -> Result<(), StoreError> {
-        saved::save(&mut self.journal, &self.state, self.header.as_ref())
+        saved::save(&mut self.journal, &self.state, self.header.as_ref(), &self.certificate)
     }
 }
 

@@ -1,9 +1,12 @@
-//! What a store holds beside the tries: the catalogue, the header that it began from, and the saved state's header.
+//! What a store holds beside the tries: the catalogue, the header that it began from, and the saved state's header and certificate.
 
 use crate::{State, schema::Schema};
 use std::sync::Arc;
 use troth_model::{Catalogue, Hash, Header, Height, wire};
 use troth_trie::{Journal, MemoryBudget, Recovery, Store, StoreError};
+
+/// The superblock has no room for more. That is enough for a committee of over 75.
+const CERTIFICATE_BYTES_MAX: usize = 3500;
 
 /// A header, with consensus's proof that its block is final.
 pub type Anchor = (Header, Vec<u8>);
@@ -13,23 +16,41 @@ pub struct Saved {
     pub state: State,
     /// A state that was built for a new network has none, since the header depends on its root.
     pub header: Option<Header>,
+    /// Of that header. It is empty if none was saved.
+    pub certificate: Vec<u8>,
     pub anchor: Option<Anchor>,
 }
 
 /// Saves the first state of an empty store.
 pub fn create(state: &State, anchor: Option<Anchor>) -> Result<(), StoreError> {
     let metadata = wire::encode(&(state.catalogue().bytes(), &anchor));
-    save(&mut Journal::create(state.0.storage.clone(), metadata)?, state, anchor.as_ref().map(|(header, _)| header))
+    save(
+        &mut Journal::create(state.0.storage.clone(), metadata)?,
+        state,
+        anchor.as_ref().map(|(header, _)| header),
+        &[],
+    )
 }
 
-pub fn save(journal: &mut Journal, state: &State, header: Option<&Header>) -> Result<(), StoreError> {
-    journal.save(&state.0.schema.shapes, &state.0.roots, &wire::encode(&(state.height(), state.root(), header)))
+pub fn save(
+    journal: &mut Journal,
+    state: &State,
+    header: Option<&Header>,
+    certificate: &[u8],
+) -> Result<(), StoreError> {
+    let mut note = wire::encode(&(state.height(), state.root(), header));
+    if certificate.len() <= CERTIFICATE_BYTES_MAX {
+        note.extend(certificate);
+    }
+    journal.save(&state.0.schema.shapes, &state.0.roots, &note)
 }
 
 pub fn open(store: Arc<dyn Store>, budget: MemoryBudget) -> Result<Saved, StoreError> {
     let recovery = Recovery::begin(store, budget)?;
     let (catalogue, anchor): (Vec<u8>, _) = wire::decode(&recovery.metadata()?, usize::MAX, "store's metadata")?;
-    let (height, root, header): (Height, Hash, _) = wire::decode(recovery.note(), usize::MAX, "saved root")?;
+    let mut note = wire::Reader(recovery.note());
+    let (height, root, header): (Height, Hash, _) = note.get("saved root")?;
+    let certificate = note.0.to_vec();
     let schema = Schema::new(Catalogue::decode(&catalogue)?)?;
     let storage = recovery.storage();
     let (journal, roots) = recovery.finish(&schema.shapes)?;
@@ -37,5 +58,5 @@ pub fn open(store: Arc<dyn Store>, budget: MemoryBudget) -> Result<Saved, StoreE
     if state.root() != root {
         return Err(StoreError::Damaged("its segments do not add up to the root that was saved".into()));
     }
-    Ok(Saved { journal, state, header, anchor })
+    Ok(Saved { journal, state, header, certificate, anchor })
 }

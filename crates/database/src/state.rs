@@ -2,7 +2,9 @@
 
 use crate::schema::Schema;
 use std::sync::Arc;
-use troth_model::{Catalogue, Cell, Era, Hash, Height, Summary, TableId, Tree, seal, state};
+use troth_model::{
+    Catalogue, Cell, Era, Hash, Header, Height, Summary, TableId, Tree, row, seal, state, system::headers, wire,
+};
 use troth_trie::{Root, Storage, StoreError, Walk};
 
 /// It never changes, and cloning it is cheap.
@@ -55,6 +57,15 @@ impl State {
         let tries = self.0.schema.shapes.iter().zip(&self.0.roots);
         let primary = tries.filter(|(shape, root)| shape.id.index == 0 && !root.seal().is_empty());
         primary.map(|(_, root)| Ok(Summary::count_in(seal::summary(root.seal()))?)).sum()
+    }
+
+    /// The header of an earlier height.
+    pub fn past_header(&self, height: Height) -> Result<Option<Header>, StoreError> {
+        let found = self.find(headers::TABLE, &[Cell::Null, Cell::Null, Cell::Int(height.0 as i64)])?;
+        let Some(found) = found else { return Ok(None) };
+        let cells = row::decode(&self.catalogue().tables()[usize::from(headers::TABLE.0)], &found)?;
+        let Cell::Bytes(bytes) = row::cell(&cells, headers::HEADER) else { return Ok(None) };
+        Ok(Some(wire::decode(bytes, bytes.len(), "header")?))
     }
 
     pub(crate) fn walk(&self, position: usize) -> Walk<'_> {

@@ -32,6 +32,8 @@ use tally::Tally;
 const RESEND_EVERY: Duration = Duration::from_millis(500);
 /// Further states are dropped, the oldest first. To pause instead could hold back the very signature that a quorum lacks.
 const UNCERTIFIED_STATES_MAX: usize = 64;
+/// A replay that has gone this far, towards a newer certificate, lets go of the state from which validators were served.
+const BLOCKS_PAST_SERVED_MAX: u64 = 256;
 
 /// What validators send one another about headers.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -63,6 +65,8 @@ pub struct Certifier {
     waiting: VecDeque<(HeaderId, Uncertified)>,
     /// The newest among the states that have left `waiting`.
     anchor: Option<Anchor>,
+    /// Of the certificate that was saved with the state, or 0. It is from before this start, whatever its date.
+    recalled: Height,
     newest_signature: Option<(HeaderId, Signature)>,
     /// The peers that have been reported for signing another header.
     dissenters: BTreeSet<usize>,
@@ -93,9 +97,17 @@ impl Certifier {
             tally: Tally::new(Validators::first(founding)),
             waiting: VecDeque::new(),
             anchor: None,
+            recalled: Height(0),
             newest_signature: None,
             dissenters: BTreeSet::new(),
         })
+    }
+
+    /// Takes what the disk holds for the saved state, so that validators can be served from it with no quorum.
+    pub fn recall(&mut self, certificate: &[u8], anchor: Option<Anchor>) {
+        self.tally.add_certificate(certificate.into());
+        self.recalled = self.tally.newest().map_or(Height(0), |(id, _)| id.height);
+        self.anchor = anchor;
     }
 
     pub fn watermark(&self) -> Watermark {
@@ -190,11 +202,12 @@ impl Certifier {
     /// Every certificate for a waiting height has just been compared, so no state that is known to be wrong is offered.
     fn offer_to_save(&self, savable: &Savable) {
         let Some((newest, _)) = self.tally.newest() else { return };
-        if let Some((_, one)) = self.waiting.iter().rfind(|(id, _)| self.tally.certificate(id.height).is_some()) {
-            savable.offer_certified(one.checkpoint.clone());
+        let certified = self.waiting.iter().rev().find_map(|(id, one)| Some((one, self.tally.certificate(id.height)?)));
+        if let Some((one, (_, certificate))) = certified {
+            savable.offer_certified(&one.checkpoint, certificate);
         }
         if let Some((_, one)) = self.waiting.iter().rfind(|(id, _)| id.height < newest.height) {
-            savable.offer_overtaken(one.checkpoint.clone());
+            savable.offer_overtaken(&one.checkpoint);
         }
     }
 
@@ -207,11 +220,17 @@ impl Certifier {
         let is_certified = |(id, _): &(HeaderId, _)| self.tally.certificate(id.height).is_some();
         if let Some(place) = self.waiting.iter().rposition(is_certified) {
             let (header, state) = (0..=place).filter_map(|_| self.retire_oldest()).last().expect("it was just found");
+            let (_, certificate) = self.tally.certificate(header.height).expect("it was just found");
+            self.service.offer_anchor(self.anchor.take());
             if self.service.newest().is_ok() || self.is_caught_up(&header, started, runtime) {
-                let (_, certificate) = self.tally.certificate(header.height).expect("it was just found");
-                self.service.offer_anchor(self.anchor.take());
                 self.service.publish(header, certificate, state);
+            } else {
+                self.service.publish_to_validators(header, certificate, state);
             }
+        }
+        if let (Some((executed, _)), Some(newest)) = (self.newest_signature, newest_certified) {
+            let replayed = executed.height.min(newest.height);
+            self.service.withdraw_from_validators(Height(replayed.0.saturating_sub(BLOCKS_PAST_SERVED_MAX)));
         }
         // A replay would otherwise pin many large states, for whose heights no certificate is ever likely to come.
         let is_overtaken = |(id, _): &(HeaderId, _)| newest_certified.is_some_and(|newest| id.height < newest.height);
@@ -233,6 +252,6 @@ impl Certifier {
     /// The date matters because, just after a start, the newest certificate known may be an old one that a peer repeats.
     fn is_caught_up(&self, header: &Header, started: SystemTime, runtime: &impl Runtime) -> bool {
         let started = self.clock_check.date_of(started, runtime);
-        started.is_some_and(|started| header.time > started)
+        header.height > self.recalled && started.is_some_and(|started| header.time > started)
     }
 }

@@ -13,7 +13,7 @@ use crate::{
     Context, Engine, Error, Limits, Links, Machine, PeerKey, Service, Timing,
     backlog_notes::NoteExchange,
     certification::Certifier,
-    consensus::{Log, Seat},
+    consensus::{Anchor, Log, Seat},
     execution::{self, Executor, Priority, Replica},
     feed::Feed,
     gossip::{Gossip, Unchecked},
@@ -44,6 +44,9 @@ const PARTS: [&str; 12] = [
 
 /// How long a part that has ended without a reason waits for another to give one.
 const REASON_WAIT: Duration = Duration::from_secs(5);
+
+/// How far below its saved state a server looks for a block with a finalization of its own. Nearly every block has one.
+const ANCHOR_DEPTH_MAX: usize = 256;
 
 pub struct Server {
     seat: Seat,
@@ -157,7 +160,7 @@ impl Server {
             inbox,
             timekeeper,
             note_exchange,
-            certifier,
+            mut certifier,
         } = self;
         let Inbox { news, wishes, mut failures } = inbox;
         let Links { channels, peers, blocker } = links;
@@ -189,6 +192,7 @@ impl Server {
         if header.state != saved.root() || !log_has(&log, &header, &database).await {
             return Err(Error::Mismatched(saved.height()));
         }
+        certifier.recall(database.certificate(), last_anchor(&log, &header, &saved).await);
         let acknowledged = log.acknowledged().await;
         tracing::info!(server = seat.number, height = %header.height, "started");
         service.note_executed(&header, &saved);
@@ -286,4 +290,16 @@ async fn log_has(log: &Log, header: &Header, database: &Database) -> bool {
     let is_starting_point =
         header.height == Height(0) || database.anchor().is_some_and(|(anchor, _)| anchor == *header);
     is_starting_point || log.block(header.height).await.is_some_and(|block| block.inner().head().hash() == header.block)
+}
+
+/// The newest anchor at or below the saved state, whose header this is.
+async fn last_anchor(log: &Log, header: &Header, saved: &State) -> Option<Anchor> {
+    for height in (1..=header.height.0).rev().take(ANCHOR_DEPTH_MAX).map(Height) {
+        if let Some(finalization) = log.finalization(height).await {
+            // Damage to the state is dealt with when execution or a query meets it.
+            let header = if height == header.height { header.clone() } else { saved.past_header(height).ok()?? };
+            return Some(Anchor { header, finalization });
+        }
+    }
+    None
 }

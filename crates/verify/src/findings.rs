@@ -91,6 +91,23 @@ pub fn past_header(
     Ok(findings.implies(found))
 }
 
+/// Reads the answer to one unlinked `scan`, as of a height, under a header that nobody vouches for. It proves nothing.
+/// It is for a server that repairs a segment, and checks the rows against the seal that it has saved.
+pub fn unproven_piece(
+    scan: &Scan,
+    as_of: Height,
+    header: &Header,
+    catalogue: &Catalogue,
+    proofs: &[u8],
+) -> Result<Piece, Rejection> {
+    if as_of > header.height {
+        return Err(Rejection::NotYet(header.height));
+    }
+    let demand = Demand::new(scan, Condition::TRUE, (as_of < header.height).then_some(as_of));
+    let rows_max = Query { as_of: Moment::Height(as_of), scans: vec![scan.clone()] }.rows_max(catalogue);
+    Proofs::new(proofs, catalogue, header.state, rows_max).next_piece(demand)
+}
+
 fn rows_to_link<'a>(piece: &'a Piece, scan: &Scan) -> Cow<'a, [Vec<Value>]> {
     match scan.only_totals() {
         Some(totals) => piece.groups.keys().map(|key| totals.key_as_row(key)).collect(),

@@ -25,7 +25,7 @@ mod verified;
 pub use answer::{Answer, AnswerBudget, AnswerError, Handover, Unforeseen};
 pub use catalogue::catalogue;
 pub use certificate::{Certified, Trust, Validators};
-pub use findings::{Findings, past_header, receipt, signer, verify};
+pub use findings::{Findings, past_header, receipt, signer, unproven_piece, verify};
 pub use fork::Fork;
 pub use piece::{Cost, Piece};
 pub use rejection::Rejection;

@@ -6,15 +6,17 @@ use troth_model::{
     Condition, Header, Height, Moment, Order, Query, Receipt, Reply, Request, Rows, Scan, TableId, TransactionId,
     Value, Versions, row,
 };
-use troth_server::Refusal;
+use troth_server::{Refusal, Service};
 use troth_trie::MemoryStore;
 use troth_verify::{Certified, Verified};
 
 use super::Simulation;
 
+type Answer = fn(&Service, &Request) -> Result<Vec<u8>, Refusal>;
+
 impl Simulation {
     pub fn receipt(&self, server: usize, id: TransactionId) -> Result<Verified<Option<Receipt>>, Refusal> {
-        let (header, proofs) = self.ask(server, Receipt::query(id))?;
+        let (header, proofs) = self.ask(server, Receipt::query(id), Service::answer)?;
         Ok(troth_verify::receipt(id, &header, self.trust.catalogue(), &proofs).expect("the proof holds"))
     }
 
@@ -27,7 +29,8 @@ impl Simulation {
                 (Scan { versions: Versions::All, rows, ..Scan::new(id, Condition::TRUE) }, Vec::new());
             loop {
                 let query = Query { as_of: Moment::Height(height), scans: vec![scan.clone()] };
-                let (header, proofs) = self.ask(server, query.clone()).expect("the server answers");
+                let (header, proofs) =
+                    self.ask(server, query.clone(), Service::answer_validator).expect("the server answers");
                 let found = troth_verify::verify(&query, &header, catalogue, &proofs).expect("the proof holds");
                 let piece = found.into_inner().pieces.remove(0);
                 all.extend(piece.rows);
@@ -45,7 +48,7 @@ impl Simulation {
 
     /// The same under another header, which makes every later header that the server computes a wrong one.
     pub fn take_altered_snapshot(&mut self, server: usize, peer: usize, alter: impl FnOnce(Header) -> Header) {
-        let anchor = self.service(peer).anchor().expect("the peer answers");
+        let anchor = self.service(peer).anchor_for_validator().expect("the peer answers");
         assert!(anchor.is_final(&self.network().founding));
         let (state, catalogue) = (Arc::new(MemoryStore::default()), (**self.trust.catalogue()).clone());
         let mut genesis = Genesis::new(state.clone(), catalogue, &std::env::temp_dir()).expect("the tables are sound");
@@ -59,8 +62,8 @@ impl Simulation {
         self.machines[server].disk.state = state;
     }
 
-    fn ask(&self, server: usize, query: Query) -> Result<(Certified, Vec<u8>), Refusal> {
-        let bytes = self.service(server).answer(&Request::new(Height(0), self.trust.catalogue().hash(), query))?;
+    fn ask(&self, server: usize, query: Query, answer: Answer) -> Result<(Certified, Vec<u8>), Refusal> {
+        let bytes = answer(self.service(server), &Request::new(Height(0), self.trust.catalogue().hash(), query))?;
         let reply = Reply::decode(&bytes).expect("the reply is well formed");
         let header = self.trust.certify(reply.header, reply.certificate).expect("the certificate holds");
         // Servers count signers with the phone's own code, so a mistake there would otherwise pass unseen.

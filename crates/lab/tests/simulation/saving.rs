@@ -3,7 +3,7 @@
 use crate::{SECOND, assert_kept, commit, committed, height};
 use troth_lab::simulation::{Meddling, Simulation};
 use troth_model::Height;
-use troth_server::Limits;
+use troth_server::{Limits, Refusal};
 
 /// If a block divides the executors, operators start a mended binary, which must meet that block again.
 #[test]
@@ -89,4 +89,25 @@ fn a_late_certificate_leaves_no_executor_paused() {
             assert!(simulation.saved_height(3).0 + 16 >= height(simulation, 0));
         });
     }
+}
+
+#[test]
+fn a_restarted_server_with_no_quorum_serves_a_state_sync_but_no_client() {
+    Simulation::run(69, 4, async |simulation| {
+        let confirmed = commit(simulation, 0, 1).await;
+        simulation.wait(5 * SECOND).await;
+        simulation.crash(&[0, 1, 2, 3], 0.0).await;
+        simulation.start(0).await;
+        simulation.wait(5 * SECOND).await;
+        assert!(matches!(simulation.receipt(0, confirmed.id), Err(Refusal::CatchingUp)));
+        assert!(simulation.service(0).anchor().is_err());
+
+        simulation.take_snapshot(1, 0);
+        assert!(simulation.saved_height(1) >= confirmed.version.height());
+        for server in 1..3 {
+            simulation.start(server).await;
+        }
+        assert_kept(simulation, 0..3, &[confirmed]).await;
+        assert_eq!(simulation.misdeeds(), []);
+    });
 }

@@ -35,12 +35,12 @@ pub struct Saving {
 pub struct Savable(Arc<(Mutex<Offers>, Notify)>);
 
 struct Offers {
-    /// The newest state whose own header has a certificate.
-    certified: Option<Checkpoint>,
+    /// The newest state whose own header has a certificate, and that certificate.
+    certified: Option<(Checkpoint, Vec<u8>)>,
     /// A later one that is below a certificate, but has none. A server that replays hears only of the newest.
     overtaken: Option<Checkpoint>,
-    /// Of the newest state that has been offered, or that the server started from.
-    offered: Height,
+    /// Of the newest state that has been offered, or that the server started from, and whether it had its certificate.
+    offered: (Height, bool),
     saved: Height,
     is_saving: bool,
 }
@@ -50,7 +50,8 @@ pub fn saver(database: Database, interval: Duration, limits: Limits) -> (Saving,
     let (sender, receiver) = mpsc::unbounded_channel();
     let unsaved_bytes_max = limits.unsaved_bytes.saturating_mul(2);
     let saved = database.checkpoint().height();
-    let offers = Offers { certified: None, overtaken: None, offered: saved, saved, is_saving: false };
+    let offered = (saved, !database.certificate().is_empty());
+    let offers = Offers { certified: None, overtaken: None, offered, saved, is_saving: false };
     let savable = Savable(Arc::new((offers.into(), Notify::new())));
     (
         Saving { database: database.clone(), savable: savable.clone(), executed: sender, unsaved_bytes_max },
@@ -83,20 +84,22 @@ impl Saving {
 
 impl Savable {
     /// A quorum has signed this state's header.
-    pub fn offer_certified(&self, checkpoint: Checkpoint) {
-        self.offer(checkpoint, |offers, checkpoint| (offers.certified, offers.overtaken) = (Some(checkpoint), None));
+    pub fn offer_certified(&self, checkpoint: &Checkpoint, certificate: &[u8]) {
+        self.offer((checkpoint.height(), true), |offers| {
+            (offers.certified, offers.overtaken) = (Some((checkpoint.clone(), certificate.into())), None);
+        });
     }
 
     /// A quorum has signed a header above this state's.
-    pub fn offer_overtaken(&self, checkpoint: Checkpoint) {
-        self.offer(checkpoint, |offers, checkpoint| offers.overtaken = Some(checkpoint));
+    pub fn offer_overtaken(&self, checkpoint: &Checkpoint) {
+        self.offer((checkpoint.height(), false), |offers| offers.overtaken = Some(checkpoint.clone()));
     }
 
-    fn offer(&self, checkpoint: Checkpoint, keep: impl FnOnce(&mut Offers, Checkpoint)) {
+    fn offer(&self, offer: (Height, bool), keep: impl FnOnce(&mut Offers)) {
         let (mut offers, offered) = (self.0.0.lock(), &self.0.1);
-        if checkpoint.height() > offers.offered {
-            offers.offered = checkpoint.height();
-            keep(&mut offers, checkpoint);
+        if offer > offers.offered {
+            offers.offered = offer;
+            keep(&mut offers);
             offered.notify_one();
         }
     }
@@ -106,9 +109,9 @@ impl Savable {
         offers.is_saving || offers.certified.is_some() || offers.overtaken.is_some()
     }
 
-    fn begin_save(&self) -> Option<Checkpoint> {
+    fn begin_save(&self) -> Option<(Checkpoint, Vec<u8>)> {
         let mut offers = self.0.0.lock();
-        let checkpoint = offers.certified.take().or_else(|| offers.overtaken.take());
+        let checkpoint = offers.certified.take().or_else(|| Some((offers.overtaken.take()?, Vec::new())));
         offers.is_saving = checkpoint.is_some();
         checkpoint
     }
@@ -145,8 +148,8 @@ impl Saver {
             }
             blocks.extend(std::iter::from_fn(|| self.executed.try_recv().ok()));
             make_headroom(&self.database, &self.limits);
-            if let Some(checkpoint) = self.savable.begin_save() {
-                let height = self.database.save_checkpoint(checkpoint)?;
+            if let Some((checkpoint, certificate)) = self.savable.begin_save() {
+                let height = self.database.save_checkpoint(checkpoint, &certificate)?;
                 self.savable.end_save(height);
                 tracing::debug!(%height, blocks = blocks.len(), "saved");
             }

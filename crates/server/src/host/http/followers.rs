@@ -102,8 +102,12 @@ pub async fn time(State(api): State<Arc<Api>>, RawQuery(flags): RawQuery, body: 
         Refusal
     )
 )]
-pub async fn anchor(State(api): State<Arc<Api>>) -> Result<impl IntoResponse, Refusal> {
-    Ok(([(CACHE_CONTROL, "no-store")], wire::encode(&*api.service.anchor()?)))
+pub async fn anchor(
+    State(api): State<Arc<Api>>,
+    admission: Extension<Admission>,
+) -> Result<impl IntoResponse, Refusal> {
+    let anchor = if admission.validator.is_some() { api.service.anchor_for_validator() } else { api.service.anchor() };
+    Ok(([(CACHE_CONTROL, "no-store")], wire::encode(&*anchor?)))
 }
 
 impl Api {

@@ -2,21 +2,28 @@
 //!
 //! The saved state is opened, every image in it is checked, and the rows of each damaged segment are fetched by an
 //! ordinary verified query as of the saved height. The server then starts as it would after a crash.
+//!
+//! Peers that have restarted may have no certificate for that height, and get none without this server. They are then asked
+//! for the rows without one, since the segment's seal vouches for them.
 
 use futures::{StreamExt, stream};
 use std::{
     fs::{File, TryLockError},
     path::Path,
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
-use tokio::time::{sleep, timeout};
-use troth_client::{Limits, Phone, Servers};
+use tokio::{
+    task::block_in_place,
+    time::{sleep, timeout},
+};
+use troth_client::{Call, Limits, Phone, Servers};
 use troth_database::{Damage, MemoryBudget, Repair, StoreError};
-use troth_model::{Catalogue, Cursor, Height, Moment, Query, Scan, row, system};
+use troth_model::{Catalogue, Cursor, Height, Moment, Query, Reply, Request, Scan, row, system};
 use troth_trie::DiskStore;
 use troth_verify::Handover;
 
@@ -33,6 +40,10 @@ const PAGE_ROWS_MIN: u64 = 256;
 const SEGMENTS_AT_ONCE: usize = 4;
 /// How long peers that answer other queries may take over one page.
 const PAGE_WAIT: Duration = Duration::from_secs(60);
+/// How long a certificate is awaited before rows are asked for without one.
+const CERTIFICATE_WAIT: Duration = Duration::from_secs(3);
+/// Far more than the rows of any segment.
+const LOST_BYTES_MAX: usize = 16 << 20;
 /// How long the threads of the server that has just stopped may keep its store open.
 const RELEASE_WAIT: Duration = Duration::from_secs(30);
 
@@ -78,9 +89,9 @@ pub async fn repair(dir: &Path, peers: &Servers, budget: MemoryBudget) -> Result
     let fetcher = Fetcher { peers, rows_max, rows: 0.into(), wire_bytes: 0.into() };
     // The saved height may have no certificate, and get none without this server. Most segments were the same a few blocks
     // earlier, and each one's seal tells. Only the others wait for the saved height.
-    let certified = fetcher.wait_for(Moment::Now).await?;
+    let certified = fetcher.wait_or_restore(Moment::Now, &mut repair, &mut damaged).await?;
     let saved = repair.height();
-    if certified < saved {
+    if let Some(certified) = certified.filter(|&certified| certified < saved) {
         (repair, damaged) = fetcher.restore(repair, damaged, certified).await?;
         if !damaged.is_empty() {
             tracing::warn!(
@@ -90,7 +101,7 @@ pub async fn repair(dir: &Path, peers: &Servers, budget: MemoryBudget) -> Result
         }
     }
     if !damaged.is_empty() {
-        fetcher.wait_for(Moment::Height(saved)).await?;
+        fetcher.wait_or_restore(Moment::Height(saved), &mut repair, &mut damaged).await?;
         if !fetcher.restore(repair, damaged, saved).await?.1.is_empty() {
             return Err(RepairError::WrongRows);
         }
@@ -138,6 +149,56 @@ impl Fetcher<'_> {
     async fn wait_for(&self, moment: Moment) -> Result<Height, Error> {
         let found = part::ask(&self.phone(Limits::default()), moment, part::survey(system::keys::TABLE, None)).await?;
         Ok(found.header().header().height)
+    }
+
+    /// The same, but it restores what it can from uncertified rows meanwhile. Returns `None` once no damage is left.
+    async fn wait_or_restore(
+        &self,
+        moment: Moment,
+        repair: &mut Repair,
+        damaged: &mut Vec<Damage>,
+    ) -> Result<Option<Height>, Error> {
+        let (mut certified, mut patience) = (pin!(self.wait_for(moment)), CERTIFICATE_WAIT);
+        while !damaged.is_empty() {
+            if let Ok(height) = timeout(CERTIFICATE_WAIT, &mut certified).await {
+                return height.map(Some);
+            }
+            for server in 0..self.peers.urls().len() {
+                // A peer's turn ends when it first fails, so a liar costs one wait in each round.
+                while let Some(damage) = damaged.last()
+                    && let Ok(Some(rows)) = timeout(patience, self.unproven_rows(server, repair, damage)).await
+                    && repair.restore(damage, &rows)
+                {
+                    damaged.pop();
+                    block_in_place(|| repair.save())?;
+                }
+            }
+            patience = patience.saturating_mul(2).min(PAGE_WAIT);
+        }
+        Ok(None)
+    }
+
+    /// What one peer says that the lost rows are.
+    async fn unproven_rows(&self, server: usize, repair: &Repair, damage: &Damage) -> Option<Vec<Vec<u8>>> {
+        let (height, catalogue) = (repair.height(), repair.catalogue());
+        let (mut scan, mut lost, mut lost_bytes) = (damage.scan.clone(), Vec::new(), 0);
+        while lost_bytes <= LOST_BYTES_MAX {
+            let query = Query { as_of: Moment::Height(height), scans: vec![scan.clone()] };
+            let request = Request::new(Height(0), catalogue.hash(), query).encode();
+            let body = self.peers.send(Call::new(server, "/v1/repair".into(), request)).await.ok()?.body;
+            self.wire_bytes.fetch_add(body.len() as u64, Relaxed);
+            let reply = Reply::decode(&body).ok()?;
+            let page = troth_verify::unproven_piece(&scan, height, &reply.header, catalogue, reply.proofs).ok()?;
+            let rows = page.rows.iter().map(|values| row::cells(values));
+            let rows = rows.filter(|row| repair.is_lost(damage, row)).map(|row| row::encode(&row));
+            lost.extend(rows.inspect(|row| lost_bytes += row.len()));
+            match page.end {
+                Some(end) if may_follow(&end, &scan, catalogue) => scan.resume(end),
+                Some(_) => return None,
+                None => return Some(lost),
+            }
+        }
+        None
     }
 
     /// Also returns the segments that had other rows at `height`, and so are still damaged.
