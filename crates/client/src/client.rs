@@ -29,6 +29,9 @@ pub struct Limits {
     /// An answer about the present fails if the state that it shows is older than this when its last page comes. Without
     /// it, only each page's header must be within `max_age`, so an answer of many pages is as old as it took.
     pub max_answer_age: Option<Duration>,
+    /// Whether a header of any date will do, so that servers are not asked for the time. An answer's age is then unbounded.
+    /// It is for a validator's state sync, whose peers may be unable to tell the time.
+    pub undated: bool,
     /// Whether a query must see every write that was confirmed, to anyone, before it began. It takes over a second.
     pub strict: bool,
     /// Whether to ask first in a way that an HTTP cache can answer. What it gives is checked like any reply, but
@@ -51,6 +54,7 @@ impl Default for Limits {
             timeout: Duration::from_secs(20),
             max_age: Duration::from_secs(10),
             max_answer_age: None,
+            undated: false,
             strict: false,
             cached: false,
             patience: Duration::from_millis(200),

@@ -9,6 +9,8 @@ use troth_verify::{Certified, Fork, Rejection, Verified};
 const DETOUR: Duration = Duration::from_millis(100);
 /// Written out, it fits in the URLs that caches allow.
 const SHARED_BYTES_MAX: usize = 2000;
+/// Longer than any age, but time can still be added to it.
+const UNKNOWN_AGE: Duration = Duration::from_secs(u32::MAX as u64);
 
 /// What one call asked, which its reply is held to.
 #[derive(Clone, Debug)]
@@ -59,6 +61,7 @@ impl Client {
             _ if self.is_strict_about(question) && !may_overlap && unlinked.is_none() => {
                 Freshness::Strict(self.clock.draw())
             }
+            _ if self.limits.undated => Freshness::Known,
             Some(_) if !needs_reading => Freshness::Known,
             _ => Freshness::Nonce(self.clock.draw()),
         };
@@ -102,12 +105,17 @@ impl Client {
         if is_overtaken && question.is_about_now() && !Q::is_cut_short(&answer) {
             return Err(Fault::Overtaken);
         }
-        let max_age = if Q::is_timeless(&answer) { Duration::MAX } else { self.limits.max_age };
-        let reading = reply.reading.as_ref().filter(|_| terms.freshness != Freshness::Known);
-        let (fix, age) = self.check_age(&header, terms, reading, max_age, now)?;
-        if question.is_about_now() {
-            self.check_lag(header.header(), age, reading, terms.may_lag, now)?;
-        }
+        let (fix, age) = if self.limits.undated && terms.freshness == Freshness::Known {
+            (None, UNKNOWN_AGE)
+        } else {
+            let max_age = if Q::is_timeless(&answer) { Duration::MAX } else { self.limits.max_age };
+            let reading = reply.reading.as_ref().filter(|_| terms.freshness != Freshness::Known);
+            let (fix, age) = self.check_age(&header, terms, reading, max_age, now)?;
+            if question.is_about_now() {
+                self.check_lag(header.header(), age, reading, terms.may_lag, now)?;
+            }
+            (Some(fix), age)
+        };
 
         // The lineage leads to the header that was the newest when this request was made. If another has come since, the
         // two may be in different histories, and replacing that one would forget the only sign of it.
@@ -122,7 +130,7 @@ impl Client {
         if !is_overtaken {
             (self.memory.newest, self.memory.catalogue) = (Some(header), catalogue);
         }
-        self.clock.fix = Some(fix);
+        self.clock.fix = fix;
         Ok((answer, age))
     }
 

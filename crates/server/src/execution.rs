@@ -32,6 +32,8 @@ const BLOCKS_BEHIND_MAX: u64 = 256;
 const BLOCKS_BETWEEN_TRIMS: u64 = 64;
 /// After a longer silence between two new final blocks, this server was cut off or the chain stood still.
 const TIP_GAP_MAX: Duration = Duration::from_secs(2);
+/// How often a server that is far behind looks whether it is stuck, if no new final block comes.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Executor {
     pub server: u16,
@@ -66,7 +68,18 @@ impl Executor {
         // If all servers have restarted, no other signature may open the window.
         self.hand_over(Vec::new()).await;
         self.replay_acknowledged(&runtime).await?;
-        while let Some(update) = log.recv().await {
+        loop {
+            let update = tokio::select! {
+                biased;
+                update = log.recv() => update,
+                () = async { runtime.sleep(LOOK_EVERY).await }, if self.is_far_behind() => {
+                    if self.clock_check.agreed_time(&runtime).is_some() {
+                        self.check_not_stuck(&runtime)?;
+                    }
+                    continue;
+                }
+            };
+            let Some(update) = update else { return Ok(()) };
             match update {
                 Update::Tip(_, height, _) => {
                     self.final_height = self.final_height.max(Height(height.get()));
@@ -79,7 +92,6 @@ impl Executor {
             }
             self.report_lag()?;
         }
-        Ok(())
     }
 
     /// Brings the saved state up to the first block that the log will deliver.
@@ -143,8 +155,8 @@ impl Executor {
         let _ = self.certifier.send(uncertified).await; // A certifier that has failed is already stopping the server.
     }
 
-    /// Only time in which new final blocks keep coming counts. Peers that are out of reach may well have the next block,
-    /// and a state sync cannot begin while the chain waits for this server.
+    /// Only time in which new final blocks keep coming, or a quorum is in reach, counts. Peers that are out of reach may well
+    /// have the next block.
     fn check_not_stuck(&mut self, runtime: &impl Runtime) -> Result<(), Error> {
         if self.is_far_behind() {
             let (waited, counted_at) = self.stuck.unwrap_or((Duration::ZERO, runtime.current()));

@@ -3,6 +3,7 @@
 use crate::{SECOND, assert_kept, commit, height};
 use troth_lab::simulation::{Simulation, Treachery};
 use troth_model::Height;
+use troth_server::{Error, Limits};
 
 #[test]
 fn missed_blocks_are_fetched_many_at_a_time_though_a_peer_is_dead_and_another_supplies_none() {
@@ -101,4 +102,31 @@ fn a_server_that_is_cut_off_while_it_replays_goes_on_replaying() {
             commit(simulation, 1, 2).await;
         });
     }
+}
+
+/// Never more than one server is faulty, apart from a power loss on all.
+#[test]
+fn a_server_that_was_away_for_longer_than_the_logs_last_can_make_up_the_quorum_after_a_power_loss() {
+    Simulation::run_unstarted(75, 4, async |simulation| {
+        let limits = Limits { blocks_kept: Some(64), blocks_per_file: 64.try_into().unwrap(), ..Limits::default() };
+        for server in 0..4 {
+            simulation.start_with(server, limits).await;
+        }
+        commit(simulation, 3, 1).await;
+        simulation.kill(3).await;
+        simulation.service(0).reached(Height(400)).await;
+        let missed = commit(simulation, 0, 2).await;
+        simulation.crash(&[0, 1, 2], 0.0).await;
+        for server in 1..4 {
+            simulation.start(server).await;
+        }
+        simulation.wait(40 * SECOND).await;
+        assert!(matches!(simulation.take_failure(3), Some(Error::FarBehind(_))));
+
+        simulation.kill(3).await;
+        simulation.take_snapshot(3, 1);
+        simulation.start(3).await;
+        assert_kept(simulation, 1..4, &[missed]).await;
+        assert_eq!(simulation.misdeeds(), []);
+    });
 }

@@ -181,6 +181,71 @@ fn a_word_for_disks_that_were_only_moved_ends_their_silence() {
     });
 }
 
+/// The first f servers are out of reach, and the next f are behind. No honest server has an old disk.
+fn empty_disks_fork(servers: usize, liars: Range<usize>, emptied: Range<usize>) -> bool {
+    let (ahead, behind) = (0..liars.len(), liars.len()..liars.start);
+    Simulation::run(70, servers, async |simulation| {
+        commit(simulation, behind.start, 1).await;
+        for server in behind.clone() {
+            simulation.cut_off(server).await;
+        }
+        let early = Vec::from_iter(liars.clone().map(|liar| simulation.backup(liar)));
+        simulation.wait(5 * SECOND).await;
+        let late = Vec::from_iter(liars.clone().map(|liar| simulation.backup(liar)));
+        simulation.wait(5 * SECOND).await;
+        let confirmed = commit(simulation, 0, 2).await;
+
+        simulation.crash(&Vec::from_iter(ahead.chain(liars.clone()).chain(emptied.clone())), 0.0).await;
+        for server in behind.clone() {
+            simulation.reconnect(server).await;
+        }
+        // No new block comes, so these take the highest anchor that is on offer.
+        for server in emptied.clone() {
+            simulation.replace_disk(server, Disk::default());
+            simulation.take_snapshot(server, behind.start);
+            simulation.start(server).await;
+        }
+        // The liars first show an early round, which fixes M. Then they show true certificates of the rounds after M + 2.
+        for copies in [early, late] {
+            simulation.crash(&Vec::from_iter(liars.clone()), 0.0).await;
+            for (liar, copy) in liars.clone().zip(copies) {
+                simulation.replace_disk(liar, copy);
+                simulation.start(liar).await;
+            }
+            simulation.wait(8 * SECOND).await;
+        }
+        simulation.wait(40 * SECOND).await;
+        let shown = simulation.receipt(behind.start, confirmed.id);
+        shown.is_ok_and(|shown| shown.header().header().height >= confirmed.version.height() && shown.is_none())
+    })
+}
+
+#[test]
+fn an_empty_disk_that_takes_an_old_snapshot_joins_no_fork() {
+    assert_eq!([empty_disks_fork(4, 2..3, 3..4), empty_disks_fork(12, 6..9, 9..12)], [false; 2]);
+}
+
+/// A known issue. It gets a state, but must sit out rounds that cannot end without it.
+#[test]
+#[should_panic(expected = "no write has committed for a minute")]
+fn twelve_servers_go_on_when_three_are_dead_and_a_fourth_has_lost_its_disk() {
+    Simulation::run(64, 12, async |simulation| {
+        let confirmed = commit(simulation, 0, 1).await;
+        simulation.crash(&[8, 9, 10, 11], 0.0).await;
+        simulation.wait(5 * SECOND).await;
+        simulation.replace_disk(8, Disk::default());
+        simulation.take_snapshot(8, 0);
+        simulation.start(8).await;
+        tokio::select! {
+            biased;
+            _ = commit(simulation, 0, 2) => {}
+            () = simulation.wait(60 * SECOND) => panic!("no write has committed for a minute"),
+        }
+        assert_kept(simulation, 0..9, &[confirmed]).await;
+        assert_eq!(simulation.misdeeds(), []);
+    });
+}
+
 async fn until(simulation: &Simulation, is_so: impl Fn() -> bool) {
     while !is_so() {
         simulation.wait(Duration::from_millis(1)).await;

@@ -1,11 +1,12 @@
 //! Asking peers for a point at which a validator can begin.
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
-use troth_client::{Call, Limits, Phone, Servers};
+use troth_client::{Call, Phone, Servers};
 use troth_model::{Founding, Height, wire};
 
+use super::part;
 use crate::{Anchor, Error};
 
 /// A header, and a signature for each of several hundred validators.
@@ -29,6 +30,20 @@ pub async fn find(peers: &Servers, founding: &Founding, least: Height) -> Result
     FuturesUnordered::from_iter(validators.map(keep_asking)).next().await.ok_or(Error::NoPeers)
 }
 
+/// The highest of f + 1 validators' offers, so that liars cannot choose it. It may be old, but is not below `least`.
+pub async fn find_highest(peers: &Servers, founding: &Founding, least: Height) -> Anchor {
+    loop {
+        let validators = 0..peers.urls().len().min(founding.committee.0.len());
+        let offers = join_all(validators.map(|server| timeout(PEER_WAIT, ask(peers, server, founding, Height(0)))));
+        let offers = Vec::from_iter(offers.await.into_iter().flatten().flatten());
+        let are_enough = offers.len() > founding.committee.faults();
+        match offers.into_iter().max_by_key(|anchor| anchor.header.height) {
+            Some(anchor) if are_enough && anchor.header.height >= least => return anchor,
+            _ => sleep(10 * RETRY).await,
+        }
+    }
+}
+
 async fn ask(peers: &Servers, server: usize, founding: &Founding, least: Height) -> Option<Anchor> {
     let call = Call { bytes_max: REPLY_BYTES_MAX, ..Call::new(server, "/v1/anchor".into(), Vec::new()) };
     let anchor: Anchor = wire::decode(&peers.send(call).await.ok()?.body, REPLY_BYTES_MAX, "anchor").ok()?;
@@ -37,7 +52,7 @@ async fn ask(peers: &Servers, server: usize, founding: &Founding, least: Height)
     }
     // A liar can pair a true finalization with a false state root, so the header needs a proof. The same server is asked for
     // that. Any other could say for ever, under headers that are a few seconds old, that the height has not been reached.
-    let phone = Phone::new(peers, Limits::default());
+    let phone = Phone::new(peers, part::of_any_age());
     phone.prefer(server);
     let proven = phone.header(anchor.header.height).await.ok()?.value.into_inner()?;
     (proven == anchor.header).then_some(anchor)

@@ -22,8 +22,9 @@ use std::{
     time::{Duration, Instant},
 };
 use troth_client::Servers;
-use troth_database::StoreError;
+use troth_database::{Database, StoreError};
 use troth_model::{Founding, Hash, Height};
+use troth_trie::DiskStore;
 
 use super::folder::{DAMAGED_LOG, LOG, SHORTCUT, SNAPSHOT, STATE, cannot};
 use crate::{Error, Limits};
@@ -63,7 +64,12 @@ pub async fn fetch(
     let plan = match Plan::load(&work) {
         Some(plan) => plan,
         None => {
-            let plan = tokio::select! { plan = Plan::make(peers, founding) => plan?, never = complain(trouble) => match never {} };
+            let least = if founding.is_some() { least_height(dir, limits, trouble).await? } else { Height(0) };
+            let plan = tokio::select! {
+                plan = Plan::make(peers, founding, least) => plan?,
+                plan = Plan::make_without_new_block(peers, founding, least) => plan?,
+                never = complain(trouble, least) => match never {},
+            };
             if let Some(Error::DamagedLog(_)) = trouble {
                 set_log_aside(dir)?;
             }
@@ -71,10 +77,35 @@ pub async fn fetch(
             plan
         }
     };
-    let rows = plan.download(peers, &work, limits, Arc::default()).await?;
+    // The chain may be waiting for a validator, but never for a mirror.
+    let asking = if founding.is_some() { part::of_any_age() } else { troth_client::Limits::default() };
+    let rows = plan.download(peers, &work, limits, Arc::default(), asking).await?;
     let height = plan.header.height;
     plan.build(rows, work).await?;
     install(dir, height, began).await
+}
+
+/// A state is never replaced by an older one, since it may hold the last copy of a confirmed write. One that is missing, or too
+/// damaged to be opened, sets no bound.
+async fn least_height(dir: &Path, limits: &Limits, trouble: Option<&Error>) -> Result<Height, Error> {
+    let (folder, budget) = (dir.join(STATE), limits.memory_budget());
+    if !folder.join(DiskStore::FILE_NAME).exists() {
+        return Ok(Height(0));
+    }
+    repair::wait_until_released(&folder).await;
+    let lacks_blocks = matches!(trouble, Some(Error::FarBehind(_) | Error::Mismatched(_)));
+    blocking(move || match DiskStore::open(&folder).and_then(|store| Database::open(Arc::new(store), budget)) {
+        // The same snapshot again would lack the same blocks.
+        Ok((database, state))
+            if lacks_blocks && database.anchor().is_some_and(|(at, _)| at.height == state.height()) =>
+        {
+            Ok(state.height().next())
+        }
+        Ok((_, state)) => Ok(state.height()),
+        Err(StoreError::Damaged(_)) => Ok(Height(0)),
+        Err(failure) => Err(failure.into()),
+    })
+    .await
 }
 
 /// Puts the state that has been built in `data/snapshot/` in the place of the old one.
@@ -100,13 +131,14 @@ async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T, Error> + S
     tokio::task::spawn_blocking(work).await.map_err(|panic| Error::Failed(panic.to_string()))?
 }
 
-async fn complain(trouble: Option<&Error>) -> Infallible {
+async fn complain(trouble: Option<&Error>, least: Height) -> Infallible {
     let trouble = trouble.map_or("its state or its log is missing".into(), Error::to_string);
     loop {
         tokio::time::sleep(COMPLAIN_EVERY).await;
         tracing::error!(
             "this server needs a state from its peers, because {trouble}. But they have proven no new block, which takes a \
-             quorum without it. Start those that are down. If too many say this, waiting will not help. Put back their \
+             quorum without it. Failing that, over a third of the servers must offer a state, and one of those must be at \
+             height {least} or above. Start those that are down. If too many say this, waiting will not help. Put back their \
              own newest `data` folders if those exist. Delete nothing: older copies on a third of the servers or more \
              cannot start the chain again"
         );

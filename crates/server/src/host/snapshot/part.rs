@@ -93,11 +93,11 @@ impl Part {
         path: PathBuf,
         seed: u64,
         sink: Sink,
+        mut limits: Limits,
     ) -> Result<(), Error> {
         let rows = Some(Rows { order: self.order.clone(), limit: None });
         let mut scan = Scan { versions: Versions::All, rows, ..Scan::new(self.table, self.condition.clone()) };
         let mut file = block_in_place(|| FrameFile::open(&path, seed)).map_err(cannot("open", &path))?;
-        let mut limits = Limits::default();
         let mut phone = Phone::new(&peers, limits);
         loop {
             let stored = block_in_place(|| file.read()).map_err(cannot("read", &path))?;
@@ -147,6 +147,11 @@ impl Part {
             return Ok(Piece { rows, end: found.end });
         }
     }
+}
+
+/// The rows as of a named height are the same under a header of any age. Peers that have restarted give no stamps.
+pub fn of_any_age() -> Limits {
+    Limits { undated: true, ..Limits::default() }
 }
 
 /// A new phone asks further peers as soon as the first is late, and takes the first reply. An empty piece is quick to

@@ -16,7 +16,7 @@ use tokio::{
 };
 use troth_client::{Phone, Servers};
 use troth_database::{Genesis, GenesisError};
-use troth_model::{Catalogue, Founding, Header, Moment, wire};
+use troth_model::{Catalogue, Founding, Header, Height, Moment, wire};
 use troth_trie::DiskStore;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -33,6 +33,8 @@ const PARTS_AT_ONCE: u64 = 8;
 /// A part holds about a quarter of this while it verifies a piece.
 const MEMORY_PER_PART_BYTES: u64 = 96 << 20;
 const REPORT_EVERY: Duration = Duration::from_secs(2);
+/// How long a validator waits for a new block before it takes the chain to be standing still.
+const NEW_BLOCK_WAIT: Duration = Duration::from_secs(20);
 const FILE_NAME: &str = "plan";
 
 /// It is decided once, so that an interruption loses nothing.
@@ -47,8 +49,8 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// With a `founding` to check it by, the plan is for a height at which a validator can begin.
-    pub async fn make(peers: &Servers, founding: Option<&Founding>) -> Result<Self, Error> {
+    /// With a `founding` to check it by, the plan is for a height at which a validator can begin, and not below `least`.
+    pub async fn make(peers: &Servers, founding: Option<&Founding>, least: Height) -> Result<Self, Error> {
         // A block dated after this moment is later than any that this server's log has delivered. The peers
         // say what time it is, since this machine's clock may be wrong.
         let phone = Phone::new(peers, troth_client::Limits::default());
@@ -64,12 +66,29 @@ impl Plan {
             tokio::time::sleep(Duration::from_millis(100)).await;
         };
 
-        let Anchor { header, finalization } = match founding {
-            Some(founding) => anchor::find(peers, founding, newest.height).await?,
+        let anchor = match founding {
+            Some(founding) => anchor::find(peers, founding, newest.height.max(least)).await?,
             None => Anchor { header: newest, finalization: Vec::new() },
         };
+        Self::at(&phone, anchor).await
+    }
+
+    /// For a validator whose peers prove no new block, because the chain may be waiting for it. The state may be from before
+    /// blocks and votes that this server has lost. That is safe, since it votes by its [`crate::VoteRecord`], not by its state.
+    pub async fn make_without_new_block(
+        peers: &Servers,
+        founding: Option<&Founding>,
+        least: Height,
+    ) -> Result<Self, Error> {
+        let Some(founding) = founding else { return std::future::pending().await };
+        tokio::time::sleep(NEW_BLOCK_WAIT).await;
+        let anchor = anchor::find_highest(peers, founding, least).await;
+        Self::at(&Phone::new(peers, part::of_any_age()), anchor).await
+    }
+
+    async fn at(phone: &Phone, Anchor { header, finalization }: Anchor) -> Result<Self, Error> {
         let catalogue = phone.catalogue();
-        let (parts, rows) = Part::all(&phone, &catalogue, header.height).await?;
+        let (parts, rows) = Part::all(phone, &catalogue, header.height).await?;
         Ok(Self { header, finalization, catalogue: catalogue.bytes().into(), parts, rows })
     }
 
@@ -98,6 +117,7 @@ impl Plan {
         work: &Path,
         limits: &Limits,
         fetched: Arc<AtomicU64>,
+        asking: troth_client::Limits,
     ) -> Result<Genesis, Error> {
         tracing::info!(height = %self.header.height, rows = self.rows, parts = self.parts.len(), "fetching a snapshot from peers");
         let mut genesis = self.empty_state(work)?;
@@ -111,7 +131,7 @@ impl Plan {
             Ok(genesis)
         });
         let at_once = (limits.memory_bytes / MEMORY_PER_PART_BYTES).clamp(2, PARTS_AT_ONCE);
-        let both = async { tokio::try_join!(sorting, self.fetch_parts(peers, work, at_once as usize, sink)) };
+        let both = async { tokio::try_join!(sorting, self.fetch_parts(peers, work, at_once as usize, sink, asking)) };
         let report = async {
             loop {
                 tokio::time::sleep(REPORT_EVERY).await;
@@ -128,13 +148,21 @@ impl Plan {
         Ok(Genesis::new(Arc::new(DiskStore::open(&built)?), catalogue, work)?)
     }
 
-    async fn fetch_parts(&self, peers: &Servers, work: &Path, at_once: usize, sink: Sink) -> Result<(), Error> {
+    async fn fetch_parts(
+        &self,
+        peers: &Servers,
+        work: &Path,
+        at_once: usize,
+        sink: Sink,
+        asking: troth_client::Limits,
+    ) -> Result<(), Error> {
         let plan_checksum = xxh3_64(&wire::encode(self));
         let turns = Arc::new(Semaphore::new(at_once));
         let mut tasks = JoinSet::new();
         for (n, part) in (0..).zip(&self.parts) {
             let path = work.join(format!("part-{n}"));
-            let fetch = part.clone().fetch(peers.clone(), self.header.height, path, plan_checksum ^ n, sink.clone());
+            let fetch =
+                part.clone().fetch(peers.clone(), self.header.height, path, plan_checksum ^ n, sink.clone(), asking);
             let turn = turns.clone().acquire_owned();
             tasks.spawn(async {
                 let _turn = turn.await;

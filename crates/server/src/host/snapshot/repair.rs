@@ -123,7 +123,7 @@ impl RepairError {
 }
 
 /// If the wait is in vain, opening the store fails and says so.
-async fn wait_until_released(folder: &Path) {
+pub async fn wait_until_released(folder: &Path) {
     let is_locked = || File::open(folder).is_ok_and(|file| matches!(file.try_lock(), Err(TryLockError::WouldBlock)));
     let began = Instant::now();
     while is_locked() && began.elapsed() < RELEASE_WAIT {
@@ -142,7 +142,7 @@ impl Fetcher<'_> {
     /// The segment's own seal vouches for the rows, so a header of any age will do. A repair therefore also works while
     /// the chain stands still for want of this server.
     fn phone(&self, limits: Limits) -> Phone {
-        Phone::new(self.peers, Limits { max_age: Duration::MAX, ..limits })
+        Phone::new(self.peers, Limits { undated: true, ..limits })
     }
 
     /// Peers that are down are a reason to wait, since a state sync would need them too. Returns one peer's newest height.

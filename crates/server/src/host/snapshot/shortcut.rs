@@ -66,7 +66,7 @@ impl Lookout {
     }
 
     async fn plan(&self) -> Result<Option<Duration>, Error> {
-        let plan = Plan::make(&self.peers, Some(&self.founding)).await?;
+        let plan = Plan::make(&self.peers, Some(&self.founding), Height(0)).await?;
         let there = Position { height: plan.header.height, versions: plan.rows };
         let replay = self.service.far_behind().and_then(|here| needless_replay(here, there, self.gain));
         replay.map(|replay| plan.save(&self.dir.join(SHORTCUT)).map(|()| replay)).transpose()
@@ -101,7 +101,7 @@ async fn prepare(work: &Path, peers: &Servers, limits: &Limits, replay: Duration
     let plan = Plan::load(work).ok_or(Error::Failed("the plan of a snapshot is gone".into()))?;
     let fetched = Arc::<AtomicU64>::default();
     let rows = tokio::select! {
-        done = plan.download(peers, work, limits, fetched.clone()) => done?,
+        done = plan.download(peers, work, limits, fetched.clone(), troth_client::Limits::default()) => done?,
         // The chain may have stopped, and be waiting for this very server.
         () = stalled(&fetched) => return Err(Error::SlowSnapshot),
         // Liars can keep it going with tiny pieces.

@@ -1,0 +1,81 @@
+//! State syncs while the chain stands still, because it needs the very server that lacks a state.
+
+use crate::{
+    harness::{Site, payment, until},
+    mirrors::{status, url, wait_for_blocks},
+    rejoining::{DATA, from_server_0},
+};
+use serde_json::json;
+use std::{
+    fs,
+    io::{Read, Write},
+    net::TcpStream,
+};
+use troth_trie::DiskStore;
+
+/// Its log, with all its votes, is whole.
+fn assert_a_lost_state_is_fetched(restart_peers: bool) {
+    let mut site = Site::openhand(4);
+    site.sql(&payment(1, 1, 7, 500)).expect("committed");
+    site.kill([3]);
+    // A server saves at least every 32 blocks.
+    wait_for_blocks(&site, 40);
+    site.kill([0]);
+    fs::remove_dir_all(site.path(DATA).join("state")).unwrap();
+    if restart_peers {
+        site.kill(1..3);
+        (1..3).for_each(|server| site.serve(server));
+    }
+    site.serve_aloud(0);
+    until("server 0 has a state again", || site.read("said-0").contains("installed the snapshot"));
+    until("server 0 is ready", || status(&site, 0)["ready"] == true);
+    site.sql(&payment(2, 1, 7, 500)).expect("committed");
+    assert_eq!(from_server_0(&site, "SELECT id FROM entries"), json!([[1], [2]]));
+}
+
+#[test]
+fn with_one_of_four_dead_a_server_that_has_lost_its_state_fetches_another() {
+    assert_a_lost_state_is_fetched(false);
+}
+
+#[test]
+fn it_does_so_from_peers_that_have_restarted_too() {
+    assert_a_lost_state_is_fetched(true);
+}
+
+/// Server 0 has lost its log, and its state has a write that those of its two peers lack.
+#[test]
+fn a_state_is_not_replaced_by_an_older_one() {
+    let mut site = Site::openhand(4);
+    wait_for_blocks(&site, 40);
+    site.kill(2..4);
+    let state = |server| site.path(format!("net/server-{server}/data/state")).join(DiskStore::FILE_NAME);
+    let states = [0, 2, 3].map(state);
+    let old_states = [1, 2].map(|n| fs::read(&states[n]).unwrap());
+    (2..4).for_each(|server| site.serve(server));
+    site.sql(&payment(1, 1, 7, 500)).expect("committed");
+    wait_for_blocks(&site, 40);
+    site.kill(0..4);
+    states[1..].iter().zip(old_states).for_each(|(path, old)| fs::write(path, old).unwrap());
+    fs::remove_dir_all(site.path(DATA).join("log")).unwrap();
+    let before = fs::read(&states[0]).unwrap();
+
+    (2..4).for_each(|server| site.serve(server));
+    site.serve_aloud(0);
+    // It complains every 15 s, and takes old offers after 20.
+    until("server 0 has waited", || {
+        let said = site.read("said-0");
+        assert!(!said.contains("fetching a snapshot"), "{said}");
+        said.matches("needs a state from its peers").count() >= 2
+    });
+    assert!(fs::read(&states[0]).unwrap() == before);
+    // Only validators are offered those old states.
+    let mut stranger = TcpStream::connect(url(&site, 2).trim_start_matches("http://")).unwrap();
+    stranger.write_all(b"GET /v1/anchor HTTP/1.1\r\nhost: troth\r\n\r\n").unwrap();
+    let mut status_line = [0; 12];
+    stranger.read_exact(&mut status_line).unwrap();
+    assert_eq!(&status_line, b"HTTP/1.1 503");
+
+    site.serve(1);
+    assert_eq!(from_server_0(&site, "SELECT id FROM entries"), json!([[1]]));
+}

@@ -1,0 +1,40 @@
+# K5, R4: with f dead, a server that needed a state stopped the chain
+
+**How it showed.** One server of four was dead and another lost its state. It waited for ever for a new block, which needed its own vote (K5). A server that had been away for longer than
+trimmed logs last never even noticed that it needed a state, if the chain stood still (R4).
+
+**Cause.** A state sync began only at a block dated after its start, and took no header over 10 s old. The executor looked for missing blocks only when a new one became final.
+
+## The fix
+
+- After 20 s without a new block, a validator takes the highest anchor among the offers of f + 1 validators. It takes rows under headers of any age,
+  and does not ask for the time, which restarted peers cannot give (`Limits::undated` in the client).
+- Neither that nor an ordinary state sync goes below the validator's own saved state.
+- A server that is far behind looks once a second, and counts the time in which a quorum is in reach.
+
+It rests on two other fixes. A state that is older than the log is brought up from that log (K1), and restarted peers serve validators (S5).
+
+## Why it is safe
+
+1. **The state is a true one.** Its header is certified, its block has a finalization, and the rows must make its root. Only its age is in doubt.
+2. **An old state does not let a server vote twice.** Waiting for a new block used to put the snapshot after every lost vote, and a prototype without that wait forked the chain.
+   Now the [record of votes](2027-01-05-bug-K3-restored-servers-voted-twice.md) decides, whatever the state is: a server with no record waits for 2f + 1 peers that vote.
+3. **Nothing newer is erased.** A state that can be opened is replaced only by one of at least its height, and a sound log is kept. A damaged log is set aside, not deleted.
+4. **No client gets an old answer,** since answering still takes a certified header that is dated after the start.
+5. **Liars cannot choose the height,** since one of f + 1 offers is honest and the highest is taken.
+
+## Tests
+
+`troth: standstill` has the lost state, with and without a restart of the peers, and the refusal of an older state. The simulation has
+`replay::a_server_that_was_away_for_longer_than_the_logs_last` and `restores::an_empty_disk_that_takes_an_old_snapshot_joins_no_fork`.
+
+## What it cost
+
+A validator opens its old state once more before a state sync, to read its height.
+
+## What is left
+
+- A server that has lost its votes as well gets a state, but sits out rounds that cannot end without it. That is K4, and
+  `restores::twelve_servers_go_on_when_three_are_dead_and_a_fourth_has_lost_its_disk` is expected to fail.
+- A server whose log is lost or damaged waits if its own state is newer than all that are on offer. Its log says which height it needs.
+- A plan is never changed. If all the peers that had its height restart from lower ones while the chain stands still, it waits for them. Deleting `data/snapshot` makes it plan again.
