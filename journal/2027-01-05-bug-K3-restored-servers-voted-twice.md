@@ -24,7 +24,7 @@ The [older rules](rejoining.md) still apply besides, as a last defence against a
 
 1. **No vote is later than a genuine record.** The engine's voter is blocked until the record is synced, and that task also sends every certificate. A copy has another
    birth time or inode. Copying over existing files cannot change a name: it adds the old one, and any second entry causes doubt. An old folder that is put back is
-   genuine, but the rename shows in its change time, and the doubt is saved before anything hides that.
+   genuine, but the rename shows in its change time, and the doubt is saved before anything hides that. The folder that ran in its place has also left a note in the user's home.
 2. **A crash never looks like a restore.** The journal is synced before the record, and a rename is atomic. Nothing depends on a device number or on the wall clock's being right.
 3. **With a genuine record in view v,** the server never votes below v again. It votes in v only if its journal holds its last vote there.
    Damage cuts off the end of a view's file, so the journal then holds the earlier vote in v too.
@@ -36,7 +36,7 @@ The [older rules](rejoining.md) still apply besides, as a last defence against a
 6. **A server that takes itself for new** has heard every peer. A final block or a vote after view 2 would have left a certificate with an honest signer,
    unless all of those have lost their disks too. So it can repeat only a vote in view 1 or 2 that no honest peer holds, and nothing final is undone.
 
-**What is left** is a whole disk that is rolled back unannounced, and the two like cases in docs/restoring.md. No rule can notice that and also restart unattended after a power loss on all.
+**What is left** is a whole disk that is rolled back unannounced, and the like cases in docs/restoring.md. No rule can notice that and also restart unattended after a power loss on all.
 Twelve servers bear two of those beside three liars. The third forks the chain, and `simulation/restores` keeps that as an expected failure.
 
 ## Tests
@@ -44,6 +44,13 @@ Twelve servers bear two of those beside three liars. The third forks the chain, 
 `simulation/restores` stages the fork among 4 and 12 servers, with copied data, a copied or declared folder, an empty disk and a lost log, and has J3's case.
 `troth: restores` does it with real copies, and runs the commands. `host/voted/tests.rs` tries eleven ways to put an old folder back.
 `storms::with_noticed_restores` excuses no second vote.
+
+**Review.** An independent review found three faults. A folder that was moved aside, put back and then changed passed for the last one;
+the note in the user's home now gives it away. Servers that build their own first state, as in the reference run, had no record, and waited for every peer. The rename of a folder that is a container's
+mount point went unseen; that one has no test. A folder that is left behind while a copy runs elsewhere is still not noticed, and is an expected failure in `host/voted/tests.rs`.
+
+The review found the changed tests as strict as before. `when_every_server_goes_back` and the scenario `two-histories` need a false word to make their second history, and judge the client as they did.
+`with_its_gate_held_open_it_would` now demands more of an empty disk. The older storms draw the same faults from the same seeds.
 
 ## What it cost
 

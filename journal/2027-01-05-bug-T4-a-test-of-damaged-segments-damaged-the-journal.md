@@ -9,3 +9,4 @@ between those. A damaged journal takes a state sync at once, so the repair that 
 Its assertions are unchanged. The system did not change, so there is no cost.
 
 **Review.** The first fix damaged a stopped server, where the test had damaged a running one. An independent review found that less strict, and put the old order back.
+A second review compared that with the test at 663fb55, and found it as strict: the same queries meet the damage in a running server, under the same assertions.

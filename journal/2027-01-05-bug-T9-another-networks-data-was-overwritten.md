@@ -12,3 +12,5 @@ read first, and so is the plan of an unfinished state sync. A log names no netwo
 **Cost.** Two empty files. A mirror's folder can no longer be used for another network until its `data` is removed.
 
 **Wrong guess.** Comparing the header alone is not enough: with no log, the server fetches a state before it opens the old one.
+
+**Review.** An independent review took both checks out, and the test then failed, since the server went on to fetch a state. It tried no further mixtures.

@@ -60,6 +60,9 @@ impl Site {
     pub fn troth(&self, args: &[&str]) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_troth"));
         command.args(args).current_dir(&self.dir).env_clear();
+        if let ["serve" | "disk", ..] | ["cluster", "up", ..] = args {
+            command.env("XDG_STATE_HOME", self.path("operator"));
+        }
         command
     }
 

@@ -53,6 +53,15 @@ fn no_fork_after_a_whole_folder_is_restored() {
     stage_a_fork("tar cf old.tar net/server-3", restore, "suspected", "troth disk vouch");
 }
 
+/// The new file hides the rename.
+#[test]
+fn no_fork_after_a_folder_is_moved_aside_put_back_and_changed() {
+    let vouch = format!("XDG_STATE_HOME=$PWD/operator '{}' disk vouch net/server-3", env!("CARGO_BIN_EXE_troth"));
+    let move_aside = format!("mv net/server-3 old; cp -a old net/server-3; {vouch}");
+    let put_back = "rm -r net/server-3; mv old net/server-3; touch net/server-3/notes";
+    stage_a_fork(&move_aside, put_back, "suspected", "troth disk vouch");
+}
+
 #[test]
 fn a_declared_restore_lasts_until_the_server_has_voted_again() {
     let mut site = Site::openhand(4);
@@ -124,4 +133,21 @@ fn copies_of_new_folders_start_by_themselves_only_while_the_chain_has_not_begun(
     (1..4).for_each(|server| site.serve_aloud(server));
     until_advised(&site, 3, "suspected", "troth disk vouch");
     assert!((1..4).all(|server| status(&site, server)["height"].is_null()), "they have made a block");
+}
+
+/// These are the steps of `scripts/reference-run`.
+#[test]
+fn copied_folders_that_build_their_own_genesis_start_while_one_is_absent() {
+    let mut site = Site::new();
+    let servers = cluster::loopback(site.ports.first(), 4).unwrap();
+    let plan =
+        Plan { catalogue: troth_sql::Schema::new().finish(), members: 0, member_name: "charity".into(), servers };
+    troth_server::found(&site.path("founded"), plan, |_| Ok::<_, troth_server::Error>(())).unwrap();
+    shell(&site, "rm -r founded/server-*/data; cp -a founded net");
+    for server in 1..4 {
+        let folder = site.path(format!("net/server-{server}"));
+        troth_server::rebuild_genesis(&folder, &[], |_| Ok::<_, troth_server::Error>(())).unwrap();
+        site.serve(server);
+    }
+    (1..4).for_each(|server| until_ready(&site, server));
 }

@@ -113,7 +113,7 @@ pub fn found_with<E: From<Error>>(
 /// Builds a network's genesis state in the folder of one of its servers, which has no data. For generated rows that is
 /// quicker than copying the state to each machine.
 ///
-/// The server loses the record of its last vote. So this is only for a network that starts afresh.
+/// The server will take itself for one that has never voted. So this is only for a network that starts afresh.
 pub fn rebuild_genesis<E: From<Error>>(
     dir: &Path,
     members: &[PublicKey],
@@ -140,7 +140,8 @@ pub fn rebuild_genesis<E: From<Error>>(
         fs::rename(draft.path().join(folder::DATA), &data)?;
         File::open(dir)?.sync_all()
     };
-    Ok(publish().map_err(cannot("create", &data))?)
+    publish().map_err(cannot("create", &data))?;
+    Ok(voted::begin(dir)?)
 }
 
 fn settings(number: usize, peers: &[Address], https: &[Address]) -> Settings {

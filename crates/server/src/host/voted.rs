@@ -7,6 +7,11 @@
 //!
 //! The mark is outside `data`, so it stays true when that is replaced. Anything else in `voted` puts it in doubt: a
 //! copied mark, or the file `restored`. The server's next vote, or an operator who vouches, removes all of those.
+//!
+//! A folder that is moved aside and put back holds a genuine mark, which knows nothing of the copy that ran in its place.
+//! Two things give it away: the trace of its rename, and a [`Note`] that the copy left outside the folder.
+
+mod note;
 
 use std::{
     fs::{self, File, Metadata},
@@ -19,6 +24,7 @@ use std::{
 
 use super::folder::{Claim, Folder, VOTED, cannot};
 use crate::{Error, Step, VoteRecord};
+use note::Note;
 
 const RESTORED: &str = "restored";
 /// A mark in the making.
@@ -51,14 +57,19 @@ fn claim(dir: &Path) -> Result<Claim, Error> {
 
 /// Records that the server of a folder that has just been founded has never voted.
 pub fn begin(dir: &Path) -> Result<(), Error> {
-    Voted::read(dir).and_then(|mut voted| voted.write(Step::default(), false)).map_err(cannot("write in", dir))
+    let begin = |mut voted: Voted| {
+        // This mark succeeds none, so a founding need leave nothing outside its folder.
+        voted.note.take().inspect(Note::remove);
+        voted.write(Step::default(), false)
+    };
+    Voted::read(dir).and_then(begin).map_err(cannot("write in", dir))
 }
 
-/// Doubts the record if the server's folder, or one above it, has been renamed since the last vote. It may have been
-/// moved aside while another ran in its place. Any change to the folder's entries hides that, so this must come first.
+/// Doubts the record if the server's folder, or one above it, has been renamed since the last vote, or if another has
+/// voted in its place. Any change to the folder's entries hides a rename, so this must come first.
 pub fn notice_move(dir: &Path) -> Result<(), Error> {
     let notice = |voted: Voted| match voted.genuine() {
-        Some((path, mark)) if last_move(&voted.path)? > mark.last_move && is_still_moved(&voted.path, mark)? => {
+        Some((path, mark)) if voted.is_succeeded(mark) || is_moved(&voted.path, mark)? => {
             // A folder that had never run is no more in doubt than a copy of it.
             if mark.vote == Step::default() { remove(path).and_then(|()| sync(&voted.path)) } else { voted.doubt() }
         }
@@ -68,7 +79,10 @@ pub fn notice_move(dir: &Path) -> Result<(), Error> {
 }
 
 /// A folder's two times are not read at once, so a busy one can seem moved for a moment.
-fn is_still_moved(voted: &Path, mark: Mark) -> io::Result<bool> {
+fn is_moved(voted: &Path, mark: Mark) -> io::Result<bool> {
+    if last_move(voted)? <= mark.last_move {
+        return Ok(false);
+    }
     thread::sleep(Duration::from_millis(100));
     Ok(last_move(voted)? > mark.last_move)
 }
@@ -76,6 +90,7 @@ fn is_still_moved(voted: &Path, mark: Mark) -> io::Result<bool> {
 pub struct Voted {
     path: PathBuf,
     entries: Vec<Entry>,
+    note: Option<Note>,
 }
 
 struct Entry {
@@ -129,7 +144,12 @@ impl Voted {
             let is_genuine = mark.is_some_and(|mark| identity(&entry.path()).is_ok_and(|is| is == mark.identity));
             entries.push(Entry { path: entry.path(), mark, is_genuine });
         }
-        Ok(Self { path, entries })
+        Ok(Self { note: Note::of(&dir.canonicalize()?), path, entries })
+    }
+
+    /// An operator's word overrules the note, which may be another user's and so out of the operator's reach.
+    fn is_succeeded(&self, mark: Mark) -> bool {
+        !mark.is_vouched && self.note.as_ref().is_some_and(|note| note.names_other_than(mark.identity))
     }
 
     fn genuine(&self) -> Option<(&Path, Mark)> {
@@ -157,6 +177,10 @@ impl Voted {
             Some((path, mark)) => (path.into(), mark.identity),
             None => self.draft()?,
         };
+        let is_routine = self.entries.len() == 1 && self.genuine().is_some_and(|(_, mark)| !mark.is_vouched);
+        if let Some(note) = self.note.as_ref().filter(|_| !is_routine) {
+            note.write(identity);
+        }
         let mark = Mark { vote, is_vouched, last_move: last_move(&self.path)?, identity };
         let path = self.path.join(mark.name());
         fs::rename(&old, &path)?;
@@ -210,11 +234,13 @@ fn identity(mark: &Path) -> io::Result<(u64, u64)> {
 }
 
 /// When `voted` or a folder above it was last renamed, or 0. A rename sets a folder's change time and leaves its
-/// modification time, where a change to its entries sets both. A change of its owner or mode looks like a rename.
+/// modification time, where a change to its entries sets both. A change of its owner, mode or times looks like a rename.
 fn last_move(voted: &Path) -> io::Result<u64> {
     let folders = voted.ancestors().map(fs::metadata).collect::<io::Result<Vec<_>>>()?;
-    // A mount point cannot be renamed, and the folders above one may be made anew at each boot.
-    let movable = folders.windows(2).take_while(|pair| pair[0].dev() == pair[1].dev()).map(|pair| &pair[0]);
+    // The folders above a mount point may be made anew at each boot. The server's own folder counts even if it is one,
+    // since a container's host can rename it.
+    let below_mount = folders.windows(2).take_while(|pair| pair[0].dev() == pair[1].dev()).count();
+    let movable = folders.iter().take(below_mount.max(2));
     let moved = movable.filter(|it| (it.ctime(), it.ctime_nsec()) != (it.mtime(), it.mtime_nsec()));
     Ok(moved.map(change_time).max().unwrap_or(0))
 }

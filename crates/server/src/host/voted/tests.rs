@@ -56,16 +56,45 @@ fn no_copy_of_an_older_folder_passes_for_the_last_one() {
     }
 }
 
-/// A known issue. A new entry in a folder overwrites the only trace of its rename.
+/// A new entry in a folder overwrites the only trace of its rename.
+#[test]
+fn nor_does_one_that_is_put_back_and_then_changed() {
+    let stories = [
+        ("mv net/server old; cp -a old net/server", "rm -r net/server; mv old net/server; touch net/server/notes"),
+        ("mv net old; cp -a old net", "rm -r net; mv old net; touch net/notes"),
+        ("mv net/server old; mkdir net/server", "rm -r net/server; mv old net/server; touch net/server/notes"),
+    ];
+    for (move_aside, put_back) in stories {
+        let root = founded();
+        start(&root, &[1, 2]);
+        shell(&root, move_aside);
+        start(&root, &[3]);
+        shell(&root, put_back);
+        assert_eq!(start(&root, &[9]), VoteRecord::Doubtful, "the old folder passes for the last one: {put_back}");
+        assert_eq!(start(&root, &[]), VoteRecord::Last(vote(9)), "{put_back}");
+    }
+}
+
+/// A known issue. The copy leaves its note for the path at which it ran, on the machine on which it ran.
 #[test]
 #[should_panic(expected = "the old folder passes for the last one")]
-fn nor_does_one_that_is_put_back_and_then_changed() {
+fn nor_does_one_that_was_left_behind_while_a_copy_ran_elsewhere() {
+    let (root, elsewhere) = (founded(), TempDir::new().unwrap());
+    start(&root, &[1, 2]);
+    shell(&elsewhere, &format!("cp -a '{}/net' net", root.path().display()));
+    start(&elsewhere, &[3]);
+    assert_eq!(start(&root, &[]), VoteRecord::Doubtful, "the old folder passes for the last one");
+}
+
+/// The operator is another user here, and leaves the server's note as it was.
+#[test]
+fn a_word_overrules_a_note_for_good() {
     let root = founded();
     start(&root, &[1, 2]);
-    shell(&root, "mv net/server old; cp -a old net/server");
-    start(&root, &[3]);
-    shell(&root, "rm -r net/server; mv old net/server; touch net/server/notes");
-    assert_eq!(start(&root, &[]), VoteRecord::Doubtful, "the old folder passes for the last one");
+    let mut voted = Voted::read(&root.path().join("net/server")).unwrap();
+    voted.note.take().unwrap().write((0, 0));
+    voted.write(vote(2), true).unwrap();
+    assert_eq!([start(&root, &[]), start(&root, &[])], [VoteRecord::Last(vote(2)); 2]);
 }
 
 #[test]
