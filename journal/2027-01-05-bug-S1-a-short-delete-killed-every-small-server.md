@@ -22,3 +22,8 @@ Under real caps, the four servers now commit both statements and peak at 196 MB.
 
 **The cost.** A block that outgrows the share waits for the disk, and no charge counts that. Transactions after a block's first 512 KiB are decoded on one thread, and not read ahead.
 In a block that changes over 8 MiB of rows, later transactions pay slightly more. Each segment takes 16 more bytes of memory.
+
+**Review.** An independent review looked for ways in which servers of different sizes could execute a block differently, and found none. The two limits that alter execution, 8 MiB of waiting rows
+and 512 KiB decoded ahead, are constants. The memory decides only where an image is kept, and the cores only how many threads hash. `memory_peaks: servers_of_different_sizes_execute_a_heavy_block_alike`
+crosses both limits on one, two and eight threads. It failed when the first limit was made to follow the memory. A new test in `crashes` cuts the power while blocks write images beside a running save, and found no damage.
+The existing tests that the fix changed are as strict as before. The review did find memory that nothing counted: see [J5](2027-01-05-bug-J5-the-worst-case-does-not-fit-a-small-server.md).

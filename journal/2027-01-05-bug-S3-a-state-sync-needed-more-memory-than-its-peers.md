@@ -10,3 +10,5 @@ The prototype had a limit for each trie, which a schema with very many indexes c
 **The test.** `memory_peaks: a_state_sync_needs_no_more_memory_than_the_servers_that_hold_the_state`. Under a real cap, the fourth server now installs the snapshot.
 
 **The cost.** Each such segment takes 4 KiB of the file.
+
+**Review.** An independent review read the fix, and found no fault. Parking changes where a tail is kept and not its seal, so the root of a load does not depend on the memory. It did not repeat the run under a cap.

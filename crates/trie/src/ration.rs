@@ -37,6 +37,11 @@ impl Ration {
         if self.pages < 64 { 1 << 20 } else { self.pages.saturating_mul(16 << 10) }
     }
 
+    /// Counts copies that the reader makes against this thread's ration, if it has one.
+    pub fn hold(bytes: usize) -> Result<(), StoreError> {
+        hold(bytes)
+    }
+
     pub fn run<T>(self, work: impl FnOnce() -> T) -> (T, Spent) {
         ACCOUNT.set(Some((self, Spent::default())));
         let done = work();

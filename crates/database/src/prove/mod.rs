@@ -8,13 +8,16 @@ mod search;
 use crate::State;
 use piece::{Gathered, Piece};
 use troth_model::{
-    Condition, Demand, Header, Height, Moment, PAGE_ENDS_BYTES_MAX, Query, Reply, Request, Scan, Timestamp,
+    Condition, Demand, Header, Height, Moment, PAGE_ENDS_BYTES_MAX, Query, Reply, Request, Scan, Timestamp, Value,
     proof::NODES_MAX,
     row,
     system::headers,
     wire::{self, Reader},
 };
-use troth_trie::StoreError;
+use troth_trie::{Ration, StoreError};
+
+/// Each link copies a column of an earlier piece. A piece that more links draw on is made smaller in proportion.
+const COPIES_MAX: usize = 4;
 
 /// How much a server means to spend on one reply. A scan that needs more is answered in pieces.
 #[derive(Clone, Copy, Debug)]
@@ -94,10 +97,18 @@ impl State {
 
         let mut gathered = Vec::<Gathered>::new();
         for (n, scan) in scans.iter().enumerate() {
-            let linked = scan.linked(|source| gathered.get(source).map_or(&[], Vec::as_slice));
+            let rows_of = |source: usize| gathered.get(source).map_or(&[][..], Vec::as_slice);
+            let copied = scan.links.iter().flat_map(|link| {
+                rows_of(link.source.into()).iter().filter_map(|row| row.get(link.source_column.index()))
+            });
+            Ration::hold(copied.map(|value| size_of::<Value>() + value.cell().bytes().map_or(0, <[u8]>::len)).sum())?;
+            let linked = scan.linked(rows_of);
             let demand = Demand::new(scan, linked, (as_of < self.height()).then_some(as_of));
-            let gathers =
-                scans[n + 1..].iter().flat_map(|later| &later.links).any(|link| usize::from(link.source) == n);
+            let links_from_here =
+                |later: &Scan| later.links.iter().filter(|link| usize::from(link.source) == n).count();
+            let copies = scans[n + 1..].iter().map(links_from_here).max().unwrap_or(0);
+            let gathers = copies > 0;
+            let budget = Budget { bytes: budget.bytes * COPIES_MAX / copies.max(COPIES_MAX), ..budget };
             gathered.push(Piece { state: self, demand, gathers, nodes_max }.prove(budget, utmost, out)?);
         }
         Ok(())

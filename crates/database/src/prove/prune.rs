@@ -9,11 +9,11 @@ use super::{
     piece::{Gathered, Stop, Trie},
 };
 use troth_model::{
-    Demand, Match, Need, Place, Summary,
+    Demand, Match, Need, Place, Summary, Value,
     proof::{self, ProofWriter},
     row,
 };
-use troth_trie::{Node, Opened};
+use troth_trie::{Node, Opened, Ration};
 
 pub struct Pruning<'a> {
     pub trie: &'a Trie<'a>,
@@ -113,6 +113,7 @@ impl<'a> Pruning<'a> {
         let Some(gathered) = &mut self.gathered else { return Ok(()) };
         let mut row = row::decode(&self.trie.walk.shape().table, bytes)?;
         self.demand.view_row(&mut row);
+        Ration::hold(bytes.len() + row.len() * size_of::<Value>())?;
         match (self.demand.place(&row), self.demand.scan.only_totals()) {
             (Place::Shown, _) => gathered.push(row::values(&row)),
             (Place::Counted, Some(totals)) => gathered.push(totals.key_as_row(&totals.key_of(&row))),

@@ -2,12 +2,12 @@
 
 use crate::{
     for_each_seed,
-    model::Writer,
-    world::{State, World},
+    model::{self, Writer},
+    world::{State, TIGHT, World},
 };
 use rand::{RngExt, seq::IndexedRandom};
-use std::sync::Arc;
-use troth_trie::{Draft, Fault, MemoryBudget, StoreError};
+use std::{mem, sync::Arc, thread};
+use troth_trie::{Draft, Fault, Journal, MemoryBudget, MemoryStore, Storage, StoreError};
 
 /// It has room for the crown of a hundred rows, but not for their image.
 const WRITES_EARLY: MemoryBudget = MemoryBudget { cache_bytes: 0, server_bytes: 30_000 };
@@ -84,6 +84,38 @@ fn images_that_are_written_early_and_replaced_before_a_save_do_not_fill_the_disk
     let mut world = World::new(WRITES_EARLY);
     (0..200).for_each(|block| rewrite(&mut world, block));
     assert!((4 * 4096..16 * 4096).contains(&world.store.size_bytes()), "{}", world.store.size_bytes());
+}
+
+/// Blocks write images and park tails while another thread saves an earlier block, and the power fails during both.
+#[test]
+fn blocks_that_write_their_own_images_never_damage_the_save_that_runs_beside_them() {
+    for_each_seed(16, |seed| {
+        let mut writer = Writer::new(seed);
+        let mut world = World::new(TIGHT);
+        for round in 0..12 {
+            // A copy in another store, since the state's own roots would keep its images from being overwritten.
+            let confirmed =
+                World::recover(world.store.after_power_loss(0).into(), TIGHT, &[&world.state]).unwrap().state;
+            world.random_block(&mut writer);
+            let (saving, shapes) = (world.state.clone(), model::shapes());
+            let unused = Journal::create(Storage::new(Arc::new(MemoryStore::default()), TIGHT), Vec::new()).unwrap();
+            let mut journal = mem::replace(&mut world.journal, unused);
+            let (store, mut cuts) = (world.store.clone(), Vec::new());
+            thread::scope(|scope| {
+                scope.spawn(|| journal.save(&shapes, &saving.roots, &saving.height.to_le_bytes()).unwrap());
+                scope.spawn(|| cuts.extend((0..3).map(|cut| store.after_power_loss(3 * round + cut))));
+                world.random_block(&mut writer);
+            });
+            world.journal = journal;
+            for cut in cuts {
+                assert_no_damage(&World::recover(cut.into(), TIGHT, &[&confirmed, &saving]).unwrap());
+            }
+            world.random_block(&mut writer);
+            assert_no_damage(&World::recover(store.after_power_loss(round).into(), TIGHT, &[&saving]).unwrap());
+            world.save().unwrap();
+        }
+        world.read_all(&world.state).unwrap();
+    });
 }
 
 fn try_every_pair_of_points(budget: MemoryBudget) {
