@@ -10,3 +10,7 @@ The prototype took any message to the peer for the answer, even a request of our
 **The test.** `links::reply_budget: a_burst_of_requests_is_not_let_in_all_at_once`. Under real caps, the same attack now leaves the servers at 227 MB or less, and writes go on.
 
 **The cost.** A peer reads the blocks of one replay one after another. On a slow disk the end of a burst may be dropped, and asked for again. We did not measure that.
+
+**Review.** An independent review saw the test fail without the fix, with 64 blocks being read. It also found, by reading, that an unanswered request lost its turn after a second.
+So while the block log was stalled, as by a slow disk, each faulty peer got one more request in every second, and the log then read them all at once. The library answers every request that it can decode,
+so a turn now lasts 30 s, and it ends at once if the peer has gone. `requests_do_not_pile_up_while_the_block_log_is_stalled` covers that.

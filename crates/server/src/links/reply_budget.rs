@@ -28,6 +28,8 @@ const BYTES_PER_SECOND: u64 = 8_000_000;
 const SAVED_MAX: Duration = Duration::from_secs(8);
 /// A peer that would have to wait longer is not served. It would soon time out and ask another server anyway.
 const DELAY_MAX: Duration = Duration::from_secs(1);
+/// The library answers every request that it can decode. While the block log is stalled, each turn that ends lets in one more.
+const TURN_MAX: Duration = Duration::from_secs(30);
 /// Requests and replies share a channel, and their format is private to the library. Any longer message is a reply.
 const REQUEST_BYTES_MAX: usize = 128;
 /// Any shorter one says that the peer lacks a block.
@@ -72,7 +74,7 @@ impl<C: Clock> Budgets<C> {
     async fn admit(&self, peer: &PeerKey, turn: Arc<Semaphore>) -> Option<()> {
         // A request that the library leaves unanswered must not shut the peer out for good.
         let now = self.clock.current();
-        self.serving.lock().retain(|_, (since, _)| now < *since + DELAY_MAX);
+        self.serving.lock().retain(|_, (since, _)| now < *since + TURN_MAX);
         let turn = tokio::select! {
             biased;
             turn = turn.acquire_owned() => turn.ok()?,
@@ -104,12 +106,13 @@ impl<S: LimitedSender<PublicKey = PeerKey>, C: Clock> LimitedSender for ReplySen
 
     fn check(&mut self, recipients: Recipients<PeerKey>) -> Result<Self::Checked<'_>, SystemTime> {
         let peer = if let Recipients::One(peer) = &recipients { Some(peer.clone()) } else { None };
-        // A reply that is over the channel's quota is never sent, and must not hold up the peer's other requests.
-        let end_turn = |_: &SystemTime| peer.iter().for_each(|peer| self.budgets.end_turn(peer));
-        Ok(ReplySender {
-            network: self.network.check(recipients).inspect_err(end_turn)?,
-            budgets: self.budgets.clone(),
-        })
+        let checked = self.network.check(recipients);
+        // A reply that is over the channel's quota, or whose peer has gone, must not hold up that peer's other requests.
+        if let Some(peer) = peer.filter(|peer| !checked.as_ref().is_ok_and(|sender| sender.recipients().contains(peer)))
+        {
+            self.budgets.end_turn(&peer);
+        }
+        Ok(ReplySender { network: checked?, budgets: self.budgets.clone() })
     }
 }
 
