@@ -1,23 +1,28 @@
-# J5: the worst block and faulty validators' queues do not fit a small server
+# J5: the worst block and faulty validators' queues did not fit a small server
 
-This is only partly fixed. The figures for the worst case are computed.
+**The fault.** Each faulty validator could make a peer hold 187 MB, whatever its memory. The worst block took gigabytes. The division of memory counted neither, and a server started with 512 MB.
+The figures for the worst case are computed.
 
-**The fault.** Each faulty validator could make a peer hold 187 MB, whatever its memory. The worst block took gigabytes. The division of memory counted neither.
+**The limits that came first.** The queues shrink to 75 MB for each peer. The fix of S1 brought the worst block down to about 210 MB. That was still 437 MB among twelve validators.
 
-**What changed.** The queues now come from the division, and shrink to 75 MB for each peer. Each must still have room for a block. The fix of S1 brought the worst block down to about 210 MB.
-[docs/storage.md](../docs/storage.md#memory) has both sums.
+**What that sum had missed.** An independent review found four more things. The nodes that two uncertified blocks have replaced stay in memory. So do each validator's last two proposals, and the old block that is being read for a peer.
+And a server that replays was handed 64 blocks at once, of up to 4 MiB each. It now keeps 8 MiB of those, and reads the others from the block log again in their turn.
 
-**What a long run showed.** With S1 and S2 fixed, a server of 512 MB with 12M rows was offered 5,000 rows a second, beside four costly queries a minute. It was killed after 11 minutes.
-We first blamed waste on tails, but most of it was memory that the allocator kept for reuse. When that was given back at once, a like run stayed under 310 MB for ten minutes.
-A server under 1,200 MB now always does so. Any server that really runs short does so too, and parks tails at each save. These runs were on an overloaded machine, and took fewer rows than they were offered.
+**The fix.** A server [reserves](../docs/storage.md#the-reserve) all of this first, and divides only the rest. It refuses to start unless 512 MB are left to divide.
+So it needs 992 MB among four validators, and 1,232 MB among twelve.
 
-**What is left.** With three faulty validators that is 437 MB, and it has no share of its own. It fits in the sixth that is kept spare only from 2,700 MB upwards, and then leaves nothing for the allocator.
-If it had a share, and the others were as small as they are at 512 MB, the least server would have about 1,600 MB among twelve validators, and 1,050 MB alone.
+**What we tried for a smaller figure.** If the tries kept their third of the whole memory, the least would be about 2,300 MB. Taking the reserve off first halves that.
+The queues for gossip need no room for a block, but shortening them would save only 38 MB. Smaller transactions, or a charge for new nodes of the crown, would save more, but would change which transactions are legal.
 
-We did not make servers refuse to start below that. It would rule out the benchmark's 65 bytes a row below 25M rows, and leave a server of 2,925 MB half of its cache and connections.
-Smaller transactions, or a charge for new nodes of the crown, would lower the figure.
+**What is not in the reserve.** A replay also keeps the ids of the transactions in those 64 blocks, which can take about 60 MB. They must fit in the sixth that is kept spare.
+The servers of one local cluster each take the least memory for their own, even if the machine has less than their sum, so that twelve can be tried on a laptop.
 
-**The tests.** `host::memory: the_worst_block_and_three_faulty_validators_fit_in_the_least_server` is expected to fail. The same sum passes for 2,700 MB and more.
-`saves_park_tails_only_while_the_process_really_holds_too_much` covers the parking. No test covers the allocator's setting.
+**What an early long run showed.** With S1 and S2 fixed, a server of 512 MB with 12M rows was offered 5,000 rows a second, beside four costly queries a minute. It was killed after 11 minutes.
+We first blamed waste on tails, but most of it was memory that the allocator kept for reuse. A server with under 1,200 MB to divide now gives that back at once. Any server that really runs short does so too, and parks tails at each save.
 
-**The cost.** A smaller queue drops a burst of large blocks sooner, and the peer then asks again. Giving memory back at once costs CPU time; [an earlier run](2027-01-05-memory-is-divided-in-one-place.md) fell behind with it.
+**The tests.** `host::memory: the_worst_block_and_three_faulty_validators_fit_in_the_least_server` was expected to fail, and now passes with a larger sum that leaves the spare sixth alone. Another test checks that sum for networks of 1 to 100 validators.
+`ordering: a_replay_does_not_hold_all_the_blocks_that_the_log_delivers_at_once` held 64 blocks without its limit. `saves_park_tails_only_while_the_process_really_holds_too_much` covers the parking. No test covers the allocator's setting.
+
+**The cost.** The least memory is more than twice what it was, which rules out the benchmark's 65 bytes a row below 19M rows. Every share of a server of 2,925 MB is smaller:
+the tries have 735 MB where they had 975, the cache 191 where it had 283, and it holds 13,800 idle connections where it held 20,000. It parks tails sooner, and the next write to each costs a read. We did not measure what that does to the reference run.
+A smaller queue drops a burst of large blocks sooner, and the peer then asks again. Giving memory back at once costs CPU time; [an earlier run](2027-01-05-memory-is-divided-in-one-place.md) fell behind with it.

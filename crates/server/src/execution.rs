@@ -10,7 +10,6 @@ pub use priority::Priority;
 pub use replica::{Outcome, Replica};
 pub use saver::{Savable, Saving, saver};
 
-use commonware_consensus::marshal::Update;
 use commonware_utils::{Acknowledgement, acknowledgement::Exact};
 use std::time::{Duration, SystemTime};
 use tokio::sync::mpsc;
@@ -22,7 +21,7 @@ use crate::{
     certification::Uncertified,
     clock_check::ClockCheck,
     consensus::{Block, Log, Witness},
-    ordering::Orderer,
+    ordering::{Delivery, Orderer},
     pending::Pending,
     runtime::elapsed,
 };
@@ -60,11 +59,7 @@ pub struct Executor {
 
 impl Executor {
     /// Blocks its thread while it executes.
-    pub async fn run(
-        mut self,
-        runtime: impl Runtime,
-        mut log: mpsc::UnboundedReceiver<Update<Block>>,
-    ) -> Result<(), Error> {
+    pub async fn run(mut self, runtime: impl Runtime, mut log: mpsc::UnboundedReceiver<Delivery>) -> Result<(), Error> {
         // If all servers have restarted, no other signature may open the window.
         self.hand_over(Vec::new()).await;
         self.replay_acknowledged(&runtime).await?;
@@ -81,12 +76,20 @@ impl Executor {
             };
             let Some(update) = update else { return Ok(()) };
             match update {
-                Update::Tip(_, height, _) => {
-                    self.final_height = self.final_height.max(Height(height.get()));
+                Delivery::Tip(height) => {
+                    self.final_height = self.final_height.max(height);
                     self.check_not_stuck(&runtime)?;
                 }
-                Update::Block(block, acknowledgement) => {
-                    self.apply(block.inner(), !log.is_empty(), &runtime).await?;
+                Delivery::Block { height, held, acknowledgement } => {
+                    let lost = || Error::Failed(format!("the block log no longer gives block {height}"));
+                    let block = match held {
+                        Some((block, _room)) => Some(block),
+                        None if height <= self.replica.header().height => None,
+                        None => Some(self.log.block(height).await.ok_or_else(lost)?),
+                    };
+                    if let Some(block) = block {
+                        self.apply(block.inner(), !log.is_empty(), &runtime).await?;
+                    }
                     self.saving.then_acknowledge(acknowledgement, &runtime).await;
                 }
             }

@@ -70,7 +70,7 @@ pub struct Limits {
     pub member_bytes_per_s: usize,
     /// What one member may keep up in the blocks that this server proposes. A one-row insert costs about 200.
     pub member_work: u64,
-    /// What this server may use of its machine. It is found out, not set.
+    /// What this server may use of its machine, less its reserve for the worst blocks and peers. It is found out, not set.
     #[serde(skip)]
     pub memory_bytes: u64,
     /// While the process really holds more than this, saves move tails to the disk. A simulation has no such limit.

@@ -19,9 +19,8 @@ pub enum StoreError {
     #[error("the store was made by another version of Troth, and this one cannot read {0}; run that version")]
     Unknown(String),
     #[error(
-        "this data needs a server with at least {} MB of memory, and this one has {} MB; raise its limit",
-        needed_bytes.div_ceil(1_000_000),
-        available_bytes / 1_000_000
+        "this data needs at least {} MB more memory than this server has; raise its limit",
+        needed_bytes.saturating_sub(*available_bytes).div_ceil(1_000_000).max(1)
     )]
     TooLittleMemory { needed_bytes: u64, available_bytes: u64 },
     /// This is no fault. Only work that was given a [`crate::Ration`] meets it.

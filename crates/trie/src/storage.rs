@@ -35,7 +35,7 @@ pub struct Storage {
 #[derive(Clone, Copy, Debug)]
 pub struct MemoryBudget {
     pub cache_bytes: u64,
-    /// All the memory of the server. The crowns, tails and patches are kept within a third of it.
+    /// The memory that the server divides into shares. The crowns, tails and patches are kept within a third of it.
     pub server_bytes: u64,
 }
 

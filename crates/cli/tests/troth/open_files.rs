@@ -1,17 +1,31 @@
-//! A server whose limit on open files is low.
+//! A server or a mirror whose limit on open files is low.
 
 use socket2::{Domain, Socket, Type};
 use std::{
     fs,
-    net::{Ipv4Addr, SocketAddr},
+    io::Write,
+    net::{Ipv4Addr, SocketAddr, TcpStream},
     process::Command,
+    sync::mpsc,
+    time::Instant,
+};
+use tokio::runtime::Runtime;
+use troth_model::Submission;
+
+use crate::{
+    harness::{Site, until},
+    mirrors::{status, url},
+    overload::{sign, submission},
+    relay::relay,
 };
 
-use crate::harness::Site;
-
 fn serve_with_files(site: &Site, files: u32) -> Command {
+    with_files(site, files, "serve net/server-0")
+}
+
+fn with_files(site: &Site, files: u32, args: &str) -> Command {
     let mut serve = Command::new("sh");
-    let script = format!("ulimit -n {files} && exec \"$0\" serve net/server-0");
+    let script = format!("ulimit -n {files} && exec \"$0\" {args}");
     serve.args(["-c", &script, env!("CARGO_BIN_EXE_troth")]).current_dir(site.path("")).env_clear();
     serve
 }
@@ -47,4 +61,54 @@ fn strangers_on_both_ports_leave_a_server_the_files_that_it_needs() {
         assert!(open < 500, "the server has {open} files open");
     }
     site.sql("INSERT INTO funds (id, charity) VALUES (21, 1)").expect("committed");
+}
+
+/// Each write that a mirror passes on takes a connection until its receipt comes, whether or not its client waits.
+#[test]
+fn one_members_writes_leave_a_mirror_its_files_and_room_for_other_members() {
+    troth_server::make_room_for_sockets().unwrap();
+    let mut site = Site::openhand(4);
+    let (voter, mirror, network) = (url(&site, 0), url(&site, 4), site.network());
+    let mut flood = sign(&site, &Runtime::new().unwrap(), 1)[0].transaction();
+    let flood = Vec::from_iter((0..600_u128).map(|n| {
+        flood.salt = n.to_le_bytes();
+        submission(&network, &flood.clone().sign(network.id, &site.key()))
+    }));
+
+    // The upstream never answers charity 1's writes, as if they stood in a long queue.
+    let (signer, (holds, held)) = (site.key().public().0, mpsc::channel());
+    let upstream = relay(move |request| {
+        if request.target.starts_with("/v1/submit") && request.body.windows(32).any(|bytes| bytes == signer) {
+            let (hold, released) = mpsc::channel::<()>();
+            holds.send(hold).ok()?;
+            released.recv().ok()?;
+        }
+        request.pass_to(&voter)
+    });
+    let listen = mirror.trim_start_matches("http://");
+    let args = format!("mirror net/mirror-4 --network net/network.json --listen {listen} --follow {upstream}");
+    site.spawn_aloud(4, with_files(&site, 512, &args));
+    until("the mirror has caught up", || status(&site, 4)["ready"] == true);
+    let files = format!("/proc/{}/fd", site.read("net/mirror-4/pid").trim());
+
+    for some in flood.chunks(20) {
+        let pending = || status(&site, 4)["pending"].as_u64().unwrap_or(0);
+        let (before, began) = (pending(), Instant::now());
+        let sockets = Vec::from_iter(some.iter().map(|one| send(listen, one)));
+        // Writes also leave, so this is only a pace.
+        until("the mirror has taken them", || pending() >= before + 20 || began.elapsed().as_secs() >= 1);
+        drop(sockets);
+        let open = fs::read_dir(&files).unwrap().count();
+        assert!(open < 450, "the mirror has {open} files open");
+    }
+    let options = ["--server", &mirror, "--key", "net/keys/charity-2.key"];
+    site.sql_with(&options, "INSERT INTO funds (id, charity) VALUES (20, 2)").expect("committed");
+    assert!(held.try_recv().is_ok(), "none of the flood was passed on");
+}
+
+fn send(address: &str, submission: &Submission) -> TcpStream {
+    let (mut socket, body) = (TcpStream::connect(address).unwrap(), submission.encode());
+    let head = format!("POST /v1/submit HTTP/1.1\r\nhost: troth\r\ncontent-length: {}\r\n\r\n", body.len());
+    socket.write_all(&[head.as_bytes(), &body].concat()).unwrap();
+    socket
 }

@@ -14,7 +14,7 @@ use troth_model::{Ending, Height, Network, Request, SecretKey, SignedTransaction
 const BACKLOG: usize = 300;
 
 /// So many of charity 1's, which outlive the test.
-fn sign(site: &Site, runtime: &Runtime, writes: usize) -> Vec<SignedTransaction> {
+pub fn sign(site: &Site, runtime: &Runtime, writes: usize) -> Vec<SignedTransaction> {
     let limits = Limits { life: Some(Duration::from_secs(600)), ..Limits::default() };
     let (phone, key) = (Phone::new(&Servers::new(&site.network()).unwrap(), limits), site.key());
     let sign = |_| runtime.block_on(phone.sign(&key, vec![Statement::Revoke { key: stranger().public() }])).unwrap();
@@ -25,7 +25,7 @@ fn stranger() -> SecretKey {
     SecretKey::from_seed([9; 32])
 }
 
-fn submission(network: &Network, transaction: &SignedTransaction) -> Submission {
+pub fn submission(network: &Network, transaction: &SignedTransaction) -> Submission {
     let request = Request::new(Height(0), network.founding.catalogue, transaction.query());
     Submission { transaction: transaction.bytes().into(), request }
 }

@@ -91,7 +91,7 @@ impl Alone {
         interrupt: &Interrupt,
     ) -> Result<Loaded, AloneError> {
         let began = Instant::now();
-        let limits = troth_server::fit_to_memory(Limits::default(), 1)?;
+        let limits = troth_server::fit_to_memory(Limits::default(), 1, 1)?;
         let fill = |genesis: &mut Genesis| {
             genesis.limit_memory(limits.memory_bytes);
             openhand::fill(genesis, ledger, openhand::version_at_peak, interrupt)
@@ -108,7 +108,7 @@ impl Alone {
 
     /// Opens what [`Self::load`] or an earlier run left in `folder`, with the limits that a server would choose here.
     pub fn open(ledger: Ledger, folder: &Path, cache_bytes: Option<u64>) -> Result<(Self, Started), AloneError> {
-        let mut limits = troth_server::fit_to_memory(Limits::default(), 1)?;
+        let mut limits = troth_server::fit_to_memory(Limits::default(), 1, 1)?;
         limits.cache_bytes = cache_bytes.map_or(limits.cache_bytes, CacheBytes::Exactly);
         let began = Instant::now();
         let store = Arc::new(DiskStore::open(folder)?);

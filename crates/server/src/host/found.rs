@@ -199,7 +199,7 @@ fn build_state<E: From<Error>>(
     fs::create_dir_all(state).map_err(cannot("create", state))?;
     let store = Arc::new(DiskStore::open(state).map_err(Error::from)?);
     let mut genesis = Genesis::new(store, catalogue, scratch).map_err(Error::from)?;
-    genesis.limit_memory(super::fit_to_memory(Limits::default(), 1)?.memory_bytes);
+    genesis.limit_memory(super::fit_to_memory(Limits::default(), 1, 1)?.memory_bytes);
     for (member, &key) in (0..).zip(members) {
         genesis.add_key(member, key).map_err(Error::from)?;
     }

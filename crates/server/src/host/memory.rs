@@ -1,26 +1,33 @@
 //! The one place that divides a server's memory, so that all its limits together stay within what it may use.
+//! What the worst blocks and the validators can make it hold is reserved first, and the rest is divided into shares.
 //! `docs/storage.md` has the same division as a table.
 
 use std::{fs, thread};
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 use troth_database::{Database, MemoryBudget};
-use troth_model::Committee;
 use troth_trie::Ration;
 
 use super::http::{CHEAP_PAGES, COLD_THREADS};
 use crate::{CacheBytes, Error, Limits};
 
-/// A flood of scans and connections killed a server that had 384 MB, once its tries had filled their share.
-const MEMORY_BYTES_MIN: u64 = 512_000_000;
+/// The least that can be divided. With 384 MB, a flood of scans and connections killed a server whose tries were full.
+const DIVIDED_BYTES_MIN: u64 = 512_000_000;
+/// The worst block while it is executed, the crown nodes that the two blocks before it replaced, and the blocks that wait.
+const BLOCKS_RESERVE_BYTES: u64 = 360_000_000;
+/// Each validator's last two proposals.
+const VALIDATOR_RESERVE_BYTES: u64 = 5_000_000;
+/// A faulty validator's queues at their least, its larger proposals, and the old block that is being read for it.
+const FAULTY_RESERVE_BYTES: u64 = 100_000_000;
 /// A control group rounds its limit down to whole pages.
 const ROUNDING_BYTES: u64 = 64 << 10;
-/// The program, the engine's buffers, and the blocks that are being executed.
+/// The program, and the engine's buffers.
 const FIXED_BYTES: u64 = 64_000_000;
 /// Of the share for what is unsaved, so much is left for the block that is being executed.
 const BLOCK_UNSAVED_BYTES: u64 = 37_000_000;
 /// A server with less memory than this for each core uses fewer cores.
 const MEMORY_BYTES_PER_CORE_MIN: u64 = 200_000_000;
 const MEMORY_BYTES_PER_COLD_THREAD: u64 = 64_000_000;
+const WRITE_SOCKET_BYTES: u64 = 40_000;
 /// The queues of all faulty validators together may take one part in so many, if each still has room for a block.
 const FAULTY_PEERS_PARTS: u64 = 16;
 const PEER_QUEUE_BYTES_MIN: usize = 6 << 20;
@@ -29,7 +36,7 @@ const PEER_QUEUE_BYTES_MIN: usize = 6 << 20;
 const QUEUES_PER_PEER: u64 = 11;
 /// One part in so many is left for memory that the allocator has yet to give back, and for dirty pages.
 const SLACK_PARTS: u64 = 6;
-/// A server that really has less than this left, or less than its slack, moves tails to the disk.
+/// A server that really has less than this left beside its reserve, or less than its slack, moves tails to the disk.
 const HEADROOM_BYTES_MIN: u64 = 160_000_000;
 /// Each save then moves one part in so many, since each tail takes a read and a write. That share of the memory stays for
 /// the busiest tails.
@@ -39,12 +46,14 @@ const AMPLE_BYTES: u64 = 2 << 30;
 /// With less, its slack cannot hold the memory that the allocator keeps for reuse.
 const SCARCE_BYTES: u64 = 1_200_000_000;
 
-/// The limits of one of so many servers on this machine.
-pub fn fit_to_memory(limits: Limits, servers: usize) -> Result<Limits, Error> {
-    let memory_bytes = match Allowed::find() {
-        Some(allowed) => allowed.for_one_of(servers)?,
-        None => limits.memory_bytes,
+/// The limits of one of so many `servers` on this machine, in a network that has so many `validators`.
+pub fn fit_to_memory(limits: Limits, servers: usize, validators: usize) -> Result<Limits, Error> {
+    let reserve_bytes = reserve_bytes(validators);
+    let all_bytes = match Allowed::find() {
+        Some(allowed) => allowed.for_one_of(servers, DIVIDED_BYTES_MIN + reserve_bytes)?,
+        None => limits.memory_bytes + reserve_bytes,
     };
+    let memory_bytes = all_bytes - reserve_bytes;
     // Partly used huge pages waste about 200 MB. A system that refuses only wastes that.
     #[cfg(target_os = "linux")]
     if memory_bytes < AMPLE_BYTES {
@@ -53,8 +62,22 @@ pub fn fit_to_memory(limits: Limits, servers: usize) -> Result<Limits, Error> {
     if memory_bytes < SCARCE_BYTES {
         give_back_at_once();
     }
-    let process_bytes = Some(memory_bytes - HEADROOM_BYTES_MIN.max(memory_bytes / SLACK_PARTS));
-    Ok(Limits { process_bytes, ..divide(limits, memory_bytes, cores(memory_bytes, servers)) })
+    let process_bytes = Some(all_bytes - (reserve_bytes + HEADROOM_BYTES_MIN).max(all_bytes / SLACK_PARTS));
+    Ok(Limits { process_bytes, ..divide(limits, memory_bytes, cores(memory_bytes, servers), validators) })
+}
+
+/// These do not shrink with the server: every legal block must be executed, and each queue must have room for one.
+fn reserve_bytes(validators: usize) -> u64 {
+    BLOCKS_RESERVE_BYTES + validators_reserve_bytes(validators)
+}
+
+fn validators_reserve_bytes(validators: usize) -> u64 {
+    validators as u64 * VALIDATOR_RESERVE_BYTES + faulty(validators) * FAULTY_RESERVE_BYTES
+}
+
+/// Even in a network that tolerates none, one peer may be slow.
+fn faulty(validators: usize) -> u64 {
+    (validators.saturating_sub(1) / 3).max(1) as u64
 }
 
 /// Call it before each save. Tails grow through every size, so the allocator wastes more on them than any share expects.
@@ -81,13 +104,6 @@ fn anonymous_bytes() -> Option<u64> {
     kibibytes.trim().parse::<u64>().ok().map(|kibibytes| kibibytes << 10)
 }
 
-/// Lowers the limits on peers' queues for a validator, whose other limits have been fitted.
-pub fn fit_to_committee(limits: Limits, committee: &Committee) -> Limits {
-    let faulty = committee.faults().max(1) as u64;
-    let share = (limits.memory_bytes / FAULTY_PEERS_PARTS / faulty / QUEUES_PER_PEER) as usize;
-    Limits { peer_queue_bytes: limits.peer_queue_bytes.min(share.max(PEER_QUEUE_BYTES_MIN)), ..limits }
-}
-
 /// How many cores one of so many servers should use. An idle thread spins for a while before it sleeps, so servers that
 /// share a machine must not each take all its cores.
 pub fn cores(memory_bytes: u64, servers: usize) -> usize {
@@ -103,6 +119,11 @@ pub fn serving_threads(cores: usize) -> usize {
 /// How many threads may wait for the disk on behalf of queries.
 pub fn cold_threads_max(memory_bytes: u64) -> usize {
     (memory_bytes / MEMORY_BYTES_PER_COLD_THREAD).clamp(1, COLD_THREADS as u64) as usize
+}
+
+/// How many sockets a mirror may use to pass writes on. Their buffers take what a validator reserves for its peers.
+pub fn write_sockets_max(validators: usize) -> usize {
+    (validators_reserve_bytes(validators) / WRITE_SOCKET_BYTES) as usize
 }
 
 fn cores_max(memory_bytes: u64) -> usize {
@@ -122,11 +143,19 @@ fn proofs_bytes(memory_bytes: u64, cores: usize) -> u64 {
 }
 
 /// Lowers each limit to its share of `memory_bytes`. The tries and the proofs keep to their shares by themselves.
-fn divide(limits: Limits, memory_bytes: u64, cores: usize) -> Limits {
+fn divide(limits: Limits, memory_bytes: u64, cores: usize, validators: usize) -> Limits {
     let budget = budget(memory_bytes);
     let tries_bytes = budget.index_bytes() + budget.unsaved_bytes();
-    let rest =
-        memory_bytes - tries_bytes - memory_bytes / SLACK_PARTS - FIXED_BYTES - proofs_bytes(memory_bytes, cores);
+    let queues = faulty(validators) * QUEUES_PER_PEER;
+    let queue_share = (memory_bytes / FAULTY_PEERS_PARTS / queues) as usize;
+    let peer_queue_bytes = limits.peer_queue_bytes.min(queue_share.max(PEER_QUEUE_BYTES_MIN));
+    let unreserved_queues_bytes = queues * peer_queue_bytes.saturating_sub(PEER_QUEUE_BYTES_MIN) as u64;
+    let rest = memory_bytes
+        - tries_bytes
+        - memory_bytes / SLACK_PARTS
+        - FIXED_BYTES
+        - proofs_bytes(memory_bytes, cores)
+        - unreserved_queues_bytes;
     let percent = |share: u64| (rest / 100 * share) as usize;
     let cache_bytes = match limits.cache_bytes {
         CacheBytes::Auto => u64::MAX,
@@ -134,6 +163,7 @@ fn divide(limits: Limits, memory_bytes: u64, cores: usize) -> Limits {
     };
     Limits {
         memory_bytes,
+        peer_queue_bytes,
         cache_bytes: CacheBytes::Exactly(cache_bytes.min(percent(32) as u64)),
         // Execution waits for the disk only at twice this limit.
         unsaved_bytes: limits.unsaved_bytes.min((budget.unsaved_bytes() - BLOCK_UNSAVED_BYTES) as usize / 2),
@@ -170,14 +200,14 @@ impl Allowed {
         Some(Self { machine_bytes: system.total_memory(), group_bytes, is_group_shared })
     }
 
-    fn for_one_of(&self, servers: usize) -> Result<u64, Error> {
+    fn for_one_of(&self, servers: usize, least_bytes: u64) -> Result<u64, Error> {
         let available_bytes = self.machine_bytes.min(self.group_bytes);
-        if available_bytes < MEMORY_BYTES_MIN - ROUNDING_BYTES {
-            return Err(Error::TooLittleMemory { needed_bytes: MEMORY_BYTES_MIN, available_bytes });
+        if available_bytes < least_bytes - ROUNDING_BYTES {
+            return Err(Error::TooLittleMemory { needed_bytes: least_bytes, available_bytes });
         }
         let group_share = if self.is_group_shared { self.group_bytes / servers as u64 } else { self.group_bytes };
         // The servers of a local cluster are seldom all at their limits, so a small machine may run many.
-        Ok(group_share.min(self.machine_bytes / servers as u64).max(MEMORY_BYTES_MIN))
+        Ok(group_share.min(self.machine_bytes / servers as u64).max(least_bytes))
     }
 }
 
@@ -190,9 +220,9 @@ mod tests {
         shared_proof_bytes = 900000000000";
 
     /// All that the division counts, on as many cores as the server would use.
-    fn divided_bytes(memory: u64) -> u64 {
+    fn divided_bytes(memory: u64, validators: usize) -> u64 {
         let cores = cores_max(memory);
-        let limits = divide(toml::from_str(GREEDY).unwrap(), memory, cores);
+        let limits = divide(toml::from_str(GREEDY).unwrap(), memory, cores, validators);
         assert!(limits.pending_bytes >= limits.block_bytes, "{memory}");
         assert!(2 * limits.unsaved_bytes as u64 + BLOCK_UNSAVED_BYTES <= budget(memory).unsaved_bytes());
         let held = limits.connection_bytes
@@ -206,36 +236,55 @@ mod tests {
 
     #[test]
     fn the_limits_add_up_within_any_memory_whatever_the_settings_say() {
-        let small = (MEMORY_BYTES_MIN..8 << 30).step_by(4_000_000);
+        let small = (DIVIDED_BYTES_MIN..8 << 30).step_by(4_000_000);
         for memory in small.chain([2 << 30, 6_500_000_000, 64 << 30, 512 << 30]) {
-            let all = divided_bytes(memory);
+            let all = divided_bytes(memory, 12);
             assert!(all <= memory - memory / SLACK_PARTS, "{all} of {memory}");
         }
     }
 
-    /// Neither the worst block nor faulty validators have a share of their own, so they must fit in the slack.
-    fn assert_the_worst_case_fits(memory: u64) {
-        // One transaction is decoded for a check and one to be executed. The rows that wait, those that a transaction finds
-        // and makes, and the new nodes of the crowns take the rest. docs/storage.md has the sum.
+    /// The least memory that a server accepts.
+    fn least_bytes(validators: usize) -> u64 {
+        DIVIDED_BYTES_MIN + reserve_bytes(validators)
+    }
+
+    /// Every share is full, and the slack is left to the allocator. docs/storage.md explains each term.
+    fn assert_the_worst_case_fits(memory: u64, validators: usize) {
         const WORST_BLOCK_BYTES: u64 = 210_000_000;
-        let committee = Committee(vec![troth_model::PublicKey([0; 32]); 12]);
-        let queue_bytes = fit_to_committee(divide(Limits::default(), memory, 2), &committee).peer_queue_bytes as u64;
+        const REPLACED_NODES_BYTES: u64 = 70_000_000;
+        let (divided, block_bytes) = (memory - reserve_bytes(validators), crate::consensus::BODY_BYTES_MAX as u64);
+        let blocks_bytes = WORST_BLOCK_BYTES + 2 * REPLACED_NODES_BYTES + crate::ordering::QUEUED_BYTES_MAX as u64;
+        let limits = divide(Limits::default(), divided, 2, validators);
+        let (queue_bytes, proposals_bytes) = (limits.peer_queue_bytes as u64, 2 * limits.block_bytes as u64);
         // A state sync has at least 16 MiB, and the channels for small messages take about 2.
-        let peer_bytes = (QUEUES_PER_PEER - 2) * queue_bytes + (2 * queue_bytes).max(16 << 20) + (2 << 20);
-        let all = divided_bytes(memory) + WORST_BLOCK_BYTES + 3 * peer_bytes;
+        let queues_bytes = (QUEUES_PER_PEER - 2) * queue_bytes + (2 * queue_bytes).max(16 << 20) + (2 << 20);
+        // Two proposals and the parts of a third, and an old block as it is read, decoded and encoded.
+        let faulty_bytes = queues_bytes + 6 * block_bytes;
+        let (all, faulty) = (validators as u64, (validators as u64 - 1) / 3);
+        let peers_bytes = (all - faulty) * proposals_bytes + faulty * faulty_bytes;
+        let all = divided_bytes(divided, validators) + divided / SLACK_PARTS + blocks_bytes + peers_bytes;
         assert!(all <= memory, "the worst case takes more memory than there is: {all} of {memory}");
     }
 
     #[test]
     fn the_worst_block_and_three_faulty_validators_fit_in_a_server_of_2700_mb_or_more() {
-        [2_700_000_000, 2_925_000_000, 6_500_000_000, 512 << 30].into_iter().for_each(assert_the_worst_case_fits);
+        for memory in [2_700_000_000, 2_925_000_000, 6_500_000_000, 512 << 30] {
+            assert_the_worst_case_fits(memory, 12);
+        }
     }
 
-    /// Known issue J5.
     #[test]
-    #[should_panic(expected = "the worst case takes more memory than there is")]
     fn the_worst_block_and_three_faulty_validators_fit_in_the_least_server() {
-        assert_the_worst_case_fits(MEMORY_BYTES_MIN);
+        assert_the_worst_case_fits(least_bytes(12), 12);
+    }
+
+    #[test]
+    fn the_worst_case_fits_in_any_server_that_starts_whatever_the_size_of_its_network() {
+        for validators in [1, 2, 4, 7, 12, 13, 40, 100] {
+            for memory in (least_bytes(validators)..16 << 30).step_by(7_000_000) {
+                assert_the_worst_case_fits(memory, validators);
+            }
+        }
     }
 
     #[test]
@@ -270,7 +319,7 @@ mod tests {
     fn a_limit_is_never_raised() {
         let small =
             Limits { unsaved_bytes: 1, feed_bytes: 0, cache_bytes: CacheBytes::Exactly(5), ..Limits::default() };
-        assert_eq!(divide(small, 64 << 30, 4), Limits { memory_bytes: 64 << 30, ..small });
+        assert_eq!(divide(small, 64 << 30, 4, 12), Limits { memory_bytes: 64 << 30, ..small });
     }
 
     #[test]
@@ -278,13 +327,14 @@ mod tests {
         let megabytes = |machine: u64, group: u64, is_group_shared| {
             let allowed =
                 Allowed { machine_bytes: machine * 1_000_000, group_bytes: group * 1_000_000, is_group_shared };
-            allowed.for_one_of(4).map(|bytes| bytes / 1_000_000).map_err(|error| error.to_string())
+            allowed.for_one_of(4, least_bytes(4)).map(|bytes| bytes / 1_000_000).map_err(|error| error.to_string())
         };
         assert_eq!(megabytes(64_000, 2000, false), Ok(2000));
-        assert_eq!(megabytes(64_000, 2400, true), Ok(600));
+        assert_eq!(megabytes(64_000, 4800, true), Ok(1200));
         assert_eq!(megabytes(4000, 2000, false), Ok(1000));
-        assert_eq!(megabytes(64_000, 600, true), Ok(512));
-        let message = "a server needs at least 512 MB of memory, and this one has 100 MB; raise its limit";
-        assert_eq!(megabytes(64_000, 100, false), Err(message.into()));
+        assert_eq!(megabytes(64_000, 1200, true), Ok(992));
+        let message = "a server needs at least 992 MB of memory, and this one has 991 MB; raise its limit";
+        assert_eq!(megabytes(64_000, 991, false), Err(message.into()));
+        assert_eq!([1, 4, 12].map(|validators| least_bytes(validators) / 1_000_000), [977, 992, 1232]);
     }
 }

@@ -42,8 +42,8 @@ pub fn run(dir: &Path, stop: impl Future<Output = ()>) -> Result<(), Error> {
     });
     let mut folder = Folder::read(dir)?;
     let servers = servers_here(&folder.settings.peers);
-    folder.settings.limits = memory::fit_to_memory(folder.settings.limits, servers)?;
-    folder.settings.limits = memory::fit_to_committee(folder.settings.limits, &folder.network.founding.committee);
+    let validators = folder.network.founding.committee.0.len();
+    folder.settings.limits = memory::fit_to_memory(folder.settings.limits, servers, validators)?;
     keep_running(dir, folder.settings.limits.memory_bytes, servers, |phones, threads, trouble| {
         serve(dir, &folder, phones, threads, trouble, stop.as_mut())
     })

@@ -17,6 +17,16 @@ pub fn available() -> usize {
     (for_strangers() - u64::from(handshakes_max().get())) as usize
 }
 
+/// The same at a mirror, which has no port for peers, but passes writes on.
+pub fn available_at_mirror() -> usize {
+    for_strangers() as usize - for_writes()
+}
+
+/// How many sockets a mirror may use to pass writes on.
+pub fn for_writes() -> usize {
+    (for_strangers() / 3) as usize
+}
+
 /// How many connections to the port for peers may be in their handshake, before which anyone can hold them.
 pub fn handshakes_max() -> NonZeroU32 {
     NonZeroU32::new((for_strangers() / 3).min(HANDSHAKES_MAX) as u32).expect("there are some files")

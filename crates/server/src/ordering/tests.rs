@@ -191,3 +191,22 @@ fn a_suspended_leader_proposes_and_is_allowed_only_empty_blocks() {
     leader.orderer.0.suspensions.lock().observe(1, Timestamp(40_000), 0);
     assert_eq!(leader.lead(&[]), [two]);
 }
+
+#[test]
+fn a_replay_does_not_hold_all_the_blocks_that_the_log_delivers_at_once() {
+    let pending = Pending::new(1 << 26, usize::MAX);
+    let (mut orderer, mut queue) = Orderer::new(0, &Limits::default(), pending, Watermark::default(), Height(0));
+    let body = [0, 1, 2, 3].map(|n| large(SOON + n));
+    // The second burst finds the room that the first has given back.
+    for burst in [1..65, 65..129] {
+        for height in burst.clone().map(Height) {
+            let block = block(Head { height, ..Head::first(&founding()) }, &body);
+            let _ = orderer.report(Update::Block(block, Exact::handle().0));
+        }
+        let is_held = |expected| match queue.try_recv() {
+            Ok(Delivery::Block { height, held, .. }) if height == Height(expected) => held.is_some(),
+            _ => panic!("block {expected} was not delivered"),
+        };
+        assert_eq!(burst.map(is_held).filter(|&is_held| is_held).count(), 4);
+    }
+}

@@ -56,7 +56,7 @@ pub async fn serve(
     validators: Option<Validators>,
     limits: Limits,
 ) {
-    let sockets = sockets::available();
+    let sockets = if validators.is_some() { sockets::available() } else { sockets::available_at_mirror() };
     let table = Table::new(&limits, sockets, desks.len(), validators.as_ref().map_or(0, Validators::count));
     let sockets = Arc::new(Semaphore::new(sockets));
     let door = || Door {

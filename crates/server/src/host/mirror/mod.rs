@@ -67,7 +67,7 @@ impl Mirror {
         }
         Upstreams::new(&self.network)?; // Before anything is written.
         let (mut settings, mut stop) = (Settings::read(dir)?, pin!(stop));
-        settings.limits = memory::fit_to_memory(settings.limits, servers)?;
+        settings.limits = memory::fit_to_memory(settings.limits, servers, self.network.founding.committee.0.len())?;
         run::keep_running(dir, settings.limits.memory_bytes, servers, |phones, threads, trouble| {
             self.serve(dir, &settings, phones, threads, trouble, stop.as_mut())
         })
@@ -125,7 +125,8 @@ impl Mirror {
         }
         tracing::info!(height = %header.height, "started");
         phones.spawn(readings::relay(upstreams.clone(), wishes));
-        phones.spawn(writes::relay(upstreams.clone(), service.clone(), pending, news));
+        let sockets_max = memory::write_sockets_max(self.network.founding.committee.0.len());
+        phones.spawn(writes::relay(upstreams.clone(), service.clone(), pending, news, sockets_max));
 
         let (runs, pulled) = mpsc::channel(1);
         let chain = Chain::new(&self.network.founding)?;

@@ -4,19 +4,24 @@
 //! If the upstreams will not take a write, its phone is refused too, and not left waiting for a receipt.
 
 use std::{
+    collections::BTreeMap,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
     },
     time::Duration,
 };
-use tokio::sync::mpsc;
+use tokio::{
+    sync::{Semaphore, mpsc},
+    time::timeout,
+};
 use troth_client::{Fault, Limits, Outcome, Phone, Servers, Sighting};
 use troth_model::{SignedTransaction, TransactionId};
 
 use super::{Upstreams, upstreams::Choice};
 use crate::{
     Service,
+    host::sockets,
     pending::{Pending, TICK},
 };
 
@@ -28,7 +33,11 @@ pub async fn relay(
     service: Service,
     pending: Pending,
     mut news: mpsc::Receiver<SignedTransaction>,
+    sockets_max: usize,
 ) {
+    // A write may be sent to every upstream at once. One member may have half of the turns, so that it cannot shut others out.
+    let at_once = (sockets::for_writes().min(sockets_max) / upstreams.count()).max(2);
+    let (turns, mut turns_by_member) = (Arc::new(Semaphore::new(at_once)), BTreeMap::new());
     let limits = Limits { timeout: TRYING_TIME, ..Limits::default() };
     // A phone for each write, since replies to one phone overtake each other. They share a reading, and whom to ask first.
     let (clock, reliable) = (Arc::new(Phone::new(&upstreams.servers, limits)), Choice::new(upstreams.quickest.get()));
@@ -41,12 +50,22 @@ pub async fn relay(
             }
             Some(transaction) = news.recv() => transaction,
         };
-        let phone = Phone::new(&passing_on_refusals(&upstreams, service.clone(), transaction.id()), limits);
+        let member = pending.signer_of(transaction.id()).map(|signer| signer.member);
+        let own_turns = turns_by_member.entry(member).or_insert_with(|| Arc::new(Semaphore::new(at_once / 2))).clone();
+        let (upstreams, turns) = (upstreams.clone(), turns.clone());
         let (clock, reliable, service, pending) = (clock.clone(), reliable.clone(), service.clone(), pending.clone());
         tokio::spawn(async move {
+            let Ok(_turn) = timeout(TRYING_TIME, async { (own_turns.acquire().await, turns.acquire().await) }).await
+            else {
+                pending.remove([&transaction]);
+                return service.turn_away(transaction.id());
+            };
+            // Boxed, so that a write takes little memory while it waits for its turn.
+            let phone =
+                Box::new(Phone::new(&passing_on_refusals(&upstreams, service.clone(), transaction.id()), limits));
             phone.share_time(&clock);
             phone.prefer(reliable.get());
-            let outcome = phone.submit(&transaction).await;
+            let outcome = Box::pin(phone.submit(&transaction)).await;
             // First, so that a phone which sends it again is not taken to be waiting for this attempt.
             pending.remove([&transaction]);
             match outcome {
