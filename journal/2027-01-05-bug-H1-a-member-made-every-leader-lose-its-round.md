@@ -13,10 +13,19 @@ Both fail without the fix. On 12 real servers with those uplinks, the first writ
 
 **Cost.** After three dead leaders in a row, a member's bytes beyond 256 KiB wait for one more block.
 
-**Still open.** Each new block ends the count, so on links that are too slow for even one large transaction the member costs several rounds before every block, for as long as its transactions live.
-`relay::a_member_cannot_make_leaders_lose_their_rounds` shows that at 30 Mbit/s, and is expected to fail. Faulty leaders could also end the count with empty blocks (read only).
-Timeouts that grow (P8) would let such a block through, so the rest of this fix should be designed with them.
+**The second fix.** Each new block ends that count, so the member could still cost several rounds before every block. With timeouts that grow (P8) it could instead make every round slow.
+So a voter now notes whose transactions it had to ask for, when they were over 64 KiB and took over half a round's timeout to come (`relay/slow_asks.rs`). Once that has happened with f + 1 leaders,
+it gives that lane only 64 KiB in its own blocks, except in one trial round in n + 1. That lasts for 2f + 2 trials after the evidence. Faulty leaders alone can neither start nor prolong it.
+It costs an honest member on such links a wait of up to n rounds for each large transaction.
+
+`relay::a_member_whose_transactions_came_late_from_several_leaders_spoils_few_rounds` and `a_member_that_signs_differently_for_each_server_and_keeps_uploading_spoils_few_rounds` fail without it.
+At 30 Mbit/s the chain then makes 27 blocks in 10 s, where it made 11, and 40 with no attack.
+
+**Still open.** A member's gossip can fill slow links, since each server that it gives a transaction to sends it to all. At 30 Mbit/s, 2.5 MB stopped the simulated chain for 8 s, and rounds were
+lost for 6 s more until the voters knew the member. While a member uploaded 1 MB a second to each server at 100 Mbit/s, the chain made 17 blocks in 10 s, and 5 without the second fix.
+Real servers send votes ahead of gossip, which the simulation does not. `relay::a_member_cannot_make_leaders_lose_their_rounds` shows it, and is expected to fail.
+Gossip that announces a large transaction before it sends it has not been tried.
 
 **A wrong guess.** The prototype counted a member's two lanes together. A thief with a staff key could then have crowded out the revocation of that key.
 
-**Review.** An independent review read the fix, and found nothing beyond what is listed as open.
+**Review.** An independent review read the first fix, and found nothing beyond what is listed as open.

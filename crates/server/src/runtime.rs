@@ -7,9 +7,11 @@
 mod context;
 mod disk;
 mod log_failure;
+mod stretch;
 
 pub use context::{Context, Engine, Machine};
 pub use log_failure::{DiskError, LogFailure, panic_message};
+pub(crate) use stretch::Stretch;
 
 use commonware_runtime::{Clock, Metrics, Spawner, Storage, deterministic};
 use rand::CryptoRng;

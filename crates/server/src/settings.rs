@@ -11,7 +11,7 @@ use crate::consensus::BODY_BYTES_MAX;
 /// The last transaction may start just short of the limit, and each goes behind its length.
 const BLOCK_BYTES_MAX: usize = BODY_BYTES_MAX - SignedTransaction::BYTES_MAX - size_of::<u32>();
 
-/// How long things may take, in milliseconds.
+/// How long things may take, in milliseconds. The timeouts for a leader, a round, silence and a fetch grow while rounds are slow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Timing {

@@ -47,7 +47,7 @@ impl State {
         Ok(self.find(receipts::TABLE, &like)?.is_some())
     }
 
-    fn signer(&self, key: &PublicKey) -> Result<Option<Signer>, StoreError> {
+    pub fn signer(&self, key: &PublicKey) -> Result<Option<Signer>, StoreError> {
         let Some(bytes) = self.find(keys::TABLE, &[Cell::Null, Cell::Null, Cell::Bytes(&key.0)])? else {
             return Ok(None);
         };

@@ -20,21 +20,6 @@ fn sign(simulation: &Simulation, key: &SecretKey, salt: u128, statements: Vec<St
     Transaction { signer: key.public(), salt, expiry, reads: None, statements }.sign(simulation.network().id, key)
 }
 
-/// P8. All four servers are honest and idle.
-#[test]
-#[should_panic(expected = "syncs of 500ms have stopped the chain")]
-fn the_chain_moves_on_slow_disks() {
-    for sync_time in [20, 500].map(Duration::from_millis) {
-        Simulation::run_unstarted(80, 4, async |simulation| {
-            for server in 0..4 {
-                simulation.set_sync_time(server, sync_time);
-                simulation.start(server).await;
-            }
-            assert!(commits_within(200 * SECOND, simulation, 1).await, "syncs of {sync_time:?} have stopped the chain");
-        });
-    }
-}
-
 /// K6. The limits are the default ones, but each block here stands for 4,096, so 256 of them stand for twelve days.
 /// The log keeps every file open, and an index of every block in memory.
 #[test]

@@ -83,7 +83,7 @@ impl Log {
             priority_responses: false,
         };
         let missing = crate::links::limit_replies(runtime.child("reply_budget"), missing);
-        let backfill = resolver::p2p::init(runtime.child("backfill"), config, missing);
+        let backfill = resolver::p2p::init(runtime.child("backfill").stretched(seat.stretch.clone()), config, missing);
 
         Ok((Self(mailbox), marshal.start(follower, proposed, backfill)))
     }

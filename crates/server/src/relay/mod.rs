@@ -10,20 +10,27 @@ mod assembly;
 mod gathering;
 mod messages;
 mod shelf;
+mod slow_asks;
 mod turn;
 
 pub use assembly::{Assembly, Step};
 pub use gathering::Stock;
 pub use messages::{ASK_BYTES_MAX, NAMES_BYTES_MAX, whole_proposal};
 pub use shelf::Shelf;
+pub use slow_asks::SlowAsks;
 
 use commonware_p2p::{Message, Receiver, Recipients, Sender};
 use futures::{Stream, StreamExt, stream};
 use rand::RngExt;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 use tokio::sync::mpsc;
 
-use crate::{PeerKey, Runtime, consensus::Witness, ordering::Orderer, pending::Pending};
+use crate::{
+    PeerKey, Runtime, Service,
+    consensus::{Block, Witness},
+    ordering::Orderer,
+    pending::Pending,
+};
 use messages::Ask;
 use shelf::Own;
 use turn::Turn;
@@ -34,6 +41,8 @@ const RETRY: Duration = Duration::from_millis(5);
 
 pub struct Relay {
     pub assembly: Assembly,
+    pub slow_asks: SlowAsks,
+    pub service: Service,
     pub pending: Pending,
     pub orderer: Orderer,
     pub witness: Witness,
@@ -59,7 +68,7 @@ impl Relay {
             // A timer is not ready when it is first polled, so it would always lose to a flood of messages.
             if self.assembly.is_waiting() && runtime.current() >= next_retry {
                 let step = self.assembly.retry();
-                self.take(step, &mut asks.0);
+                self.take(step, &mut asks.0, runtime.current());
                 next_retry = runtime.current() + RETRY;
             }
             tokio::select! {
@@ -83,25 +92,37 @@ impl Relay {
                             None
                         }
                     };
-                    self.take(step, &mut asks.0);
+                    self.take(step, &mut asks.0, runtime.current());
                 }
                 () = runtime.sleep_until(next_retry), if self.assembly.is_waiting() => {}
             }
         }
     }
 
-    fn take(&self, step: Option<Step>, asks: &mut impl Sender<PublicKey = PeerKey>) {
+    fn take(&mut self, step: Option<Step>, asks: &mut impl Sender<PublicKey = PeerKey>, now: SystemTime) {
         match step {
             Some(Step::Ask(leader, ask)) => {
                 let lacking = ask.lacking.iter().filter(|&&is_lacking| is_lacking).count();
                 tracing::debug!(view = ask.view, lacking, of = ask.lacking.len(), "asked the leader");
-                asks.send(Recipients::One(leader), ask.encode(), true);
+                asks.send(Recipients::One(leader.clone()), ask.encode(), true);
+                self.slow_asks.note_ask(leader, ask, now);
             }
             // The engine casts its first vote for any block that it finds on the shelf.
             Some(Step::Deliver(leader, block)) if self.orderer.is_welcome(block.inner()) => {
+                self.throttle_if_late(&leader, block.inner(), now);
                 self.shelf.put(leader, block)
             }
             Some(Step::Deliver(..)) | None => {}
+        }
+    }
+
+    fn throttle_if_late(&mut self, leader: &PeerKey, block: &Block, now: SystemTime) {
+        let head = block.head();
+        if let Some(key) = self.slow_asks.late_key(leader, block, now)
+            && let Some(signer) = self.service.signer(&key)
+            && let Some(throttle) = self.slow_asks.blame(signer, head.leader, head.view)
+        {
+            self.orderer.throttle(signer, throttle, head.view);
         }
     }
 }

@@ -19,7 +19,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use super::{LogFailure, Processor, WallClock};
+use super::{LogFailure, Processor, Stretch, WallClock};
 use crate::{Step, VoteRecord};
 
 /// What a [`Context`] takes from the engine's real or deterministic runtime. Of its clock, only `sleep` is used.
@@ -55,11 +55,12 @@ pub struct Context<E, M> {
     machine: Arc<M>,
     log_failure: LogFailure,
     reads_log: bool,
+    stretch: Option<Stretch>,
 }
 
 impl<E: Engine, M: Machine> Context<E, M> {
     pub fn new(engine: E, machine: M, log_failure: LogFailure) -> Self {
-        Self { engine, machine: Arc::new(machine), log_failure, reads_log: false }
+        Self { engine, machine: Arc::new(machine), log_failure, reads_log: false, stretch: None }
     }
 
     pub(crate) fn log_failure(&self) -> &LogFailure {
@@ -69,6 +70,13 @@ impl<E: Engine, M: Machine> Context<E, M> {
     /// Runs the tasks of this context and of its children under [`LogFailure::catch_damage`].
     pub(crate) fn reading_log(self) -> Self {
         Self { reads_log: true, ..self }
+    }
+
+    /// Gives this context and its children a clock that runs as slowly as `stretch` says.
+    ///
+    /// A sleep keeps the length that it began with. The engine's loops work theirs out again after every event.
+    pub(crate) fn stretched(self, stretch: Stretch) -> Self {
+        Self { stretch: Some(stretch), ..self }
     }
 
     pub(crate) fn vote_record(&self) -> VoteRecord {
@@ -88,15 +96,16 @@ impl<E: Engine, M: Machine> Context<E, M> {
 
 impl<E: Engine, M: Machine> Clock for Context<E, M> {
     fn current(&self) -> SystemTime {
-        self.machine.monotonic_time()
+        let real = || self.machine.monotonic_time();
+        self.stretch.as_ref().map_or_else(real, |stretch| stretch.shown(real))
     }
 
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<E, M> {
-        self.engine.sleep(duration)
+        self.engine.sleep(self.stretch.as_ref().map_or(duration, |stretch| stretch.lengthen(duration)))
     }
 
     fn sleep_until(&self, deadline: SystemTime) -> impl Future<Output = ()> + Send + 'static + use<E, M> {
-        self.engine.sleep(deadline.duration_since(self.current()).unwrap_or_default())
+        self.sleep(deadline.duration_since(self.current()).unwrap_or_default())
     }
 }
 
@@ -134,6 +143,7 @@ impl<E: Engine, M: Machine> Supervisor for Context<E, M> {
             machine: self.machine.clone(),
             log_failure: self.log_failure.clone(),
             reads_log: self.reads_log,
+            stretch: self.stretch.clone(),
         }
     }
 
@@ -157,9 +167,9 @@ impl<E: Engine, M: Machine> Spawner for Context<E, M> {
         Task: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        let Self { engine, machine, log_failure, reads_log } = self;
+        let Self { engine, machine, log_failure, reads_log, stretch } = self;
         engine.spawn(move |engine| {
-            let task = task(Self { engine, machine, log_failure: log_failure.clone(), reads_log });
+            let task = task(Self { engine, machine, log_failure: log_failure.clone(), reads_log, stretch });
             if !reads_log {
                 return Either::Left(task);
             }

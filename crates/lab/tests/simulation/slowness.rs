@@ -1,0 +1,62 @@
+//! Honest servers whose disks or links are too slow for the usual timeouts.
+
+use crate::{SECOND, commit, height};
+use std::time::Duration;
+use troth_lab::simulation::Simulation;
+
+async fn commits_within(limit: Duration, simulation: &Simulation, id: i64) -> bool {
+    tokio::select! {
+        biased;
+        _ = commit(simulation, 0, id) => true,
+        () = simulation.wait(limit) => false,
+    }
+}
+
+/// All four servers are honest and idle.
+#[test]
+fn the_chain_moves_on_slow_disks() {
+    for sync_time in [20, 500].map(Duration::from_millis) {
+        Simulation::run_unstarted(80, 4, async |simulation| {
+            for server in 0..4 {
+                simulation.set_sync_time(server, sync_time);
+                simulation.start(server).await;
+            }
+            assert!(commits_within(200 * SECOND, simulation, 1).await, "syncs of {sync_time:?} have stopped the chain");
+        });
+    }
+}
+
+#[test]
+fn twelve_servers_go_on_when_three_are_dead_and_four_have_slow_disks() {
+    Simulation::run_unstarted(81, 12, async |simulation| {
+        (0..12).step_by(3).for_each(|server| simulation.set_sync_time(server, Duration::from_millis(600)));
+        for server in 0..12 {
+            simulation.start(server).await;
+        }
+        assert!(commits_within(100 * SECOND, simulation, 1).await);
+        simulation.crash(&[1, 2, 7], 0.0).await;
+        for id in 2..6 {
+            assert!(commits_within(45 * SECOND, simulation, id).await, "write {id}");
+        }
+    });
+}
+
+/// The leader that is dead costs what it cost before, once the links are quick again.
+#[test]
+fn the_chain_moves_on_slow_links_and_regains_its_pace() {
+    for servers in [4, 12] {
+        Simulation::run(82, servers, async |simulation| {
+            commit(simulation, 0, 1).await;
+            simulation.crash(&[1], 0.0).await;
+            simulation.delay_links(2 * SECOND).await;
+            for id in 2..5 {
+                assert!(commits_within(60 * SECOND, simulation, id).await, "write {id} among {servers}");
+            }
+            simulation.delay_links(Duration::from_millis(40)).await;
+            simulation.wait(20 * SECOND).await;
+            let before = height(simulation, 0);
+            simulation.wait(10 * SECOND).await;
+            assert!(height(simulation, 0) >= before + 35);
+        });
+    }
+}

@@ -1,0 +1,126 @@
+//! Lengthens the engine's timeouts while rounds are slow, and shortens them again afterwards.
+//!
+//! A round is allowed twice the median length of the last 2f + 1. Those had different leaders, so the median lies between
+//! the lengths of two honest leaders' rounds, and faulty leaders can neither raise it nor hold it down. A round that times
+//! out lasts as long as its timeout, so the timeouts keep growing while most rounds are lost.
+//!
+//! A timeout only decides when this server votes to give a round up, which is safe at any moment. So servers need not agree.
+
+use commonware_actor::Feedback;
+use commonware_consensus::{Reporter, Viewable, simplex::types::Activity};
+use commonware_cryptography::blake3::Digest;
+use commonware_runtime::Clock;
+use parking_lot::Mutex;
+use std::{
+    collections::VecDeque,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use super::Scheme;
+use crate::{Timing, runtime::Stretch, settings::millis};
+
+const MEDIANS_PER_TIMEOUT: u32 = 2;
+/// A round that spans an outage counts as only this many timeouts.
+const TIMEOUTS_PER_ROUND_MAX: u32 = 3;
+/// With the default settings a round may then take ten minutes.
+const PERCENT_MAX: u32 = 60_000;
+
+#[derive(Clone)]
+pub struct Timeouts {
+    clock: Arc<dyn Fn() -> SystemTime + Send + Sync>,
+    stretch: Stretch,
+    rounds: Arc<Mutex<Rounds>>,
+}
+
+struct Rounds {
+    /// The shortest that a round's timeout gets.
+    timeout: Duration,
+    /// The newest round that has ended, and when it did.
+    view: u64,
+    ended: SystemTime,
+    lengths: VecDeque<Duration>,
+}
+
+impl Timeouts {
+    /// `clock` must not be stretched.
+    pub fn new(clock: impl Clock, stretch: Stretch, timing: Timing, faults: usize) -> Self {
+        let rounds = Rounds::new(millis(timing.round_timeout_ms), faults, clock.current());
+        Self { clock: Arc::new(move || clock.current()), stretch, rounds: Arc::new(rounds.into()) }
+    }
+}
+
+impl Rounds {
+    fn new(timeout: Duration, faults: usize, now: SystemTime) -> Self {
+        Self { timeout, view: 0, ended: now, lengths: vec![Duration::ZERO; 2 * faults + 1].into() }
+    }
+
+    /// Returns the percentage by which to stretch the timeouts, which have been stretched by `percent` so far.
+    fn note_end(&mut self, view: u64, now: SystemTime, percent: u32) -> u32 {
+        if view <= self.view {
+            return percent;
+        }
+        let length_max = self.timeout * percent / Stretch::NONE * TIMEOUTS_PER_ROUND_MAX;
+        self.lengths.pop_front();
+        self.lengths.push_back(now.duration_since(self.ended).unwrap_or_default().min(length_max));
+        (self.view, self.ended) = (view, now);
+
+        let mut lengths = Vec::from(self.lengths.clone());
+        lengths.sort_unstable();
+        let wanted = lengths[lengths.len() / 2] * MEDIANS_PER_TIMEOUT * Stretch::NONE;
+        (wanted.div_duration_f64(self.timeout) as u32).clamp(Stretch::NONE, PERCENT_MAX)
+    }
+}
+
+impl Reporter for Timeouts {
+    type Activity = Activity<Scheme, Digest>;
+
+    fn report(&mut self, activity: Self::Activity) -> Feedback {
+        if let Activity::Notarization(_) | Activity::Nullification(_) | Activity::Finalization(_) = activity {
+            let (mut rounds, old) = (self.rounds.lock(), self.stretch.percent());
+            let new = rounds.note_end(activity.view().get(), (self.clock)(), old);
+            self.stretch.set(new, &*self.clock);
+            let [old, new] = [old, new].map(|percent| (percent / Stretch::NONE).ilog2());
+            if new > old {
+                let timeout = self.stretch.lengthen(rounds.timeout);
+                tracing::warn!(?timeout, "rounds are slow, so timeouts grow: check the disks, links and processors");
+            }
+        }
+        Feedback::Ok
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The percentage after each of 48 rounds among 12 servers. `length_ms` is given the view and the percentage.
+    fn percentages(length_ms: impl Fn(u64, u32) -> u32) -> Vec<u32> {
+        let (mut now, mut percent) = (SystemTime::UNIX_EPOCH, Stretch::NONE);
+        let mut rounds = Rounds::new(millis(1000), 3, now);
+        Vec::from_iter((1..=48).map(|view| {
+            now += millis(length_ms(view, percent));
+            percent = rounds.note_end(view, now, percent);
+            percent
+        }))
+    }
+
+    #[test]
+    fn faulty_leaders_and_an_outage_lengthen_nothing() {
+        assert_eq!(percentages(|view, _| if view % 12 < 3 { 1000 } else { 250 }), [100; 48]);
+        assert_eq!(percentages(|view, _| if view == 20 { 3_600_000 } else { 250 }), [100; 48]);
+    }
+
+    #[test]
+    fn timeouts_grow_while_honest_leaders_lose_however_quick_the_faulty_ones_are() {
+        let percentages = percentages(|view, percent| if view % 12 < 3 { 0 } else { percent * 15 / 2 });
+        assert!(percentages[47] > 1000, "{percentages:?}");
+    }
+
+    #[test]
+    fn faulty_leaders_cannot_keep_the_timeouts_long() {
+        let percentages = percentages(|view, percent| if view <= 24 || view % 12 < 3 { percent * 10 } else { 250 });
+        assert!(percentages[23] > 1000);
+        assert_eq!(percentages[29..], [100; 19]);
+    }
+}

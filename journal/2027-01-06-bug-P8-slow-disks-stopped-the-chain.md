@@ -1,0 +1,24 @@
+# P8: slow disks stopped the chain
+
+**How it showed.** No server was faulty, and there was almost no load. With a mean sync of 300 ms on 4 of 12 servers, or of 200 ms on all, no block was made in 40 s.
+Links with a delay of 2 s did the same in the simulation.
+
+**Cause.** A round's timeouts were constants, 750 ms and 1 s, and one round took 19 syncs on one server. So every round was given up before it could end.
+
+**Fix.** The engine takes its timeouts only at its start, so it now runs on a clock that can be slowed (`runtime/stretch.rs`). That lengthens the timeouts for the leader, for the round, for a silent
+leader, and for fetching a certificate or a block. `consensus/timeouts.rs` allows a round twice the median length of the last 2f + 1, at least the setting, and at most 600 times that.
+A round that times out lasts as long as its timeout, so the timeouts grow by half or more for every f + 1 lost rounds. They shrink as soon as f + 1 of those rounds are quick.
+
+**Why it is safe.** A timeout only decides when a server votes to give a round up, and the protocol allows that at any moment. No rule of voting and no format changed.
+Any 2f + 1 rounds in a row have different leaders, so their median lies between the lengths of two honest leaders' rounds. Faulty leaders can neither keep the timeouts long nor hold them down.
+A round that spans an outage is one sample, and counts as three timeouts at most.
+
+**Tests.** The three of `simulation: slowness` fail without the fix. The unit tests in `consensus/timeouts.rs` give faulty leaders the rounds that suit them best.
+
+**Cost.** While honest rounds are slow, a faulty leader's turn can cost twice as long as one of them. When they become quick again, up to f more turns can cost that much.
+A chain that turns slow loses at least f + 1 rounds before its timeouts grow. A restarted server begins with the shortest ones.
+
+**Limits.** Only the chain's rounds set the timeouts. A single server whose link is too slow to fetch a block in 2 s gains nothing while the others are quick.
+Clock probes must still come back within 10 s, and a client refuses a header that is older than its `--max-age`.
+
+**A design that was dropped.** Doubling while no block becomes final lets faulty leaders end each doubling with an empty block, and loses f + 1 rounds before every block on disks that stay slow.
