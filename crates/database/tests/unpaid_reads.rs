@@ -120,3 +120,34 @@ fn little_is_read_ahead_for_failing_transactions_that_name_deep_keys() {
         assert!(reads > 0 && reads <= 4 * block.len() as u64 && reads <= work / 20, "{reads} reads for {work} units");
     }
 }
+
+/// J4 again. A descent takes the bits beyond a key's end for zeros, so a key of one byte can lead down such a path too.
+#[test]
+fn reading_ahead_gives_up_on_a_deep_path() {
+    let member = SecretKey::from_seed([1; 32]);
+    let mut schema = troth_sql::Schema::new();
+    schema.read("CREATE TABLE notes (id BYTEA PRIMARY KEY, memo TEXT)").unwrap();
+    let catalogue = schema.finish();
+    let table = catalogue.find("notes").unwrap().0;
+    let key = |level: usize| Value::Bytes([vec![1; level / 7], vec![0x80 >> (level % 7)]].concat());
+    let (store, scratch) = (Arc::new(CountingStore::default()), tempfile::tempdir().unwrap());
+    let mut genesis = Genesis::new(store.clone(), catalogue, scratch.path()).unwrap();
+    genesis.add_key(0, member.public()).unwrap();
+    // Each row is too heavy for a comb.
+    (0..300).for_each(|level| genesis.insert(table, [key(level), "a".repeat(33_000).as_str().into()]).unwrap());
+    genesis.finish().unwrap();
+    let (database, state) = Database::open(store.clone(), MemoryBudget::of_cache(0)).unwrap();
+    let committee = Committee(Vec::new());
+    let header = Founding { time: Timestamp(0), committee, catalogue: Hash::default(), tries: state.tries() }.header();
+
+    let reads_at = |level: usize| {
+        let delete = Statement::Delete { table, condition: Condition::equal(ColumnId(2), key(level)) };
+        let statements = vec![Statement::Revoke { key: member.public() }, delete];
+        let failing =
+            Transaction { signer: member.public(), salt: [0; 16], expiry: Timestamp(9), reads: None, statements };
+        let (block, before) = ([failing.sign(Hash::default(), &member)], store.reads.load(Relaxed));
+        database.propose(&state, &header, Timestamp(1), &block, &Allowance::WHOLE).unwrap();
+        store.reads.load(Relaxed) - before
+    };
+    assert_eq!([20, 200].map(reads_at), [1, 0]);
+}

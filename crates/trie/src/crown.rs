@@ -78,9 +78,19 @@ impl Root {
     /// The same, and `pass` is given each branch and each comb on the way, from the top down. If the way ends at a comb,
     /// that is the last.
     #[inline]
-    pub(crate) fn descend_past<'r>(&'r self, key: &[u8], mut pass: impl FnMut(&'r Tree)) -> Option<&'r Tree> {
+    pub(crate) fn descend_past<'r>(&'r self, key: &[u8], pass: impl FnMut(&'r Tree)) -> Option<&'r Tree> {
+        self.descend_within(key, usize::MAX, pass)
+    }
+
+    /// The same, but it gives up after so many steps.
+    pub(crate) fn descend_within<'r>(
+        &'r self,
+        key: &[u8],
+        steps: usize,
+        mut pass: impl FnMut(&'r Tree),
+    ) -> Option<&'r Tree> {
         let mut tree = self.0.as_ref()?;
-        loop {
+        for _ in 0..steps {
             match tree {
                 Tree::Branch(branch) => {
                     pass(tree);
@@ -96,6 +106,7 @@ impl Root {
                 Tree::Segment(_) => return Some(tree),
             }
         }
+        None
     }
 
     /// The segment whose journal record has this number, if it lies on the way to `prefix`.

@@ -53,6 +53,10 @@ pub struct Balances {
 const ROWS_FORESEEN: usize = 4;
 const WORK_FORESEEN: u64 = 500;
 const GROUPS_FORESEEN: usize = (work::BLOCK_MAX / WORK_FORESEEN) as usize;
+/// For each transaction of the block. It is about twice the least that one pays.
+const WORK_FORESEEN_ON_AVERAGE: u64 = 200;
+/// The work is added up after each batch, so that what is foreseen does not depend on the threads.
+const GROUPS_IN_BATCH: usize = 64;
 
 struct Figures {
     values: Vec<i128>,
@@ -73,10 +77,19 @@ impl Balances {
         let touched = Vec::from_iter(touched.into_iter().take(GROUPS_FORESEEN));
         let foresee = |name| {
             let mut work = Work::up_to(WORK_FORESEEN);
-            let values = figures_before(parent, &name, &mut work).ok()?;
-            Some((name, (values, work.done())))
+            (name, figures_before(parent, name, &mut work).ok(), work.done())
         };
-        Self { foreseen: touched.into_par_iter().filter_map(foresee).collect(), ..Self::default() }
+        let (mut foreseen, mut spent) = (BTreeMap::new(), 0);
+        for batch in touched.chunks(GROUPS_IN_BATCH) {
+            if spent > candidates.len() as u64 * WORK_FORESEEN_ON_AVERAGE {
+                break;
+            }
+            for (name, values, took) in batch.par_iter().map(foresee).collect::<Vec<_>>() {
+                foreseen.extend(values.map(|values| (name.clone(), (values, took))));
+                spent += took;
+            }
+        }
+        Self { foreseen, ..Self::default() }
     }
 
     /// `sign` is 1 for a row that comes, -1 for one that goes, and 0 to have its groups checked as they are.
@@ -190,4 +203,40 @@ fn scalar(tally: &Tally) -> Scalar<'_> {
 
 fn comparands(claim: &Claim, [left, right]: [Scalar; 2]) -> Box<Comparands> {
     Box::new(Comparands { left: left.into(), comparison: claim.comparison, right: right.into() })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Genesis;
+    use std::sync::Arc;
+    use troth_model::{SecretKey, Statement, Timestamp};
+    use troth_trie::MemoryStore;
+
+    /// Transactions that fail at once pay about 100 units each, whatever was foreseen for them.
+    #[test]
+    fn foresight_takes_little_more_work_than_its_transactions_must_pay() {
+        let mut schema = troth_sql::Schema::new();
+        let sql = format!(
+            "CREATE TABLE t (id BIGINT PRIMARY KEY, fund BIGINT NOT NULL, memo TEXT NOT NULL);
+            CREATE INDEX by_fund ON t (fund);
+            ALTER TABLE t ADD CONSTRAINT few FOR EACH (fund) CHECK (count(*) FILTER (WHERE memo = '{}') < 9)",
+            "a".repeat(1200)
+        );
+        schema.read(&sql).unwrap();
+        let (catalogue, scratch) = (schema.finish(), tempfile::tempdir().unwrap());
+        let table = catalogue.find("t").unwrap().0;
+        let state =
+            Genesis::new(Arc::new(MemoryStore::default()), catalogue, scratch.path()).unwrap().finish().unwrap();
+        let insert = |n: i64| {
+            let rows = Vec::from_iter((4 * n..4 * n + 4).map(|id| vec![id.into(), id.into(), "".into()]));
+            let (signer, statements) =
+                (SecretKey::from_seed([1; 32]).public(), vec![Statement::Insert { table, rows }]);
+            Transaction { signer, salt: [0; 16], expiry: Timestamp(0), reads: None, statements }
+        };
+        let block = Vec::from_iter((0..1000).map(insert));
+        let Balances { foreseen, .. } = Balances::foresee(&state, &Vec::from_iter(&block));
+        let work: u64 = foreseen.values().map(|(_, took)| took).sum();
+        assert!((200_000..240_000).contains(&work), "{work} units");
+    }
 }
