@@ -12,3 +12,6 @@ a server of its own, which bounds that loop by the number of servers whatever th
 **The test.** `spoilers: an_answer_ends_once_every_server_has_been_caught_lying`. The random test `whatever_servers_do` met the loop too.
 
 **The cost.** None.
+
+**Review.** An independent review read the fix, and ran the real binary against a real cluster behind twelve addresses that served a portal's page. It was refused in five tries of five,
+with under 0.2 s of CPU. The review found nothing, and did not run the test without the fix.

@@ -13,3 +13,6 @@ Every leaf of a later reply was compared with all of them.
 **The cost.** None.
 
 **A wrong guess.** Dropping a server at its first odd cursor fails `forgeries: way_of_cutting` in the wasm build, which requires that any true cut be accepted.
+
+**Review.** An independent review read the fix, and repeated the attack of 300 pages with the real binary, which was refused after 4 ms of CPU. The review found nothing,
+and did not run the test without the fix.

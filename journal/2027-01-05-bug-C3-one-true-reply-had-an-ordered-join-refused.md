@@ -13,3 +13,5 @@ that it passes counts against that server alone.
 
 **The cost.** That honest answer takes 8% more bytes, for second opinions. A query whose only reply is too large is now refused after
 every server has sent it, and not after the first.
+
+**Review.** An independent review read the fix and ran its test, though not without the fix. It found nothing. The later limit on the rows that one reply makes also counts against one server alone.

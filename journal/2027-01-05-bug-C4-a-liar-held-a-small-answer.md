@@ -14,12 +14,23 @@ A caller can also set `--max-answer-age` (`Limits::max_answer_age`, `maxAnswerAg
 
 **The tests.** `spoilers: liars_cannot_hold_a_small_answer`, `a_caller_can_bound_the_age` and `calls_to_other_servers_do_not_choke`.
 
-**The cost.** An answer that takes over 1.5 s makes further calls, until each server has been tried. On a shared link of 2 Mbit/s, an export of 8.7 s
-now takes 12 s, and an unindexed sort of 8.7 s takes 20 s. Probes can add 2.3 s to a page, so a link that carried a page just within `--max-age` may no longer do so (computed).
-A probe that was cut off is listed among the answer's failures.
+**The cost.** An answer that takes over 1.5 s makes further calls, until each server has been tried. On a shared link of 2 Mbit/s, an export or an unindexed sort of 8.7 s
+now takes 9.4 s. A probe that was cut off is listed among the answer's failures.
 
-**Still open.** With only liars in reach and no bound from the caller, the answer can still be held. No client can tell that from a long total on a slow link, which must finish.
-`a_liar_that_alone_is_in_reach` shows it, as an expected failure. An answer of several honest pages is protected only by the rule on bytes, and by the caller's bound.
+**Review.** An independent review tried up to 11 liars on seven shapes of query, and honest servers on slow links. It found two faults.
+- The fix choked slow links: at 2 Mbit/s a sort took 20 s, not 8.7. Now a probe is cut off as soon as its promised length shows that it cannot win, pages that take over a turn do not overlap,
+  and once f + 1 servers have sent pages, further ones are tried only every fourth turn. With 11 lying mirrors among 12 addresses, a small answer can therefore take 28 s.
+  The test is `what_one_server_can_answer_on_a_slow_link_twelve_can_too`.
+- A liar that led an answer of many pages kept the lead however slowly it sent true pages. One liar among 12 made a sort of 2 s take 55 s. Now a server loses the lead once it has been
+  four times slower than another for over a turn, and that sort takes 5.8 s. The test is `liars_cannot_spin_out_an_answer_of_many_pages`.
+  With three liars and one honest address, answers of 2 s still took up to 20 s, because the bound on bytes needs an eighth of the pages from a second server.
+  Dropping that would let a quick liar cost any number of bytes while a slow honest server waits.
+
+**What cannot be fixed.** With only liars in reach and no bound from the caller, an answer can still be held. Take two worlds. In one, the only server in reach is honest, the link is slow,
+and a total has to read many rows. In the other, the server is a liar that sends the same true pages at the same times, although the link is quick, or although another of the table's indexes
+would have answered in one page. Which index is best depends on rows that the client has not seen. So the client sees the same bytes at the same times in both, and promise 5 makes it accept the answer in the first.
+Any limit on the time or the age, or a higher least speed, would refuse that honest answer too, and so only the caller can set one. The answer is never wrong, and its warrant gives its true age.
+`a_liar_that_alone_is_in_reach` shows it, as an expected failure.
 
 **Wrong guesses.** Asking one more server for each 3 s, all at once, misses cursors that pass between servers, and would fill a slow link.
 Cutting a probe off after 64 KiB would leave answers between that and a whole page unprotected.

@@ -21,7 +21,16 @@ counts the spare room of sets and vectors. The wasm client runs the same code.
 - A large grouping or sort pays for second opinions (29% more bytes in one case), and goes back to its first 4 MiB if its server dies.
 - A liar that leads with a large state can have honest attempts dropped, and so cost up to its budget of 256 MiB.
 
-**Still open.** A select list that is far wider than its tables can make one page take up to 512 MiB. `a_select_list_that_is_far_wider` shows it, as an expected failure.
-The cure is to make such rows in parts. Replies that are kept as evidence are also held until a row is final.
+**Review.** An independent review ran the real binary under a cap of 64 MiB. Against three hoarding liars it timed out, and a sort of 10,000 rows among twelve honest addresses finished.
+`the_widest_reply_fits_the_memory` had come to accept any error, and had lost its largest reply. It now requires the right refusal, also for that reply. The review fixed four more faults, with tests in `client_memory`.
+
+| The fault | The fix | The cost |
+|---|---|---|
+| Three liars that each held 3 MiB had an honest reply of 4 MiB cut off every time, so the answer timed out. | A server whose reply is cut off keeps its turn, and is asked for a small page. If its reply is the largest again, an older one goes. | More than f liars may still crowd out a page that hostile keys keep at several MiB. |
+| A select list far wider than its table could make 512 MiB of one page. | The rows of a page may take 32 MiB. Past that, its server starts again with smaller pages. A row of over 128 values is measured before it is made. | Each server may send up to three pages in vain. A query is refused if even its smallest page makes over 32 MiB, or if its groups make over 48 MiB of rows. |
+| Groups were measured only after a whole page, so 1,600 copies of a long key took 93 MiB. | What each row adds to the groups is counted as it is added. | A grouping of over 32 MiB is now refused even if it comes in one reply. |
+| Replies that were kept as evidence stayed in memory until a row was final, which for a total can be 256 MiB. | `troth sql --save` writes each to a temporary file as it comes. Other callers are refused once such replies pass the budget. | The JavaScript package cannot give evidence for a total of over 32 MiB of proofs. |
+
+`hostile: a_select_list_cannot_blow_up_a_reply` now expects its refusal at 32 MiB, not 512.
 
 **A wrong guess.** Reserving a reply's promised length at once lets each liar claim 8 MiB of address space with one byte.

@@ -2,10 +2,12 @@
 //!
 //! It works in rounds: sign a number of batches, store them, send them side by side, and wait for every receipt. A run
 //! that finds a stored round sends the very same transactions again, so each applies once and tells how it ended.
+//! A [`Window`] keeps what is sent at once within what the link has shown that it can carry.
 
 mod progress;
 mod record;
 mod unchanged;
+mod window;
 
 use crate::{
     connect,
@@ -21,10 +23,12 @@ use std::{
     io::{self, Read, Write},
     path::PathBuf,
     process::ExitCode,
+    time::Instant,
 };
 use troth_client::{Limits, Outcome, Phone};
 use troth_model::{Ending, Hash, SecretKey, SignedTransaction, Statement, TableId};
 use unchanged::Unchanged;
+use window::Window;
 
 /// So many rounds in a row in which everything expired mean that the network is taking no writes.
 const IDLE_ROUNDS_MAX: u32 = 3;
@@ -55,11 +59,12 @@ struct Import {
     record: Record,
     progress: Progress,
     bar: ProgressBar,
+    window: Window,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let (network, key) = (args.connect.network()?, files::key(&args.key)?);
-    let phone = args.connect.phone(Limits::default())?;
+    let phone = args.connect.phone(Limits { write_patience: Window::TIME, ..Limits::default() })?;
     let (catalogue, name) = (phone.catalogue(), args.file.display());
     let (id, table) = csv::table(&catalogue, &args.table)?;
 
@@ -81,7 +86,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let style = ProgressStyle::with_template("{msg} {wide_bar} {percent}%, {eta} left").expect("the template is sound");
     let bar = ProgressBar::new(length).with_style(style).with_finish(ProgressFinish::AndClear);
     let mut rows = Rows::new(bar.wrap_read(file), table);
-    let mut import = Import { phone, network: network.id, key, table: id, record, progress, bar };
+    let mut import =
+        Import { phone, network: network.id, key, table: id, record, progress, bar, window: Window::default() };
     let ended = tokio::runtime::Runtime::new()?.block_on(import.all(&mut rows));
     import.bar.finish_and_clear();
 
@@ -133,7 +139,7 @@ impl Import {
 
     async fn sign_round(&mut self) -> Result<Vec<SignedTransaction>> {
         let mut round = Vec::new();
-        for Batch { rows, signed, .. } in self.progress.round() {
+        for Batch { rows, signed, .. } in self.progress.round(self.window.bytes()) {
             let transaction = match signed {
                 Some(bytes) => SignedTransaction::decode(self.network, bytes)?,
                 None => {
@@ -148,7 +154,7 @@ impl Import {
         Ok(round)
     }
 
-    async fn send(&self, round: &[SignedTransaction]) -> Result<Vec<Fate>> {
+    async fn send(&mut self, round: &[SignedTransaction]) -> Result<Vec<Fate>> {
         let fate = async |transaction| match self.phone.submit(transaction).await {
             Outcome::Included { receipt, .. } => Ok(match receipt.ending {
                 Ending::Committed => Fate::Committed(receipt.version),
@@ -157,7 +163,16 @@ impl Import {
             Outcome::Expired(_) => Ok(Fate::Expired),
             Outcome::Unknown(error) => bail!("{error}; run this again to go on"),
         };
-        future::try_join_all(round.iter().map(fate)).await
+        // A round that an earlier run stored may be larger than the window.
+        let mut fates = Vec::new();
+        while fates.len() < round.len() {
+            let rest = &round[fates.len()..];
+            let (count, bytes) = self.window.fit(rest.iter().map(|transaction| transaction.bytes().len()));
+            let began = Instant::now();
+            fates.extend(future::try_join_all(rest[..count].iter().map(fate)).await?);
+            self.window.carried(bytes, began.elapsed());
+        }
+        Ok(fates)
     }
 
     fn print(&self, BadLine { line, why }: BadLine) -> io::Result<()> {

@@ -136,7 +136,7 @@ fn page(query: &Query, bytes: Vec<u8>, trust: &Trust) -> Result<Accepted<Verifie
         server: 0,
         failures: Vec::new(),
     };
-    Ok(Accepted { value, warrant, proofs: reply.proofs.to_vec().into(), wasted_bytes: 0 })
+    Ok(Accepted { value, warrant, proofs: reply.proofs.to_vec().into(), wasted_bytes: 0, call: Default::default() })
 }
 
 fn catalogue(reply: &Reply, trust: &Trust) -> Result<Catalogue> {

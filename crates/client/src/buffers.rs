@@ -6,6 +6,8 @@ use troth_model::Reply;
 
 /// The most that all the unfinished replies to one request may take.
 const BYTES_MAX: usize = Reply::BYTES_MAX * 3 / 2;
+/// A call that holds no more than this is never evicted for a larger one, so that liars cannot crowd out a small reply.
+const SMALL_BYTES: usize = 128 << 10;
 const CHUNK_BYTES: usize = 64 << 10;
 
 /// The body of a reply, so far. One vector that doubles would reserve up to twice its size.
@@ -36,9 +38,19 @@ impl Body {
     }
 }
 
-/// How many bytes each call of one request holds, or `None` once it has ended or must end.
+/// The calls of one request.
 #[derive(Debug, Default)]
-pub(crate) struct Buffers(Mutex<Vec<Option<usize>>>);
+pub(crate) struct Buffers(Mutex<Vec<Entry>>);
+
+#[derive(Debug)]
+struct Entry {
+    server: usize,
+    /// Whether an earlier call to that server was evicted.
+    is_retry: bool,
+    /// It is 0 once the call has ended or must end.
+    bytes: usize,
+    is_evicted: bool,
+}
 
 /// One call's entry in [`Buffers`].
 pub(crate) struct Buffer<'a> {
@@ -47,33 +59,42 @@ pub(crate) struct Buffer<'a> {
 }
 
 impl Buffers {
-    pub fn open(&self) -> Buffer<'_> {
+    pub fn open(&self, server: usize) -> Buffer<'_> {
         let mut calls = self.lock();
-        calls.push(Some(0));
+        let is_retry = calls.iter().any(|call| call.server == server && call.is_evicted);
+        calls.push(Entry { server, is_retry, bytes: 0, is_evicted: false });
         Buffer { buffers: self, place: calls.len() - 1 }
     }
 
-    fn lock(&self) -> MutexGuard<'_, Vec<Option<usize>>> {
+    fn lock(&self) -> MutexGuard<'_, Vec<Entry>> {
         self.0.lock().expect("the client panicked")
     }
 }
 
 impl Buffer<'_> {
     pub fn is_evicted(&self) -> bool {
-        self.buffers.lock()[self.place].is_none()
+        self.buffers.lock()[self.place].is_evicted
     }
 
-    /// Adds `bytes` to this call's. If that makes too many in all, it evicts the call that holds most, and returns true.
+    /// Adds `bytes` to this call's. It evicts calls while that makes too many in all, and returns whether it did.
+    ///
+    /// The largest goes. But if its server has been evicted before, an older call goes in its place. Otherwise liars that
+    /// each hold a little less than an honest reply takes would have that one evicted every time.
     pub fn grow(&self, bytes: usize) -> bool {
-        let mut calls = self.buffers.lock();
-        calls[self.place].iter_mut().for_each(|held| *held += bytes);
-        let is_full = calls.iter().flatten().sum::<usize>() > BYTES_MAX;
-        calls.iter_mut().filter(|_| is_full).max().map(Option::take).is_some()
+        let (mut calls, mut has_evicted) = (self.buffers.lock(), false);
+        calls[self.place].bytes += bytes;
+        while calls.iter().map(|call| call.bytes).sum::<usize>() > BYTES_MAX {
+            let largest = (0..calls.len()).max_by_key(|&place| calls[place].bytes).expect("some call holds bytes");
+            let older = calls[..largest].iter().position(|call| call.bytes > SMALL_BYTES);
+            let place = older.filter(|_| calls[largest].is_retry).unwrap_or(largest);
+            (calls[place].bytes, calls[place].is_evicted, has_evicted) = (0, true, true);
+        }
+        has_evicted
     }
 }
 
 impl Drop for Buffer<'_> {
     fn drop(&mut self) {
-        self.buffers.lock()[self.place] = None;
+        self.buffers.lock()[self.place].bytes = 0;
     }
 }

@@ -67,7 +67,7 @@ impl Client {
         };
         let (floor, left_at) = (self.memory.floor(), self.memory.newest.clone());
         let (catching_up, catalogue) = (left_at.is_some(), self.memory.catalogue.hash());
-        let request = Request { floor, catching_up, freshness, catalogue, query: question.query() };
+        let request = Request { floor, catching_up, freshness, catalogue, query: question.query(), page_halvings: 0 };
         let floor = unlinked.map_or(floor, |height| height.max(floor));
         (
             request,

@@ -4,26 +4,44 @@
 //! well. The first acceptable reply wins. [`Tempo`] says when to call, and [`crate::choice`] whom.
 //!
 //! A long reply is not late while it keeps arriving, since a second one would only halve a slow link. But a liar could
-//! hold a small answer that way. So another server is *probed* in each turn: it is asked too, and cut off after that turn.
+//! hold a small answer that way. So another server is *probed* in each turn: it is asked too, and cut off after that turn,
+//! or as soon as its own reply is plainly too long to arrive in it.
+//!
+//! A page that arrives too slowly to be of use is cut off, and the errand then asks for small pages.
 
 mod route;
 mod tempo;
 
 use crate::{
-    Accepted, Client, Error, Expected, Failure, Failures, Fault, Limits, Now, Question, Warrant, current::Terms,
+    Accepted, Client, Error, Expected, Failure, Failures, Fault, Limits, Now, Question, Warrant, WinningCall,
+    current::Terms,
 };
 use bytes::Bytes;
+use route::SMALL_PAGE_HALVINGS;
 pub(crate) use route::{Route, Turn};
-use std::time::Duration;
+use std::{
+    sync::{Arc, atomic::AtomicUsize},
+    time::Duration,
+};
 pub(crate) use tempo::TURN;
 use tempo::{BACKOFF_MIN, Tempo};
-use troth_model::{Freshness, Height, Reply};
+use troth_model::{Freshness, Height, Reply, Request};
 use troth_verify::{Rejection, Verified};
 
 /// A write that is proven to stand in its member's backlog goes to no further server for this long.
 const BACKLOG_PAUSE: Duration = Duration::from_secs(7);
 /// It is as long as the usual timeout.
 const OVERLOAD_PAUSE: Duration = Duration::from_secs(20);
+/// The speed of a probe is judged once its reply has been arriving for this long.
+const PROBE_MILLIS_MIN: u64 = 100;
+/// A page is cut off if it would take longer than this to arrive, unless it is as small as a slow link asks for.
+const PAGE_TIME_MAX: Duration = Duration::from_secs(4);
+/// A reply of this size is never cut off as too slow. Even a copy from every server soon arrives.
+const SMALL_REPLY_BYTES: usize = 16 << 10;
+/// The slowest upload that is not yet late. It is what 256 kbit/s leave after the headers of the packets.
+const UPLOAD_BYTES_PER_SECOND: u64 = 28_000;
+/// An upload of this size is covered by the usual patience.
+const SMALL_UPLOAD_BYTES: usize = 16 << 10;
 /// Calls that start this close together were made at the same moment.
 const TOGETHER: Duration = Duration::from_millis(10);
 
@@ -50,6 +68,8 @@ pub struct Errand<Q> {
     /// It ends once this many servers have lied, or refused for good.
     refusals_max: usize,
     failed_probes: usize,
+    /// Whether a page of this answer has been cut off as too slow.
+    is_link_slow: bool,
 }
 
 #[derive(Debug)]
@@ -87,6 +107,10 @@ pub struct Call {
     pub bytes_max: usize,
     /// When to end it as silent, if it is a probe. [`crate::PhoneOn`] does that, so a device need not.
     pub until: Option<Duration>,
+    /// The longest that its reply may take to arrive, if a smaller one could be asked for. That is not for the device either.
+    pub arrival_max: Option<Duration>,
+    /// The device stores the length of the reply here, if the server gives it in advance.
+    pub promised: Arc<AtomicUsize>,
 }
 
 #[derive(Debug)]
@@ -98,6 +122,7 @@ struct Attempt {
     is_spare: bool,
     is_probe: bool,
     is_first: bool,
+    page_halvings: u8,
     /// This and all other times are by the steady clock.
     called_at: Duration,
     state: State,
@@ -118,9 +143,34 @@ impl Call {
     /// drops attempts to connect, and the client's kernel would otherwise go on repeating each of them.
     pub const CONNECT_TIME_MAX: Duration = Duration::from_millis(1900);
 
+    /// Whether a probe's reply, at its speed since its first byte, would take over two turns. Such a probe cannot win,
+    /// and on a slow link it could make the long reply too old.
+    pub(crate) fn is_hopeless(promised: usize, arrived: usize, arriving_for: Duration) -> bool {
+        let [arriving_for, two_turns] = [arriving_for, 2 * TURN].map(|time| time.as_millis() as u64);
+        arriving_for >= PROBE_MILLIS_MIN && (promised as u64).saturating_mul(arriving_for) > arrived as u64 * two_turns
+    }
+
+    /// Whether a reply, at its speed since its first byte, would take over `arrival_max`. TCP starts slowly, so that is not
+    /// judged at once.
+    pub(crate) fn is_too_slow(promised: usize, arrived: usize, arriving_for: Duration, arrival_max: Duration) -> bool {
+        let [arriving_for, arrival_max] = [arriving_for, arrival_max].map(|time| time.as_millis() as u64);
+        let length = promised.max(arrived);
+        length > SMALL_REPLY_BYTES
+            && arriving_for >= arrival_max * 3 / 8
+            && (length as u64).saturating_mul(arriving_for) > arrived as u64 * arrival_max
+    }
+
     /// A call whose reply may be as large as any.
     pub fn new(server: usize, target: String, body: Vec<u8>) -> Self {
-        Self { server, target, body, bytes_max: Reply::BYTES_MAX, until: None }
+        Self {
+            server,
+            target,
+            body,
+            bytes_max: Reply::BYTES_MAX,
+            until: None,
+            arrival_max: None,
+            promised: Arc::default(),
+        }
     }
 }
 
@@ -149,12 +199,20 @@ impl<Q: Question> Errand<Q> {
             attempts: Vec::new(),
             refusals_max: client.choice.servers(),
             failed_probes: 0,
+            is_link_slow: false,
         }
     }
 
     pub(crate) fn routed(self, routes: Vec<Route<Q>>, may_overlap: bool) -> Self {
         let refusals_max = routes.iter().filter(|route| !matches!(route.turn, Turn::Never)).count();
         Self { routes, may_overlap, refusals_max, ..self }
+    }
+
+    /// From now on a reply is not late while it keeps arriving, whatever the question, and each call has a whole turn.
+    pub(crate) fn expect_slow_link(&mut self, client: &Client, now: Now) {
+        let limits = Limits { timeout: self.tempo.deadline.saturating_sub(now.steady), ..client.limits };
+        self.tempo = Tempo::new(Expected::Long, &client.choice, &limits, now.steady);
+        self.is_link_slow = true;
     }
 
     fn question_for(&self, server: usize) -> &Q {
@@ -199,6 +257,15 @@ impl<Q: Question> Errand<Q> {
                     return Step::Done(Err(Error::Refused(Failures(vec![Failure { server, fault }]))));
                 }
                 Err(Fault::Endless) if self.turn_of(server).bytes_max() < Reply::BYTES_MAX => {
+                    self.fail(client, now, server, Fault::OverShare)
+                }
+                // Its reply had to make room for others, which a small page never must. So it is still owed its turn.
+                Err(Fault::OverShare) => {
+                    self.routes.get_mut(server).into_iter().for_each(Route::ask_for_small_pages);
+                    let place = self.called(server).0;
+                    if self.attempts[place].is_first {
+                        self.attempts[place].tries = 0;
+                    }
                     self.fail(client, now, server, Fault::OverShare)
                 }
                 Err(Fault::Dropped) if self.was_idle(client, now, server) => {
@@ -286,7 +353,6 @@ impl<Q: Question> Errand<Q> {
         terms.may_lag = self.lagging.contains(&server) || self.lagging.len() >= passes_max;
         // A cache gets one chance, since it would only give the same reply again.
         let may_share = self.attempts.is_empty() && self.question_for(server).is_about_now();
-        let shared = may_share.then(|| client.shared_target(&request, &terms)).flatten();
         let is_hedge = self.is_waiting();
         let earlier = self.attempts.extract_if(.., |attempt| attempt.server == server).next();
         let is_first = earlier.is_none();
@@ -295,6 +361,9 @@ impl<Q: Question> Errand<Q> {
         let has_had_its_turn = |other: &Attempt| other.fault.is_some() || other.called_at + TURN <= now.steady;
         let is_last_left = fault == Some(Fault::OverShare) && !is_spare && self.attempts.iter().all(has_had_its_turn);
         let bytes_max = if is_last_left { Reply::BYTES_MAX } else { self.turn_of(server).bytes_max() };
+        let page_halvings = self.routes.get(server).map_or(0, |route| route.page_halvings);
+        let request = Request { page_halvings, ..request };
+        let shared = may_share.then(|| client.shared_target(&request, &terms)).flatten();
         let detour = terms.detour();
         let state = State::Called(terms);
         self.attempts.push(Attempt {
@@ -303,14 +372,23 @@ impl<Q: Question> Errand<Q> {
             is_spare,
             is_probe,
             is_first,
+            page_halvings,
             called_at: now.steady,
             state,
             fault,
         });
 
+        let body = if shared.is_some() { Vec::new() } else { self.question_for(server).encode(request) };
+        let least_patience = client.limits.patience.max(if self.is_link_slow { TURN } else { Duration::ZERO });
         let patience = match self.tempo.expected {
             Expected::Short | Expected::Long => {
-                client.choice.patience(Some(server), client.limits.patience, now.steady) + detour
+                client.choice.patience(Some(server), least_patience, now.steady) + detour
+            }
+            // No device can tell how much of an upload has arrived. A copy of one that is still on its way would slow it down.
+            Expected::Held if body.len() > SMALL_UPLOAD_BYTES => {
+                self.tempo.may_double = false;
+                let upload = Duration::from_millis(body.len() as u64 * 1000 / UPLOAD_BYTES_PER_SECOND);
+                client.limits.write_patience.saturating_add(upload)
             }
             Expected::Held => client.limits.write_patience,
         };
@@ -325,11 +403,11 @@ impl<Q: Question> Errand<Q> {
         if !is_probe {
             self.tempo.called(&mut client.choice, patience, unasked, now.steady);
         }
-        let (target, body) = match shared {
-            Some(target) => (target, Vec::new()),
-            None => ([Q::PATH, mark].concat(), self.question_for(server).encode(request)),
-        };
-        Call { server, target, body, bytes_max, until: is_probe.then(|| now.steady + TURN) }
+        let target = shared.unwrap_or_else(|| [Q::PATH, mark].concat());
+        // Only the errands of an answer have routes, and go on after a small page.
+        let may_shrink = !self.routes.is_empty() && page_halvings < SMALL_PAGE_HALVINGS;
+        let arrival_max = may_shrink.then(|| PAGE_TIME_MAX.min(client.limits.max_age / 2));
+        Call { bytes_max, until: is_probe.then(|| now.steady + TURN), arrival_max, ..Call::new(server, target, body) }
     }
 
     fn accept(
@@ -348,7 +426,7 @@ impl<Q: Question> Errand<Q> {
         let as_of = self.question_for(server).settle(&value)?;
 
         // A server that was called with the winner, or after it, has not had its chance to be late.
-        let called_at = self.attempts[place].called_at;
+        let Attempt { called_at, page_halvings, .. } = self.attempts[place];
         if self.attempts.iter().any(|attempt| attempt.is_spare) && self.tempo.is_late(now.steady - called_at) {
             client.choice.spared_in_vain(now.steady);
         }
@@ -385,6 +463,7 @@ impl<Q: Question> Errand<Q> {
             },
             proofs,
             wasted_bytes: self.bytes_heard.saturating_sub(body.len() as u64),
+            call: WinningCall { took: now.steady - called_at, page_halvings },
         })
     }
 
@@ -431,6 +510,18 @@ impl<Q: Question> Errand<Q> {
             return;
         }
 
+        if fault == Fault::TooSlow {
+            self.routes.iter_mut().for_each(Route::ask_for_small_pages);
+            if !self.is_link_slow {
+                self.expect_slow_link(client, now);
+                return;
+            }
+            // Hedges that were cut off with the first call are replaced by one call in all.
+            let is_small = |attempt: &Attempt| attempt.page_halvings >= SMALL_PAGE_HALVINGS && !attempt.is_probe;
+            if self.attempts.iter().any(|attempt| is_small(attempt) && matches!(attempt.state, State::Called(_))) {
+                return;
+            }
+        }
         self.tempo.failed(&fault, self.unasked(client), now.steady);
         if self.is_backlogged {
             self.tempo.rest(Some(now.steady + BACKLOG_PAUSE));

@@ -84,6 +84,9 @@ pub enum Fault {
     /// Not a lie. The answer has grown so large that other servers must have their turn.
     #[error("sent more than its share of the answer")]
     OverShare,
+    /// The link may be at fault. Smaller pages are asked for after this.
+    #[error("sent a long reply too slowly")]
+    TooSlow,
     #[error("sent pages that made too little progress")]
     Stalled,
     /// Make this with [`Fault::refusal`]. Nothing in it has been checked.

@@ -56,4 +56,4 @@ pub use phone::{PhoneOn, Selected};
 pub use question::{Outcome, Question};
 pub use reading::{KeptReply, Page, PageRequest, Reading};
 pub use session::{Action, Invalid, Session};
-pub use warrant::{Accepted, Warrant};
+pub use warrant::{Accepted, Warrant, WinningCall};

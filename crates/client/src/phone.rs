@@ -236,10 +236,12 @@ impl<D: Device> PhoneOn<D> {
         }
     }
 
-    /// Makes a call, and ends it early if it is a probe or its reply must make room for others.
+    /// Makes a call, and ends it early if it is a probe, or its reply is too slow or must make room for others.
     async fn call(&self, call: Call, heard: &AtomicUsize, buffers: &Buffers) -> Result<Delivery, Fault> {
-        let (buffer, arrived) = (buffers.open(), AtomicUsize::new(0));
+        let (buffer, arrived) = (buffers.open(call.server), AtomicUsize::new(0));
         let mut cut_off = pin!(call.until.map(|until| self.device.sleep_until(until)));
+        let (is_probe, arrival_max, promised) = (call.until.is_some(), call.arrival_max, call.promised.clone());
+        let mut progress = None;
         let mut reply = pin!(self.device.call(call, &arrived));
         poll_fn(|context| {
             if buffer.is_evicted() {
@@ -254,6 +256,18 @@ impl<D: Device> PhoneOn<D> {
             // All calls of a request are in one task, so this also wakes the one that was evicted.
             if buffer.grow(bytes) {
                 context.waker().wake_by_ref();
+            }
+            if bytes > 0 && (is_probe || arrival_max.is_some()) {
+                let now = self.now().steady;
+                let (since, so_far) = progress.get_or_insert((now, 0));
+                *so_far += bytes;
+                let (promised, arriving_for) = (promised.load(Ordering::Relaxed), now.saturating_sub(*since));
+                if is_probe && Call::is_hopeless(promised, *so_far, arriving_for) {
+                    return Poll::Ready(Err(Fault::Silent));
+                }
+                if arrival_max.is_some_and(|most| Call::is_too_slow(promised, *so_far, arriving_for, most)) {
+                    return Poll::Ready(Err(Fault::TooSlow));
+                }
             }
             cut_off
                 .as_mut()

@@ -22,7 +22,7 @@ use crate::{Accepted, Failure, Fault, Warrant};
 use allowance::TimeAllowance;
 pub use requests::PageRequest;
 use shares::Shares;
-use std::{mem, ops::Range, sync::Arc, time::Duration};
+use std::{fmt, mem, ops::Range, sync::Arc, time::Duration};
 use troth_model::{Catalogue, Datum, Hash, Height, Query, Reads, Statement, Timestamp};
 use troth_sql::{Heading, Plan};
 use troth_verify::{Answer, AnswerBudget, AnswerError, Findings, Handover, Verified};
@@ -55,10 +55,20 @@ pub struct Reading {
     has_retried: bool,
     /// If replies are kept, the hash of the catalogue that they need not carry.
     first_catalogue: Option<Hash>,
+    spool: Option<Spool>,
     /// [`crate::Limits::max_answer_age`], if the answer is about the present.
     age_max: Option<Duration>,
     /// Whether the shared state has passed that age.
     is_too_old: bool,
+}
+
+/// See [`Reading::spool_replies`].
+struct Spool(Box<dyn Fn(Vec<u8>) -> Vec<u8> + Send + Sync>);
+
+impl fmt::Debug for Spool {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("Spool")
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -74,8 +84,12 @@ struct Attempt {
 
 impl Attempt {
     fn measured(mut self) -> Arc<Self> {
-        self.bytes = self.answer.held_bytes() + self.replies.iter().map(|reply| reply.bytes.len()).sum::<usize>();
+        self.bytes = self.answer.held_bytes() + self.evidence_bytes();
         Arc::new(self)
+    }
+
+    fn evidence_bytes(&self) -> usize {
+        self.replies.iter().map(|reply| reply.bytes.capacity()).sum()
     }
 }
 
@@ -93,7 +107,7 @@ pub struct Page {
 #[derive(Clone, Debug)]
 pub struct KeptReply {
     pub warrant: Warrant,
-    /// See [`Accepted::to_reply`].
+    /// See [`Accepted::to_reply`] and [`Reading::spool_replies`].
     pub bytes: Vec<u8>,
 }
 
@@ -121,6 +135,7 @@ impl Reading {
             warrant: None,
             has_retried: false,
             first_catalogue: None,
+            spool: None,
             age_max: None,
             is_too_old: false,
         }
@@ -146,8 +161,17 @@ impl Reading {
     }
 
     /// From now on its pages come with their replies, as evidence for anyone who has the network's file.
+    ///
+    /// A reply waits in memory until its attempt is shared, which for a total is at the end. An answer whose replies do
+    /// not fit there is refused, unless they are spooled.
     pub fn keep_replies(&mut self, first_catalogue: Hash) {
         self.first_catalogue = Some(first_catalogue);
+    }
+
+    /// Gives each kept reply to `store` as it comes. What that returns, such as a place in a file, stands for the reply in
+    /// [`KeptReply::bytes`].
+    pub fn spool_replies(&mut self, store: impl Fn(Vec<u8>) -> Vec<u8> + Send + Sync + 'static) {
+        self.spool = Some(Spool(Box::new(store)));
     }
 
     pub(crate) fn reads(&self) -> Option<Reads> {
@@ -202,8 +226,11 @@ impl Reading {
         let (height, age) = (reply.value.as_of, reply.warrant.age);
         let too_old =
             self.age_max.filter(|&max_age| age > max_age).map(|max_age| Fault::TooOld { height, age, max_age });
-        let keep = |first| KeptReply { warrant: reply.warrant.clone(), bytes: reply.to_reply(catalogue, first) };
-        attempt.replies.extend(self.first_catalogue.map(keep));
+        if let Some(first) = self.first_catalogue {
+            let bytes = reply.to_reply(catalogue, first);
+            let bytes = if let Some(Spool(store)) = &self.spool { store(bytes) } else { bytes };
+            attempt.replies.push(KeptReply { warrant: reply.warrant.clone(), bytes });
+        }
         let ending = attempt.answer.accept(reply.value);
 
         self.page.failures.append(&mut reply.warrant.failures.clone());
@@ -213,6 +240,10 @@ impl Reading {
         });
         match ending {
             Ok(()) => {}
+            Err(_) if attempt.answer.needs_smaller_pages() && self.shares.shrink_pages(server) => {
+                self.shares.evict(server);
+                return Ok(());
+            }
             // This server's cursors may be to blame.
             Err(error @ (AnswerError::TooCostly(_) | AnswerError::TooLarge(_)))
                 if !attempt.answer.is_too_large_however_cut() =>
@@ -277,7 +308,7 @@ impl Reading {
     /// Makes `attempt` the shared state, or leaves it to `server`, or gives it up. It has no `handover` if it is complete.
     fn place(&mut self, server: usize, attempt: Attempt, handover: Option<Handover>) {
         let AnswerBudget { memory_bytes, proof_bytes } = AnswerBudget::default();
-        let yield_bytes = attempt.answer.final_bytes();
+        let (yield_bytes, evidence_bytes) = (attempt.answer.final_bytes(), attempt.evidence_bytes());
         let is_shared = handover.is_none_or(|handover| match handover {
             // Otherwise liars could spend the budget on padding, and leave honest servers none.
             Handover::Harmless if attempt.answer.fruitless_bytes() > proof_bytes / 4 => false,
@@ -292,6 +323,8 @@ impl Reading {
             self.share(server, attempt);
         } else if yield_bytes > memory_bytes {
             self.shares.give_up(server, AnswerError::TooLarge(memory_bytes));
+        } else if evidence_bytes > memory_bytes / 8 && evidence_bytes + attempt.answer.held_bytes() > memory_bytes {
+            self.shares.give_up(server, AnswerError::TooMuchEvidence(memory_bytes));
         } else if self.shares.may_go_on(server) {
             self.attempts.push((server, attempt.measured()));
         }

@@ -15,6 +15,15 @@ pub struct Accepted<T> {
     pub proofs: Bytes,
     /// How much arrived of other replies to the same question: false ones, late ones and those that were cut off.
     pub wasted_bytes: u64,
+    pub call: WinningCall,
+}
+
+/// The call that brought an accepted reply.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct WinningCall {
+    pub took: Duration,
+    /// See [`troth_model::Request::page_halvings`].
+    pub page_halvings: u8,
 }
 
 impl<T> Accepted<Verified<T>> {

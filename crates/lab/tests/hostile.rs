@@ -157,6 +157,6 @@ fn a_select_list_cannot_blow_up_a_reply() {
     let (solo, sql) = (long_notes(30), format!("SELECT {} FROM notes", ["body"; 1600].join(", ")));
     let mut answer = solo.answer(&sql, AnswerBudget::default());
     let error = answer.accept(solo.ask(answer.next_query().unwrap())).unwrap_err();
-    assert_eq!(error, AnswerError::TooLarge(512 << 20));
+    assert_eq!(error, AnswerError::TooLarge(32 << 20));
     twin::assert_selects(&solo, &sql, Err(&error), |request| solo.serve(request, solo.header().time).ok());
 }

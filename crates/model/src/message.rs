@@ -18,6 +18,9 @@ pub struct Request {
     /// The catalogue that the phone holds. If the server's differs, the reply carries it.
     pub catalogue: Hash,
     pub query: Query,
+    /// How many times the server should halve its budget for a page. Unless it is 0, it is a last byte of the message.
+    #[borsh(skip)]
+    pub page_halvings: u8,
 }
 
 /// A transaction to include, and the request to answer once it has been.
@@ -46,18 +49,27 @@ pub struct Reply<'a> {
 
 impl Request {
     pub const BYTES_MAX: usize = 256 << 10;
+    pub const PAGE_HALVINGS_MAX: u8 = 8;
 
     /// With no nonce, and asking for no lineage.
     pub fn new(floor: Height, catalogue: Hash, query: Query) -> Self {
-        Self { floor, catching_up: false, freshness: Freshness::Known, catalogue, query }
+        Self { floor, catching_up: false, freshness: Freshness::Known, catalogue, query, page_halvings: 0 }
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        wire::encode(&(FORMAT, self))
+        let mut bytes = wire::encode(&(FORMAT, self));
+        bytes.extend(Some(self.page_halvings).filter(|&halvings| halvings > 0));
+        bytes
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
-        wire::decode(after_format(bytes)?, Self::BYTES_MAX, "request")
+        let decode = |bytes| wire::decode::<Self>(bytes, Self::BYTES_MAX, "request");
+        let bytes = after_format(bytes)?;
+        // No request is the start of another, so at most one of the two readings succeeds.
+        decode(bytes).or_else(|error| match bytes.split_last() {
+            Some((&page_halvings @ 1..=Self::PAGE_HALVINGS_MAX, rest)) => Ok(Self { page_halvings, ..decode(rest)? }),
+            _ => Err(error),
+        })
     }
 }
 
@@ -118,4 +130,16 @@ impl<'a> Reply<'a> {
 
 fn after_format(bytes: &[u8]) -> Result<&[u8], Malformed> {
     bytes.strip_prefix(&[FORMAT]).ok_or(Malformed("message: it is not in format 1"))
+}
+
+#[test]
+fn a_request_for_smaller_pages_has_one_encoding() {
+    let plain = Request::new(Height(1), Hash::default(), Header::query(Height(1)));
+    for last in 0..=u8::MAX {
+        let bytes = [plain.encode(), vec![last]].concat();
+        let expected = (1..=8).contains(&last).then(|| Request { page_halvings: last, ..plain.clone() });
+        assert_eq!(Request::decode(&bytes).ok(), expected);
+        assert!(expected.is_none_or(|request| request.encode() == bytes));
+        assert!(Request::decode(&[bytes, vec![last]].concat()).is_err());
+    }
 }

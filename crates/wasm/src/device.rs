@@ -72,8 +72,10 @@ impl Device for Script {
 
     async fn call(&self, call: Call, heard: &AtomicUsize) -> Result<Delivery, Fault> {
         let exchange = Running(self.host.call(call.server, &call.target, call.body));
-        let (reply, silence) =
-            (receive(exchange, call.bytes_max, heard), self.sleep_until(self.now().steady + Call::TIME_MAX));
+        let (reply, silence) = (
+            receive(exchange, call.bytes_max, &call.promised, heard),
+            self.sleep_until(self.now().steady + Call::TIME_MAX),
+        );
         match select(pin!(reply), pin!(silence)).await {
             Either::Left((reply, _)) => reply,
             Either::Right(_) => Err(Fault::Silent),
@@ -113,10 +115,16 @@ impl Script {
     }
 }
 
-/// An exchange gives its status first, and then the pieces of its body.
-async fn receive(exchange: Running, bytes_max: usize, heard: &AtomicUsize) -> Result<Delivery, Fault> {
+/// An exchange gives its status first, then the length that it promises, and then the pieces of its body.
+async fn receive(
+    exchange: Running,
+    bytes_max: usize,
+    promised: &AtomicUsize,
+    heard: &AtomicUsize,
+) -> Result<Delivery, Fault> {
     let next = async || exchange.next().await.map_err(|why| Fault::Unreachable(why.as_string().unwrap_or_default()));
     let (status, mut body) = (next().await?.as_f64().unwrap_or_default() as u16, Body::default());
+    promised.store(next().await?.as_f64().unwrap_or_default() as usize, Ordering::Relaxed);
     while let Some(piece) = Some(next().await?).filter(|piece| !piece.is_undefined()).map(Uint8Array::unchecked_from_js)
     {
         if piece.length() as usize > bytes_max - body.bytes() {

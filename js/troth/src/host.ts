@@ -49,7 +49,7 @@ export class Host {
     return endingOnTrap(sleep(ms));
   }
 
-  /** Gives the reply's status, then each piece of its body, and then `undefined`. */
+  /** Gives the reply's status, its promised length or 0, each piece of its body, and then `undefined`. */
   call(server: number, target: string, body: Uint8Array<ArrayBuffer>): Task {
     const [{ fetch }, url, ending] = [this, this.servers[server] + target, new AbortController()];
     async function* exchange() {
@@ -64,6 +64,7 @@ export class Host {
         redirect: "error",
       });
       yield response.status;
+      yield Number(response.headers.get("content-length"));
       const reader = response.body?.getReader();
       for (let piece = await reader?.read(); piece && !piece.done; piece = await reader?.read()) yield piece.value;
       isOver = true;

@@ -15,7 +15,8 @@ export function fetchTrusting(roots: string[]): typeof fetch {
       const options = { agent, method: init.method, signal: init.signal ?? undefined };
       request(String(url), options, resolve).on("error", reject).end(init.body);
     });
+    const headers = { "content-length": reply.headers["content-length"] ?? "0" };
     // A hostile status, such as 204 or 999, makes this throw. The caller then aborts the request.
-    return new Response(Readable.toWeb(reply) as ReadableStream, { status: reply.statusCode });
+    return new Response(Readable.toWeb(reply) as ReadableStream, { status: reply.statusCode, headers });
   };
 }

@@ -2,6 +2,7 @@
 //!
 //! A receipt names the rule that was broken but not the line, so a rejected batch is split until a line stands alone.
 
+use super::window::{ENVELOPE_BYTES, TRANSACTION_OVERHEAD};
 use borsh::{BorshDeserialize, BorshSerialize};
 use troth_model::{Value, Version};
 
@@ -74,9 +75,37 @@ impl Progress {
         None
     }
 
-    /// The batches to send next.
-    pub fn round(&mut self) -> impl Iterator<Item = &mut Batch> {
-        self.batches.iter_mut().take(ROUND_MAX)
+    /// The batches to send next: those that an earlier run signed, or else as many rows as `window_bytes` allow.
+    ///
+    /// Those that were sent together must be settled together, since a later one may have ended before an earlier one.
+    pub fn round(&mut self, window_bytes: usize) -> impl Iterator<Item = &mut Batch> {
+        let signed = self.batches.iter().rposition(|batch| batch.signed.is_some());
+        let count = signed.map_or_else(|| self.split_after(window_bytes), |last| last + 1);
+        self.batches.iter_mut().take(count)
+    }
+
+    /// Returns how many batches fit in `bytes`, after splitting the first that does not. At least one row is taken.
+    fn split_after(&mut self, bytes: usize) -> usize {
+        let mut used = 0usize;
+        for (place, batch) in self.batches.iter_mut().enumerate().take(ROUND_MAX) {
+            used += TRANSACTION_OVERHEAD + ENVELOPE_BYTES;
+            let overflowing = batch.rows.iter().position(|row| {
+                used = used.saturating_add(borsh::object_length(row).unwrap_or(usize::MAX));
+                used > bytes
+            });
+            match overflowing.map(|rows| rows.max(usize::from(place == 0))) {
+                None => {}
+                Some(0) => return place,
+                Some(rows) if rows == batch.rows.len() => return place + 1,
+                Some(rows) => {
+                    let (lines, rows) = (batch.lines.split_off(rows), batch.rows.split_off(rows));
+                    let rest = Batch { lines, rows, signed: None, room: std::mem::take(&mut batch.room) };
+                    self.batches.insert(place + 1, rest);
+                    return place + 1;
+                }
+            }
+        }
+        self.batches.len().min(ROUND_MAX)
     }
 
     /// Takes the fate of each batch of the round.
@@ -126,5 +155,28 @@ fn a_line_that_was_rejected_before_an_earlier_one_committed_is_tried_again() {
     assert_eq!(bad_lines(vec![rejected(2), Fate::Committed(Version(4)), rejected(3), rejected(5)]), [2]);
     assert!(bad_lines(vec![Fate::Expired, rejected(6)]).is_empty());
     assert_eq!(bad_lines(vec![Fate::Committed(Version(7)), rejected(8)]), [5]);
-    assert_eq!((progress.imported, progress.bad, progress.round().count()), (2, 2, 0));
+    assert_eq!((progress.imported, progress.bad, progress.round(usize::MAX).count()), (2, 2, 0));
+}
+
+#[test]
+fn rounds_of_any_size_take_each_line_once_and_in_order() {
+    for window_bytes in [0, 5000, 64 << 10, 1 << 20] {
+        let (mut progress, mut sent) = (Progress::default(), Vec::new());
+        (0..4500).for_each(|line| assert_eq!(progress.take(line, Ok(vec![(line as i64).into()])), None));
+        while progress.imported < 4500 {
+            let mut fates = Vec::new();
+            for batch in progress.round(window_bytes) {
+                assert!(batch.lines.iter().map(|&line| vec![Value::from(line as i64)]).eq(batch.rows.clone()));
+                sent.extend(batch.lines.clone());
+                batch.signed = Some(Vec::new());
+                fates.push(Fate::Committed(Version(1)));
+            }
+            // A run that resumes with another window sends the same round.
+            assert!(
+                !fates.is_empty() && [0, usize::MAX].map(|bytes| progress.round(bytes).count()) == [fates.len(); 2]
+            );
+            progress.settle(fates);
+        }
+        assert!(sent.into_iter().eq(0..4500));
+    }
 }

@@ -98,7 +98,7 @@ impl Runner {
             Some(archive) => Some(archive.draft(sql, &self.parameters, self.session.height())?),
             None => None,
         };
-        draft.iter().for_each(|draft| reading.keep_replies(draft.first_catalogue));
+        draft.iter().for_each(|draft| draft.keep_replies_of(&mut reading));
         while !reading.is_complete() {
             let page = match self.wait(self.phone.next_page(&mut reading)) {
                 Some(Ok(page)) => page,
@@ -106,7 +106,7 @@ impl Runner {
                 None => return Ok(Report::Cancelled),
             };
             if let Some(draft) = &mut draft {
-                page.replies.into_iter().try_for_each(|reply| draft.add(reply.bytes))?;
+                page.replies.into_iter().try_for_each(|reply| draft.add(&reply.bytes))?;
             }
             page.rows.iter().try_for_each(|row| sheet.push(row)).context(NO_ROOM)?;
         }

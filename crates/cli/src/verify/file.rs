@@ -5,16 +5,20 @@
 //! which holds the evidence.
 
 use anyhow::{Context, Result, bail, ensure};
+use borsh::BorshDeserialize;
 use serde::{Deserialize, Serialize};
 use std::{
     fs::File,
-    io::{self, BufRead, BufReader, Read, Seek, Write},
+    io::{self, BufRead, BufReader, Read, Seek, SeekFrom, Write},
     path::PathBuf,
+    sync::{Arc, Mutex},
 };
 use tempfile::SpooledTempFile;
+use troth_client::Reading;
 use troth_model::{Datum, Hash, Height, Network, Reply};
 
 const LINE_BYTES_MAX: u64 = 3 * Reply::BYTES_MAX as u64;
+const NO_ROOM: &str = "cannot hold the proofs in a temporary file; set TMPDIR";
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
@@ -82,6 +86,8 @@ pub struct Archive {
 /// An answer that is not whole yet.
 pub struct Draft {
     spool: SpooledTempFile,
+    /// Every reply so far, also those that will not become part of the answer; or why one could not be written.
+    received: Arc<Mutex<io::Result<SpooledTempFile>>>,
     pub first_catalogue: Hash,
 }
 
@@ -91,7 +97,8 @@ impl Archive {
     }
 
     pub fn draft(&self, sql: &str, parameters: &[String], pinned_at: Option<Height>) -> Result<Draft> {
-        let mut draft = Draft { spool: SpooledTempFile::new(1 << 20), first_catalogue: self.first_catalogue };
+        let received = Arc::new(Mutex::new(Ok(SpooledTempFile::new(1 << 20))));
+        let mut draft = Draft { spool: SpooledTempFile::new(1 << 20), received, first_catalogue: self.first_catalogue };
         let parameters = parameters.iter().cloned().map(Parameter::Text).collect();
         draft.write(&Line::Query { sql: sql.into(), parameters, pinned_at })?;
         Ok(draft)
@@ -111,7 +118,30 @@ impl Archive {
 }
 
 impl Draft {
-    pub fn add(&mut self, reply: Vec<u8>) -> Result<()> {
+    /// Has `reading` keep its replies in a temporary file, since those of a total may be far more than a phone's memory.
+    pub fn keep_replies_of(&self, reading: &mut Reading) {
+        let received = self.received.clone();
+        reading.keep_replies(self.first_catalogue);
+        reading.spool_replies(move |reply| {
+            let mut received = received.lock().expect("the client panicked");
+            let Ok(file) = &mut *received else { return Vec::new() };
+            let start = file.seek(SeekFrom::End(0));
+            start.and_then(|start| borsh::to_writer(file, &reply).and(borsh::to_vec(&start))).unwrap_or_else(|error| {
+                *received = Err(error);
+                Vec::new()
+            })
+        });
+    }
+
+    /// Adds the reply that [`Self::keep_replies_of`] put at `place`.
+    pub fn add(&mut self, place: &[u8]) -> Result<()> {
+        let reply = match &mut *self.received.lock().expect("the client panicked") {
+            Ok(file) => {
+                file.seek(SeekFrom::Start(borsh::from_slice(place)?)).context(NO_ROOM)?;
+                Vec::deserialize_reader(file).context(NO_ROOM)?
+            }
+            Err(error) => bail!("{NO_ROOM}: {error}"),
+        };
         self.write(&Line::Reply(reply))
     }
 
@@ -121,6 +151,6 @@ impl Draft {
 
     fn write(&mut self, line: &Line) -> Result<()> {
         let line = serde_json::to_string(line)? + "\n";
-        self.spool.write_all(line.as_bytes()).context("cannot hold the proofs in a temporary file; set TMPDIR")
+        self.spool.write_all(line.as_bytes()).context(NO_ROOM)
     }
 }

@@ -5,17 +5,12 @@ use crate::{
     mirrors::{said, status, url},
     relay::{Exchange, relay},
 };
-use socket2::{Domain, SockRef, Socket, Type};
+use socket2::{Domain, Socket, Type};
 use std::{
-    collections::BTreeMap,
     fs,
-    io::{self, ErrorKind, Read, Write},
-    net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream},
-    process::{Command, Stdio},
-    sync::{
-        Arc, Mutex,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    io::{self, ErrorKind, Read},
+    net::{Ipv4Addr, SocketAddr},
+    process::Command,
     thread,
     time::Duration,
 };
@@ -60,81 +55,6 @@ fn a_mirror_of_a_mirror_catches_up_though_its_snapshot_outlasts_the_feed() {
         until("the mirror has a state, or has caught up", || is_installed() || is_ready());
     }
     assert!(is_ready(), "each snapshot is too old by the time that it is whole: {}", said(&site, 5));
-}
-
-/// A client's uplink of 256 kbit/s, which all its connections share.
-#[derive(Default)]
-struct Uplink {
-    /// It is held while bytes are on the wire.
-    wire: Mutex<()>,
-    /// The start of each transaction that is on its way, and how many of its request's bytes have yet to come.
-    uploads: Mutex<BTreeMap<Vec<u8>, usize>>,
-    has_seen_a_race: AtomicBool,
-}
-
-impl Uplink {
-    /// The URL of `server`, as seen through this link.
-    fn to(self: &Arc<Self>, server: String) -> String {
-        let (link, listener) = (self.clone(), TcpListener::bind("127.0.0.1:0").unwrap());
-        SockRef::from(&listener).set_recv_buffer_size(4096).unwrap();
-        let url = format!("http://{}", listener.local_addr().unwrap());
-        thread::spawn(move || {
-            for client in listener.incoming().flatten() {
-                let (link, server) = (link.clone(), server.clone());
-                thread::spawn(move || link.carry(client, &server));
-            }
-        });
-        url
-    }
-
-    /// Passes one request on, and its reply back.
-    fn carry(&self, mut client: TcpStream, server: &str) -> Option<()> {
-        let (mut head, mut byte) = (String::new(), [0]);
-        while !head.ends_with("\r\n\r\n") {
-            client.read_exact(&mut byte).ok()?;
-            head.push(byte[0].into());
-        }
-        let length = head.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
-        let mut body = vec![0; length.unwrap_or(0)];
-        let (mut left, mut start) = (body.len(), None);
-        for packet in body.chunks_mut(1024) {
-            client.read_exact(packet).ok()?;
-            left -= packet.len();
-            if head.starts_with("POST /v1/submit") {
-                let is_new = start.is_none();
-                let start = start.get_or_insert_with(|| packet[..packet.len().min(100)].to_vec());
-                let rival = self.uploads.lock().unwrap().insert(start.clone(), left);
-                self.has_seen_a_race.fetch_or(is_new && rival.is_some_and(|left| left > 0), Relaxed);
-            }
-            let _wire = self.wire.lock().unwrap();
-            thread::sleep(Duration::from_secs(1) * packet.len() as u32 / 32_000);
-        }
-        let mut words = head.split(' ').map(String::from);
-        let reply = Exchange { method: words.next()?, target: words.next()?, body }.pass_to(server)?;
-        client.write_all(&[reply.head.as_bytes(), &reply.body].concat()).ok()
-    }
-}
-
-/// L3. The servers are honest and idle. The import is stopped at the first race, since it would only run out of time.
-#[test]
-#[should_panic(expected = "a transaction was sent again while its first copy was still on its way")]
-fn an_import_on_a_slow_link_does_not_race_its_own_uploads() {
-    let (site, link) = (Site::openhand(4), Arc::<Uplink>::default());
-    let rows = (1..=16_000).map(|id| format!("{id},1,7,donation,{id},2026-03-14\n"));
-    site.write("gifts.csv", "id,charity,fund,kind,amount,at\n".to_string() + &String::from_iter(rows));
-    let args =
-        "import entries gifts.csv --network net/network.json --home home --key net/keys/charity-1.key --timeout 55";
-    let mut import = site.troth(&Vec::from_iter(args.split(' ')));
-    (0..4).for_each(|server| _ = import.args(["--server", &link.to(url(&site, server))]));
-    let mut import = import.stdout(Stdio::null()).spawn().unwrap();
-    while !link.has_seen_a_race.load(Relaxed) && import.try_wait().unwrap().is_none() {
-        thread::sleep(Duration::from_millis(20));
-    }
-    drop(import.kill());
-    let ended = import.wait().unwrap();
-    let has_raced = link.has_seen_a_race.load(Relaxed);
-    assert!(!has_raced, "a transaction was sent again while its first copy was still on its way");
-    assert!(ended.success());
 }
 
 /// H10. A peer that restarts must get to its handshake. The low limit on files leaves 21 places for those, and not 1,024.

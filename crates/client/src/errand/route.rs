@@ -2,6 +2,9 @@
 
 use troth_model::Reply;
 
+/// A page then takes 32 to 64 KiB, which is one or two seconds at 256 kbit/s.
+pub(super) const SMALL_PAGE_HALVINGS: u8 = 5;
+
 #[derive(Debug)]
 pub(crate) struct Route<Q> {
     /// Asked in place of the errand's question.
@@ -9,6 +12,14 @@ pub(crate) struct Route<Q> {
     pub turn: Turn,
     /// Whether it may be probed for a small answer while another server's long reply is arriving.
     pub may_probe: bool,
+    /// See [`troth_model::Request::page_halvings`].
+    pub page_halvings: u8,
+}
+
+impl<Q> Route<Q> {
+    pub fn ask_for_small_pages(&mut self) {
+        self.page_halvings = self.page_halvings.max(SMALL_PAGE_HALVINGS);
+    }
 }
 
 /// A reply is cut off after `bytes_max`. Among servers with the same turn, [`crate::choice`] decides.

@@ -52,7 +52,7 @@ pub(super) struct Tempo {
     /// Whether a call is being put off because a long reply is arriving.
     pub is_arriving: bool,
     calls: u32,
-    may_double: bool,
+    pub may_double: bool,
     hedging: bool,
     /// See [`Choice::begin_trial`].
     pub is_trial: bool,

@@ -219,8 +219,8 @@ impl Servers {
     pub async fn status(&self, server: usize) -> Result<ServerStatus, Fault> {
         let server = &self.servers[server];
         let request = Request::get(format!("{}/v1/status", server.url)).body(Full::default());
-        let Delivery { body, .. } =
-            server.exchange(request, STATUS_TIME_MAX, Reply::BYTES_MAX, &AtomicUsize::new(0)).await?;
+        let unread = &AtomicUsize::new(0);
+        let Delivery { body, .. } = server.exchange(request, STATUS_TIME_MAX, Reply::BYTES_MAX, unread, unread).await?;
         serde_json::from_slice(&body).map_err(|_| Fault::Unreachable("what answered is not a Troth server".into()))
     }
 
@@ -243,7 +243,7 @@ impl Servers {
             request = request.header(AUTHORIZATION, credential);
         }
         let request = request.body(call.body.into());
-        let ending = server.exchange(request, Call::TIME_MAX, call.bytes_max, heard).await;
+        let ending = server.exchange(request, Call::TIME_MAX, call.bytes_max, &call.promised, heard).await;
         ending.inspect_err(|fault| self.watcher.tell(Sighting::Failed { fault, after: called.elapsed() }))
     }
 }
@@ -264,11 +264,13 @@ impl Server {
         request: hyper::http::Result<Request<Full<Bytes>>>,
         time_max: Duration,
         bytes_max: usize,
+        promised: &AtomicUsize,
         heard: &AtomicUsize,
     ) -> Result<Delivery, Fault> {
         let exchange = async {
             let request = request.map_err(|error| unreachable(&error))?;
             let (head, body) = self.pool.request(request).await?.into_parts();
+            promised.store(body.size_hint().lower().try_into().unwrap_or(usize::MAX), Ordering::Relaxed);
             let body = receive(body, bytes_max, heard).await?;
             match head.status {
                 StatusCode::OK => Ok(Delivery { wire_bytes: (head_bytes(&head) + body.len()) as u64, body }),

@@ -41,12 +41,13 @@ impl Reading {
         if self.is_too_old {
             return Err(Error::Timeout(self.failures()));
         }
+        self.shares.compare_speeds();
         if let Some(server) = self.shares.restart_outdated_leader() {
             self.attempts.retain(|(owner, _)| *owner != server);
         }
         // Without an attempt every server would be asked the same, and any server's page counts.
         let may_overlap = !self.attempts.is_empty();
-        if !may_overlap && !self.requests.is_empty() {
+        if (!may_overlap || self.shares.is_slow()) && !self.requests.is_empty() {
             return Ok(None);
         }
         let timeout = self.time.begin_page(timeout)?;
@@ -82,14 +83,22 @@ impl Reading {
                 Turn::First { bytes_max } if first.is_some_and(|first| first != server) => Turn::Next { bytes_max },
                 turn => turn,
             };
-            Route { question, turn, may_probe: self.shares.is_untried(server) }
+            Route {
+                question,
+                turn,
+                may_probe: self.shares.is_untried(server),
+                page_halvings: self.shares.page_halvings(server),
+            }
         };
         let routes = turns.into_iter().enumerate().map(route).collect();
         let query = self.shared.answer.next_query().expect("the answer is not complete").clone();
         if query.as_of == Moment::Now {
             self.age_max = client.limits.max_answer_age;
         }
-        let errand = Errand::within(timeout, query, client, now).routed(routes, may_overlap);
+        let mut errand = Errand::within(timeout, query, client, now).routed(routes, may_overlap);
+        if self.shares.has_met_slow_link() {
+            errand.expect_slow_link(client, now);
+        }
 
         let request =
             PageRequest { server: first, began: now.steady, replies_before: self.replies(), heard: Arc::default() };

@@ -15,15 +15,16 @@
 //! from that server's last page even if the shared state has moved on. `docs/guarantees.md` has the bound that follows.
 //!
 //! Bytes say nothing of time, and a liar could spin out a small answer in small pages. So for each turn that an answer has
-//! waited, one further server is asked for a page. If the answer is small, an honest one then completes it.
+//! waited, one further server is asked for a page. If the answer is small, an honest one then completes it. If it is long, a
+//! server that is far slower than another is *outpaced*, and loses the lead.
 
 use super::allowance::Timing;
 use crate::{
-    Accepted, Failure, Fault,
+    Accepted, Failure, Fault, WinningCall,
     errand::{TURN, Turn},
 };
 use std::time::Duration;
-use troth_model::Reply;
+use troth_model::{Reply, Request};
 use troth_verify::{AnswerBudget, AnswerError, Findings, Piece, Verified};
 
 const LARGEST_REPLY: u64 = Reply::BYTES_MAX as u64;
@@ -51,6 +52,14 @@ const PLAIN_SCAN_SIZE: usize = 32;
 const YIELD_BYTES_MIN: usize = 1 << 20;
 /// A server is passed over after this many failures in a row. One late page should not cost it a long attempt.
 const STRIKES: u32 = 2;
+/// An answer that is known to be long waits this many turns for each server that it has tried, before it tries another.
+const LONG_ANSWER_TURNS: u32 = 4;
+/// A server is outpaced once its pages have taken a turn more than this many times what the quickest would have needed.
+const SLOWNESS_MAX: u64 = 4;
+/// Pages that were made small for a slow link grow again until they take up to this long.
+const PAGE_TIME: Duration = Duration::from_secs(2);
+/// A page whose rows did not fit in memory is asked for again with this many more halvings.
+const MEMORY_HALVINGS: u8 = 3;
 
 #[derive(Debug, Default)]
 pub(super) struct Shares {
@@ -67,6 +76,10 @@ pub(super) struct Shares {
     failure: Option<AnswerError>,
     /// How long all errands have taken.
     waited: Duration,
+    /// How long the latest page took.
+    page_took: Duration,
+    /// How often pages are halved for the link, once one has been too slow.
+    link_halvings: Option<u8>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -87,6 +100,12 @@ struct Share {
     is_padding: bool,
     /// Whether a call to it has failed by its own fault.
     has_failed: bool,
+    /// The size of all its pages, and how long their calls took.
+    sent_bytes: u64,
+    sent_millis: u64,
+    is_outpaced: bool,
+    /// How often its pages are halved, so that their rows fit in memory. It is its own, or a liar could shrink everybody's.
+    memory_halvings: u8,
     has_lied: bool,
     is_given_up: bool,
     /// The most that its reply may take, if one is on its way. Otherwise several liars could each fill the same room.
@@ -126,8 +145,8 @@ impl Share {
     }
 
     /// The least of these belongs to the leading attempt.
-    fn lead(&self) -> (bool, u32, bool, u64) {
-        (self.is_out(), self.strikes / STRIKES, self.is_outdated, u64::MAX - self.attempt_bytes)
+    fn lead(&self) -> (bool, u32, bool, bool, u64) {
+        (self.is_out(), self.strikes / STRIKES, self.is_outpaced, self.is_outdated, u64::MAX - self.attempt_bytes)
     }
 }
 
@@ -198,7 +217,53 @@ impl Shares {
     /// cause may be a slow link.
     pub fn is_overdue(&self) -> bool {
         let tried = self.servers.iter().filter(|share| !share.is_untried()).count() as u32;
-        self.waited >= TURN * tried.max(1) && !self.servers.iter().any(|share| share.is_untried() && share.is_busy())
+        // Once f + 1 servers have sent pages, an honest one has, and the answer is not small. Only mirrors can still mislead.
+        let is_long = self.servers.iter().filter(|share| share.sent_bytes > 0).count() > self.faults;
+        let turns = tried.max(1) * if is_long { LONG_ANSWER_TURNS } else { 1 };
+        self.waited >= TURN * turns && !self.servers.iter().any(|share| share.is_untried() && share.is_busy())
+    }
+
+    /// Whether the link may be too slow for two pages at once. Each would take twice as long, and might come too late.
+    pub fn is_slow(&self) -> bool {
+        self.page_took > TURN || self.link_halvings > Some(0)
+    }
+
+    pub fn has_met_slow_link(&self) -> bool {
+        self.link_halvings.is_some()
+    }
+
+    /// See [`Request::page_halvings`].
+    pub fn page_halvings(&self, server: usize) -> u8 {
+        self.servers[server].memory_halvings.max(self.link_halvings.unwrap_or(0))
+    }
+
+    /// Asks `server` for smaller pages from now on. Returns false if they are as small as they can be.
+    pub fn shrink_pages(&mut self, server: usize) -> bool {
+        let halvings = &mut self.of(server).memory_halvings;
+        let before = std::mem::replace(halvings, Request::PAGE_HALVINGS_MAX.min(*halvings + MEMORY_HALVINGS));
+        before < *halvings
+    }
+
+    /// Finds out which servers are outpaced. That changes only who leads, so the bound on bytes holds whoever is quickest.
+    pub fn compare_speeds(&mut self) {
+        let is_usable = |share: &&Share| !share.is_out() && share.strikes < STRIKES;
+        let bytes_per_second = |share: &Share| share.sent_bytes * 1000 / share.sent_millis.max(1);
+        let best = self.servers.iter().filter(is_usable).map(bytes_per_second).max().unwrap_or(0).max(1);
+        for share in &mut self.servers {
+            share.is_outpaced =
+                share.sent_millis > TURN.as_millis() as u64 + SLOWNESS_MAX * share.sent_bytes * 1000 / best;
+        }
+    }
+
+    /// Only a page that is cut off makes pages smaller. So one quick page undoes whatever slow liars have done.
+    fn fit_pages(&mut self, WinningCall { mut took, page_halvings }: WinningCall, server: usize) {
+        if self.link_halvings.is_some() || page_halvings > self.of(server).memory_halvings {
+            let mut halvings = page_halvings;
+            while halvings > 0 && took <= PAGE_TIME / 2 {
+                (halvings, took) = (halvings - 1, 2 * took);
+            }
+            self.link_halvings = Some(halvings);
+        }
     }
 
     /// The turns of an errand in which the server `first` has a whole turn to itself.
@@ -266,12 +331,17 @@ impl Shares {
     /// Counts a page, and the failures on the way to it.
     pub fn record(&mut self, reply: &Accepted<Verified<Findings>>, Timing { took, is_stalling }: Timing) {
         self.waste(reply.wasted_bytes, &reply.warrant.failures, took);
+        self.page_took = took;
+        self.fit_pages(reply.call, reply.warrant.server);
+        let share = self.of(reply.warrant.server);
+        share.sent_bytes += reply.warrant.wire_bytes;
+        share.sent_millis += reply.call.took.as_millis() as u64;
         let Findings { asked, pieces, .. } = &*reply.value;
         let mut cut = pieces.iter().zip(&asked.scans).filter(|(piece, _)| piece.end.is_some()).peekable();
         let bytes = reply.warrant.wire_bytes.max(if cut.peek().is_some() { PAGE_BYTES_MIN } else { 0 });
         let is_scant = cut.any(|(piece, scan)| {
             let reduction = pieces.len() * scan.size().max(PLAIN_SCAN_SIZE) / PLAIN_SCAN_SIZE;
-            piece.cost.bytes < SCANT_BYTES / reduction
+            piece.cost.bytes < (SCANT_BYTES >> reply.call.page_halvings) / reduction
         });
         self.count(reply.warrant.server, bytes);
         // Hostile keys can make an honest page mostly seals, so a page that gets far enough is never padding.

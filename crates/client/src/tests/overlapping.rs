@@ -83,7 +83,7 @@ fn a_second_opinion_that_is_overtaken_is_held_to_the_newest_history() {
     let (stage, start) = (Stage::new(), now(Duration::ZERO));
     let mut client = stage.client(1, 0);
     let mut opinion = Errand::new(query(), &client, start)
-        .routed(vec![Route { question: None, turn: Turn::USUAL, may_probe: false }], true);
+        .routed(vec![Route { question: None, turn: Turn::USUAL, may_probe: false, page_halvings: 0 }], true);
     let Step::Wait { call: Some(call), .. } = opinion.step(&mut client, start, Event::Wake) else { panic!() };
     run(&mut client, query(), |_, _| stage.honest(9)).result.unwrap();
 

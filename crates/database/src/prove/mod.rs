@@ -31,6 +31,11 @@ impl Budget {
     /// What a phone will read, less room for the header and a catalogue.
     const UTMOST: Self = Self { nodes: NODES_MAX, bytes: Reply::BYTES_MAX - (2 << 20) };
 
+    /// The budget for a client that has asked for smaller pages.
+    pub fn for_request(self, request: &Request) -> Self {
+        self.share(1 << request.page_halvings.min(Request::PAGE_HALVINGS_MAX))
+    }
+
     pub(crate) fn share(self, among: usize) -> Self {
         Self { nodes: self.nodes / among, bytes: self.bytes / among }
     }
@@ -63,7 +68,7 @@ impl State {
         out: &mut Vec<u8>,
     ) -> Result<(), ProveError> {
         self.begin_reply(request, head, out)?;
-        self.prove_query(budget, &request.query, head, out)
+        self.prove_query(budget.for_request(request), &request.query, head, out)
     }
 
     /// Appends the part of the reply that depends on what the phone has seen.

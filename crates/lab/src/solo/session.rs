@@ -39,7 +39,8 @@ impl Solo {
                 server: 0,
                 failures,
             };
-            let reply = Accepted { value, warrant, proofs: Default::default(), wasted_bytes: 0 };
+            let reply =
+                Accepted { value, warrant, proofs: Default::default(), wasted_bytes: 0, call: Default::default() };
             rows.append(&mut reading.accept(reply, self.catalogue())?.rows);
         }
         Ok(Ran::Rows { rows, as_of: session.finish(reading).as_of })

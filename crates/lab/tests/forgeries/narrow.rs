@@ -161,5 +161,8 @@ fn the_widest_reply_fits_the_memory() {
     let most = (1 << 19) / (4 + troth_model::ColumnId::HIDDEN + Table::COLUMNS_MAX);
     let nodes = |count| chain((0..count).map(|id| row_of(id, Cell::Null)).collect());
     assert_eq!(vouched(&solo, "SELECT * FROM t", nodes(most)).unwrap().len(), most);
-    assert!(vouched(&solo, "SELECT * FROM t", nodes(most + 1)).is_err());
+    for count in [most + 1, NODES_MAX / 2] {
+        let error = vouched(&solo, "SELECT * FROM t", nodes(count)).unwrap_err();
+        assert!(error.to_string().contains("it shows too many rows"), "{error}");
+    }
 }

@@ -4,8 +4,10 @@ use super::AnswerError;
 use crate::Piece;
 
 /// The most that the rows of one reply may come to. A select list can copy each value 1,600 times, and wasm traps once it
-/// is out of addresses. This is twice what the widest reply takes if each column is named once.
-const MADE_BYTES_MAX: usize = 512 << 20;
+/// is out of addresses.
+const MADE_BYTES_MAX: usize = 32 << 20;
+/// The same for the rows that are made of all groups. Each group is freed as its row is made.
+pub(super) const GROUP_ROWS_BYTES_MAX: usize = 48 << 20;
 
 /// Neither bound limits the size of a result, as long as its rows can be handed over as they come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,8 +34,15 @@ impl AnswerBudget {
     }
 }
 
-pub(super) fn allow_made(bytes: usize) -> Result<(), AnswerError> {
-    if bytes > MADE_BYTES_MAX { Err(AnswerError::TooLarge(MADE_BYTES_MAX)) } else { Ok(()) }
+/// How much the rows of a reply may add to the groups or the output, which hold `held_bytes` already.
+pub(super) fn room_for_rows(held_bytes: usize) -> usize {
+    if held_bytes > MADE_BYTES_MAX / 2 { MADE_BYTES_MAX / 2 } else { MADE_BYTES_MAX }
+}
+
+/// Takes `bytes` from the `room` for rows.
+pub(super) fn spend(room: &mut usize, bytes: usize) -> Result<(), AnswerError> {
+    *room = room.checked_sub(bytes).ok_or(AnswerError::TooLarge(MADE_BYTES_MAX))?;
+    Ok(())
 }
 
 /// What a reply counts for: its proofs, and about a header and a certificate.

@@ -6,7 +6,7 @@ use std::mem;
 use troth_model::{Group, Operator, Tally, Undefined};
 use troth_sql::{Aggregate, Aggregation, Function, Operand};
 
-use super::Row;
+use super::{AnswerError, Row, budget};
 
 #[derive(Clone, Debug, Default)]
 pub struct Groups(BTreeMap<Vec<Operand>, Vec<Total>>);
@@ -22,18 +22,30 @@ pub struct Total {
 }
 
 impl Groups {
-    pub fn add(&mut self, Aggregation { keys, aggregates, .. }: &Aggregation, row: &Row) -> Result<(), Undefined> {
-        let key = collect_exact(keys.iter().map(|key| key.evaluate(&row.values)))?;
+    /// Takes roughly the memory that the row adds from `room`, and fails if that is not enough.
+    pub fn add(
+        &mut self,
+        Aggregation { keys, aggregates, .. }: &Aggregation,
+        row: &Row,
+        room: &mut usize,
+    ) -> Result<(), AnswerError> {
+        let (mut key, mut room_if_new) = (Vec::with_capacity(keys.len()), *room);
+        for part in keys {
+            budget::spend(&mut room_if_new, bytes_of([&*key.push_mut(part.evaluate(&row.values)?)]))?;
+        }
         if key.iter().any(|part| part.scale() > 0)
             && let Some((known, totals)) = self.0.remove_entry(&key)
         {
             self.0.insert(known.into_iter().zip(key.clone()).map(longer).collect(), totals);
         }
-        let totals = self.0.entry(key).or_insert_with(|| vec![Total::NONE; aggregates.len()]);
+        let totals = self.0.entry(key).or_insert_with(|| {
+            *room = room_if_new.saturating_sub(64 + aggregates.len() * mem::size_of::<Total>());
+            vec![Total::NONE; aggregates.len()]
+        });
         totals
             .iter_mut()
             .zip(aggregates)
-            .try_for_each(|(total, aggregate)| total.add(aggregate, &row.values, row.group.as_ref()))
+            .try_for_each(|(total, aggregate)| total.add(aggregate, &row.values, row.group.as_ref(), room))
     }
 
     /// Each group's aggregates and then its keys, in the order of the keys.
@@ -59,37 +71,52 @@ impl Groups {
 impl Total {
     pub const NONE: Total = Total { count: 0, value: Operand::Null, seen: BTreeSet::new() };
 
-    /// Adds one row, or all the rows of the `group` that it stands for.
+    /// Adds one row, or all the rows of the `group` that it stands for. What it grows by is taken from `room`.
     pub fn add(
         &mut self,
         aggregate: &Aggregate,
         row: &[impl Clone + Into<Operand>],
         group: Option<&Group>,
-    ) -> Result<(), Undefined> {
+        room: &mut usize,
+    ) -> Result<(), AnswerError> {
+        let bytes_before = bytes_of([&self.value]);
+        let seen_bytes = self.take_in_row(aggregate, row, group)?;
+        budget::spend(room, seen_bytes + bytes_of([&self.value]).saturating_sub(bytes_before))
+    }
+
+    /// Returns the memory that it has added to the values met.
+    fn take_in_row(
+        &mut self,
+        aggregate: &Aggregate,
+        row: &[impl Clone + Into<Operand>],
+        group: Option<&Group>,
+    ) -> Result<usize, Undefined> {
         if !aggregate.filter.holds(row)? {
-            return Ok(());
+            return Ok(0);
         }
         if let Some(group) = group.filter(|_| !aggregate.measures.is_empty()) {
-            return group.tallies[aggregate.measures.clone()].iter().try_for_each(|tally| match tally {
+            group.tallies[aggregate.measures.clone()].iter().try_for_each(|tally| match tally {
                 Tally::Count(count) => self.count_in(*count),
                 Tally::Sum(sum) => self.take_in(aggregate.function, sum.map_or(Operand::Null, Operand::Int)),
                 Tally::Min(value) | Tally::Max(value) => self.take_in(aggregate.function, value.clone().into()),
-            });
+            })?;
+            return Ok(0);
         }
         let mut value = aggregate.argument.evaluate(row)?;
         if value.is_null() {
-            return Ok(());
+            return Ok(0);
         }
         // A value that DISTINCT has met before counts zero times, but its decimal places count: see `longer`.
         let times = match aggregate.distinct {
             true => self.seen.insert(value.clone()).into(),
             false => group.map_or(1, |group| group.rows),
         };
+        let seen_bytes = if aggregate.distinct && times > 0 { 32 + bytes_of([&value]) } else { 0 };
         if matches!(aggregate.function, Function::Sum | Function::Mean) {
             value = value.apply_numeric(Operator::Multiply, &Operand::Int(times.into()))?;
         }
         self.count_in(times)?;
-        self.take_in(aggregate.function, value)
+        self.take_in(aggregate.function, value).map(|()| seen_bytes)
     }
 
     pub fn result(&self, aggregate: &Aggregate) -> Result<Operand, Undefined> {

@@ -46,6 +46,8 @@ pub struct Answer {
     as_of: Option<Height>,
     /// Once this is set the answer can never be completed.
     failure: Option<AnswerError>,
+    /// Whether that is because the rows of one reply came to too much.
+    needs_smaller_pages: bool,
     reader: Reader,
     /// Joined rows that await pieces of a later table. The last batch is served first, which keeps them few.
     waiting: Vec<Batch>,
@@ -72,6 +74,11 @@ pub enum AnswerError {
          narrow it, add a LIMIT, or order by columns of the first table"
     )]
     TooLarge(usize),
+    #[error(
+        "the proofs of the answer need over {0} bytes of memory before a row is final, which is this client's budget; \
+         narrow the query, or save it with `troth sql --save`, which keeps them on disk"
+    )]
+    TooMuchEvidence(usize),
     #[error("{0}; guard it with CASE")]
     Undefined(#[from] Undefined),
     #[error(transparent)]
@@ -88,6 +95,7 @@ impl Answer {
             query: None,
             as_of: None,
             failure: None,
+            needs_smaller_pages: false,
             reader: Reader::new(&plan),
             waiting: Vec::new(),
             groups: Groups::default(),
@@ -194,6 +202,11 @@ impl Answer {
         self.failure.is_some() && self.failure == self.budget.allow_memory(bytes).err()
     }
 
+    /// Whether it has failed for the rows of one reply, so that smaller pages might have fitted.
+    pub fn needs_smaller_pages(&self) -> bool {
+        self.needs_smaller_pages
+    }
+
     pub fn accept(&mut self, findings: Verified<Findings>) -> Result<(), AnswerError> {
         let Findings { asked, as_of, pieces } = findings.into_inner();
         // A late reply to an earlier page is genuine too, and would count its rows twice.
@@ -256,30 +269,32 @@ impl Answer {
 
     /// Filters, groups, sorts and shows joined rows.
     fn conclude(&mut self, rows: Vec<Row>) -> Result<(), AnswerError> {
-        let (plan, mut made) = (&self.plan, 0);
+        let (plan, mut room) =
+            (&self.plan, budget::room_for_rows(self.groups.bytes() + self.output.bytes() + self.final_bytes()));
         if let Some(totals) = self.reader.take_page_totals() {
-            self.output.add_totals(plan, &totals)?;
+            self.output.add_totals(plan, &totals, &mut room)?;
         }
         // Each row is freed as soon as it is used.
         for row in rows {
             match &plan.aggregation {
                 _ if !plan.filter.holds(&row.values)? => {}
-                Some(aggregation) => self.groups.add(aggregation, &row)?,
+                Some(aggregation) => self.groups.add(aggregation, &row, &mut room)?,
                 None => {
                     let place = self.footprint.as_ref().and_then(|footprint| footprint.place(plan, &row));
-                    made += self.output.add(plan, &row.values, place)?;
-                    budget::allow_made(made)?;
+                    let added = self.output.add(plan, &row.values, place, &mut room);
+                    self.needs_smaller_pages = matches!(added, Err(AnswerError::TooLarge(_)));
+                    added?;
                 }
             }
         }
 
         let all_read = self.reader.is_done() && self.waiting.is_empty();
         if let Some(aggregation) = plan.aggregation.as_ref().filter(|_| all_read) {
+            let mut room = budget::GROUP_ROWS_BYTES_MAX;
             for group in std::mem::take(&mut self.groups).finish(aggregation) {
                 let group = group?;
                 if aggregation.having.holds(&group)? {
-                    made += self.output.add(plan, &group, None)?;
-                    budget::allow_made(made)?;
+                    self.output.add(plan, &group, None, &mut room)?;
                 }
             }
         }

@@ -8,6 +8,10 @@ use troth_model::{Cursor, Datum, Group, Undefined, sorting};
 use troth_sql::{Operand, Plan, SortKey};
 
 use super::groups::{Total, bytes_of, collect_exact};
+use super::{AnswerError, budget};
+
+/// A row with more values than this is measured before it is made, since each value can take 64 KiB.
+const WIDE_ROW_VALUES: usize = 128;
 
 #[derive(Clone, Debug)]
 pub struct Output {
@@ -73,30 +77,42 @@ impl Output {
     }
 
     /// Counts the rows of a piece towards the windows, from the totals that came with it.
-    pub fn add_totals(&mut self, plan: &Plan, all: &Group) -> Result<(), Undefined> {
-        self.count(plan, &[] as &[Operand], Some(all))
+    pub fn add_totals(&mut self, plan: &Plan, all: &Group, room: &mut usize) -> Result<(), AnswerError> {
+        self.count(plan, &[] as &[Operand], Some(all), room)
     }
 
-    /// Returns roughly the memory that the row takes.
+    /// Takes roughly the memory of the row from `room`, and fails if that is not enough.
     pub fn add(
         &mut self,
         plan: &Plan,
         row: &[impl Clone + Into<Operand>],
         place: Option<Cursor>,
-    ) -> Result<usize, Undefined> {
+        room: &mut usize,
+    ) -> Result<(), AnswerError> {
         if !plan.totals_come_with_rows() {
-            self.count(plan, row, None)?;
+            self.count(plan, row, None, room)?;
         }
         let values = plan.outputs.iter().map(|output| output.evaluate(row));
+        let sort_keys = plan.order.iter().map(|key| key.by.evaluate(row));
+        // DISTINCT keeps a second copy.
+        let copies = 1 + usize::from(plan.distinct);
+        if plan.outputs.len() + plan.order.len() > WIDE_ROW_VALUES {
+            let mut left = *room;
+            for value in values.clone().chain(sort_keys.clone()) {
+                if let Ok(Operand::Bytes(bytes)) = value {
+                    budget::spend(&mut left, copies * bytes.len())?;
+                }
+            }
+        }
         if plan.distinct && !self.seen.insert(collect_exact(values.clone())?) {
-            return Ok(0);
+            return Ok(());
         }
         let mut shown = Vec::with_capacity(plan.headings.len());
         for (value, heading) in values.zip(&plan.headings) {
             shown.push(heading.kind.show_checked(value?)?);
         }
-        let sort_keys = collect_exact(plan.order.iter().map(|key| key.by.evaluate(row)))?;
-        Ok(self.held.push_mut(Held { sort_keys, row: shown, place }).bytes())
+        let sort_keys = collect_exact(sort_keys)?;
+        budget::spend(room, copies * self.held.push_mut(Held { sort_keys, row: shown, place }).bytes())
     }
 
     /// Sorts the rows held, and forgets those that can no longer come within the limit.
@@ -133,11 +149,12 @@ impl Output {
         plan: &Plan,
         row: &[impl Clone + Into<Operand>],
         group: Option<&Group>,
-    ) -> Result<(), Undefined> {
+        room: &mut usize,
+    ) -> Result<(), AnswerError> {
         self.totals
             .iter_mut()
             .zip(&plan.windows)
-            .try_for_each(|(total, window)| total.add(&window.aggregate, row, group))
+            .try_for_each(|(total, window)| total.add(&window.aggregate, row, group, room))
     }
 }
 

@@ -54,7 +54,7 @@ export class Phone {
 
   reply(afterMs, body) {
     this.#pass(afterMs);
-    this.#calls.shift().answer(body === null ? [400] : [200, fromHex(body)]);
+    this.#calls.shift().answer(body === null ? [400, 0] : [200, 0, fromHex(body)]);
     return this.#run();
   }
 
