@@ -21,6 +21,13 @@ A request that overlaps another may take a second round trip, in which a write i
 
 **Wrong guess.** Asking now and then, or checking later, cannot be complete. A lineage proves one header, and the fork may come after it.
 
-**Not covered.** Where several servers work on one long answer, a page whose header is two or more *below* the client's newest is held only to the floor of its request, and its header is not kept.
-A fork that begins while that page is under way goes unnoticed if the client meets the other branch in no other reply. Refusing such pages would let one quick liar shut out every slower honest server.
-`overlapping: a_second_opinion_that_is_overtaken` shows this, and is expected to fail.
+**Review.** An independent review found two faults, and fixed them.
+
+- *An overtaken page.* Where several servers work on one answer, a first page whose header was two or more below the client's newest was accepted unlinked, and could be of another history. It is now asked for again.
+  A page that names a height up to its request's floor is still taken, since that state is in both histories. A quick liar cannot shut slower servers out by this, because later requests wait for one that was overtaken.
+  With a block after every request, and other servers 2 to 25 times slower, a long total took between 0.6 and 1.6 times as long as before.
+  The tests are `overlapping: a_second_opinion_that_is_overtaken` and `spoilers: slow_second_opinions_are_heard`.
+- *A pending write held up queries.* An honest reply that a write was still pending after 8 s counted as `Unlinked` if any query had ended meanwhile. All later requests of that client then waited for the write, for up to 10 s each.
+  Such a reply now counts as pending. The test is `overlapping: a_write_that_is_still_pending`.
+
+Strict and plain readers, writers and an import that shared one home, on real servers and a mirror, all finished.

@@ -22,6 +22,7 @@ In the client's models, where a reading takes 90 ms:
 | p99 among honest servers | 150 ms | 154 to 159 ms |
 | p99 with three dead | 250 ms | 297 ms |
 | p99 with three slow | 250 ms | 316 ms |
+| p99 with three liars | 250 ms | 397 ms |
 | p99 with three silent | 360 ms | 546 ms |
 | p99 while three fall silent | 600 ms | 854 ms |
 | Recovery from an outage of all servers | 13 s | 15 s |
@@ -29,3 +30,8 @@ In the client's models, where a reading takes 90 ms:
 The five tests in `crowd` and `waits` that hold those limits are now expected to fail. Each has a twin with the same scenario, which allows for the reading.
 
 **Not covered.** A cache can only replay, so a client with `--cached` still relies on its clocks or on `resume`, by the argument above. `a_phone_that_uses_caches_and` shows that, and is expected to fail.
+
+**Review.** An independent review looked for a fix that passes the five original tests, and found none. The models charge 90 ms for any nonce, a sound client must send one, and a second call for it would break their limits on calls.
+One twin allowed 300 ms more for every kind of bad server. It now allows one reading, two beside liars and three beside silent servers. The other changed tests are as strict as before.
+The test with caches cannot pass either. It demands a nonce in the first request after a freeze that the phone cannot see, and so in every request, which no cache could then answer.
+A slow chain delays no stamp, since stamps wait for no block. The peak load was again not measured.

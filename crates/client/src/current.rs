@@ -3,7 +3,7 @@
 
 use crate::{Client, Fault, Now, Question, clock::Fix};
 use std::time::Duration;
-use troth_model::{Catalogue, Freshness, Height, Query, Reply, Request, TimeReading};
+use troth_model::{Catalogue, Freshness, Height, Moment, Query, Reply, Request, TimeReading};
 use troth_verify::{Certified, Fork, Rejection, Verified};
 
 const DETOUR: Duration = Duration::from_millis(100);
@@ -121,7 +121,12 @@ impl Client {
         // two may be in different histories, and replacing that one would forget the only sign of it.
         let (height, seen) = (header.header().height, self.memory.floor());
         let linked_to = terms.left_at.as_ref().map_or(Height(0), |left_at| left_at.header().height);
-        if linked_to != seen && header.header().needs_lineage_to(seen) {
+        // An overtaken page is as unlinked, unless it names a height that is in both histories.
+        let is_shared_past = || matches!(question.query().as_of, Moment::Height(as_of) if as_of <= linked_to);
+        let is_far_below = seen.0.saturating_sub(height.0) > 1 && height > linked_to && !is_shared_past();
+        if is_far_below || linked_to != seen && header.header().needs_lineage_to(seen) {
+            // Other requests wait for one that is unlinked, so it must be one that a second call would end.
+            question.settle(&answer)?;
             return Err(Fault::Unlinked(height));
         }
 

@@ -96,11 +96,10 @@ fn three_bad_servers_leave_the_waits_within_their_targets_and_the_others_evenly_
 
 #[test]
 fn three_bad_servers_leave_the_waits_near_their_targets_with_a_time_reading_in_each() {
-    // Each of three silent servers is also given 100 ms more for that reading.
-    assert_three_bad_are_borne(300);
+    assert_three_bad_are_borne(READING_MS);
 }
 
-fn assert_three_bad_are_borne(more_ms: u128) {
+fn assert_three_bad_are_borne(reading_ms: u128) {
     let slow = Slow(200 * MS);
     for bad in [[Dead; 3], [Silent; 3], [slow; 3], [Lying; 3], [Refusing; 3], [Dead, Silent, Lying]] {
         let conduct = |server, second| bad.get(server).copied().filter(|_| second >= 10).unwrap_or(Honest);
@@ -108,6 +107,12 @@ fn assert_three_bad_are_borne(more_ms: u128) {
         let [turning, after] = [10..12, 12..50].map(|seconds| waits(&records, seconds));
         let calls = calls_per_query(&records, 12..50);
         println!("{bad:?}: p99 {turning:?} ms while they turn, and then {after:?}; {calls:.2} calls");
+        // Each server that is silent or lies costs a reading too.
+        let more_ms = match bad {
+            _ if bad.iter().any(|conduct| matches!(conduct, Silent)) => 3 * reading_ms,
+            [Lying, ..] => 2 * reading_ms,
+            _ => reading_ms,
+        };
         let later_max = match bad {
             [Silent, ..] => 360,
             [Slow(_), ..] => 260,

@@ -6,7 +6,12 @@ use crate::{
     errand::{Route, Turn},
 };
 use std::time::Duration;
-use troth_model::{Cursor, Height, Order, Query, Reply, Sort, proof::PieceHead, system::keys, wire};
+use troth_model::{
+    Cursor, Height, Order, Query, Reply, SecretKey, Sort,
+    proof::PieceHead,
+    system::{keys, receipts},
+    wire,
+};
 
 const TICK: Duration = Duration::from_millis(10);
 
@@ -76,9 +81,8 @@ fn a_reply_that_slept_on_the_way_says_nothing_of_the_time() {
     assert!(slept(|client, _| client.resume()));
 }
 
-/// A known issue. The histories part while a second opinion's first page is under way, and that page is overtaken.
+/// The histories part while a second opinion's first page is under way, and that page is overtaken.
 #[test]
-#[should_panic(expected = "a page of another history was accepted")]
 fn a_second_opinion_that_is_overtaken_is_held_to_the_newest_history() {
     let (stage, start) = (Stage::new(), now(Duration::ZERO));
     let mut client = stage.client(1, 0);
@@ -94,4 +98,20 @@ fn a_second_opinion_that_is_overtaken_is_held_to_the_newest_history() {
     let proofs = [&head, &whole.proofs[wire::encode(&PieceHead::default()).len()..]].concat();
     let step = opinion.step(&mut client, start, returned(0, Ok(Reply { proofs: &proofs, ..whole }.encode())));
     assert!(!matches!(step, Step::Done(Ok(_))), "a page of another history was accepted");
+}
+
+/// A server holds a write for 8 s, and then proves that it is still pending. One query has ended meanwhile.
+#[test]
+fn a_write_that_is_still_pending_holds_up_no_query() {
+    let (stage, start, later) = (Stage::new(), now(Duration::ZERO), now(Duration::from_secs(8)));
+    let mut client = stage.client(1, 0);
+    let signed = client.sign(&SecretKey::from_seed([0; 32]), Vec::new(), START, [0; 16]).unwrap();
+    let mut write = Errand::new(signed, &client, start);
+    let Step::Wait { call: Some(call), .. } = write.step(&mut client, start, Event::Wake) else { panic!() };
+    run(&mut client, query(), |_, _| stage.honest(2)).result.unwrap();
+
+    let pending = stage.date(&call.body, stage.reply(Script { table: receipts::TABLE, ..Script::at(9) }), START);
+    assert!(matches!(write.step(&mut client, later, returned(0, Ok(pending))), Step::Wait { .. }));
+    let step = Errand::new(query(), &client, later).step(&mut client, later, Event::Wake);
+    assert!(matches!(step, Step::Wait { call: Some(_), .. }), "the query waits for the write");
 }

@@ -57,3 +57,14 @@ fn a_long_answer_is_completed_although_second_opinions_never_come() {
         println!("{wait:?} and {calls} calls");
     }
 }
+
+/// The first page of each is overtaken, and so is asked for again. The quick server could be a liar that means to shut them out.
+#[test]
+fn slow_second_opinions_are_heard_while_a_quick_server_brings_newer_headers() {
+    for (servers, slowness) in [(4, 4), (4, 25), (12, 4), (12, 25)] {
+        let latency = move |server| Some(if server == 0 { ROUND_TRIP } else { slowness * ROUND_TRIP });
+        let network = Network { ledger: table().into(), makes_blocks: true, ..Network::new(latency) };
+        let (wait, calls) = network.count(servers, 2500);
+        assert!(wait < Duration::from_secs(20) && calls > pages(2500), "{wait:?} and {calls} calls");
+    }
+}
