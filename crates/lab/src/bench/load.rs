@@ -32,6 +32,9 @@ const STAFF: u64 = 50_000;
 const PHONES_OF_ONE_MACHINE_MAX: u64 = 50_000;
 /// Of queries, and of writes. It bounds this machine's memory, and the retries that it must make during an outage.
 const IN_FLIGHT_MAX: usize = 40_000;
+/// After this machine has stalled, all overdue queries start at once. So many for each socket may then wait for one, for so long.
+const WAITERS_PER_SOCKET: usize = 4;
+const SOCKET_WAIT_MAX: Duration = Duration::from_secs(5);
 /// So many queries are a phone's first since waking, and so carry a nonce even if they are about the past.
 const WAKING_PERCENT: u64 = 20;
 /// How many answers are kept to be compared with the plain database.
@@ -48,6 +51,8 @@ pub struct Crowd {
     staff: Vec<Phone>,
     /// Holds a recent time reading for the phones that are to be awake already. It asks nothing itself.
     timekeeper: Phone,
+    /// Held by the first of the visitors' queries that wait for a socket, and how many those are.
+    socket_queue: (tokio::sync::Mutex<()>, AtomicUsize),
     log: Arc<Log>,
 }
 
@@ -94,6 +99,7 @@ impl Crowd {
             },
             staff: sharing_a_pool(STAFF, Work::Writes),
             timekeeper: Phone::new(servers, Limits::default()),
+            socket_queue: Default::default(),
             questions: load.schedule.each_second(|stage| stage.queries_per_s).collect(),
             writes: load.schedule.each_second(|stage| stage.rows_per_s - load.hot_rows_per_s()).collect(),
             servers: servers.clone(),
@@ -107,9 +113,12 @@ impl Crowd {
     pub fn run(self: &Arc<Self>, pacer: &Pacer) {
         self.log.start.get_or_init(|| pacer.start);
         let room = IN_FLIGHT_MAX.min(2 * self.sockets().budget);
+        let waiters = if let Donors::Visitors(_) = self.donors { self.waiters_max() } else { 0 };
         thread::scope(|scope| {
             let ask = |turn| self.clone().ask(turn);
-            scope.spawn(move || pacer.pace(Stream::QuestionArrival, &self.questions, room, ask));
+            scope.spawn(move || {
+                pacer.pace(Stream::QuestionArrival, &self.questions, IN_FLIGHT_MAX.min(room + waiters), ask)
+            });
             pacer.pace(Stream::WriteArrival, &self.writes, room, |turn| self.clone().write(turn));
         });
     }
@@ -131,6 +140,8 @@ impl Crowd {
     }
 
     async fn ask(self: Arc<Self>, turn: Turn) {
+        // The wait counts as this machine's lateness.
+        let has_socket = turn.has_room && self.wait_for_socket().await;
         let sent = self.log.now();
         let question = self.ledger.question(turn.n, self.writes.expected_by(turn.due) as u64, &self.load.classes);
         // Drawn, because every fifth would always fall to the same phones, and of five machines to the same one.
@@ -140,7 +151,7 @@ impl Crowd {
         let (asker, answer) = match &self.donors {
             _ if !turn.has_room => (Asker { woke: wakes, ..Asker::default() }, Err(Failure::overflow())),
             Donors::Residents(phones) => self.ask_as_resident(self.whose_turn(phones, turn.n), wakes, &question).await,
-            Donors::Visitors(visitors) => self.ask_as_visitor(visitors, wakes, &mut dice, &question).await,
+            Donors::Visitors(visitors) => self.ask_as_visitor(visitors, wakes, has_socket, &mut dice, &question).await,
         };
         let timing = Timing { due: turn.due, sent, finished: self.log.now() };
         self.log.record.lock().question(timing, question.class(), self.ledger.scale().ids, asker, &answer);
@@ -166,6 +177,7 @@ impl Crowd {
         &self,
         visitors: &Visitors<OwnClient>,
         is_new: bool,
+        has_socket: bool,
         dice: &mut Dice,
         question: &Question,
     ) -> (Asker, Answer) {
@@ -177,7 +189,7 @@ impl Crowd {
             must_connect: returning.as_ref().is_none_or(|visitor| visitor.client.open_sockets.load(Relaxed) == 0),
             thought_for: returning.as_ref().map(|visitor| now.saturating_sub(visitor.idle_since)),
         };
-        if asker.must_connect && !self.find_socket() {
+        if asker.must_connect && !self.find_socket() && !has_socket {
             return (asker, Err(Failure::no_socket()));
         }
         let visitor = returning.unwrap_or_else(|| visitors.arrive(self.own_client(), now, dice));
@@ -199,6 +211,28 @@ impl Crowd {
             log.saw(Work::Queries, sighting);
         });
         OwnClient { phone: Phone::new(&servers.apart(usize::MAX), self.load.setting.limits()), open_sockets }
+    }
+
+    fn waiters_max(&self) -> usize {
+        WAITERS_PER_SOCKET * self.sockets().budget
+    }
+
+    /// Whether there is room for a visitor's query, now or soon.
+    async fn wait_for_socket(&self) -> bool {
+        let (first, waiters) = &self.socket_queue;
+        if !matches!(self.donors, Donors::Visitors(_)) || self.sockets().have_room() && waiters.load(Relaxed) == 0 {
+            return self.sockets().have_room();
+        }
+        let wait = async {
+            let _first = first.lock().await;
+            while !self.sockets().have_room() && !self.find_socket() {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+        };
+        let may_wait = waiters.fetch_add(1, Relaxed) < self.waiters_max();
+        let has_socket = may_wait && tokio::time::timeout(SOCKET_WAIT_MAX, wait).await.is_ok();
+        waiters.fetch_sub(1, Relaxed);
+        has_socket
     }
 
     /// Whether a request may connect. When sockets are scarce, two idle visitors make way for it, since a request may
