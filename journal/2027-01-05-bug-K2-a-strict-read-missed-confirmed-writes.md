@@ -39,4 +39,6 @@ clock still votes, but now counts among the f for strict reads. A restarted serv
 
 **Wrong guess.** Rule 1 alone is not enough: the one honest server among f + 1 may simply have missed the last write.
 
-**Not covered.** `--max-age` is still measured by the servers' clocks. If they are all set back, the chain waits for the date of its newest block, and that wait does not count towards an answer's age.
+**Review.** An independent review read the argument against the code for restarts, state syncs and restores, and found no gap. A disk that is falsely vouched for is an unannounced rollback, and counts as lying.
+A real mirror whose only upstream dropped `?strict` refused strict reads, and answered them once it also had an honest upstream. The scenario `strict-after-clocks` held.
+Reads that are not strict could still be too old after clocks were set back, which is now [K9](2027-01-06-bug-K9-clocks-that-were-set-back-made-old-headers-look-new.md).

@@ -1,10 +1,27 @@
-# K8: after a quorum's clocks were fast, the chain waits for their date (open)
+# K8: after a quorum's clocks were fast, the chain waited for their date
 
-**How it shows.** The clocks of a quorum are fast together, and are then put right. Writes and reads stop until the true time reaches the newest block's date, be that in seconds or in a year. The servers' logs say so.
+**How it showed.** The clocks of a quorum were fast together, and were then put right. Writes and reads stopped until the true time reached the newest block's date, be that in seconds or in a year.
 
-**The cause.** Dates never go back, no server votes for a block from the future, and clients refuse such a header. If dates could go back, an expiry would not be final, and a liar could pass off the headers of the fast spell as current when their date came.
+**Cause.** Dates never go back, no server votes for a block from the future, and clients refuse such a header. If dates could go back, an expiry would not be final, and a liar could pass off the headers of the fast spell as current when their date came.
 
-**What was tried.** In a prototype all operators set `timing.clock_ahead_s`, so that the network stayed ahead. Reads and writes resumed on real servers after a year's error, and an independent review found that sound.
-It is not in the code: `troth verify --max-age` would take a saved answer for fresh for as long as the offset. Keeping a jump out of the chain by the monotonic clock was not tried.
+**Fix.** It has three parts.
 
-**The test.** `simulation: known_issues::writes_resume_after_all_clocks_were_a_year_fast` is an expected failure. A cure that needs the operators would have to add their step to it.
+1. **A jump stays out of the chain.** When a server's wall clock gains over 60 s on its monotonic clock, the server goes on dating and judging blocks as if it had not, and tells its peers that time.
+   It stamps nothing meanwhile, and reports its clock as wrong. It believes the jump when one of these holds:
+   - f + 1 peers tell it such a time. One of them is honest, and has not jumped or has come to believe it.
+   - A final block is over 2 s ahead of the time without the jump, which was therefore slow.
+   - The jump has lasted a tenth of its size, or the server restarts.
+2. **A network can stay ahead.** Servers that *start* with fast clocks see just what a long outage looks like, so that date does enter the chain. The operators then set `timing.clock_ahead_s`, as
+   [halts.md](../docs/halts.md) says. Clients take the time from servers, and need no change. It is not automatic, since every later date is then wrong for good, and since slow clocks look the same from inside.
+3. **`troth verify --max-age` asks the servers for the time.** By its own clock it would take an answer from such a network for new, for as long as the offset.
+
+**Why it is safe.** The time for blocks can only be earlier than it was, which makes a server wait and never changes a verdict on a block. Stamps are only withheld.
+Peers are told the time without the jump, so a server that believes the jump does not vote to finalise a block that a quorum would wait out.
+
+**Cost.** No format changed. A jump that is right, as after all machines were suspended, now stops reads and the signing of writes for a tenth of its size, or until f + 1 servers restart.
+`troth verify --max-age` no longer works offline. A step of up to 60 s is followed, and its correction still stops the chain for that long.
+
+**Wrong guess.** Stamping the time without the jump would keep reads going. But if the jump is right, a header from before the suspension would then look new.
+
+**Tests.** `simulation/clocks: writes_resume_after_all_clocks_were_a_year_fast`, `a_jump_stays_out` and `a_jump_that_is_right`; `samples: a_jump_is_believed_only`;
+and with real servers and the operators' steps, `troth: clocks::after_all_clocks_were_a_year_fast`. In the scenario `fast-clocks`, all machines were current 0.7 s after the correction, with no operator.

@@ -1,4 +1,4 @@
-//! `troth verify`: checks saved answers without any server.
+//! `troth verify`: checks saved answers. It needs no server, except to tell the time for `--max-age`.
 //!
 //! The proofs show that the rows answer some query as of some height, but the file's author chose both. So every format
 //! prints the query and the date of that height, and the reader can insist on a query and an age.
@@ -19,7 +19,7 @@ use std::{
     process::ExitCode,
     time::{Duration, SystemTime},
 };
-use troth_client::{Accepted, Action, Reading, Session, Warrant};
+use troth_client::{Accepted, Action, Limits, Phone, Reading, Servers, Session, Warrant};
 use troth_model::{Catalogue, Datum, Query, Reply, Timestamp};
 use troth_sql::Splitter;
 use troth_verify::{Findings, Fork, Trust, Verified};
@@ -38,7 +38,7 @@ pub struct Args {
     /// The value of $1 in --expect, then of $2, and so on
     #[arg(long = "param", value_name = "VALUE", allow_hyphen_values = true, requires = "expect")]
     parameters: Vec<String>,
-    /// Refuse an answer that shows a state older than this, by this machine's clock
+    /// Refuse an answer that shows a state older than this. The servers are asked for the time
     #[arg(long, value_name = "SECONDS", value_parser = connect::seconds)]
     max_age: Option<Duration>,
     #[arg(long, value_enum, default_value_t)]
@@ -100,10 +100,30 @@ fn check(lines: &mut Lines, trust: &Trust, args: &Args, expected: Option<&str>) 
     let warrant = reading.finish();
 
     let as_of_time = date(&warrant, lines, trust)?;
-    let age = Timestamp(0).after(SystemTime::UNIX_EPOCH.elapsed()?).since(as_of_time);
-    ensure!(args.max_age.is_none_or(|most| age <= most), "it shows the state of {} ago", show::duration(age));
+    let now = Timestamp(0).after(SystemTime::UNIX_EPOCH.elapsed()?);
+    let age = now.since(as_of_time);
+    let age = match args.max_age {
+        Some(most) => {
+            let age = age.max(network_time(args)?.since(as_of_time));
+            ensure!(age <= most, "it shows the state of {} ago", show::duration(age));
+            age
+        }
+        None if as_of_time.since(now) > Limits::default().max_age => {
+            eprintln!("warning: the answer is dated ahead of this machine's clock, so only --max-age can tell its age");
+            age
+        }
+        None => age,
+    };
     let saved = Some(Box::new(Saved { sql, parameters, as_of_time }));
     Ok(Report::Verified { sheet, warrant: Warrant { age, ..warrant }, saved })
+}
+
+/// The network may run ahead of this machine's clock for good, once its servers' clocks have been fast. By that clock alone,
+/// a saved answer would then look new for as long.
+fn network_time(args: &Args) -> Result<Timestamp> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let phone = Phone::new(&Servers::new(&files::network(&args.network)?)?, Limits::default());
+    runtime.block_on(phone.time()).context("its age is unknown, since no server told the network's time")
 }
 
 /// When the answer's state was the present. Today's header proves any past state, so its own date says nothing of that.

@@ -3,13 +3,16 @@
 //! A validator that dated or accepted blocks by a fast clock could stop the chain until that date, because it can never
 //! take back a vote to finalise. So blocks go by the [agreed time](ClockCheck::agreed_time). Peers can hold that time
 //! back, but never move it forward. See `journal/2027-01-05-monotonic-timers-and-an-agreed-time.md`.
+//!
+//! Peers are no help if their clocks jump too. So a jump that the monotonic clock reveals is also kept out of that time.
 
+mod block_dates;
 mod reporter;
 mod samples;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_p2p::{Receiver, Recipients, Sender};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use std::{
     sync::Arc,
     time::{Duration, SystemTime, UNIX_EPOCH},
@@ -51,6 +54,11 @@ pub enum Verdict {
     Wrong {
         ahead_ms: i64,
     },
+    /// The clock has jumped forward, and nothing shows yet that it is right.
+    Jumped {
+        by: Duration,
+        doubt_left: Duration,
+    },
     /// The peers' clocks agree with it, but the chain has a block with a later date.
     BehindChain {
         by: Duration,
@@ -65,12 +73,14 @@ impl ClockCheck {
     /// The wall clock's time, or the time that a quorum's clocks have reached if that is earlier. It is `None` while
     /// fewer than a quorum reply.
     pub fn agreed_time(&self, clock: &impl WallClock) -> Option<Timestamp> {
-        self.0.lock().agreed_time(read(clock))
+        let (samples, now) = self.read(clock);
+        samples.agreed_time(now)
     }
 
     /// The date of the moment when `clock.current()` returned `moment`, even if the wall clock was or is wrong.
     pub fn date_of(&self, moment: SystemTime, clock: &impl WallClock) -> Option<Timestamp> {
-        let time = self.0.lock().network_time(read(clock))?;
+        let (samples, now) = self.read(clock);
+        let time = samples.network_time(now)?;
         Some(Timestamp(time.0.saturating_sub(elapsed(clock, moment).as_millis() as u64)))
     }
 
@@ -79,14 +89,14 @@ impl ClockCheck {
     /// A strict read relies on the stamp to bound the date of every header that this server has ever signed. Its disk may
     /// be an old one, so after a start there is none until it has executed a block that is newer than all of those.
     pub fn time_to_sign(&self, executed_view: u64, clock: &impl WallClock) -> Option<Timestamp> {
-        let samples = self.0.lock();
-        samples.time_to_sign(read(clock)).filter(|_| executed_view > samples.rejoined_at)
+        let (samples, now) = self.read(clock);
+        samples.time_to_sign(now).filter(|_| executed_view > samples.rejoined_at)
     }
 
     /// Call this before the block's header is signed.
-    pub fn note_final_block(&self, date: Timestamp) {
-        let mut samples = self.0.lock();
-        samples.newest_block = samples.newest_block.max(date);
+    pub fn note_final_block(&self, date: Timestamp, clock: &impl WallClock) {
+        let (mut samples, now) = self.read(clock);
+        samples.blocks.note(date, now.monotonic);
     }
 
     /// A block of any later view is no older than the newest that was final when this server started.
@@ -108,8 +118,10 @@ impl ClockCheck {
             tokio::select! {
                 biased;
                 () = clock.sleep_until(next_tick) => {
-                    let now = read(&clock);
-                    let verdict = self.0.lock().verdict(now);
+                    let (verdict, now) = {
+                        let (samples, now) = self.read(&clock);
+                        (samples.verdict(now), now)
+                    };
                     service.note_clock_error(verdict.ahead_ms());
                     reporter.report(verdict, &clock);
                     if verdict != Verdict::Right || ticks % TICKS_PER_PROBE == 0 {
@@ -122,15 +134,29 @@ impl ClockCheck {
                     let Ok((peer, bytes)) = received else { return };
                     match wire::decode(bytes.as_ref(), 32, "clock probe") {
                         Ok(Message::Probe { sent }) => {
-                            let reply = Message::Reply { sent, wall_time: now(&clock) };
+                            let (samples, now) = self.read(&clock);
+                            let reply = Message::Reply { sent, wall_time: samples.steady(now).wall };
+                            drop(samples);
                             to_peers.send(Recipients::One(peer), wire::encode(&reply), true);
                         }
-                        Ok(Message::Reply { sent, wall_time }) => self.0.lock().add(peer, sent, wall_time, read(&clock)),
+                        Ok(Message::Reply { sent, wall_time }) => {
+                            let (mut samples, now) = self.read(&clock);
+                            samples.add(peer, sent, wall_time, now);
+                        }
                         Err(_) => {}
                     }
                 }
             }
         }
+    }
+
+    /// The clocks are read under the lock, so that the samples see all readings in their order.
+    fn read(&self, clock: &impl WallClock) -> (MutexGuard<'_, Samples>, Now) {
+        let mut samples = self.0.lock();
+        let monotonic = Timestamp(0).after(clock.current().duration_since(UNIX_EPOCH).unwrap_or_default());
+        let now = Now { monotonic, wall: now(clock) };
+        samples.observe(now);
+        (samples, now)
     }
 }
 
@@ -139,12 +165,8 @@ impl Verdict {
         match self {
             Self::Right | Self::Unknown => None,
             Self::Wrong { ahead_ms } => Some(ahead_ms),
+            Self::Jumped { by, .. } => Some(i64::try_from(by.as_millis()).unwrap_or(i64::MAX)),
             Self::BehindChain { by } => Some(-i64::try_from(by.as_millis()).unwrap_or(i64::MAX)),
         }
     }
-}
-
-fn read(clock: &impl WallClock) -> Now {
-    let monotonic = Timestamp(0).after(clock.current().duration_since(UNIX_EPOCH).unwrap_or_default());
-    Now { monotonic, wall: now(clock) }
 }

@@ -118,7 +118,7 @@ impl Executor {
         if height <= self.replica.header().height {
             return Ok(()); // It was saved, but the server stopped before the log had noted that.
         }
-        self.clock_check.note_final_block(block.head().time);
+        self.clock_check.note_final_block(block.head().time, runtime);
 
         let began = runtime.current();
         let Outcome { executed, included } =

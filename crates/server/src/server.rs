@@ -197,7 +197,7 @@ impl Server {
         tracing::info!(server = seat.number, height = %header.height, "started");
         service.note_executed(&header, &saved);
         // It may have signed the headers of blocks whose states it had not saved.
-        clock_check.note_final_block(header.time.max(log.newest_date().await.unwrap_or(header.time)));
+        clock_check.note_final_block(header.time.max(log.newest_date().await.unwrap_or(header.time)), &runtime);
         let check = clock_check.clone().run(runtime.child("clock"), service.clone(), clock_probes);
         let checking = runtime.child("clock_check").spawn(|_| check);
         service.feed().log.get_or_init(|| log.clone());

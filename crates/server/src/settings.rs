@@ -38,6 +38,9 @@ pub struct Timing {
     /// A server that is far behind also fetches a snapshot if that is expected to save this much. Its log then lacks
     /// all earlier blocks, so one that is to keep them needs the greatest value here.
     pub shortcut_gain_ms: u32,
+    /// Added to the wall clock, and the same on all servers. Dates never go back, so this is how a chain goes on whose newest
+    /// block is dated far in the future. It can never be lowered again without a halt. See `docs/halts.md`.
+    pub clock_ahead_s: u32,
 }
 
 impl Default for Timing {
@@ -54,6 +57,7 @@ impl Default for Timing {
             receipt_wait_ms: 8000,
             catch_up_timeout_ms: 30_000,
             shortcut_gain_ms: 6000,
+            clock_ahead_s: 0,
         }
     }
 }

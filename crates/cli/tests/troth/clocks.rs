@@ -97,3 +97,37 @@ fn state_sync_and_mirrors_work_with_a_fast_clock() {
         site.sql_with(&["--server", &format!("http://{listen}")], &payment(id, 1, 7, 500)).expect("committed");
     }
 }
+
+/// The commands of docs/halts.md. The servers start with the fast clocks, so nothing tells them of a jump.
+#[test]
+fn after_all_clocks_were_a_year_fast_the_network_goes_on_ahead_and_no_saved_answer_looks_new() {
+    let mut site = Site::openhand(4);
+    let restart = |site: &mut Site| {
+        site.kill(0..4);
+        (0..4).for_each(|server| site.serve_on_faulty_machine(server));
+    };
+    site.kill(0..4);
+    (0..4).for_each(|server| set_clock(&site, server, 365));
+    (0..4).for_each(|server| site.serve_on_faulty_machine(server));
+    site.sql(&payment(1, 1, 7, 500)).expect("committed");
+    site.sql_with(&["--save", "saved"], "SELECT amount FROM entries").expect("verified");
+    (0..4).for_each(|server| set_clock(&site, server, 0));
+
+    let advice = |site: &Site| {
+        let said = site.read("said-0");
+        said.split_once(" to timing.clock_ahead_s")?.0.rsplit(' ').next()?.parse().ok()
+    };
+    until("the server gives its advice", || advice(&site).is_some());
+    let ahead_s = advice(&site).unwrap();
+    (0..4).for_each(|server| site.set(server, "clock_ahead_s", ahead_s));
+    restart(&mut site);
+    site.sql(&payment(2, 1, 7, 600)).expect("committed");
+    let answer = site.sql_with(&["--strict"], "SELECT amount FROM entries ORDER BY id").expect("verified");
+    assert_eq!(answer["rows"], json!([[500], [600]]));
+
+    let verify = |max_age| {
+        site.run(&["verify", "saved", "--network", "net/network.json", "--format", "json", "--max-age", max_age])
+    };
+    verify("30").expect("refused");
+    verify("3600").expect("verified");
+}

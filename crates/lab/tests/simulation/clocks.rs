@@ -1,7 +1,7 @@
 //! Wall clocks that are wrong by a day. The storms step them too, amid other faults.
 
-use crate::*;
-use troth_model::Nonce;
+use crate::{known_issues::commits_within, *};
+use troth_model::{Nonce, TimeReading};
 
 const DAY_MS: i64 = 86_400_000;
 
@@ -111,6 +111,136 @@ fn wrong_clocks_stamp_no_reading() {
             let asked = simulation.now();
             let reading = simulation.service(server).read_time(Nonce([0; 32])).await.unwrap();
             assert!(reading.stamps.iter().all(|stamp| stamp.time >= asked), "through server {server}");
+        }
+    });
+}
+
+/// The servers run throughout, so their monotonic clocks tell them of the jump.
+#[test]
+fn writes_resume_after_all_clocks_were_a_year_fast() {
+    Simulation::run(83, 4, async |simulation| {
+        commit(simulation, 0, 1).await;
+        (0..4).for_each(|server| simulation.set_clock(server, 365 * 86_400_000));
+        simulation.wait(10 * SECOND).await;
+        (0..4).for_each(|server| simulation.set_clock(server, 0));
+        simulation.wait(180 * SECOND).await;
+        let date = simulation.service(0).newest().unwrap().header.time;
+        let has_resumed = date.since(simulation.now()) < SECOND && commits_within(60 * SECOND, simulation, 2).await;
+        assert!(has_resumed, "the chain waits for the false date, which is {:?} away", date.since(simulation.now()));
+    });
+}
+
+async fn read_time(simulation: &Simulation) -> Option<TimeReading> {
+    simulation.service(0).read_time(Nonce([0; 32])).await.ok()
+}
+
+/// If the one that restarts could finalise a block by its clock, or the others told it theirs, that round would never end.
+#[test]
+fn a_jump_stays_out_of_the_chain_although_one_server_restarts_and_believes_it() {
+    Simulation::run(7, 4, async |simulation| {
+        commit(simulation, 0, 1).await;
+        simulation.kill(3).await;
+        (0..4).for_each(|server| simulation.set_clock(server, DAY_MS));
+        simulation.start(3).await;
+        simulation.wait(5 * SECOND).await;
+        simulation.kill(2).await;
+        simulation.wait(10 * SECOND).await;
+        commit(simulation, 0, 2).await;
+        assert!(read_time(simulation).await.is_none() && error_in_days(simulation, 0) == Some(1));
+        (0..4).for_each(|server| simulation.set_clock(server, 0));
+        assert_back_in_5_s(simulation, 0, 3).await;
+        assert!(read_time(simulation).await.is_some());
+    });
+}
+
+/// That is how it looks when all machines were suspended. Until then no reading may make the old headers look new.
+#[test]
+fn a_jump_that_is_right_is_believed_after_a_tenth_of_it_or_a_restart() {
+    for restarts in [false, true] {
+        Simulation::run(8, 4, async |simulation| {
+            commit(simulation, 0, 1).await;
+            (0..4).for_each(|server| simulation.set_clock(server, 300_000));
+            simulation.wait(5 * SECOND).await;
+            assert!(read_time(simulation).await.is_none());
+            // Once f + 1 have restarted, the others follow.
+            for server in (2..4).filter(|_| restarts) {
+                simulation.kill(server).await;
+                simulation.start(server).await;
+            }
+            simulation.wait(if restarts { 10 * SECOND } else { 28 * SECOND }).await;
+            let time = read_time(simulation).await.expect("there is a reading").latest();
+            assert!(time.since(simulation.now()) > 299 * SECOND);
+            assert!(time.since(simulation.service(0).newest().unwrap().header.time) < 2 * SECOND);
+        });
+    }
+}
+
+/// A liar may show the header before a write's. A second after that write is `max_age` old, that header must look older.
+/// The clocks go back by 30 s, either while the servers run or during an `outage`.
+fn assert_no_time_is_lost(max_age: Duration, outage: Option<Duration>) {
+    Simulation::run(9, 4, async |simulation| {
+        let written = commit(simulation, 0, 1).await.version.height();
+        let (confirmed, date) = (simulation.now(), simulation.service(0).reached(written).await.header.time);
+        simulation.crash(if outage.is_some() { &[0, 1, 2, 3] } else { &[] }, 1.0).await;
+        (0..4).for_each(|server| simulation.set_clock(server, -30_000));
+        if let Some(outage) = outage {
+            simulation.wait(outage).await;
+            for server in 0..4 {
+                simulation.start(server).await;
+            }
+        }
+        simulation.wait(confirmed.after(max_age + SECOND).since(simulation.now())).await;
+        let mut header_age = None;
+        while simulation.now() < confirmed.after(45 * SECOND) {
+            if let Some(time) = read_time(simulation).await.map(|reading| reading.latest()) {
+                let age = simulation.now().since(confirmed);
+                assert!(time.since(date) >= max_age, "an answer may lack a write that was confirmed {age:?} ago");
+                header_age = simulation.service(0).newest().ok().map(|newest| time.since(newest.header.time));
+            }
+            simulation.wait(SECOND / 4).await;
+        }
+        assert!(header_age.is_some_and(|age| age < 2 * SECOND), "reads have not resumed");
+    });
+}
+
+#[test]
+fn clocks_that_are_all_set_back_make_no_old_header_look_new() {
+    assert_no_time_is_lost(10 * SECOND, None);
+    assert_no_time_is_lost(10 * SECOND, Some(SECOND));
+}
+
+/// A known issue. To every server and client, this is just what a quick restart with right clocks looks like.
+#[test]
+#[should_panic(expected = "an answer may lack a write")]
+fn clocks_that_are_all_set_back_by_the_length_of_an_outage_make_no_old_header_look_new() {
+    assert_no_time_is_lost(10 * SECOND, Some(30 * SECOND));
+}
+
+/// A known issue. Dates go back to the wall clock, and a stamp says one time for all headers.
+#[test]
+#[should_panic(expected = "an answer may lack a write")]
+fn clocks_that_are_all_set_back_deceive_no_client_with_a_longer_limit_on_age() {
+    assert_no_time_is_lost(20 * SECOND, None);
+}
+
+/// A known issue. Server 3 is honest, and its clock was always right. Only a strict reading has enough stamps.
+#[test]
+#[should_panic(expected = "an answer may lack a write")]
+fn a_liar_and_a_server_that_missed_a_spell_of_fast_clocks_make_no_old_header_look_new() {
+    Simulation::run(10, 4, async |simulation| {
+        commit(simulation, 3, 1).await;
+        simulation.cut_off(3).await;
+        (0..3).for_each(|server| simulation.set_clock(server, 20_000));
+        simulation.wait(8 * SECOND).await;
+        let written = commit(simulation, 0, 2).await.version.height();
+        let date = simulation.service(0).reached(written).await.header.time;
+        simulation.crash(&[0, 1, 2], 0.0).await;
+        simulation.reconnect(3).await;
+        simulation.stamp_as(2, simulation.key(2).clone(), 0).await;
+        simulation.wait(20 * SECOND).await;
+        if let Ok(reading) = simulation.service(3).read_time(Nonce([0; 32])).await {
+            let looks = reading.latest().since(date);
+            assert!(looks >= 10 * SECOND, "an answer may lack a write that was confirmed 20 s ago");
         }
     });
 }

@@ -7,7 +7,7 @@ use troth_model::{Height, SecretKey, SignedTransaction, Statement, TableId, Tran
 use troth_server::{Error, Limits};
 
 /// Whether a new note commits through server 0 within `limit`.
-async fn commits_within(limit: Duration, simulation: &Simulation, id: i64) -> bool {
+pub async fn commits_within(limit: Duration, simulation: &Simulation, id: i64) -> bool {
     tokio::select! {
         biased;
         _ = commit(simulation, 0, id) => true,
@@ -74,22 +74,6 @@ fn twelve_servers_go_on_after_four_disks_are_emptied() {
     assert_outlives(|simulation, server, _| {
         simulation.replace_disk(server, Disk::default());
         simulation.take_snapshot(server, 0);
-    });
-}
-
-/// K8. The servers run throughout, so their monotonic clocks could tell them of the jump.
-#[test]
-#[should_panic(expected = "the chain waits for the false date")]
-fn writes_resume_after_all_clocks_were_a_year_fast() {
-    Simulation::run(83, 4, async |simulation| {
-        commit(simulation, 0, 1).await;
-        (0..4).for_each(|server| simulation.set_clock(server, 365 * 86_400_000));
-        simulation.wait(10 * SECOND).await;
-        (0..4).for_each(|server| simulation.set_clock(server, 0));
-        simulation.wait(180 * SECOND).await;
-        let date = simulation.service(0).newest().unwrap().header.time;
-        let has_resumed = date.since(simulation.now()) < SECOND && commits_within(60 * SECOND, simulation, 2).await;
-        assert!(has_resumed, "the chain waits for the false date, which is {:?} away", date.since(simulation.now()));
     });
 }
 

@@ -12,6 +12,8 @@ use crate::runtime::elapsed;
 /// How long a validator that has just started waits for its peers before it complains of their silence.
 const SILENCE_MAX: Duration = Duration::from_secs(10);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(30);
+/// It is added to the advised `clock_ahead_s`, so that no header from before the halt looks new.
+const MARGIN: Duration = Duration::from_secs(60);
 
 pub struct Reporter {
     started: SystemTime,
@@ -49,10 +51,19 @@ impl Reporter {
                  signs no time for clients, until the clock is corrected",
                 ahead_ms as f64 / -1e3
             ),
+            Verdict::Jumped { by, doubt_left } => tracing::warn!(
+                "this server's clock has jumped, and is {:.1} s ahead of its peers' clocks and of the chain. It dates \
+                 blocks as if it had not, and signs no time for clients, until the clock is corrected. If the clock is \
+                 right, restart the server, or wait {} s",
+                by.as_secs_f64(),
+                doubt_left.as_secs()
+            ),
             Verdict::BehindChain { by } => tracing::warn!(
                 "this server's clock is {:.1} s behind the newest block, and it cannot vote to finalise another until \
-                 then. If this clock is right, a quorum of clocks were fast together",
-                by.as_secs_f64()
+                 then. If this clock is right, a quorum of clocks were fast together. To go on sooner, add {} to \
+                 timing.clock_ahead_s on every server, as docs/halts.md says",
+                by.as_secs_f64(),
+                (by + MARGIN).as_secs()
             ),
         }
         self.complaint = Some((verdict, clock.current()));

@@ -7,13 +7,18 @@
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 use troth_model::{CLOCK_SKEW_MAX, TimeReading, Timestamp};
 
-use super::Verdict;
+use super::{Verdict, block_dates::BlockDates};
 use crate::PeerKey;
 
 /// After this long, a peer that has not replied may have had its clock set.
 const SAMPLE_LIFE: Duration = Duration::from_secs(10);
 /// Clients refuse time readings whose stamps differ by more than this.
 const ERROR_MAX: Duration = TimeReading::SPREAD_MAX;
+/// A step forward of up to this much is followed at once. If it was a mistake, the chain then waits no longer than this.
+const STEP_MAX: Duration = Duration::from_secs(60);
+/// A larger one is a jump. It may be right, as when all machines were suspended, so it is believed once it has lasted for its
+/// size divided by this. That is 6 minutes for an hour, and 36 days for a year.
+const JUMP_PER_DOUBT: u32 = 10;
 
 /// What this server's two clocks say.
 #[derive(Clone, Copy)]
@@ -26,7 +31,9 @@ pub struct Samples {
     quorum: usize,
     faults: usize,
     by_peer: BTreeMap<PeerKey, Sample>,
-    pub newest_block: Timestamp,
+    pub blocks: BlockDates,
+    /// The last reading in which the wall clock was believed.
+    believed: Option<Now>,
     /// See [`super::ClockCheck::note_rejoined_at`].
     pub rejoined_at: u64,
 }
@@ -45,7 +52,42 @@ struct Interval {
 
 impl Samples {
     pub fn new(quorum: usize, faults: usize) -> Self {
-        Self { quorum, faults, by_peer: BTreeMap::new(), newest_block: Timestamp(0), rejoined_at: u64::MAX }
+        Self {
+            quorum,
+            faults,
+            by_peer: BTreeMap::new(),
+            blocks: BlockDates::default(),
+            believed: None,
+            rejoined_at: u64::MAX,
+        }
+    }
+
+    /// Decides whether to believe the wall clock. Give it every reading before any other use.
+    pub fn observe(&mut self, now: Now) {
+        let is_right = |this: &Self| {
+            // This server's clock was slow before the jump, or stood still while its machine was suspended.
+            let was_slow = this.blocks.newest().since(this.steady(now).wall) > 2 * ERROR_MAX;
+            let peers = this.peers_clocks(now).filter(|clock| now.wall.since(clock.earliest) <= STEP_MAX);
+            was_slow || peers.count() > this.faults
+        };
+        if self.jump(now) <= STEP_MAX || self.doubt_left(now).is_zero() || is_right(self) {
+            self.believed = Some(now);
+        }
+    }
+
+    /// What the clocks would say without a jump that is still doubted. Blocks go by this, and peers are told this.
+    pub fn steady(&self, now: Now) -> Now {
+        let unjumped = self.believed.map_or(now.wall, |then| then.wall.after(now.monotonic.since(then.monotonic)));
+        Now { wall: unjumped.min(now.wall), ..now }
+    }
+
+    fn jump(&self, now: Now) -> Duration {
+        now.wall.since(self.steady(now).wall)
+    }
+
+    fn doubt_left(&self, now: Now) -> Duration {
+        let doubted_for = self.believed.map_or(Duration::ZERO, |then| now.monotonic.since(then.monotonic));
+        (self.jump(now) / JUMP_PER_DOUBT).saturating_sub(doubted_for)
     }
 
     /// A liar may choose both `sent` and `wall_time`, which changes only what its own clock seems to say.
@@ -57,12 +99,13 @@ impl Samples {
 
     /// While at most f clocks are faulty, it is no earlier than the slowest right one, so liars cannot delay a block.
     pub fn agreed_time(&self, now: Now) -> Option<Timestamp> {
+        let now = self.steady(now);
         Some(self.reached_by(self.quorum, now)?.min(now.wall))
     }
 
     /// While at most f clocks are faulty, this server's included, it lies between two right ones.
     pub fn network_time(&self, now: Now) -> Option<Timestamp> {
-        self.reached_by(self.faults + 1, now)
+        self.reached_by(self.faults + 1, self.steady(now))
     }
 
     /// How far ahead the wall clock is, if more than f peers, and at least half of all clocks, agree that it is wrong.
@@ -79,14 +122,20 @@ impl Samples {
 
     /// A faulty leader may date its block [`CLOCK_SKEW_MAX`] ahead of clocks that are themselves a second ahead of this one.
     /// A stamp may safely be late, so it then moves up to stay within [`TimeReading::LEAD_MAX`] of that block.
+    /// It also counts the time since recent blocks, which a clock that was set back has lost.
+    ///
+    /// While a jump is doubted there is none. If the jump is right, the time without it would make old headers look new.
     pub fn time_to_sign(&self, now: Now) -> Option<Timestamp> {
-        let shortfall = self.newest_block.since(now.wall).saturating_sub(TimeReading::LEAD_MAX);
-        (shortfall <= CLOCK_SKEW_MAX && self.error_ms(now).is_none()).then(|| now.wall.after(shortfall))
+        let shortfall = |date: Timestamp| date.since(now.wall).saturating_sub(TimeReading::LEAD_MAX);
+        let is_sound = shortfall(self.blocks.newest()) <= CLOCK_SKEW_MAX && self.jump(now).is_zero();
+        (is_sound && self.error_ms(now).is_none())
+            .then(|| now.wall.after(shortfall(self.blocks.time_reached(now.monotonic))))
     }
 
     pub fn verdict(&self, now: Now) -> Verdict {
-        let by = self.newest_block.since(now.wall);
+        let (by, jump) = (self.blocks.newest().since(now.wall), self.jump(now));
         match self.error_ms(now) {
+            _ if !jump.is_zero() => Verdict::Jumped { by: jump, doubt_left: self.doubt_left(now) },
             Some(ahead_ms) => Verdict::Wrong { ahead_ms },
             None if by > ERROR_MAX => Verdict::BehindChain { by },
             None if self.agreed_time(now).is_none() => Verdict::Unknown,
@@ -102,12 +151,15 @@ impl Samples {
 
     /// The clocks of this server and of the peers that have replied lately.
     fn clocks(&self, now: Now) -> Vec<Interval> {
-        let fresh = self.by_peer.values().filter(|sample| now.monotonic.since(sample.sent) <= SAMPLE_LIFE);
-        let peers = fresh.map(|sample| Interval {
+        self.peers_clocks(now).chain([Interval { earliest: now.wall, latest: now.wall }]).collect()
+    }
+
+    fn peers_clocks(&self, now: Now) -> impl Iterator<Item = Interval> {
+        let fresh = self.by_peer.values().filter(move |sample| now.monotonic.since(sample.sent) <= SAMPLE_LIFE);
+        fresh.map(move |sample| Interval {
             earliest: sample.wall_time.after(now.monotonic.since(sample.received)),
             latest: sample.wall_time.after(now.monotonic.since(sample.sent)),
-        });
-        peers.chain([Interval { earliest: now.wall, latest: now.wall }]).collect()
+        })
     }
 }
 
@@ -182,9 +234,28 @@ mod tests {
     fn no_stamp_is_over_a_second_before_the_newest_block() {
         let mut samples = hearing(&[TRUE + 1000; 3]);
         for (lead, stamp) in [(0, Some(0)), (1000, Some(0)), (1400, Some(400)), (1500, Some(500)), (1501, None)] {
-            samples.newest_block = Timestamp(TRUE + lead);
+            samples.blocks.note(Timestamp(TRUE + lead), Timestamp(0));
             assert_eq!(samples.time_to_sign(at(0, TRUE)), stamp.map(|ms| Timestamp(TRUE + ms)));
         }
+    }
+
+    /// Its clock jumps by a day, just after it has heard these times. Returns whether it believes that `after_ms` later.
+    fn believes_a_jump(peers: &[u64], newest_block: u64, after_ms: u64) -> bool {
+        let (mut samples, now) = (hearing(peers), at(after_ms, TRUE + after_ms + DAY));
+        samples.blocks.note(Timestamp(newest_block), Timestamp(0));
+        samples.observe(at(0, TRUE));
+        samples.observe(now);
+        let is_believed = samples.steady(now).wall == now.wall;
+        assert!(is_believed || samples.time_to_sign(now).is_none());
+        is_believed
+    }
+
+    #[test]
+    fn a_jump_is_believed_only_on_evidence_that_liars_cannot_make_or_once_it_has_lasted() {
+        assert!(!believes_a_jump(&[TRUE, TRUE, TRUE + DAY], TRUE + 1500, 5));
+        assert!(believes_a_jump(&[TRUE, TRUE + DAY, TRUE + DAY], TRUE, 5));
+        assert!(believes_a_jump(&[TRUE; 3], TRUE + DAY / 2, 5));
+        assert!(!believes_a_jump(&[], TRUE, DAY / 10 - 1) && believes_a_jump(&[], TRUE, DAY / 10));
     }
 
     #[test]

@@ -18,13 +18,21 @@ pub type RealContext = Context<engine::Context, RealMachine>;
 
 pub struct RealMachine {
     started: Instant,
+    /// See [`crate::Timing::clock_ahead_s`].
+    ahead: Duration,
     disk: engine::Context,
     voted: Mutex<Voted>,
     record: VoteRecord,
 }
 
-pub fn context(engine: engine::Context, log_failure: LogFailure, (voted, record): (Voted, VoteRecord)) -> RealContext {
-    let machine = RealMachine { started: Instant::now(), disk: engine.child("disk"), voted: voted.into(), record };
+pub fn context(
+    engine: engine::Context,
+    ahead: Duration,
+    log_failure: LogFailure,
+    (voted, record): (Voted, VoteRecord),
+) -> RealContext {
+    let machine =
+        RealMachine { started: Instant::now(), ahead, disk: engine.child("disk"), voted: voted.into(), record };
     Context::new(engine, machine, log_failure)
 }
 
@@ -36,7 +44,7 @@ impl Machine for RealMachine {
     }
 
     fn wall_time(&self) -> SystemTime {
-        SystemTime::now()
+        SystemTime::now() + self.ahead
     }
 
     fn execution_delay(&self, _: u64) -> Duration {

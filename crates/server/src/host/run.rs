@@ -168,7 +168,8 @@ fn serve(
         .with_catch_panics(false);
     let log_failure = &LogFailure::new(&log);
     let serve = |runtime: engine::Context| async move {
-        let runtime = machine::context(runtime, log_failure.clone(), voted);
+        let ahead = Duration::from_secs(settings.timing.clock_ahead_s.into());
+        let runtime = machine::context(runtime, ahead, log_failure.clone(), voted);
         let (links, connections) = peers::connect(&runtime, folder)?;
         tokio::select! {
             Err(failure) = server.run(runtime.child("server"), links) => Err(failure),
