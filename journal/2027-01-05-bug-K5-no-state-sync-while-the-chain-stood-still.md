@@ -28,13 +28,13 @@ It rests on two other fixes. A state that is older than the log is brought up fr
 `troth: standstill` has the lost state, with and without a restart of the peers, and the refusal of an older state. The simulation has
 `replay::a_server_that_was_away_for_longer_than_the_logs_last` and `restores::an_empty_disk_that_takes_an_old_snapshot_joins_no_fork`.
 
+A server that has lost its votes as well gets back by [the fix of K4](2027-01-06-bug-K4-more-than-f-lost-disks-halted-the-chain.md).
+
 ## What it cost
 
 A validator opens its old state once more before a state sync, to read its height.
 
 ## What is left
 
-- A server that has lost its votes as well gets a state, but sits out rounds that cannot end without it. That is K4, and
-  `restores::twelve_servers_go_on_when_three_are_dead_and_a_fourth_has_lost_its_disk` is expected to fail.
-- A server whose log is lost or damaged waits if its own state is newer than all that are on offer. Its log says which height it needs.
+- A server whose log is lost or damaged waits if its own state is newer than all that are on offer. Its log says which height it needs, and [docs/halts.md](../docs/halts.md) how to go on.
 - A plan is never changed. If all the peers that had its height restart from lower ones while the chain stands still, it waits for them. Deleting `data/snapshot` makes it plan again.

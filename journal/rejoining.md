@@ -59,6 +59,7 @@ Some details, mostly for reasons that [the simulation](simulation.md) found:
   like a sound server that the chain needs, and silencing those stops the chain for good.
 - Two copies of one server running at once. That is a faulty server.
 - A waiting or silent server counts as down. With 3 dead, a fourth that loses its disk stops the chain until one of the 3 returns.
+  (It [now helps](2027-01-06-bug-K4-more-than-f-lost-disks-halted-the-chain.md) to end the rounds that it sits out.)
 - "Caught up" is as far as the peers that answer can show. And it is a rule for starts: a running server that falls behind may
   cast the first of a round's two votes, which claims nothing about the state, or give the round up. It casts the final vote only
   for a block that it has executed.

@@ -26,11 +26,21 @@ enum Command {
         #[arg(long)]
         despite_lost_votes: bool,
     },
+    /// Let servers that have lost data go on from fewer than 2f + 1 whole disks. It holds until each has voted again
+    Recover {
+        /// The server's folder, such as DIR/server-0
+        #[arg(required = true, value_name = "FOLDER")]
+        dirs: Vec<PathBuf>,
+        /// The most servers that may lie. It then takes f + 1 + K whole disks. If more lie, the chain can fork
+        #[arg(long, value_name = "K")]
+        liars: usize,
+    },
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
     match args.command {
         Command::Restored { dirs } => dirs.iter().try_for_each(|dir| troth_server::declare_restored(dir))?,
+        Command::Recover { dirs, liars } => dirs.iter().try_for_each(|dir| troth_server::bound_liars(dir, liars))?,
         Command::Vouch { dirs, despite_lost_votes } => {
             dirs.iter().try_for_each(|dir| troth_server::vouch(dir, despite_lost_votes))?;
         }

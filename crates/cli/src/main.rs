@@ -58,7 +58,7 @@ enum Command {
     Cluster(cluster::Args),
     /// Run one server
     Serve(serve::Args),
-    /// Say that a stopped server's disk was restored, or vouch that it was not
+    /// Say that a stopped server's disk was restored, vouch that it was not, or recover from many lost disks
     Disk(disk::Args),
     /// Run a mirror: a server without a vote, which needs nobody's permission
     Mirror(mirror::Args),

@@ -60,6 +60,8 @@ pub enum Error {
          put the right one in its place, or move it away to fetch a state from peers"
     )]
     OtherNetwork,
+    #[error("this network bears at most {0} servers that lie, so give no more than that")]
+    TooManyLiars(usize),
     #[error(
         "a server needs at least {} MB of memory, and this one has {} MB; raise its limit",
         needed_bytes / 1_000_000,

@@ -8,11 +8,11 @@ use std::process::Command;
 use troth_lab::cluster;
 use troth_server::Plan;
 
-fn shell(site: &Site, script: &str) {
+pub fn shell(site: &Site, script: &str) {
     assert!(Command::new("sh").args(["-ec", script]).current_dir(site.path("")).status().unwrap().success());
 }
 
-fn until_ready(site: &Site, server: u16) {
+pub fn until_ready(site: &Site, server: u16) {
     until("the server is ready", || status(site, server)["ready"] == true);
 }
 

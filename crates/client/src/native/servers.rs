@@ -131,12 +131,13 @@ impl Restore {
         match self {
             Self::Suspected => format!(
                 "it may have been restored from a copy, so it waits for the chain to move on without it. If its folder \
-                 was only moved, or it has never voted, you can stop it, run `troth disk vouch {folder}`, and start it again"
+                 was only moved, or it has never voted, you can stop it, run `troth disk vouch {folder}`, and start it again. \
+                 If the chain stands still, see its log and docs/halts.md"
             ),
             Self::Certain => format!(
                 "its data lacks votes that it has cast, so it waits for the chain to move on without it. If the chain \
-                 cannot, put back its newest data. The last resort, which can undo confirmed writes, is to stop it and \
-                 run `troth disk vouch --despite-lost-votes {folder}`"
+                 cannot, see its log and docs/halts.md. The last resort, which can undo confirmed writes, is to stop it \
+                 and run `troth disk vouch --despite-lost-votes {folder}`"
             ),
         }
     }

@@ -13,7 +13,20 @@ pub struct Disk {
     /// The block log and the journal of votes.
     pub(super) log: Arc<Files>,
     /// Writing it takes no time.
-    pub(super) voted: Arc<Mutex<VoteRecord>>,
+    pub(super) voted: Arc<Mutex<Voted>>,
+}
+
+/// What the folder `voted` holds.
+#[derive(Clone, Copy, Default)]
+pub struct Voted {
+    pub record: VoteRecord,
+    pub liars_max: Option<usize>,
+}
+
+impl From<VoteRecord> for Voted {
+    fn from(record: VoteRecord) -> Self {
+        Self { record, liars_max: None }
+    }
 }
 
 impl Disk {
@@ -28,6 +41,6 @@ impl Disk {
 
     /// The same disk, as a server finds it if it was restored by copying files, or if an operator has declared a restore.
     pub fn in_doubt(self) -> Self {
-        Self { voted: Arc::new(VoteRecord::Doubtful.into()), ..self }
+        Self { voted: Arc::new(Mutex::new(VoteRecord::Doubtful.into())), ..self }
     }
 }

@@ -84,6 +84,17 @@ impl Files {
         }
     }
 
+    pub fn damage_end(&self, journal: &str) {
+        /// Each page ends with two lengths and two checksums.
+        const TRAILER_BYTES: usize = 12;
+        let partitions = self.partitions.lock();
+        let (_, files) = partitions.iter().find(|(name, _)| name.contains(journal)).expect("there is such a journal");
+        let File { bytes, durable, .. } = &mut *files.values().next_back().expect("it has a file").lock();
+        let last = bytes[..bytes.len() - TRAILER_BYTES].iter().rposition(|&byte| byte != 0).expect("it has an entry");
+        bytes[last] ^= 1;
+        durable[last] ^= 1;
+    }
+
     pub fn lengths(&self, journal: &str) -> Vec<usize> {
         let partitions = self.partitions.lock();
         let files = partitions.iter().filter(|(name, _)| name.contains(journal)).flat_map(|(_, files)| files.values());

@@ -16,13 +16,14 @@ use troth_server::{Machine, Step, VoteRecord};
 
 use super::{
     START, Speed,
+    disk::Voted,
     files::{Drive, Files, OpenFile},
 };
 
 pub struct Hardware {
     skew: Skew,
     files: Arc<Files>,
-    voted: Arc<Mutex<VoteRecord>>,
+    voted: Arc<Mutex<Voted>>,
     drive: Arc<Drive>,
     speed: SharedSpeed,
     /// The source of its noise, if it had a speed at its start.
@@ -55,7 +56,7 @@ impl Hardware {
     pub fn new(
         context: &mut Context,
         skew: Skew,
-        (files, voted): (Arc<Files>, Arc<Mutex<VoteRecord>>),
+        (files, voted): (Arc<Files>, Arc<Mutex<Voted>>),
         sync_time: Duration,
         speed: SharedSpeed,
     ) -> Self {
@@ -93,11 +94,15 @@ impl Machine for Hardware {
     }
 
     fn vote_record(&self) -> VoteRecord {
-        *self.voted.lock()
+        self.voted.lock().record
+    }
+
+    fn liars_max(&self) -> Option<usize> {
+        self.voted.lock().liars_max
     }
 
     fn record_vote(&self, vote: Step) -> io::Result<()> {
-        *self.voted.lock() = VoteRecord::Last(vote);
+        *self.voted.lock() = VoteRecord::Last(vote).into();
         Ok(())
     }
 }

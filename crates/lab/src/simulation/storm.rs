@@ -3,6 +3,8 @@
 //! Any number of servers may crash, be cut off, or have a clock that is 2 s off. At most f at once are traitors, or have
 //! lost part of a disk and not yet recovered. At most f more have a clock that is off by up to a month. Traitors go on
 //! lying to the end. Machines differ in speed, and some cannot keep up during their slow spells.
+//!
+//! In a storm of lost disks, all but f + 1 of the honest servers may have lost data at once.
 
 mod clocks;
 mod faults;
@@ -11,7 +13,7 @@ mod record;
 use rand::{RngExt, seq::IndexedRandom};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use troth_model::{Hash, Height, Timestamp};
-use troth_server::{Error, Newest};
+use troth_server::{Error, Newest, Service};
 use troth_trie::StoreError;
 
 use super::{Disk, LastVote, Simulation, Speed, Treachery, ballast::Weight, speed::SPELL_PERIOD, wires::USUAL_LINK};
@@ -21,6 +23,8 @@ use record::Record;
 const STORM: Duration = Duration::from_secs(20);
 /// How soon after the storm every honest server must answer, vote, and get a write committed.
 const RECOVERY_MAX: Duration = Duration::from_secs(60);
+/// A real host waits longer, but then none would take an old state while the storm rages.
+const NEW_BLOCK_WAIT: Duration = Duration::from_secs(3);
 /// A storm has only about four writes a second, so each must be far costlier than a real one for execution to lag.
 const ROW_TIMES: [Duration; 3] = [Duration::from_micros(100), Duration::from_millis(10), Duration::from_millis(50)];
 /// What each of a traitor's costly transactions takes on a machine of middling speed. It has one ready for every turn.
@@ -34,9 +38,20 @@ struct Storm<'a> {
     servers: Vec<Condition>,
     record: Record,
     counts: Counts,
-    restores_are_noticed: bool,
+    losses: Losses,
     /// What is offered to traitors that fill their blocks, and how many they have been offered.
     costly: Option<(Weight, i64)>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Losses {
+    /// Old disks come back whole and unannounced.
+    Unnoticed,
+    Noticed,
+    /// They are noticed, and strike many servers at once. So many honest ones are spared.
+    Many {
+        whole_min: usize,
+    },
 }
 
 /// What the storm knows of one server.
@@ -52,15 +67,23 @@ struct Condition {
 
 /// Panics if a promise is broken. Returns what happened, and the hash of the last header.
 pub fn storm(seed: u64, servers: usize) -> (Counts, Hash) {
-    run(seed, servers, false)
+    run(seed, servers, Losses::Unnoticed)
 }
 
 /// The same, but old disks come back as copies of files, and no server is excused a second vote.
 pub fn storm_of_noticed_restores(seed: u64, servers: usize) -> (Counts, Hash) {
-    run(seed, servers, true)
+    run(seed, servers, Losses::Noticed)
 }
 
-fn run(seed: u64, servers: usize, restores_are_noticed: bool) -> (Counts, Hash) {
+/// The same, but more than f disks are old or empty at once, beside the traitors. Where too few are whole for the chain to
+/// go on by itself, the operators say how many traitors there are. If that is not enough either, it may wait for good.
+pub fn storm_of_lost_disks(seed: u64, servers: usize) -> (Counts, Hash) {
+    let faults = (servers - 1) / 3;
+    let whole_min = faults + 1 + seed as usize / (faults + 1) % (servers - 2 * faults - 1);
+    run(seed, servers, Losses::Many { whole_min })
+}
+
+fn run(seed: u64, servers: usize, losses: Losses) -> (Counts, Hash) {
     Simulation::run_unstarted(seed, servers, async |simulation| {
         let conditions = (0..servers).map(|_| Condition::default()).collect();
         let mut storm = Storm {
@@ -68,12 +91,15 @@ fn run(seed: u64, servers: usize, restores_are_noticed: bool) -> (Counts, Hash) 
             servers: conditions,
             record: Record::default(),
             counts: Counts::new(),
-            restores_are_noticed,
+            losses,
             costly: None,
         };
         storm.begin(seed as usize).await;
         storm.rage().await;
-        storm.heal().await;
+        if !storm.heal().await {
+            storm.count("waits safely, with too few whole disks");
+            return (storm.counts, Hash([0; 32]));
+        }
         storm.step_and_correct_clocks(Machines::Slow).await;
         storm.end_slow_execution().await;
         storm.step_and_correct_clocks(Machines::Quick).await;
@@ -124,6 +150,9 @@ impl Storm<'_> {
     }
 
     async fn rage(&mut self) {
+        if self.loses_many() {
+            self.wait_for_saves().await;
+        }
         let end = self.simulation.now().after(STORM);
         let gap_max_ms = self.draw(&[500, 1500, 4000]);
         while self.simulation.now() < end {
@@ -131,6 +160,14 @@ impl Storm<'_> {
             self.write_for(gap).await;
             self.pardon().await;
             self.strike().await;
+        }
+    }
+
+    /// Peers whose only saved state is the first one can offer none. That is a known issue, with a test of its own.
+    async fn wait_for_saves(&mut self) {
+        (0..self.servers.len()).for_each(|server| self.back_up(server));
+        while self.honest().into_iter().any(|server| self.simulation.saved_height(server) == Height(0)) {
+            self.write_for(Duration::from_secs(1)).await;
         }
     }
 
@@ -145,7 +182,8 @@ impl Storm<'_> {
         }
     }
 
-    async fn heal(&mut self) {
+    /// Returns whether the chain goes on. It panics if the chain does not, but should.
+    async fn heal(&mut self) -> bool {
         self.simulation.set_links(|_, _| true, Some(USUAL_LINK)).await;
         self.pardon().await;
         for server in 0..self.servers.len() {
@@ -153,12 +191,16 @@ impl Storm<'_> {
             self.simulation.set_disk_full(server, false);
             self.simulation.machines[server].disk.log.fail(None);
         }
+        let must_go_on = !self.loses_many() || self.recover().await;
         let (healed, honest) = (self.simulation.now(), self.honest());
         let mut waiting =
             Vec::from_iter(honest.iter().map(|&server| (server, self.simulation.last_vote(server), None)));
         while !waiting.is_empty() {
             let waited = self.simulation.now().since(healed);
-            assert!(waited < RECOVERY_MAX, "no progress after the faults healed: {waiting:?}");
+            if waited >= RECOVERY_MAX && !must_go_on {
+                return false;
+            }
+            assert!(waited < RECOVERY_MAX, "no progress after the faults healed: {waiting:?}\n{}", self.describe());
             for server in 0..self.servers.len() {
                 self.start(server).await;
             }
@@ -172,6 +214,31 @@ impl Storm<'_> {
         self.pardon().await;
         let seconds = self.simulation.now().since(healed).as_secs() / 5 * 5 + 5;
         self.count(format!("recovered within {seconds:2} s"));
+        true
+    }
+
+    /// Does what docs/halts.md tells operators to, if it is needed. Returns whether enough disks are whole.
+    async fn recover(&mut self) -> bool {
+        let (honest, whole, faults) = (self.honest(), self.whole().len(), self.faults());
+        let traitors = self.servers.len() - honest.len();
+        let needs_word = whole <= 2 * faults && traitors < faults;
+        if honest.len() - whole > faults {
+            self.count(format!("ends with over f disks lost, {} a word", if needs_word { "with" } else { "without" }));
+        }
+        if needs_word {
+            for server in honest {
+                self.give_word(server).await;
+            }
+        }
+        whole > faults + traitors
+    }
+
+    /// Stops a server that has lost data, and tells it truthfully how many traitors there are.
+    async fn give_word(&mut self, server: usize) {
+        if self.servers[server].forgetful_since.is_some() {
+            self.simulation.kill(server).await;
+            self.simulation.bound_liars(server, self.servers.len() - self.honest().len());
+        }
     }
 
     /// Makes all machines quick, and waits until no honest server is still working on an old block.
@@ -242,11 +309,46 @@ impl Storm<'_> {
         let Some(since) = self.servers[server].fetching_since else { return };
         let anchor = |peer: usize| self.simulation.machines[peer].running.as_ref()?.0.anchor().ok();
         let is_recent = |&peer: &usize| anchor(peer).is_some_and(|anchor| anchor.header.time > since);
-        let Some(peer) = (0..self.servers.len()).find(is_recent) else { return };
+        let recent = (0..self.servers.len()).find(is_recent);
+        let Some(peer) = recent.or_else(|| self.highest_offer(since)) else { return };
         self.simulation.take_snapshot(server, peer);
         (self.servers[server].needs_snapshot, self.servers[server].fetching_since) = (false, None);
         self.count("snapshots");
         self.start(server).await;
+    }
+
+    /// The peer that a host turns to if no new block comes. Only where many disks are lost may that be needed.
+    fn highest_offer(&self, since: Timestamp) -> Option<usize> {
+        let offer = |peer: usize| {
+            let (service, _) = self.simulation.machines[peer].running.as_ref()?;
+            Some((service.anchor_for_validator().ok()?.header.height, peer))
+        };
+        let offers = Vec::from_iter((0..self.servers.len()).filter_map(offer));
+        let is_due = self.loses_many() && self.simulation.now().since(since) > NEW_BLOCK_WAIT;
+        offers.iter().max().filter(|_| is_due && offers.len() > self.faults()).map(|&(_, peer)| peer)
+    }
+
+    fn describe(&self) -> String {
+        let describe = |(server, condition): (usize, &Condition)| {
+            let service = self.simulation.machines[server].running.as_ref().map(|(service, _)| service);
+            let offer = service.and_then(|service| Some(service.anchor_for_validator().ok()?.header.height));
+            let (executed, restore) = (service.map(Service::executed_view), service.and_then(Service::restore));
+            let (has_lost, is_fetching) = (condition.forgetful_since.is_some(), condition.needs_snapshot);
+            format!(
+                "server {server}: lost data {has_lost}, fetching {is_fetching}, {restore:?}, executed view {executed:?}, \
+                 offers {offer:?}\n"
+            )
+        };
+        self.servers.iter().enumerate().map(describe).collect()
+    }
+
+    fn loses_many(&self) -> bool {
+        matches!(self.losses, Losses::Many { .. })
+    }
+
+    /// The honest servers that have lost nothing, or have recovered.
+    fn whole(&self) -> Vec<usize> {
+        self.honest().into_iter().filter(|&server| self.servers[server].forgetful_since.is_none()).collect()
     }
 
     async fn pardon(&mut self) {

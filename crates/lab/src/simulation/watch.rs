@@ -177,6 +177,10 @@ impl Watch {
         self.knowledge.passed_on(holder, signers.iter().map(usize::from), step, is_final);
     }
 
+    pub fn votes_sent(&self, server: usize) -> usize {
+        self.votes.range((server, 0)..(server + 1, 0)).map(|(_, votes)| votes.len()).sum()
+    }
+
     pub fn last_vote(&self, server: usize) -> LastVote {
         let last = self.votes.range((server, 0)..(server + 1, 0)).next_back();
         last.map_or_else(LastVote::default, |(&(_, view), votes)| LastVote {

@@ -1,8 +1,8 @@
 //! Open bugs, by their ids in `docs/bugs.md`. Each test asserts what should hold, and is expected to fail until that is so.
 
-use crate::{SECOND, assert_kept, commit, committed};
+use crate::{SECOND, commit, committed};
 use std::time::Duration;
-use troth_lab::simulation::{Disk, Meddling, Simulation, Speed};
+use troth_lab::simulation::{Meddling, Simulation, Speed};
 use troth_model::{Height, SecretKey, SignedTransaction, Statement, TableId, Transaction, Value};
 use troth_server::{Error, Limits};
 
@@ -39,41 +39,6 @@ fn the_block_log_stops_growing_with_the_default_limits() {
         };
         let (early, late) = (files_at(288).await, files_at(288 + 256).await);
         assert!(late <= early + early / 10, "the log's files grow with the chain, from {early} to {late}");
-    });
-}
-
-/// Four of twelve servers lose their disks in one way or another, and all restart. Eight disks are whole.
-fn assert_outlives(lose: impl Fn(&mut Simulation, usize, Disk)) {
-    Simulation::run(82, 12, async |simulation| {
-        commit(simulation, 0, 1).await;
-        let copies = Vec::from_iter((8..12).map(|server| (server, simulation.backup(server))));
-        simulation.wait(5 * SECOND).await;
-        let confirmed = commit(simulation, 0, 2).await;
-        simulation.crash(&[8, 9, 10, 11], 0.0).await;
-        copies.into_iter().for_each(|(server, copy)| lose(simulation, server, copy));
-        simulation.crash(&Vec::from_iter(0..8), 0.0).await;
-        for server in 0..12 {
-            simulation.start(server).await;
-        }
-        assert!(commits_within(60 * SECOND, simulation, 3).await, "the chain has not resumed");
-        assert_kept(simulation, 0..12, &[confirmed]).await;
-    });
-}
-
-/// K4.
-#[test]
-#[should_panic(expected = "the chain has not resumed")]
-fn twelve_servers_go_on_after_four_are_restored_from_old_copies() {
-    assert_outlives(|simulation, server, copy| simulation.replace_data(server, copy));
-}
-
-/// K4. Each has even had the time to fetch a state before its peers stop.
-#[test]
-#[should_panic(expected = "the chain has not resumed")]
-fn twelve_servers_go_on_after_four_disks_are_emptied() {
-    assert_outlives(|simulation, server, _| {
-        simulation.replace_disk(server, Disk::default());
-        simulation.take_snapshot(server, 0);
     });
 }
 

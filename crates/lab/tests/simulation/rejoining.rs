@@ -97,11 +97,15 @@ fn a_server_stays_silent_after_a_restart_has_made_its_peers_forget_why() {
         simulation.wait(SECOND).await;
 
         simulation.crash(&Vec::from_iter(0..8), 0.0).await;
+        let (last, sent) = (simulation.last_vote(0), simulation.votes_sent(0));
         for server in 0..9 {
             simulation.start(server).await;
         }
-        simulation.wait(20 * SECOND).await;
-        assert!(matches!(simulation.receipt(1, before.id), Err(Refusal::CatchingUp)), "server 0 made up the quorum");
+        // It seconds the others in giving up the rounds that it sits out, but its engine sends no vote in those.
+        while simulation.votes_sent(0) == sent {
+            simulation.wait(Duration::from_millis(1)).await;
+        }
+        assert!(simulation.last_vote(0).view > last.view + 1, "server 0 made up the quorum");
         simulation.start(9).await;
         assert_kept(simulation, 0..10, &[before]).await;
     });

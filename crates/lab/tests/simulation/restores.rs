@@ -127,12 +127,14 @@ fn four_servers_bear_one_undeclared_rollback_beside_a_liar() {
 #[test]
 fn a_vote_that_nobody_heard_is_not_contradicted() {
     type Loss = fn(&mut Simulation, Disk);
-    let losses: [Loss; 4] = [
+    let losses: [Loss; 5] = [
         |simulation, old| simulation.replace_data(3, old),
         |simulation, old| simulation.replace_log(3, old),
         |simulation, old| simulation.replace_disk(3, old.in_doubt()),
         // The engine takes this for a torn write, and drops the vote without a word.
         |simulation, _| simulation.damage_log(3, "votes"),
+        // What is left then has every vote that a peer can show.
+        |simulation, _| simulation.damage_last_vote(3),
     ];
     for (number, lose) in losses.into_iter().enumerate() {
         Simulation::run(31, 4, async |simulation| {
@@ -159,11 +161,14 @@ fn a_vote_that_nobody_heard_is_not_contradicted() {
     }
 }
 
-/// Four are too many for the chain to move on without them, so they have begun to sit rounds out that never end.
+/// Four are too many for the chain to move on without them, so they have begun to sit rounds out. With two more servers
+/// dead, too few are left for anyone to second them.
 #[test]
 fn a_word_for_disks_that_were_only_moved_ends_their_silence() {
     Simulation::run(67, 12, async |simulation| {
         let before = commit(simulation, 0, 1).await;
+        simulation.meddle(Some(Meddling::InquiriesOnly));
+        simulation.wait(SECOND).await;
         simulation.crash(&[8, 9, 10, 11], 0.0).await;
         for server in 8..12 {
             simulation.replace_disk(server, simulation.backup(server).in_doubt());
@@ -172,9 +177,16 @@ fn a_word_for_disks_that_were_only_moved_ends_their_silence() {
         simulation.wait(10 * SECOND).await;
         assert!((8..12).all(|server| simulation.service(server).restore() == Some(Restore::Suspected)));
 
-        simulation.kill(8).await;
+        let (open, sent) = ((0..6).map(|server| simulation.last_vote(server).view).max(), simulation.votes_sent(8));
+        simulation.crash(&[6, 7, 8], 0.0).await;
+        simulation.meddle(None);
         simulation.vouch(8);
         simulation.start(8).await;
+        until(simulation, || simulation.votes_sent(8) > sent).await;
+        assert!(Some(simulation.last_vote(8).view) <= open);
+        for server in 6..8 {
+            simulation.start(server).await;
+        }
         assert_kept(simulation, 0..12, &[before]).await;
         until(simulation, || (8..12).all(|server| simulation.service(server).restore().is_none())).await;
         assert_eq!(simulation.misdeeds(), []);
@@ -225,9 +237,8 @@ fn an_empty_disk_that_takes_an_old_snapshot_joins_no_fork() {
     assert_eq!([empty_disks_fork(4, 2..3, 3..4), empty_disks_fork(12, 6..9, 9..12)], [false; 2]);
 }
 
-/// A known issue. It gets a state, but must sit out rounds that cannot end without it.
+/// It gets a state, and must sit out rounds that cannot end without it.
 #[test]
-#[should_panic(expected = "no write has committed for a minute")]
 fn twelve_servers_go_on_when_three_are_dead_and_a_fourth_has_lost_its_disk() {
     Simulation::run(64, 12, async |simulation| {
         let confirmed = commit(simulation, 0, 1).await;

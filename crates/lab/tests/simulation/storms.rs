@@ -3,7 +3,7 @@
 
 use std::{iter, panic, sync::Mutex, thread};
 use tracing_subscriber::EnvFilter;
-use troth_lab::simulation::{Counts, Treachery, storm, storm_of_noticed_restores};
+use troth_lab::simulation::{Counts, Treachery, storm, storm_of_lost_disks, storm_of_noticed_restores};
 
 const STORMS_AT_ONCE: usize = 8;
 
@@ -25,6 +25,16 @@ fn with_noticed_restores_among_4() {
 #[test]
 fn with_noticed_restores_among_12() {
     weather("with_noticed_restores_among_12", 1, |seed| storm_of_noticed_restores(seed, 12).0);
+}
+
+#[test]
+fn with_lost_disks_among_4() {
+    weather("with_lost_disks_among_4", 8, |seed| storm_of_lost_disks(seed, 4).0);
+}
+
+#[test]
+fn with_lost_disks_among_12() {
+    weather("with_lost_disks_among_12", 2, |seed| storm_of_lost_disks(seed, 12).0);
 }
 
 #[test]

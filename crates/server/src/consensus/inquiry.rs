@@ -13,6 +13,7 @@
 //! - A server whose record is ahead of its journal knows the last round in which it voted, and is silent through that.
 //! - A server with no record to trust is silent through M + 2 whatever it is shown. Others may have forgotten too, so it
 //!   waits until 2f + 1 peers *that vote* have answered. f + 1 of those are honest, and so one is in every quorum.
+//!   If its operator has said that only k servers may lie, f + 1 + k will do.
 //! - A server without any record may instead be new. It is taken for that if every peer answers, and no round has ended.
 //!
 //! In every case it first executes all that its peers showed to be final.
@@ -30,6 +31,7 @@ use troth_client::Restore;
 
 use super::{
     Scheme, Seat, VIEWS_KEPT,
+    seconding::WholePeers,
     vote_record::VoteRecord,
     witness::{Finalization, Signed, Step, Testimony, Vote, Witness},
 };
@@ -44,6 +46,7 @@ pub struct Inquiry {
     scheme: Scheme,
     me: Participant,
     faults: usize,
+    whole_peers: WholePeers,
     /// Longer than a round can last while a quorum is at work.
     patience: Duration,
     disk: Remembered,
@@ -62,6 +65,8 @@ pub struct Inquiry {
 }
 
 pub struct Decision {
+    /// No earlier round is still open.
+    pub highest_view: u64,
     /// This is to outlast restarts, after which its grounds may be out of reach.
     pub silent_through: u64,
     /// What the [`VoteRecord`] calls for. The next start finds that again, unless an operator has vouched for the disk.
@@ -86,7 +91,7 @@ struct Answer {
 
 impl Inquiry {
     /// `journal` has read this server's journal, and nothing else.
-    pub fn new(seat: &Seat, journal: &Witness, record: VoteRecord, now: SystemTime) -> Self {
+    pub fn new(seat: &Seat, journal: &Witness, record: VoteRecord, whole_peers: WholePeers, now: SystemTime) -> Self {
         let me = Participant::new(seat.number.into());
         let (highest, finalized, _, vote) = journal.testify(me);
         let disk = Remembered {
@@ -99,6 +104,7 @@ impl Inquiry {
             scheme: seat.scheme.clone(),
             me,
             faults: seat.faults,
+            whole_peers,
             patience: millis(seat.timing.silence_timeout_ms),
             disk,
             answers: BTreeMap::new(),
@@ -180,11 +186,18 @@ impl Inquiry {
         // Nobody is left to hear, and too few vote. Liars who claim this falsely could as well stop voting.
         let cannot_move =
             fresh.len() == self.peers() && fresh.iter().filter(|answer| !answer.is_voting).count() >= self.faults;
-        let knows_its_past = !self.is_in_doubt() || self.voters.len() > 2 * self.faults;
+        let knows_its_past = !self.is_in_doubt() || self.voters.len() >= self.whole_peers.needed;
         fresh.len() >= self.answers_needed()
             && knows_its_past
             && is_caught_up
             && (has_passed || stands_still || cannot_move)
+    }
+
+    /// A server without a record may be waiting only for the network's first start.
+    pub fn explain_wait(&self) {
+        if self.is_in_doubt() && (self.disk.record == VoteRecord::Doubtful || self.has_any_round_ended()) {
+            self.whole_peers.explain_wait(self.voters.len());
+        }
     }
 
     pub fn decide(self) -> Decision {
@@ -201,19 +214,20 @@ impl Inquiry {
             _ if self.is_in_doubt() => self.own.view.max(self.first_highest_view + 2),
             _ => 0,
         };
-        Decision { silent_through, unsure_through, floor: self.finalized }
+        Decision { highest_view: self.highest_view, silent_through, unsure_through, floor: self.finalized }
     }
 
     /// Whether only its peers can tell it how far it may have voted.
     fn is_in_doubt(&self) -> bool {
         match self.disk.record {
             VoteRecord::Last(_) => false,
-            VoteRecord::Missing => {
-                let ended = self.highest_view.max(self.disk.highest_view).max(view_of(self.finalized()));
-                ended > 0 || self.answers.len() < self.peers()
-            }
+            VoteRecord::Missing => self.has_any_round_ended() || self.answers.len() < self.peers(),
             VoteRecord::Doubtful => true,
         }
+    }
+
+    fn has_any_round_ended(&self) -> bool {
+        self.highest_view.max(self.disk.highest_view).max(view_of(self.finalized())) > 0
     }
 
     fn has_forgotten(&self) -> bool {

@@ -3,9 +3,10 @@
 //! The block log takes their certificates as it would the engine's, so blocks are fetched and executed while nothing
 //! can be signed. The [`Inquiry`] says when that has gone far enough.
 
-use commonware_codec::{Decode, Encode};
+use commonware_codec::{Decode, DecodeExt, Encode};
 use commonware_cryptography::certificate::{Scheme as _, Verifier};
 use commonware_p2p::{Receiver, Recipients, Sender};
+use commonware_runtime::IoBuf;
 use commonware_storage::metadata::{self, Metadata};
 use commonware_utils::{ordered::Quorum, sequence::U64};
 use rand::RngExt;
@@ -15,14 +16,43 @@ use tokio::sync::oneshot;
 use super::{
     Log, Scheme,
     inquiry::{Decision, Inquiry},
-    witness::{Testimony, Witness},
+    seconding::{EXPLAIN_EVERY, Seconds},
+    witness::{Nullify, Testimony, Witness},
 };
 use crate::{PeerKey, Runtime, Service, ordering::Orderer};
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
 
-/// A number that the asker drew as it started. An answer adds a testimony, and whether the witness votes.
-type Message = (u64, Option<(Testimony, bool)>);
+/// On the wire each is a number and a tag, and then the rest.
+pub enum Message {
+    /// A number that the asker drew as it started.
+    Question(u64),
+    /// That number, a testimony, and whether the witness votes.
+    Answer(u64, Box<Testimony>, bool),
+    /// See [`super::seconding`]. Its number is 0.
+    Second(Nullify),
+}
+
+impl Message {
+    pub fn encode(self) -> IoBuf {
+        match self {
+            Self::Question(start) => (start, 0u8).encode().into(),
+            Self::Answer(start, testimony, is_voting) => (start, 1u8, *testimony, is_voting).encode().into(),
+            Self::Second(vote) => (0u64, 2u8, vote).encode().into(),
+        }
+    }
+
+    fn decode(bytes: IoBuf, scheme: &Scheme) -> Option<Self> {
+        let limit = scheme.certificate_codec_config();
+        if bytes.as_ref().get(size_of::<u64>()) == Some(&2) {
+            return <(u64, u8, Nullify)>::decode(bytes).ok().map(|(_, _, vote)| Self::Second(vote));
+        }
+        match <(u64, Option<(Testimony, bool)>)>::decode_cfg(bytes, &((), ((limit, limit, limit, ()), ()))).ok()? {
+            (start, None) => Some(Self::Question(start)),
+            (start, Some((testimony, is_voting))) => Some(Self::Answer(start, Box::new(testimony), is_voting)),
+        }
+    }
+}
 
 pub struct Rejoin {
     pub scheme: Scheme,
@@ -31,6 +61,7 @@ pub struct Rejoin {
     pub log: Log,
     pub orderer: Orderer,
     pub service: Service,
+    pub seconds: Seconds,
 }
 
 impl Rejoin {
@@ -43,7 +74,7 @@ impl Rejoin {
         decide: oneshot::Sender<Decision>,
     ) {
         let (mut asking, mut next_question) = (Some((inquiry, decide)), runtime.current());
-        let (this_start, limit) = (runtime.random(), self.scheme.certificate_codec_config());
+        let (this_start, mut next_explanation) = (runtime.random(), runtime.current() + EXPLAIN_EVERY);
         let mut followed = None;
         loop {
             let (peer, message) = tokio::select! {
@@ -52,7 +83,11 @@ impl Rejoin {
                     let (now, executed) = (runtime.current(), self.service.executed_view());
                     match asking.take_if(|(inquiry, _)| inquiry.is_over(now, self.orderer.logged_view(), executed)) {
                         Some((inquiry, decide)) => drop(decide.send(inquiry.decide())), // The server may be stopping.
-                        None => drop(to_peers.send(Recipients::All, Message::encode(&(this_start, None)), true)),
+                        None => drop(to_peers.send(Recipients::All, Message::Question(this_start).encode(), true)),
+                    }
+                    if let Some((inquiry, _)) = asking.as_ref().filter(|_| now >= next_explanation) {
+                        inquiry.explain_wait();
+                        next_explanation = now + EXPLAIN_EVERY;
                     }
                     next_question = now + ASK_EVERY;
                     continue;
@@ -63,19 +98,20 @@ impl Rejoin {
                 },
             };
             let Some(number) = self.scheme.participants().index(&peer) else { continue };
-            match (Message::decode_cfg(message, &((), ((limit, limit, limit, ()), ()))), &mut asking) {
-                (Ok((start, None)), _) => {
+            match (Message::decode(message, &self.scheme), &mut asking) {
+                (Some(Message::Question(start)), _) => {
                     // This comes first, so that the testimony reaches as far as any vote that this server has lost.
                     let is_voting = self.witness.certified_view() >= self.service.silent_through();
-                    let answer: Message = (start, Some((self.witness.testify(number), is_voting)));
+                    let answer = Message::Answer(start, Box::new(self.witness.testify(number)), is_voting);
                     to_peers.send(Recipients::One(peer), answer.encode(), true);
                 }
-                (Ok((start, Some((testimony, is_voting)))), Some((inquiry, _))) if start == this_start => {
-                    inquiry.hear(number, testimony, is_voting, &mut runtime);
+                (Some(Message::Answer(start, testimony, is_voting)), Some((inquiry, _))) if start == this_start => {
+                    inquiry.hear(number, *testimony, is_voting, &mut runtime);
                     if let Some(newest) = inquiry.finalized().filter(|&newest| followed.as_ref() != Some(newest)) {
                         self.log.follow(followed.insert(newest.clone()).clone());
                     }
                 }
+                (Some(Message::Second(vote)), _) => drop(self.seconds.lock().insert(number, vote)),
                 _ => {}
             }
         }

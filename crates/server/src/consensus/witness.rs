@@ -17,6 +17,7 @@ use crate::{Error, Runtime};
 
 pub type Certificate = types::Certificate<Scheme, Digest>;
 pub type Vote = types::Vote<Scheme, Digest>;
+pub type Nullify = types::Nullify<Scheme>;
 pub type Finalization = types::Finalization<Scheme, Digest>;
 /// The highest certificate; the highest that makes a block final; the highest that one server signed; and its highest vote.
 pub type Testimony = (Option<Certificate>, Option<Finalization>, Option<Certificate>, Option<Vote>);

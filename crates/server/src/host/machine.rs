@@ -59,6 +59,10 @@ impl Machine for RealMachine {
         self.record
     }
 
+    fn liars_max(&self) -> Option<usize> {
+        self.voted.lock().liars_max()
+    }
+
     fn record_vote(&self, vote: Step) -> io::Result<()> {
         let recorded = tokio::task::block_in_place(|| self.voted.lock().record(vote));
         recorded.map_err(|cause| io::Error::new(cause.kind(), format!("no vote can be recorded in `voted`: {cause}")))

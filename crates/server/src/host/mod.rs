@@ -26,4 +26,4 @@ pub use mirror::Mirror;
 pub use run::run;
 pub use sockets::make_room_for_sockets;
 pub use usage::{Usage, cpu_time, disk_bytes};
-pub use voted::{declare_restored, vouch};
+pub use voted::{bound_liars, declare_restored, vouch};

@@ -10,6 +10,8 @@
 //!
 //! A folder that is moved aside and put back holds a genuine mark, which knows nothing of the copy that ran in its place.
 //! Two things give it away: the trace of its rename, and a [`Note`] that the copy left outside the folder.
+//!
+//! An operator's bound on the number of liars is a further folder, whose name holds its identity in the same way.
 
 mod note;
 
@@ -27,6 +29,7 @@ use crate::{Error, Step, VoteRecord};
 use note::Note;
 
 const RESTORED: &str = "restored";
+const LIARS: &str = "liars-";
 /// A mark in the making.
 const DRAFT: &str = "draft";
 const INNER_FILE: &str = "identity";
@@ -34,7 +37,19 @@ const INNER_FILE: &str = "identity";
 /// Says that the stopped server in `dir` may have lost votes. That holds until it has safely voted again.
 pub fn declare_restored(dir: &Path) -> Result<(), Error> {
     let _claim = claim(dir)?;
-    Voted::read(dir).and_then(|voted| voted.doubt()).map_err(cannot("write in", &dir.join(VOTED)))
+    let declare = |voted: Voted| voted.doubt().and_then(|()| voted.remove_bounds());
+    Voted::read(dir).and_then(declare).map_err(cannot("write in", &dir.join(VOTED)))
+}
+
+/// Tells the stopped server in `dir` that at most `liars` servers lie. If it has lost votes, f + 1 + `liars` peers with
+/// whole disks then do for it in place of 2f + 1. That holds until its next vote. If it is untrue, the chain can fork.
+pub fn bound_liars(dir: &Path, liars: usize) -> Result<(), Error> {
+    let faults = Folder::read(dir)?.network.founding.committee.faults();
+    if liars > faults {
+        return Err(Error::TooManyLiars(faults));
+    }
+    let _claim = Claim::take(dir)?;
+    Voted::read(dir).and_then(|voted| voted.bound_liars(liars)).map_err(cannot("write in", &dir.join(VOTED)))
 }
 
 /// Says that the stopped server in `dir` has sent no vote that its folder does not know of. If that is untrue, the server
@@ -98,6 +113,8 @@ struct Entry {
     /// What its name says, if it is a mark.
     mark: Option<Mark>,
     is_genuine: bool,
+    /// Set if it is an operator's bound, and no copy of one.
+    liars_max: Option<usize>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -116,7 +133,7 @@ impl Voted {
     pub fn open(dir: &Path, every_start_is_a_restore: bool) -> Result<(Self, VoteRecord), Error> {
         let open = |mut voted: Self| {
             match voted.genuine() {
-                Some((_, mark)) if mark.is_vouched && !voted.is_in_doubt() => voted.write(mark.vote, false)?,
+                Some((_, mark)) if mark.is_vouched && !voted.is_in_doubt() => voted.use_up_word(mark)?,
                 _ if every_start_is_a_restore => voted = voted.doubt().and_then(|()| Self::read(dir))?,
                 _ => {}
             }
@@ -135,6 +152,30 @@ impl Voted {
         self.write(vote, false)
     }
 
+    pub fn liars_max(&self) -> Option<usize> {
+        self.entries.iter().filter_map(|entry| entry.liars_max).max()
+    }
+
+    /// An operator may have vouched and given a bound as well. The bound stays.
+    fn use_up_word(&mut self, mark: Mark) -> io::Result<()> {
+        let bounds = Vec::from_iter(self.entries.extract_if(.., |entry| entry.liars_max.is_some()));
+        self.write(mark.vote, false)?;
+        self.entries.extend(bounds);
+        Ok(())
+    }
+
+    fn bound_liars(&self, liars: usize) -> io::Result<()> {
+        self.remove_bounds()?;
+        let (draft, (inode, birth)) = self.draft()?;
+        fs::rename(draft, self.path.join(format!("{LIARS}{liars}-{inode}-{birth}")))?;
+        sync(&self.path)
+    }
+
+    fn remove_bounds(&self) -> io::Result<()> {
+        self.entries.iter().filter(|entry| entry.liars_max.is_some()).try_for_each(|entry| remove(&entry.path))?;
+        self.create().and_then(|()| sync(&self.path))
+    }
+
     fn read(dir: &Path) -> io::Result<Self> {
         let (path, mut entries) = (dir.canonicalize()?.join(VOTED), Vec::new());
         let listed = if path.try_exists()? { Some(fs::read_dir(&path)?) } else { None };
@@ -142,7 +183,7 @@ impl Voted {
             let entry = entry?;
             let mark = entry.file_name().to_str().and_then(Mark::parse);
             let is_genuine = mark.is_some_and(|mark| identity(&entry.path()).is_ok_and(|is| is == mark.identity));
-            entries.push(Entry { path: entry.path(), mark, is_genuine });
+            entries.push(Entry { path: entry.path(), mark, is_genuine, liars_max: read_bound(&entry.path()) });
         }
         Ok(Self { note: Note::of(&dir.canonicalize()?), path, entries })
     }
@@ -160,7 +201,7 @@ impl Voted {
     fn is_in_doubt(&self) -> bool {
         let is_harmless = |entry: &Entry| match entry.mark {
             Some(mark) => entry.is_genuine || mark.vote == Step::default(),
-            None => entry.path.ends_with(DRAFT),
+            None => entry.path.ends_with(DRAFT) || entry.liars_max.is_some(),
         };
         !self.entries.iter().all(is_harmless) || self.entries.iter().filter(|entry| entry.is_genuine).count() > 1
     }
@@ -190,7 +231,7 @@ impl Voted {
             self.entries.iter().try_for_each(|entry| remove(&entry.path))?;
             sync(&self.path)?;
         }
-        self.entries = vec![Entry { path, mark: Some(mark), is_genuine: true }];
+        self.entries = vec![Entry { path, mark: Some(mark), is_genuine: true, liars_max: None }];
         Ok(())
     }
 
@@ -222,6 +263,12 @@ impl Mark {
         let vote = Step { view, is_second: second > 0 };
         Some(Self { vote, is_vouched: vouched > 0, last_move, identity: (inode, birth) })
     }
+}
+
+fn read_bound(path: &Path) -> Option<usize> {
+    let (liars, named) = path.file_name()?.to_str()?.strip_prefix(LIARS)?.split_once('-')?;
+    let (inode, birth) = identity(path).ok()?;
+    liars.parse().ok().filter(|_| named == format!("{inode}-{birth}"))
 }
 
 /// The inode number is a file's, since overlay file systems do not keep those of folders. The birth time is a folder's,

@@ -46,6 +46,9 @@ pub trait Machine: Send + Sync + 'static {
     /// What it knew, as this server started, of the votes that have left it.
     fn vote_record(&self) -> VoteRecord;
 
+    /// How many servers may lie, if its operator has said so since its last vote.
+    fn liars_max(&self) -> Option<usize>;
+
     /// Makes `vote` the record. It blocks until that is durable.
     fn record_vote(&self, vote: Step) -> io::Result<()>;
 }
@@ -81,6 +84,10 @@ impl<E: Engine, M: Machine> Context<E, M> {
 
     pub(crate) fn vote_record(&self) -> VoteRecord {
         self.machine.vote_record()
+    }
+
+    pub(crate) fn liars_max(&self) -> Option<usize> {
+        self.machine.liars_max()
     }
 
     /// Returns whether the vote may leave. A failure stops the server, as any other of its disk does.

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use super::{
     super::{LogFault, wires::USUAL_LINK},
-    Disk, Storm,
+    Disk, Losses, Storm,
 };
 
 /// How wrong any number of clocks can be at once.
@@ -104,6 +104,7 @@ impl Storm<'_> {
                 self.simulation.fail_log(server, journal, fault);
             }
             Fault::Backup => all.iter().for_each(|&server| self.back_up(server)),
+            Fault::RollBack | Fault::Wipe | Fault::LoseLog if self.loses_many() => self.lose_many(fault, &all).await,
             Fault::RollBack | Fault::Wipe | Fault::LoseLog | Fault::LoseState => self.lose_data(fault, server).await,
         }
     }
@@ -112,7 +113,11 @@ impl Storm<'_> {
         let honest = self.honest();
         let is_sound = |&&other: &&usize| other != server && self.servers[other].forgetful_since.is_none();
         let faulty = self.servers.len() - honest.iter().filter(is_sound).count();
-        let may_forget = honest.contains(&server) && faulty <= self.faults();
+        let faulty_max = match self.losses {
+            Losses::Many { whole_min } => self.servers.len() - whole_min,
+            Losses::Unnoticed | Losses::Noticed => self.faults(),
+        };
+        let may_forget = honest.contains(&server) && faulty <= faulty_max;
         match fault {
             Fault::RollBack => may_forget && self.servers[server].backup.is_some(),
             Fault::Wipe | Fault::LoseLog | Fault::LoseState => may_forget,
@@ -141,10 +146,33 @@ impl Storm<'_> {
         }
     }
 
-    fn back_up(&mut self, server: usize) {
+    pub(super) fn back_up(&mut self, server: usize) {
         if self.servers[server].forgetful_since.is_none() {
             self.servers[server].backup = Some((self.simulation.backup(server), self.simulation.last_vote(server)));
         }
+    }
+
+    /// As many servers as may lose data at one moment, most of them by `fault`. Half the time the rest restart too.
+    async fn lose_many(&mut self, fault: Fault, all: &[usize]) {
+        let mut struck = Vec::new();
+        for server in all.iter().map(|_| self.draw(all)).collect::<Vec<_>>() {
+            let fault = self.draw(&[fault, fault, Fault::RollBack, Fault::Wipe]);
+            if self.allows(fault, server) && struck.iter().all(|&(_, other)| other != server) {
+                self.servers[server].forgetful_since = Some(self.simulation.last_vote(server));
+                struck.push((fault, server));
+            }
+        }
+        let all_restart = self.simulation.runtime.random();
+        let stopped = if all_restart { all.into() } else { Vec::from_iter(struck.iter().map(|&(_, server)| server)) };
+        self.stop(&stopped).await;
+        let is_word_given = self.simulation.runtime.random_bool(0.3);
+        for (fault, server) in struck {
+            self.lose_data(fault, server).await;
+            if is_word_given {
+                self.give_word(server).await;
+            }
+        }
+        self.start_each(&stopped).await;
     }
 
     async fn lose_data(&mut self, fault: Fault, server: usize) {
@@ -166,7 +194,7 @@ impl Storm<'_> {
     fn roll_back(&mut self, server: usize) {
         let (disk, remembered) = self.servers[server].backup.take().expect("there is a backup");
         self.servers[server].needs_snapshot = false;
-        if !self.restores_are_noticed {
+        if self.losses == Losses::Unnoticed {
             self.simulation.replace_disk(server, disk);
             self.simulation.watch().rolled_back(server, remembered);
         } else if self.simulation.runtime.random() {

@@ -128,3 +128,22 @@ fn where_every_start_is_a_restore_a_word_holds_for_one_start() {
     Voted::read(&dir).unwrap().write(vote(5), true).unwrap();
     assert_eq!([start(), start()], [VoteRecord::Last(vote(5)), VoteRecord::Doubtful]);
 }
+
+#[test]
+fn a_bound_on_liars_lasts_until_the_next_vote_and_no_copy_keeps_it() {
+    let root = founded();
+    let read = || Voted::read(&root.path().join("net/server")).unwrap();
+    start(&root, &[1, 2]);
+    read().write(vote(2), true).unwrap();
+    [0, 1].into_iter().for_each(|liars| read().bound_liars(liars).unwrap());
+    assert_eq!([start(&root, &[]), start(&root, &[])], [VoteRecord::Last(vote(2)); 2]);
+    assert_eq!(read().liars_max(), Some(1));
+
+    shell(&root, "cp -a net/server old");
+    start(&root, &[3]);
+    assert_eq!(read().liars_max(), None);
+    shell(&root, "cp -a old/. net/server");
+    assert_eq!((start(&root, &[]), read().liars_max()), (VoteRecord::Doubtful, None));
+    read().bound_liars(0).unwrap();
+    assert_eq!((start(&root, &[]), read().liars_max()), (VoteRecord::Doubtful, Some(0)));
+}

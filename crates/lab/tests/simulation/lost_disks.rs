@@ -1,0 +1,186 @@
+//! So many servers lose their votes that the chain cannot pass the rounds that they sit out without them.
+
+use crate::{SECOND, assert_kept, commit};
+use std::ops::Range;
+use troth_lab::simulation::{Disk, Meddling, Simulation};
+use troth_model::{Height, Receipt};
+
+type Loss = fn(&mut Simulation, usize, Disk);
+
+const OLD_DATA: Loss = |simulation, server, copy| simulation.replace_data(server, copy);
+const OLD_FOLDER: Loss = |simulation, server, copy| simulation.replace_disk(server, copy.in_doubt());
+const EMPTIED: Loss = |simulation, server, _| {
+    simulation.replace_disk(server, Disk::default());
+    simulation.take_snapshot(server, 0);
+};
+const ANY: Loss = |simulation, server, copy| [OLD_DATA, OLD_FOLDER, EMPTIED][server % 3](simulation, server, copy);
+
+/// Whether a new note commits through server 0 within a minute.
+async fn goes_on(simulation: &Simulation, id: i64) -> bool {
+    tokio::select! {
+        biased;
+        _ = commit(simulation, 0, id) => true,
+        () = simulation.wait(60 * SECOND) => false,
+    }
+}
+
+/// The last servers lose their disks just after a write is confirmed, and all restart.
+async fn lose(simulation: &mut Simulation, lost: Range<usize>, loss: Loss) -> Receipt {
+    commit(simulation, 0, 1).await;
+    let copies = Vec::from_iter(lost.clone().map(|server| (server, simulation.backup(server))));
+    simulation.wait(5 * SECOND).await;
+    let confirmed = commit(simulation, 0, 2).await;
+    simulation.crash(&Vec::from_iter(lost.clone()), 0.0).await;
+    copies.into_iter().for_each(|(server, copy)| loss(simulation, server, copy));
+    simulation.crash(&Vec::from_iter(0..lost.start), 0.0).await;
+    for server in 0..lost.end {
+        simulation.start(server).await;
+    }
+    confirmed
+}
+
+async fn give_word(simulation: &mut Simulation, servers: Range<usize>, liars: usize) {
+    simulation.crash(&Vec::from_iter(servers.clone()), 0.0).await;
+    for server in servers {
+        simulation.bound_liars(server, liars);
+        simulation.start(server).await;
+    }
+}
+
+async fn assert_recovers(simulation: &Simulation, servers: Range<usize>, confirmed: Receipt) {
+    assert!(goes_on(simulation, 4).await, "the chain has not resumed");
+    assert_kept(simulation, servers, &[confirmed]).await;
+    assert_eq!((simulation.misdeeds(), simulation.pardon().await), (vec![], vec![]));
+}
+
+fn assert_outlives(lost: Range<usize>, loss: Loss) {
+    Simulation::run(82, 12, async |simulation| {
+        let confirmed = lose(simulation, lost, loss).await;
+        assert_recovers(simulation, 0..12, confirmed).await;
+    });
+}
+
+#[test]
+fn twelve_servers_go_on_after_four_are_restored_from_old_copies() {
+    assert_outlives(8..12, OLD_DATA);
+}
+
+#[test]
+fn twelve_servers_go_on_after_four_disks_are_emptied() {
+    assert_outlives(8..12, EMPTIED);
+}
+
+#[test]
+fn twelve_servers_go_on_after_five_disks_are_lost_in_any_way() {
+    [OLD_DATA, OLD_FOLDER, EMPTIED, ANY].into_iter().for_each(|loss| assert_outlives(7..12, loss));
+}
+
+/// Each case has just enough whole disks for the last word, and one too few for what came before.
+#[test]
+fn beyond_that_the_chain_waits_until_the_operators_rule_out_enough_liars() {
+    for (lost, first_word, last_word) in [(6..12, None, 2), (4..12, Some(1), 0), (2..4, None, 0)] {
+        Simulation::run(68, lost.end, async |simulation| {
+            let confirmed = lose(simulation, lost.clone(), ANY).await;
+            if let Some(liars) = first_word {
+                give_word(simulation, lost.clone(), liars).await;
+            }
+            assert_no_round_ends(simulation).await;
+            give_word(simulation, lost.clone(), last_word).await;
+            assert_recovers(simulation, 0..lost.end, confirmed).await;
+        });
+    }
+}
+
+#[test]
+fn no_word_starts_the_chain_from_f_whole_disks() {
+    for (lost, loss) in [(3..12, ANY), (1..4, OLD_DATA), (1..4, EMPTIED)] {
+        Simulation::run(69, lost.end, async |simulation| {
+            lose(simulation, lost.clone(), loss).await;
+            give_word(simulation, lost, 0).await;
+            assert_no_round_ends(simulation).await;
+        });
+    }
+}
+
+async fn assert_no_round_ends(simulation: &Simulation) {
+    simulation.wait(10 * SECOND).await;
+    let view = simulation.last_vote(0).view;
+    simulation.wait(15 * SECOND).await;
+    assert_eq!(simulation.last_vote(0).view, view);
+    assert!(simulation.service(0).newest().is_err(), "a block has been made");
+}
+
+/// Among four, the dead one may be only cut off, and one of the other two may lie.
+#[test]
+fn with_one_of_four_dead_a_server_that_has_lost_its_disk_gets_back_at_its_operators_word() {
+    Simulation::run(65, 4, async |simulation| {
+        let confirmed = commit(simulation, 0, 1).await;
+        simulation.crash(&[2, 3], 0.0).await;
+        EMPTIED(simulation, 2, Disk::default());
+        simulation.start(2).await;
+        assert!(!goes_on(simulation, 2).await);
+        give_word(simulation, 2..3, 0).await;
+        assert_recovers(simulation, 0..3, confirmed).await;
+    });
+}
+
+/// A known issue. The first state has no certificate, so empty disks can get none, and the chain waits for them.
+#[test]
+#[should_panic(expected = "no state is on offer")]
+fn peers_that_lose_power_before_their_first_save_offer_a_state() {
+    Simulation::run(63, 4, async |simulation| {
+        commit(simulation, 0, 1).await;
+        simulation.crash(&[0, 1, 2, 3], 0.0).await;
+        for server in 0..2 {
+            assert_eq!(simulation.saved_height(server), Height(0));
+            simulation.start(server).await;
+        }
+        simulation.wait(30 * SECOND).await;
+        assert!((0..2).all(|server| simulation.service(server).anchor_for_validator().is_ok()), "no state is on offer");
+    });
+}
+
+/// Only server 8 has certificates of headers, so it alone votes to finalise a block for which the window is shut. Its
+/// peers hold that vote, and would ban it for a vote to give the same round up.
+#[test]
+fn a_server_is_not_banned_for_seconding_a_round_that_it_had_voted_to_finalise() {
+    Simulation::run(73, 12, async |simulation| {
+        let confirmed = commit(simulation, 0, 1).await;
+        simulation.crash(&[9, 10, 11], 0.0).await;
+        simulation.wait(5 * SECOND).await;
+        let old = simulation.backup(8);
+        simulation.meddle(Some(Meddling::NoHeadersFrom(8)));
+        for id in 12..52 {
+            simulation.service(0).offer(simulation.note(id)).unwrap();
+            simulation.wait(SECOND / 2).await;
+        }
+        let finalised = (0..9).map(|server| simulation.last_vote(server)).min().unwrap().view;
+        simulation.kill(8).await;
+        simulation.replace_data(8, old);
+        simulation.start(8).await;
+        simulation.wait(15 * SECOND).await;
+        assert!(simulation.last_vote(0).view > finalised, "the round has not been given up");
+        simulation.meddle(None);
+        assert_recovers(simulation, 0..9, confirmed).await;
+    });
+}
+
+/// Whatever a seconder has made or been sent may reach nobody else the first time.
+#[test]
+fn the_chain_goes_on_wherever_a_partition_interrupts_the_recovery() {
+    for pause_ms in (2000..5000).step_by(250) {
+        Simulation::run(71, 4, async |simulation| {
+            let confirmed = lose(simulation, 2..4, ANY).await;
+            give_word(simulation, 2..4, 0).await;
+            simulation.wait(pause_ms * SECOND / 1000).await;
+            for server in 0..2 {
+                simulation.deafen(server).await;
+            }
+            simulation.wait(5 * SECOND).await;
+            for server in 0..2 {
+                simulation.reconnect(server).await;
+            }
+            assert_recovers(simulation, 0..4, confirmed).await;
+        });
+    }
+}
