@@ -5,17 +5,17 @@
 **The cause.** It sent eight batches at once. Each counted as late while it was still being uploaded, and went to further servers. The copies shared the link, so none arrived.
 
 **The fix** has two parts.
-- Any write of over 16 KiB gets the time that it would take at 256 kbit/s on top of the usual patience, and is not sent to two further servers at once. The schedule still gives every server its turn within the write's life.
+- Any write of over 16 KiB gets the time that it would take at 256 kbit/s on top of the usual patience and of the 15 s that a call may last, and is not sent to two further servers at once. The schedule still gives every server its turn within the write's life.
 - An import signs and sends only a window of bytes at a time. It starts at 64 KiB, and grows to what the link has been seen to carry in 3 s. A round that an earlier run stored is sent in parts,
   but settled as a whole, since a line is bad only if all earlier ones had ended before it.
 
 With the real binary, 12 servers and a shaped link of 256 kbit/s, 30,000 rows took 87 s, and the scenario `slow-import` holds.
 
-**The tests.** `troth: slow_link::an_import_on_a_slow_link_does_not_race_its_own_uploads`, and the unit tests of `import/window.rs` and `import/progress.rs`.
+**The tests.** `troth: slow_link::an_import_on_a_slow_link_does_not_race_its_own_uploads`, and the unit tests of `import/window.rs` and `import/progress.rs`; `troth-client: a_large_write_has_time_to_cross`.
 
 **The cost.** An import takes two or three more blocks to reach its full speed, and stays at 64 KiB a round while receipts take over 3 s. A silent server now holds a large write for up to half of its life, which is 7.5 s by default, in place of 2 s.
 
-**Limits.** At 256 kbit/s, one write of over about 200 KiB needs a longer timeout, or it is still copied after half of its life. One of over about 400 KiB does not fit in the 15 s of a call.
+**Limits.** At 256 kbit/s, one write of over about 200 KiB needs a longer timeout, or it is still copied after half of its life. No client can tell that upload from a server that has swallowed it.
 An application that makes many large writes at once must limit them itself, as the import does.
 
 **A wrong guess.** A write's turn cannot begin when its body has been sent. A browser does not say when that is, the kernel takes the whole body at once, and a liar can read as slowly as it likes.

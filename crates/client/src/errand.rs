@@ -96,7 +96,7 @@ pub enum Step<T> {
     Done(Result<Accepted<Verified<T>>, Error>),
 }
 
-/// An HTTP POST, or a GET if it has no body. End it with [`Fault::Silent`] after [`Self::TIME_MAX`], and with [`Fault::Endless`] after
+/// An HTTP POST, or a GET if it has no body. End it with [`Fault::Silent`] after [`Self::time_max`], and with [`Fault::Endless`] after
 /// `bytes_max`.
 #[derive(Debug)]
 pub struct Call {
@@ -142,6 +142,11 @@ impl Call {
     /// For TCP's own handshake, where the device can limit that. It allows for one lost packet. An overloaded server
     /// drops attempts to connect, and the client's kernel would otherwise go on repeating each of them.
     pub const CONNECT_TIME_MAX: Duration = Duration::from_millis(1900);
+
+    /// [`Self::TIME_MAX`], and the time that a large body takes to send on a slow link.
+    pub fn time_max(&self) -> Duration {
+        Self::TIME_MAX + upload_time(&self.body)
+    }
 
     /// Whether a probe's reply, at its speed since its first byte, would take over two turns. Such a probe cannot win,
     /// and on a slow link it could make the long reply too old.
@@ -387,8 +392,7 @@ impl<Q: Question> Errand<Q> {
             // No device can tell how much of an upload has arrived. A copy of one that is still on its way would slow it down.
             Expected::Held if body.len() > SMALL_UPLOAD_BYTES => {
                 self.tempo.may_double = false;
-                let upload = Duration::from_millis(body.len() as u64 * 1000 / UPLOAD_BYTES_PER_SECOND);
-                client.limits.write_patience.saturating_add(upload)
+                client.limits.write_patience.saturating_add(upload_time(&body))
             }
             Expected::Held => client.limits.write_patience,
         };
@@ -571,6 +575,11 @@ impl<Q: Question> Errand<Q> {
         });
         calls.next().expect("the transport returned a call that was not made")
     }
+}
+
+fn upload_time(body: &[u8]) -> Duration {
+    let bytes = if body.len() > SMALL_UPLOAD_BYTES { body.len() as u64 } else { 0 };
+    Duration::from_millis(bytes * 1000 / UPLOAD_BYTES_PER_SECOND)
 }
 
 fn faults(client: &Client) -> usize {

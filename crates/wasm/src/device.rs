@@ -71,11 +71,10 @@ impl Device for Script {
     }
 
     async fn call(&self, call: Call, heard: &AtomicUsize) -> Result<Delivery, Fault> {
+        let time_max = call.time_max();
         let exchange = Running(self.host.call(call.server, &call.target, call.body));
-        let (reply, silence) = (
-            receive(exchange, call.bytes_max, &call.promised, heard),
-            self.sleep_until(self.now().steady + Call::TIME_MAX),
-        );
+        let (reply, silence) =
+            (receive(exchange, call.bytes_max, &call.promised, heard), self.sleep_until(self.now().steady + time_max));
         match select(pin!(reply), pin!(silence)).await {
             Either::Left((reply, _)) => reply,
             Either::Right(_) => Err(Fault::Silent),

@@ -243,8 +243,8 @@ impl Servers {
         if let Some(credential) = self.credentials.as_ref().and_then(|credentials| credentials.0(call.server)) {
             request = request.header(AUTHORIZATION, credential);
         }
-        let request = request.body(call.body.into());
-        let ending = server.exchange(request, Call::TIME_MAX, call.bytes_max, &call.promised, heard).await;
+        let (time_max, request) = (call.time_max(), request.body(call.body.into()));
+        let ending = server.exchange(request, time_max, call.bytes_max, &call.promised, heard).await;
         ending.inspect_err(|fault| self.watcher.tell(Sighting::Failed { fault, after: called.elapsed() }))
     }
 }
