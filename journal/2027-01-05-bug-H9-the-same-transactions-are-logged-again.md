@@ -1,10 +1,19 @@
-# H9: a member has the same transactions logged again and again (open)
+# H9: a member had the same transactions logged again and again
 
-**How it shows.** Honest leaders logged 36 MB in 30 s, of 5 MB that one member had sent. That is a hundredth of the rate of H2, and matters once that is closed.
+**How it showed.** Honest leaders logged 36 MB in 30 s, of 5 MB that one member had sent. That is a hundredth of the rate of H2, and matters once that is closed.
 
 **The cause.** A leader estimates a transaction's work by its member's last ones. Cheap ones make it underrate costly ones, which then use up the member's share of the block.
-Large transactions behind them are logged but not run, and go back to wait for another block.
+Large transactions behind them were logged but not run, and went back to wait for another block. Nobody paid for those bytes. The same held for all that a revoked key had left in the mempools.
 
-**What was tried.** The prototype of a quota for H2 charged those bytes to the member, and is not in the code. A faulty leader could still log them, which only trimming the log bounds (K6).
+**The fix.** Every logged byte is now either paid from [a member's quota](../docs/quotas.md#how-far-a-member-can-exceed-its-quota) or is the leader's junk.
 
-**The test.** `simulation: known_issues::a_member_cannot_have_more_logged_than_twice_what_it_sends` is an expected failure.
+- If a member at its share has more bytes left out than half of those that were included, leaders give it a window of 32 KiB, which grows by the bytes that are included.
+- A server drops from its mempool what a revoked key or a member without quota has signed.
+- Such a transaction is the member's debt for 128 blocks, and junk after that. A revoked key's used to be excused for an hour. So that no honest leader is blamed, one whose execution is over 120 blocks behind proposes only empty blocks.
+
+**Wrong guesses.** Charging the member is not enough, since an honest one would pay for the leaders' bad estimates again and again. Closing the window on any waste would let a faulty leader throttle whom it likes,
+so it closes only for a member that has really done a whole share of work. Excusing all that an exhausted member has signed would let it and a faulty leader log without limit.
+
+**The cost.** A member whose window has closed needs about six blocks to regain its full rate. A faulty leader can do that to a member that runs at its share. A leader that is 30 s behind carries no writes.
+
+**The tests.** `simulation: quotas::a_member_cannot_have_more_logged_than_twice_what_it_sends` was the expected failure, and is unchanged. The others in that file, and `quotas: a_member_pays_for_what_an_honest_leader_may_order_in_vain_and_the_leader_for_the_rest`, are new.

@@ -4,6 +4,7 @@ mod exposure;
 mod liars;
 mod load;
 mod parties;
+mod quotas;
 
 pub use liars::help as liar_help;
 
@@ -100,6 +101,8 @@ struct Contents {
     /// default, or else empty text. "" is empty text, or empty bytes.
     #[arg(long, value_name = "TABLE=CSV")]
     load: Vec<Load>,
+    #[command(flatten)]
+    quotas: quotas::Quotas,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
@@ -124,6 +127,7 @@ fn up(Up { dir, servers, mirrors, port, tls, liars, contents }: &Up, interrupt: 
         || *tls
         || !contents.schema.is_empty()
         || !contents.load.is_empty()
+        || contents.quotas.are_given()
     {
         show::note(&format!("Resuming {} as it was founded: the options only shape a new network.", dir.display()));
     }
@@ -189,7 +193,7 @@ fn found(
     let catalogue = contents.catalogue()?;
     let (members, member_name) = (openhand::MEMBERS, openhand::MEMBER_NAME.into());
     let plan = Plan { catalogue: catalogue.clone(), members, member_name, servers };
-    troth_server::found_with(dir, plan, extras, contents.first_rows(&catalogue, interrupt)?)
+    troth_server::found_with(dir, plan, extras, contents.first_rows(&catalogue, members.into(), interrupt)?)
 }
 
 impl Contents {
@@ -203,17 +207,20 @@ impl Contents {
                 "examples/openhand/safeguards.sql shows these cures. The schema is fixed once the network is founded.",
             );
         }
-        Ok(catalogue)
+        Ok(catalogue.with_quotas())
     }
 
     /// Opens the files, and returns what loads them.
     fn first_rows<'a>(
         &'a self,
         catalogue: &'a Catalogue,
+        members: usize,
         interrupt: &'a Interrupt,
     ) -> Result<impl FnOnce(&mut Genesis) -> Result<()>> {
+        show::note(&self.quotas.describe(members)?);
         let sources = self.load.iter().map(|load| load.open(catalogue)).collect::<Result<Vec<_>>>()?;
         Ok(move |genesis: &mut Genesis| {
+            genesis.add_quotas(|member| self.quotas.of(member))?;
             let progress = load::progress_bar(&sources);
             sources.into_iter().try_for_each(|source| source.pour(genesis, &progress, interrupt))?;
             load::follow(genesis, &progress);

@@ -20,13 +20,14 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use progress::{BadLine, Batch, Fate, Progress};
 use record::Record;
 use std::{
+    cell::Cell,
     io::{self, Read, Write},
     path::PathBuf,
     process::ExitCode,
     time::Instant,
 };
 use troth_client::{Limits, Outcome, Phone};
-use troth_model::{Ending, Hash, SecretKey, SignedTransaction, Statement, TableId};
+use troth_model::{Ending, Hash, Reason, SecretKey, SignedTransaction, Statement, TableId};
 use unchanged::Unchanged;
 use window::Window;
 
@@ -110,10 +111,15 @@ impl Import {
             if round.is_empty() {
                 return has_more.map(drop);
             }
-            let fates = self.send(&round).await?;
+            let (fates, over_quota) = self.send(&round).await?;
             idle_rounds = if fates.iter().all(|fate| *fate == Fate::Expired) { idle_rounds + 1 } else { 0 };
             self.progress.settle(fates).into_iter().try_for_each(|line| self.print(line))?;
             self.bar.set_message(show::count(self.progress.imported, "row"));
+            if let Some(reason) = over_quota {
+                // Otherwise the next run would only learn of the same rejections.
+                self.record.store(&self.progress)?;
+                bail!("{reason}; run this again then to go on");
+            }
             ensure!(idle_rounds < IDLE_ROUNDS_MAX, "the transactions keep expiring; run this again later to go on");
         }
     }
@@ -154,10 +160,16 @@ impl Import {
         Ok(round)
     }
 
-    async fn send(&mut self, round: &[SignedTransaction]) -> Result<Vec<Fate>> {
+    /// Also returns the last rejection for being over the quota, which is no fault of any line's.
+    async fn send(&mut self, round: &[SignedTransaction]) -> Result<(Vec<Fate>, Option<Reason>)> {
+        let over_quota = Cell::new(None);
         let fate = async |transaction| match self.phone.submit(transaction).await {
             Outcome::Included { receipt, .. } => Ok(match receipt.ending {
                 Ending::Committed => Fate::Committed(receipt.version),
+                Ending::Rejected(reason @ Reason::OverQuota { .. }) => {
+                    over_quota.set(Some(reason));
+                    Fate::Expired
+                }
                 Ending::Aborted(why) | Ending::Rejected(why) => Fate::Rejected(receipt.version, why.to_string()),
             }),
             Outcome::Expired(_) => Ok(Fate::Expired),
@@ -172,7 +184,7 @@ impl Import {
             fates.extend(future::try_join_all(rest[..count].iter().map(fate)).await?);
             self.window.carried(bytes, began.elapsed());
         }
-        Ok(fates)
+        Ok((fates, over_quota.take()))
     }
 
     fn print(&self, BadLine { line, why }: BadLine) -> io::Result<()> {

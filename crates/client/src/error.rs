@@ -1,7 +1,7 @@
 //! What went wrong, and whose fault it is. A server that lags is not a liar.
 
 use std::{fmt, time::Duration};
-use troth_model::{Height, PublicKey, Reply};
+use troth_model::{Height, PublicKey, Reason, Reply};
 use troth_verify::{AnswerError, Fork, Rejection};
 
 /// Enough for the longest notes of a committee of 64.
@@ -34,6 +34,9 @@ pub enum Error {
          refuse what it signs; sign with another, or have a member GRANT it"
     )]
     UnknownKey { key: PublicKey, height: Height },
+    /// Nor is this. Servers refuse the member's transactions, since it has used up its account for rejections too.
+    #[error("{}", Reason::OverQuota { member: *.member, room_at: *.room_at })]
+    OverQuota { member: i64, room_at: i64 },
     /// What was seen could not be read or stored, so no answer may be handed over.
     #[error("{0}")]
     Home(String),
@@ -128,7 +131,7 @@ impl Error {
     pub fn failures(&self) -> &[Failure] {
         match self {
             Self::Timeout(failures) | Self::Busy(failures) | Self::Refused(failures) => &failures.0,
-            Self::Fork(_) | Self::Answer(_) | Self::UnknownKey { .. } | Self::Home(_) => &[],
+            Self::Fork(_) | Self::Answer(_) | Self::UnknownKey { .. } | Self::OverQuota { .. } | Self::Home(_) => &[],
         }
     }
 }

@@ -72,9 +72,26 @@ impl<D: Device> PhoneOn<D> {
             Ok(None) => {}
             Err(_) => return Outcome::Unknown(refusals),
         }
-        let mut ended = self.run(self.errand(transaction.clone())).await;
+        // A revocation is taken even then, so the others are still asked.
+        let over_quota = self.prove_over_quota(transaction.signer()).await;
+        let mut ended = self.run(self.errand(transaction.clone())).await.map_err(|error| match error {
+            Error::Refused(_) | Error::Timeout(_) => over_quota.unwrap_or(error),
+            other => other,
+        });
         ended.iter_mut().for_each(|accepted| accepted.warrant.recall(refusals.failures().to_vec()));
         ended.into()
+    }
+
+    async fn prove_over_quota(&self, key: PublicKey) -> Option<Error> {
+        let sql = "SELECT k.member, (time_ms + (used_bytes - quota_bytes + 1) * 86400000 / bytes_per_day) / 1000 + 1 \
+                   FROM troth_keys k JOIN troth_quotas q ON q.member = k.member WHERE key = $1 AND used_bytes >= quota_bytes";
+        let Ok(Command::Select(plan)) = troth_sql::parse(sql, &[Datum::Bytes(key.0.into())], &self.catalogue()) else {
+            return None;
+        };
+        let found = self.select(plan).await.ok()?;
+        let [Datum::Integer(member), Datum::Integer(room_at)] = found.rows.first()?[..] else { return None };
+        let (member, room_at) = (member as i64, room_at as i64);
+        (room_at > found.warrant.header.header().time.int() / 1000).then_some(Error::OverQuota { member, room_at })
     }
 
     async fn prove_unknown(&self, key: PublicKey) -> Result<Option<Error>, Error> {

@@ -14,7 +14,7 @@ mod schema;
 mod state;
 
 pub use database::{Checkpoint, Database};
-pub use execute::{Allowance, Executed, Inadmissible, Signer, work};
+pub use execute::{Allowance, Executed, GRACE_BLOCKS, Inadmissible, Quota, Signer, work};
 pub use genesis::{Genesis, GenesisError};
 pub use prove::{Budget, ProveError};
 pub use repair::{Damage, Repair};

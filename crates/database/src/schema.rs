@@ -1,7 +1,7 @@
 //! The catalogue as a server needs it: with every index's key understood.
 
 use crate::execute::price::Price;
-use troth_model::{Catalogue, Era, RuleKind, TableId, TrieId};
+use troth_model::{Catalogue, Era, RuleKind, TableId, TrieId, system::quotas};
 use troth_trie::{Shape, StoreError};
 
 pub struct Schema {
@@ -11,6 +11,7 @@ pub struct Schema {
     /// For each table, the position of its first trie. The catalogue would go through all earlier tables to find it.
     first_tries: Vec<usize>,
     rules: Vec<Rules>,
+    pub quotas: Option<TableId>,
 }
 
 /// What execution needs to know of one table's rules for every row, worked out once.
@@ -30,7 +31,9 @@ impl Schema {
         };
         let shapes: Vec<_> = catalogue.tries().map(shape).collect::<Result<_, _>>()?;
         let first_tries = (0..shapes.len()).filter(|&n| shapes[n].id.index == 0 && shapes[n].id.era == Era::Live);
-        Ok(Self { first_tries: first_tries.collect(), rules: rules_of(&catalogue), shapes, catalogue })
+        let table = quotas::table();
+        let quotas = catalogue.find(&table.name).filter(|(_, found)| **found == table).map(|(id, _)| id);
+        Ok(Self { first_tries: first_tries.collect(), rules: rules_of(&catalogue), quotas, shapes, catalogue })
     }
 
     /// The table must exist.

@@ -3,7 +3,7 @@
 
 use peak_alloc::PeakAlloc;
 use std::sync::Arc;
-use troth_database::{Database, Genesis, MemoryBudget};
+use troth_database::{Database, Genesis, MemoryBudget, Quota};
 use troth_model::{Committee, Founding, Header, SecretKey, Statement, Timestamp, Transaction, Value};
 use troth_trie::DiskStore;
 
@@ -42,13 +42,14 @@ fn teeth(bits: std::ops::Range<i64>) -> Vec<Entry> {
 fn fixed_bytes_per_row(name: &str, group: &[Entry]) -> f64 {
     let mut schema = troth_sql::Schema::new();
     schema.read(SCHEMA).unwrap();
-    let catalogue = schema.finish();
+    let catalogue = schema.finish().with_quotas();
     let [funds, entries] = ["funds", "entries"].map(|name| catalogue.find(name).unwrap().0);
     let folder = tempfile::tempdir().unwrap();
     let store = Arc::new(DiskStore::open(&folder.path().join("state")).unwrap());
     let key = SecretKey::from_seed([1; 32]);
     let mut genesis = Genesis::new(store.clone(), catalogue, folder.path()).unwrap();
     genesis.add_key(0, key.public()).unwrap();
+    genesis.add_quotas(|_| Quota::UNREACHABLE).unwrap();
     genesis.insert(funds, [0.into(), 0.into(), "".into(), 0.into()]).unwrap();
     genesis.finish().unwrap();
 
@@ -59,6 +60,8 @@ fn fixed_bytes_per_row(name: &str, group: &[Entry]) -> f64 {
     };
     let (heap_before, (database, mut state)) = open();
     let before = database.usage();
+    let file_bytes = || std::fs::metadata(folder.path().join("state").join(DiskStore::FILE_NAME)).unwrap().len();
+    let file_before = file_bytes();
     let committee = Committee(vec![key.public()]);
     let first = Founding { time: Timestamp(0), committee, catalogue: state.catalogue().hash(), tries: state.tries() };
     let mut units = 0;
@@ -79,7 +82,7 @@ fn fixed_bytes_per_row(name: &str, group: &[Entry]) -> f64 {
     assert!(state.versions().unwrap() > GROUPS as u64 * group.len() as u64, "{name}: some rows were rejected");
     drop((database, state));
 
-    let (heap, (database, _state)) = open();
+    let (heap, (database, state)) = open();
     let fixed_bytes = database.usage().fixed_bytes - before.fixed_bytes;
     let counted_bytes = fixed_bytes + database.usage().resident_bytes - before.resident_bytes;
     let heap_bytes = heap.saturating_sub(heap_before);
@@ -90,6 +93,13 @@ fn fixed_bytes_per_row(name: &str, group: &[Entry]) -> f64 {
         "{name}: {per_row:.1} bytes a row, {per_unit:.3} a work unit; {counted_bytes} counted, {heap_bytes} allocated"
     );
     assert!(heap_bytes <= counted_bytes + counted_bytes / 8, "{name}: the budget counts too little");
+    let (charged, disk_bytes) = (state.used_quota(0).unwrap(), file_bytes() - file_before);
+    println!("{name}: {charged} bytes of quota took {fixed_bytes} of memory and {disk_bytes} of the disk");
+    assert!(fixed_bytes <= state.most_memory_for(charged), "{name}: a quota takes more memory than a server expects");
+    assert!(
+        disk_bytes <= charged * Quota::DISK_BYTES_PER_BYTE,
+        "{name}: a quota takes more disk than a server expects"
+    );
     per_row
 }
 

@@ -28,6 +28,9 @@ pub enum TrothError {
     /// It is proven that no member has the key: it was revoked, or never granted.
     #[error("{reason}")]
     UnknownKey { reason: String },
+    /// It is proven that the key's member has used up its storage quota. The reason says when there will be room.
+    #[error("{reason}")]
+    OverQuota { reason: String },
     /// This device's fault: the home cannot be read or written.
     #[error("{reason}")]
     Storage { reason: String },
@@ -47,6 +50,7 @@ impl From<Error> for TrothError {
             Error::Refused(_) => Self::Refused { reason, failures },
             Error::Fork(_) => Self::Fork { reason },
             Error::UnknownKey { .. } => Self::UnknownKey { reason },
+            Error::OverQuota { .. } => Self::OverQuota { reason },
             Error::Home(_) => Self::Storage { reason },
         }
     }

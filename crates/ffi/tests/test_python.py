@@ -133,6 +133,17 @@ class Writing(WithPhone):
         self.assertEqual((rejected.code, rejected.constraint), ("check_violation", "funds_budget_check"))
         self.assertEqual(await self.phone.outstanding(), [])
 
+    async def test_a_member_over_its_quota_is_told_when_there_will_be_room(self):
+        key = troth.import_key(cluster().key_file.with_name("charity-39.key").read_text())
+        large = "DELETE FROM funds WHERE id = -1 AND name IN ($1, $2, $3, $4, $5, $6, $7, $8)"
+        names = [letter * 60_000 for letter in "abcdefgh"]
+        for ends in [Outcome.COMMITTED] * 3 + [Outcome.REJECTED] * 9:
+            rejected = await self.write(large, *names, key=key, ends=ends)
+        self.assertEqual(rejected.code, "over_quota")
+        self.assertIn("there will be room again at", rejected.reason)
+        refused = await self.write(large, *names, key=key, ends=Outcome.UNKNOWN)
+        self.assertIsInstance(refused.error, TrothError.OverQuota)
+
     async def test_a_new_key_writes_once_it_is_granted(self):
         key = troth.generate_key()
         refused = await self.write("DELETE FROM samples WHERE id = 10", key=key, ends=Outcome.UNKNOWN)

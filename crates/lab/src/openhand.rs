@@ -8,7 +8,7 @@ use std::{
     sync::Arc,
 };
 use troth_client::{Outcome, Phone, Selected, Unsent};
-use troth_database::{Genesis, GenesisError};
+use troth_database::{Genesis, GenesisError, Quota};
 use troth_model::{Catalogue, Height, Network, SecretKey, Version};
 use troth_server::{Addresses, Extras, Plan};
 use troth_sql::{Command, Schema, SqlError};
@@ -83,7 +83,8 @@ pub fn found(
     extras: &Extras,
     interrupt: &Interrupt,
 ) -> Result<Network, OpenhandError> {
-    let plan = Plan { catalogue: catalogue(rules), members: MEMBERS, member_name: MEMBER_NAME.into(), servers };
+    let plan =
+        Plan { catalogue: catalogue(rules).with_quotas(), members: MEMBERS, member_name: MEMBER_NAME.into(), servers };
     troth_server::found_with(dir, plan, extras, |genesis| fill_before_first_block(genesis, ledger, interrupt))
 }
 
@@ -103,6 +104,8 @@ fn fill_before_first_block(genesis: &mut Genesis, ledger: &Ledger, interrupt: &I
     let scale = ledger.scale();
     let shift = Version::new(version_at_peak(scale.rows - 1).height().next(), 0).0;
     let version = |n| Version(if scale.has_versions { version_at_peak(n).0 - shift } else { 0 });
+    // The benchmark and the demo pay for keeping the accounts, but may write for ever.
+    genesis.add_quotas(|_| Quota::UNREACHABLE)?;
     fill(genesis, ledger, version, interrupt)
 }
 

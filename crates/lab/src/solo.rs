@@ -11,7 +11,7 @@ use crate::twin::{self, Verifier};
 use rayon::prelude::*;
 use std::{path::Path, sync::Arc, time::Duration};
 use troth_client::Intent;
-use troth_database::{Budget, Database, Genesis, GenesisError, Inadmissible, ProveError, State};
+use troth_database::{Budget, Database, Genesis, GenesisError, Inadmissible, ProveError, Quota, State};
 use troth_model::{
     Catalogue, Committee, Datum, Ending, Founding, Freshness, Header, Network, Nonce, Query, Receipt, Reply, Request,
     SecretKey, SignedTransaction, Stamp, StampDomain, Statement, TimeReading, Timestamp, Transaction, TransactionId,
@@ -50,6 +50,15 @@ impl Solo {
     /// Empty tables, in memory.
     pub fn new(schema: &str) -> Self {
         Self::with_rows(schema, |_| Ok(())).expect("there is no row to break a rule")
+    }
+
+    /// The same, with a quota for each member.
+    pub fn with_quotas(schema: &str, quota_of: impl Fn(i64) -> Quota) -> Self {
+        let mut tables = Schema::new();
+        tables.read(schema).unwrap_or_else(|error| panic!("{error}"));
+        let (catalogue, store) = (tables.finish().with_quotas(), Arc::new(MemoryStore::default()));
+        Self::found(catalogue, store, &std::env::temp_dir(), 64 << 20, |genesis| genesis.add_quotas(quota_of))
+            .expect("the quotas are above 0")
     }
 
     pub fn with_rows(

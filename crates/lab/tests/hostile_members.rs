@@ -12,24 +12,6 @@ fn commits(solo: &mut Solo, member: u8, statements: Vec<Statement>) -> bool {
     solo.receipt(transaction.id()).is_some_and(|receipt| receipt.ending == Ending::Committed)
 }
 
-/// H2. The founders' servers have room for 32 MB of this member's rows. No founding can say so yet, and once one can, this
-/// one must. Each update leaves 3 MB in the history for ever, and all of them take five seconds of the chain's time.
-#[test]
-#[should_panic(expected = "nothing limits what a member stores")]
-fn a_member_cannot_store_more_than_the_servers_have_room_for() {
-    const ROOM: usize = 32_000_000;
-    let (mut solo, rows, text_bytes) = (Solo::new(SCHEMA), 50, 60_000);
-    let values = Vec::from_iter((0..rows).map(|id| format!("({id}, '')"))).join(",");
-    assert_eq!(solo.write(1, &format!("INSERT INTO notes VALUES {values}")), Ending::Committed);
-    let mut stored = 0;
-    for letter in ('a'..='z').take(20) {
-        let update = solo.statements(&format!("UPDATE notes SET text = '{}'", letter.to_string().repeat(text_bytes)));
-        stored += usize::from(commits(&mut solo, 1, update)) * rows * text_bytes;
-    }
-    assert!(stored > 0 && commits(&mut solo, 2, Vec::new()));
-    assert!(stored <= ROOM, "nothing limits what a member stores: it has got {stored} bytes in");
-}
-
 /// H6. `REVOKE KEY` is the only statement that there is for this, so all the other members sign one.
 #[test]
 #[should_panic(expected = "the stolen key still writes")]

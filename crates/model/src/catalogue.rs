@@ -39,6 +39,12 @@ impl Catalogue {
         Self { hash: digest(Domain::Catalogue, &bytes), tables, bytes }
     }
 
+    /// Adds [`system::quotas`], which needs a row for each member.
+    pub fn with_quotas(mut self) -> Self {
+        self.tables.push(system::quotas::table());
+        Self::new(self.tables)
+    }
+
     /// For bytes that are trusted. A catalogue from a server goes through `troth_verify::catalogue`.
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
         let tables: Vec<Table> = wire::decode(bytes, Self::BYTES_MAX, "catalogue")?;

@@ -10,7 +10,7 @@ mod fields;
 
 pub use fields::{Columns, Comparands, Constraint, Name, Sample};
 
-use crate::{Height, PublicKey, TransactionId, Type, Undefined};
+use crate::{Height, PublicKey, TransactionId, Type, Undefined, time};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 #[derive(
@@ -109,6 +109,9 @@ pub enum Reason {
     KeyNotProven { key: PublicKey, member: i64 },
     #[error("member {member} has {limit} staff keys, which is the most; revoke one first")]
     TooManyKeys { member: i64, limit: u32 },
+    /// `room_at` is in seconds since 1970.
+    #[error("member {member} has used up its storage quota; there will be room again at {}", time::format(*.room_at))]
+    OverQuota { member: i64, room_at: i64 },
 }
 
 impl Reason {

@@ -43,6 +43,32 @@ pub mod keys {
     pub const STAFF_KEYS_MAX: u32 = 1000;
 }
 
+/// One row for each member: what it may make every server keep, and what it has used of that.
+pub mod quotas {
+    use crate::{Column, ColumnId, Table, Type};
+    pub const MEMBER: ColumnId = ColumnId(2);
+    pub const QUOTA_BYTES: ColumnId = ColumnId(3);
+
+    /// It comes after the declared tables. A network without it has no quotas.
+    pub fn table() -> Table {
+        let names = [
+            "member",
+            "quota_bytes",
+            "bytes_per_day",
+            "time_ms",
+            "used_bytes",
+            "used_height",
+            "revocation_bytes",
+            "revocation_height",
+            "rejection_bytes",
+            "rejection_height",
+        ];
+        let mut table = super::table("quotas", names.map(|name| Column::required(name, Type::Integer)));
+        table.set_primary_key(&[MEMBER], &[]);
+        table
+    }
+}
+
 pub fn tables() -> Vec<Table> {
     let integer = |name| Column::required(name, Type::Integer);
     let bytes = |name| Column::required(name, Type::Bytes);

@@ -11,10 +11,13 @@ pub use replica::{Outcome, Replica};
 pub use saver::{Savable, Saving, saver};
 
 use commonware_utils::{Acknowledgement, acknowledgement::Exact};
-use std::time::{Duration, SystemTime};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, SystemTime},
+};
 use tokio::sync::mpsc;
-use troth_database::Inadmissible;
-use troth_model::{Height, TransactionId};
+use troth_database::{Executed, Inadmissible};
+use troth_model::{Height, PublicKey, Timestamp, TransactionId};
 
 use crate::{
     Error, Position, Runtime, Service,
@@ -28,6 +31,8 @@ use crate::{
 
 /// Up to here a server is only lagging, and a peer that trims its log has the blocks anyway.
 const BLOCKS_BEHIND_MAX: u64 = 256;
+/// A transaction whose signature was being checked as its key was revoked joins the mempool within so many blocks.
+const REVOKED_BLOCKS: u64 = 64;
 const BLOCKS_BETWEEN_TRIMS: u64 = 64;
 /// After a longer silence between two new final blocks, this server was cut off or the chain stood still.
 const TIP_GAP_MAX: Duration = Duration::from_secs(2);
@@ -55,6 +60,8 @@ pub struct Executor {
     /// How long the next block has been missing, and when that was last counted by the monotonic clock.
     pub stuck: Option<(Duration, SystemTime)>,
     pub priority: Priority,
+    /// The keys that were revoked lately, and when.
+    pub revoked: BTreeMap<PublicKey, Height>,
 }
 
 impl Executor {
@@ -132,6 +139,7 @@ impl Executor {
         tracing::debug!(%height, transactions = included.len(), left_out, work, took = ?elapsed(runtime, began), "executed");
         self.replica.finalize();
 
+        self.orderer.observe(block, &executed);
         // The mempool has heard only of the blocks that the log delivered.
         let left_out = if height > self.acknowledged { &executed.left_out[..] } else { &[] };
         for &(place, why) in left_out.iter().filter(|(_, why)| *why != Inadmissible::AlreadyIncluded) {
@@ -141,12 +149,37 @@ impl Executor {
                 _ => None,
             };
             self.pending.note_left_out(height, transaction, signer);
+            if matches!(why, Inadmissible::OverQuota { .. }) {
+                self.service.turn_away(transaction.id());
+            }
         }
-        self.orderer.observe(block, &executed)?;
         self.service.note_executed(self.replica.header(), self.replica.state());
         self.pending.note_executed(height);
+        self.evict(&executed, block.head().time)?;
         self.service.feed().push(block);
         self.hand_over(included).await;
+        Ok(())
+    }
+
+    /// Empties the mempool of what a revoked key or a member without quota has signed, which would be logged in vain.
+    fn evict(&mut self, Executed { state, revoked, .. }: &Executed, time: Timestamp) -> Result<(), Error> {
+        self.revoked.retain(|_, height| height.0 + REVOKED_BLOCKS > state.height().0);
+        self.revoked.extend(revoked.iter().map(|&key| (key, state.height())));
+        for signer in self.pending.signers() {
+            let is_shut_out = state.is_shut_out(signer.member, time)?;
+            if !is_shut_out && (!signer.is_staff || self.revoked.is_empty()) {
+                continue;
+            }
+            for transaction in self.pending.held_for(signer) {
+                if self.revoked.contains_key(&transaction.signer())
+                    || is_shut_out && matches!(state.admits(&transaction, time)?, Err(Inadmissible::OverQuota { .. }))
+                {
+                    self.pending.evict(transaction.id());
+                    // Its client then asks again at once, and is told why.
+                    self.service.turn_away(transaction.id());
+                }
+            }
+        }
         Ok(())
     }
 

@@ -114,6 +114,11 @@ impl Server {
         self.seat.number
     }
 
+    /// The state that it starts from.
+    pub(crate) fn saved(&self) -> (&Database, &State) {
+        (&self.database, &self.saved)
+    }
+
     /// It refuses everything until the server is running and has caught up.
     pub fn service(&self) -> Service {
         self.service.clone()
@@ -243,6 +248,7 @@ impl Server {
             patience: millis(timing.catch_up_timeout_ms),
             stuck: None,
             priority: Priority::default(),
+            revoked: Default::default(),
         };
 
         let (teller, timer) = (gossip.clone(), gossip.clone());

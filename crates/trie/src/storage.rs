@@ -62,7 +62,7 @@ enum Cached {
 
 impl MemoryBudget {
     /// The rest is for the cache, unsaved blocks, connections and the operating system's cache of the file.
-    pub(crate) const SERVER_BYTES_PER_INDEX_BYTE: u64 = 3;
+    pub const SERVER_BYTES_PER_INDEX_BYTE: u64 = 3;
 
     /// A budget that limits nothing but the cache.
     pub fn of_cache(cache_bytes: u64) -> Self {

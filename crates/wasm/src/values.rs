@@ -118,6 +118,7 @@ impl From<Error> for Thrown {
             Error::Refused(_) => "refused",
             Error::Answer(_) => "invalid",
             Error::UnknownKey { .. } => "unknown-key",
+            Error::OverQuota { .. } => "over-quota",
             Error::Home(_) => "storage",
             Error::Fork(fork) => {
                 let message =

@@ -13,6 +13,8 @@ export type ErrorKind =
   | "fork"
   /** It is proven that no member has the key that signed. */
   | "unknown-key"
+  /** It is proven that the key's member has used up its storage quota. The message says when there will be room. */
+  | "over-quota"
   /** What the phone has seen could not be read or stored, so no answer may be handed over. */
   | "storage"
   /** This browser cannot run the verifier or cannot sign, or the verifier's worker has failed. */

@@ -12,5 +12,5 @@ export const HONEST = urls("network.json");
 export const [OMITTING = "", ALTERING = "", ENDLESS = "", SILENT = ""] = urls("liars.json");
 
 export const phone = (options: Options = {}) => connect(NETWORK, { storage: memoryStorage(), ...options });
-export const charity = () => importKey(read("keys/charity-0.key"));
+export const charity = (member = 0) => importKey(read(`keys/charity-${member}.key`));
 export const folder = () => mkdtempSync(join(DIR, "folder-"));

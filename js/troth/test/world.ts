@@ -20,6 +20,7 @@ export default async function start() {
   writeFileSync(join(dir, "lines.csv"), `id,words\n${lines.join("")}`);
   const contents = ["--schema", join(dir, "schema.sql"), "--load", `lines=${join(dir, "lines.csv")}`];
   const shape = ["--servers", "4", "--port", `${await freePorts()}`, ...LIARS.flatMap((liar) => ["--liar", liar])];
+  contents.push("--quota", "39=1", "--quota-per-day", "39=1");
   const cluster = await startTroth(["cluster", "up", join(dir, "net"), ...shape, ...contents], /ready:/);
   process.env.WORLD_DIR = dir;
   return async () => {

@@ -8,6 +8,7 @@ use std::{
     io::{self, Write},
     path::{Path, PathBuf},
 };
+use troth_database::Genesis;
 use troth_lab::Interrupt;
 use troth_model::{Network, PublicKey};
 use troth_server::{Agreement, Parties, Validator};
@@ -51,7 +52,7 @@ struct Agreed {
 
 pub fn found(dir: &Path, file: &Path, contents: &Contents, interrupt: &Interrupt) -> Result<()> {
     let parties = read(file, contents)?;
-    let network = parties.found(dir, contents.first_rows(&parties.agreement().catalogue, interrupt)?)?;
+    let network = parties.found(dir, contents.first_rows_of(&parties, interrupt)?)?;
     writeln!(io::stdout(), "founded {}", summary(&network, &parties))?;
     let file = dir.join("network.json");
     show::note(&format!(
@@ -63,7 +64,7 @@ pub fn found(dir: &Path, file: &Path, contents: &Contents, interrupt: &Interrupt
 
 pub fn join(Join { dir, key, agreed }: Join, interrupt: &Interrupt) -> Result<()> {
     let (network, parties) = (files::network(&agreed.network)?, read(&agreed.parties, &agreed.contents)?);
-    let first_rows = agreed.contents.first_rows(&parties.agreement().catalogue, interrupt)?;
+    let first_rows = agreed.contents.first_rows_of(&parties, interrupt)?;
     // A founder can hand out the founding of a rehearsal again. All that was signed in it would then pass for this network's.
     let joined = key.with_added_extension(format!("joined-{}", network.id));
     ensure!(
@@ -89,8 +90,19 @@ pub fn check(Check { key, member, agreed }: Check, interrupt: &Interrupt) -> Res
     let key = files::key(&key)?.public();
     let is_listed = parties.agreement().members.get(member) == Some(&key);
     ensure!(is_listed, "{} does not give member {member} the key {key}", agreed.parties.display());
-    parties.check(&network, agreed.contents.first_rows(&parties.agreement().catalogue, interrupt)?)?;
+    parties.check(&network, agreed.contents.first_rows_of(&parties, interrupt)?)?;
     conclude(&format!("{key} is the only key of member {member}"), &network, &parties)
+}
+
+impl Contents {
+    fn first_rows_of<'a>(
+        &'a self,
+        parties: &'a Parties,
+        interrupt: &'a Interrupt,
+    ) -> Result<impl FnOnce(&mut Genesis) -> Result<()>> {
+        let Agreement { catalogue, members, .. } = parties.agreement();
+        self.first_rows(catalogue, members.len(), interrupt)
+    }
 }
 
 fn conclude(finding: &str, network: &Network, parties: &Parties) -> Result<()> {

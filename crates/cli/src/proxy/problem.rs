@@ -84,6 +84,7 @@ impl From<Error> for Problem {
             Error::Answer(AnswerError::Unforeseen(Unforeseen::Versions | Unforeseen::Keys)) => "0A000",
             Error::Answer(_) => "54000",
             Error::UnknownKey { .. } => "42501",
+            Error::OverQuota { .. } => "53100",
             Error::Home(_) => "58030",
         };
         Self::new(code, error)

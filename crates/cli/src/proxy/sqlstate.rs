@@ -58,6 +58,7 @@ pub fn of_reason(reason: &Reason) -> &'static str {
         Reason::SystemTable { .. } | Reason::NotOwner { .. } | Reason::NotMemberKey => "42501",
         Reason::KeyNotProven { .. } => "28000",
         Reason::TooManyKeys { .. } => "53400",
+        Reason::OverQuota { .. } => "53100",
         Reason::NotStaffKey { .. } => "42704",
     }
 }

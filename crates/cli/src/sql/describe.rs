@@ -42,7 +42,9 @@ pub fn table(catalogue: &Catalogue, name: &str) -> io::Result<()> {
 
 fn declared_first(catalogue: &Catalogue) -> impl Iterator<Item = &Table> {
     let (system, declared) = catalogue.tables().split_at(system::tables().len());
-    declared.iter().chain(system)
+    let is_system = |table: &&Table| table.name.starts_with(system::PREFIX);
+    let (late, declared): (Vec<_>, Vec<_>) = declared.iter().partition(is_system);
+    declared.into_iter().chain(system).chain(late)
 }
 
 fn key(table: &Table, index: &Index) -> String {

@@ -103,6 +103,8 @@ fn every_party_notices_a_founding_that_is_not_the_agreed_one() {
         (parties.replace("127.0.0.1", "founder.example"), funds.clone(), "", "addresses"),
         (parties.clone(), format!("{funds}8,1,Forged\n"), "", "first rows"),
         (parties.clone(), funds.clone(), " --schema other.sql", "schema"),
+        (parties.clone(), funds.clone(), " --quota 1=999999", "quotas"),
+        (parties.clone(), funds.clone(), " --quota-per-day 0=1", "quotas"),
     ];
     for (n, (parties, funds, schema, part)) in forgeries.into_iter().enumerate() {
         site.write("forged.txt", parties);

@@ -2,7 +2,7 @@
 
 use crate::State;
 use troth_model::{
-    Cell, PublicKey, SignedTransaction, Timestamp, Transaction, TransactionId, row,
+    Cell, PublicKey, Reason, SignedTransaction, Timestamp, Transaction, TransactionId, row,
     system::{keys, receipts},
 };
 use troth_trie::StoreError;
@@ -21,6 +21,9 @@ pub enum Inadmissible {
     AlreadyIncluded,
     #[error("the block is full, or the member has had its share of it")]
     BlockFull,
+    /// Even the member's account for rejections is used up.
+    #[error("{}", Reason::OverQuota { member: *.member, room_at: *.room_at })]
+    OverQuota { member: i64, room_at: i64 },
 }
 
 impl State {
@@ -37,8 +40,11 @@ impl State {
             Err(Inadmissible::ExpiresTooLate)
         } else if self.has_receipt(id)? {
             Err(Inadmissible::AlreadyIncluded)
+        } else if let Some(signer) = self.signer(&transaction.signer())? {
+            let accounts = self.accounts(signer.member, time)?;
+            accounts.map_or(Ok(signer), |accounts| accounts.payer(signer, transaction).map(|_| signer))
         } else {
-            self.signer(&transaction.signer())?.ok_or(Inadmissible::UnknownKey)
+            Err(Inadmissible::UnknownKey)
         })
     }
 

@@ -43,8 +43,9 @@ fn lost_to(tables: &mut Tables, version: Version, table: TableId, row: &[Cell]) 
     let receipts = tables.table(receipts::TABLE)?;
     let receipt =
         found.first().and_then(|bytes| Receipt::from_row(tables.network, &row::decode(receipts, bytes).ok()?));
-    // A header is given the first version of its block, but no transaction wrote it.
-    let winner = receipt.filter(|_| table != headers::TABLE).map(|receipt| receipt.id);
+    // A header or a quota is given the first version of its block, but no transaction wrote it.
+    let is_written = table != headers::TABLE && Some(table) != tables.schema().quotas;
+    let winner = receipt.filter(|_| is_written).map(|receipt| receipt.id);
     let table = tables.table(table)?;
     Ok(Failure::Aborted(Reason::Conflict {
         winner,

@@ -1,54 +1,82 @@
-//! Which of a block's transactions only a faulty leader would have ordered. It changes no state and no receipt.
+//! Which of a block's transactions only a faulty leader would have ordered. Its members pay for the rest.
 //!
-//! A member must not be able to make an honest leader look faulty. So two kinds of transaction that get no receipt are not
-//! junk: one that did not fit because others cost more than they seemed to, and one whose key was revoked while it may have
-//! waited in the leader's mempool.
+//! A member must not be able to make an honest leader look faulty. So three kinds of transaction that get no receipt are not
+//! junk: one that did not fit because others cost more than they seemed to, one whose key was revoked while it may have
+//! waited in the leader's mempool, and one whose member ran out of quota meanwhile.
 
-use super::{Executed, Failure, Inadmissible, keys, tables::Tables};
+use super::{
+    Failure, Inadmissible, Signer, keys,
+    quota::{GRACE_BLOCKS, Ledger},
+    tables::Tables,
+};
 use crate::State;
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use troth_model::{
     Cell, ColumnId, PublicKey, SignedTransaction, TableId, Timestamp, Transaction, Version, row,
     system::{self, headers},
 };
 use troth_trie::StoreError;
 
-impl Executed {
-    /// `candidates` and `time` are those of the block that was executed.
-    pub fn junk_bytes(&self, candidates: &[SignedTransaction], time: Timestamp) -> Result<usize, StoreError> {
-        let mut seen = HashSet::new();
-        let mut bytes = 0;
-        for &(place, why) in &self.left_out {
-            let candidate = &candidates[place];
-            let is_excused = match why {
-                Inadmissible::BlockFull => self.may_start[place],
-                Inadmissible::UnknownKey => self.state.was_revoked_lately(&candidate.signer(), time)?,
-                Inadmissible::Expired | Inadmissible::ExpiresTooLate | Inadmissible::AlreadyIncluded => false,
-            };
-            if !(is_excused && seen.insert(candidate.id())) {
-                bytes += candidate.bytes().len();
+/// The bytes of a block's transactions that got no receipt.
+#[derive(Default)]
+pub struct InVain {
+    pub junk_bytes: usize,
+    /// By member, those that did not fit and are not junk.
+    pub unfitted_bytes: BTreeMap<i64, usize>,
+}
+
+pub(super) fn charge(
+    parent: &State,
+    ledger: &mut Ledger,
+    time: Timestamp,
+    candidates: &[SignedTransaction],
+    left_out: &[(usize, Inadmissible)],
+    may_start: &[bool],
+) -> Result<InVain, StoreError> {
+    let (mut in_vain, mut seen) = (InVain::default(), HashSet::new());
+    for &(place, why) in left_out {
+        let candidate = &candidates[place];
+        let debtor = match why {
+            Inadmissible::BlockFull if may_start[place] => parent.signer(&candidate.signer())?,
+            Inadmissible::UnknownKey | Inadmissible::OverQuota { .. } => match parent.signer(&candidate.signer())? {
+                None => parent.lately_revoked(&candidate.signer(), time)?,
+                signer => signer,
+            },
+            _ => None,
+        };
+        match debtor.filter(|_| seen.insert(candidate.id())) {
+            Some(signer) if ledger.pay_in_vain(signer, candidate)? => {
+                if why == Inadmissible::BlockFull {
+                    *in_vain.unfitted_bytes.entry(signer.member).or_default() += candidate.bytes().len();
+                }
             }
+            _ => in_vain.junk_bytes += candidate.bytes().len(),
         }
-        Ok(bytes)
     }
+    Ok(in_vain)
 }
 
 impl State {
-    /// Whether a transaction that was admitted before `key` was revoked can still be unexpired at `time`.
-    fn was_revoked_lately(&self, key: &PublicKey, time: Timestamp) -> Result<bool, StoreError> {
+    /// Whom `key` spoke for, if it was revoked so lately that an honest leader may still order what it signed, in the next
+    /// block and at `time`.
+    fn lately_revoked(&self, key: &PublicKey, time: Timestamp) -> Result<Option<Signer>, StoreError> {
         let mut tables = Tables::new(self);
         tables.begin(Version::default(), u64::MAX);
         let revoked = match keys::find_revoked(&mut tables, key) {
             Ok(Some(revoked)) => revoked,
             Err(Failure::Store(error)) => return Err(error),
-            _ => return Ok(false),
+            _ => return Ok(None),
         };
-        let until = self.integer(system::keys::TABLE, &revoked, ColumnId::UNTIL)?;
-        let height = Cell::Int(Version(until).height().0 as i64);
+        let height = Version(self.integer(system::keys::TABLE, &revoked, ColumnId::UNTIL)?).height();
         // The newest header is not in the table yet.
-        let Some(header) = self.find(headers::TABLE, &[Cell::Null, Cell::Null, height])? else { return Ok(true) };
-        let revoked_at = Timestamp(self.integer(headers::TABLE, &header, headers::TIME_MS)? as u64);
-        Ok(time <= revoked_at.after(Transaction::LIFE_MAX))
+        let revoked_at = match self.find(headers::TABLE, &[Cell::Null, Cell::Null, Cell::Int(height.0 as i64)])? {
+            Some(header) => Timestamp(self.integer(headers::TABLE, &header, headers::TIME_MS)? as u64),
+            None => time,
+        };
+        let is_late =
+            self.height().next().0 > height.0 + GRACE_BLOCKS || time > revoked_at.after(Transaction::LIFE_MAX);
+        let member = self.integer(system::keys::TABLE, &revoked, system::keys::MEMBER)?;
+        Ok((!is_late).then_some(Signer { member, is_staff: true }))
     }
 
     fn integer(&self, table: TableId, bytes: &[u8], column: ColumnId) -> Result<i64, StoreError> {
@@ -88,7 +116,7 @@ mod tests {
         let mut execute = |time: u64, block: &[SignedTransaction], allowance: &Allowance| {
             let time = Timestamp(time);
             let executed = execute::block(&state, &header, time, block, allowance).unwrap();
-            let junk = executed.junk_bytes(block, time).unwrap() / signed(&member, 0, Vec::new()).bytes().len();
+            let junk = executed.in_vain.junk_bytes / signed(&member, 0, Vec::new()).bytes().len();
             header = Header { height: header.height.next(), time, ..header.clone() };
             state = executed.state;
             (executed.left_out.len(), junk)

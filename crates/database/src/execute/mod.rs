@@ -8,6 +8,7 @@ mod effort;
 mod junk;
 mod keys;
 pub(crate) mod price;
+mod quota;
 pub(crate) mod rules;
 mod search;
 mod statement;
@@ -15,10 +16,13 @@ pub(crate) mod tables;
 pub mod work;
 
 pub use admit::{Inadmissible, Signer};
+pub use quota::{GRACE_BLOCKS, Quota};
 pub use work::Allowance;
 
 use crate::State;
 use claims::Balances;
+use junk::InVain;
+use quota::Ledger;
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use tables::Tables;
@@ -43,8 +47,11 @@ pub struct Executed {
     pub work: BTreeMap<i64, u64>,
     /// The part of that which was known before they ran: see [`work::least`].
     pub least_work: BTreeMap<i64, u64>,
-    /// See [`work::may_start`].
-    may_start: Vec<bool>,
+    /// The bytes of each member's transactions that got a receipt.
+    pub included_bytes: BTreeMap<i64, usize>,
+    pub in_vain: InVain,
+    /// The keys that the block has revoked.
+    pub revoked: BTreeSet<PublicKey>,
 }
 
 impl Executed {
@@ -85,10 +92,19 @@ pub fn block(
     let (cached, balances) = rayon::join(cache_rows, || Balances::foresee(parent, &likely));
     cached?;
 
-    let (mut tables, mut spending) = (Tables::new(parent), Spending::within(allowance));
+    let mut tables = Tables::new(parent);
+    let mut run = Run {
+        spending: Spending::within(allowance),
+        ledger: Ledger::new(parent, time),
+        included_bytes: BTreeMap::new(),
+        revoked: BTreeSet::new(),
+    };
     tables.network = parent_header.network;
     tables.balances = balances;
-    let left_out = run_in_turn(&mut tables, &mut spending, height, time, candidates, decoded, signers)?;
+    let left_out = run_in_turn(&mut tables, &mut run, height, time, candidates, decoded, signers)?;
+    let Run { spending, mut ledger, included_bytes, revoked } = run;
+    let in_vain = junk::charge(parent, &mut ledger, time, candidates, &left_out, &may_start)?;
+    ledger.record(&mut tables)?;
 
     // A header cannot be in the state that it commits to, so each block adds its parent's.
     let (since, bytes) = (Version::new(height, 0), wire::encode(parent_header));
@@ -99,22 +115,31 @@ pub fn block(
         left_out,
         work: spending.by_member,
         least_work: spending.least_by_member,
-        may_start,
+        included_bytes,
+        in_vain,
+        revoked,
     })
+}
+
+/// What a block's transactions have done so far, apart from changing tables.
+struct Run<'a> {
+    spending: Spending<'a>,
+    ledger: Ledger<'a>,
+    included_bytes: BTreeMap<i64, usize>,
+    revoked: BTreeSet<PublicKey>,
 }
 
 /// Runs each candidate that may be included, and records its receipt. Returns the others.
 fn run_in_turn(
     tables: &mut Tables,
-    spending: &mut Spending,
+    Run { spending, ledger, included_bytes, revoked }: &mut Run,
     height: Height,
     time: Timestamp,
     candidates: &[SignedTransaction],
     decoded: Vec<Transaction>,
     signers: Vec<Result<Signer, Inadmissible>>,
 ) -> Result<Vec<(usize, Inadmissible)>, StoreError> {
-    let (mut included, mut revoked, mut left_out) =
-        (HashSet::with_capacity(candidates.len()), BTreeSet::new(), Vec::new());
+    let (mut included, mut left_out) = (HashSet::with_capacity(candidates.len()), Vec::new());
     let mut decoded = decoded.into_iter();
     for (n, (candidate, signer)) in candidates.iter().zip(signers).enumerate() {
         let decoded = decoded.next();
@@ -123,16 +148,22 @@ fn run_in_turn(
             _ if revoked.contains(&candidate.signer()) => Err(Inadmissible::UnknownKey),
             _ if included.contains(&candidate.id()) => Err(Inadmissible::AlreadyIncluded),
             (Ok(signer), Ok(position)) if spending.has_room_for(signer.member) => {
-                Ok((signer, Version::new(height, position)))
+                ledger.admit(signer, candidate)?.map(|terms| (signer, Version::new(height, position), terms))
             }
             _ => Err(Inadmissible::BlockFull),
         };
-        let Ok((signer, version)) = admitted.map_err(|why| left_out.push((n, why))) else { continue };
+        let Ok((signer, version, (account, over_quota))) = admitted.map_err(|why| left_out.push((n, why))) else {
+            continue;
+        };
 
         let transaction = &decoded.unwrap_or_else(|| candidate.transaction());
         tables.apply_if_much_waits()?;
         tables.begin(version, work::TRANSACTION_MAX);
-        let ending = match statement::run(tables, signer, transaction) {
+        let ran = match over_quota {
+            Some(reason) => Err(Failure::Rejected(reason)),
+            None => statement::run(tables, signer, transaction),
+        };
+        let ending = match ran {
             Ok(()) => Ending::Committed,
             Err(Failure::Aborted(reason)) => Ending::Aborted(reason),
             Err(Failure::Rejected(reason)) => Ending::Rejected(reason),
@@ -146,6 +177,8 @@ fn run_in_turn(
         let receipt = Receipt { id: candidate.id(), version, member: signer.member, key: transaction.signer, ending };
         let receipt_work = tables.record(receipts::TABLE, &receipt.to_row(time, &mut Vec::new()));
         spending.add(signer.member, work::least(candidate), tables.work.done() + receipt_work);
+        ledger.pay(signer.member, account, candidate.bytes().len() as u64 + tables.stored_bytes)?;
+        *included_bytes.entry(signer.member).or_default() += candidate.bytes().len();
     }
     Ok(left_out)
 }

@@ -5,7 +5,7 @@ use super::{
     claims::Balances,
     effort,
     price::Price,
-    rules,
+    quota, rules,
     search::{self, Search},
     work::Work,
 };
@@ -37,6 +37,8 @@ pub struct Tables<'a> {
     waiting_bytes: usize,
     /// See [`troth_trie::Storage::made_bytes`].
     made_bytes_before: u64,
+    /// What the current transaction's rows count for against its member's quota.
+    pub stored_bytes: u64,
     pub work: Work,
     pub balances: Balances,
 }
@@ -54,6 +56,7 @@ impl<'a> Tables<'a> {
             unapplied: BTreeMap::new(),
             waiting_bytes: 0,
             made_bytes_before: parent.0.storage.made_bytes(),
+            stored_bytes: 0,
             work: Work::default(),
             balances: Balances::default(),
         }
@@ -72,6 +75,7 @@ impl<'a> Tables<'a> {
         self.balances.forget_changes();
         self.undo.clear();
         self.unapplied.clear();
+        self.stored_bytes = 0;
     }
 
     pub fn version(&self) -> Version {
@@ -84,6 +88,7 @@ impl<'a> Tables<'a> {
     }
 
     pub fn roll_back(&mut self) {
+        self.stored_bytes = 0;
         while let Some((position, (key, row))) = self.undo.pop() {
             self.drafts[position].undo(key, row);
         }
@@ -126,6 +131,7 @@ impl<'a> Tables<'a> {
             let key = shape.key.of(row, Era::Live);
             let forecast = self.drafts[position].forecast_change(&key, &bytes, false);
             extra_work += effort::of_change(shape, &key, bytes.len(), forecast) - Work::of_change(shape, bytes.len());
+            self.stored_bytes += quota::of_row(bytes.len());
             self.drafts[position].set(key, Some(bytes.clone()));
         }
         extra_work
@@ -148,6 +154,8 @@ impl<'a> Tables<'a> {
             let price = effort::of_change(shape, &key, if deletes { 0 } else { bytes.len() }, forecast);
             self.work.charge(price)?;
             *self.unapplied.entry(position).or_default() += price;
+            // A row pays again when it enters the history, where other neighbours can make it take more memory.
+            self.stored_bytes += if deletes { 0 } else { quota::of_row(bytes.len()) };
             self.undo.push((position, (key.clone(), deletes.then(|| bytes.clone()))));
             self.drafts[position].set(key, (!deletes).then(|| bytes.clone()));
         }

@@ -9,12 +9,12 @@ mod sizes;
 mod sorter;
 mod spill;
 
-use crate::{State, execute::rules, saved, schema::Schema};
+use crate::{Quota, State, execute::rules, saved, schema::Schema};
 use between_rows::Sample;
 use build::Build;
 use intake::{Intake, Runs};
 use sizes::Sizes;
-use std::{io, path::Path, sync::Arc};
+use std::{collections::BTreeSet, io, path::Path, sync::Arc};
 use troth_model::{
     Catalogue, Cell, ColumnId, Era, Header, Height, PublicKey, Reason, TableId, Value, Version,
     row::{self, Cells},
@@ -30,6 +30,8 @@ pub struct Genesis {
     intake: Intake,
     /// How many rows all the tries will hold.
     entries: u64,
+    /// Those that have a key, and no quota yet.
+    members: BTreeSet<i64>,
     /// The height of the state that [`Self::finish`] builds.
     height: Height,
     report: Box<dyn Fn(u64, u64) + Send + Sync>,
@@ -63,7 +65,8 @@ impl Genesis {
         let schema = Arc::new(Schema::new(catalogue)?);
         let intake = Intake::new(schema.clone(), scratch);
         let sizes = Sizes::within(u64::MAX);
-        Ok(Self { store, schema, sizes, intake, entries: 0, height: Height(0), report: Box::new(|_, _| ()) })
+        let members = BTreeSet::new();
+        Ok(Self { store, schema, sizes, intake, entries: 0, members, height: Height(0), report: Box::new(|_, _| ()) })
     }
 
     /// Keeps the load within the memory of a server that has `memory_bytes`. If the state would not fit in that server,
@@ -85,7 +88,23 @@ impl Genesis {
         if key.is_weak() {
             return Err(GenesisError::Rule(format!("the key of member {member} is one that anyone could sign for")));
         }
+        self.members.insert(member);
         self.add_new(keys::TABLE, &[Cell::Int(0), Cell::Null, Cell::Bytes(&key.0), Cell::Int(member)])
+    }
+
+    /// Gives a quota to each member that has a key. The catalogue must be [`Catalogue::with_quotas`].
+    pub fn add_quotas(&mut self, quota_of: impl Fn(i64) -> Quota) -> Result<(), GenesisError> {
+        let table = self.schema.quotas.ok_or_else(GenesisError::misfit)?;
+        for member in std::mem::take(&mut self.members) {
+            let numbers = quota_of(member).first_row(member).ok_or_else(|| {
+                GenesisError::Rule(format!("the quota of member {member}, and its daily renewal, must be above 0"))
+            })?;
+            self.add_new(
+                table,
+                &Cells::from_iter([Cell::Int(0), Cell::Null].into_iter().chain(numbers.map(Cell::Int))),
+            )?;
+        }
+        Ok(())
     }
 
     /// `values` are the declared columns. Rules between rows are checked by [`Self::finish`].
@@ -128,6 +147,9 @@ impl Genesis {
     /// Builds and saves the state. The store holds no state unless this succeeds.
     /// It waits for rayon's threads, so it must not be called from one.
     pub fn finish(self) -> Result<State, GenesisError> {
+        if let Some(member) = self.members.first().filter(|_| self.schema.quotas.is_some()) {
+            return Err(GenesisError::Rule(format!("member {member} has no quota")));
+        }
         let chunk_bytes = self.sizes.chunk_bytes;
         let (state, samples) = self.build()?;
         (0..).map(TableId).zip(samples).try_for_each(|(table, sample)| sample.check(&state, table, chunk_bytes))?;
@@ -148,7 +170,7 @@ impl Genesis {
     }
 
     fn build(self) -> Result<(State, Vec<Sample>), GenesisError> {
-        let Self { store, schema, sizes, intake, entries, height, report } = self;
+        let Self { store, schema, sizes, intake, entries, height, report, .. } = self;
         let Runs { by_trie, samples } = intake.finish(&sizes)?;
         let storage = Storage::new(store, sizes.budget);
         let build = Build { storage: &storage, sizes, entries, report: &report, progress: Default::default() };

@@ -2,7 +2,7 @@
 
 use rand::RngExt;
 use std::{sync::Arc, time::Duration};
-use troth_database::Genesis;
+use troth_database::{Genesis, Quota};
 use troth_model::{
     Catalogue, Column, ColumnId, Committee, Comparison, Condition, Founding, Network, SecretKey, SignedTransaction,
     Statement, Table, TableId, Timestamp, Transaction, Type, system,
@@ -24,7 +24,7 @@ pub struct Founded {
 }
 
 impl Founded {
-    pub fn new(servers: usize, random: &mut impl rand::Rng) -> Self {
+    pub fn new(servers: usize, quota: Option<Quota>, random: &mut impl rand::Rng) -> Self {
         let member = SecretKey::from_seed(random.random());
         let mut server_keys: Vec<_> = (0..servers).map(|_| SecretKey::from_seed(random.random())).collect();
         server_keys.sort_by_key(SecretKey::public);
@@ -33,6 +33,7 @@ impl Founded {
         let id = table.add_column(Column::required("id", Type::Integer));
         table.set_primary_key(&[id], &[]);
         let catalogue = Catalogue::new(system::tables().into_iter().chain([table, Ballast::table()]).collect());
+        let catalogue = if quota.is_some() { catalogue.with_quotas() } else { catalogue };
         let (notes, _) = catalogue.find("notes").expect("it was just added");
 
         let (first_state, scratch) = (Arc::new(MemoryStore::default()), tempfile::tempdir().expect("a scratch folder"));
@@ -40,6 +41,9 @@ impl Founded {
             Genesis::new(first_state.clone(), catalogue.clone(), scratch.path()).expect("the table is sound");
         genesis.add_key(0, member.public()).expect("the key is sound");
         Ballast::add_members(&mut genesis);
+        if let Some(quota) = quota {
+            genesis.add_quotas(|_| quota).expect("the quota is above 0");
+        }
         let founding = Founding {
             time: Timestamp(0),
             committee: Committee(server_keys.iter().map(SecretKey::public).collect()),

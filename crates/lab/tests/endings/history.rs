@@ -2,6 +2,7 @@
 //! root pins their encodings too.
 
 use troth_client::Intent;
+use troth_database::Quota;
 use troth_lab::Solo;
 use troth_model::{
     ColumnId, Condition, Expression, Height, PublicKey, Range, Reads, Reason, Receipt, SecretKey, Statement, TableId,
@@ -30,12 +31,14 @@ pub struct History {
 
 impl History {
     pub fn new() -> Self {
-        let mut history = Self { solo: Solo::new(SCHEMA), receipts: Vec::new() };
+        let quota = |member| Quota { bytes: if member == 0 { 1 } else { 1 << 30 }, bytes_per_day: 1000 };
+        let mut history = Self { solo: Solo::with_quotas(SCHEMA, quota), receipts: Vec::new() };
         history.break_constraints();
         history.pass_limits();
         history.write_by_hand();
         history.read_first();
         history.manage_keys();
+        ["committed", "over_quota"].into_iter().for_each(|code| history.send(code, &Solo::key(0), Vec::new()));
         history
     }
 

@@ -10,7 +10,7 @@ use history::History;
 use std::collections::BTreeSet;
 use troth_model::{Ending, Reason, Receipt, Timestamp, reason::Name, system::receipts, wire};
 
-const ROOT: &str = "71c550675f204afb0b830f8727ccd0aea90d6890ace1fcdde7b48f730816fdd4";
+const ROOT: &str = "67899111d312ba9f405ff26580233f4c3e224a77f8a67e20e69190766260fcd0";
 
 #[test]
 fn the_root_of_a_history_with_every_ending_is_as_pinned() {
@@ -73,7 +73,8 @@ fn a_message_shows_each_value_as_its_type() {
 fn a_client_still_learns_the_ending_if_the_reason_is_newer_than_it() {
     let History { solo, mut receipts } = History::new();
     let known = receipts.pop().unwrap();
-    let newer = Receipt { ending: Ending::Rejected(Reason::Unrecognized { code: Name::new("over_quota") }), ..known };
+    let newer =
+        Receipt { ending: Ending::Rejected(Reason::Unrecognized { code: Name::new("not_invented_yet") }), ..known };
     let mut detail = Vec::new();
     let mut row = newer.to_row(Timestamp(0), &mut detail);
     row[receipts::DETAIL.index()] = troth_model::Cell::Bytes(&[200, 1, 2, 3]);

@@ -1,9 +1,9 @@
 //! Open bugs, by their ids in `docs/bugs.md`. Each test asserts what should hold, and is expected to fail until that is so.
 
-use crate::{SECOND, commit, committed};
+use crate::{SECOND, commit};
 use std::time::Duration;
 use troth_lab::simulation::{Meddling, Simulation, Speed};
-use troth_model::{Height, SecretKey, SignedTransaction, Statement, TableId, Transaction, Value};
+use troth_model::{Height, SecretKey, SignedTransaction, Statement, Transaction};
 use troth_server::{Error, Limits};
 
 /// Whether a new note commits through server 0 within `limit`.
@@ -66,39 +66,6 @@ fn a_crash_does_not_stop_writes_while_a_slower_server_works_off_an_import() {
         simulation.kill(1).await;
         let has_committed = commits_within(20 * SECOND, simulation, 2).await;
         assert!(has_committed, "the chain waits for the slow server, which was {lag:?} behind");
-    });
-}
-
-/// H9. A member's cheap transactions make a leader underrate its costly ones. Those use up its share of the block, and
-/// the large ones of its staff, which come behind them, are logged without being run. They then wait for another block.
-#[test]
-#[should_panic(expected = "the same transactions were logged again and again")]
-fn a_member_cannot_have_more_logged_than_twice_what_it_sends() {
-    Simulation::run(85, 4, async |simulation| {
-        commit(simulation, 0, 1).await;
-        let [member, staff] = [1, 101].map(|seed| SecretKey::from_seed([seed; 32]));
-        let proof = staff.prove_possession(simulation.network().id, 1);
-        let grant = Statement::Authorise { key: staff.public(), name: String::new(), proof };
-        let grant = sign(simulation, &member, 0, vec![grant]);
-        simulation.service(0).offer(grant.clone()).unwrap();
-        committed(simulation, 0, &grant).await;
-
-        let padding = vec![Statement::Insert { table: TableId(0), rows: vec![vec![Value::Bytes(vec![0; 100_000])]] }];
-        let (mut costly, mut salts, mut sent) = (simulation.costliest(1), 1.., 0);
-        for step in 0..20 {
-            let mut all = Vec::from_iter(costly.by_ref().take(3));
-            all.extend(salts.by_ref().take(6).map(|salt| sign(simulation, &member, salt, Vec::new())));
-            let large = salts.by_ref().take(if step == 1 { 10 } else { 0 });
-            all.extend(large.map(|salt| sign(simulation, &staff, salt, padding.clone())));
-            for transaction in all {
-                sent += transaction.bytes().len();
-                let _ = simulation.service(0).offer(transaction); // A refusal would be one cure.
-                simulation.wait(3 * SECOND / 1000).await;
-            }
-            simulation.wait(3 * SECOND / 4).await;
-        }
-        let logged: usize = simulation.log_files(0, "-blocks-values").iter().sum();
-        assert!(logged <= 2 * sent, "the same transactions were logged again and again: {logged} bytes for {sent}");
     });
 }
 

@@ -1,6 +1,7 @@
 //! The edge of the server: its folder, its sockets, its threads and its signals.
 
 mod address;
+mod capacity;
 #[cfg(test)]
 mod costliest;
 mod diagnosis;

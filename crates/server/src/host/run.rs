@@ -15,7 +15,7 @@ use troth_trie::DiskStore;
 
 use super::{
     address::Address,
-    diagnosis,
+    capacity, diagnosis,
     folder::{self, Claim, Folder},
     http, machine, memory, ownership, peers,
     snapshot::{self, shortcut},
@@ -139,6 +139,8 @@ fn serve(
     let store = Arc::new(DiskStore::open(&dir.join(folder::STATE))?);
     let server = Server::open(&network.founding, key, store, settings.timing, limits)?;
     ownership::label(dir, &network.founding, &[folder::DATA, folder::LOG])?;
+    let (database, saved) = server.saved();
+    capacity::warn(dir, database, saved, &limits)?;
     let voted = Voted::open(dir, settings.every_start_is_a_restore)?;
     phones.spawn(advise_while_restored(server.service(), dir.into()));
     let meter = Meter::start(phones.handle(), dir);

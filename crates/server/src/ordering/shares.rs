@@ -8,7 +8,10 @@ use std::{cmp::Reverse, collections::BTreeMap};
 use troth_database::{Allowance, work};
 use troth_model::SignedTransaction;
 
-use crate::consensus::ALLOWANCE_MEMBERS_MAX;
+use crate::consensus::{ALLOWANCE_MEMBERS_MAX, BODY_BYTES_MAX};
+
+/// Room for about a hundred ordinary writes.
+const WINDOW_BYTES_MIN: usize = 32 << 10;
 
 #[derive(Clone)]
 pub struct Shares {
@@ -17,12 +20,14 @@ pub struct Shares {
     recent: BTreeMap<i64, u64>,
     /// For each member, its work divided by its [`work::least`], in the last block that had any of its transactions.
     cost_ratios: BTreeMap<i64, f64>,
+    /// How many bytes of each of its lanes may be proposed, for a member whose last ones were logged in vain.
+    windows: BTreeMap<i64, usize>,
 }
 
 impl Shares {
     /// A member may do `member_work` in every block, and twice that after a rest.
     pub fn new(member_work: u64) -> Self {
-        Self { member_work, recent: BTreeMap::new(), cost_ratios: BTreeMap::new() }
+        Self { member_work, recent: BTreeMap::new(), cost_ratios: BTreeMap::new(), windows: BTreeMap::new() }
     }
 
     /// Takes each member's work in one block, and the part of it that was known beforehand.
@@ -33,6 +38,32 @@ impl Shares {
         }
         self.recent.values_mut().for_each(|recent| *recent /= 2);
         self.recent.retain(|_, recent| *recent > 0);
+    }
+
+    /// Call it before [`Self::observe`]. A member can always make its transactions cost more than their estimates, and so
+    /// have those behind them logged again and again. So after such a block its window closes, and opens only by the bytes
+    /// that are included. A member that was far from its share is not to blame: others filled the block, or its leader lied.
+    pub fn observe_bytes(
+        &mut self,
+        work: &BTreeMap<i64, u64>,
+        included: &BTreeMap<i64, usize>,
+        unfitted: &BTreeMap<i64, usize>,
+    ) {
+        self.windows.retain(|member, window| {
+            *window += included.get(member).unwrap_or(&0);
+            *window < BODY_BYTES_MAX
+        });
+        for (member, &bytes) in unfitted {
+            let spent: u64 = [work, &self.recent].into_iter().filter_map(|work| work.get(member)).sum();
+            // An honest member at its share often has a few that do not fit.
+            if spent >= self.member_work && bytes > included.get(member).unwrap_or(&0) / 2 {
+                self.windows.insert(*member, WINDOW_BYTES_MIN);
+            }
+        }
+    }
+
+    pub fn windows(&self) -> &BTreeMap<i64, usize> {
+        &self.windows
     }
 
     /// What a transaction will probably cost. One that is proposed and then does not fit takes room in the log for nothing.

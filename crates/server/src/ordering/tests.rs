@@ -180,6 +180,17 @@ fn a_server_that_lags_takes_no_replay_of_what_it_has_yet_to_execute() {
     assert_eq!(replay(1), Added::New);
 }
 
+/// What it holds may have been shut out for so long that it would count as junk.
+#[test]
+fn a_leader_whose_execution_is_far_behind_proposes_only_empty_blocks() {
+    let mut leader = Fixture::new();
+    (0..GRACE_BLOCKS).for_each(|_| _ = leader.lead(&[]));
+    let [one] = some();
+    assert_eq!(leader.lead(std::slice::from_ref(&one)), []);
+    leader.orderer.0.executed.store(GRACE_BLOCKS / 2, Ordering::Release);
+    assert_eq!(leader.lead(&[]), [one]);
+}
+
 #[test]
 fn a_suspended_leader_proposes_and_is_allowed_only_empty_blocks() {
     let mut leader = Fixture::new();

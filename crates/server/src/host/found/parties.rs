@@ -134,7 +134,7 @@ impl Parties {
         require(*given == agreed, "its id")?;
         require(given.founding.time <= now().after(AHEAD_MAX), "its date, which is ahead of this machine's clock")?;
         let tries = self.build(dir, scratch, first_rows)?;
-        Ok(require(given.founding.tries == tries, "the members' keys or the first rows")?)
+        Ok(require(given.founding.tries == tries, "the members' keys, their quotas or the first rows")?)
     }
 
     /// Builds the first state in the server's folder `dir`, and returns the hash of its tries.

@@ -115,6 +115,7 @@ impl Mirror {
         let (database, saved) = Database::open(Arc::new(store), limits.memory_budget())?;
         check_network(&self.network.founding, &database, &saved)?;
         ownership::label(dir, &self.network.founding, &[DATA])?;
+        super::capacity::warn(dir, &database, &saved, &limits)?;
         let (header, started) = match phones.block_on(future::select(pin!(upstreams.header(saved.height())), &mut stop))
         {
             Either::Left((header, _)) => header?,

@@ -1,0 +1,272 @@
+//! Bounds what one member can make every server keep: its rows in every index, its receipts, and its bytes in the block log.
+//!
+//! A member has three accounts, each a token bucket that is refilled as the blocks' dates advance. An account that has any
+//! room pays for a whole transaction, and may go into debt by it. So no transaction is too large for a quota.
+//! See "Quotas" in `docs/protocol.md`.
+
+use super::{Failure, Inadmissible, Signer, tables::Tables};
+use crate::State;
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    sync::Arc,
+};
+use troth_model::{
+    Cell, Height, KEY_BYTES_MAX, Malformed, Reason, SignedTransaction, Slot, Statement, Timestamp, Version,
+    row::{self, Cells},
+    seal::HASH_BYTES,
+    system::{self, quotas},
+};
+use troth_trie::{Shape, StoreError};
+
+/// A leader cannot know of the blocks that it has yet to execute. So for this many blocks after an account last had room, or
+/// a key was revoked, the member pays for what is ordered in vain. After that it is the leader's junk.
+pub const GRACE_BLOCKS: u64 = 128;
+/// A row takes a server's memory by its weight, which is 1 for each so many bytes or part of them.
+const BYTES_PER_WEIGHT: usize = 128;
+/// Whether a transaction only revokes keys is asked before its signature is checked, so it must be cheap to decode.
+const REVOCATION_BYTES_MAX: usize = 4 << 10;
+const DAY_MS: i128 = 86_400_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Quota {
+    pub bytes: u64,
+    /// How much of what has been used is forgiven each day.
+    pub bytes_per_day: u64,
+}
+
+impl Quota {
+    /// The size of each of the two accounts that the founders do not set.
+    pub const RESERVE: Self = Self { bytes: 4_000_000, bytes_per_day: 1_000_000 };
+    /// No member can reach this one, since blocks cannot hold so much.
+    pub const UNREACHABLE: Self = Self { bytes: 1 << 50, bytes_per_day: 1 << 50 };
+    /// By how much a member can exceed its quota: the largest transaction, both reserves, and the blocks that are under way.
+    pub const OVERRUN_BYTES: u64 = 100_000_000;
+    /// At worst, since a small segment takes whole blocks of the file.
+    pub const DISK_BYTES_PER_BYTE: u64 = 2;
+
+    /// The member's row in the first state, without its hidden columns.
+    pub(crate) fn first_row(self, member: i64) -> Option<[i64; 10]> {
+        let [bytes, per_day] = [self.bytes, self.bytes_per_day].map(|n| i64::try_from(n).ok().filter(|&n| n > 0));
+        Some([member, bytes?, per_day?, 0, 0, 0, 0, 0, 0, 0])
+    }
+
+    /// What has been forgiven since 1970. Taking differences of it loses nothing to rounding.
+    fn forgiven(self, time: Timestamp) -> i128 {
+        i128::from(self.bytes_per_day) * i128::from(time.int()) / DAY_MS
+    }
+}
+
+/// What a row counts for in one index.
+pub fn of_row(bytes: usize) -> u64 {
+    bytes.next_multiple_of(BYTES_PER_WEIGHT) as u64
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Account {
+    /// The quota that the founders have set.
+    Writes,
+    /// For a member's own key, if the transaction only revokes keys. A thief among the staff cannot draw on it.
+    Revocations,
+    /// For the receipts that prove a transaction to have been over the quota.
+    Rejections,
+}
+
+/// One member's row, as of some date.
+pub(super) struct Accounts {
+    row: Arc<[u8]>,
+    member: i64,
+    quota: Quota,
+    time: Timestamp,
+    used: [u64; 3],
+    /// The last height at which each account paid while it had room.
+    heights: [Height; 3],
+    is_changed: bool,
+}
+
+impl Accounts {
+    fn size(&self, account: Account) -> Quota {
+        if account == Account::Writes { self.quota } else { Quota::RESERVE }
+    }
+
+    fn has_room(&self, account: Account) -> bool {
+        self.used[account as usize] < self.size(account).bytes
+    }
+
+    /// The first account that may pay for `transaction`, and that `suits`.
+    fn first(
+        &self,
+        signer: Signer,
+        transaction: &SignedTransaction,
+        suits: impl Fn(Account) -> bool,
+    ) -> Option<Account> {
+        let may_pay = |&account: &Account| account != Account::Revocations || is_revocation(signer, transaction);
+        [Account::Writes, Account::Revocations, Account::Rejections].into_iter().filter(|&one| suits(one)).find(may_pay)
+    }
+
+    pub fn payer(&self, signer: Signer, transaction: &SignedTransaction) -> Result<Account, Inadmissible> {
+        let over_quota = || Inadmissible::OverQuota { member: self.member, room_at: self.room_at() };
+        self.first(signer, transaction, |account| self.has_room(account)).ok_or_else(over_quota)
+    }
+
+    /// In seconds since 1970. It holds unless the member has more ordered meanwhile.
+    fn room_at(&self) -> i64 {
+        const LAST_SECOND_OF_9999: i64 = 253_402_300_799;
+        let debt = i128::from(self.used[Account::Writes as usize]) - i128::from(self.quota.bytes);
+        let wait_ms = (debt + 1) * DAY_MS / i128::from(self.quota.bytes_per_day.max(1));
+        ((i128::from(self.time.int()) + wait_ms) / 1000 + 1).min(LAST_SECOND_OF_9999.into()) as i64
+    }
+
+    fn pay(&mut self, account: Account, height: Height, mut bytes: u64) {
+        if self.has_room(account) {
+            self.heights[account as usize] = height;
+        }
+        // The row's own last version goes into the history.
+        if !std::mem::replace(&mut self.is_changed, true) {
+            bytes += of_row(self.row.len());
+        }
+        self.used[account as usize] += bytes;
+    }
+
+    fn cells(&self, since: Version) -> Cells<'static> {
+        let mut cells = Cells::from_slice(&[Cell::Int(since.0), Cell::Null, Cell::Int(self.member)]);
+        let accounts = self.used.iter().zip(self.heights).flat_map(|(&used, height)| [used, height.0]);
+        let numbers = [self.quota.bytes, self.quota.bytes_per_day, self.time.0].into_iter().chain(accounts);
+        cells.extend(numbers.map(|number| Cell::Int(number as i64)));
+        cells
+    }
+}
+
+fn is_revocation(signer: Signer, transaction: &SignedTransaction) -> bool {
+    let only_revokes = |statements: &[Statement]| {
+        !statements.is_empty() && statements.iter().all(|statement| matches!(statement, Statement::Revoke { .. }))
+    };
+    !signer.is_staff
+        && transaction.bytes().len() <= REVOCATION_BYTES_MAX
+        && only_revokes(&transaction.transaction().statements)
+}
+
+impl State {
+    /// `None` if the network has no quotas, or no such member.
+    pub fn quota(&self, member: i64) -> Result<Option<Quota>, StoreError> {
+        Ok(self.accounts(member, Timestamp(0))?.map(|accounts| accounts.quota))
+    }
+
+    /// What the member had used of its quota when it last paid for anything.
+    pub fn used_quota(&self, member: i64) -> Result<u64, StoreError> {
+        Ok(self.accounts(member, Timestamp(0))?.map_or(0, |accounts| accounts.used[Account::Writes as usize]))
+    }
+
+    /// The most memory that cannot be given up which rows take, whatever their keys, if they count for `bytes`.
+    pub fn most_memory_for(&self, bytes: u64) -> u64 {
+        // See `docs/storage.md`. A segment or a comb takes its nodes, its filter, and twice its seal and its key.
+        const WEIGHT_PER_SEGMENT_MIN: u64 = 51;
+        const NODES_AND_FILTER_BYTES: usize = 560;
+        const SYSTEM_LABEL_BYTES: usize = 160;
+        let label_bytes = |shape: &Shape| {
+            let slots = &shape.layout().slots;
+            let of_slot = |slot: &Slot| match slot.bytes_kept {
+                Some(kept) => 2 * (usize::from(kept).min(KEY_BYTES_MAX) + 2),
+                None => 20 + if slot.summed { 12 } else { 0 },
+            };
+            let has_text = slots.iter().any(|slot| slot.bytes_kept.is_some());
+            HASH_BYTES
+                + slots.iter().map(of_slot).sum::<usize>()
+                + if has_text { KEY_BYTES_MAX } else { 8 * slots.len() }
+        };
+        let declared = self.0.schema.shapes.iter().filter(|shape| !shape.table.name.starts_with(system::PREFIX));
+        let label_bytes = declared.map(label_bytes).fold(SYSTEM_LABEL_BYTES, usize::max);
+        let segments = bytes / (WEIGHT_PER_SEGMENT_MIN * BYTES_PER_WEIGHT as u64);
+        segments.saturating_mul((NODES_AND_FILTER_BYTES + 2 * label_bytes) as u64)
+    }
+
+    /// Whether a block dated `time` would give no receipt to any transaction of the member's, except a revocation.
+    pub fn is_shut_out(&self, member: i64, time: Timestamp) -> Result<bool, StoreError> {
+        let is_empty =
+            |accounts: Accounts| !accounts.has_room(Account::Writes) && !accounts.has_room(Account::Rejections);
+        Ok(self.accounts(member, time)?.is_some_and(is_empty))
+    }
+
+    pub(super) fn accounts(&self, member: i64, time: Timestamp) -> Result<Option<Accounts>, StoreError> {
+        let Some(id) = self.0.schema.quotas else { return Ok(None) };
+        let Some(row) = self.find(id, &[Cell::Null, Cell::Null, Cell::Int(member)])? else { return Ok(None) };
+        let cells = row::decode(&self.catalogue().tables()[usize::from(id.0)], &row)?;
+        let number = |n: usize| {
+            let number = cells.get(quotas::QUOTA_BYTES.index() + n).and_then(|cell| cell.int());
+            number.and_then(|number| u64::try_from(number).ok()).ok_or(Malformed("quota"))
+        };
+        let (quota, then) = (Quota { bytes: number(0)?, bytes_per_day: number(1)? }, Timestamp(number(2)?));
+        let time = time.max(then);
+        let left =
+            |used: u64, size: Quota| (i128::from(used) - (size.forgiven(time) - size.forgiven(then))).max(0) as u64;
+        let used = [left(number(3)?, quota), left(number(5)?, Quota::RESERVE), left(number(7)?, Quota::RESERVE)];
+        let heights = [number(4)?, number(6)?, number(8)?].map(Height);
+        drop(cells);
+        Ok(Some(Accounts { row, member, quota, time, used, heights, is_changed: false }))
+    }
+}
+
+/// The accounts in the middle of a block.
+pub(super) struct Ledger<'a> {
+    parent: &'a State,
+    time: Timestamp,
+    members: BTreeMap<i64, Option<Accounts>>,
+}
+
+impl<'a> Ledger<'a> {
+    pub fn new(parent: &'a State, time: Timestamp) -> Self {
+        Self { parent, time, members: BTreeMap::new() }
+    }
+
+    fn of(&mut self, member: i64) -> Result<Option<&mut Accounts>, StoreError> {
+        Ok(match self.members.entry(member) {
+            Entry::Occupied(known) => known.into_mut().as_mut(),
+            Entry::Vacant(new) => new.insert(self.parent.accounts(member, self.time)?).as_mut(),
+        })
+    }
+
+    /// The account that is to pay for `transaction`, and why the transaction is to be rejected unrun, if it is.
+    pub fn admit(
+        &mut self,
+        signer: Signer,
+        transaction: &SignedTransaction,
+    ) -> Result<Result<(Account, Option<Reason>), Inadmissible>, StoreError> {
+        let Some(accounts) = self.of(signer.member)? else { return Ok(Ok((Account::Writes, None))) };
+        let reason = || Reason::OverQuota { member: signer.member, room_at: accounts.room_at() };
+        Ok(accounts.payer(signer, transaction).map(|account| (account, (account == Account::Rejections).then(reason))))
+    }
+
+    pub fn pay(&mut self, member: i64, account: Account, bytes: u64) -> Result<(), StoreError> {
+        let height = self.parent.height().next();
+        self.of(member)?.into_iter().for_each(|accounts| accounts.pay(account, height, bytes));
+        Ok(())
+    }
+
+    /// For a transaction that gets no receipt, but stays in the block log. Says whether any account has paid. It must be one
+    /// that can have let the transaction into a mempool, so that its debt keeps the next ones out.
+    pub fn pay_in_vain(&mut self, signer: Signer, transaction: &SignedTransaction) -> Result<bool, StoreError> {
+        let height = self.parent.height().next();
+        let Some(accounts) = self.of(signer.member)? else { return Ok(true) };
+        let had_room = |account| {
+            accounts.has_room(account) || height.0 <= accounts.heights[account as usize].0.saturating_add(GRACE_BLOCKS)
+        };
+        let Some(account) = accounts.first(signer, transaction, had_room) else { return Ok(false) };
+        accounts.pay(account, height, transaction.bytes().len() as u64);
+        Ok(true)
+    }
+
+    /// Writes the row of each member that has paid.
+    pub fn record(self, tables: &mut Tables) -> Result<(), StoreError> {
+        let Some(id) = self.parent.0.schema.quotas else { return Ok(()) };
+        let since = Version::new(self.parent.height().next(), 0);
+        tables.begin(since, u64::MAX);
+        for accounts in self.members.into_values().flatten().filter(|accounts| accounts.is_changed) {
+            // With no limit on work, and an integer for a key, only the store can fail.
+            if let Err(Failure::Store(error)) =
+                tables.remove(id, &accounts.row).and_then(|()| tables.add(id, &accounts.cells(since)))
+            {
+                return Err(error);
+            }
+        }
+        Ok(())
+    }
+}
