@@ -39,3 +39,7 @@ No vote and no signature changes.
 - The prototype made the saver wait for a certificate, and had the executor ask whether it was waiting. Each could then wait for the other (R3).
 - Pausing the executors when certificates stop would not stop the log from growing, and servers that started from different states would rest at different heights and never sign one header.
 - Refusing to vote for further empty blocks would make the engine give up round after round, and it keeps all rounds since the last final block.
+
+**Review.** An independent review read the saver, the certifier and the engine's pruning, and found no way to save a state that no quorum agrees on, or to trim a block that a start needs.
+A replay does save unchecked states below a certificate, as point 2 says. It ran the planted division again on real servers, and the mended binary committed.
+The open part of R7 now has a test that is expected to fail: `simulation: known_issues::the_block_log_stops_growing_while_no_certificate_comes`.

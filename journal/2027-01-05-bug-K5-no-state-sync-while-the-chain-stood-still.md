@@ -21,7 +21,7 @@ It rests on two other fixes. A state that is older than the log is brought up fr
    Now the [record of votes](2027-01-05-bug-K3-restored-servers-voted-twice.md) decides, whatever the state is: a server with no record waits for 2f + 1 peers that vote.
 3. **Nothing newer is erased.** A state that can be opened is replaced only by one of at least its height, and a sound log is kept. A damaged log is set aside, not deleted.
 4. **No client gets an old answer,** since answering still takes a certified header that is dated after the start.
-5. **Liars cannot choose the height,** since one of f + 1 offers is honest and the highest is taken.
+5. **Liars cannot choose an old height,** since one of f + 1 offers is honest and the highest is taken.
 
 ## Tests
 
@@ -37,4 +37,14 @@ A validator opens its old state once more before a state sync, to read its heigh
 ## What is left
 
 - A server whose log is lost or damaged waits if its own state is newer than all that are on offer. Its log says which height it needs, and [docs/halts.md](../docs/halts.md) how to go on.
-- A plan is never changed. If all the peers that had its height restart from lower ones while the chain stands still, it waits for them. Deleting `data/snapshot` makes it plan again.
+
+**Review.** An independent review found no fork and no lost write, but two ways for one liar to keep a state sync from ending. A liar can add its own signature to the last ones of the honest servers,
+and so hold a certificate that they will not get while the chain stands still.
+
+- *It offered that height, and supplied no rows.* A plan was never changed, so the server waited for good, as it did if all its peers restarted from lower states. Now, if rows all but stop for 5 s and at most f peers
+  offer the planned height, it takes the lowest offer but f. That is no lower than some honest offer, and never below the state that it replaces, which the plan records. What was fetched is lost.
+  The test is `troth: standstill::a_liar_that_offers_the_highest_state_and_withholds_it_is_passed_over`.
+- *It answered one query under that header.* The client then refused every honest peer as behind. With `Limits::undated` it now keeps no floor (`accepting::a_client_that_takes_headers_of_any_date_keeps_no_floor`).
+
+The server also said that a damaged log "may be deleted", although on a standing chain it may hold the last copy of a final block. It now says to wait until writes commit.
+A state that cannot be opened sets no bound. That erases nothing readable, since the log is kept and is executed again (read only). The script of R2 passed on real servers.

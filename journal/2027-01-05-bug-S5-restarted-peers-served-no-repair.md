@@ -30,3 +30,11 @@
 - The superblock's note gains the certificate at its end. Old stores open, but an old binary takes a new store for damaged.
 - A state is saved without a certificate if it came from a state sync or in the middle of a long replay, or if the certificate is over 3,500 bytes (a committee of about 80).
   A server that restarts from such a state, or from the genesis, serves repairs but no state sync until it has a certificate.
+
+**Review.** An independent review found that a liar could still keep a repair from ending. If it alone had a certificate for the saved height, one answer made the repair stop asking for uncertified rows.
+Empty pages or silence then sent the server for a state sync, which no honest peer could serve. The two ways of asking now run side by side, and a repair is given up for those reasons,
+or for too many segments, only once peers prove a new block. So on a standing chain even a badly damaged file is repaired segment by segment, which is slower than a state sync.
+The test is `troth: segment_repair::a_liar_that_alone_has_a_certificate_cannot_end_a_repair`.
+
+Forged rows were tried against every damaged segment of the `differential` test, which keeps that check. None was taken, and none caused a panic.
+A state without a certificate still serves no state sync: `simulation: known_issues::a_server_that_restarts_from_a_snapshot_serves_a_state_sync_with_no_quorum` is expected to fail.

@@ -30,7 +30,8 @@ pub struct Limits {
     /// it, only each page's header must be within `max_age`, so an answer of many pages is as old as it took.
     pub max_answer_age: Option<Duration>,
     /// Whether a header of any date will do, so that servers are not asked for the time. An answer's age is then unbounded.
-    /// It is for a validator's state sync, whose peers may be unable to tell the time.
+    /// It is for a validator's state sync, whose peers may be unable to tell the time. No header then sets a floor, since a
+    /// liar may hold a certificate that honest peers will not reach while the chain stands still.
     pub undated: bool,
     /// Whether a query must see every write that was confirmed, to anyone, before it began. It takes over a second.
     pub strict: bool,

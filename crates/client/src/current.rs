@@ -133,7 +133,7 @@ impl Client {
         // Only now, or a liar could hand out the newest header with a bad proof, and so shut out every honest
         // server that is one block behind.
         if !is_overtaken {
-            (self.memory.newest, self.memory.catalogue) = (Some(header), catalogue);
+            (self.memory.newest, self.memory.catalogue) = ((!self.limits.undated).then_some(header), catalogue);
         }
         self.clock.fix = fix;
         Ok((answer, age))

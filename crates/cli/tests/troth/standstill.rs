@@ -4,6 +4,8 @@ use crate::{
     harness::{Site, payment, until},
     mirrors::{status, url, wait_for_blocks},
     rejoining::{DATA, from_server_0},
+    relay::{Exchange, relay},
+    sync_liars::request_for_a_piece,
 };
 use serde_json::json;
 use std::{
@@ -77,5 +79,38 @@ fn a_state_is_not_replaced_by_an_older_one() {
     assert_eq!(&status_line, b"HTTP/1.1 503");
 
     site.serve(1);
+    assert_eq!(from_server_0(&site, "SELECT id FROM entries"), json!([[1]]));
+}
+
+/// Server 3 votes no more. It offers a true state, which its peers have lost the certificate of, and then supplies no row.
+#[test]
+fn a_liar_that_offers_the_highest_state_and_withholds_it_is_passed_over() {
+    let mut site = Site::openhand(4);
+    site.mirror(4, &[]);
+    wait_for_blocks(&site, 40);
+    site.kill(1..3);
+    let states = [1, 2].map(|server| site.path(format!("net/server-{server}/data/state")).join(DiskStore::FILE_NAME));
+    let old_states = states.clone().map(|path| fs::read(path).unwrap());
+    (1..3).for_each(|server| site.serve(server));
+    site.sql(&payment(1, 1, 7, 500)).expect("committed");
+    wait_for_blocks(&site, 2);
+    let anchor = Exchange::get("/v1/anchor").pass_to(&url(&site, 0)).unwrap();
+    let offered = status(&site, 0)["height"].as_u64();
+    until("the mirror has that state", || status(&site, 4)["height"].as_u64() >= offered);
+    site.kill(0..4);
+    states.iter().zip(old_states).for_each(|(path, old)| fs::write(path, old).unwrap());
+    fs::remove_dir_all(site.path(DATA).join("state")).unwrap();
+
+    let mirror = url(&site, 4);
+    let liar = relay(move |exchange| match exchange.target.as_str() {
+        "/v1/anchor" => Some(anchor.clone()),
+        _ if request_for_a_piece(&exchange).is_some() => None,
+        _ => exchange.pass_to(&mirror),
+    });
+    site.redirect_state_sync(0, [url(&site, 0), url(&site, 1), url(&site, 2), liar]);
+    (1..3).for_each(|server| site.serve(server));
+    site.serve_aloud(0);
+    until("server 0 has a plan", || site.read("said-0").contains("fetching a snapshot"));
+    until("server 0 has a state again", || site.read("said-0").contains("installed the snapshot"));
     assert_eq!(from_server_0(&site, "SELECT id FROM entries"), json!([[1]]));
 }

@@ -22,6 +22,20 @@ fn nothing_older_than_the_newest_header_is_accepted() {
     assert!(run(&mut client, query(), |_, _| stage.honest(7)).result.is_ok());
 }
 
+/// While the chain stands still, honest servers may never reach a header that a liar has shown.
+#[test]
+fn a_client_that_takes_headers_of_any_date_keeps_no_floor() {
+    let stage = Stage::new();
+    let mut client = stage.client(1, 0);
+    client.limits.undated = true;
+    for height in [7, 6] {
+        assert_eq!(
+            run(&mut client, query(), |_, _| stage.honest(height)).result.unwrap().warrant.as_of,
+            Height(height)
+        );
+    }
+}
+
 #[test]
 fn the_floor_is_that_of_the_moment_of_acceptance() {
     let stage = Stage::new();

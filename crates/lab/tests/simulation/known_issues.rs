@@ -42,6 +42,42 @@ fn the_block_log_stops_growing_with_the_default_limits() {
     });
 }
 
+/// R7. No state is saved without a certificate, and the log keeps every block after the saved state.
+#[test]
+#[should_panic(expected = "the log grows while no certificate comes")]
+fn the_block_log_stops_growing_while_no_certificate_comes() {
+    Simulation::run_unstarted(88, 4, async |simulation| {
+        let limits = Limits { blocks_kept: Some(64), blocks_per_file: 16.try_into().unwrap(), ..Limits::default() };
+        for server in 0..4 {
+            simulation.start_with(server, limits).await;
+        }
+        commit(simulation, 0, 1).await;
+        simulation.meddle(Some(Meddling::NoHeaders));
+        let files_after = async |wait| {
+            simulation.wait(wait).await;
+            simulation.log_files(0, "-blocks-").len()
+        };
+        let (early, late) = (files_after(40 * SECOND).await, files_after(64 * SECOND).await);
+        assert!(late <= early + early / 2, "the log grows while no certificate comes, from {early} files to {late}");
+    });
+}
+
+/// S5. A state that came from a state sync is saved without a certificate, and all servers stop before the next save.
+#[test]
+#[should_panic(expected = "it offers no state")]
+fn a_server_that_restarts_from_a_snapshot_serves_a_state_sync_with_no_quorum() {
+    Simulation::run(89, 4, async |simulation| {
+        commit(simulation, 0, 1).await;
+        simulation.kill(3).await;
+        simulation.wait(5 * SECOND).await;
+        simulation.take_snapshot(3, 0);
+        simulation.crash(&[0, 1, 2], 0.0).await;
+        simulation.start(3).await;
+        simulation.wait(10 * SECOND).await;
+        assert!(simulation.service(3).anchor_for_validator().is_ok(), "it offers no state");
+    });
+}
+
 /// L2. The slow machine executes 7,000 rows a second, which is well over the peak. One member takes its whole share of
 /// work for three minutes. A write must then finish within a client's timeout, although the quorum needs the slow server.
 #[test]

@@ -12,7 +12,7 @@
 //! data/log/       the engine's blocks, certificates and votes
 //! data/snapshot/  a state that is being fetched from peers
 //! data/shortcut/  the same, while replaying remains a choice
-//! data/damaged/   the last log that was found damaged, which is never read and may be deleted
+//! data/damaged/   the last log that was found damaged, which is never read and may be deleted once writes commit again
 //! ```
 
 use serde::{Deserialize, Serialize};

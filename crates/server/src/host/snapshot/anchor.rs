@@ -30,18 +30,39 @@ pub async fn find(peers: &Servers, founding: &Founding, least: Height) -> Result
     FuturesUnordered::from_iter(validators.map(keep_asking)).next().await.ok_or(Error::NoPeers)
 }
 
-/// The highest of f + 1 validators' offers, so that liars cannot choose it. It may be old, but is not below `least`.
+/// The highest of f + 1 validators' offers, so that liars cannot make it old. It may be old even so, but is not below `least`.
 pub async fn find_highest(peers: &Servers, founding: &Founding, least: Height) -> Anchor {
     loop {
-        let validators = 0..peers.urls().len().min(founding.committee.0.len());
-        let offers = join_all(validators.map(|server| timeout(PEER_WAIT, ask(peers, server, founding, Height(0)))));
-        let offers = Vec::from_iter(offers.await.into_iter().flatten().flatten());
+        let mut offers = offers(peers, founding).await;
         let are_enough = offers.len() > founding.committee.faults();
-        match offers.into_iter().max_by_key(|anchor| anchor.header.height) {
+        match offers.pop() {
             Some(anchor) if are_enough && anchor.header.height >= least => return anchor,
             _ => sleep(10 * RETRY).await,
         }
     }
+}
+
+/// One to take instead of that at `height`, if no honest validator may be able to serve that. A liar can complete a
+/// certificate that nobody else has, and peers can restart from lower states.
+pub async fn find_lower(peers: &Servers, founding: &Founding, least: Height, height: Height) -> Option<Anchor> {
+    let mut offers = offers(peers, founding).await;
+    let heights = Vec::from_iter(offers.iter().map(|anchor| anchor.header.height));
+    choose_lower(&heights, founding.committee.faults(), least, height).map(|place| offers.swap_remove(place))
+}
+
+/// The `offers` ascend. The lowest but f is no lower than some honest offer, and no higher than all if f + 1 are honest.
+fn choose_lower(offers: &[Height], faults: usize, least: Height, height: Height) -> Option<usize> {
+    let is_served = offers.iter().filter(|&&offer| offer >= height).count() > faults;
+    (faults..offers.len()).find(|&place| offers[place] >= least).filter(|&place| !is_served && offers[place] < height)
+}
+
+/// What each validator offers now, the lowest first.
+async fn offers(peers: &Servers, founding: &Founding) -> Vec<Anchor> {
+    let validators = 0..peers.urls().len().min(founding.committee.0.len());
+    let offers = join_all(validators.map(|server| timeout(PEER_WAIT, ask(peers, server, founding, Height(0)))));
+    let mut offers = Vec::from_iter(offers.await.into_iter().flatten().flatten());
+    offers.sort_by_key(|anchor| anchor.header.height);
+    offers
 }
 
 async fn ask(peers: &Servers, server: usize, founding: &Founding, least: Height) -> Option<Anchor> {
@@ -56,4 +77,20 @@ async fn ask(peers: &Servers, server: usize, founding: &Founding, least: Height)
     phone.prefer(server);
     let proven = phone.header(anchor.header.height).await.ok()?.value.into_inner()?;
     (proven == anchor.header).then_some(anchor)
+}
+
+#[test]
+fn a_lower_offer_is_taken_only_if_liars_cannot_have_chosen_it_and_it_is_not_too_old() {
+    let instead_of_90 = |offers: &[u64], least| {
+        let offers = Vec::from_iter(offers.iter().copied().map(Height));
+        choose_lower(&offers, 1, Height(least), Height(90)).map(|place| offers[place].0)
+    };
+    assert_eq!(instead_of_90(&[40, 50, 90], 0), Some(50));
+    assert_eq!(instead_of_90(&[40, 50, 89], 0), Some(50), "a liar cannot lead it down step by step");
+    assert_eq!(instead_of_90(&[40, 50], 0), Some(50));
+    assert_eq!(instead_of_90(&[1], 0), None);
+    assert_eq!(instead_of_90(&[1, 90], 0), None);
+    assert_eq!(instead_of_90(&[1, 2, 90, 91], 0), None);
+    assert_eq!(instead_of_90(&[40, 50, 90], 51), None);
+    assert_eq!(instead_of_90(&[40, 50, 60], 51), Some(60));
 }

@@ -18,7 +18,7 @@ use std::{
     convert::Infallible,
     fs, io,
     path::Path,
-    sync::Arc,
+    sync::{Arc, atomic::AtomicU64},
     time::{Duration, Instant},
 };
 use troth_client::Servers;
@@ -61,10 +61,12 @@ pub async fn fetch(
         }
     }
 
-    let plan = match Plan::load(&work) {
+    let stored = Plan::load(&work);
+    let least = if founding.is_some() { least_height(dir, limits, trouble).await? } else { Height(0) };
+    let least = stored.as_ref().map_or(least, |plan| plan.least.max(least));
+    let mut plan = match stored.filter(|plan| plan.header.height >= least) {
         Some(plan) => plan,
         None => {
-            let least = if founding.is_some() { least_height(dir, limits, trouble).await? } else { Height(0) };
             let plan = tokio::select! {
                 plan = Plan::make(peers, founding, least) => plan?,
                 plan = Plan::make_without_new_block(peers, founding, least) => plan?,
@@ -79,7 +81,16 @@ pub async fn fetch(
     };
     // The chain may be waiting for a validator, but never for a mirror.
     let asking = if founding.is_some() { part::of_any_age() } else { troth_client::Limits::default() };
-    let rows = plan.download(peers, &work, limits, Arc::default(), asking).await?;
+    let rows = loop {
+        let fetched = Arc::<AtomicU64>::default();
+        let lower = tokio::select! {
+            rows = plan.download(peers, &work, limits, fetched.clone(), asking) => break rows?,
+            lower = plan::lower_anchor(peers, founding, least, plan.header.height, &fetched) => lower,
+        };
+        plan = Plan::at_or_below(peers, founding.expect("only a validator has anchors"), lower, least).await?;
+        repair::wait_until_released(&work.join("state")).await;
+        plan.save(&work)?;
+    };
     let height = plan.header.height;
     plan.build(rows, work).await?;
     install(dir, height, began).await
@@ -149,7 +160,8 @@ fn set_log_aside(dir: &Path) -> Result<(), Error> {
     let (log, aside) = (dir.join(LOG), dir.join(DAMAGED_LOG));
     remove(&aside)?;
     fs::rename(&log, &aside).map_err(cannot("set aside", &log))?;
-    tracing::warn!("the damaged log is now in {}, and may be deleted", aside.display());
+    // While the chain stands still, it may hold the last copy of a final block.
+    tracing::warn!("the damaged log is now in {}, and may be deleted once writes commit again", aside.display());
     Ok(())
 }
 

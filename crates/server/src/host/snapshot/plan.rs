@@ -34,10 +34,13 @@ const PARTS_AT_ONCE: u64 = 8;
 const MEMORY_PER_PART_BYTES: u64 = 96 << 20;
 const REPORT_EVERY: Duration = Duration::from_secs(2);
 /// How long a validator waits for a new block before it takes the chain to be standing still.
-const NEW_BLOCK_WAIT: Duration = Duration::from_secs(20);
+pub const NEW_BLOCK_WAIT: Duration = Duration::from_secs(20);
+/// A validator that gets fewer rows than this in so long asks whether its peers have the planned height at all.
+const STALL_ROWS: u64 = 5000;
+const STALL_WAIT: Duration = Duration::from_secs(5);
 const FILE_NAME: &str = "plan";
 
-/// It is decided once, so that an interruption loses nothing.
+/// It is kept for as long as peers serve it, so that an interruption loses nothing.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Plan {
     pub header: Header,
@@ -46,31 +49,20 @@ pub struct Plan {
     catalogue: Vec<u8>,
     parts: Vec<Part>,
     pub rows: u64,
+    /// No plan that replaces this one may be for a lower height.
+    pub least: Height,
 }
 
 impl Plan {
     /// With a `founding` to check it by, the plan is for a height at which a validator can begin, and not below `least`.
     pub async fn make(peers: &Servers, founding: Option<&Founding>, least: Height) -> Result<Self, Error> {
-        // A block dated after this moment is later than any that this server's log has delivered. The peers
-        // say what time it is, since this machine's clock may be wrong.
         let phone = Phone::new(peers, troth_client::Limits::default());
-        let mut began = None;
-        let newest = loop {
-            let found = part::ask(&phone, Moment::Now, part::survey(troth_model::system::keys::TABLE, None)).await?;
-            if began.is_none() {
-                began = phone.time().await.ok();
-            }
-            if began.is_some_and(|began| found.header().header().time > began) {
-                break found.header().header().clone();
-            }
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        };
-
+        let newest = new_block(&phone).await?;
         let anchor = match founding {
             Some(founding) => anchor::find(peers, founding, newest.height.max(least)).await?,
             None => Anchor { header: newest, finalization: Vec::new() },
         };
-        Self::at(&phone, anchor).await
+        Self::at(&phone, anchor, least).await
     }
 
     /// For a validator whose peers prove no new block, because the chain may be waiting for it. The state may be from before
@@ -82,14 +74,30 @@ impl Plan {
     ) -> Result<Self, Error> {
         let Some(founding) = founding else { return std::future::pending().await };
         tokio::time::sleep(NEW_BLOCK_WAIT).await;
-        let anchor = anchor::find_highest(peers, founding, least).await;
-        Self::at(&Phone::new(peers, part::of_any_age()), anchor).await
+        Self::at_or_below(peers, founding, anchor::find_highest(peers, founding, least).await, least).await
     }
 
-    async fn at(phone: &Phone, Anchor { header, finalization }: Anchor) -> Result<Self, Error> {
+    /// For `anchor`, or for a lower one if no honest peer may have that.
+    pub async fn at_or_below(
+        peers: &Servers,
+        founding: &Founding,
+        mut anchor: Anchor,
+        least: Height,
+    ) -> Result<Self, Error> {
+        let (phone, no_rows) = (Phone::new(peers, part::of_any_age()), AtomicU64::new(0));
+        loop {
+            let height = anchor.header.height;
+            anchor = tokio::select! {
+                plan = Self::at(&phone, anchor, least) => return plan,
+                lower = lower_anchor(peers, Some(founding), least, height, &no_rows) => lower,
+            };
+        }
+    }
+
+    async fn at(phone: &Phone, Anchor { header, finalization }: Anchor, least: Height) -> Result<Self, Error> {
         let catalogue = phone.catalogue();
         let (parts, rows) = Part::all(phone, &catalogue, header.height).await?;
-        Ok(Self { header, finalization, catalogue: catalogue.bytes().into(), parts, rows })
+        Ok(Self { header, finalization, catalogue: catalogue.bytes().into(), parts, rows, least })
     }
 
     /// Empties the folder `work`, and makes the plan durable in it.
@@ -193,5 +201,42 @@ impl Plan {
             Ok(outcome.map(drop)?)
         })
         .await
+    }
+}
+
+/// Waits for a block that is dated after this moment, and so is later than any that this server's log has delivered.
+/// The peers say what time it is, since this machine's clock may be wrong.
+pub async fn new_block(phone: &Phone) -> Result<Header, Error> {
+    let mut began = None;
+    loop {
+        let found = part::ask(phone, Moment::Now, part::survey(troth_model::system::keys::TABLE, None)).await?;
+        if began.is_none() {
+            began = phone.time().await.ok();
+        }
+        if began.is_some_and(|began| found.header().header().time > began) {
+            return Ok(found.header().header().clone());
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+/// Returns if a validator's rows as of `height` have all but stopped coming, and its peers offer a lower height instead.
+pub async fn lower_anchor(
+    peers: &Servers,
+    founding: Option<&Founding>,
+    least: Height,
+    height: Height,
+    fetched: &AtomicU64,
+) -> Anchor {
+    let Some(founding) = founding else { return std::future::pending().await };
+    loop {
+        let before = fetched.load(Ordering::Relaxed);
+        tokio::time::sleep(STALL_WAIT).await;
+        if fetched.load(Ordering::Relaxed) < before + STALL_ROWS
+            && let Some(lower) = anchor::find_lower(peers, founding, least, height).await
+        {
+            tracing::warn!("too few peers have the state at height {height}, so {} is taken", lower.header.height);
+            return lower;
+        }
     }
 }

@@ -4,13 +4,15 @@
 //! ordinary verified query as of the saved height. The server then starts as it would after a crash.
 //!
 //! Peers that have restarted may have no certificate for that height, and get none without this server. They are then asked
-//! for the rows without one, since the segment's seal vouches for them.
+//! for the rows without one, since the segment's seal vouches for them. The two ways run side by side, because the only peer
+//! that has a certificate may be a liar.
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use std::{
+    collections::BTreeSet,
     fs::{File, TryLockError},
     path::Path,
-    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -23,11 +25,11 @@ use tokio::{
 };
 use troth_client::{Call, Limits, Phone, Servers};
 use troth_database::{Damage, MemoryBudget, Repair, StoreError};
-use troth_model::{Catalogue, Cursor, Height, Moment, Query, Reply, Request, Scan, row, system};
+use troth_model::{Catalogue, Cursor, Height, Moment, Query, Reply, Request, Scan, Value, row, system};
 use troth_trie::DiskStore;
 use troth_verify::Handover;
 
-use super::{blocking, part};
+use super::{blocking, part, plan};
 use crate::{Error, host::folder::STATE};
 
 /// A segment has a few hundred rows, and the query for it may find several times as many. A state sync is cheaper once
@@ -69,42 +71,49 @@ pub async fn repair(dir: &Path, peers: &Servers, budget: MemoryBudget) -> Result
     let began = Instant::now();
     let folder = dir.join(STATE);
     wait_until_released(&folder).await;
-    let (mut repair, mut damaged, versions) = blocking(move || {
+    let (repair, damaged, versions) = blocking(move || {
         let repair = Repair::open(Arc::new(DiskStore::open(&folder)?), budget)?;
         let damaged = repair.scrub()?;
         let versions = repair.versions()?;
         Ok((repair, damaged, versions))
     })
     .await?;
-    let rows_max = versions.max(ROWS_ALWAYS_ALLOWED);
+    let (segments, rows_max) = (damaged.len(), versions.max(ROWS_ALWAYS_ALLOWED));
     if damaged.is_empty() {
         return Err(RepairError::NothingFound);
     }
-    if damaged.len() as u64 * ROWS_PER_DAMAGED_SEGMENT > rows_max {
-        return Err(RepairError::TooManySegments(damaged.len()));
-    }
-
-    let segments = damaged.len();
-    tracing::info!(segments, "fetching damaged segments from peers");
-    let fetcher = Fetcher { peers, rows_max, rows: 0.into(), wire_bytes: 0.into() };
-    // The saved height may have no certificate, and get none without this server. Most segments were the same a few blocks
-    // earlier, and each one's seal tells. Only the others wait for the saved height.
-    let certified = fetcher.wait_or_restore(Moment::Now, &mut repair, &mut damaged).await?;
-    let saved = repair.height();
-    if let Some(certified) = certified.filter(|&certified| certified < saved) {
-        (repair, damaged) = fetcher.restore(repair, damaged, certified).await?;
-        if !damaged.is_empty() {
-            tracing::warn!(
-                "{} segments have changed since height {certified}, and wait for peers to reach {saved}",
-                damaged.len()
-            );
+    let are_too_many = segments as u64 * ROWS_PER_DAMAGED_SEGMENT > rows_max;
+    let fetcher = Fetcher {
+        peers,
+        saved: repair.height(),
+        catalogue: repair.catalogue().clone(),
+        repair: repair.into(),
+        damaged,
+        left: BTreeSet::from_iter(0..segments).into(),
+        rows_max,
+        rows: 0.into(),
+        wire_bytes: 0.into(),
+    };
+    let with_certificates = async {
+        let ended = if are_too_many {
+            Err(RepairError::TooManySegments(segments))
+        } else {
+            tracing::info!(segments, "fetching damaged segments from peers");
+            fetcher.with_certificates().await
+        };
+        // While the chain stands still, no honest peer may have a state to offer that is as new as this one.
+        if let Err(why @ (RepairError::TooManySegments(_) | RepairError::TooManyRows | RepairError::Unanswered)) =
+            &ended
+        {
+            tracing::info!("the repair will be given up once peers prove a new block, because {why}");
+            plan::new_block(&Phone::new(peers, Limits::default())).await?;
         }
-    }
-    if !damaged.is_empty() {
-        fetcher.wait_or_restore(Moment::Height(saved), &mut repair, &mut damaged).await?;
-        if !fetcher.restore(repair, damaged, saved).await?.1.is_empty() {
-            return Err(RepairError::WrongRows);
-        }
+        ended
+    };
+    let wait = if are_too_many { plan::NEW_BLOCK_WAIT } else { CERTIFICATE_WAIT };
+    tokio::select! {
+        ended = with_certificates => ended?,
+        ended = fetcher.without_certificates(wait) => ended?,
     }
     let bytes = fetcher.wire_bytes.into_inner();
     tracing::info!(segments, bytes, took = ?began.elapsed(), "repaired the state");
@@ -133,6 +142,12 @@ pub async fn wait_until_released(folder: &Path) {
 
 struct Fetcher<'a> {
     peers: &'a Servers,
+    saved: Height,
+    catalogue: Catalogue,
+    repair: Mutex<Repair>,
+    damaged: Vec<Damage>,
+    /// The places in `damaged` of the segments that have yet to be restored.
+    left: Mutex<BTreeSet<usize>>,
     rows_max: u64,
     rows: AtomicU64,
     wire_bytes: AtomicU64,
@@ -151,36 +166,75 @@ impl Fetcher<'_> {
         Ok(found.header().header().height)
     }
 
-    /// The same, but it restores what it can from uncertified rows meanwhile. Returns `None` once no damage is left.
-    async fn wait_or_restore(
-        &self,
-        moment: Moment,
-        repair: &mut Repair,
-        damaged: &mut Vec<Damage>,
-    ) -> Result<Option<Height>, Error> {
-        let (mut certified, mut patience) = (pin!(self.wait_for(moment)), CERTIFICATE_WAIT);
-        while !damaged.is_empty() {
-            if let Ok(height) = timeout(CERTIFICATE_WAIT, &mut certified).await {
-                return height.map(Some);
+    async fn with_certificates(&self) -> Result<(), RepairError> {
+        // The saved height may have no certificate, and get none without this server. Most segments were the same a few blocks
+        // earlier, and each one's seal tells. Only the others wait for the saved height.
+        let (certified, saved) = (self.wait_for(Moment::Now).await?, self.saved);
+        if certified < saved {
+            match self.restore_as_of(certified).await? {
+                0 => return Ok(()),
+                left => tracing::warn!(
+                    "{left} segments have changed since height {certified}, and wait for peers to reach {saved}"
+                ),
             }
+        }
+        self.wait_for(Moment::Height(saved)).await?;
+        if self.restore_as_of(saved).await? == 0 { Ok(()) } else { Err(RepairError::WrongRows) }
+    }
+
+    /// Begins after `wait`, and gives each peer a turn in each round, until no damage is left.
+    async fn without_certificates(&self, wait: Duration) -> Result<(), Error> {
+        sleep(wait).await;
+        let mut patience = CERTIFICATE_WAIT;
+        loop {
             for server in 0..self.peers.urls().len() {
-                // A peer's turn ends when it first fails, so a liar costs one wait in each round.
-                while let Some(damage) = damaged.last()
-                    && let Ok(Some(rows)) = timeout(patience, self.unproven_rows(server, repair, damage)).await
-                    && repair.restore(damage, &rows)
-                {
-                    damaged.pop();
-                    block_in_place(|| repair.save())?;
-                }
+                timeout(patience, self.take_turn(server)).await.unwrap_or(Ok(()))?;
+            }
+            if self.last_left().is_none() {
+                return Ok(());
             }
             patience = patience.saturating_mul(2).min(PAGE_WAIT);
+            sleep(CERTIFICATE_WAIT).await;
         }
-        Ok(None)
+    }
+
+    /// It ends when the peer first fails. It works from the last segment, and the certified queries from the first.
+    async fn take_turn(&self, server: usize) -> Result<(), Error> {
+        while let Some(place) = self.last_left()
+            && let Some(rows) = self.unproven_rows(server, &self.damaged[place]).await
+            && self.restore(place, &rows)
+        {
+            self.save()?;
+        }
+        Ok(())
+    }
+
+    fn last_left(&self) -> Option<usize> {
+        self.left.lock().last().copied()
+    }
+
+    /// Returns whether the segment is whole now.
+    fn restore(&self, place: usize, rows: &[Vec<u8>]) -> bool {
+        let mut left = self.left.lock();
+        if left.contains(&place) && self.repair.lock().restore(&self.damaged[place], rows) {
+            left.remove(&place);
+        }
+        !left.contains(&place)
+    }
+
+    fn save(&self) -> Result<(), Error> {
+        Ok(block_in_place(|| self.repair.lock().save())?)
+    }
+
+    /// Those of `rows` that the damaged segment held, encoded.
+    fn lost_among(&self, rows: &[Vec<Value>], damage: &Damage) -> Vec<Vec<u8>> {
+        let (repair, rows) = (self.repair.lock(), rows.iter().map(|values| row::cells(values)));
+        rows.filter(|row| repair.is_lost(damage, row)).map(|row| row::encode(&row)).collect()
     }
 
     /// What one peer says that the lost rows are.
-    async fn unproven_rows(&self, server: usize, repair: &Repair, damage: &Damage) -> Option<Vec<Vec<u8>>> {
-        let (height, catalogue) = (repair.height(), repair.catalogue());
+    async fn unproven_rows(&self, server: usize, damage: &Damage) -> Option<Vec<Vec<u8>>> {
+        let (height, catalogue) = (self.saved, &self.catalogue);
         let (mut scan, mut lost, mut lost_bytes) = (damage.scan.clone(), Vec::new(), 0);
         while lost_bytes <= LOST_BYTES_MAX {
             let query = Query { as_of: Moment::Height(height), scans: vec![scan.clone()] };
@@ -189,9 +243,7 @@ impl Fetcher<'_> {
             self.wire_bytes.fetch_add(body.len() as u64, Relaxed);
             let reply = Reply::decode(&body).ok()?;
             let page = troth_verify::unproven_piece(&scan, height, &reply.header, catalogue, reply.proofs).ok()?;
-            let rows = page.rows.iter().map(|values| row::cells(values));
-            let rows = rows.filter(|row| repair.is_lost(damage, row)).map(|row| row::encode(&row));
-            lost.extend(rows.inspect(|row| lost_bytes += row.len()));
+            lost.extend(self.lost_among(&page.rows, damage).into_iter().inspect(|row| lost_bytes += row.len()));
             match page.end {
                 Some(end) if may_follow(&end, &scan, catalogue) => scan.resume(end),
                 Some(_) => return None,
@@ -201,32 +253,23 @@ impl Fetcher<'_> {
         None
     }
 
-    /// Also returns the segments that had other rows at `height`, and so are still damaged.
-    async fn restore(
-        &self,
-        mut repair: Repair,
-        mut damaged: Vec<Damage>,
-        height: Height,
-    ) -> Result<(Repair, Vec<Damage>), RepairError> {
+    /// Returns how many segments had other rows at `height`, and so are still damaged.
+    async fn restore_as_of(&self, height: Height) -> Result<usize, RepairError> {
         // A liar that names an old height must not use up the rows that are allowed for the right one.
         self.rows.store(0, Relaxed);
-        let mut left = Vec::new();
+        let places = Vec::from_iter(self.left.lock().iter().copied());
         // Saving between batches bounds the memory of the new images, and keeps what is done if the server is stopped.
-        while !damaged.is_empty() {
-            let batch = Vec::from_iter(damaged.drain(..damaged.len().min(64 * SEGMENTS_AT_ONCE)));
-            let fetches = Vec::from_iter(batch.iter().map(|damage| self.lost_rows(&repair, damage, height)));
-            let fetched: Vec<_> = stream::iter(fetches).buffered(SEGMENTS_AT_ONCE).collect().await;
-            for (damage, rows) in batch.into_iter().zip(fetched) {
-                if !repair.restore(&damage, &rows?) {
-                    left.push(damage);
-                }
-            }
-            repair = blocking(move || Ok(repair.save().map(|()| repair)?)).await?;
+        for batch in places.chunks(64 * SEGMENTS_AT_ONCE) {
+            let batch = Vec::from_iter(batch.iter().copied().filter(|place| self.left.lock().contains(place)));
+            let fetches = Vec::from_iter(batch.iter().map(|&place| self.lost_rows(&self.damaged[place], height)));
+            let fetched: Vec<_> = stream::iter(fetches).buffered(SEGMENTS_AT_ONCE).try_collect().await?;
+            batch.into_iter().zip(fetched).for_each(|(place, rows)| _ = self.restore(place, &rows));
+            self.save()?;
         }
-        Ok((repair, left))
+        Ok(self.left.lock().len())
     }
 
-    async fn lost_rows(&self, repair: &Repair, damage: &Damage, height: Height) -> Result<Vec<Vec<u8>>, RepairError> {
+    async fn lost_rows(&self, damage: &Damage, height: Height) -> Result<Vec<Vec<u8>>, RepairError> {
         let mut query = Query { as_of: Moment::Height(height), scans: vec![damage.scan.clone()] };
         let (mut lost, mut limits) = (Vec::new(), Limits::default());
         loop {
@@ -244,8 +287,7 @@ impl Fetcher<'_> {
             if page.end.as_ref().is_some_and(|end| !may_follow(end, &query.scans[0], &phone.catalogue())) {
                 continue;
             }
-            let rows = page.rows.iter().map(|values| row::cells(values));
-            lost.extend(rows.filter(|row| repair.is_lost(damage, row)).map(|row| row::encode(&row)));
+            lost.extend(self.lost_among(&page.rows, damage));
             match page.end {
                 Some(end) => query.scans[0].resume(end),
                 None => return Ok(lost),
