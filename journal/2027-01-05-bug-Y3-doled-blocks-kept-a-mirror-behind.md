@@ -11,6 +11,6 @@ Blocks earn back half of the time that they span, and waiting for the executor d
 
 **Cost.** A liar can send a mirror for a needless snapshot, if its honest upstreams are that slow. No format changed.
 
-**Not covered.** A validator's own clock is stopped by each block in the same way (read only). That matters only where `blocks_kept` is set, and must be closed before it gets a default (K6).
+**Validators.** Their clock was stopped by each block in the same way. It now follows the same rule (K6).
 
-**Review.** An independent review read the fix and repeated its test on a busy machine. It found nothing beyond what is listed as not covered.
+**Review.** An independent review read the fix and repeated its test on a busy machine. It found nothing beyond the same flaw in validators.

@@ -57,7 +57,7 @@ pub struct Executor {
     pub final_height: Height,
     /// See [`Log::acknowledged`]. It is as of the start.
     pub acknowledged: Height,
-    /// How long the next block has been missing, and when that was last counted by the monotonic clock.
+    /// How long it has waited for blocks, less what they have earned back, and when that was last counted by the monotonic clock.
     pub stuck: Option<(Duration, SystemTime)>,
     pub priority: Priority,
     /// The keys that were revoked lately, and when.
@@ -88,6 +88,7 @@ impl Executor {
                     self.check_not_stuck(&runtime)?;
                 }
                 Delivery::Block { height, held, acknowledgement } => {
+                    let (waited, last_time) = (self.waited(&runtime), self.replica.header().time);
                     let lost = || Error::Failed(format!("the block log no longer gives block {height}"));
                     let block = match held {
                         Some((block, _room)) => Some(block),
@@ -98,6 +99,10 @@ impl Executor {
                         self.apply(block.inner(), !log.is_empty(), &runtime).await?;
                     }
                     self.saving.then_acknowledge(acknowledgement, &runtime).await;
+                    // A peer must supply blocks at twice the chain's pace, or it could dole them out for ever.
+                    let earned = self.replica.header().time.since(last_time) / 2;
+                    self.stuck = self.is_far_behind().then(|| (waited.saturating_sub(earned), runtime.current()));
+                    self.check_not_stuck(&runtime)?;
                 }
             }
             self.report_lag()?;
@@ -118,7 +123,6 @@ impl Executor {
 
     async fn apply(&mut self, block: &Block, is_next_waiting: bool, runtime: &impl Runtime) -> Result<(), Error> {
         let height = block.head().height;
-        self.stuck = None;
         if let Some(kept) = self.blocks_kept.filter(|_| height.0.is_multiple_of(BLOCKS_BETWEEN_TRIMS)) {
             self.log.trim(self.saving.saved(), kept);
         }
@@ -195,14 +199,17 @@ impl Executor {
     /// have the next block.
     fn check_not_stuck(&mut self, runtime: &impl Runtime) -> Result<(), Error> {
         if self.is_far_behind() {
-            let (waited, counted_at) = self.stuck.unwrap_or((Duration::ZERO, runtime.current()));
-            let waited = waited + elapsed(runtime, counted_at).min(TIP_GAP_MAX);
+            let waited = self.waited(runtime);
             if waited > self.patience {
                 return Err(Error::FarBehind(self.replica.header().height));
             }
             self.stuck = Some((waited, runtime.current()));
         }
         Ok(())
+    }
+
+    fn waited(&self, runtime: &impl Runtime) -> Duration {
+        self.stuck.map_or(Duration::ZERO, |(waited, counted_at)| waited + elapsed(runtime, counted_at).min(TIP_GAP_MAX))
     }
 
     /// With a snapshot and no vote in its journal, a server takes itself for one that has lost its log. It would sit

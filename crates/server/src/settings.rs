@@ -33,10 +33,11 @@ pub struct Timing {
     pub floor_wait_ms: u32,
     /// How long the reply to a transaction waits for its receipt, and a strictly current read for its header.
     pub receipt_wait_ms: u32,
-    /// A server that is far behind, and gets no next block for this long, fetches a snapshot instead.
+    /// A server that is far behind fetches a snapshot once it has waited this long for blocks. Each block that comes earns
+    /// back half of the time that it spans.
     pub catch_up_timeout_ms: u32,
     /// A server that is far behind also fetches a snapshot if that is expected to save this much. Its log then lacks
-    /// all earlier blocks, so one that is to keep them needs the greatest value here.
+    /// all earlier blocks, so one that is to keep its recent ones needs the greatest value here.
     pub shortcut_gain_ms: u32,
     /// Added to the wall clock, and the same on all servers. Dates never go back, so this is how a chain goes on whose newest
     /// block is dated far in the future. It can never be lowered again without a halt. See `docs/halts.md`.
@@ -89,7 +90,8 @@ pub struct Limits {
     pub shared_proof_bytes: usize,
     /// Changed segments are saved early once they reach this, and execution waits for the disk at twice this.
     pub unsaved_bytes: usize,
-    /// The block log keeps at least this many blocks, or all if this is unset. No row, receipt or header depends on it.
+    /// The block log keeps at least this many blocks, as far as its shares of memory and of open files allow. They must
+    /// outlast a peer's state sync. No row, receipt or header depends on them. Only a test keeps all, with `None`.
     pub blocks_kept: Option<u64>,
     /// The latest blocks that are kept in memory for mirrors. A voter reads older ones from its log; a mirror has none.
     pub feed_bytes: usize,
@@ -117,7 +119,8 @@ impl Default for Limits {
             cache_bytes: CacheBytes::Auto,
             shared_proof_bytes: 4 << 20,
             unsaved_bytes: 128 << 20,
-            blocks_kept: None,
+            // About a day's.
+            blocks_kept: Some(350_000),
             feed_bytes: 64 << 20,
             // About an hour's. Every file is kept open.
             blocks_per_file: NZU64!(1 << 14),

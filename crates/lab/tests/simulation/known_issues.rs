@@ -3,8 +3,8 @@
 use crate::{SECOND, commit};
 use std::time::Duration;
 use troth_lab::simulation::{Meddling, Simulation, Speed};
-use troth_model::{Height, SecretKey, SignedTransaction, Statement, Transaction};
-use troth_server::{Error, Limits};
+use troth_model::{SecretKey, SignedTransaction, Statement, Transaction};
+use troth_server::Limits;
 
 /// Whether a new note commits through server 0 within `limit`.
 pub async fn commits_within(limit: Duration, simulation: &Simulation, id: i64) -> bool {
@@ -18,28 +18,6 @@ pub async fn commits_within(limit: Duration, simulation: &Simulation, id: i64) -
 fn sign(simulation: &Simulation, key: &SecretKey, salt: u128, statements: Vec<Statement>) -> SignedTransaction {
     let (salt, expiry) = (salt.to_be_bytes(), simulation.now().after(120 * SECOND));
     Transaction { signer: key.public(), salt, expiry, reads: None, statements }.sign(simulation.network().id, key)
-}
-
-/// K6. The limits are the default ones, but each block here stands for 4,096, so 256 of them stand for twelve days.
-/// The log keeps every file open, and an index of every block in memory.
-#[test]
-#[should_panic(expected = "the log's files grow with the chain")]
-fn the_block_log_stops_growing_with_the_default_limits() {
-    const SCALE: u64 = 4096;
-    let usual = Limits::default();
-    let blocks_per_file = (usual.blocks_per_file.get() / SCALE).try_into().unwrap();
-    let limits = Limits { blocks_kept: usual.blocks_kept.map(|kept| kept / SCALE), blocks_per_file, ..usual };
-    Simulation::run_unstarted(81, 4, async |simulation| {
-        for server in 0..4 {
-            simulation.start_with(server, limits).await;
-        }
-        let files_at = async |height| {
-            simulation.service(0).reached(Height(height)).await;
-            simulation.log_files(0, "").len()
-        };
-        let (early, late) = (files_at(288).await, files_at(288 + 256).await);
-        assert!(late <= early + early / 10, "the log's files grow with the chain, from {early} to {late}");
-    });
 }
 
 /// R7. No state is saved without a certificate, and the log keeps every block after the saved state.
@@ -123,38 +101,5 @@ fn a_peer_that_floods_gossip_in_a_strangers_name_is_ignored() {
         simulation.gossip_as(3, &[simulation.note(2)]).await;
         simulation.wait(SECOND).await;
         assert!(simulation.service(0).pending() == 0, "its gossip is still heard");
-    });
-}
-
-/// Y3, for a validator. The honest peers have trimmed the blocks that server 3 lacks. Server 2 has kept them, and supplies
-/// a few every 20 s, which is far below the chain's pace. Server 3 has no recent vote, so it takes no shortcut.
-#[test]
-#[should_panic(expected = "it has neither caught up nor turned to a snapshot")]
-fn a_peer_that_doles_out_old_blocks_cannot_keep_a_validator_from_its_snapshot() {
-    Simulation::run_unstarted(87, 4, async |simulation| {
-        for (server, blocks_kept) in [Some(0), Some(0), None].into_iter().enumerate() {
-            let limits = Limits { blocks_kept, blocks_per_file: 64.try_into().unwrap(), ..Limits::default() };
-            simulation.start_with(server, limits).await;
-        }
-        simulation.service(0).reached(Height(400)).await;
-        simulation.meddle(Some(Meddling::NoOldBlocksFrom(2)));
-        simulation.start(3).await;
-        let (began, service) = (simulation.now(), simulation.service(3).clone());
-        let (mut doled_at, mut executed) = (began, service.executed_view());
-        // That is four times the server's patience.
-        while simulation.now().since(began) < 120 * SECOND {
-            if service.executed_view() > executed {
-                (doled_at, executed) = (simulation.now(), service.executed_view());
-            }
-            let is_due = simulation.now().since(doled_at) > 20 * SECOND;
-            simulation.meddle((!is_due).then_some(Meddling::NoOldBlocksFrom(2)));
-            simulation.wait(SECOND / 200).await;
-            match simulation.take_failure(3) {
-                Some(failure) => return assert!(matches!(failure, Error::FarBehind(_)), "{failure}"),
-                None if service.newest().is_ok() || service.far_behind().is_some() => return,
-                None => {}
-            }
-        }
-        panic!("it has neither caught up nor turned to a snapshot, and has got to view {executed}");
     });
 }

@@ -1,7 +1,7 @@
 //! Servers that have missed hundreds of blocks. Executing takes no simulated time, so only fetching is timed here.
 
 use crate::{SECOND, assert_kept, commit, height};
-use troth_lab::simulation::{Simulation, Treachery};
+use troth_lab::simulation::{Meddling, Simulation, Treachery};
 use troth_model::Height;
 use troth_server::{Error, Limits};
 
@@ -128,5 +128,37 @@ fn a_server_that_was_away_for_longer_than_the_logs_last_can_make_up_the_quorum_a
         simulation.start(3).await;
         assert_kept(simulation, 1..4, &[missed]).await;
         assert_eq!(simulation.misdeeds(), []);
+    });
+}
+
+/// The honest peers have trimmed the blocks that server 3 lacks. Server 2 has kept them, and supplies
+/// a few every 20 s, which is far below the chain's pace. Server 3 has no recent vote, so it takes no shortcut.
+#[test]
+fn a_peer_that_doles_out_old_blocks_cannot_keep_a_validator_from_its_snapshot() {
+    Simulation::run_unstarted(87, 4, async |simulation| {
+        for (server, blocks_kept) in [Some(0), Some(0), None].into_iter().enumerate() {
+            let limits = Limits { blocks_kept, blocks_per_file: 64.try_into().unwrap(), ..Limits::default() };
+            simulation.start_with(server, limits).await;
+        }
+        simulation.service(0).reached(Height(400)).await;
+        simulation.meddle(Some(Meddling::NoOldBlocksFrom(2)));
+        simulation.start(3).await;
+        let (began, service) = (simulation.now(), simulation.service(3).clone());
+        let (mut doled_at, mut executed) = (began, service.executed_view());
+        // That is four times the server's patience.
+        while simulation.now().since(began) < 120 * SECOND {
+            if service.executed_view() > executed {
+                (doled_at, executed) = (simulation.now(), service.executed_view());
+            }
+            let is_due = simulation.now().since(doled_at) > 20 * SECOND;
+            simulation.meddle((!is_due).then_some(Meddling::NoOldBlocksFrom(2)));
+            simulation.wait(SECOND / 200).await;
+            match simulation.take_failure(3) {
+                Some(failure) => return assert!(matches!(failure, Error::FarBehind(_)), "{failure}"),
+                None if service.newest().is_ok() || service.far_behind().is_some() => return,
+                None => {}
+            }
+        }
+        panic!("it has neither caught up nor turned to a snapshot, and has got to view {executed}");
     });
 }

@@ -111,3 +111,24 @@ fn a_restarted_server_with_no_quorum_serves_a_state_sync_but_no_client() {
         assert_eq!(simulation.misdeeds(), []);
     });
 }
+
+/// The limits are the default ones, but each block here stands for 4,096, so 256 of them stand for twelve days.
+/// The log keeps every file open, and an index of every block in memory.
+#[test]
+fn the_block_log_stops_growing_with_the_default_limits() {
+    const SCALE: u64 = 4096;
+    let usual = Limits::default();
+    let blocks_per_file = (usual.blocks_per_file.get() / SCALE).try_into().unwrap();
+    let limits = Limits { blocks_kept: usual.blocks_kept.map(|kept| kept / SCALE), blocks_per_file, ..usual };
+    Simulation::run_unstarted(81, 4, async |simulation| {
+        for server in 0..4 {
+            simulation.start_with(server, limits).await;
+        }
+        let files_at = async |height| {
+            simulation.service(0).reached(Height(height)).await;
+            simulation.log_files(0, "").len()
+        };
+        let (early, late) = (files_at(288).await, files_at(288 + 256).await);
+        assert!(late <= early + early / 10, "the log's files grow with the chain, from {early} to {late}");
+    });
+}

@@ -34,6 +34,11 @@ const PEER_QUEUE_BYTES_MIN: usize = 6 << 20;
 /// A peer has a queue on each of three channels for large messages, two more for what is sent to it on each, and two for
 /// its state sync.
 const QUEUES_PER_PEER: u64 = 11;
+/// The block log's index may take one part in so many. Its blocks then last for about 50 times as long as a state sync of
+/// the largest state that fits.
+const LOG_PARTS: u64 = 80;
+/// The log has two archives, and each takes up to 48 bytes for a block.
+const LOGGED_BLOCK_BYTES: u64 = 96;
 /// One part in so many is left for memory that the allocator has yet to give back, and for dirty pages.
 const SLACK_PARTS: u64 = 6;
 /// A server that really has less than this left beside its reserve, or less than its slack, moves tails to the disk.
@@ -142,6 +147,13 @@ fn proofs_bytes(memory_bytes: u64, cores: usize) -> u64 {
         + cold_threads_max(memory_bytes) as u64 * cheap_bytes
 }
 
+/// How many blocks the log may keep, and what its index then takes. It is trimmed a file at a time.
+fn log_share(limits: &Limits, memory_bytes: u64) -> (u64, u64) {
+    let spare = limits.blocks_per_file.get();
+    let kept = limits.blocks_kept.unwrap_or(u64::MAX).min(memory_bytes / LOG_PARTS / LOGGED_BLOCK_BYTES - spare);
+    (kept, (kept + spare) * LOGGED_BLOCK_BYTES)
+}
+
 /// Lowers each limit to its share of `memory_bytes`. The tries and the proofs keep to their shares by themselves.
 fn divide(limits: Limits, memory_bytes: u64, cores: usize, validators: usize) -> Limits {
     let budget = budget(memory_bytes);
@@ -156,6 +168,8 @@ fn divide(limits: Limits, memory_bytes: u64, cores: usize, validators: usize) ->
         - FIXED_BYTES
         - proofs_bytes(memory_bytes, cores)
         - unreserved_queues_bytes;
+    let (blocks_kept, log_bytes) = log_share(&limits, memory_bytes);
+    let rest = rest - log_bytes;
     let percent = |share: u64| (rest / 100 * share) as usize;
     let cache_bytes = match limits.cache_bytes {
         CacheBytes::Auto => u64::MAX,
@@ -171,6 +185,7 @@ fn divide(limits: Limits, memory_bytes: u64, cores: usize, validators: usize) ->
         large_message_bytes: limits.large_message_bytes.min(percent(15)),
         // The mempool counts a transaction's own bytes, and its indexes take about as much again.
         pending_bytes: limits.pending_bytes.min(percent(10) / 2),
+        blocks_kept: Some(blocks_kept),
         feed_bytes: limits.feed_bytes.min(percent(4)),
         shared_proof_bytes: limits.shared_proof_bytes.min(percent(1)),
         ..limits
@@ -217,7 +232,7 @@ mod tests {
 
     const GREEDY: &str = "cache_bytes = 900000000000\nunsaved_bytes = 900000000000\nconnection_bytes = 900000000000\n\
         large_message_bytes = 900000000000\npending_bytes = 900000000000\nfeed_bytes = 900000000000\n\
-        shared_proof_bytes = 900000000000";
+        shared_proof_bytes = 900000000000\nblocks_kept = 900000000000";
 
     /// All that the division counts, on as many cores as the server would use.
     fn divided_bytes(memory: u64, validators: usize) -> u64 {
@@ -231,7 +246,8 @@ mod tests {
             + limits.feed_bytes
             + limits.shared_proof_bytes;
         let tries = limits.cache_size() + budget(memory).index_bytes() + budget(memory).unsaved_bytes();
-        held as u64 + tries + FIXED_BYTES + proofs_bytes(memory, cores)
+        let log = (limits.blocks_kept.unwrap() + limits.blocks_per_file.get()) * 96;
+        held as u64 + tries + log + FIXED_BYTES + proofs_bytes(memory, cores)
     }
 
     #[test]
@@ -313,6 +329,15 @@ mod tests {
         };
         assert!(tails_after_saves(None) > 600_000 && tails_after_saves(Some(u64::MAX)) > 600_000);
         assert!((100_000..300_000).contains(&tails_after_saves(Some(1))));
+    }
+
+    /// A row takes at least 6 bytes of the crowns' share and 9 µs to fetch, and the chain makes four blocks a second.
+    #[test]
+    fn the_log_outlasts_a_state_sync_of_the_largest_state_even_if_that_is_25_times_slower_than_usual() {
+        for memory in [512_000_000, 1_620_000_000, 2_925_000_000, 6_500_000_000] {
+            let sync_s = budget(memory).index_bytes() / 6 * 9 / 1_000_000;
+            assert!(log_share(&Limits::default(), memory).0 / 4 > 25 * sync_s, "{memory}");
+        }
     }
 
     #[test]

@@ -106,7 +106,7 @@ fn serve(
     mut stop: Pin<&mut impl Future<Output = ()>>,
 ) -> Result<(), Error> {
     let Folder { settings, key, network } = folder;
-    let limits = settings.limits;
+    let limits = super::sockets::fit_log(settings.limits);
     let acceptor = tls::Acceptor::start(dir, settings.tls.as_ref(), phones.handle())?;
     let validators = http::Validators::new(&network.founding, key)?;
     let signer = validators.clone();

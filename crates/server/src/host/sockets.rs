@@ -2,7 +2,7 @@
 
 use std::{fs::File, io, num::NonZeroU32};
 
-use crate::Error;
+use crate::{Error, Limits};
 
 /// The table takes 8 bytes for each.
 const FILES_READY_MAX: u64 = 1 << 16;
@@ -10,6 +10,10 @@ const FILES_MIN: u64 = 256;
 /// For the store, the block log, and the connections to peers. A new server has about 120 of them open.
 const OWN_FILES_MIN: u64 = 192;
 const OWN_FILES_MAX: u64 = 1024;
+/// The block log's final blocks may take one part in so many of those.
+const LOG_PARTS: u64 = 8;
+/// Blocks and their certificates each have a file of keys and a file of values.
+const FILES_PER_LOG_SECTION: u64 = 4;
 const HANDSHAKES_MAX: u64 = 1024;
 
 /// How many sockets clients may have open at once.
@@ -32,13 +36,28 @@ pub fn handshakes_max() -> NonZeroU32 {
     NonZeroU32::new((for_strangers() / 3).min(HANDSHAKES_MAX) as u32).expect("there are some files")
 }
 
+/// Lowers `blocks_kept`, since the log keeps all its files open.
+pub fn fit_log(limits: Limits) -> Limits {
+    let most = blocks_kept_max(files(), limits.blocks_per_file.get());
+    Limits { blocks_kept: Some(limits.blocks_kept.map_or(most, |kept| kept.min(most))), ..limits }
+}
+
+/// The kept blocks may begin and end in the middle of a section.
+fn blocks_kept_max(files: u64, blocks_per_file: u64) -> u64 {
+    (own_files(files) / LOG_PARTS / FILES_PER_LOG_SECTION - 2) * blocks_per_file
+}
+
 pub fn check_limit() -> Result<(), Error> {
     if files() < FILES_MIN { Err(Error::TooFewFiles { needed: FILES_MIN, available: files() }) } else { Ok(()) }
 }
 
 fn for_strangers() -> u64 {
     let files = files().max(FILES_MIN);
-    files - (files / 4).clamp(OWN_FILES_MIN, OWN_FILES_MAX)
+    files - own_files(files)
+}
+
+fn own_files(files: u64) -> u64 {
+    (files / 4).clamp(OWN_FILES_MIN, OWN_FILES_MAX)
 }
 
 fn files() -> u64 {
@@ -54,4 +73,9 @@ pub fn make_room_for_sockets() -> io::Result<()> {
     // If this fails, the table will grow as needed.
     let _ = File::open("/dev/null").map(|file| rustix::io::fcntl_dupfd_cloexec(file, last as i32));
     Ok(())
+}
+
+#[test]
+fn the_log_keeps_to_the_files_that_are_set_aside() {
+    assert_eq!([FILES_MIN, 1024, 1 << 20].map(|files| blocks_kept_max(files, 1 << 14)), [65_536, 98_304, 491_520]);
 }

@@ -1,0 +1,22 @@
+# K6: the block log grew in memory and open files for ever
+
+**How it showed.** After 173,800 empty blocks a server held 40 MB and 53 files of the log, against 29 MB and 12 with a trimmed log.
+An idle chain makes four blocks a second, so every validator took about 25 MB and 84 files more each day (*computed*).
+
+**Cause.** `limits.blocks_kept` was unset by default. The log keeps every file open, and indexes every block in memory.
+
+**Fix.** The log keeps 350,000 blocks by default, which is about a day's. Any setting is lowered so that the index takes at most an 80th of the memory, and the files an eighth of those that the server sets aside for itself.
+The least server thus keeps about 50,000 blocks, or 3.5 hours. That is about 50 times as long as a state sync of the largest state that fits in it (*computed*).
+
+Trimming needed two other fixes. Restarted peers must serve a state sync while the chain stands still (K5, R4). And a peer that has kept old blocks must not be able to dole them out:
+any block used to stop the clock that sends a validator for a snapshot. Now a block earns back only half of the time that it spans, as on a mirror (Y3).
+
+**Cost.** A validator that was away for longer than the logs last takes a snapshot, and so does one that gets blocks at less than twice the chain's pace for long.
+No setting keeps all blocks any more. Existing logs are trimmed at the upgrade. The other shares of the least server are 13% smaller, on a mirror too.
+
+**Wrong guess.** The first prototype only set the default, and added the halt R4.
+
+**Tests.** `simulation: saving::the_block_log_stops_growing_with_the_default_limits` and `replay::a_peer_that_doles_out_old_blocks_cannot_keep_a_validator_from_its_snapshot` were expected failures.
+Unit tests in `host/memory.rs` and `host/sockets.rs` check the shares.
+
+**Still open.** The log is not trimmed while no certificate comes (R7). The table of headers gains a row with each block, and its crown grows like any table's.
