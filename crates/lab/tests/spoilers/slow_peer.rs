@@ -1,4 +1,4 @@
-//! Y4 in `docs/bugs.md`: one slow peer sets the pace of a state sync. It is expected to fail until that is fixed.
+//! One slow peer does not set the pace of a state sync.
 
 use crate::{
     network::{PAGE_WIRE_BYTES, ROUND_TRIP, table},
@@ -8,6 +8,7 @@ use std::time::Duration;
 use troth_client::Limits;
 use troth_lab::Solo;
 use troth_model::{Condition, Moment, Order, Query, Rows, Scan, TableId, Versions};
+use troth_server::TimeShares;
 
 /// Fetches every version of a table from three peers, piece by piece, as a state sync does with each of its parts.
 /// All pieces are true and whole. Peer 0 spreads each of its own over `slowest`.
@@ -21,9 +22,14 @@ fn time_to_fetch(solo: &Solo, slowest: Duration) -> Duration {
     let order = Order::total([], solo.catalogue().table(TableId(3)).unwrap(), Versions::All);
     let rows = Some(Rows { order, limit: None });
     let mut scan = Scan { versions: Versions::All, rows, ..Scan::new(TableId(3), Condition::TRUE) };
+    let mut shares = TimeShares::new(3);
     loop {
         let query = Query { as_of: Moment::Height(solo.header().height), scans: vec![scan.clone()] };
-        match stage.run(phone.ask(&query)).unwrap().value.into_inner().pieces.remove(0).end {
+        let turn = shares.begin(stage.elapsed());
+        phone.prefer(turn.peer);
+        let accepted = stage.run(phone.ask(&query)).unwrap();
+        shares.end(turn, accepted.warrant.server, stage.elapsed());
+        match accepted.value.into_inner().pieces.remove(0).end {
             Some(end) => scan.resume(end),
             None => return stage.elapsed(),
         }
@@ -31,7 +37,6 @@ fn time_to_fetch(solo: &Solo, slowest: Duration) -> Duration {
 }
 
 #[test]
-#[should_panic(expected = "one slow peer has set the pace")]
 fn one_slow_peer_does_not_make_a_state_sync_three_times_longer() {
     let solo = table();
     let [usual, slowed] = [4 * ROUND_TRIP, Duration::from_secs(9)].map(|slowest| time_to_fetch(&solo, slowest));

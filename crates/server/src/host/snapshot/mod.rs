@@ -13,6 +13,9 @@ mod part;
 mod plan;
 mod repair;
 pub mod shortcut;
+mod time_shares;
+
+pub use time_shares::{TimeShares, Turn};
 
 use std::{
     convert::Infallible,

@@ -4,6 +4,7 @@ mod edges;
 mod scale;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
 use std::{
     ops::RangeInclusive,
     path::PathBuf,
@@ -11,7 +12,7 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 use tokio::{sync::mpsc, task::block_in_place};
 use troth_client::{Accepted, Limits, Phone, Servers};
@@ -21,7 +22,7 @@ use troth_model::{
 };
 use troth_verify::{Findings, Verified};
 
-use super::frames::FrameFile;
+use super::{TimeShares, frames::FrameFile};
 use crate::{Error, host::folder::cannot};
 use edges::Extent;
 use scale::Scale;
@@ -50,6 +51,29 @@ pub struct Piece {
 pub struct Sink {
     pub pieces: mpsc::Sender<(TableId, Piece)>,
     pub rows: Arc<AtomicU64>,
+}
+
+/// The peers of one state sync, which all its parts share.
+#[derive(Clone)]
+pub struct Sources {
+    peers: Servers,
+    shares: Arc<Mutex<TimeShares>>,
+    began: Instant,
+}
+
+impl Sources {
+    pub fn new(peers: &Servers) -> Self {
+        let shares = Arc::new(TimeShares::new(peers.urls().len()).into());
+        Self { peers: peers.clone(), shares, began: Instant::now() }
+    }
+
+    async fn ask(&self, phone: &Phone, height: Height, scan: Scan) -> Result<Findings, Error> {
+        let turn = self.shares.lock().begin(self.began.elapsed());
+        phone.prefer(turn.peer);
+        let accepted = ask_until_proven(phone, &Query { as_of: Moment::Height(height), scans: vec![scan] }).await?;
+        self.shares.lock().end(turn, accepted.warrant.server, self.began.elapsed());
+        Ok(accepted.value.into_inner())
+    }
 }
 
 impl Part {
@@ -88,7 +112,7 @@ impl Part {
     /// Hands `sink` the pieces that the file at `path` holds, and then fetches the rest.
     pub async fn fetch(
         self,
-        peers: Servers,
+        sources: Sources,
         height: Height,
         path: PathBuf,
         seed: u64,
@@ -98,13 +122,13 @@ impl Part {
         let rows = Some(Rows { order: self.order.clone(), limit: None });
         let mut scan = Scan { versions: Versions::All, rows, ..Scan::new(self.table, self.condition.clone()) };
         let mut file = block_in_place(|| FrameFile::open(&path, seed)).map_err(cannot("open", &path))?;
-        let mut phone = Phone::new(&peers, limits);
+        let mut phone = Phone::new(&sources.peers, limits);
         loop {
             let stored = block_in_place(|| file.read()).map_err(cannot("read", &path))?;
             let mut piece = match stored {
                 Some(piece) => piece,
                 None => {
-                    let piece = self.next_piece(&peers, &mut phone, &mut limits, height, &scan).await?;
+                    let piece = self.next_piece(&sources, &mut phone, &mut limits, height, &scan).await?;
                     block_in_place(|| file.append(&piece)).map_err(cannot("write", &path))?;
                     piece
                 }
@@ -122,27 +146,27 @@ impl Part {
 
     async fn next_piece(
         &self,
-        peers: &Servers,
+        sources: &Sources,
         phone: &mut Phone,
         limits: &mut Limits,
         height: Height,
         scan: &Scan,
     ) -> Result<Piece, Error> {
         loop {
-            let found = ask(phone, Moment::Height(height), scan.clone()).await?.into_inner().pieces.remove(0);
+            let found = sources.ask(phone, height, scan.clone()).await?.pieces.remove(0);
             // An honest peer cuts along the primary key, and beyond the last cursor. Any other cursor would make every
             // later piece costlier, so another peer is drawn.
             let is_next = |end: &Cursor| end.order == self.order && scan.after.iter().all(|last| end.passes(last));
             if !found.end.iter().all(is_next) {
                 *limits = more_patient(*limits);
-                *phone = Phone::new(peers, *limits);
+                *phone = Phone::new(&sources.peers, *limits);
                 continue;
             }
             let rows: Vec<_> = found.rows.into_iter().map(|values| row::encode(&row::cells(&values))).collect();
             // Otherwise one peer could hold up the part with pieces that are true but nearly empty.
             if rows.iter().map(Vec::len).sum::<usize>() < PIECE_BYTES_MIN && found.end.is_some() {
                 *limits = more_patient(*limits);
-                *phone = Phone::new(peers, *limits);
+                *phone = Phone::new(&sources.peers, *limits);
             }
             return Ok(Piece { rows, end: found.end });
         }

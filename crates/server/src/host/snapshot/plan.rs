@@ -23,12 +23,12 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{
     anchor, blocking,
     frames::FrameFile,
-    part::{self, Part, Sink},
+    part::{self, Part, Sink, Sources},
     remove, sync,
 };
 use crate::{Anchor, Error, Limits, host::folder::cannot};
 
-/// How many parts are fetched at once, if memory allows. Each draws its own peer.
+/// How many parts are fetched at once, if memory allows. [`Sources`] chooses the peer for each piece.
 const PARTS_AT_ONCE: u64 = 8;
 /// A part holds about a quarter of this while it verifies a piece.
 const MEMORY_PER_PART_BYTES: u64 = 96 << 20;
@@ -166,11 +166,11 @@ impl Plan {
     ) -> Result<(), Error> {
         let plan_checksum = xxh3_64(&wire::encode(self));
         let turns = Arc::new(Semaphore::new(at_once));
-        let mut tasks = JoinSet::new();
+        let (sources, mut tasks) = (Sources::new(peers), JoinSet::new());
         for (n, part) in (0..).zip(&self.parts) {
             let path = work.join(format!("part-{n}"));
             let fetch =
-                part.clone().fetch(peers.clone(), self.header.height, path, plan_checksum ^ n, sink.clone(), asking);
+                part.clone().fetch(sources.clone(), self.header.height, path, plan_checksum ^ n, sink.clone(), asking);
             let turn = turns.clone().acquire_owned();
             tasks.spawn(async {
                 let _turn = turn.await;
