@@ -1,61 +1,14 @@
 //! Open bugs, by their ids in `docs/bugs.md`. Each test asserts what should hold, and is expected to fail until that is so.
 
-use crate::{
-    harness::{Site, until},
-    mirrors::{said, status, url},
-    relay::{Exchange, relay},
-};
+use crate::harness::{Site, until};
 use socket2::{Domain, Socket, Type};
 use std::{
-    fs,
     io::{self, ErrorKind, Read},
     net::{Ipv4Addr, SocketAddr},
     process::Command,
     thread,
     time::Duration,
 };
-use troth_model::{Moment, Request, Versions};
-
-fn height(url: &str) -> Option<u64> {
-    let status = Exchange::get("/v1/status").pass_to(url)?;
-    serde_json::from_slice::<serde_json::Value>(&status.body).ok()?["height"].as_u64()
-}
-
-/// J2. The upstream mirror is honest. Its feed holds a few blocks here, where it usually holds a minute of the peak,
-/// and each piece of a snapshot is held until the chain is 16 blocks further.
-#[test]
-#[should_panic(expected = "each snapshot is too old by the time that it is whole")]
-fn a_mirror_of_a_mirror_catches_up_though_its_snapshot_outlasts_the_feed() {
-    let mut site = Site::new();
-    site.up(&["--servers", "1"]);
-    for (mirror, setting) in [(4, "limits.feed_bytes = 1000"), (5, "timing.catch_up_timeout_ms = 1000")] {
-        fs::create_dir(site.path(format!("net/mirror-{mirror}"))).unwrap();
-        site.write(&format!("net/mirror-{mirror}/settings.toml"), setting);
-    }
-    site.mirror(4, &[]);
-    until("the upstream has caught up", || status(&site, 4)["ready"] == true);
-    let upstream = url(&site, 4);
-    let slow = relay(move |exchange| {
-        if let Ok(Request { query, .. }) = Request::decode(&exchange.body)
-            && let Moment::Height(snapshot) = query.as_of
-            && query.scans[0].versions == Versions::All
-            && query.scans[0].rows.is_some()
-        {
-            while height(&upstream)? < snapshot.0 + 16 {
-                thread::sleep(Duration::from_millis(100));
-            }
-        }
-        exchange.pass_to(&upstream)
-    });
-
-    site.mirror(5, &[slow]);
-    let is_ready = || status(&site, 5)["ready"] == true;
-    for snapshots in 1..=2 {
-        let is_installed = || said(&site, 5).matches("installed the snapshot").count() >= snapshots;
-        until("the mirror has a state, or has caught up", || is_installed() || is_ready());
-    }
-    assert!(is_ready(), "each snapshot is too old by the time that it is whole: {}", said(&site, 5));
-}
 
 /// H10. A peer that restarts must get to its handshake. The low limit on files leaves 21 places for those, and not 1,024.
 /// Handshakes that stay silent run out of time in the order of their start, so one that ends before them was refused.

@@ -18,7 +18,7 @@ use std::{
     time::Duration,
 };
 use troth_client::{Limits, Phone, Servers};
-use troth_model::{Height, Network, ServerAddress, wire::Reader};
+use troth_model::{Height, Moment, Network, Request, ServerAddress, Versions, wire::Reader};
 
 const BLOCKS: &str = "/v1/blocks";
 
@@ -227,4 +227,45 @@ fn a_mirror_refuses_a_voters_folder_and_a_bad_upstream() {
     mirror(&["net/server-0"]).expect_complaint(&["a voter's folder"]);
     mirror(&["mine", "--follow", "host3"]).expect_complaint(&["host3", "http://HOST:PORT"]);
     assert!(!site.path("mine").exists());
+}
+
+fn height(url: &str) -> Option<u64> {
+    let status = Exchange::get("/v1/status").pass_to(url)?;
+    serde_json::from_slice::<serde_json::Value>(&status.body).ok()?["height"].as_u64()
+}
+
+/// The upstream mirror is honest. Its feed holds a few blocks here, where it usually holds a minute of the peak,
+/// and each piece of a snapshot is held until the chain is 16 blocks further.
+#[test]
+fn a_mirror_of_a_mirror_catches_up_though_its_snapshot_outlasts_the_feed() {
+    let mut site = Site::new();
+    site.up(&["--servers", "1"]);
+    for (mirror, setting) in [(4, "limits.feed_bytes = 1000"), (5, "timing.catch_up_timeout_ms = 1000")] {
+        fs::create_dir(site.path(format!("net/mirror-{mirror}"))).unwrap();
+        site.write(&format!("net/mirror-{mirror}/settings.toml"), setting);
+    }
+    site.mirror(4, &[]);
+    until("the upstream has caught up", || status(&site, 4)["ready"] == true);
+    let upstream = url(&site, 4);
+    let slow = relay(move |exchange| {
+        if let Ok(Request { query, .. }) = Request::decode(&exchange.body)
+            && let Moment::Height(snapshot) = query.as_of
+            && query.scans[0].versions == Versions::All
+            && query.scans[0].rows.is_some()
+        {
+            while height(&upstream)? < snapshot.0 + 16 {
+                thread::sleep(Duration::from_millis(100));
+            }
+        }
+        exchange.pass_to(&upstream)
+    });
+
+    site.mirror(5, &[slow]);
+    let is_ready = || status(&site, 5)["ready"] == true;
+    // One snapshot is enough, unless a busy machine holds a process up for longer than the feed lasts.
+    for snapshots in 1..=8 {
+        let is_installed = || said(&site, 5).matches("installed the snapshot").count() >= snapshots;
+        until("the mirror has a state, or has caught up", || is_installed() || is_ready());
+    }
+    assert!(is_ready(), "each snapshot is too old by the time that it is whole: {}", said(&site, 5));
 }

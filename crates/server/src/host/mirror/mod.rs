@@ -12,6 +12,7 @@ mod folder;
 mod follower;
 mod puller;
 mod readings;
+mod spool;
 mod upstreams;
 mod writes;
 
@@ -26,13 +27,13 @@ use std::{
     thread,
 };
 use tokio::{runtime::Runtime, sync::mpsc};
-use troth_database::Database;
-use troth_model::{Network, ServerAddress};
+use troth_database::{Database, StoreError};
+use troth_model::{Height, Network, ServerAddress};
 use troth_trie::DiskStore;
 
 use super::{
     address::Address,
-    folder::{DATA, SNAPSHOT, STATE},
+    folder::{DATA, SNAPSHOT, STATE, cannot},
     http, memory, ownership, run, snapshot, tls,
     usage::Meter,
 };
@@ -43,6 +44,7 @@ use crate::{
 use folder::Settings;
 use follower::Follower;
 use puller::Puller;
+use spool::Spool;
 use upstreams::Upstreams;
 
 pub struct Mirror {
@@ -104,8 +106,21 @@ impl Mirror {
         if trouble.is_none() {
             ownership::check(dir, &self.network.founding, &limits, is_fetching)?;
         }
+        let chain = Chain::new(&self.network.founding)?;
+        let puller_after =
+            |header: &_| Puller::new(upstreams.clone(), chain.clone(), header, millis(timing.catch_up_timeout_ms));
+        let mut spool = None;
         if is_fetching {
-            let fetch = pin!(snapshot::fetch(dir, &upstreams.servers, None, &limits, trouble));
+            let fetch = pin!(async {
+                // A repair needs no recent header, and leaves the state at its old height.
+                if !matches!(trouble, Some(Error::Store(StoreError::Damaged(_)))) {
+                    let newest = upstreams.newest().await?;
+                    let last = Height(newest.height.0.saturating_add(limits.blocks_kept.unwrap_or(u64::MAX)));
+                    spool =
+                        Some(Spool::start(dir, puller_after(&newest), last).map_err(cannot("keep blocks in", dir))?);
+                }
+                snapshot::fetch(dir, &upstreams.servers, None, &limits, trouble).await
+            });
             match phones.block_on(future::select(fetch, &mut stop)) {
                 Either::Left((fetched, _)) => fetched?,
                 Either::Right(_) => return Ok(()),
@@ -130,8 +145,14 @@ impl Mirror {
         phones.spawn(writes::relay(upstreams.clone(), service.clone(), pending, news, sockets_max));
 
         let (runs, pulled) = mpsc::channel(1);
-        let chain = Chain::new(&self.network.founding)?;
-        let puller = Puller::new(upstreams, chain, &header, millis(timing.catch_up_timeout_ms));
+        let first = header.clone();
+        let pull = async {
+            let (runs, mut last) = (runs, first);
+            if let Some(spool) = spool {
+                last = spool.replay(last, &upstreams, &chain, &runs).await;
+            }
+            puller_after(&last).run(runs, |run, _, _| run).await
+        };
         let follower = Follower { database, service, started, timing, limits };
         thread::scope(|scope| {
             let follower = scope.spawn(|| follower.run(header, saved, pulled));
@@ -139,7 +160,7 @@ impl Mirror {
             let ended = phones.block_on(async {
                 tokio::select! {
                     Some(failure) = failures.recv() => Some(Err(failure.into())),
-                    ended = puller.run(runs) => Some(ended),
+                    ended = pull => Some(ended),
                     () = stop => None,
                 }
             });

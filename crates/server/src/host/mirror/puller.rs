@@ -4,6 +4,7 @@
 //! late, and now and then in any case. No call is cut short, and whoever brings news is followed. So an upstream that
 //! lies, is silent, or feeds true blocks slowly loses its place, with no need to tell which it is.
 
+use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use std::time::Duration;
 use tokio::{
@@ -46,17 +47,18 @@ impl Puller {
         Self { upstreams, chain, height: header.height, time: header.time, free_at, last_rival, overdue, stuck_max }
     }
 
-    /// Runs until nobody takes the runs, or the next block is not to be had.
-    pub async fn run(mut self, runs: mpsc::Sender<Run>) -> Result<(), Error> {
+    /// Runs until nobody takes the runs, or the next block is not to be had. `keep` says what is handed on of each: it is
+    /// also given the height that was asked for, and the reply as it came.
+    pub async fn run<T>(mut self, runs: mpsc::Sender<T>, keep: fn(Run, Height, Bytes) -> T) -> Result<(), Error> {
         let mut calls = FuturesUnordered::from_iter([self.ask(self.upstreams.quickest.get())]);
         let (mut late_at, mut rival_at) = (Instant::now() + PATIENCE, Instant::now());
         while !runs.is_closed() {
             let due = late_at.min(rival_at);
             match timeout_at(due, calls.next()).await {
                 Ok(Some((upstream, from, reply))) => match self.hear(upstream, from, reply) {
-                    Some(run) => {
+                    Some((run, reply)) => {
                         let began = Instant::now();
-                        drop(runs.send(run).await);
+                        drop(runs.send(keep(run, from, reply)).await);
                         self.forgive(began.elapsed());
                         calls.push(self.ask(upstream));
                         late_at = Instant::now() + PATIENCE;
@@ -96,11 +98,11 @@ impl Puller {
     }
 
     /// The blocks of a reply that are new, if it is true and has any.
-    fn hear(&mut self, upstream: usize, from: Height, reply: Result<Delivery, Fault>) -> Option<Run> {
+    fn hear(&mut self, upstream: usize, from: Height, reply: Result<Delivery, Fault>) -> Option<(Run, Bytes)> {
         let (certifier, url) = (self.upstreams.servers.certifier(), self.upstreams.url(upstream));
-        let run = reply.and_then(|reply| Ok(Run::check(from, &reply.body, &self.chain, certifier)?));
+        let run = reply.and_then(|reply| Ok((Run::check(from, &reply.body, &self.chain, certifier)?, reply.body)));
         let pause = match &run {
-            Ok(run) if !run.blocks.is_empty() => Duration::ZERO,
+            Ok((run, _)) if !run.blocks.is_empty() => Duration::ZERO,
             Err(fault) if fault.is_lie() => {
                 tracing::warn!(url, "an upstream's blocks were refused: {fault}");
                 DISGRACE
@@ -109,7 +111,7 @@ impl Puller {
         };
         self.free_at[upstream] = Some(Instant::now() + pause);
 
-        let mut run = run.inspect_err(|fault| tracing::debug!(url, "no blocks: {fault}")).ok()?;
+        let (mut run, reply) = run.inspect_err(|fault| tracing::debug!(url, "no blocks: {fault}")).ok()?;
         run.blocks.retain(|block| block.head().height > self.height);
         let Some(last) = run.blocks.last() else {
             // Only a certificate starts this clock, so no liar can send a mirror for a snapshot while the chain is halted.
@@ -122,6 +124,6 @@ impl Puller {
         (self.height, self.time) = (last.head().height, last.head().time);
         self.overdue.iter_mut().for_each(|overdue| _ = overdue.take_if(|(height, _)| *height <= self.height));
         self.upstreams.quickest.set(upstream);
-        Some(run)
+        Some((run, reply))
     }
 }

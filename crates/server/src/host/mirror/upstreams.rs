@@ -10,7 +10,7 @@ use std::{
 use troth_client::{Limits, Phone, Servers};
 use troth_model::{Header, Height, Network, Timestamp};
 
-use crate::Error;
+use crate::{Error, host::snapshot};
 
 #[derive(Clone)]
 pub struct Upstreams {
@@ -54,6 +54,12 @@ impl Upstreams {
             }
             tokio::time::sleep(Duration::from_secs(1)).await;
         }
+    }
+
+    /// Asks until one of them proves a recent header.
+    pub async fn newest(&self) -> Result<Header, Error> {
+        let (phone, query) = (Phone::new(&self.servers, Limits::default()), Header::query(Height(0)));
+        Ok(snapshot::ask_until_proven(&phone, &query).await?.warrant.header.header().clone())
     }
 }
 

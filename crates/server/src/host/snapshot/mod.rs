@@ -15,6 +15,8 @@ mod repair;
 pub mod shortcut;
 mod time_shares;
 
+pub use frames::FrameFile;
+pub use part::ask_until_proven;
 pub use time_shares::{TimeShares, Turn};
 
 use std::{
