@@ -20,8 +20,21 @@ The servers of one local cluster each take the least memory for their own, even 
 **What an early long run showed.** With S1 and S2 fixed, a server of 512 MB with 12M rows was offered 5,000 rows a second, beside four costly queries a minute. It was killed after 11 minutes.
 We first blamed waste on tails, but most of it was memory that the allocator kept for reuse. A server with under 1,200 MB to divide now gives that back at once. Any server that really runs short does so too, and parks tails at each save.
 
+**Runs under a real cap.** Each server had the least memory that it accepts, in a control group that also counts the cache of its files. No server was killed. The machine was overloaded, and each disk was a file system in memory outside the cap.
+
+| Servers | Load | Most resident memory |
+|---|---|--:|
+| 1 of 977 MB, with 4M rows | Honest writes alone, for 45 minutes: 8.5M rows, nearly all in batches of 250 | 402 MB |
+| 3 honest of 992 MB, 1 faulty | For 3 minutes: five deletes of S1, 24 clients with the queries of S2, a burst of Y1 every 15 s, and 400,000 honest rows | 295 MB |
+| 7 honest of 1,222 MB, 3 faulty | The same for 150 s, with two deletes, eight clients and 220,000 rows. Two of the faulty validators got their large block in, and sent bursts | 273 MB |
+| 9 honest of 1,232 MB, 3 faulty | The same with three deletes and twelve clients, but without Y1, since no faulty validator's block became final | 291 MB |
+
+The long run was offered 5,000 rows a second. After about 15 minutes its anonymous memory stayed near 352 MB, where saves park tails, and at the end it took only 1,700 rows a second. We cannot tell how much of that was due to the overloaded machine.
+None of these runs comes near the computed worst case. They had no storage quota, and did not include the attack of H2.
+
 **The tests.** `host::memory: the_worst_block_and_three_faulty_validators_fit_in_the_least_server` was expected to fail, and now passes with a larger sum that leaves the spare sixth alone. Another test checks that sum for networks of 1 to 100 validators.
-`ordering: a_replay_does_not_hold_all_the_blocks_that_the_log_delivers_at_once` held 64 blocks without its limit. `saves_park_tails_only_while_the_process_really_holds_too_much` covers the parking. No test covers the allocator's setting.
+`ordering: a_replay_does_not_hold_all_the_blocks_that_the_log_delivers_at_once` held 64 blocks without its limit, and `relay: a_server_that_missed_many_large_blocks_executes_them_all` has the others read again.
+`saves_park_tails_only_while_the_process_really_holds_too_much` covers the parking. No test covers the allocator's setting.
 
 **The cost.** The least memory is more than twice what it was, which rules out the benchmark's 65 bytes a row below 19M rows. Every share of a server of 2,925 MB is smaller:
 the tries have 735 MB where they had 975, the cache 191 where it had 283, and it holds 13,800 idle connections where it held 20,000. It parks tails sooner, and the next write to each costs a read. We did not measure what that does to the reference run.
