@@ -1,10 +1,23 @@
-# Y5: gossip in a stranger's name is never held against its sender (open)
+# Y5: gossip in a stranger's name was never held against its sender
 
-**How it shows.** A faulty validator sent each peer 39 MB a second of small transactions whose key was no member's. That cost each about 13 s of CPU a minute, where the documents say 1 s.
+**How it showed.** A faulty validator sent each peer 39 MB a second of small transactions whose key was no member's. That cost each about 13 s of CPU a minute, where the documents say 1 s.
 No log named the sender. Memory stayed low, and writes still committed.
 
-**The cause.** Such a transaction is decoded, hashed, looked up and then dropped without a word. Only a bad signature or a malformed batch gets a peer ignored.
+**The cause.** Such a transaction was decoded, hashed, looked up and then dropped without a word. Only a bad signature or a malformed batch got a peer ignored.
+Expired and replayed transactions were as free. A copy of one in the same batch, or in a final block that was not yet executed, even had its signature checked again.
 
-**What was tried.** No fix was. An honest peer sends these only in a race with a new or revoked key, so a server could ignore one that sends more than some megabytes of them a minute.
+**The fix.** Each peer has a budget for transactions that are of no use here, whatever the reason: 32 MiB, and then 1 MiB a second. Both follow `member_bytes_per_s`.
+Beyond it the peer's gossip is ignored for a minute, and the log names it. Copies have no signature checked. A server that is catching up charges nobody.
 
-**The test.** `simulation: known_issues::a_peer_that_floods_gossip_in_a_strangers_name_is_ignored` is an expected failure.
+**A wrong guess.** The review suggested counting refused bytes. But a hostile member can have an honest validator pass on 8 MiB a second that a peer cannot use.
+It sends the same transactions to every server, or lets them expire at once, or grants and revokes a key in every block. So bytes that a member really signed count for a tenth.
+One transaction stands for its message. It is drawn by size, and is checked only when the budget has run out, oldest first. By then this server has executed the grant of its key.
+A key that was revoked still counts as a member's.
+
+**Measured.** The review's flood took each of three servers 14 s of CPU in 40 s before, and 5 s after, against 2 s with no flood (test builds, one run each, on a busy machine).
+What remains is presumably the receiving and decrypting, which any junk on any channel costs. The documents now say so.
+
+**Cost and limits.** Replays of genuine transactions are heard at up to 10 MiB a second. An honest peer can still be ignored for a minute if two hostile members send it their whole rates
+at once, or if one does while this server's execution is over 8 s behind that peer's. That is as if its gossip were lost: it still proposes those transactions in its own turn.
+
+**The tests.** `simulation/gossip` has the flood, a replay, and an honest peer that is ahead or behind. `gossip/waste.rs` has the budget's own tests.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use troth_database::{Database, Genesis, GenesisError, MemoryBudget, StoreError};
-use troth_model::{Hash, Value};
+use troth_model::{Cell, Committee, Founding, Hash, Header, Timestamp, Value, row};
 use troth_trie::MemoryStore;
 
 const SCHEMA: &str = "CREATE TABLE parents (id BIGINT PRIMARY KEY);
@@ -63,4 +63,30 @@ fn a_state_that_would_not_fit_is_refused_with_about_the_memory_that_it_needs() {
     };
     assert!(needed_bytes > 200_000, "{needed_bytes}");
     load(2 * needed_bytes, None).unwrap();
+}
+
+#[test]
+fn restored_rows_are_saved_only_if_they_are_the_state_of_the_header() {
+    let mut schema = troth_sql::Schema::new();
+    schema.read(SCHEMA).unwrap();
+    let (catalogue, scratch) = (schema.finish(), tempfile::tempdir().unwrap());
+    let restore = |ids: &[i64]| {
+        let store = Arc::new(MemoryStore::default());
+        let mut genesis = Genesis::new(store.clone(), catalogue.clone(), scratch.path()).unwrap();
+        for &id in ids {
+            let row = row::encode(&[Cell::Int(0), Cell::Null, Cell::Int(id)]);
+            genesis.restore(catalogue.find("parents").unwrap().0, &row).unwrap();
+        }
+        (genesis, store)
+    };
+    let state = restore(&[1, 2]).0.finish().unwrap();
+    let committee = Committee(Vec::new());
+    let founding = Founding { time: Timestamp(0), committee, catalogue: catalogue.hash(), tries: state.tries() };
+    let header = Header { state: state.root(), ..founding.header() };
+    for ids in [&[1, 2][..], &[1], &[1, 3], &[1, 2, 3]] {
+        let (genesis, store) = restore(ids);
+        let is_accepted = genesis.finish_as(&header, &[]).is_ok();
+        let is_saved = Database::open(store, MemoryBudget::of_cache(1 << 20)).is_ok();
+        assert_eq!([is_accepted, is_saved], [ids == [1, 2]; 2], "{ids:?}");
+    }
 }

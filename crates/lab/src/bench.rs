@@ -174,7 +174,20 @@ pub fn remote(
 ) -> Result<Run, BenchError> {
     load.setting.start()?;
     Runtime::new()?.block_on(check_untouched(&Phone::new(&Servers::new(network)?, Limits::default()), &ledger))?;
-    run(network, keys, ledger, load, &[], interrupt, progress)
+    let mut run = run(network, keys, ledger, load, &[], interrupt, progress)?;
+    // A flood and a hot fund make transactions that the record lacks.
+    if load.setting.stress == Stress::None {
+        run.record.receipts_at_end = count_receipts(network);
+    }
+    Ok(run)
+}
+
+/// A failure here must not lose the run.
+fn count_receipts(network: &Network) -> Option<u64> {
+    let phone = Phone::new(&Servers::new(network).ok()?, Limits { strict: true, ..Limits::default() });
+    let answer = Runtime::new().ok()?.block_on(openhand::ask(&phone, "SELECT COUNT(*) FROM troth_receipts")).ok()?;
+    let &Datum::Integer(count) = answer.rows.first()?.first()? else { return None };
+    count.try_into().ok()
 }
 
 async fn check_untouched(phone: &Phone, ledger: &Ledger) -> Result<(), BenchError> {

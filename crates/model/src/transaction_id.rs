@@ -34,7 +34,7 @@ impl TransactionId {
     }
 
     /// What the signer signs.
-    pub(crate) fn message(&self) -> Vec<u8> {
+    pub fn message(&self) -> Vec<u8> {
         [b"troth transaction ".as_slice(), &self.hash.0].concat()
     }
 }

@@ -1,13 +1,21 @@
 //! The benchmark: that it runs, cleans up, and can tell a wrong answer.
 
 use crate::sandbox::{Run, four_servers, read_until, small_ledger};
+use futures_util::future::join_all;
 use serde_json::{Value, json};
-use std::{thread, time::SystemTime};
+use std::{
+    collections::BTreeSet,
+    thread,
+    time::{Duration, SystemTime},
+};
+use troth_client::{Limits, Phone, Servers};
 use troth_lab::{
     Interrupt,
     bench::{self, BenchError, Load, MergeError, Schedule, Setting},
+    openhand,
     workload::{Class, Ledger, Scale},
 };
+use troth_model::Ending;
 
 fn load(rows_per_s: u64) -> Load {
     Load { classes: Class::ALL.into(), schedule: Schedule::steady(0, 2, 100, rows_per_s), setting: Setting::default() }
@@ -232,6 +240,27 @@ fn a_remote_network_must_hold_just_its_founding_rows() {
     assert!(matches!(run(1), Err(BenchError::Written)));
 }
 
+/// The corrections leave the count and the last row as they were, so the run's first check misses them, as it does a late write.
+#[test]
+fn answers_that_differ_because_others_have_written_are_not_called_wrong() {
+    let (ledger, runtime) = (small_ledger(1), tokio::runtime::Runtime::new().unwrap());
+    let sandbox = four_servers(&ledger);
+    let limits = Limits { timeout: Duration::from_secs(55), ..Limits::default() };
+    let phone = Phone::new(&Servers::new(sandbox.network()).unwrap(), limits);
+    let charities = BTreeSet::from_iter((0..1000).map(|n| ledger.entry(n).charity));
+    runtime.block_on(join_all(charities.iter().map(async |&charity| {
+        let sql = format!("UPDATE entries SET amount = amount + 1 WHERE charity = {charity} AND id < 1000");
+        let outcome = openhand::write(&phone, sandbox.keys().of(charity), &sql).await.unwrap();
+        assert_eq!(outcome.ending(), Some(&Ending::Committed));
+    })));
+
+    let run = bench::remote(sandbox.network(), sandbox.keys().clone(), ledger, &load(0), &Interrupt::default(), drop);
+    let report = run.unwrap().report();
+    assert_eq!((report.wrong, report.foreign_writes), (0, charities.len() as u64));
+    assert!(report.undecided > 0 && !report.is_sound(), "{report:?}");
+    assert!(report.unchecked.is_some_and(|why| why.contains("others have written")));
+}
+
 #[test]
 fn the_saved_shares_of_three_machines_merge_into_one_checked_report() {
     let sandbox = four_servers(&small_ledger(1));
@@ -257,7 +286,7 @@ fn the_saved_shares_of_three_machines_merge_into_one_checked_report() {
     let report = read(2).merge(read(0)).unwrap().merge(read(1)).unwrap().report();
     let counts = Vec::from_iter(report.stages.iter().map(|stage| stage.figures.queries.all.count));
     assert!(matches!(counts[..], [0, 250..350, 340..460]), "{counts:?}");
-    assert_eq!((report.figures.failed, report.wrong, report.undecided), (0, 0, 0));
+    assert_eq!((report.figures.failed, report.wrong, report.undecided, report.foreign_writes), (0, 0, 0, 0));
     assert_eq!(report.compared, counts.iter().sum::<u64>());
     assert!(report.figures.query_calls.by_server.iter().all(|&calls| calls > 100), "{report:?}");
     assert!(report.figures.block_gap_ms.p50 > 0.0);

@@ -153,6 +153,30 @@ fn forge(mut response: Response) -> Response {
     response
 }
 
+/// Only the last block of a run is proven final. The others are held to it by their children.
+#[test]
+fn a_mirror_executes_no_forged_block_that_comes_before_a_true_one() {
+    let mut site = site();
+    assert_serves(&site, 4, 1);
+    kill(&site, 4);
+    wait_for_blocks(&site, 4);
+    let voter = url(&site, 0);
+    let forger = relay(move |request| {
+        let mut response = request.pass_to(&voter)?;
+        if request.target.starts_with(BLOCKS) {
+            let mut reader = Reader(&response.body);
+            reader.bytes().ok()?;
+            let first = response.body.len() - reader.bytes().ok()?.len() - reader.0.len();
+            reader.bytes().ok()?;
+            response.body[first + 36] ^= 1;
+        }
+        Some(response)
+    });
+    site.mirror(4, &[forger]);
+    until("the forger is caught", || said(&site, 4).contains("they are not those that were asked for"));
+    assert_eq!(status(&site, 4)["ready"], false);
+}
+
 #[test]
 fn bad_upstreams_cost_a_mirror_only_time() {
     let mut site = site();

@@ -3,11 +3,12 @@
 use socket2::{Domain, Socket, Type};
 use std::{
     fs,
-    io::Write,
+    io::{self, ErrorKind, Read, Write},
     net::{Ipv4Addr, SocketAddr, TcpStream},
     process::Command,
     sync::mpsc,
-    time::Instant,
+    thread,
+    time::{Duration, Instant},
 };
 use tokio::runtime::Runtime;
 use troth_model::Submission;
@@ -111,4 +112,35 @@ fn send(address: &str, submission: &Submission) -> TcpStream {
     let head = format!("POST /v1/submit HTTP/1.1\r\nhost: troth\r\ncontent-length: {}\r\n\r\n", body.len());
     socket.write_all(&[head.as_bytes(), &body].concat()).unwrap();
     socket
+}
+
+/// A peer that restarts must get to its handshake. The low limit on files leaves 21 places for those, and not 1,024.
+/// A handshake that stays silent runs out of time after 5 s, so one that ends sooner was refused.
+#[test]
+fn strangers_cannot_take_every_place_on_the_port_for_peers() {
+    let mut site = Site::openhand(4);
+    site.kill(0..4);
+    site.spawn_aloud(0, serve_with_files(&site, 256));
+    let settings = site.read("net/server-0/settings.toml");
+    let port = settings.lines().find(|line| line.starts_with("peer_listen")).unwrap();
+    let port: SocketAddr = port.split('"').nth(1).unwrap().parse().unwrap();
+    let connect = |from: Ipv4Addr| {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
+        socket.bind(&SocketAddr::from((from, 0)).into())?;
+        socket.connect(&port.into())?;
+        socket.set_nonblocking(true)?;
+        io::Result::Ok(socket)
+    };
+    let is_open = |mut socket: &Socket| socket.read(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock);
+    until("the port is open", || connect(Ipv4Addr::new(127, 99, 0, 1)).is_ok());
+
+    // On a busy machine the strangers' time may run out before the validator calls.
+    for attempt in 1..=5 {
+        let strangers = Vec::from_iter((0..64).flat_map(|subnet| connect(Ipv4Addr::new(127, attempt, subnet, 1))));
+        thread::sleep(Duration::from_millis(200));
+        let (began, validator) = (Instant::now(), connect(Ipv4Addr::LOCALHOST));
+        until("the validator's connection has ended", || !validator.as_ref().is_ok_and(is_open));
+        assert!(began.elapsed() >= Duration::from_secs(5), "a validator's connection was refused");
+        drop(strangers);
+    }
 }

@@ -1,10 +1,22 @@
-//! Servers that hold too many of a member's writes say so in signed notes, on which the real client gives up. No test here times anything.
+//! Servers that hold too many of a member's writes say so in signed notes, on which the real client gives up. Servers that
+//! are flooded with queries refuse none. No test here times anything.
 
 use crate::{
     harness::{Site, payment, until},
-    relay::Exchange,
+    relay::{Exchange, read, relay},
 };
-use std::{io::Write, net::TcpStream, time::Duration};
+use serde_json::json;
+use socket2::{Domain, Socket, Type};
+use std::{
+    io::Write,
+    net::{SocketAddr, TcpStream},
+    sync::{
+        Arc, Mutex, OnceLock,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
+    thread,
+    time::Duration,
+};
 use tokio::runtime::Runtime;
 use troth_client::{Error, Limits, Outcome, Phone, Question, Servers};
 use troth_lab::openhand;
@@ -93,4 +105,75 @@ fn a_backed_up_members_writes_end_as_busy_even_through_mirrors_while_anothers_co
     let options = ["--server", &url(&site, 5), "--key", "net/keys/charity-2.key", "--home", "other"];
     site.sql_with(&options, &payment(3, 2, 8, 500)).expect("committed");
     assert!(submit(&url(&site, 0), &probe).contains("overloaded"), "the backlog did not last");
+}
+
+/// It reads every row, and finds none.
+const COSTLY: &str = "SELECT id FROM entries WHERE memo LIKE '%z'";
+/// Far more than a server has threads, so its queues are never empty.
+const FLOODING_CONNECTIONS: usize = 200;
+
+/// Two of four servers are flooded, so no block is made without one of them. The flood lasts until the honest requests have
+/// ended, however long those take.
+#[test]
+fn servers_that_are_flooded_with_queries_refuse_none_and_still_serve_other_addresses() {
+    let mut site = Site::new();
+    site.write("funds.csv", "id,charity,name\n7,1,Wells\n");
+    let entries = String::from_iter((100..20_100).map(|id| format!("{id},1,7,donation,1,2026-03-14,gift {id}\n")));
+    site.write("entries.csv", format!("id,charity,fund,kind,amount,at,memo\n{entries}"));
+    site.up(&["--servers", "4", "--load", "funds=funds.csv", "--load", "entries=entries.csv"]);
+    let (voter, body) = (url(&site, 0), Arc::new(OnceLock::new()));
+    let seen = body.clone();
+    let recorder = relay(move |request| {
+        seen.get_or_init(|| Request::decode(&request.body).unwrap());
+        request.pass_to(&voter)
+    });
+    site.sql("SELECT id FROM funds").expect("verified");
+    site.sql_with(&["--server", &recorder], COSTLY).expect("verified");
+    let query = body.get().unwrap().query.clone();
+    // With `again`, a server that the busy machine has left behind answers too.
+    let request = post("/v1/query?again", &Request::new(Height(0), site.network().founding.catalogue, query).encode());
+
+    let (is_over, answers, refusals) = (AtomicBool::new(false), [0, 0].map(AtomicUsize::new), Mutex::new(Vec::new()));
+    let first_port = site.ports.first();
+    let flood = |server: usize| {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
+        socket.bind(&SocketAddr::from(([127, 0, 0, if cfg!(target_os = "linux") { 66 } else { 1 }], 0)).into())?;
+        socket.connect(&SocketAddr::from(([127, 0, 0, 1], first_port + server as u16)).into())?;
+        let mut socket = TcpStream::from(socket);
+        while !is_over.load(Relaxed) {
+            socket.write_all(&request)?;
+            match read(&socket)? {
+                (head, _) if head.starts_with("HTTP/1.1 200") => _ = answers[server].fetch_add(1, Relaxed),
+                (head, body) => refusals.lock().unwrap().push(head + &String::from_utf8_lossy(&body)),
+            }
+        }
+        std::io::Result::Ok(())
+    };
+    let honest = || {
+        until("the flood is being answered", || answers.iter().all(|count| count.load(Relaxed) >= 20));
+        for server in 0..2 {
+            let options = ["--server", &url(&site, server)];
+            site.sql_with(&options, &payment(server.into(), 1, 7, 500)).expect("committed");
+            let count = site.sql_with(&options, "SELECT COUNT(*) FROM entries").expect("verified");
+            assert_eq!(count["rows"], json!([[20_001 + server]]));
+            assert_eq!(site.sql_with(&options, COSTLY).expect("verified")["rows"], json!([]));
+        }
+    };
+    thread::scope(|scope| {
+        for server in (0..2).cycle().take(2 * FLOODING_CONNECTIONS) {
+            let (flood, is_over) = (&flood, &is_over);
+            // A server may close a connection that has waited for too long.
+            scope.spawn(move || {
+                while !is_over.load(Relaxed) && flood(server).is_err() {
+                    thread::sleep(Duration::from_millis(20));
+                }
+            });
+        }
+        let ended = scope.spawn(honest).join();
+        is_over.store(true, Relaxed);
+        ended.unwrap();
+    });
+    assert_eq!(refusals.into_inner().unwrap().first(), None);
+    site.kill([3]);
+    site.sql(&payment(2, 1, 7, 500)).expect("committed");
 }

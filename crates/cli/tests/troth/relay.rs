@@ -55,7 +55,7 @@ fn write(socket: &mut TcpStream, start: &str, body: &[u8]) -> io::Result<()> {
     socket.write_all(&[head.as_bytes(), body].concat())
 }
 
-fn read(socket: &TcpStream) -> io::Result<(String, Vec<u8>)> {
+pub fn read(socket: &TcpStream) -> io::Result<(String, Vec<u8>)> {
     let (mut socket, mut head) = (BufReader::new(socket), String::new());
     while !head.ends_with("\r\n\r\n") {
         if socket.read_line(&mut head)? == 0 {

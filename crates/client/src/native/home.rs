@@ -122,6 +122,15 @@ fn unusable(dir: &Path, error: io::Error) -> Error {
 mod tests {
     use super::*;
 
+    #[tokio::test]
+    async fn no_other_process_can_take_the_lock_while_a_reply_is_judged() {
+        let (stage, dir) = (crate::tests::stage::Stage::new(), tempfile::tempdir().unwrap());
+        let [home, other] = [(); 2].map(|()| Home::open(dir.path(), stage.certifier().into()).unwrap());
+        let is_locked = || other.try_lock().unwrap().is_none();
+        assert!(home.with(&SharedClient(stage.client(1, 0).into()), |_| is_locked()).await.unwrap());
+        assert!(!is_locked());
+    }
+
     #[test]
     fn a_forked_child_does_not_keep_the_lock() {
         let dir = tempfile::tempdir().unwrap();

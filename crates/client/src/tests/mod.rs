@@ -10,5 +10,5 @@ mod known_issues;
 #[cfg(feature = "native")]
 mod native;
 mod overlapping;
-mod stage;
+pub(crate) mod stage;
 mod waits;

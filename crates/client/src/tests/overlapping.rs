@@ -65,6 +65,34 @@ fn slow_requests_are_not_starved_and_no_answer_is_older_than_one_before_it() {
     }
 }
 
+/// Whether the client accepts a reply at height 7, or the first page of one, after it has accepted another at `newest`.
+fn accepts_after(newest: u64, may_overlap: bool, is_cut_short: bool) -> bool {
+    let (stage, start) = (Stage::new(), now(Duration::ZERO));
+    let mut client = stage.client(1, 0);
+    let route = Route { question: None, turn: Turn::USUAL, may_probe: false, page_halvings: 0 };
+    let mut slow = Errand::new(query(), &client, start).routed(vec![route], may_overlap);
+    let Step::Wait { call: Some(call), .. } = slow.step(&mut client, start, Event::Wake) else { panic!() };
+    run(&mut client, query(), |_, _| stage.honest(newest)).result.unwrap();
+
+    let reply = stage.date(&call.body, stage.reply(Script::at(7)), START);
+    let whole = Reply::decode(&reply).unwrap();
+    let end = Cursor { order: Order(vec![Sort::ascending(keys::KEY)]), position: vec!["a".into()] };
+    let head = wire::encode(&PieceHead { end: is_cut_short.then_some(end), ..PieceHead::default() });
+    let proofs = [&head, &whole.proofs[wire::encode(&PieceHead::default()).len()..]].concat();
+    let step = slow.step(&mut client, start, returned(0, Ok(Reply { proofs: &proofs, ..whole }.encode())));
+    matches!(step, Step::Done(Ok(_)))
+}
+
+#[test]
+fn a_second_opinion_that_holds_the_whole_answer_is_refused_once_it_is_overtaken() {
+    assert_eq!([7, 8].map(|newest| accepts_after(newest, true, false)), [true, false]);
+}
+
+#[test]
+fn a_first_page_that_no_other_overlaps_is_refused_once_it_is_overtaken() {
+    assert_eq!([7, 8].map(|newest| accepts_after(newest, false, true)), [true, false]);
+}
+
 #[test]
 fn a_reply_that_slept_on_the_way_says_nothing_of_the_time() {
     let stage = Stage::new();

@@ -57,6 +57,17 @@ pub(super) fn charge(
 }
 
 impl State {
+    /// Whether `key` is a member's, or was until it was revoked.
+    pub fn has_granted(&self, key: &PublicKey) -> Result<bool, StoreError> {
+        let mut tables = Tables::new(self);
+        tables.begin(Version::default(), u64::MAX);
+        match keys::find_revoked(&mut tables, key) {
+            Ok(Some(_)) => Ok(true),
+            Err(Failure::Store(error)) => Err(error),
+            _ => Ok(self.signer(key)?.is_some()),
+        }
+    }
+
     /// Whom `key` spoke for, if it was revoked so lately that an honest leader may still order what it signed, in the next
     /// block and at `time`.
     fn lately_revoked(&self, key: &PublicKey, time: Timestamp) -> Result<Option<Signer>, StoreError> {

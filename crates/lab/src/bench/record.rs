@@ -48,6 +48,12 @@ pub struct Record {
     pub seconds: Vec<Second>,
     pub samples: Vec<Sample>,
     pub history: History,
+    /// How many writes got a receipt, but changed nothing.
+    #[serde(default)]
+    pub refused_writes: u64,
+    /// How many receipts a remote network held when the load had ended, if it said.
+    #[serde(default)]
+    pub receipts_at_end: Option<u64>,
     pub first_failure: Option<String>,
 }
 
@@ -166,6 +172,7 @@ impl Record {
                     Ok(warrant)
                 }
                 Ending::Aborted(reason) | Ending::Rejected(reason) => {
+                    self.refused_writes += 1;
                     Err(Failure { kind: "aborted or rejected", detail: format!("a write was refused: {reason}") })
                 }
             },
@@ -180,6 +187,13 @@ impl Record {
         let Some((second, tally)) = self.at(timing.due) else { return };
         tally.writes.add_wait(wait);
         second.writes.add_wait(wait);
+    }
+
+    /// At least so many of the network's transactions are not this run's. It goes by receipts, and not by rows, so that a
+    /// write that was applied twice still makes answers wrong.
+    pub fn foreign_writes(&self) -> u64 {
+        let own = (self.history.committed.len() + self.history.unknown.len()) as u64 + self.refused_writes;
+        self.receipts_at_end.unwrap_or(0).saturating_sub(own)
     }
 
     pub fn saw(&mut self, now: Duration, work: Work, sighting: Sighting) {
@@ -257,6 +271,8 @@ impl Record {
         self.samples.extend(other.samples);
         self.history.committed.extend(other.history.committed);
         self.history.unknown.extend(other.history.unknown);
+        self.refused_writes += other.refused_writes;
+        self.receipts_at_end = self.receipts_at_end.max(other.receipts_at_end);
         self.first_failure = self.first_failure.take().or(other.first_failure);
     }
 }

@@ -15,10 +15,12 @@ pub struct Report {
     #[serde(flatten)]
     pub figures: Figures,
     /// Of the whole run: answers compared with the plain database, those that differ, and those that may differ only
-    /// because a write's fate is unknown.
+    /// because a write's fate is unknown, or because others have written.
     pub compared: u64,
     pub wrong: u64,
     pub undecided: u64,
+    /// At least so many transactions in a remote network came from elsewhere, such as an earlier run that still retried.
+    pub foreign_writes: u64,
     /// Empty if there was only one.
     pub stages: Vec<StageReport>,
     /// Throttled phones, which count in no other figure. Absent if there were none.
@@ -31,7 +33,7 @@ pub struct Report {
     /// Its writes are left out of all the figures above.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub hot_fund: Option<HotReport>,
-    /// Why the flood or the hot fund could not be checked afterwards.
+    /// Why the answers, the flood or the hot fund could not be checked afterwards.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unchecked: Option<String>,
     pub seed: u64,
@@ -102,10 +104,22 @@ impl Run {
     /// Compares the sampled answers with the plain database, and sums up.
     pub fn report(&self) -> Report {
         let (record, schedule, missing_machines) = (&self.record, &self.load.schedule, self.missing_machines());
-        let verdicts = match missing_machines.is_empty() {
+        let mut verdicts = match missing_machines.is_empty() {
             true => plain::judge(&Ledger::new(self.seed, self.scale), &record.history, &record.samples),
             false => Vec::new(),
         };
+        let foreign_writes = if missing_machines.is_empty() { record.foreign_writes() } else { 0 };
+        let mut unchecked = self.unchecked.clone();
+        for (_, verdict) in verdicts.iter_mut().filter(|(_, verdict)| foreign_writes > 0 && *verdict == Verdict::Wrong)
+        {
+            *verdict = Verdict::Undecided;
+            unchecked.get_or_insert_with(|| {
+                format!(
+                    "others have written to the network (at least {foreign_writes} transactions), so answers that \
+                     differ prove nothing; end any earlier load, and found a new network"
+                )
+            });
+        }
         let with = |wanted| verdicts.iter().filter(move |(_, verdict)| *verdict == wanted).map(|(sample, _)| sample);
         let (warm_up, stages) = (&record.parts[0], &record.parts[1..]);
         let mut measured = Tally::default();
@@ -116,6 +130,7 @@ impl Run {
             compared: verdicts.len() as u64,
             wrong: with(Verdict::Wrong).count() as u64,
             undecided: with(Verdict::Undecided).count() as u64,
+            foreign_writes,
             stages: stages
                 .filter(|_| schedule.stages.len() > 1)
                 .map(|((tally, seconds), &offered)| StageReport { offered, figures: Figures::of(self, tally, seconds) })
@@ -131,7 +146,7 @@ impl Run {
                 .map(|sample| format!("{} (as of height {})", sample.question.sql(), sample.as_of)),
             flood: self.flood.clone(),
             hot_fund: self.hot_fund.clone(),
-            unchecked: self.unchecked.clone(),
+            unchecked,
             seed: self.seed,
             rows: self.scale.rows,
             ids: self.scale.ids,

@@ -131,6 +131,10 @@ impl Watch {
         self.proposals.entry((head.height, head.time)).or_insert(head.view);
     }
 
+    pub fn proposals(&self) -> usize {
+        self.proposals.len()
+    }
+
     /// No block is final before enough honest servers have voted to finalise it, or one in a later view.
     pub fn saw_header_message(&mut self, server: usize, bytes: &[u8]) {
         let Some(HeaderId { height, time, hash, .. }) = signed_header(bytes) else { return };

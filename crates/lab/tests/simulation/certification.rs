@@ -55,6 +55,28 @@ fn a_server_that_computes_another_header_stops_answering_and_recovers_by_state_s
 }
 
 #[test]
+fn a_server_that_diverges_while_it_is_answering_shows_nothing_of_that_state() {
+    Simulation::run(67, 4, async |simulation| {
+        commit(simulation, 3, 1).await;
+        simulation.crash(&[0, 1, 2], 0.0).await;
+        simulation.wait(SECOND).await;
+        let (service, last) = (simulation.service(3).clone(), height(simulation, 3));
+        for server in 0..3 {
+            simulation.start_as(server, Treachery::FalseRoots).await;
+        }
+        let failure = loop {
+            assert!(service.newest().ok().is_none_or(|newest| newest.header.height.0 == last));
+            match simulation.take_failure(3) {
+                Some(failure) => break failure,
+                None => simulation.wait(SECOND / 1000).await,
+            }
+        };
+        assert!(matches!(failure, Error::Diverged { .. }), "{failure}");
+        assert!(service.newest().is_err() && service.anchor().is_err());
+    });
+}
+
+#[test]
 fn a_transaction_that_a_leader_orders_without_allowing_for_it_is_included_by_the_next() {
     Simulation::run_unstarted(42, 4, async |simulation| {
         simulation.start_as(0, Treachery::AllowsNoWork).await;

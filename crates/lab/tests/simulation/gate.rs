@@ -130,6 +130,30 @@ fn a_silence_outlasts_a_restart_after_which_nobody_shows_its_grounds() {
     });
 }
 
+/// A second block for one round would be an equivocation, even with no vote beside it. The chain stops in each leader's turn.
+#[test]
+fn a_server_proposes_no_block_in_a_round_that_it_sits_out() {
+    for turn in 0..4 {
+        Simulation::run(35, 4, async |simulation| {
+            commit(simulation, 3, 1).await;
+            let old = simulation.backup(3);
+            simulation.wait(2 * SECOND).await;
+            until_vote(simulation, 3, |vote| vote.view % 4 != turn).await;
+            until_vote(simulation, 3, |vote| vote.view % 4 == turn && vote.is_final).await;
+            simulation.wait(SECOND / 10).await;
+            simulation.crash(&[0, 3], 0.0).await;
+            simulation.replace_disk(3, old);
+            simulation.wait(3 * SECOND).await;
+            let proposals = simulation.proposals();
+            simulation.start(3).await;
+            simulation.wait(10 * SECOND).await;
+            assert_eq!(simulation.proposals(), proposals, "after round {turn}");
+            simulation.start(0).await;
+            commit(simulation, 3, 2).await;
+        });
+    }
+}
+
 #[test]
 fn a_restart_of_all_does_not_wait_for_the_chain_to_move() {
     Simulation::run(33, 12, async |simulation| {

@@ -3,7 +3,6 @@
 use crate::{SECOND, commit};
 use std::time::Duration;
 use troth_lab::simulation::{Meddling, Simulation, Speed};
-use troth_model::{SecretKey, SignedTransaction, Statement, Transaction};
 use troth_server::Limits;
 
 /// Whether a new note commits through server 0 within `limit`.
@@ -13,11 +12,6 @@ pub async fn commits_within(limit: Duration, simulation: &Simulation, id: i64) -
         _ = commit(simulation, 0, id) => true,
         () = simulation.wait(limit) => false,
     }
-}
-
-fn sign(simulation: &Simulation, key: &SecretKey, salt: u128, statements: Vec<Statement>) -> SignedTransaction {
-    let (salt, expiry) = (salt.to_be_bytes(), simulation.now().after(120 * SECOND));
-    Transaction { signer: key.public(), salt, expiry, reads: None, statements }.sign(simulation.network().id, key)
 }
 
 /// R7. No state is saved without a certificate, and the log keeps every block after the saved state.
@@ -80,26 +74,5 @@ fn a_crash_does_not_stop_writes_while_a_slower_server_works_off_an_import() {
         simulation.kill(1).await;
         let has_committed = commits_within(20 * SECOND, simulation, 2).await;
         assert!(has_committed, "the chain waits for the slow server, which was {lag:?} behind");
-    });
-}
-
-/// Y5. The guarantees allow forged gossip about 1 s a minute, and a server was measured to screen 140 MB in that time.
-#[test]
-#[should_panic(expected = "its gossip is still heard")]
-fn a_peer_that_floods_gossip_in_a_strangers_name_is_ignored() {
-    Simulation::run(86, 4, async |simulation| {
-        commit(simulation, 0, 1).await;
-        simulation.crash(&[1, 2, 3], 0.0).await;
-        let stranger = SecretKey::from_seed([102; 32]);
-        let batch = Vec::from_iter((0..8000).map(|salt| sign(simulation, &stranger, salt, Vec::new())));
-        let bytes: usize = batch.iter().map(|one| one.bytes().len()).sum();
-        for _ in 0..150_000_000 / bytes {
-            simulation.gossip_as(3, &batch).await;
-            simulation.wait(SECOND / 10).await;
-        }
-        assert_eq!(simulation.service(0).pending(), 0);
-        simulation.gossip_as(3, &[simulation.note(2)]).await;
-        simulation.wait(SECOND).await;
-        assert!(simulation.service(0).pending() == 0, "its gossip is still heard");
     });
 }

@@ -27,6 +27,14 @@ impl Address {
         SocketAddr::new(ip, self.0.port())
     }
 
+    pub(super) fn ip(&self) -> Option<IpAddr> {
+        if let Ingress::Socket(address) = &self.0 { Some(address.ip()) } else { None }
+    }
+
+    pub(super) fn host_name(&self) -> Option<&str> {
+        if let Ingress::Dns { host, .. } = &self.0 { Some(host.as_str()) } else { None }
+    }
+
     /// Peers are known by their keys, so where their connections come from is left unsaid.
     pub fn for_engine(&self) -> commonware_p2p::Address {
         commonware_p2p::Address::Asymmetric { ingress: self.0.clone(), egress: (Ipv4Addr::UNSPECIFIED, 0).into() }

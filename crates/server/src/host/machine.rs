@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
 
-use super::voted::Voted;
+use super::{peers::PeerAddresses, voted::Voted};
 use crate::{Context, LogFailure, Machine, Step, VoteRecord};
 
 /// The monotonic clock starts in 1970, so that nobody can mistake it for a date. It starts after the first day of that
@@ -23,6 +23,7 @@ pub struct RealMachine {
     disk: engine::Context,
     voted: Mutex<Voted>,
     record: VoteRecord,
+    pub(super) peer_addresses: PeerAddresses,
 }
 
 pub fn context(
@@ -31,8 +32,14 @@ pub fn context(
     log_failure: LogFailure,
     (voted, record): (Voted, VoteRecord),
 ) -> RealContext {
-    let machine =
-        RealMachine { started: Instant::now(), ahead, disk: engine.child("disk"), voted: voted.into(), record };
+    let machine = RealMachine {
+        started: Instant::now(),
+        ahead,
+        disk: engine.child("disk"),
+        voted: voted.into(),
+        record,
+        peer_addresses: PeerAddresses::default(),
+    };
     Context::new(engine, machine, log_failure)
 }
 

@@ -1,10 +1,14 @@
 //! Encrypted TCP connections to the committee, on which each server is known by its key.
 
+mod port;
+
+pub(super) use port::PeerAddresses;
+
 use commonware_cryptography::ChaCha20Poly1305;
 use commonware_p2p::{AddressableManager, authenticated::lookup};
-use commonware_runtime::{Handle, Supervisor};
+use commonware_runtime::{Handle, Quota, Supervisor};
 use commonware_stream::{cups, sake};
-use commonware_utils::{NZUsize, ordered::Map};
+use commonware_utils::{NZU32, NZUsize, ordered::Map};
 use std::time::Duration;
 
 use super::{address::Address, folder::Folder, machine::RealContext, sockets};
@@ -41,6 +45,9 @@ pub fn connect(runtime: &RealContext, folder: &Folder) -> Result<(TcpLinks, Hand
     let config = lookup::Config {
         bypass_ip_check: true,
         max_concurrent_handshakes: sockets::handshakes_max(),
+        handshake_timeout: port::HANDSHAKE_TIME_MAX,
+        // Strangers in a validator's subnet would use this up. The port bounds them by its places.
+        allowed_handshake_rate_per_subnet: Quota::per_second(NZU32!(1_000_000)),
         dial_frequency: Duration::from_millis(50),
         peer_connection_cooldown: Duration::from_millis(500),
         dial_timeout: Duration::from_secs(3),
@@ -50,6 +57,7 @@ pub fn connect(runtime: &RealContext, folder: &Folder) -> Result<(TcpLinks, Hand
         block_duration: Duration::from_secs(60),
         ..closed_network
     };
+    PeerAddresses::keep_resolving(runtime, &settings.peers);
     let (mut connections, mut oracle) = lookup::Network::new(runtime.child("network"), config);
     oracle.track(0, Map::from_iter_dedup(servers.into_iter().zip(settings.peers.iter().map(Address::for_engine))));
     let channels = CHANNELS.map(|(channel, quota)| connections.register(channel, quota));

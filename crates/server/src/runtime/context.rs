@@ -4,7 +4,7 @@
 //! let no message out until the clock shows the old time again, which silences a validator for as long as the step was.
 
 use commonware_runtime::{
-    Clock, Error, Handle, Metrics, Name, Network, Resolver, SinkOf, Spawner, Storage, StreamOf, Supervisor,
+    Clock, Error, Handle, Metrics, Name, Resolver, Spawner, Storage, Supervisor,
     signal::Signal,
     telemetry::metrics::{Metric, Registered},
 };
@@ -14,7 +14,7 @@ use std::{
     convert::Infallible,
     fmt::Display,
     io,
-    net::{IpAddr, SocketAddr},
+    net::IpAddr,
     sync::Arc,
     time::{Duration, SystemTime},
 };
@@ -64,6 +64,14 @@ pub struct Context<E, M> {
 impl<E: Engine, M: Machine> Context<E, M> {
     pub fn new(engine: E, machine: M, log_failure: LogFailure) -> Self {
         Self { engine, machine: Arc::new(machine), log_failure, reads_log: false, stretch: None }
+    }
+
+    pub(crate) fn engine(&self) -> &E {
+        &self.engine
+    }
+
+    pub(crate) fn machine(&self) -> &M {
+        &self.machine
     }
 
     pub(crate) fn log_failure(&self) -> &LogFailure {
@@ -203,18 +211,6 @@ impl<E: Engine, M: Machine> Metrics for Context<E, M> {
 
     fn encode(&self) -> String {
         self.engine.encode()
-    }
-}
-
-impl<E: Engine + Network, M: Machine> Network for Context<E, M> {
-    type Listener = E::Listener;
-
-    async fn bind(&self, socket: SocketAddr) -> Result<E::Listener, Error> {
-        self.engine.bind(socket).await
-    }
-
-    async fn dial(&self, socket: SocketAddr) -> Result<(SinkOf<E>, StreamOf<E>), Error> {
-        self.engine.dial(socket).await
     }
 }
 

@@ -21,6 +21,8 @@ use crate::host::tls::Acceptor;
 
 /// How often it looks whether it may accept again.
 const RECHECK: Duration = Duration::from_millis(2);
+/// Compiling a filter takes long, and among many flooders a few others stand out by chance at every moment.
+const FILTER_LIFE_MIN: Duration = Duration::from_millis(100);
 #[cfg(target_os = "linux")]
 const UNSENT_BYTES_MAX: u32 = 64 << 10;
 
@@ -31,6 +33,7 @@ pub struct Listener {
     held_back_at: Option<Instant>,
     /// Whose connection attempts the kernel drops.
     ignored: Vec<Subscriber>,
+    filtered_at: Instant,
     /// When each of the recent flooders was last found to be one.
     flooders: BTreeMap<Subscriber, Instant>,
     /// When it last accepted anyone else.
@@ -57,6 +60,7 @@ impl Listener {
             acceptor: Acceptor::Plain,
             held_back_at: None,
             ignored: Vec::new(),
+            filtered_at: Instant::now(),
             flooders: BTreeMap::new(),
             bystander_seen_at: None,
         })
@@ -78,10 +82,15 @@ impl Listener {
 
     /// Returns a connection that belongs to no runtime yet, once the server wants another.
     pub(super) async fn accept(&mut self, newcomers: &Newcomers) -> (TcpStream, Subscriber) {
+        let mut due = Instant::now();
         loop {
-            if !self.regulate(newcomers) {
-                sleep(RECHECK).await;
-                continue;
+            // Turning a connection away changes nothing that the verdict depends on, and must stay cheap.
+            if Instant::now() >= due {
+                if !self.regulate(newcomers) {
+                    sleep(RECHECK).await;
+                    continue;
+                }
+                due = Instant::now() + RECHECK;
             }
             let accepted = tokio::select! {
                 biased;
@@ -90,7 +99,13 @@ impl Listener {
             };
             match accepted.and_then(|(stream, from)| Ok((stream.into_std()?, from.ip().into()))) {
                 Ok((stream, subscriber)) => {
-                    if self.flooders.get(&subscriber).is_none_or(|found_at| found_at.elapsed() > FLOODER_MEMORY) {
+                    if self.has_bystanders() && newcomers.turns_away(subscriber) {
+                        // A reset leaves the kernel nothing to remember.
+                        let _ = SockRef::from(&stream).set_linger(Some(Duration::ZERO));
+                        continue;
+                    }
+                    let is_flooder = self.flooders.get(&subscriber).is_some_and(|at| at.elapsed() <= FLOODER_MEMORY);
+                    if !is_flooder && !newcomers.is_frequent(subscriber) {
                         self.bystander_seen_at = Some(Instant::now());
                     }
                     return (stream, subscriber);
@@ -110,7 +125,8 @@ impl Listener {
         }
         let socket = || SockRef::from(&self.socket);
         // Where the backlog cannot be changed, it stays as it is.
-        let has_enough = newcomers.are_enough(&self.ignored);
+        let has_enough =
+            if self.has_bystanders() { newcomers.are_enough_visitors(&self.ignored) } else { newcomers.are_enough() };
         if has_enough && self.held_back_at.replace(Instant::now()).is_none() {
             let _ = socket().listen(SHORT_BACKLOG);
         } else if self.held_back_at.take_if(|at| at.elapsed() > NEWCOMER_WAIT_MAX).is_some() {
@@ -125,12 +141,20 @@ impl Listener {
         let now = Instant::now();
         self.flooders.retain(|_, found_at| now - *found_at <= FLOODER_MEMORY);
         self.flooders.extend(flooders.iter().map(|&flooder| (flooder, now)));
-        if self.bystander_seen_at.is_none_or(|seen_at| now - seen_at > NEWCOMER_WAIT_MAX) {
+        if !self.has_bystanders() {
             flooders.clear();
         }
-        if flooders != self.ignored && syn_filter::ignore(SockRef::from(&self.socket), &flooders).is_ok() {
-            self.ignored = flooders;
+        let is_too_soon = now - self.filtered_at < FILTER_LIFE_MIN && !flooders.is_empty() && !self.ignored.is_empty();
+        if flooders != self.ignored
+            && !is_too_soon
+            && syn_filter::ignore(SockRef::from(&self.socket), &flooders).is_ok()
+        {
+            (self.ignored, self.filtered_at) = (flooders, now);
         }
+    }
+
+    fn has_bystanders(&self) -> bool {
+        self.bystander_seen_at.is_some_and(|seen_at| seen_at.elapsed() <= NEWCOMER_WAIT_MAX)
     }
 }
 

@@ -41,6 +41,14 @@ pub const FLOODERS_MAX: usize = 64;
 /// An address that has been a flooder within this time does not count as one of those others.
 pub const FLOODER_MEMORY: Duration = Duration::from_secs(10);
 
+/// An address that makes more new connections than this in an overload, and regains one in each interval, is *frequent*.
+/// While enough are waiting and others want to connect, its further connections are closed at once.
+pub const VISITOR_CONNECTIONS: u32 = 3;
+pub const VISITOR_INTERVAL: Duration = Duration::from_secs(10);
+
+/// So many addresses are remembered for each connection that may wait: twice [`ADDRESSES`] for each serving thread.
+pub const REMEMBERED_PER_NEWCOMER: usize = 8;
+
 /// A new connection that has had no turn by then is closed unread. Its client has asked other servers meanwhile.
 pub const NEWCOMER_WAIT_MAX: Duration = Duration::from_secs(2);
 

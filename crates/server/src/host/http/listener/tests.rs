@@ -1,7 +1,7 @@
 //! A connection attempt that the kernel drops is repeated only after a second, so one that takes half of that was dropped.
 
 use super::{
-    super::policy::{FLOODERS_MAX, NEWCOMERS_PER_THREAD},
+    super::policy::{ADDRESSES, FLOODERS_MAX, NEWCOMERS_PER_THREAD},
     *,
 };
 use std::{
@@ -103,10 +103,9 @@ async fn the_filter_tells_both_kinds_of_address_apart_on_one_socket() {
     assert_eq!(can_connect(&[&others[..], &[v6.into()]].concat()), [true, false]);
 }
 
-/// The known issue H7. `docs/overload.md` allows this only to a flood from over a thousand addresses. Each of these is in a
+/// `docs/overload.md` allows this only to a flood from over a thousand addresses. Each of these is in a
 /// subnet of its own, and has had the time to show that it is no visitor.
 #[tokio::test]
-#[should_panic(expected = "the flood keeps new clients out")]
 async fn a_flood_from_a_hundred_addresses_leaves_room_for_new_clients() {
     let mut listener = Listener::bind((local(1), 0).into()).unwrap();
     let newcomers = Newcomers::new(NEWCOMERS_PER_THREAD);
@@ -120,4 +119,27 @@ async fn a_flood_from_a_hundred_addresses_leaves_room_for_new_clients() {
         is_accepting = listener.regulate(&newcomers);
     }
     assert!(is_accepting, "the flood keeps new clients out, and {} addresses are ignored", listener.ignored.len());
+}
+
+#[tokio::test]
+async fn a_thousand_frequent_addresses_are_turned_away_from_a_full_queue_and_a_visitor_is_not() {
+    let mut listener = Listener::bind((local(1), 0).into()).unwrap();
+    let newcomers = Newcomers::new(NEWCOMERS_PER_THREAD);
+    let address = |n: u32| IpAddr::from([127, 1 + (n / 250) as u8, (n % 250) as u8, 1]);
+    let mut flood = (0..ADDRESSES).cycle().map(|n| newcomers.count(address(n).into()));
+    let mut waiting = VecDeque::from_iter(flood.by_ref().take(NEWCOMERS_PER_THREAD));
+    for next in flood.take(6 * ADDRESSES as usize) {
+        waiting.pop_front();
+        waiting.push_back(next);
+    }
+    assert!(!listener.regulate(&newcomers), "while nobody else connects, they are held back as a crowd is");
+
+    let [mut flooder, _visitor] = [address(7), local(2)].map(|from| connect(from, &listener).unwrap());
+    listener.bystander_seen_at = Some(Instant::now() + Duration::from_secs(3600));
+    assert_eq!(listener.accept(&newcomers).await.1, local(2).into());
+    assert_eq!(flooder.read(&mut [0]).unwrap_err().kind(), io::ErrorKind::ConnectionReset);
+
+    waiting.pop_front();
+    let _flooder = connect(address(7), &listener);
+    assert_eq!(listener.accept(&newcomers).await.1, address(7).into(), "it gets what the others leave");
 }
