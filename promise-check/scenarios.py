@@ -1,5 +1,5 @@
 """What is done to the cluster. Each scenario starts it, harms it and heals it; run.py then audits and checks."""
-import contextlib, itertools, os, random, signal, threading, time
+import contextlib, itertools, os, random, shutil, signal, threading, time
 import wire, workload
 from clients import Client
 from cluster import MIRRORS, SERVERS, Disk, address, apart, sh, url
@@ -259,6 +259,15 @@ def power(run):
     run.set_sync_time(EVERYONE, 10)
     run.start()
     shuffled(run, (cut_power, 12), (cut_power, 12), (cut_power, 12, 4), (cut_power, 12, 1, 3), (cut_power, 12, 1, 0, 3), (cut_power, 3), (cut_power, 3, 4), (cut_power, 6), (cut_power, 9, 3))
+
+
+@scenario("general")
+def power_folders(run):
+    """As `power`, but each machine's whole folder is on its disk, so that the cuts also reach its record of its last vote."""
+    for machine in run.cluster.machines.values():
+        machine.folder = shutil.copytree(machine.folder, machine.disk.path / "folder", symlinks=True)
+        sh("sync", "-f", machine.folder)
+    power(run)
 
 
 @scenario("general")
