@@ -202,6 +202,23 @@ def spread_clocks(run):
         run.cluster.set_clocks(fast, 0)
 
 
+def rage(run):
+    cluster, rng = run.cluster, run.rng
+    forgetful = run.pick(3)
+    copies = {i: cluster.copy(i) if rng.random() < 0.7 else None for i in forgetful}
+    with run.fault(f"a storm, in which {forgetful} may lose their disks", EVERYONE, restarts=True):
+        for _ in range(25):
+            some, harm = rng.sample(EVERYONE, rng.choice([1, 1, 2, 3, 4, 14])), rng.choice("kill power pause part mute clock disk start start start join join".split())
+            if harm == "disk" and copies:
+                cluster.replace_disks(dict([copies.popitem()]))
+            {"kill": lambda: cluster.kill(some), "power": lambda: cluster.cut_power(some, rng), "pause": lambda: cluster.pause(some),
+             "part": lambda: cluster.part(some, others(some)), "mute": lambda: cluster.links(mute=itertools.product(some, others(some))),
+             "clock": lambda: cluster.set_clocks([rng.choice(forgetful)], rng.choice([-100, 100, 0])), "join": cluster.links,
+             }.get(harm, lambda: (cluster.resume(EVERYONE), cluster.start(EVERYONE)))()
+            run.wait(0.1, 2)
+        cluster.links(), cluster.set_clocks(EVERYONE, 0), cluster.resume(EVERYONE), cluster.start(EVERYONE)
+
+
 # The general scenarios
 
 
@@ -347,23 +364,19 @@ def absence(run):
 @scenario("general")
 def storm(run):
     """Faults of all kinds overlap at random, with at most f disks lost at a time. Nothing may go wrong, and all must come back."""
-    cluster, rng = run.cluster, run.rng
     run.set_sync_time(EVERYONE, 3)
     run.start()
     for _ in range(4):
-        forgetful = run.pick(3)
-        copies = {i: cluster.copy(i) if rng.random() < 0.7 else None for i in forgetful}
-        with run.fault(f"a storm, in which {forgetful} may lose their disks", EVERYONE, restarts=True):
-            for _ in range(25):
-                some, harm = rng.sample(EVERYONE, rng.choice([1, 1, 2, 3, 4, 14])), rng.choice("kill power pause part mute clock disk start start start join join".split())
-                if harm == "disk" and copies:
-                    cluster.replace_disks(dict([copies.popitem()]))
-                {"kill": lambda: cluster.kill(some), "power": lambda: cluster.cut_power(some, rng), "pause": lambda: cluster.pause(some),
-                 "part": lambda: cluster.part(some, others(some)), "mute": lambda: cluster.links(mute=itertools.product(some, others(some))),
-                 "clock": lambda: cluster.set_clocks([rng.choice(forgetful)], rng.choice([-100, 100, 0])), "join": cluster.links,
-                 }.get(harm, lambda: (cluster.resume(EVERYONE), cluster.start(EVERYONE)))()
-                run.wait(0.1, 2)
-            cluster.links(), cluster.set_clocks(EVERYONE, 0), cluster.resume(EVERYONE), cluster.start(EVERYONE)
+        rage(run)
+
+
+@scenario("general")
+def lost_folders(run):
+    """As the restores of `disks` and as `storm`, but a server's record of its last vote is lost or restored together with its data."""
+    run.cluster.loses_folders = True
+    run.set_sync_time(EVERYONE, 3)
+    run.start()
+    shuffled(run, (restore, 3, 0), (restore, 0, 3), (restore, 1, 2, (), True), (restore_among_laggards,), (cut_power, 12, 1, 0, 3), (rage,), (rage,))
 
 
 # The bugs of docs/bugs.md. Each of these failed at 663fb55.
@@ -504,6 +517,13 @@ def restored_voter(run):
         if is_staged:
             return
     raise RuntimeError("no leader could be made to propose to one peer alone")
+
+
+@scenario("known", liars=0, long=0)
+def restored_folder(run):
+    """As `restored-voter`, but the leader's record of its last vote goes back to the old copy too."""
+    run.cluster.loses_folders = True
+    restored_voter(run)
 
 
 @scenario("known", liars=0)
