@@ -410,6 +410,13 @@ def old_disks(run):
 
 
 @scenario("known", liars=0)
+def empty_folders(run):
+    """As `empty-disks`, but the four also lose their records of their last votes."""
+    run.cluster.loses_folders = True
+    lose_too_many(run, False)
+
+
+@scenario("known", liars=0)
 def fast_clocks(run):
     """The clocks of a quorum are a day fast for 10 s, and are then corrected."""
     run.start()
