@@ -52,6 +52,7 @@ mount point went unseen; that one has no test. A folder that is left behind whil
 The review found the changed tests as strict as before. `when_every_server_goes_back` and the scenario `two-histories` need a false word to make their second history, and judge the client as they did.
 `with_its_gate_held_open_it_would` now demands more of an empty disk. The older storms draw the same faults from the same seeds.
 Without its fix, J3's case failed only on the server's status, since it damaged the whole journal, which the older rules notice. A further case now damages only the last vote, and that server votes twice without the fix.
+Another review read the note in the user's home and the record of a server that builds its own first state, and found no fault in them. It found that K4's fix had broken step 4, which is [K10](2027-01-06-bug-K10-a-second-was-forgotten-unnoticed.md).
 
 ## What it cost
 

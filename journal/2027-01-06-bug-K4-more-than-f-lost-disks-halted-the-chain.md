@@ -21,14 +21,16 @@ The engine's safety rests on two facts: a round has at most one notarized block,
 2. **A seconded round can never be final.** The seconder has verified votes to give it up from f + 1 + K peers, each received from its signer's engine. Seconds do not count towards that. So f + 1 honest servers have cast such a vote.
    None of them had voted to finalise the round, since an engine votes only where its journal is whole. None will: its journal forbids it, and if it loses that, it [sits the round out](2027-01-05-bug-K3-restored-servers-voted-twice.md).
    A quorum can spare only f. This holds whatever the seconder has forgotten, and however many others have.
-3. **So a second needs no journal and no record.** It may contradict a lost vote to finalise, but that vote can be in no certificate. A server never seconds against a vote that its journal still has.
+3. **So a second needs no journal.** It may contradict a lost vote to finalise, but that vote can be in no certificate. A server never seconds against a vote that its journal still has.
 4. **The bound M + 2 on lost votes still holds.** It needs each honest signer of a certificate for round v to hold one for v - 1, or to be silent through v. A server seconds v only if it holds a certificate for v - 1 or v,
-   and it does not say that it votes until its silence has passed. With f + 1 + K peers that vote, f + 1 are honest, and so one is in every quorum, as before.
+   and [records the second](2027-01-06-bug-K10-a-second-was-forgotten-unnoticed.md) outside `data` before it leaves. So whatever it loses later, it does not say that it votes until v has ended.
+   With f + 1 + K peers that vote, f + 1 are honest, and so one is in every quorum, as before.
 5. **No confirmed write is lost.** Its block was final, so its round is never given up, and every later block descends from it. One of any f + 1 honest whole disks voted to finalise it or a descendant, and so holds it.
 6. **With f whole disks or fewer,** no K makes the count, so no silent round ends. That is as it must be: a quorum may have confirmed a write that none of them saw.
 7. **Repeating a certificate** tells the peers only what is true.
-8. **The operator's bound cannot linger (R8).** It is a folder in `voted` whose name holds its own birth time and inode, so no copy keeps it. The server's next vote removes it, and a K above f is refused.
+8. **The operator's bound cannot linger (R8).** It is a folder in `voted` whose name holds its own birth time and inode, so no copy keeps it. The server's next vote removes it, as does a move of its folder, and a K above f is refused.
    It is apart from the doubt, so losing it can only cause a wait. A whole disk that is rolled back to within a recovery brings it back, until `troth disk restored` removes it.
+   Where every start is taken for a restore, nobody runs that command, so the bound holds for one start.
 
 If more than K servers lie, 2 and 4 fail, and the chain can fork. That is why the step is the operator's. Among 4 servers it is needed for one dead server and one lost disk, since the dead one may be only cut off.
 
@@ -41,6 +43,14 @@ The scenarios `old-disks` and `empty-disks` hold with no operator's command.
 
 Two older tests asserted this halt. `a_server_stays_silent_after_a_restart` now checks that the server's engine sends no vote in the rounds that it sits out.
 `a_word_for_disks_that_were_only_moved` now leaves too few servers for any second, and checks that the server votes in the open round.
+
+**Review.** An independent review broke step 4: seconds left no record, so a server could lose them unnoticed. That is K10, and is fixed. It also found two ways round step 8, which are closed:
+a folder that was moved aside and put back kept its bound, and so did a rolled-back disk under `every_start_is_a_restore`.
+The storms' traitors always said that they did not vote, so no server in doubt ever counted one. `storms::with_false_witnesses_among_12` has them pass for whole. A new test checks the thresholds among 7 and 13 servers.
+
+By reading alone, the review found that no second counts towards another, since the engine reports only votes that come from their signers. A second has a fixed size, only each peer's last is kept,
+and at most 4n signatures are checked in each half second, however many arrive. Timeouts that have grown cannot make a second unsafe, but the log then counts too few whole peers until those time out, as docs/halts.md now says.
+The two changed tests demand as much of safety as before.
 
 ## What it cost
 

@@ -105,6 +105,15 @@ impl Machine for Hardware {
         *self.voted.lock() = VoteRecord::Last(vote).into();
         Ok(())
     }
+
+    fn record_second(&self, second: Step) -> io::Result<()> {
+        let record = &mut self.voted.lock().record;
+        *record = match *record {
+            VoteRecord::Last(vote) => VoteRecord::Last(vote.max(second)),
+            VoteRecord::Missing | VoteRecord::Doubtful => VoteRecord::Doubtful,
+        };
+        Ok(())
+    }
 }
 
 impl Storage for Hardware {

@@ -16,7 +16,9 @@ use troth_model::{Hash, Height, Timestamp};
 use troth_server::{Error, Newest, Service};
 use troth_trie::StoreError;
 
-use super::{Disk, LastVote, Simulation, Speed, Treachery, ballast::Weight, speed::SPELL_PERIOD, wires::USUAL_LINK};
+use super::{
+    Disk, LastVote, Meddling, Simulation, Speed, Treachery, ballast::Weight, speed::SPELL_PERIOD, wires::USUAL_LINK,
+};
 use clocks::Machines;
 use record::Record;
 
@@ -67,24 +69,25 @@ struct Condition {
 
 /// Panics if a promise is broken. Returns what happened, and the hash of the last header.
 pub fn storm(seed: u64, servers: usize) -> (Counts, Hash) {
-    run(seed, servers, Losses::Unnoticed)
+    run(seed, servers, Losses::Unnoticed, None)
 }
 
 /// The same, but old disks come back as copies of files, and no server is excused a second vote.
 pub fn storm_of_noticed_restores(seed: u64, servers: usize) -> (Counts, Hash) {
-    run(seed, servers, Losses::Noticed)
+    run(seed, servers, Losses::Noticed, None)
 }
 
 /// The same, but more than f disks are old or empty at once, beside the traitors. Where too few are whole for the chain to
 /// go on by itself, the operators say how many traitors there are. If that is not enough either, it may wait for good.
-pub fn storm_of_lost_disks(seed: u64, servers: usize) -> (Counts, Hash) {
+pub fn storm_of_lost_disks(seed: u64, servers: usize, meddling: Option<Meddling>) -> (Counts, Hash) {
     let faults = (servers - 1) / 3;
     let whole_min = faults + 1 + seed as usize / (faults + 1) % (servers - 2 * faults - 1);
-    run(seed, servers, Losses::Many { whole_min })
+    run(seed, servers, Losses::Many { whole_min }, meddling)
 }
 
-fn run(seed: u64, servers: usize, losses: Losses) -> (Counts, Hash) {
+fn run(seed: u64, servers: usize, losses: Losses, meddling: Option<Meddling>) -> (Counts, Hash) {
     Simulation::run_unstarted(seed, servers, async |simulation| {
+        simulation.meddle(meddling);
         let conditions = (0..servers).map(|_| Condition::default()).collect();
         let mut storm = Storm {
             simulation,

@@ -184,3 +184,64 @@ fn the_chain_goes_on_wherever_a_partition_interrupts_the_recovery() {
         });
     }
 }
+
+/// Servers 2 and 3 second several rounds and get their newest data back, which knows nothing of those. Server 1 has voted
+/// in the same rounds, loses that, and has only these two to tell it how far the chain had come. Nobody lies.
+#[test]
+fn a_server_that_has_seconded_does_not_pass_for_one_that_has_lost_nothing() {
+    Simulation::run(74, 4, async |simulation| {
+        commit(simulation, 0, 1).await;
+        let old = [2, 3].map(|server| (server, simulation.backup(server)));
+        simulation.wait(5 * SECOND).await;
+        let confirmed = commit(simulation, 0, 2).await;
+        simulation.crash(&[0, 1, 2, 3], 0.0).await;
+        let before_the_halt = [1, 2, 3].map(|server| (server, simulation.backup(server)));
+        old.into_iter().for_each(|(server, copy)| OLD_DATA(simulation, server, copy));
+        for server in 0..2 {
+            simulation.start(server).await;
+        }
+        // Each restart makes them sit out one more round, so their engines never vote.
+        let (first, sent) = (simulation.last_vote(1).view, [2, 3].map(|server| simulation.votes_sent(server)));
+        for view in first + 2..first + 7 {
+            give_word(simulation, 2..4, 0).await;
+            while simulation.last_vote(1).view < view {
+                simulation.wait(SECOND / 100).await;
+            }
+        }
+        simulation.crash(&[0, 1, 2, 3], 0.0).await;
+        assert_eq!([2, 3].map(|server| simulation.votes_sent(server)), sent);
+
+        let newest = simulation.backup(1);
+        for (server, copy) in before_the_halt {
+            if server == 1 { OLD_FOLDER(simulation, server, copy) } else { OLD_DATA(simulation, server, copy) }
+        }
+        simulation.bound_liars(1, 0);
+        for server in 1..4 {
+            simulation.start(server).await;
+        }
+        simulation.wait(30 * SECOND).await;
+        assert_eq!(simulation.misdeeds(), []);
+
+        // A second has not used up the operators' word.
+        simulation.kill(1).await;
+        simulation.replace_disk(1, newest);
+        for server in 0..2 {
+            simulation.start(server).await;
+        }
+        assert_recovers(simulation, 0..4, confirmed).await;
+    });
+}
+
+/// Among 3f + 1 servers, 2f + 1 whole disks are a quorum, so one fewer already takes the operators' word.
+#[test]
+fn seven_and_thirteen_servers_have_the_same_thresholds() {
+    for (lost, first_word, last_word) in [(4..7, 2, 1), (3..7, 1, 0), (8..13, 4, 3)] {
+        Simulation::run(75, lost.end, async |simulation| {
+            let confirmed = lose(simulation, lost.clone(), ANY).await;
+            give_word(simulation, lost.clone(), first_word).await;
+            assert_no_round_ends(simulation).await;
+            give_word(simulation, lost.clone(), last_word).await;
+            assert_recovers(simulation, 0..lost.end, confirmed).await;
+        });
+    }
+}

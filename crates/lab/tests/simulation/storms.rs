@@ -3,7 +3,7 @@
 
 use std::{iter, panic, sync::Mutex, thread};
 use tracing_subscriber::EnvFilter;
-use troth_lab::simulation::{Counts, Treachery, storm, storm_of_lost_disks, storm_of_noticed_restores};
+use troth_lab::simulation::{Counts, Meddling, Treachery, storm, storm_of_lost_disks, storm_of_noticed_restores};
 
 const STORMS_AT_ONCE: usize = 8;
 
@@ -29,12 +29,20 @@ fn with_noticed_restores_among_12() {
 
 #[test]
 fn with_lost_disks_among_4() {
-    weather("with_lost_disks_among_4", 8, |seed| storm_of_lost_disks(seed, 4).0);
+    weather("with_lost_disks_among_4", 8, |seed| storm_of_lost_disks(seed, 4, None).0);
 }
 
 #[test]
 fn with_lost_disks_among_12() {
-    weather("with_lost_disks_among_12", 2, |seed| storm_of_lost_disks(seed, 12).0);
+    weather("with_lost_disks_among_12", 2, |seed| storm_of_lost_disks(seed, 12, None).0);
+}
+
+/// In the other storms traitors say that they do not vote, so no server that is in doubt takes their word.
+#[test]
+fn with_false_witnesses_among_12() {
+    weather("with_false_witnesses_among_12", 2, |seed| {
+        storm_of_lost_disks(seed, 12, Some(Meddling::TraitorsPassForWhole)).0
+    });
 }
 
 #[test]

@@ -17,6 +17,7 @@ use commonware_consensus::{
 use commonware_cryptography::{blake3::Digest, certificate::Scheme as _};
 use commonware_p2p::{Recipients, Sender};
 use commonware_parallel::Sequential;
+use commonware_runtime::Clock;
 use commonware_utils::{Participant, iter::NonEmpty};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, future, sync::Arc, time::Duration};
@@ -26,7 +27,7 @@ use super::{
     rejoin::Message,
     witness::{Certificate, Nullify, Signed, Step, Vote, Witness},
 };
-use crate::{PeerKey, Runtime};
+use crate::{Context, Engine, Machine, PeerKey, Runtime};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 pub const EXPLAIN_EVERY: Duration = Duration::from_secs(10);
@@ -96,7 +97,7 @@ impl Seconding {
     /// Acts whenever the chain stands still, until the last round that this server sits out has ended. It never returns.
     pub async fn run(
         self,
-        mut runtime: impl Runtime,
+        mut runtime: Context<impl Engine, impl Machine>,
         mut to_seconders: impl Sender<PublicKey = PeerKey>,
         mut to_engines: impl Sender<PublicKey = PeerKey>,
     ) {
@@ -118,6 +119,10 @@ impl Seconding {
                 let mut votes = self.votes_to_give_up(view, &mut runtime);
                 found = found.max(votes.len());
                 let Some(own) = self.second(view).filter(|_| votes.len() >= self.whole_peers.needed) else { continue };
+                // Peers that have lost votes count on each signer of a certificate to know how far it has signed.
+                if !runtime.record_second(end_of(view)) {
+                    continue;
+                }
                 to_seconders.send(Recipients::All, Message::Second(own.clone()).encode(), true);
                 votes.insert(self.me, own);
                 if let Some(certificate) = self.complete(view, votes, &mut runtime) {

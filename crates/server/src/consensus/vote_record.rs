@@ -2,6 +2,7 @@
 //!
 //! The record is kept apart from the journal, in a way that a copy does not preserve. Each vote is journalled, then
 //! recorded, and only then sent. So a crash can leave the journal ahead of the record, but never behind it.
+//! A [second](super::seconding) is recorded and not journalled, so the server sits its round out after any restart.
 
 use commonware_actor::{Feedback, Unreliable};
 use commonware_codec::DecodeExt;

@@ -71,7 +71,14 @@ impl Machine for RealMachine {
     }
 
     fn record_vote(&self, vote: Step) -> io::Result<()> {
-        let recorded = tokio::task::block_in_place(|| self.voted.lock().record(vote));
-        recorded.map_err(|cause| io::Error::new(cause.kind(), format!("no vote can be recorded in `voted`: {cause}")))
+        tokio::task::block_in_place(|| self.voted.lock().record(vote)).map_err(unrecorded)
     }
+
+    fn record_second(&self, second: Step) -> io::Result<()> {
+        tokio::task::block_in_place(|| self.voted.lock().record_second(second)).map_err(unrecorded)
+    }
+}
+
+fn unrecorded(cause: io::Error) -> io::Error {
+    io::Error::new(cause.kind(), format!("no vote can be recorded in `voted`: {cause}"))
 }

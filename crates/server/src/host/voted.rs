@@ -12,6 +12,7 @@
 //! Two things give it away: the trace of its rename, and a [`Note`] that the copy left outside the folder.
 //!
 //! An operator's bound on the number of liars is a further folder, whose name holds its identity in the same way.
+//! A rename ends it too.
 
 mod note;
 
@@ -81,25 +82,33 @@ pub fn begin(dir: &Path) -> Result<(), Error> {
 }
 
 /// Doubts the record if the server's folder, or one above it, has been renamed since the last vote, or if another has
-/// voted in its place. Any change to the folder's entries hides a rename, so this must come first.
+/// voted in its place. A rename also ends a bound on liars that was given before it. Any change to the folder's entries
+/// hides a rename, so this must come first.
 pub fn notice_move(dir: &Path) -> Result<(), Error> {
-    let notice = |voted: Voted| match voted.genuine() {
-        Some((path, mark)) if voted.is_succeeded(mark) || is_moved(&voted.path, mark)? => {
-            // A folder that had never run is no more in doubt than a copy of it.
-            if mark.vote == Step::default() { remove(path).and_then(|()| sync(&voted.path)) } else { voted.doubt() }
+    let notice = |voted: Voted| {
+        if let Some(bound) = voted.bound()
+            && is_moved(&voted.path, bound.last_move)?
+        {
+            voted.remove_bounds()?;
         }
-        _ => Ok(()),
+        match voted.genuine() {
+            Some((path, mark)) if voted.is_succeeded(mark) || is_moved(&voted.path, mark.last_move)? => {
+                // A folder that had never run is no more in doubt than a copy of it.
+                if mark.vote == Step::default() { remove(path).and_then(|()| sync(&voted.path)) } else { voted.doubt() }
+            }
+            _ => Ok(()),
+        }
     };
     Voted::read(dir).and_then(notice).map_err(cannot("check", &dir.join(VOTED)))
 }
 
 /// A folder's two times are not read at once, so a busy one can seem moved for a moment.
-fn is_moved(voted: &Path, mark: Mark) -> io::Result<bool> {
-    if last_move(voted)? <= mark.last_move {
+fn is_moved(voted: &Path, since: u64) -> io::Result<bool> {
+    if last_move(voted)? <= since {
         return Ok(false);
     }
     thread::sleep(Duration::from_millis(100));
-    Ok(last_move(voted)? > mark.last_move)
+    Ok(last_move(voted)? > since)
 }
 
 pub struct Voted {
@@ -114,7 +123,14 @@ struct Entry {
     mark: Option<Mark>,
     is_genuine: bool,
     /// Set if it is an operator's bound, and no copy of one.
-    liars_max: Option<usize>,
+    bound: Option<Bound>,
+}
+
+#[derive(Clone, Copy)]
+struct Bound {
+    liars_max: usize,
+    /// What [`last_move`] said when it was given.
+    last_move: u64,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -133,9 +149,13 @@ impl Voted {
     pub fn open(dir: &Path, every_start_is_a_restore: bool) -> Result<(Self, VoteRecord), Error> {
         let open = |mut voted: Self| {
             match voted.genuine() {
-                Some((_, mark)) if mark.is_vouched && !voted.is_in_doubt() => voted.use_up_word(mark)?,
+                Some((_, mark)) if mark.is_vouched && !voted.is_in_doubt() => voted.write_alone(mark.vote)?,
                 _ if every_start_is_a_restore => voted = voted.doubt().and_then(|()| Self::read(dir))?,
                 _ => {}
+            }
+            if every_start_is_a_restore {
+                // It holds for this start. A rollback that nobody declares would bring it back from the disk.
+                voted.remove_bounds()?;
             }
             let record = match voted.genuine() {
                 _ if voted.is_in_doubt() => VoteRecord::Doubtful,
@@ -152,27 +172,47 @@ impl Voted {
         self.write(vote, false)
     }
 
-    pub fn liars_max(&self) -> Option<usize> {
-        self.entries.iter().filter_map(|entry| entry.liars_max).max()
+    /// Raises the record to `second`, durably. The server's silence has not passed yet, so a doubt and a bound stay.
+    pub fn record_second(&mut self, second: Step) -> io::Result<()> {
+        match self.genuine() {
+            Some((_, mark)) if mark.vote >= second => return Ok(()),
+            Some(_) => {}
+            // It may have lost later votes, which the new mark will not show.
+            None => {
+                self.doubt()?;
+                self.entries.push(Entry { path: self.path.join(RESTORED), mark: None, is_genuine: false, bound: None });
+            }
+        }
+        self.write_alone(second)
     }
 
-    /// An operator may have vouched and given a bound as well. The bound stays.
-    fn use_up_word(&mut self, mark: Mark) -> io::Result<()> {
-        let bounds = Vec::from_iter(self.entries.extract_if(.., |entry| entry.liars_max.is_some()));
-        self.write(mark.vote, false)?;
-        self.entries.extend(bounds);
+    pub fn liars_max(&self) -> Option<usize> {
+        self.bound().map(|bound| bound.liars_max)
+    }
+
+    fn bound(&self) -> Option<Bound> {
+        self.entries.iter().filter_map(|entry| entry.bound).max_by_key(|bound| bound.liars_max)
+    }
+
+    /// Writes the mark, and removes nothing else.
+    fn write_alone(&mut self, vote: Step) -> io::Result<()> {
+        let mark = self.genuine().map(|(path, _)| path.to_owned());
+        let others = Vec::from_iter(self.entries.extract_if(.., |entry| Some(&entry.path) != mark.as_ref()));
+        self.write(vote, false)?;
+        self.entries.extend(others);
         Ok(())
     }
 
     fn bound_liars(&self, liars: usize) -> io::Result<()> {
         self.remove_bounds()?;
         let (draft, (inode, birth)) = self.draft()?;
-        fs::rename(draft, self.path.join(format!("{LIARS}{liars}-{inode}-{birth}")))?;
+        let last_move = last_move(&self.path)?;
+        fs::rename(draft, self.path.join(format!("{LIARS}{liars}-{last_move}-{inode}-{birth}")))?;
         sync(&self.path)
     }
 
     fn remove_bounds(&self) -> io::Result<()> {
-        self.entries.iter().filter(|entry| entry.liars_max.is_some()).try_for_each(|entry| remove(&entry.path))?;
+        self.entries.iter().filter(|entry| entry.bound.is_some()).try_for_each(|entry| remove(&entry.path))?;
         self.create().and_then(|()| sync(&self.path))
     }
 
@@ -183,7 +223,7 @@ impl Voted {
             let entry = entry?;
             let mark = entry.file_name().to_str().and_then(Mark::parse);
             let is_genuine = mark.is_some_and(|mark| identity(&entry.path()).is_ok_and(|is| is == mark.identity));
-            entries.push(Entry { path: entry.path(), mark, is_genuine, liars_max: read_bound(&entry.path()) });
+            entries.push(Entry { path: entry.path(), mark, is_genuine, bound: read_bound(&entry.path()) });
         }
         Ok(Self { note: Note::of(&dir.canonicalize()?), path, entries })
     }
@@ -201,7 +241,7 @@ impl Voted {
     fn is_in_doubt(&self) -> bool {
         let is_harmless = |entry: &Entry| match entry.mark {
             Some(mark) => entry.is_genuine || mark.vote == Step::default(),
-            None => entry.path.ends_with(DRAFT) || entry.liars_max.is_some(),
+            None => entry.path.ends_with(DRAFT) || entry.bound.is_some(),
         };
         !self.entries.iter().all(is_harmless) || self.entries.iter().filter(|entry| entry.is_genuine).count() > 1
     }
@@ -231,7 +271,7 @@ impl Voted {
             self.entries.iter().try_for_each(|entry| remove(&entry.path))?;
             sync(&self.path)?;
         }
-        self.entries = vec![Entry { path, mark: Some(mark), is_genuine: true, liars_max: None }];
+        self.entries = vec![Entry { path, mark: Some(mark), is_genuine: true, bound: None }];
         Ok(())
     }
 
@@ -258,17 +298,19 @@ impl Mark {
     }
 
     fn parse(name: &str) -> Option<Self> {
-        let numbers: Vec<u64> = name.split('-').map(|number| number.parse().ok()).collect::<Option<_>>()?;
-        let [view, second, vouched, last_move, inode, birth] = numbers.try_into().ok()?;
+        let [view, second, vouched, last_move, inode, birth] = numbers(name)?;
         let vote = Step { view, is_second: second > 0 };
         Some(Self { vote, is_vouched: vouched > 0, last_move, identity: (inode, birth) })
     }
 }
 
-fn read_bound(path: &Path) -> Option<usize> {
-    let (liars, named) = path.file_name()?.to_str()?.strip_prefix(LIARS)?.split_once('-')?;
-    let (inode, birth) = identity(path).ok()?;
-    liars.parse().ok().filter(|_| named == format!("{inode}-{birth}"))
+fn read_bound(path: &Path) -> Option<Bound> {
+    let [liars, last_move, inode, birth] = numbers(path.file_name()?.to_str()?.strip_prefix(LIARS)?)?;
+    (identity(path).ok()? == (inode, birth)).then_some(Bound { liars_max: liars.try_into().ok()?, last_move })
+}
+
+fn numbers<const N: usize>(name: &str) -> Option<[u64; N]> {
+    name.split('-').map(|number| number.parse().ok()).collect::<Option<Vec<_>>>()?.try_into().ok()
 }
 
 /// The inode number is a file's, since overlay file systems do not keep those of folders. The birth time is a folder's,

@@ -51,6 +51,9 @@ pub trait Machine: Send + Sync + 'static {
 
     /// Makes `vote` the record. It blocks until that is durable.
     fn record_vote(&self, vote: Step) -> io::Result<()>;
+
+    /// The same for a vote in a round that the server sits out. It never lowers the record, and ends no doubt or bound.
+    fn record_second(&self, second: Step) -> io::Result<()>;
 }
 
 pub struct Context<E, M> {
@@ -100,8 +103,16 @@ impl<E: Engine, M: Machine> Context<E, M> {
 
     /// Returns whether the vote may leave. A failure stops the server, as any other of its disk does.
     pub(crate) fn record_vote(&self, vote: Step) -> bool {
+        self.record(|| self.machine.record_vote(vote))
+    }
+
+    pub(crate) fn record_second(&self, second: Step) -> bool {
+        self.record(|| self.machine.record_second(second))
+    }
+
+    fn record(&self, write: impl FnOnce() -> io::Result<()>) -> bool {
         let note = |cause: io::Error| self.log_failure.note_error(cause.into());
-        !self.log_failure.has_happened() && self.machine.record_vote(vote).map_err(note).is_ok()
+        !self.log_failure.has_happened() && write().map_err(note).is_ok()
     }
 
     pub(super) fn disk(&self) -> &M::Disk {

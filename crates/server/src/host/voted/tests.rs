@@ -147,3 +147,54 @@ fn a_bound_on_liars_lasts_until_the_next_vote_and_no_copy_keeps_it() {
     read().bound_liars(0).unwrap();
     assert_eq!((start(&root, &[]), read().liars_max()), (VoteRecord::Doubtful, Some(0)));
 }
+
+#[test]
+fn nor_does_a_folder_that_is_moved_aside_and_put_back() {
+    let root = founded();
+    let read = || Voted::read(&root.path().join("net/server")).unwrap();
+    start(&root, &[1, 2]);
+    read().bound_liars(0).unwrap();
+    shell(&root, "mv net/server old; cp -a old net/server");
+    start(&root, &[3]);
+    shell(&root, "rm -r net/server; mv old net/server");
+    assert_eq!((start(&root, &[]), read().liars_max()), (VoteRecord::Doubtful, None));
+    // One that is given after the move holds.
+    read().bound_liars(0).unwrap();
+    assert_eq!((start(&root, &[]), read().liars_max()), (VoteRecord::Doubtful, Some(0)));
+}
+
+#[test]
+fn where_every_start_is_a_restore_a_bound_holds_for_one_start() {
+    let root = founded();
+    let dir = root.path().join("net/server");
+    let start = || Voted::open(&dir, true).unwrap().0.liars_max();
+    Voted::read(&dir).unwrap().bound_liars(0).unwrap();
+    assert_eq!([start(), start()], [Some(0), None]);
+}
+
+#[test]
+fn a_second_raises_the_record_and_ends_neither_a_doubt_nor_a_bound() {
+    let stories = [
+        ("true", VoteRecord::Last(vote(7))),
+        ("touch net/server/voted/restored", VoteRecord::Doubtful),
+        ("mv net/server old; cp -a old net/server", VoteRecord::Doubtful),
+        ("rm -r net/server/voted", VoteRecord::Doubtful),
+    ];
+    for (loss, record) in stories {
+        let root = founded();
+        let dir = root.path().join("net/server");
+        let read = || Voted::read(&dir).unwrap();
+        start(&root, &[1, 2]);
+        shell(&root, loss);
+        start(&root, &[]);
+        read().bound_liars(0).unwrap();
+        let mut voted = Voted::open(&dir, false).unwrap().0;
+        [6, 7, 6].into_iter().for_each(|view| voted.record_second(vote(view)).unwrap());
+        assert_eq!((start(&root, &[]), read().liars_max()), (record, Some(0)), "{loss}");
+        assert_eq!(read().genuine().map(|(_, mark)| mark.vote), Some(vote(7)), "{loss}");
+
+        voted.record(vote(9)).unwrap();
+        voted.record_second(vote(8)).unwrap();
+        assert_eq!((start(&root, &[]), read().liars_max()), (VoteRecord::Last(vote(9)), None), "{loss}");
+    }
+}
