@@ -154,8 +154,8 @@ async fn complain(trouble: Option<&Error>, least: Height) -> Infallible {
         tracing::error!(
             "this server needs a state from its peers, because {trouble}. But they have proven no new block, which takes a \
              quorum without it. Failing that, over a third of the servers must offer a state, and one of those must be at \
-             height {least} or above. Start those that are down. If that does not help, delete nothing, and see \
-             docs/halts.md"
+             height {least} or above. Start those that are down. If too many say this, waiting will not help. Delete \
+             nothing, and see docs/halts.md"
         );
     }
 }
