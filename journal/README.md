@@ -3,6 +3,9 @@
 Why Troth is as it is. Each entry records one decision as it stood when it was made: the problem, the options with their
 numbers, what failed, and the limits of what was measured.
 
+Each bug has an entry too, named `DATE-bug-ID-what-happened.md`. [docs/bugs.md](../docs/bugs.md) is their index, and
+[2027-01-06-check-of-the-promises.md](2027-01-06-check-of-the-promises.md) records the checks from outside after their fixes.
+
 | Entry | Decision |
 |---|---|
 | [prior-art.md](prior-art.md) | What exists already, how fast it is, and 20 forgeries that a verifier must refuse |
