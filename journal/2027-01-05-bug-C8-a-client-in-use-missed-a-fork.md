@@ -31,3 +31,5 @@ A request that overlaps another may take a second round trip, in which a write i
   Such a reply now counts as pending. The test is `overlapping: a_write_that_is_still_pending`.
 
 Strict and plain readers, writers and an import that shared one home, on real servers and a mirror, all finished.
+
+A further review read those two fixes against every order of the request's floor, the reply's header and the newest header, and found no fault. The tests that they changed are as strict as before, or stricter.

@@ -29,3 +29,10 @@ Gossip that announces a large transaction before it sends it has not been tried.
 **A wrong guess.** The prototype counted a member's two lanes together. A thief with a staff key could then have crowded out the revocation of that key.
 
 **Review.** An independent review read the first fix, and found nothing beyond what is listed as open.
+A review of the second found two ways around it, by reading, and closed them.
+
+- *Many keys.* A voter blamed the owner of the one key with the most late bytes. A member could spread its bytes over its staff's keys, so that an honest member with one larger late transaction was throttled in its place.
+  Bytes are now counted by lane, from 32 samples, and a lane is blamed only for over 64 KiB of its own. The test is `slow_asks: a_member_cannot_shift_the_blame`.
+- *Revoked keys.* A member could revoke a key while its transactions waited, and nobody was blamed for them. A key that was revoked lately now counts for its former owner, by the lookup that charges the member's quota. Only that lookup has a test, in `junk.rs`.
+
+A throttled lane keeps its order, so its small writes also wait behind a large one for the next trial.

@@ -18,10 +18,15 @@
 **Why it is safe.** The time for blocks can only be earlier than it was, which makes a server wait and never changes a verdict on a block. Stamps are only withheld.
 Peers are told the time without the jump, so a server that believes the jump does not vote to finalise a block that a quorum would wait out.
 
-**Cost.** No format changed. A jump that is right, as after all machines were suspended, now stops reads and the signing of writes for a tenth of its size, or until f + 1 servers restart.
+**Cost.** No format changed. A jump that is right, as after all virtual machines were frozen with their clocks, now stops reads and the signing of writes for a tenth of its size, or until f + 1 servers restart.
 `troth verify --max-age` no longer works offline. A step of up to 60 s is followed, and its correction still stops the chain for that long.
 
 **Wrong guess.** Stamping the time without the jump would keep reads going. But if the jump is right, a header from before the suspension would then look new.
 
 **Tests.** `simulation/clocks: writes_resume_after_all_clocks_were_a_year_fast`, `a_jump_stays_out` and `a_jump_that_is_right`; `samples: a_jump_is_believed_only`;
 and with real servers and the operators' steps, `troth: clocks::after_all_clocks_were_a_year_fast`. In the scenario `fast-clocks`, all machines were current 0.7 s after the correction, with no operator.
+
+**Review.** An independent review found that the fix took a suspended machine for a jump, since `Instant` stands still in a suspension. A trial network on a laptop that slept for a day would have answered no read for over two hours.
+A server's monotonic clock is now `CLOCK_BOOTTIME` on Linux, so a suspension looks like any pause. `troth: clocks::reads_and_writes_resume_after_all_machines_were_suspended` fails without that. It fakes the clocks, and no machine was really suspended.
+The rest was read. Liars alone can neither make a server doubt its clock nor believe a jump, and a stall moves both clocks alike. Two cases let a wrong jump in, and then need `clock_ahead_s`:
+f liars side with one server that has restarted, or the clocks were over 2 s behind the newest block when they jumped. The test that moved is unchanged.

@@ -18,3 +18,6 @@ So once a write is 11 s old, every honest server that executed it then makes all
 - *A client allows over 10 s.* Its answer can then be older by as much as the clocks lost. A stamp says one time for all headers. Ageing dates for longer would make usual clients refuse the new headers for as much longer,
   and never giving the time back would leave the network ahead for good after every small correction.
 - *The one honest server among f + 1 missed all the blocks of a fast spell.* Its clock was always right, and it can know nothing. Only 2f + 1 stamps on every read would exclude it.
+
+**Review.** An independent review read the fix for restarts, replays, blocks that a liar dates ahead, and small corrections, and found no fault.
+While no clock goes back, an aged date keeps the lead that its block had when it was noted, so the fix makes no stamp later than that block already could.

@@ -22,3 +22,10 @@ A chain that turns slow loses at least f + 1 rounds before its timeouts grow. A 
 Clock probes must still come back within 10 s, and a client refuses a header that is older than its `--max-age`.
 
 **A design that was dropped.** Doubling while no block becomes final lets faulty leaders end each doubling with an empty block, and loses f + 1 rounds before every block on disks that stay slow.
+
+**Review.** An independent review found that a round was taken to end when its block was notarised, although the engine stays in it until the block is certified. A faulty leader could propose late and date its block ahead,
+and so make the next leader's round look slow too. In a model of ten servers, three such leaders lengthened the timeouts on every turn, fourfold in 100 rounds. A round now ends when the engine leaves it.
+The test is `timeouts: a_faulty_leader_cannot_pass_a_part`. Outages, restarts and the arithmetic were read, with no finding, and the test that moved is unchanged.
+
+A faulty leader can still slow the next round, by keeping its block from the next leader, who must then fetch it (read only). Among 12 servers that is at most half of the rounds, and the timeouts return to their
+setting in every cycle of leaders. Among 3f + 1 servers, with f of three or more, it could keep them long if those fetches also went to faulty servers first.

@@ -8,3 +8,5 @@
 
 **Test.** By hand, since a test that pauses itself would have less room for the machine's own stalls. It passed with the load paused for 1, 1.5 and 2.5 s, and with the server paused for 1 and 2.5 s.
 A stall of over about 4 s would still fail it (computed).
+
+**Review.** An independent review read the fix, and found no fault. The wait comes before a query's `sent` time and after its `due` time, so it hides no latency. The pauses were not repeated.

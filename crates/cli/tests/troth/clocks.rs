@@ -98,6 +98,16 @@ fn state_sync_and_mirrors_work_with_a_fast_clock() {
     }
 }
 
+/// That is what a laptop does to a trial network. Taken for a jump, it would stop reads for over two hours.
+#[test]
+fn reads_and_writes_resume_after_all_machines_were_suspended_for_a_day() {
+    let site = site_without_a_spare_vote();
+    (0..3).for_each(|server| site.set_fault(server, Fault::SuspendedMs, DAY_MS));
+    let answer = site.sql_with(&["--strict"], "SELECT amount FROM entries").expect("verified");
+    assert_eq!(answer["rows"], json!([[500]]));
+    site.sql(&payment(1, 1, 7, 600)).expect("committed");
+}
+
 /// The commands of docs/halts.md. The servers start with the fast clocks, so nothing tells them of a jump.
 #[test]
 fn after_all_clocks_were_a_year_fast_the_network_goes_on_ahead_and_no_saved_answer_looks_new() {

@@ -22,6 +22,8 @@ struct faults {
     int64_t calls_spared;
     // While this is not 0, a sync of the state does not return.
     int64_t saves_hang;
+    // Time that only the wall clock and CLOCK_BOOTTIME have counted.
+    int64_t suspended_ms;
 };
 
 static struct faults none, *faults = &none;
@@ -38,8 +40,9 @@ __attribute__((constructor)) static void share_faults(void) {
 
 int clock_gettime(clockid_t clock, struct timespec *time) {
     int result = REAL(clock_gettime)(clock, time);
-    if (result == 0 && (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE)) {
-        int64_t ahead_ms = __atomic_load_n(&faults->clock_ahead_ms, __ATOMIC_RELAXED);
+    if (result == 0 && (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE || clock == CLOCK_BOOTTIME)) {
+        int64_t ahead_ms = __atomic_load_n(&faults->suspended_ms, __ATOMIC_RELAXED);
+        if (clock != CLOCK_BOOTTIME) ahead_ms += __atomic_load_n(&faults->clock_ahead_ms, __ATOMIC_RELAXED);
         int64_t ns = time->tv_sec * 1000000000 + time->tv_nsec + ahead_ms * 1000000;
         *time = (struct timespec){ns / 1000000000, ns % 1000000000};
     }

@@ -13,9 +13,10 @@ pub enum Fault {
     SyncError,
     CallsSpared,
     SavesHang,
+    SuspendedMs,
 }
 
-const FAULTS_BYTES: u64 = 6 * 8;
+const FAULTS_BYTES: u64 = 7 * 8;
 
 impl Site {
     /// Takes effect at once, or when server or mirror `n` is started on a faulty machine.

@@ -53,7 +53,7 @@ impl State {
         Ok(self.find(receipts::TABLE, &like)?.is_some())
     }
 
-    pub fn signer(&self, key: &PublicKey) -> Result<Option<Signer>, StoreError> {
+    pub(super) fn signer(&self, key: &PublicKey) -> Result<Option<Signer>, StoreError> {
         let Some(bytes) = self.find(keys::TABLE, &[Cell::Null, Cell::Null, Cell::Bytes(&key.0)])? else {
             return Ok(None);
         };

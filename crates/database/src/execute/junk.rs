@@ -38,10 +38,7 @@ pub(super) fn charge(
         let candidate = &candidates[place];
         let debtor = match why {
             Inadmissible::BlockFull if may_start[place] => parent.signer(&candidate.signer())?,
-            Inadmissible::UnknownKey | Inadmissible::OverQuota { .. } => match parent.signer(&candidate.signer())? {
-                None => parent.lately_revoked(&candidate.signer(), time)?,
-                signer => signer,
-            },
+            Inadmissible::UnknownKey | Inadmissible::OverQuota { .. } => parent.owner(&candidate.signer(), time)?,
             _ => None,
         };
         match debtor.filter(|_| seen.insert(candidate.id())) {
@@ -65,6 +62,14 @@ impl State {
             Ok(Some(_)) => Ok(true),
             Err(Failure::Store(error)) => Err(error),
             _ => Ok(self.signer(key)?.is_some()),
+        }
+    }
+
+    /// Who answers for what `key` has signed, in a next block that is dated `time`. A revocation does not end that at once.
+    pub fn owner(&self, key: &PublicKey, time: Timestamp) -> Result<Option<Signer>, StoreError> {
+        match self.signer(key)? {
+            None => self.lately_revoked(key, time),
+            signer => Ok(signer),
         }
     }
 

@@ -16,8 +16,8 @@ const SAMPLE_LIFE: Duration = Duration::from_secs(10);
 const ERROR_MAX: Duration = TimeReading::SPREAD_MAX;
 /// A step forward of up to this much is followed at once. If it was a mistake, the chain then waits no longer than this.
 const STEP_MAX: Duration = Duration::from_secs(60);
-/// A larger one is a jump. It may be right, as when all machines were suspended, so it is believed once it has lasted for its
-/// size divided by this. That is 6 minutes for an hour, and 36 days for a year.
+/// A larger one is a jump. It may be right, as when all virtual machines were frozen, so it is believed once it has lasted
+/// for its size divided by this. That is 6 minutes for an hour, and 36 days for a year.
 const JUMP_PER_DOUBT: u32 = 10;
 
 /// What this server's two clocks say.
@@ -65,7 +65,7 @@ impl Samples {
     /// Decides whether to believe the wall clock. Give it every reading before any other use.
     pub fn observe(&mut self, now: Now) {
         let is_right = |this: &Self| {
-            // This server's clock was slow before the jump, or stood still while its machine was suspended.
+            // This server's clock was slow before the jump, or stood still while its machine was frozen.
             let was_slow = this.blocks.newest().since(this.steady(now).wall) > 2 * ERROR_MAX;
             let peers = this.peers_clocks(now).filter(|clock| now.wall.since(clock.earliest) <= STEP_MAX);
             was_slow || peers.count() > this.faults

@@ -76,7 +76,8 @@ impl Reporter for Timeouts {
     type Activity = Activity<Scheme, Digest>;
 
     fn report(&mut self, activity: Self::Activity) -> Feedback {
-        if let Activity::Notarization(_) | Activity::Nullification(_) | Activity::Finalization(_) = activity {
+        // The engine leaves a round on these. A notarised block may still keep it waiting, for as long as its leader chooses.
+        if let Activity::Certification(_) | Activity::Nullification(_) | Activity::Finalization(_) = activity {
             let (mut rounds, old) = (self.rounds.lock(), self.stretch.percent());
             let new = rounds.note_end(activity.view().get(), (self.clock)(), old);
             self.stretch.set(new, &*self.clock);
@@ -93,6 +94,14 @@ impl Reporter for Timeouts {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{Limits, consensus::Seat, relay::tests::founding};
+    use commonware_consensus::{
+        simplex::types::{Notarization, Notarize, Proposal},
+        types::{Epoch, Round, View},
+    };
+    use commonware_parallel::Sequential;
+    use commonware_utils::iter::NonEmpty;
+    use troth_model::SecretKey;
 
     /// The percentage after each of 48 rounds among 12 servers. `length_ms` is given the view and the percentage.
     fn percentages(length_ms: impl Fn(u64, u32) -> u32) -> Vec<u32> {
@@ -122,5 +131,31 @@ mod tests {
         let percentages = percentages(|view, percent| if view <= 24 || view % 12 < 3 { percent * 10 } else { 250 });
         assert!(percentages[23] > 1000);
         assert_eq!(percentages[29..], [100; 19]);
+    }
+
+    fn notarization(view: u64) -> Notarization<Scheme, Digest> {
+        let seat =
+            |seed| Seat::new(&founding(), &SecretKey::from_seed([seed; 32]), Timing::default(), Limits::default());
+        let schemes = [1, 2, 3].map(|seed| seat(seed).unwrap().scheme.open_above(0));
+        let proposal = Proposal::new(Round::new(Epoch::zero(), View::new(view)), View::zero(), Digest([0; 32]));
+        let votes = schemes.each_ref().map(|scheme| Notarize::sign(scheme, proposal.clone()).unwrap());
+        Notarization::from_notarizes(&schemes[0], NonEmpty::try_new(votes.iter()).unwrap(), &Sequential).unwrap()
+    }
+
+    /// Three leaders of ten propose when half of their time is up, and date their blocks so that voters wait out the rest.
+    #[test]
+    fn a_faulty_leader_cannot_pass_a_part_of_its_round_off_as_the_next_leaders() {
+        let now = Arc::new(Mutex::new(SystemTime::UNIX_EPOCH));
+        let (clock, stretch) = (now.clone(), Stretch::default());
+        let rounds = Arc::new(Rounds::new(millis(1000), 3, *now.lock()).into());
+        let mut timeouts = Timeouts { clock: Arc::new(move || *clock.lock()), stretch: stretch.clone(), rounds };
+        for view in 1..=100 {
+            let half_ms = if [0, 3, 6].contains(&(view % 10)) { stretch.percent() * 5 - 10 } else { 125 };
+            for activity in [Activity::Notarization, Activity::Certification] {
+                *now.lock() += millis(half_ms);
+                timeouts.report(activity(notarization(view)));
+            }
+        }
+        assert_eq!(stretch.percent(), Stretch::NONE);
     }
 }

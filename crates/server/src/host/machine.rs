@@ -1,10 +1,11 @@
 //! The real clocks and the real disk.
 
 use commonware_runtime::{Supervisor, tokio as engine};
+use nix::time::{ClockId, clock_gettime};
 use parking_lot::Mutex;
 use std::{
     io,
-    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use super::{peers::PeerAddresses, voted::Voted};
@@ -14,10 +15,16 @@ use crate::{Context, LogFailure, Machine, Step, VoteRecord};
 /// year, because the engine takes the epoch itself to mean "long ago".
 const MONOTONIC_START: Duration = Duration::from_secs(24 * 3600);
 
+/// Unlike `Instant`, it counts the time that the machine is suspended, which would otherwise look like a jump of the wall clock.
+#[cfg(target_os = "linux")]
+const UPTIME: ClockId = ClockId::CLOCK_BOOTTIME;
+#[cfg(not(target_os = "linux"))]
+const UPTIME: ClockId = ClockId::CLOCK_MONOTONIC;
+
 pub type RealContext = Context<engine::Context, RealMachine>;
 
 pub struct RealMachine {
-    started: Instant,
+    started: Duration,
     /// See [`crate::Timing::clock_ahead_s`].
     ahead: Duration,
     disk: engine::Context,
@@ -33,7 +40,7 @@ pub fn context(
     (voted, record): (Voted, VoteRecord),
 ) -> RealContext {
     let machine = RealMachine {
-        started: Instant::now(),
+        started: uptime(),
         ahead,
         disk: engine.child("disk"),
         voted: voted.into(),
@@ -43,11 +50,15 @@ pub fn context(
     Context::new(engine, machine, log_failure)
 }
 
+fn uptime() -> Duration {
+    clock_gettime(UPTIME).expect("the system has this clock").into()
+}
+
 impl Machine for RealMachine {
     type Disk = engine::Context;
 
     fn monotonic_time(&self) -> SystemTime {
-        UNIX_EPOCH + MONOTONIC_START + self.started.elapsed()
+        UNIX_EPOCH + MONOTONIC_START + uptime().saturating_sub(self.started)
     }
 
     fn wall_time(&self) -> SystemTime {

@@ -118,8 +118,7 @@ impl Relay {
 
     fn throttle_if_late(&mut self, leader: &PeerKey, block: &Block, now: SystemTime) {
         let head = block.head();
-        if let Some(key) = self.slow_asks.late_key(leader, block, now)
-            && let Some(signer) = self.service.signer(&key)
+        if let Some(signer) = self.slow_asks.late_signer(leader, block, now, |key| self.service.owner(key))
             && let Some(throttle) = self.slow_asks.blame(signer, head.leader, head.view)
         {
             self.orderer.throttle(signer, throttle, head.view);

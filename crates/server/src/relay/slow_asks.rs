@@ -13,6 +13,9 @@ use troth_model::{PublicKey, Signer};
 use super::messages::Ask;
 use crate::{PeerKey, consensus::Block, ordering::Throttle};
 
+/// A block can hold thousands of keys, and finding an owner reads the state. So only this many bytes are traced to theirs.
+const SAMPLES: usize = 32;
+
 pub struct SlowAsks {
     servers: u64,
     faults: usize,
@@ -32,20 +35,21 @@ impl SlowAsks {
         self.asked.insert(leader, (ask, now));
     }
 
-    /// The key that signed most of what was asked for, if that was much and came late.
-    pub fn late_key(&mut self, leader: &PeerKey, block: &Block, now: SystemTime) -> Option<PublicKey> {
+    /// The lane that holds most of what was asked for, if that was much and came late.
+    pub fn late_signer(
+        &mut self,
+        leader: &PeerKey,
+        block: &Block,
+        now: SystemTime,
+        owner: impl Fn(&PublicKey) -> Option<Signer>,
+    ) -> Option<Signer> {
         let (ask, asked_at) = self.asked.remove(leader)?;
         if ask.view != block.head().view || now <= asked_at + self.patience {
             return None;
         }
-        let mut bytes_by_key = BTreeMap::<PublicKey, usize>::new();
-        for (place, transaction) in block.transactions().iter().enumerate() {
-            if ask.lacking.get(place) != Some(&false) {
-                *bytes_by_key.entry(transaction.signer()).or_default() += transaction.bytes().len();
-            }
-        }
-        let is_much = bytes_by_key.values().sum::<usize>() > Throttle::LANE_BYTES;
-        bytes_by_key.into_iter().max_by_key(|&(_, bytes)| bytes).filter(|_| is_much).map(|(key, _)| key)
+        let numbered = block.transactions().iter().enumerate();
+        let asked = numbered.filter(|&(place, _)| ask.lacking.get(place) != Some(&false));
+        heaviest_lane(asked.map(|(_, one)| (one.signer(), one.bytes().len())), owner)
     }
 
     pub fn blame(&mut self, signer: Signer, leader: u16, view: u64) -> Option<Throttle> {
@@ -60,6 +64,45 @@ impl SlowAsks {
         let view = views.iter().nth_back(self.faults)?;
         Some(Throttle { until_view: view + memory, views_per_trial })
     }
+}
+
+/// It goes by lanes, since a member can spread its bytes over so many keys that an honest member's key has the most.
+/// A lane that would pass a throttle anyway is never the cause.
+fn heaviest_lane(
+    sizes: impl Iterator<Item = (PublicKey, usize)> + Clone,
+    owner: impl Fn(&PublicKey) -> Option<Signer>,
+) -> Option<Signer> {
+    let total: usize = sizes.clone().map(|(_, bytes)| bytes).sum();
+    if total <= Throttle::LANE_BYTES {
+        return None;
+    }
+    let (mut bytes_by_lane, mut passed, step) = (BTreeMap::<Signer, usize>::new(), 0, total / SAMPLES);
+    for (key, bytes) in sizes {
+        let samples = (passed + bytes) / step - passed / step;
+        passed += bytes;
+        if samples > 0
+            && let Some(signer) = owner(&key)
+        {
+            *bytes_by_lane.entry(signer).or_default() += samples * step;
+        }
+    }
+    let (signer, bytes) = bytes_by_lane.into_iter().max_by_key(|&(_, bytes)| bytes)?;
+    (bytes > Throttle::LANE_BYTES).then_some(signer)
+}
+
+#[test]
+fn a_member_cannot_shift_the_blame_by_using_many_keys() {
+    let lookups = std::cell::Cell::new(0);
+    let staff_of = |member| Signer { member, is_staff: true };
+    let owner = |key: &PublicKey| {
+        lookups.set(lookups.get() + 1);
+        Some(staff_of(key.0[0].into()))
+    };
+    let key = |member: u8, number: u8| PublicKey(std::array::from_fn(|place| if place == 0 { member } else { number }));
+    let sizes = |hostile_bytes| (0..250).map(move |number| (key(1, number), hostile_bytes)).chain([(key(2, 0), 9000)]);
+    assert_eq!(heaviest_lane(sizes(8000), owner), Some(staff_of(1)));
+    assert!(lookups.get() <= SAMPLES);
+    assert_eq!(heaviest_lane(sizes(240), owner), None);
 }
 
 #[test]

@@ -31,7 +31,7 @@ impl<T: Spawner + Clock + Metrics + CryptoRng> Engine for T {}
 pub trait Machine: Send + Sync + 'static {
     type Disk: Storage;
 
-    /// It keeps pace with the engine's `sleep`, from any starting point. The engine's traits dictate the type.
+    /// It keeps pace with the engine's `sleep`, from any starting point, and also counts a suspension. The engine's traits dictate the type.
     fn monotonic_time(&self) -> SystemTime;
 
     fn wall_time(&self) -> SystemTime;
