@@ -207,7 +207,12 @@ impl Contents {
                 "examples/openhand/safeguards.sql shows these cures. The schema is fixed once the network is founded.",
             );
         }
-        Ok(catalogue.with_quotas())
+        let catalogue = catalogue.with_quotas();
+        ensure!(
+            catalogue.bytes().len() <= Catalogue::BYTES_MAX,
+            "with the table of quotas, the schema is too large to send to a phone; declare less"
+        );
+        Ok(catalogue)
     }
 
     /// Opens the files, and returns what loads them.

@@ -1,9 +1,12 @@
 //! What one member can make every server keep.
 
 use std::time::Duration;
+use troth_client::Intent;
 use troth_database::{Allowance, GRACE_BLOCKS, Inadmissible, Quota};
 use troth_lab::Solo;
-use troth_model::{Ending, Reason, SecretKey, SignedTransaction, Statement, TableId, Timestamp, Value};
+use troth_model::{
+    Condition, Ending, Range, Reads, Reason, SecretKey, SignedTransaction, Statement, TableId, Timestamp, Value,
+};
 
 const SCHEMA: &str = "CREATE TABLE notes (id BIGINT PRIMARY KEY, text TEXT)";
 
@@ -124,6 +127,8 @@ fn a_thief_runs_out_of_receipts_too_and_can_still_be_revoked() {
     let block =
         [solo.sign(&thief, revoke(&other)), solo.sign(&Solo::key(1), mixed), solo.sign(&Solo::key(1), Vec::new())];
     assert_eq!(solo.commit(&block).len(), 3);
+    let too_long = solo.sign(&Solo::key(1), vec![revoke(&thief); 130].concat());
+    assert_eq!(solo.commit(&[too_long]).len(), 1);
     assert!(commits(&mut solo, 1, revoke(&thief)));
     assert_eq!(solo.select("SELECT staff FROM troth_keys WHERE member = 1").rows.len(), 2);
 
@@ -163,4 +168,38 @@ fn a_member_pays_for_what_an_honest_leader_may_order_in_vain_and_the_leader_for_
     assert!(is_paid(&solo, &block, &Allowance::WHOLE));
     solo.commit(&block);
     assert!(!is_paid(&solo, &block, &Allowance::WHOLE));
+}
+
+#[test]
+fn no_transaction_writes_a_quota_or_is_named_as_its_writer() {
+    let mut solo = network(1 << 30, 1);
+    let (table, _) = solo.catalogue().find("troth_quotas").unwrap();
+    let reads =
+        Reads { height: solo.header().height, ranges: vec![Range { table, condition: Condition::TRUE, last: None }] };
+    let insert = Statement::Insert { table, rows: vec![vec![Value::from(9); 10]] };
+    let block = [insert, Statement::Delete { table, condition: Condition::TRUE }]
+        .map(|one| solo.sign(&Solo::key(1), vec![one]));
+    solo.commit(&block);
+    for transaction in block {
+        assert!(matches!(solo.receipt(transaction.id()).unwrap().ending, Ending::Rejected(Reason::SystemTable { .. })));
+    }
+    let stale = solo.sign(&Solo::key(2), Intent { reads: Some(reads), statements: Vec::new() });
+    solo.commit(std::slice::from_ref(&stale));
+    let ending = solo.receipt(stale.id()).unwrap().ending;
+    assert!(matches!(ending, Ending::Aborted(Reason::Conflict { winner: None, .. })), "{ending:?}");
+}
+
+#[test]
+fn the_most_extreme_figures_and_dates_overflow_nothing() {
+    const MOST: u64 = i64::MAX as u64;
+    for (bytes, bytes_per_day) in [(1, 1), (1, MOST), (MOST, 1), (MOST, MOST)] {
+        let mut solo = network(bytes, bytes_per_day);
+        for _ in 0..2 {
+            let block = [0, 1].map(|_| padding(&mut solo, &Solo::key(1)));
+            assert_eq!(solo.commit(&block), []);
+            let codes = block.map(|one| solo.receipt(one.id()).unwrap().ending.reason().unwrap().to_string());
+            assert_eq!(codes.map(|code| code.contains("room again")), [false, bytes == 1]);
+            solo.commit_at(solo.header().time.after(Duration::from_secs(3000 * 365 * 86_400)), &[]);
+        }
+    }
 }

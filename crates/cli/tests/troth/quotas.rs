@@ -56,3 +56,16 @@ fn a_writer_is_told_when_there_will_be_room_and_an_import_blames_no_line() {
     assert_eq!(output.statuses().last().unwrap(), "unknown");
     assert!(output.lines().pop().unwrap()["reason"].as_str().unwrap().starts_with(REFUSAL), "{}", output.stdout);
 }
+
+#[test]
+fn a_schema_that_leaves_no_room_for_the_table_of_quotas_founds_nothing() {
+    let table =
+        |n, bytes| format!("CREATE TABLE t{n} (id BIGINT PRIMARY KEY, a TEXT DEFAULT '{}');", "a".repeat(bytes));
+    let sql = |last| String::from_iter((0..17).map(|n| table(n, 60_000))) + &table(17, last);
+    let mut schema = troth_sql::Schema::new();
+    schema.read(&sql(0)).unwrap();
+    let site = Site::new();
+    site.write("schema.sql", sql(troth_model::Catalogue::BYTES_MAX - schema.finish().bytes().len() - 10));
+    let output = site.run(&["cluster", "init", "new", "--server", "a,b,c,d", "--schema", "schema.sql"]);
+    assert!(output.code != 0 && output.stderr.contains("with the table of quotas"), "{}", output.stderr);
+}

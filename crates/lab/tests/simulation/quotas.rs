@@ -118,3 +118,24 @@ fn what_a_revoked_key_has_signed_leaves_the_mempool_unlogged() {
         assert!(logged(simulation) - before < 1_000_000, "{}", logged(simulation) - before);
     });
 }
+
+/// They wait behind the member's costly ones, so the mempools are full when its quota runs out.
+#[test]
+fn what_a_member_without_quota_has_signed_leaves_the_mempool_unlogged() {
+    Simulation::run_with_quota(89, 4, Quota { bytes: 500_000, bytes_per_day: 1 }, async |simulation| {
+        let [_, staff] = hire(simulation).await;
+        let own = Vec::from_iter(simulation.costliest(1).take(24));
+        own.iter().for_each(|one| simulation.service(0).offer(one.clone()).unwrap());
+        committed(simulation, 0, &own[2]).await;
+        let mut taken = 0;
+        for salt in 0..75 {
+            let large = padding(simulation, &staff, salt);
+            taken += simulation.service(0).offer(large.clone()).map_or(0, |()| large.bytes().len());
+            simulation.wait(SECOND / 20).await;
+        }
+        simulation.wait(15 * SECOND).await;
+        assert!(taken > 10_000_000 && simulation.service(0).pending() == 0, "{taken}");
+        // The quota, the account for rejections, and two blocks that were under way.
+        assert!(logged(simulation) < 9_000_000, "{}", logged(simulation));
+    });
+}

@@ -12,6 +12,8 @@ use crate::consensus::{ALLOWANCE_MEMBERS_MAX, BODY_BYTES_MAX};
 
 /// Room for about a hundred ordinary writes.
 const WINDOW_BYTES_MIN: usize = 32 << 10;
+/// Without this, a few small writes by a member's own key in each block would hold back a large one of its staff's for minutes.
+const WINDOW_BYTES_PER_BLOCK: usize = 8 << 10;
 
 #[derive(Clone)]
 pub struct Shares {
@@ -41,8 +43,9 @@ impl Shares {
     }
 
     /// Call it before [`Self::observe`]. A member can always make its transactions cost more than their estimates, and so
-    /// have those behind them logged again and again. So after such a block its window closes, and opens only by the bytes
-    /// that are included. A member that was far from its share is not to blame: others filled the block, or its leader lied.
+    /// have those behind them logged again and again. So after such a block its window closes, and opens by the bytes
+    /// that are included, and a little with each block. A member that was far from its share is not to blame: others filled
+    /// the block, or its leader lied.
     pub fn observe_bytes(
         &mut self,
         work: &BTreeMap<i64, u64>,
@@ -50,7 +53,7 @@ impl Shares {
         unfitted: &BTreeMap<i64, usize>,
     ) {
         self.windows.retain(|member, window| {
-            *window += included.get(member).unwrap_or(&0);
+            *window += included.get(member).unwrap_or(&0) + WINDOW_BYTES_PER_BLOCK;
             *window < BODY_BYTES_MAX
         });
         for (member, &bytes) in unfitted {
@@ -96,4 +99,16 @@ fn a_member_that_always_takes_all_it_may_settles_at_its_share() {
         left
     };
     assert_eq!([0, 0, 0, 3000, 0, 0].map(&mut take), [2000, 1000, 1000, 1000, 0, 750]);
+}
+
+#[test]
+fn only_a_member_at_its_share_is_throttled_and_its_window_doubles_if_it_is_used() {
+    let mut shares = Shares::new(1000);
+    let unfitted = [(1, 1 << 20), (2, 1 << 20), (3, 500)].into();
+    shares.observe_bytes(&[(1, 1000), (2, 999), (3, 1000)].into(), &[(3, 1000)].into(), &unfitted);
+    assert_eq!(*shares.windows(), [(1, WINDOW_BYTES_MIN)].into());
+    for _ in 0..7 {
+        shares.observe_bytes(&[(1, 1000)].into(), &shares.windows().clone(), &BTreeMap::new());
+    }
+    assert!(shares.windows().is_empty());
 }

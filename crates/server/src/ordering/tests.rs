@@ -221,3 +221,32 @@ fn a_replay_does_not_hold_all_the_blocks_that_the_log_delivers_at_once() {
         assert_eq!(burst.map(is_held).filter(|&is_held| is_held).count(), 4);
     }
 }
+
+#[test]
+fn a_throttled_members_small_writes_hold_back_its_staffs_largest_for_only_some_seconds() {
+    let key = troth_model::SecretKey::from_seed([7; 32]);
+    let rows = vec![vec![troth_model::Value::Bytes(vec![0; SignedTransaction::BYTES_MAX - 1000])]];
+    let statements = vec![troth_model::Statement::Insert { table: troth_model::TableId(0), rows }];
+    let largest =
+        troth_model::Transaction { statements, ..transaction(SOON).transaction() }.sign(Hash::default(), &key);
+    let throttled = || {
+        let leader = Fixture::new();
+        leader.orderer.0.shares.lock().observe_bytes(&[(0, u64::MAX)].into(), &BTreeMap::new(), &[(0, 1)].into());
+        leader.pending.add(Signer { member: 0, is_staff: true }, &largest);
+        leader
+    };
+    assert!(throttled().lead(&[]) == [largest.clone()], "alone, it need not wait");
+
+    let mut leader = throttled();
+    let waited = (1..=64).find(|&height| {
+        let small = transaction(SOON + height as u64);
+        let block = leader.lead(std::slice::from_ref(&small));
+        leader.finalize(height);
+        leader.certified.raise(Height(height as u64));
+        let included = [(0, small.bytes().len())].into();
+        leader.orderer.0.shares.lock().observe_bytes(&BTreeMap::new(), &included, &BTreeMap::new());
+        assert!(block.contains(&small));
+        block.contains(&largest)
+    });
+    assert!(waited.is_some_and(|blocks| blocks > 1), "{waited:?}");
+}
