@@ -14,3 +14,7 @@ and the indexes on them, which servers compute in UTC.
 **Review.** An independent review found that the refusal kept every JVM outside UTC from even reading. Such a client now connects, and only a statement that depends on the zone is refused
 (`bind/zone.rs`), so the cost above no longer holds for time zones. Of 5,000 random statements on times in Asia/Kolkata, 2,507 were answered, and none with other values than PostgreSQL's.
 JDBC in Berlin was compared by hand. The test now expects the refusal of each such statement, where it expected that of the connection.
+
+**Review.** A second independent review read that change, and found one way past it. A zone in the startup message's `options` overrode the zone that the driver sent as a parameter, where PostgreSQL lets the parameter win.
+So a JVM in Berlin with `options=-c TimeZone=UTC` stored a local time an hour from where PostgreSQL does. All settings are now applied in PostgreSQL's order, and the same test covers it.
+One difference was left. If a statement is prepared outside UTC and run after `SET TIME ZONE 'UTC'`, its constants are read in UTC. PostgreSQL reads them in the earlier zone, until it happens to plan the statement again.

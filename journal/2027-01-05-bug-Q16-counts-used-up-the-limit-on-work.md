@@ -16,3 +16,7 @@ their commit after several minutes.
 **Review.** An independent review found no unpaid work and no wrong count: the guard takes the same charged look-up as a `DELETE` with that condition, and the whole condition is then tested on the row.
 But 2,000 updates still took minutes. A query now leaves out the earlier writes that demand another value of a column to which no statement assigns. With that, 2,000 updates commit in 3 s, and in 5 s at `SERIALIZABLE`.
 The test is `proxy::a_transaction_updates_two_thousand_rows_one_by_one`.
+
+**Review.** A second independent review found no wrong row or count in what is left out, but a wrong error. An `UPDATE` of the whole table was still run on rows whose earlier writes had been left out.
+So after `DELETE ... WHERE id = 3` and `SET n = 100 / n`, a query for `id = 2` failed with a division by zero in the deleted row. Writes are now left out only if every `UPDATE` that computes a value demands a value of that column too.
+The test is `proxy::a_write_is_read_back_after_the_writes_that_it_depends_on`. The cost is that after such an `UPDATE`, each query on that table reads back all of the transaction's writes to it, as it did at first.

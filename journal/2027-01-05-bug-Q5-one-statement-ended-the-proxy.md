@@ -19,3 +19,5 @@ Now what clients keep comes out of one budget, and long statements and costly qu
 The test is `proxy::all_clients_together_keep_bounded_memory`; the turns were measured by hand. The cost is that such statements wait for each other, and that a client which keeps over 2 MiB can be refused.
 It is still open that a short statement with deeply nested `BETWEEN` takes 50 MB without a turn, so 200 clients could take 10 GB (20 took 1 GB).
 `proxy::a_short_statement_takes_little_memory` is expected to fail.
+
+**Review.** A second independent review read `proxy/memory.rs` and its callers. It found no count that is not given back, and no turn that is held while a socket is awaited.

@@ -96,7 +96,8 @@ impl Settings {
         let options = options
             .split_whitespace()
             .filter_map(|option| option.trim_start_matches("-c").trim_start_matches("--").split_once('='));
-        for (name, value) in parameters.iter().map(|(name, value)| (&name[..], &value[..])).chain(options) {
+        // As in PostgreSQL, a parameter overrides an option.
+        for (name, value) in options.chain(parameters.iter().map(|(name, value)| (&name[..], &value[..]))) {
             if name.eq_ignore_ascii_case("timezone") && checked("timezone", value).is_err() {
                 settings.session.insert("timezone".into(), "other".into());
             } else if !["user", "database", "options"].contains(&name) {
