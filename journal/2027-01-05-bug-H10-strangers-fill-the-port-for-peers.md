@@ -14,3 +14,6 @@ Both ends dial, so a link waits only if both ends are like that. Whoever shares 
 
 **The tests.** `open_files: strangers_cannot_take_every_place_on_the_port_for_peers`, and the one in `port.rs`. As an expected failure, the first compared the order in which connections timed out,
 which a busy machine can change. It now requires that the validator's connection is given the whole 5 s of a handshake.
+
+**Review.** An independent review read the fix and the library's listener, and found no fault. A validator with an unresolved name or a changed address gets a shared place, and IPv4 addresses are also known in their IPv6 form.
+Host names and IPv6 were not tried on real servers. The changed test is at least as strict: a refused connection ends at once, and a slow machine only lengthens the time that is measured.

@@ -18,3 +18,7 @@ Many phones behind one address are frequent too, and in an overload get only the
 and only for 2 s after somebody else has been accepted. So a lone visitor can still lose its first attempts. An IPv6 address is still a /64, so a /48 counts as over a thousand.
 
 **The tests.** In `listener/tests.rs`: `a_flood_from_a_hundred_addresses_leaves_room_for_new_clients` and `a_thousand_frequent_addresses_are_turned_away`.
+
+**Review.** An independent review found that a burst from one address was reset although nobody else wanted to connect, since its own first connections counted as somebody else's.
+The address that was last accepted as a visitor is now never reset (`a_burst_from_the_only_address_that_connects_is_not_reset`). Two or more such bursts that together fill the queue can still reset each other for 2 s.
+Nothing is reset unless the queue is full, and the two tables of addresses are bounded by its length.

@@ -21,3 +21,10 @@ What remains is presumably the receiving and decrypting, which any junk on any c
 at once, or if one does while this server's execution is over 8 s behind that peer's. That is as if its gossip were lost: it still proposes those transactions in its own turn.
 
 **The tests.** `simulation/gossip` has the flood, a replay, and an honest peer that is ahead or behind. `gossip/waste.rs` has the budget's own tests.
+
+**Review.** An independent review found that a server which lags needed no hostile member to ignore an honest peer: a key that was granted meanwhile counted as a stranger's, so an import with a new staff key was enough.
+A server that a quorum has left behind now gives the discount to any good signature. A stranger's flood is then ignored only above 10 MiB a second, until the server has caught up.
+The test is `a_server_that_lags_still_hears_a_peer_that_passes_on_a_new_keys_transactions`. Revoked keys and members over their quota get the discount, and each peer's account holds at most 1,024 samples.
+Two hostile members can still get an honest peer ignored. So can one that keeps changing keys, if that peer's execution is about 4 s ahead of a quorum's (*computed*).
+No write is lost by that, but each waits for its server's turn: up to 1 s among four simulated servers (`a_server_whose_gossip_everyone_ignores_still_commits_its_clients_writes`).
+Voters must then ask for those transactions, so on slow links an honest member's large ones can be throttled as in H1.

@@ -14,3 +14,6 @@ Answers that differ are then undecided, the report says that others have written
 **Cost and limits.** A remote run takes a second or two longer, or 20 s if the chain has stopped. Then, or if this run's unknown writes outnumber the foreign ones, or in a run with a flood or a hot fund, such answers are still called wrong.
 
 **The test.** `bench: answers_that_differ_because_others_have_written_are_not_called_wrong`.
+
+**Review.** An independent review found that a run with any differing answer still exits with 1, so a wrong answer can at worst be called undecided. That needs a receipt that the run cannot account for.
+One of its own writes could give one, if it was proven to have expired and was included all the same. Expired writes now count as the run's own. That change has no test, since no server does this.

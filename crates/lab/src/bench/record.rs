@@ -48,7 +48,8 @@ pub struct Record {
     pub seconds: Vec<Second>,
     pub samples: Vec<Sample>,
     pub history: History,
-    /// How many writes got a receipt, but changed nothing.
+    /// How many writes were proven to have changed nothing. One that expired has no receipt, but if it got one all the same,
+    /// that must not pass for somebody else's write.
     #[serde(default)]
     pub refused_writes: u64,
     /// How many receipts a remote network held when the load had ended, if it said.
@@ -176,7 +177,10 @@ impl Record {
                     Err(Failure { kind: "aborted or rejected", detail: format!("a write was refused: {reason}") })
                 }
             },
-            Outcome::Expired(_) => Err(Failure { kind: "expired", detail: "a write expired".into() }),
+            Outcome::Expired(_) => {
+                self.refused_writes += 1;
+                Err(Failure { kind: "expired", detail: "a write expired".into() })
+            }
             Outcome::Unknown(error) => {
                 self.history.unknown.push(n);
                 Err(Failure { kind: kind_of(&error), detail: format!("a write got no receipt: {error}") })

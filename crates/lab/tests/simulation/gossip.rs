@@ -1,7 +1,8 @@
 //! Gossip that is of no use: a faulty peer's flood, and what a hostile member can have an honest peer pass on.
 
-use crate::{SECOND, commit, committed};
-use troth_lab::simulation::Simulation;
+use crate::{SECOND, commit, committed, forged};
+use std::time::Duration;
+use troth_lab::simulation::{Simulation, Speed};
 use troth_model::{SecretKey, SignedTransaction, Statement, TableId, Timestamp, Transaction, Value};
 
 /// The key of the simulation's member 1.
@@ -97,5 +98,53 @@ fn a_peer_that_is_ahead_or_behind_is_still_heard_whatever_a_member_has_it_pass_o
         write(2, Statement::Revoke { key: staff.public() }).await;
         send(simulation, &[large(simulation, staff, soon), large(simulation, member, expired)], 20).await;
         assert!(is_heard(simulation, 2).await);
+    });
+}
+
+/// Server 0 cannot know the key, so the flood would be a stranger's if it went by its own state.
+#[test]
+fn a_server_that_lags_still_hears_a_peer_that_passes_on_a_new_keys_transactions() {
+    Simulation::run_unstarted(89, 7, async |simulation| {
+        let speed = |row_time| Speed { row_time, spell_factor: 1.0, spell_phase: Duration::ZERO };
+        simulation.set_speed(0, speed(Duration::from_micros(45)));
+        for server in 0..7 {
+            simulation.start(server).await;
+        }
+        commit(simulation, 0, 1).await;
+        simulation.kill(3).await;
+        simulation.set_speed(0, speed(100 * SECOND));
+        commit(simulation, 1, 2).await;
+        let staff = &SecretKey::from_seed([103; 32]);
+        let proof = staff.prove_possession(simulation.network().id, 1);
+        let grant = Statement::Authorise { key: staff.public(), name: String::new(), proof };
+        let grant = sign(simulation, &member_key(), 1, vec![grant]);
+        simulation.service(1).offer(grant.clone()).unwrap();
+        committed(simulation, 1, &grant).await;
+
+        send(simulation, &[large(simulation, staff, Timestamp(0))], 15).await;
+        assert!(simulation.service(0).is_behind() && simulation.receipt(0, grant.id()).unwrap().is_none());
+        simulation.crash(&[1, 2, 4, 5, 6], 0.0).await;
+        simulation.gossip_as(3, &[simulation.note(3)]).await;
+        simulation.wait(SECOND).await;
+        assert_eq!(simulation.service(0).pending(), 1, "an honest peer is ignored");
+    });
+}
+
+/// Hostile members can bring that about for an honest server, if they are several.
+#[test]
+fn a_server_whose_gossip_everyone_ignores_still_commits_its_clients_writes() {
+    Simulation::run(90, 4, async |simulation| {
+        commit(simulation, 0, 1).await;
+        simulation.kill(3).await;
+        let ignored_since = simulation.now();
+        simulation.gossip_as(3, &[forged(simulation, &simulation.note(2))]).await;
+        simulation.wait(SECOND).await;
+        simulation.start(3).await;
+        simulation.wait(10 * SECOND).await;
+        for id in 3..13 {
+            let (began, receipt) = (simulation.now(), commit(simulation, 3, id).await);
+            assert!(simulation.now().since(began) < 2 * SECOND, "{receipt:?}");
+        }
+        assert!(simulation.now().since(ignored_since) < 60 * SECOND);
     });
 }

@@ -38,6 +38,8 @@ pub struct Listener {
     flooders: BTreeMap<Subscriber, Instant>,
     /// When it last accepted anyone else.
     bystander_seen_at: Option<Instant>,
+    /// Who that was. Every burst from one address begins as a bystander, and is no reason to turn itself away.
+    bystander: Option<Subscriber>,
 }
 
 impl Listener {
@@ -63,6 +65,7 @@ impl Listener {
             filtered_at: Instant::now(),
             flooders: BTreeMap::new(),
             bystander_seen_at: None,
+            bystander: None,
         })
     }
 
@@ -99,14 +102,14 @@ impl Listener {
             };
             match accepted.and_then(|(stream, from)| Ok((stream.into_std()?, from.ip().into()))) {
                 Ok((stream, subscriber)) => {
-                    if self.has_bystanders() && newcomers.turns_away(subscriber) {
+                    if self.has_bystanders() && self.bystander != Some(subscriber) && newcomers.turns_away(subscriber) {
                         // A reset leaves the kernel nothing to remember.
                         let _ = SockRef::from(&stream).set_linger(Some(Duration::ZERO));
                         continue;
                     }
                     let is_flooder = self.flooders.get(&subscriber).is_some_and(|at| at.elapsed() <= FLOODER_MEMORY);
                     if !is_flooder && !newcomers.is_frequent(subscriber) {
-                        self.bystander_seen_at = Some(Instant::now());
+                        (self.bystander_seen_at, self.bystander) = (Some(Instant::now()), Some(subscriber));
                     }
                     return (stream, subscriber);
                 }

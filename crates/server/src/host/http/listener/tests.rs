@@ -143,3 +143,17 @@ async fn a_thousand_frequent_addresses_are_turned_away_from_a_full_queue_and_a_v
     let _flooder = connect(address(7), &listener);
     assert_eq!(listener.accept(&newcomers).await.1, address(7).into(), "it gets what the others leave");
 }
+
+/// Such as a mirror's, or that of many phones, when another server has just died.
+#[tokio::test]
+async fn a_burst_from_the_only_address_that_connects_is_not_reset() {
+    let mut listener = Listener::bind((local(1), 0).into()).unwrap();
+    let newcomers = Newcomers::new(ENOUGH);
+    let _burst = [(); 2].map(|()| connect(local(1), &listener).unwrap());
+    let (_, only) = listener.accept(&newcomers).await;
+    // Its first connection made it a bystander. That lasts here however slow the machine is.
+    listener.bystander_seen_at = listener.bystander_seen_at.map(|at| at + Duration::from_secs(3600));
+    let _waiting = Vec::from_iter((0..ENOUGH).map(|_| newcomers.count(only)));
+    let _visitor = connect(local(2), &listener);
+    assert_eq!(listener.accept(&newcomers).await.1, only);
+}
