@@ -39,3 +39,8 @@ None of these runs comes near the computed worst case. They had no storage quota
 **The cost.** The least memory is more than twice what it was, which rules out the benchmark's 65 bytes a row below 19M rows. Every share of a server of 2,925 MB is smaller:
 the tries have 735 MB where they had 975, the cache 191 where it had 283, and it holds 13,800 idle connections where it held 20,000. It parks tails sooner, and the next write to each costs a read. We did not measure what that does to the reference run.
 A smaller queue drops a burst of large blocks sooner, and the peer then asks again. Giving memory back at once costs CPU time; [an earlier run](2027-01-05-memory-is-divided-in-one-place.md) fell behind with it.
+
+**Review.** An independent review read the executor and the library's log. A block is durable before it is delivered, trimming stays below the saved state, and the log never waits for the executor. So a block that is read again
+cannot be missing, or cause a deadlock, and the executor checks each block's height and parent. The reserve does miss a term: the library keeps up to 128 blocks that it has yet to deliver.
+That is [J8](2027-01-06-bug-J8-a-server-that-lags-keeps-128-blocks.md), which is open. The other terms were added up again, but not measured.
+With the machine's memory shown to them as 4 GB, but no real cap, `cluster up`, `demo` and a short `bench` each ran twelve servers. The idle twelve held 575 MB together.

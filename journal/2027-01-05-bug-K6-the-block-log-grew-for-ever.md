@@ -24,3 +24,8 @@ Unit tests in `host/memory.rs` and `host/sockets.rs` check the shares.
 **Measured.** One server made empty blocks as quickly as it could, with the code before this fix and `blocks_kept` set by hand. With 50,282 kept, it held 82 to 91 MB and about 20 files of the log from block 80,000 to block 805,000.
 With 350,000 kept, it grew until the log was first trimmed, and then held 141 to 150 MB and 92 to 96 files up to block 745,000. A run of a million blocks has not been made.
 The difference is about 240 bytes for each kept block, where the index explains 96. We did not find what holds the rest.
+
+**Review.** An independent review read the trimming, the saver and the library's pruning. Trimming counts back from a durable state, and no state is saved above a certificate, so it found no way to drop a block that a restart or K1 needs.
+It found no way to have a state that can still be opened replaced by an older one. It did find a new way never to catch up. A long state sync leaves a server far behind again, and if blocks then came at less than twice the chain's pace,
+it fetched another state, and so on for ever. From a snapshot until it has caught up, a block now earns back nine tenths of its span. So a liar that alone has those blocks can make that replay last nine times the lag.
+`replay::a_server_that_gains_on_the_chain_after_a_snapshot_fetches_no_other` fails without that. A server with a slow link or disk can still take one needless snapshot, and one more if it is restarted during the replay.

@@ -14,3 +14,6 @@ The prototype took any message to the peer for the answer, even a request of our
 **Review.** An independent review saw the test fail without the fix, with 64 blocks being read. It also found, by reading, that an unanswered request lost its turn after a second.
 So while the block log was stalled, as by a slow disk, each faulty peer got one more request in every second, and the log then read them all at once. The library answers every request that it can decode,
 so a turn now lasts 30 s, and it ends at once if the peer has gone. `requests_do_not_pile_up_while_the_block_log_is_stalled` covers that.
+
+A second review read the 30-second turn against the library, which answers with an error when it lacks a block or its queue is full. Only a peer's own malformed message holds its turn for that long.
+A faulty peer can end its turn early by disconnecting while this server sends to it, so during a stall it may get one more request in for each new connection. That was read, and not tried.

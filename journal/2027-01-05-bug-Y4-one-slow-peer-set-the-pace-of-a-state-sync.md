@@ -12,3 +12,5 @@ The same script then fetched 1.5M rows in 6.6 s, and in 11.6 s with the slow pee
 **Cost.** A slow peer still gets the first and perhaps the last piece, at up to 10 s each. A peer that has failed or lied is asked again in its share of the time. No format changed.
 
 **Test.** `spoilers: slow_peer::one_slow_peer_does_not_make_a_state_sync_three_times_longer` was an expected failure. It now chooses peers as a state sync does, and has the same bound.
+
+**Review.** An independent review read the fix, and found no fault. The test keeps its bound, but calls `TimeShares` itself, so it would not notice if a state sync stopped using it.

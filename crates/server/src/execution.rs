@@ -59,6 +59,8 @@ pub struct Executor {
     pub acknowledged: Height,
     /// How long it has waited for blocks, less what they have earned back, and when that was last counted by the monotonic clock.
     pub stuck: Option<(Duration, SystemTime)>,
+    /// Whether it started from a snapshot, and has not caught up since.
+    pub is_after_snapshot: bool,
     pub priority: Priority,
     /// The keys that were revoked lately, and when.
     pub revoked: BTreeMap<PublicKey, Height>,
@@ -99,8 +101,8 @@ impl Executor {
                         self.apply(block.inner(), !log.is_empty(), &runtime).await?;
                     }
                     self.saving.then_acknowledge(acknowledgement, &runtime).await;
-                    // A peer must supply blocks at twice the chain's pace, or it could dole them out for ever.
-                    let earned = self.replica.header().time.since(last_time) / 2;
+                    self.is_after_snapshot &= self.is_far_behind() || self.service.newest().is_err();
+                    let earned = self.earned(self.replica.header().time.since(last_time));
                     self.stuck = self.is_far_behind().then(|| (waited.saturating_sub(earned), runtime.current()));
                     self.check_not_stuck(&runtime)?;
                 }
@@ -206,6 +208,12 @@ impl Executor {
             self.stuck = Some((waited, runtime.current()));
         }
         Ok(())
+    }
+
+    /// A peer must supply blocks at twice the chain's pace, or it could dole them out for ever. But after a snapshot, another
+    /// would leave the server as far behind again, so a slow disk or link need only gain on the chain.
+    fn earned(&self, span: Duration) -> Duration {
+        if self.is_after_snapshot { span - span / 10 } else { span / 2 }
     }
 
     fn waited(&self, runtime: &impl Runtime) -> Duration {

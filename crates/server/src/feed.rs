@@ -23,6 +23,9 @@ use crate::{
 /// A run is closed once it reaches either of these.
 const RUN_BYTES: usize = 2 << 20;
 const RUN_BLOCKS: usize = 256;
+/// A header and the proof of an earlier one, and what each validator may add to the certificate.
+const PROOF_BYTES_MAX: usize = Reply::LINEAGE_BYTES_MAX + 1024;
+const SIGNER_BYTES_MAX: usize = 128;
 
 /// The latest blocks, encoded once, so that a follower who keeps up costs consensus nothing.
 pub struct Feed {
@@ -115,7 +118,12 @@ impl Run {
     /// Checks a stranger's reply to our request for the blocks `from` this height on.
     pub fn check(from: Height, message: &[u8], chain: &Chain, certifier: &Certifier) -> Result<Self, Rejection> {
         let mut reader = Reader(message);
-        let proof = Reply::decode(reader.bytes()?)?;
+        let proof = reader.bytes()?;
+        // Parts of a reply are never read, and a mirror keeps whole runs on its disk during a snapshot.
+        if proof.len() > PROOF_BYTES_MAX + chain.servers.len() * SIGNER_BYTES_MAX {
+            return Err(Malformed("run of blocks: its proof is padded").into());
+        }
+        let proof = Reply::decode(proof)?;
         let newest = certifier.certify(proof.header, proof.certificate)?;
 
         let mut blocks = Vec::<Block>::new();

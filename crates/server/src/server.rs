@@ -235,6 +235,7 @@ impl Server {
             server: seat.number,
             final_height: header.height,
             acknowledged,
+            is_after_snapshot: database.anchor().is_some_and(|(anchor, _)| anchor == header),
             replica: Replica::new(database, header, saved),
             orderer,
             pending,

@@ -34,7 +34,7 @@ pub struct Timing {
     /// How long the reply to a transaction waits for its receipt, and a strictly current read for its header.
     pub receipt_wait_ms: u32,
     /// A server that is far behind fetches a snapshot once it has waited this long for blocks. Each block that comes earns
-    /// back half of the time that it spans.
+    /// back half of the time that it spans, or nine tenths while the server catches up from a snapshot.
     pub catch_up_timeout_ms: u32,
     /// A server that is far behind also fetches a snapshot if that is expected to save this much. Its log then lacks
     /// all earlier blocks, so one that is to keep its recent ones needs the greatest value here.

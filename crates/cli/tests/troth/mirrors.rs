@@ -18,7 +18,10 @@ use std::{
     time::Duration,
 };
 use troth_client::{Limits, Phone, Servers};
-use troth_model::{Height, Moment, Network, Request, ServerAddress, Versions, wire::Reader};
+use troth_model::{
+    Height, Moment, Network, Reply, Request, ServerAddress, Versions,
+    wire::{self, Reader},
+};
 
 const BLOCKS: &str = "/v1/blocks";
 
@@ -175,6 +178,29 @@ fn a_mirror_executes_no_forged_block_that_comes_before_a_true_one() {
     site.mirror(4, &[forger]);
     until("the forger is caught", || said(&site, 4).contains("they are not those that were asked for"));
     assert_eq!(status(&site, 4)["ready"], false);
+}
+
+/// A mirror keeps whole runs on its disk while it fetches a snapshot, and does not read a run's catalogue.
+#[test]
+fn a_mirror_refuses_true_blocks_whose_proof_is_padded() {
+    let mut site = Site::new();
+    site.up(&["--servers", "1"]);
+    let voter = url(&site, 0);
+    let padder = relay(move |request| {
+        let mut response = request.pass_to(&voter)?;
+        if request.target.starts_with(BLOCKS) {
+            let (mut reader, padding, mut body) = (Reader(&response.body), vec![0; 1 << 20], Vec::new());
+            let proof = Reply::decode(reader.bytes().ok()?).ok()?;
+            wire::put_bytes(&mut body, &Reply { catalogue: &padding, ..proof }.encode());
+            body.extend(reader.0);
+            response.body = body;
+        }
+        Some(response)
+    });
+    site.mirror(4, &[padder]);
+    let is_caught = || said(&site, 4).contains("its proof is padded");
+    until("the padder is caught, or followed", || is_caught() || status(&site, 4)["ready"] == true);
+    assert!(is_caught(), "the mirror has taken padded runs");
 }
 
 #[test]

@@ -162,3 +162,33 @@ fn a_peer_that_doles_out_old_blocks_cannot_keep_a_validator_from_its_snapshot() 
         panic!("it has neither caught up nor turned to a snapshot, and has got to view {executed}");
     });
 }
+
+/// The state sync took as long as 450 blocks, and so would another. Old blocks then come at a quarter over the chain's pace,
+/// as over a slow link. Only server 2 has them here, so that they can be rationed.
+#[test]
+fn a_server_that_gains_on_the_chain_after_a_snapshot_fetches_no_other() {
+    Simulation::run_unstarted(90, 4, async |simulation| {
+        for (server, blocks_kept) in [Some(0), Some(0), None, None].into_iter().enumerate() {
+            let limits = Limits { blocks_kept, blocks_per_file: 64.try_into().unwrap(), ..Limits::default() };
+            simulation.start_with(server, limits).await;
+        }
+        commit(simulation, 3, 1).await;
+        simulation.kill(3).await;
+        simulation.wait(5 * SECOND).await;
+        simulation.take_snapshot(3, 0);
+        simulation.service(0).reached(Height(480)).await;
+        simulation.meddle(Some(Meddling::NoOldBlocksFrom(2)));
+        simulation.start(3).await;
+        let (began, first_view) = (simulation.now(), simulation.service(0).executed_view());
+        while simulation.now().since(began) < 120 * SECOND {
+            let [chain, executed] = [0, 3].map(|server| simulation.service(server).executed_view());
+            let is_due = executed < 64 + (chain - first_view) * 5 / 4;
+            simulation.meddle((!is_due).then_some(Meddling::NoOldBlocksFrom(2)));
+            simulation.wait(SECOND / 200).await;
+            let failure = simulation.take_failure(3);
+            assert!(failure.is_none(), "it has turned to another snapshot: {}", failure.unwrap());
+        }
+        simulation.meddle(None);
+        commit(simulation, 3, 2).await;
+    });
+}

@@ -265,7 +265,7 @@ mod tests {
     }
 
     /// Every share is full, and the slack is left to the allocator. docs/storage.md explains each term.
-    fn assert_the_worst_case_fits(memory: u64, validators: usize) {
+    fn worst_case_bytes(memory: u64, validators: usize) -> u64 {
         const WORST_BLOCK_BYTES: u64 = 210_000_000;
         const REPLACED_NODES_BYTES: u64 = 70_000_000;
         let (divided, block_bytes) = (memory - reserve_bytes(validators), crate::consensus::BODY_BYTES_MAX as u64);
@@ -278,8 +278,21 @@ mod tests {
         let faulty_bytes = queues_bytes + 6 * block_bytes;
         let (all, faulty) = (validators as u64, (validators as u64 - 1) / 3);
         let peers_bytes = (all - faulty) * proposals_bytes + faulty * faulty_bytes;
-        let all = divided_bytes(divided, validators) + divided / SLACK_PARTS + blocks_bytes + peers_bytes;
+        divided_bytes(divided, validators) + divided / SLACK_PARTS + blocks_bytes + peers_bytes
+    }
+
+    fn assert_the_worst_case_fits(memory: u64, validators: usize) {
+        let all = worst_case_bytes(memory, validators);
         assert!(all <= memory, "the worst case takes more memory than there is: {all} of {memory}");
+    }
+
+    /// J8 in `docs/bugs.md`. The library keeps twice as many new final blocks as it may deliver unacknowledged.
+    #[test]
+    #[should_panic(expected = "the blocks that the log has yet to deliver do not fit")]
+    fn the_worst_case_fits_in_the_least_server_while_it_lags() {
+        let kept_bytes = (2 * crate::consensus::UNSAVED_BLOCKS_MAX.get() * Limits::default().block_bytes) as u64;
+        let (all, memory) = (worst_case_bytes(least_bytes(12), 12) + kept_bytes, least_bytes(12));
+        assert!(all <= memory, "the blocks that the log has yet to deliver do not fit: {all} of {memory}");
     }
 
     #[test]
@@ -358,6 +371,8 @@ mod tests {
         assert_eq!(megabytes(64_000, 4800, true), Ok(1200));
         assert_eq!(megabytes(4000, 2000, false), Ok(1000));
         assert_eq!(megabytes(64_000, 1200, true), Ok(992));
+        let laptop = Allowed { machine_bytes: 4_000_000_000, group_bytes: u64::MAX, is_group_shared: true };
+        assert_eq!(laptop.for_one_of(12, least_bytes(12)).ok(), Some(least_bytes(12)));
         let message = "a server needs at least 992 MB of memory, and this one has 991 MB; raise its limit";
         assert_eq!(megabytes(64_000, 991, false), Err(message.into()));
         assert_eq!([1, 4, 12].map(|validators| least_bytes(validators) / 1_000_000), [977, 992, 1232]);
