@@ -48,9 +48,14 @@ Two older tests asserted this halt. `a_server_stays_silent_after_a_restart` now 
 a folder that was moved aside and put back kept its bound, and so did a rolled-back disk under `every_start_is_a_restore`.
 The storms' traitors always said that they did not vote, so no server in doubt ever counted one. `storms::with_false_witnesses_among_12` has them pass for whole. A new test checks the thresholds among 7 and 13 servers.
 
-By reading alone, the review found that no second counts towards another, since the engine reports only votes that come from their signers. A second has a fixed size, only each peer's last is kept,
+The review read that no second counts towards another, since the engine reports only votes that come from their signers. A second has a fixed size, only each peer's last is kept,
 and at most 4n signatures are checked in each half second, however many arrive. Timeouts that have grown cannot make a second unsafe, but the log then counts too few whole peers until those time out, as docs/halts.md now says.
-The two changed tests demand as much of safety as before.
+Recoveries went through in the simulation under a flood of forged and malformed seconds, and after 70 s of slow links. Those two trials were not kept as tests.
+The two changed tests demand as much of safety as before, and each fails when the silence that it guards is removed.
+
+With K10's fix, 57 storms of 4 servers and 30 of 12 with false witnesses passed on new seeds. Another 168 of 4 and 30 of 12 began before the first save, and none forked or lost a write.
+Eight of those halted because no peer offered a state (below). In one, a server that had lost its record before any round had ended voted twice in round 1, which step 6 of K3's argument admits.
+`restores::a_server_that_loses_its_record_in_the_first_round_does_not_vote_in_it_again` is now its expected failure.
 
 ## What it cost
 

@@ -123,6 +123,27 @@ fn four_servers_bear_one_undeclared_rollback_beside_a_liar() {
     stage_a_fork(4, 1..2, 2..3, Way::Undeclared);
 }
 
+/// A known issue. While no round has ended, nothing tells a server that has lost its record from one that is new.
+#[test]
+#[should_panic(expected = "it has voted twice")]
+fn a_server_that_loses_its_record_in_the_first_round_does_not_vote_in_it_again() {
+    Simulation::run_unstarted(78, 4, async |simulation| {
+        let unused = simulation.backup(1);
+        for server in 0..4 {
+            simulation.start(server).await;
+        }
+        until(simulation, || simulation.votes_sent(1) > 0).await;
+        simulation.crash(&[0, 1, 2, 3], 0.0).await;
+        simulation.replace_disk(1, Disk::default());
+        simulation.replace_data(1, unused);
+        for server in 0..4 {
+            simulation.start(server).await;
+        }
+        simulation.wait(10 * SECOND).await;
+        assert!(!simulation.misdeeds().contains(&Misdeed::VotedTwice { server: 1, view: 1 }), "it has voted twice");
+    });
+}
+
 /// Server 3 votes to finalise a block, unheard, and loses that vote. Once it is back, the chain stands still.
 #[test]
 fn a_vote_that_nobody_heard_is_not_contradicted() {
