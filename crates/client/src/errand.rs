@@ -17,8 +17,7 @@ use crate::{
     current::Terms,
 };
 use bytes::Bytes;
-use route::SMALL_PAGE_HALVINGS;
-pub(crate) use route::{Route, Turn};
+pub(crate) use route::{Route, SMALL_PAGE_HALVINGS, Turn};
 use std::{
     sync::{Arc, atomic::AtomicUsize},
     time::Duration,
@@ -389,9 +388,8 @@ impl<Q: Question> Errand<Q> {
             Expected::Short | Expected::Long => {
                 client.choice.patience(Some(server), least_patience, now.steady) + detour
             }
-            // No device can tell how much of an upload has arrived. A copy of one that is still on its way would slow it down.
             Expected::Held if body.len() > SMALL_UPLOAD_BYTES => {
-                self.tempo.may_double = false;
+                self.tempo.expect_upload(upload_time(&body));
                 client.limits.write_patience.saturating_add(upload_time(&body))
             }
             Expected::Held => client.limits.write_patience,

@@ -6,7 +6,7 @@
 //! The root comes first. Until it has checked out, the proof is only decoded and hashed, so a liar cannot have the
 //! query evaluated on rows that it made up to be slow.
 
-use crate::Rejection;
+use crate::{Rejection, answer::is_order_of_an_index};
 use std::collections::BTreeMap;
 use troth_model::{
     Catalogue, Cursor, Demand, Era, Group, Hash, Layout, Malformed, Match, Need, Place, Summary, Table, TrieId, Value,
@@ -38,7 +38,7 @@ pub struct Cost {
     pub seals: usize,
     pub bytes: usize,
     /// For a piece that was cut short, about how many of those bytes were of rows and seals between its cursors, wanted
-    /// or not. Each row lies there in only one piece, so padding does not add to this.
+    /// or not. A row counts at most once for each index and once besides, so padding does not add to this.
     pub progress_bytes: usize,
 }
 
@@ -79,7 +79,9 @@ impl<'a> Proofs<'a> {
         let table = self.catalogue.table(scan.table).ok_or(Malformed("query: it names no table"))?;
         let layouts = table.indexes.get(usize::from(index)).ok_or(Malformed("proof: it names no index"))?;
 
-        let mut found = Found { demand: &demand, piece: Piece::default(), rows_left: self.rows_left };
+        let follows_index =
+            demand.end.as_ref().is_some_and(|end| is_order_of_an_index(&end.order, scan, self.catalogue));
+        let mut found = Found { demand: &demand, follows_index, piece: Piece::default(), rows_left: self.rows_left };
         for &era in demand.eras() {
             let layout = layouts.layout(era);
             let (root, leaves) = self.rebuild(table, layout)?;
@@ -186,6 +188,8 @@ impl<'a> Proofs<'a> {
 /// What the proven leaves of a piece's tries have shown so far.
 struct Found<'d> {
     demand: &'d Demand<'d>,
+    /// Whether the piece is cut in the order of an index.
+    follows_index: bool,
     piece: Piece,
     rows_left: usize,
 }
@@ -232,8 +236,10 @@ impl Found<'_> {
 
     /// `reached` says how much of a leaf comes no later than a cursor.
     fn note_progress(&mut self, bytes: usize, reached: impl Fn(&Cursor) -> Match) {
-        let is_new = || self.demand.scan.after.iter().all(|seen| reached(seen) == Match::None);
-        if self.demand.end.as_ref().is_some_and(|end| reached(end) == Match::All) && is_new() {
+        let Some(end) = &self.demand.end else { return };
+        // A walk along an index cannot skip the rows that cursors in other orders have passed, as in a sort's second round.
+        let mut cursors = self.demand.scan.after.iter().filter(|seen| !self.follows_index || seen.order == end.order);
+        if reached(end) == Match::All && cursors.all(|seen| reached(seen) == Match::None) {
             self.piece.cost.progress_bytes += bytes;
         }
     }

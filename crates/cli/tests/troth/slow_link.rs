@@ -5,9 +5,7 @@ use crate::{
     mirrors::url,
     relay::Exchange,
 };
-use socket2::SockRef;
 use std::{
-    collections::BTreeMap,
     io::{Read, Write},
     net::{TcpListener, TcpStream},
     process::Stdio,
@@ -16,25 +14,49 @@ use std::{
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 use troth_model::{Condition, Hash, Height, Moment, Order, Query, Reply, Request, Rows, Scan, TableId};
 
-/// A client's uplink of 256 kbit/s, which all its connections share.
+/// A client's uplink of 256 kbit/s, which its connections share equally. It goes by the clock and not by how often its
+/// threads get to run, so a busy machine does not make it slower.
 #[derive(Default)]
 struct Uplink {
-    /// It is held while bytes are on the wire.
-    wire: Mutex<()>,
-    /// The start of each transaction that is on its way, and how many of its request's bytes have yet to come.
-    uploads: Mutex<BTreeMap<Vec<u8>, usize>>,
+    wire: Mutex<Wire>,
     has_seen_a_race: AtomicBool,
+}
+
+#[derive(Default)]
+struct Wire {
+    /// Every request so far.
+    uploads: Vec<Upload>,
+    carried_until: Option<Instant>,
+}
+
+struct Upload {
+    /// The start of its transaction, if it has one.
+    start: Option<Vec<u8>>,
+    bytes_left: f64,
+}
+
+impl Wire {
+    fn catch_up(&mut self) -> &mut Vec<Upload> {
+        let now = Instant::now();
+        let mut bytes = (now - self.carried_until.replace(now).unwrap_or(now)).as_secs_f64() * 32_000.0;
+        let mut open = Vec::from_iter(self.uploads.iter_mut().filter(|upload| upload.bytes_left > 0.0));
+        open.sort_by(|a, b| a.bytes_left.total_cmp(&b.bytes_left));
+        for (sharing, upload) in (1..=open.len()).rev().zip(open) {
+            let carried = upload.bytes_left.min(bytes / sharing as f64);
+            (upload.bytes_left, bytes) = (upload.bytes_left - carried, bytes - carried);
+        }
+        &mut self.uploads
+    }
 }
 
 impl Uplink {
     /// The URL of `server`, as seen through this link.
     fn to(self: &Arc<Self>, server: String) -> String {
         let (link, listener) = (self.clone(), TcpListener::bind("127.0.0.1:0").unwrap());
-        SockRef::from(&listener).set_recv_buffer_size(4096).unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
         thread::spawn(move || {
             for client in listener.incoming().flatten() {
@@ -43,6 +65,18 @@ impl Uplink {
             }
         });
         url
+    }
+
+    /// Returns the upload's place.
+    fn begin(&self, is_write: bool, body: &[u8]) -> usize {
+        let (mut wire, start) = (self.wire.lock().unwrap(), is_write.then(|| body[..body.len().min(100)].to_vec()));
+        let uploads = wire.catch_up();
+        // If a small write has arrived and its block is late, it is meant to go to two further servers almost at once.
+        let guarded = if body.len() > 16 << 10 { usize::MAX } else { 1 };
+        let mut copies = uploads.iter().filter(|upload| is_write && upload.start == start).take(guarded);
+        self.has_seen_a_race.fetch_or(copies.any(|copy| copy.bytes_left > 0.0), Relaxed);
+        uploads.push(Upload { start, bytes_left: body.len() as f64 });
+        uploads.len() - 1
     }
 
     /// Passes one request on, and its reply back.
@@ -54,18 +88,15 @@ impl Uplink {
         }
         let length = head.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
         let mut body = vec![0; length.unwrap_or(0)];
-        let (mut left, mut start) = (body.len(), None);
-        for packet in body.chunks_mut(1024) {
-            client.read_exact(packet).ok()?;
-            left -= packet.len();
-            if head.starts_with("POST /v1/submit") {
-                let is_new = start.is_none();
-                let start = start.get_or_insert_with(|| packet[..packet.len().min(100)].to_vec());
-                let rival = self.uploads.lock().unwrap().insert(start.clone(), left);
-                self.has_seen_a_race.fetch_or(is_new && rival.is_some_and(|left| left > 0), Relaxed);
+        client.read_exact(&mut body).ok()?;
+        let place = self.begin(head.starts_with("POST /v1/submit"), &body);
+        client.set_read_timeout(Some(Duration::from_millis(10))).ok()?;
+        while self.wire.lock().unwrap().catch_up()[place].bytes_left > 0.0 {
+            // The client has given this call up.
+            if matches!(client.peek(&mut byte), Ok(0)) {
+                self.wire.lock().unwrap().catch_up()[place].bytes_left = 0.0;
+                return None;
             }
-            let _wire = self.wire.lock().unwrap();
-            thread::sleep(Duration::from_secs(1) * packet.len() as u32 / 32_000);
         }
         let mut words = head.split(' ').map(String::from);
         let reply = Exchange { method: words.next()?, target: words.next()?, body }.pass_to(server)?;

@@ -3,7 +3,7 @@
 use troth_model::Reply;
 
 /// A page then takes 32 to 64 KiB, which is one or two seconds at 256 kbit/s.
-pub(super) const SMALL_PAGE_HALVINGS: u8 = 5;
+pub(crate) const SMALL_PAGE_HALVINGS: u8 = 5;
 
 #[derive(Debug)]
 pub(crate) struct Route<Q> {

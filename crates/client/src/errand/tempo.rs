@@ -52,7 +52,9 @@ pub(super) struct Tempo {
     /// Whether a call is being put off because a long reply is arriving.
     pub is_arriving: bool,
     calls: u32,
-    pub may_double: bool,
+    may_double: bool,
+    /// How long a large write takes to send on a slow link.
+    upload: Duration,
     hedging: bool,
     /// See [`Choice::begin_trial`].
     pub is_trial: bool,
@@ -86,9 +88,15 @@ impl Tempo {
                 Expected::Long => false,
                 Expected::Held => true,
             },
+            upload: Duration::ZERO,
             hedging: limits.hedging,
             is_trial: false,
         }
+    }
+
+    /// No device can tell how much of an upload has arrived. A copy of one that is still on its way would slow it down.
+    pub fn expect_upload(&mut self, upload: Duration) {
+        (self.upload, self.may_double) = (upload, false);
     }
 
     pub fn hear(&mut self, bytes: usize) {
@@ -162,9 +170,12 @@ impl Tempo {
         let waited = now.saturating_sub(self.began);
         if unasked > 0 {
             // However short the timeout, the last server must get its turn after all the others stayed silent.
-            let share = self.turns_end.saturating_sub(now) / (unasked as u32 + 2);
+            let last_turns = if self.upload.is_zero() { 2 } else { 4 };
+            let share = self.turns_end.saturating_sub(now) / (unasked as u32 + last_turns);
             let half = (self.turns_end - self.began) / 2;
-            TURN.max(self.patience).max(waited).min(share.max(half.saturating_sub(waited)))
+            // The first servers may be silent, so the next ones too have a slow link to themselves, while time allows.
+            let upload = self.upload.min((half * 8 / 5).saturating_sub(waited));
+            TURN.max(self.patience).max(waited).min(share.max(half.saturating_sub(waited))).max(upload)
         } else {
             (waited / 2).min(self.backoff_max).max(BACKOFF_MIN)
         }

@@ -15,6 +15,8 @@ use troth_verify::{Findings, Verified};
 const PROGRESS_BYTES_PER_SECOND: u64 = 4 << 10;
 /// With a short timeout, turns are short too.
 const TURNS_PER_TIMEOUT_MIN: u32 = 8;
+/// On a slow link a turn is this many times as long, since one honest page that gets nowhere may take 4 s.
+const SLOW_LINK_TURNS: u32 = 3;
 
 #[derive(Debug, Default)]
 pub(super) struct TimeAllowance {
@@ -63,10 +65,11 @@ impl TimeAllowance {
             Some(place) => &mut self.wasted[place].1,
             None => &mut self.wasted.push_mut((server, Duration::ZERO)).1,
         };
-        let free = (2 * self.turn).saturating_sub(*wasted).min(took.saturating_sub(earned));
+        let turn = if reply.call.page_halvings > 0 { SLOW_LINK_TURNS * self.turn } else { self.turn };
+        let free = (2 * turn).saturating_sub(*wasted).min(took.saturating_sub(earned));
         *wasted = wasted.saturating_add(took).saturating_sub(earned);
         self.used = self.used.saturating_add(waited.saturating_sub(free)).saturating_sub(earned);
-        Timing { took, is_stalling: *wasted > self.turn }
+        Timing { took, is_stalling: *wasted > turn }
     }
 }
 

@@ -21,7 +21,7 @@
 use super::allowance::Timing;
 use crate::{
     Accepted, Failure, Fault, WinningCall,
-    errand::{TURN, Turn},
+    errand::{SMALL_PAGE_HALVINGS, TURN, Turn},
 };
 use std::time::Duration;
 use troth_model::{Reply, Request};
@@ -106,6 +106,9 @@ struct Share {
     is_outpaced: bool,
     /// How often its pages are halved, so that their rows fit in memory. It is its own, or a liar could shrink everybody's.
     memory_halvings: u8,
+    /// Whether its next page has been cut off as too slow. Other servers' pages may be quick only because they are at an
+    /// easier part of the answer, so it is asked for a small one until that has come.
+    is_cut_off: bool,
     has_lied: bool,
     is_given_up: bool,
     /// The most that its reply may take, if one is on its way. Otherwise several liars could each fill the same room.
@@ -234,7 +237,8 @@ impl Shares {
 
     /// See [`Request::page_halvings`].
     pub fn page_halvings(&self, server: usize) -> u8 {
-        self.servers[server].memory_halvings.max(self.link_halvings.unwrap_or(0))
+        let Share { memory_halvings, is_cut_off, .. } = self.servers[server];
+        memory_halvings.max(self.link_halvings.unwrap_or(0)).max(if is_cut_off { SMALL_PAGE_HALVINGS } else { 0 })
     }
 
     /// Asks `server` for smaller pages from now on. Returns false if they are as small as they can be.
@@ -360,13 +364,14 @@ impl Shares {
         let share = self.of(server);
         share.attempt_bytes += bytes;
         share.depth = share.depth.max(share.shared_bytes + share.attempt_bytes);
-        share.strikes = 0;
+        (share.strikes, share.is_cut_off) = (0, false);
     }
 
     fn fail(&mut self, server: usize, fault: &Fault, lost_bytes: u64) {
         let share = self.of(server);
         share.has_lied |= fault.is_lie();
         share.has_failed |= !fault.is_blameless();
+        share.is_cut_off |= *fault == Fault::TooSlow;
         share.lost_bytes += lost_bytes;
         // A page clears a server's strikes, so a liar could otherwise break off a large reply between any two small ones.
         let strikes = if share.lost_bytes > ROOM_MIN + share.depth { STRIKES } else { 1 };

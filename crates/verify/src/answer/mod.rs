@@ -25,6 +25,7 @@ use self::explain::Explanation;
 use self::footprint::Footprint;
 use self::groups::Groups;
 pub use self::handover::Handover;
+pub(crate) use self::handover::is_order_of_an_index;
 use self::join::Batch;
 use self::output::Output;
 use self::own::OwnWrites;
