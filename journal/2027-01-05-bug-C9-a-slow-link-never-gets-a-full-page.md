@@ -21,4 +21,19 @@ What an answer has learnt of the link ends with it, so a liar cannot spoil later
 - Small pages have more ends, and need second opinions sooner. At 256 kbit/s, a sort took 94 s among 12 servers and 73 s from one, and a join 209 s and 144 s.
 - Servers do not share the proofs of small pages. Pages stay small if a round trip takes over a second.
 
+**Review.** An independent review read how servers, mirrors and caches treat the new byte. It is part of a cached URL, small pages bypass the shared proofs, and nothing was found there.
+It then ran some twenty shapes of query at 256 kbit/s in the simulation, and found that sorts which no index serves did not finish among honest servers. There were three causes.
+- A sort's second round must pass over the rows of the first, and those earned no time. `SELECT * FROM entries ORDER BY at` timed out after 100 s. Now a page that is cut along an index
+  earns for all rows past the last cursor in that order. A liar that alone is in reach can therefore earn time for a row once per index, and not only once.
+- One honest page that got nowhere took over a turn, so its server lost the lead, and its attempt was dropped for memory. The next server did the same, for ever.
+  For small pages the turn is now 4.5 s, so a liar can also waste that much.
+- A large page was cut off, another server's quick first page made pages grow again, and the same page was cut off a second time, with the same result.
+  Now that server is asked for a small page until one has come. Such a call is not cut off, so a liar can hold it for half of the timeout.
+
+Among 12 servers these sorts now take 183 and 294 s, and from one 148 and 235 s. The test is `sorts_of_several_rounds_finish_on_a_slow_link`.
+An overload was only reasoned about: a page that is cut off adds one call, and small pages are asked for one at a time.
+
+**Still open.** If three liars fill a slow link with endless replies to requests for small pages, and only one honest server is in reach, a long answer can time out.
+Such replies are not cut off, because hostile keys or long rows can make an honest one as large. `three_liars_that_fill_a_slow_link` shows it, as an expected failure.
+
 **A wrong guess.** Cutting off only replies of over 96 KiB leaves a total of 90 KB to be fetched from all 12 servers at once, which takes 34 s (computed). The limit is 16 KiB.

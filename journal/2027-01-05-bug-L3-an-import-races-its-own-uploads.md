@@ -13,9 +13,16 @@ With the real binary, 12 servers and a shaped link of 256 kbit/s, 30,000 rows to
 
 **The tests.** `troth: slow_link::an_import_on_a_slow_link_does_not_race_its_own_uploads`, and the unit tests of `import/window.rs` and `import/progress.rs`; `troth-client: a_large_write_has_time_to_cross`.
 
-**The cost.** An import takes two or three more blocks to reach its full speed, and stays at 64 KiB a round while receipts take over 3 s. A silent server now holds a large write for up to half of its life, which is 7.5 s by default, in place of 2 s.
+**The cost.** An import takes two or three more blocks to reach its full speed, and stays at 64 KiB a round while receipts take over 3 s. A silent server now holds a large write for up to 7.5 s by default in place of 2 s, and one of over 200 KiB for up to 12 s.
 
-**Limits.** At 256 kbit/s, one write of over about 200 KiB needs a longer timeout, or it is still copied after half of its life. No client can tell that upload from a server that has swallowed it.
+**Limits.** At 256 kbit/s, one write of over about 300 KiB needs a longer timeout, or it is still copied after four fifths of its life. After three silent servers, one of over about 60 KiB does. No client can tell that upload from a server that has swallowed it.
 An application that makes many large writes at once must limit them itself, as the import does.
+
+**Review.** An independent review read the import for rows that are lost or doubled when it resumes with another window, and found none: signed batches are always a prefix, and are never split. It found two other faults.
+- After half of a write's life, a copy left every 0.7 s. So if two silent servers came first, or one for a write of 100 KiB, the copies shared the link and none could arrive in time (computed from the schedule).
+  Now each copy has its time to upload until four fifths of the life have passed. If all others are silent, the last server hears of a large write 1 s before it expires, not 1.4 s.
+  The test is `a_large_write_has_a_slow_link_to_itself`.
+- The test with real processes could have failed on a busy machine. Its link slept for each packet, so it slowed with the load, and its lock let one upload starve another. The link now goes by the clock and is shared equally.
+  For a write of up to 16 KiB it guards only the first copy, since the second and third are meant to leave together if a block is late. A stall of about 2 s at the start of an upload would still fail it.
 
 **A wrong guess.** A write's turn cannot begin when its body has been sent. A browser does not say when that is, the kernel takes the whole body at once, and a liar can read as slowly as it likes.
