@@ -20,7 +20,7 @@ An application that makes many large writes at once must limit them itself, as t
 
 **Review.** An independent review read the import for rows that are lost or doubled when it resumes with another window, and found none: signed batches are always a prefix, and are never split. It found two other faults.
 - After half of a write's life, a copy left every 0.7 s. So if two silent servers came first, or one for a write of 100 KiB, the copies shared the link and none could arrive in time (computed from the schedule).
-  Now each copy has its time to upload until four fifths of the life have passed. If all others are silent, the last server hears of a large write 1 s before it expires, not 1.4 s.
+  Now each copy has its time to upload until four fifths of the life have passed, even if an earlier call times out meanwhile. If all others are silent, the last server hears of a large write 1 s before it expires, not 1.4 s.
   The test is `a_large_write_has_a_slow_link_to_itself`.
 - The test with real processes could have failed on a busy machine. Its link slept for each packet, so it slowed with the load, and its lock let one upload starve another. The link now goes by the clock and is shared equally.
   For a write of up to 16 KiB it guards only the first copy, since the second and third are meant to leave together if a block is late. A stall of about 2 s at the start of an upload would still fail it.

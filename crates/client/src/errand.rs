@@ -524,6 +524,11 @@ impl<Q: Question> Errand<Q> {
                 return;
             }
         }
+        // An earlier call that runs out of time must not cut short the turn of a later upload.
+        let is_superseded = place + 1 < self.attempts.len() && self.unasked(client) > 0;
+        if fault == Fault::Silent && is_superseded && !self.tempo.upload.is_zero() {
+            return;
+        }
         self.tempo.failed(&fault, self.unasked(client), now.steady);
         if self.is_backlogged {
             self.tempo.rest(Some(now.steady + BACKLOG_PAUSE));

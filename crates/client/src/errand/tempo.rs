@@ -54,7 +54,7 @@ pub(super) struct Tempo {
     calls: u32,
     may_double: bool,
     /// How long a large write takes to send on a slow link.
-    upload: Duration,
+    pub upload: Duration,
     hedging: bool,
     /// See [`Choice::begin_trial`].
     pub is_trial: bool,
