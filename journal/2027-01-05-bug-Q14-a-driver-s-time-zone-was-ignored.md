@@ -17,4 +17,4 @@ JDBC in Berlin was compared by hand. The test now expects the refusal of each su
 
 **Review.** A second independent review read that change, and found one way past it. A zone in the startup message's `options` overrode the zone that the driver sent as a parameter, where PostgreSQL lets the parameter win.
 So a JVM in Berlin with `options=-c TimeZone=UTC` stored a local time an hour from where PostgreSQL does. All settings are now applied in PostgreSQL's order, and the same test covers it.
-One difference was left. If a statement is prepared outside UTC and run after `SET TIME ZONE 'UTC'`, its constants are read in UTC. PostgreSQL reads them in the earlier zone, until it happens to plan the statement again.
+It also found that a statement which was prepared outside UTC, and run after `SET TIME ZONE 'UTC'`, had its constants read in UTC, where PostgreSQL keeps the earlier zone. Such a statement now keeps its refusals, and the same test covers that.

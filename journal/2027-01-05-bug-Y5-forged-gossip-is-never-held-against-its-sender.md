@@ -28,3 +28,5 @@ The test is `a_server_that_lags_still_hears_a_peer_that_passes_on_a_new_keys_tra
 Two hostile members can still get an honest peer ignored. So can one that keeps changing keys, if that peer's execution is about 4 s ahead of a quorum's (*computed*).
 No write is lost by that, but each waits for its server's turn: up to 1 s among four simulated servers (`a_server_whose_gossip_everyone_ignores_still_commits_its_clients_writes`).
 Voters must then ask for those transactions, so on slow links an honest member's large ones can be throttled as in H1.
+
+`gossip::waste: two_members_cannot_get_an_honest_peers_gossip_ignored` shows what is left, and is expected to fail.

@@ -24,6 +24,8 @@ pub struct Prepared {
     /// `None` unless it gives rows.
     pub fields: Option<Vec<Field>>,
     pub body: Body,
+    /// Of the session when it was prepared, which is when PostgreSQL reads its constants.
+    pub zone: Zone,
 }
 
 pub enum Body {
@@ -60,7 +62,7 @@ pub struct Statements {
 
 impl Prepared {
     pub fn new(text: &str, body: Body) -> Self {
-        Self { text: text.into(), parameters: Vec::new(), fields: None, body }
+        Self { text: text.into(), parameters: Vec::new(), fields: None, body, zone: Zone::Utc }
     }
 
     /// The ledger is tried first, so nothing can stand in for one of its tables.
@@ -121,6 +123,11 @@ impl Prepared {
         });
         let (parameters, fields) = (parameters.collect(), fields(command, catalogue));
         Ok(Self { parameters, fields, ..Self::new(&text, Body::Ledger { verb: words.first().to_uppercase(), lists }) })
+    }
+
+    /// The zone to read it in, if the session's is `present` now.
+    pub fn zone_in(&self, present: Zone) -> Zone {
+        if self.zone == Zone::Other { Zone::Other } else { present }
     }
 
     /// What a statement on the ledger asks for, given these values.

@@ -180,7 +180,7 @@ impl<'a> Session<'a> {
                 self.ledger.warrant = NO_WARRANT.into();
                 let _turn = Turn::to_read(statement.text.len() + prepared::size_of_values(values));
                 let row = constants
-                    .row(values, self.settings.zone(), &self.ledger.catalogue())
+                    .row(values, statement.zone_in(self.settings.zone()), &self.ledger.catalogue())
                     .map_err(|error| Problem::in_sql(&statement.text, error))?;
                 let texts = statement.fields.iter().flatten().zip(row).map(|(field, datum)| field.text(datum));
                 Ok(Progress::Rows("SELECT", Rows::of(vec![texts.collect()])?))
@@ -221,7 +221,7 @@ impl<'a> Session<'a> {
     }
 
     fn on_ledger(&mut self, statement: &Prepared, verb: &str, values: &[Datum], is_last: bool) -> Checked<Progress> {
-        let command = statement.command(values, self.settings.zone(), &self.ledger.catalogue())?;
+        let command = statement.command(values, statement.zone_in(self.settings.zone()), &self.ledger.catalogue())?;
         let verb = match command {
             Command::Write(statements) => return self.write(verb, statements, is_last).map(Progress::Done),
             Command::Select(_) => "SELECT",

@@ -119,6 +119,13 @@ mod tests {
         assert_eq!(ends_after(&[&genuine], LANE / 5, false), None);
     }
 
+    /// Y5 in `docs/bugs.md`. Each of two members fills both of its lanes with what is of no use by the time that it arrives.
+    #[test]
+    #[should_panic(expected = "an honest peer is ignored")]
+    fn two_members_cannot_get_an_honest_peers_gossip_ignored() {
+        assert_eq!(ends_after(&[&large()], 4 * LANE, true), None, "an honest peer is ignored");
+    }
+
     #[test]
     fn small_genuine_transactions_excuse_no_large_forgery() {
         let (small, forgery) = (transaction(1), forged(&large()));
