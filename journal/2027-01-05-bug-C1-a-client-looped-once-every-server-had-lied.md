@@ -15,3 +15,4 @@ a server of its own, which bounds that loop by the number of servers whatever th
 
 **Review.** An independent review read the fix, and ran the real binary against a real cluster behind twelve addresses that served a portal's page. It was refused in five tries of five,
 with under 0.2 s of CPU. The review found nothing, and did not run the test without the fix.
+A second review took both checks out, and the test failed with an endless loop.

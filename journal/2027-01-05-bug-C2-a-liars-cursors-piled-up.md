@@ -16,3 +16,5 @@ Every leaf of a later reply was compared with all of them.
 
 **Review.** An independent review read the fix, and repeated the attack of 300 pages with the real binary, which was refused after 4 ms of CPU. The review found nothing,
 and did not run the test without the fix.
+A second review took the limit out. `a_server_that_sends_many_odd_cursors` failed, but the test of time still passed: since C5 its large reply no longer fitted in one page, and was rejected at once.
+It now has 25,000 rows and checks that they fit. Without the limit it fails, with 0.06 s, 0.7 s and 5 s.

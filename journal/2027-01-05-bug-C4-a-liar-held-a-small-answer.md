@@ -26,6 +26,9 @@ now takes 9.4 s. A probe that was cut off is listed among the answer's failures.
   With three liars and one honest address, answers of 2 s still took up to 20 s, because the bound on bytes needs an eighth of the pages from a second server.
   Dropping that would let a quick liar cost any number of bytes while a slow honest server waits.
 
+A second review tried liars that promise 60 KB to 8 MB and never finish, on quick and slow links. They held a small answer for at most 3.3 s, with four calls.
+What it found for long answers is in [C9](2027-01-05-bug-C9-a-slow-link-never-gets-a-full-page.md).
+
 **What cannot be fixed.** With only liars in reach and no bound from the caller, an answer can still be held. Take two worlds. In one, the only server in reach is honest, the link is slow,
 and a total has to read many rows. In the other, the server is a liar that sends the same true pages at the same times, although the link is quick, or although another of the table's indexes
 would have answered in one page. Which index is best depends on rows that the client has not seen. So the client sees the same bytes at the same times in both, and promise 5 makes it accept the answer in the first.

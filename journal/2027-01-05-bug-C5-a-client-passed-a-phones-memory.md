@@ -33,4 +33,7 @@ counts the spare room of sets and vectors. The wasm client runs the same code.
 
 `hostile: a_select_list_cannot_blow_up_a_reply` now expects its refusal at 32 MiB, not 512.
 
+A second review read how `--save` spools its replies, and found no way for a failure to leave a file that verifies as a whole answer. It did not fill a disk.
+`evidence_is_spooled_or_refused` failed without the limit on evidence. The two changed tests still require their exact refusals.
+
 **A wrong guess.** Reserving a reply's promised length at once lets each liar claim 8 MiB of address space with one byte.
