@@ -18,3 +18,5 @@ Every leaf of a later reply was compared with all of them.
 and did not run the test without the fix.
 A second review took the limit out. `a_server_that_sends_many_odd_cursors` failed, but the test of time still passed: since C5 its large reply no longer fitted in one page, and was rejected at once.
 It now has 25,000 rows and checks that they fit. Without the limit it fails, with 0.06 s, 0.7 s and 5 s.
+
+A further independent review read the rewritten test, and found it as strict as before on what it is meant to show.

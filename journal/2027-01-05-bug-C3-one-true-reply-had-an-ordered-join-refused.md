@@ -17,3 +17,5 @@ every server has sent it, and not after the first.
 **Review.** An independent review read the fix and ran its test, though not without the fix. It found nothing. The later limit on the rows that one reply makes also counts against one server alone.
 A second review found that the test passed without the fix, because since C5 the liar's 60,000 rows no longer fitted in one reply. It now sends 40,000 with the same 240,000 partners, and checks that this reply is whole and true.
 It fails if both the rule for ordered joins and the later rule against sharing a large state are taken out. Neither was tried alone with the new test.
+
+A further independent review read the rewritten test, and found it as strict as before on what it is meant to show.

@@ -26,3 +26,5 @@ An application that makes many large writes at once must limit them itself, as t
   For a write of up to 16 KiB it guards only the first copy, since the second and third are meant to leave together if a block is late. A stall of about 2 s at the start of an upload would still fail it.
 
 **A wrong guess.** A write's turn cannot begin when its body has been sent. A browser does not say when that is, the kernel takes the whole body at once, and a liar can read as slowly as it likes.
+
+A further independent review read the rewritten test, and found it as strict as before on what it is meant to show.

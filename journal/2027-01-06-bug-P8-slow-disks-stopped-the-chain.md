@@ -29,3 +29,5 @@ The test is `timeouts: a_faulty_leader_cannot_pass_a_part`. Outages, restarts an
 
 A faulty leader can still slow the next round, by keeping its block from the next leader, who must then fetch it (read only). Among 12 servers that is at most half of the rounds, and the timeouts return to their
 setting in every cycle of leaders. Among 3f + 1 servers, with f of three or more, it could keep them long if those fetches also went to faulty servers first.
+
+**Runs on real servers.** The scenario `slow-disks` holds. With 300 ms on four servers, and with 200 ms on all, the chain made 12 blocks in 40 s on a busy machine, where it had made none.
