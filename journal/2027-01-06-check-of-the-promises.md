@@ -78,8 +78,8 @@ Each run is listed below, with a new seed, and none was repeated on the same com
 ## The second check
 
 Another independent reviewer repeated the check after the trimming of logs, the changes to state sync, the quotas, the reserve of memory, and the fixes for lost disks and clocks. The checker was not changed.
-Every scenario ran at least once, and **50 of the 54 runs held. The other 4 were all the runs of `near-capacity` and `slowest-server`, which broke promise 10** through the open bugs L1 (P2) and L2 (P3).
-All 1,531,634 answers were right, and all 291,075 confirmed writes were kept. The runs had 236 faults, 771 power cuts of single machines, 182 replaced disks and 37,489 lies. `selftest` caught all 22 doctored records.
+Every scenario ran at least once, and **50 of the 55 runs held. The other 5 were all the runs of `near-capacity` and `slowest-server`, which broke promise 10** through the open bugs L1 (P2) and L2 (P3).
+All 1,542,606 answers were right, and all 291,075 confirmed writes were kept. The runs had 240 faults, 771 power cuts of single machines, 182 replaced disks and 37,489 lies. `selftest` caught all 22 doctored records.
 
 Three builds were checked, and no one of them had every scenario. b985cd2 is not in the history: it was 42ae74c merged with the fixes that were then under review. e2e30c4 has all of those, and a few later ones in the client and the proxy.
 Three or four runs shared a busy machine. `--without-syncs` was not run.
@@ -88,6 +88,10 @@ Three or four runs shared a busy machine. `--without-syncs` was not run.
 
 - **`slowest-server` (L2).** In each run, 12 requests failed, all from clients that reach only a slow server. Those servers fell 47 s behind in one run, and 31 s in the other. Clients that reach all servers had no failure.
 - **`near-capacity` (L1).** At b985cd2, 3,556 of 21,119 queries timed out, and at e2e30c4 4,651 of 17,283. With all twelve servers back, 92% and 96% still failed.
+  A third run, at e2e30c4 on cores of its own and a quiet machine, lost 4,967 of 15,911.
+- **In both runs at e2e30c4 the collapse began before any server was killed,** once visitors knew all twelve. By the scenario's measure the links were then only 56% busy.
+  In the third run the median query took 20 s, its timeout, from 12 s before the kill. In the run at b985cd2 it took 0.02 s until the kill. So L1 needs no crash.
+  This was not traced, and three runs cannot tell chance from a regression. The links' limits differed a little: 86 packets a second at b985cd2, and 85 and 79 at e2e30c4.
 
 ### What held, but slowly
 
@@ -153,3 +157,4 @@ Three or four runs shared a busy machine. `--without-syncs` was not run.
 | e2e30c4 | `near-capacity` | 11196 | 4 | 12,660 | 0 | **broke 10** |
 | e2e30c4 | `lost-folders` | 788821 | 7 | 62,331 | 11,463 | held |
 | e2e30c4 | `power` | 661165 | 9 | 38,494 | 7,806 | held |
+| e2e30c4 | `near-capacity` | 861182 | 4 | 10,972 | 0 | **broke 10** |
