@@ -13,3 +13,7 @@ With `--no-hedging`, or with a link of its own for the port for peers, the uncha
 
 **The tests.** `troth-client: known_issues::full_queues_do_not_make_new_clients_call_more_servers` and `a_stall_of_six_seconds_does_not_send_a_query_to_every_server` are expected failures.
 They pin the client's part of the cause. The collapse itself takes 12 real servers and 100 s, and is not in `./check`.
+
+**The other fixes may have made it worse.** In two of three runs of the scenario `near-capacity` after them, the collapse began before any server was killed, with the links 56% busy.
+In three runs of 663fb55 it began only after the kill, and 2,026 to 3,655 queries timed out, against 3,556 to 4,967 now. This was not traced.
+The first suspect is the time reading that every query now waits for (J1), since a later reply makes a hedge likelier. The second is the cutting off of pages that arrive slowly (C9).
