@@ -42,6 +42,9 @@ pub struct Args {
     /// Mirrors to start beside them
     #[arg(long, value_name = "N", default_value_t = 0, conflicts_with_all = ["found", "network"])]
     mirrors: usize,
+    // This makes a run pay what real servers do for TLS: 440 to 510 µs of CPU a visit. It is off so that runs compare
+    // with the earlier ones. Turn it on, with --visits, to judge a real network's capacity. See
+    // journal/2027-01-05-tls-in-the-server.md.
     /// Serve over TLS, with certificates from a private authority. With --network, the URLs there decide
     #[arg(long, conflicts_with = "network")]
     tls: bool,
@@ -70,9 +73,15 @@ pub struct Args {
     /// Only these, in their usual proportions: page, mine, free, total, row, whole
     #[arg(long, value_name = "CLASS", value_delimiter = ',', conflicts_with = "work")]
     classes: Vec<Class>,
+    // This shows what a hostile member costs the others: their writes' p99 last rose 1.4 times. It is off because the
+    // usual load is honest. Turn it on after a change to the members' shares or to the prices of work. See
+    // journal/fair-shares.md.
     /// One charity sends this many forged, replayed, unlawful, costly and oversized transactions a second as well
     #[arg(long, value_name = "N", num_args = 0..=1, default_missing_value = "10000", conflicts_with = "machines", value_parser = value_parser!(u64).range(1..=Stage::RATE_MAX))]
     flood: Option<u64>,
+    // This shows what conflicts cost: paying after a read is about a thousand times slower than stating a condition. It
+    // is off because the usual load has no such fund. Turn it on after a change to conflicts or rules. See
+    // journal/hot-fund.md.
     /// One fund takes 80% of the rows, and is asked for more than it holds. This says how its payments are made
     #[arg(long, value_enum, value_name = "WAY", conflicts_with_all = ["flood", "work", "machines"])]
     hot_fund: Option<Payments>,
@@ -96,12 +105,18 @@ pub struct Args {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Real phones and bad servers")]
 struct Adversity {
+    // This shows the waits of clients that really have a phone's limits, which the load's own do not. It is a
+    // measurement, and has no gain. It is 0 because each is a process of its own. Set it to judge the targets for
+    // phones. See journal/benchmark.md.
     /// Also run this many `troth sql` processes, each with a quarter of a core, 64 MiB, and a link of 50 ms and 10 Mbit/s
     #[arg(long, value_name = "N", default_value_t = 0, value_parser = value_parser!(u64).range(..=1_000))]
     phones: u64,
     /// This machine's round trip to the servers, which counts towards those 50 ms
     #[arg(long, value_name = "MS", default_value_t = 0, requires = "phones")]
     distance: u64,
+    // This makes a fifth of the queries bring a new connection, as in a real crowd. It is off because it takes many
+    // sockets, 2,349 at 1,000 queries a second, and so that runs compare with the earlier ones. Turn it on to judge
+    // capacity or overload. See journal/2027-01-05-benchmark-donors-are-visitors.md.
     /// Donors come and go, as among millions: each is a new phone, opens its own connections, and asks about five times
     #[arg(long)]
     visits: bool,
@@ -112,9 +127,15 @@ struct Adversity {
     /// The load holds about QUERIES_PER_S / 5 x (4 x think + linger) sockets, and cuts visits short if it has too few
     #[arg(long, value_name = "MS", default_value_t = 3_000, requires = "visits", value_parser = value_parser!(u64).range(..=600_000))]
     linger: u64,
+    // This shows what hedges cost: in one run at the peak with three servers dead, no query failed without them. It is
+    // off because real clients hedge, and without that the p99 on new connections was 1,843 ms. Turn it on only to
+    // compare. See journal/2027-01-05-three-dead-servers-still-collapse-the-peak.md.
     /// The load's clients send no hedged requests, for comparison
     #[arg(long)]
     no_hedging: bool,
+    // This and --dead show the waits while servers are faulty. They are measurements, and have no gain. They are off
+    // because the usual run is of healthy servers. Give them to judge the targets with f bad servers. See
+    // journal/2027-01-05-three-dead-servers-still-collapse-the-peak.md.
     #[arg(long = "liar", value_name = "SERVER=KIND", value_delimiter = ',', help = cluster::liar_help())]
     liars: Vec<Role>,
     /// Kill these servers

@@ -50,6 +50,8 @@ pub struct Args {
     /// Run only the checker, on all the records of one network. docs/guarantees.md says how to add your faults
     #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["network", "record"])]
     check: Vec<PathBuf>,
+    // This only changes the form of the verdict, so there is no gain to measure. It is off because people read the
+    // usual form. Turn it on for a script. No journal entry covers it.
     /// Give the verdict as one line of JSON
     #[arg(long)]
     json: bool,

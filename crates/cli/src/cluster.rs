@@ -64,6 +64,9 @@ struct Up {
     /// The first of the 100 ports that it may use [default: 7400]
     #[arg(long, value_name = "FIRST")]
     port: Option<u16>,
+    // TLS hides clients' queries from the path. Answers are verified either way. It is off because browsers do not
+    // trust a private authority, and it adds 440 to 510 µs of CPU to a visit. Turn it on to try TLS, or for native
+    // clients on a network that others can read. See journal/2027-01-05-tls-in-the-server.md.
     /// Serve over TLS, with certificates from a private authority that network.json names
     #[arg(long)]
     tls: bool,
@@ -82,6 +85,9 @@ struct Init {
     /// Where phones reach a server, on port 7400 unless given. Its peers reach it 50 ports above. Give one for each
     #[arg(long = "server", value_name = "HOST[:PORT]", required_unless_present = "parties", value_delimiter = ',', value_parser = addresses)]
     servers: Vec<Addresses>,
+    // TLS hides clients' queries from the path. Answers are verified either way. It is off because browsers do not
+    // trust a private authority, and it adds 440 to 510 µs of CPU to a visit. Turn it on to try TLS, or for native
+    // clients on a network that others can read. See journal/2027-01-05-tls-in-the-server.md.
     /// Serve over TLS, with certificates from a private authority that network.json names
     #[arg(long)]
     tls: bool,

@@ -29,6 +29,9 @@ pub struct Args {
     network: PathBuf,
     #[arg(long, value_name = "ADDRESS")]
     listen: SocketAddr,
+    // With this, a liar can stand in for a server that speaks TLS. No figure was measured. It is off because it needs
+    // that server's certificate. Give it in a network that was founded with TLS. See
+    // journal/2027-01-05-tls-in-the-server.md.
     /// Speak TLS with this certificate, in PEM. Give the server's own
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_certificate: Option<PathBuf>,

@@ -48,9 +48,15 @@ pub struct Args {
     /// It must be on loopback, since nothing checks an answer after it has left the proxy
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:5433", value_parser = loopback)]
     listen: SocketAddr,
+    // A key lets the proxy write. No figure was measured. There is none by default, because every program of this user
+    // could then write with it. Give one when a driver must write. See journal/proxy.md.
     /// Sign writes with this key. There is no password: any program that you run can then write through the port
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
+    // With this, a query sees others' newest writes, where it could otherwise miss those of the last 10 s. It is off
+    // because each query then waits over a second, and a reply grows by 228 bytes among 12 servers. Turn it on when a
+    // read must reflect a write that another client has just confirmed. See
+    // journal/2027-01-05-bug-K2-a-strict-read-missed-confirmed-writes.md.
     /// See every write that was confirmed, to anyone, before the query began. It adds over a second to each
     #[arg(long)]
     strict: bool,

@@ -39,6 +39,9 @@ pub struct Process {
     /// What to log to stderr
     #[arg(long, env = "TROTH_LOG", value_name = "FILTER", default_value = "warn,troth=info")]
     log: String,
+    // With this, no server outlives a parent that was killed. No figure was measured. It is off because a service's
+    // stdin is usually closed from the start. Turn it on from a program that holds a pipe to it, as `troth cluster up`
+    // and the tests do. No journal entry covers it.
     /// Also stop when stdin closes, and so when the process that started this one ends
     #[arg(long)]
     tethered: bool,

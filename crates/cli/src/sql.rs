@@ -34,6 +34,10 @@ pub struct Args {
     /// No block may include a write later than this [default: 5 less than the timeout, and at least 10]
     #[arg(long, value_name = "SECONDS", value_parser = life)]
     expire: Option<Duration>,
+    // With this, a query sees others' newest writes, where it could otherwise miss those of the last 10 s. It is off
+    // because each query then waits over a second, and a reply grows by 228 bytes among 12 servers. Turn it on when a
+    // read must reflect a write that another client has just confirmed. See
+    // journal/2027-01-05-bug-K2-a-strict-read-missed-confirmed-writes.md.
     /// See every write that was confirmed, to anyone, before the query began. It adds over a second to each
     #[arg(long)]
     strict: bool,
@@ -48,6 +52,9 @@ pub struct Args {
     /// The value of $1, then of $2, and so on. It is never read as SQL
     #[arg(long = "param", value_name = "VALUE", allow_hyphen_values = true)]
     parameters: Vec<String>,
+    // With this, anyone can check the answer again later, without a server. It is off because all the replies must then
+    // be kept, and dating them can take one more request. Neither the gain nor that cost was measured. Turn it on for
+    // an answer that will be shown to others. See journal/2027-01-05-evidence-names-its-query-and-date.md.
     /// Keep each answer with its proofs, for `troth verify`
     #[arg(long, value_name = "FILE")]
     save: Option<PathBuf>,

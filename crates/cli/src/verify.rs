@@ -32,12 +32,18 @@ pub struct Args {
     /// The network's network.json, from someone you trust
     #[arg(long, env = "TROTH_NETWORK", value_name = "FILE")]
     network: PathBuf,
+    // This keeps a true answer to another question from passing. No figure was measured. It is off because only the
+    // caller knows the question. Give it whenever a program accepts a stranger's file. See
+    // journal/2027-01-05-evidence-names-its-query-and-date.md.
     /// Refuse the file unless it answers these queries, in this order, and no others
     #[arg(long, value_name = "SQL", allow_hyphen_values = true)]
     expect: Option<String>,
     /// The value of $1 in --expect, then of $2, and so on
     #[arg(long = "param", value_name = "VALUE", allow_hyphen_values = true, requires = "expect")]
     parameters: Vec<String>,
+    // This keeps an old answer from passing for the present. No figure was measured. It is off because old evidence is
+    // still true, and the check otherwise needs no server. Give it when the file must show the present. See
+    // journal/2027-01-05-evidence-names-its-query-and-date.md.
     /// Refuse an answer that shows a state older than this. The servers are asked for the time
     #[arg(long, value_name = "SECONDS", value_parser = connect::seconds)]
     max_age: Option<Duration>,

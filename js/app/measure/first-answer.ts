@@ -20,6 +20,8 @@ test("the first verified answer", async ({ launchOptions, viewport }) => {
   const network = await (await fetch(`${/http:\S+?(?=#)/.exec(demo.output)}network.json`)).json();
   const link = slowLink(150, 1_600_000);
   for (const server of network.servers) server.url = await link.through(server.url);
+  // GZIP_ONLY measures a host without Brotli, where a first visit's median was 2,890 ms and not 2,647. It is off
+  // because the targets are for Brotli. Set it to judge such a host. See journal/app.md.
   const files = Object.entries(appFiles("/")).filter(([path]) => !(process.env.GZIP_ONLY && path.endsWith(".br")));
   const site = await host({ ...Object.fromEntries(files), "/network.json": JSON.stringify(network) });
   const app = await link.through(site.url);

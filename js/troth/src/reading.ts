@@ -6,6 +6,9 @@ import { Sql } from "./sql.js";
 import type { Answer, Cancellable, Failure, Page } from "./types.js";
 
 export interface QueryOptions extends Cancellable {
+  // With this, anyone can check the answer again later, without a server. It is off because all the replies must then
+  // be kept, and dating them can take one more request. Neither the gain nor that cost was measured. Turn it on for an
+  // answer that will be shown to others. See journal/2027-01-05-evidence-names-its-query-and-date.md.
   keepProof?: boolean;
 }
 

@@ -18,6 +18,9 @@ const SCRIPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../js/troth/test/t
 /// In KB. Wasm's calls also take the engine's own stack, and a browser may have less of it. This is half of Node's.
 const STACK: &str = "--stack-size=500";
 
+// TROTH_TWIN holds the wasm build to every verdict of the native one, which found three traps and two refusals that
+// differed. It is off because it needs Node and that build, and adds 165 s on 2 cores. Set it after a change to the
+// client's core, as ./check does. See journal/twin.md.
 static IS_WANTED: LazyLock<bool> = LazyLock::new(|| env::var_os("TROTH_TWIN").is_some());
 
 thread_local!(static NODE: RefCell<Node> = Node::start().into());

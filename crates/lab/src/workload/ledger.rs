@@ -32,6 +32,9 @@ pub struct Scale {
     pub ids: Ids,
     /// How many of every 100 writes correct a row of the founding. At most 99, since one is a reversal.
     pub update_percent: u64,
+    // This gives replies their real size: a page takes 8,217 bytes and not 7,815. It is off because the frozen
+    // baselines have version 0. Turn it on for any other measurement. See
+    // journal/2027-01-05-benchmark-donors-are-visitors.md.
     /// Whether a network's first entries carry distinct versions, as if blocks had written them. Those make replies
     /// larger. Otherwise all have version 0, as the frozen baselines do.
     pub has_versions: bool,

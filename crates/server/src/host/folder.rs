@@ -51,10 +51,17 @@ pub struct Settings {
     pub peer_listen: SocketAddr,
     /// Where each server of the committee is reached, in order, this one included.
     pub peers: Vec<Address>,
+    // With this, a rollback that leaves no trace cannot make the server vote twice. Without it, twelve servers bear two
+    // such rollbacks beside three liars. It is off because such a server votes only after 2f + 1 voting peers have
+    // answered it, so a network of them needs its operators after a power loss on all. Turn it on if the machine can be
+    // restored from a snapshot of its whole disk. See journal/2027-01-05-bug-K3-restored-servers-voted-twice.md.
     /// For a machine whose whole disk may be rolled back unannounced. The server then takes every start for a restore,
     /// unless an operator has just vouched for it.
     #[serde(default)]
     pub every_start_is_a_restore: bool,
+    // TLS hides clients' queries from the path, and lets a page that came over HTTPS reach the server. Answers are
+    // verified either way. It is off because it needs a certificate, and adds 440 to 510 µs of CPU to a visit. Turn it
+    // on wherever clients come over a network that others can read. See journal/2027-01-05-tls-in-the-server.md.
     /// With this, `http_listen` speaks only TLS.
     pub tls: Option<tls::Files>,
     #[serde(default)]

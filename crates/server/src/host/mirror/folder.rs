@@ -25,6 +25,9 @@ use crate::{
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
+    // TLS hides clients' queries from the path, and lets a page that came over HTTPS reach the server. Answers are
+    // verified either way. It is off because it needs a certificate, and adds 440 to 510 µs of CPU to a visit. Turn it
+    // on wherever clients come over a network that others can read. See journal/2027-01-05-tls-in-the-server.md.
     pub tls: Option<tls::Files>,
     pub timing: Timing,
     pub limits: Limits,
