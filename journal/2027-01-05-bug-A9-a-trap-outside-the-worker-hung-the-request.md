@@ -9,9 +9,12 @@ and all requests fail as `unsupported`. In the worker the same guard ends the wo
 
 **Tests.** The two with "runs out of memory" in `js/troth/test/worker.test.ts` and `remembering.test.ts`.
 
-**Cost.** A core on the calling thread cannot be replaced, so the page or program must start again. The build changes one line of wasm-bindgen's output, and fails if it cannot find it.
+**Cost.** The clients of a core that has trapped stay failed, and the program must connect again. The build changes two lines of wasm-bindgen's output, and fails if it cannot find them.
 
 **Rejected.** Listening for the page's `error` event would not work in Node, nor for a trap that a storage catches.
 
 **Review.** An independent review ran two queries and a write at once in Node, under 14 caps on memory. Every call ended, as `unsupported` or truly, and every process exited.
-Deeply nested SQL is refused before it can overflow the stack. That the core cannot be replaced is a known issue, with a test that is expected to fail in `remembering.test.ts`.
+Deeply nested SQL is refused before it can overflow the stack.
+
+**Connecting again.** At first a core on the calling thread could not be replaced, because the generated script keeps its one instance in variables of the module. The build now puts that script in a function,
+and `connect` makes a new instance once the last has trapped. The test is "a process whose core has run out of memory can connect again".

@@ -1,12 +1,13 @@
 // The part of a client that runs beside the WebAssembly core, and so in a worker if there is one.
 // Everything that its methods take and give can be posted between threads, except for `cancelled`, which comes last.
 
-import { Core, type Draft, type Reading } from "../core/core.js";
+import type { Core, Draft, Reading } from "../core/core.js";
 import { Host } from "./host.js";
 import { type Key, signWith } from "./key.js";
 import type { PackedRows } from "./rows.js";
 import type { Sql } from "./sql.js";
 import { inTime, type Storage } from "./storage.js";
+import type { Instance } from "./trap.js";
 import type { Column, Failure, Outcome, Warrant } from "./types.js";
 
 export interface Settings {
@@ -43,19 +44,22 @@ export type Engine = Pick<LocalEngine, keyof LocalEngine>;
 export class LocalEngine {
   #core!: Core;
   #host!: Host;
+  readonly #instance: Instance;
   readonly #storage: Storage;
   readonly #fetch: typeof fetch;
   readonly #queries = new Map<number, { reading: Reading; columns: Column[]; keepProof: boolean }>();
   readonly #drafts = new Map<number, Draft>();
 
-  constructor(storage: Storage, fetch = globalThis.fetch) {
+  constructor(instance: Instance, storage: Storage, fetch = globalThis.fetch) {
+    this.#instance = instance;
     this.#storage = storage;
     this.#fetch = fetch;
   }
 
   /** It must be called first. Gives the network's id. */
   async open({ file, servers, timeoutMs, maxAgeMs, maxAnswerAgeMs, strict }: Settings): Promise<string> {
-    this.#host = new Host(servers, this.#storage, this.#fetch);
+    const { Core, trapListeners } = this.#instance;
+    this.#host = new Host(servers, this.#storage, this.#fetch, trapListeners);
     this.#core = new Core(file, this.#host, servers.length, timeoutMs, maxAgeMs, strict, maxAnswerAgeMs);
     this.#host.network = this.#core.network;
     await this.#core.recall(await inTime(this.#host.experience(), timeoutMs));

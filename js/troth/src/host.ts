@@ -1,7 +1,7 @@
 import { cause } from "./error.js";
 import { sleep } from "./sleep.js";
 import { type Change, read, type Storage } from "./storage.js";
-import { trapListeners } from "./trap.js";
+import type { Instance } from "./trap.js";
 
 /** Something under way. Each promise that it gives must settle once it is cancelled. */
 interface Task {
@@ -27,6 +27,7 @@ export class Host {
     readonly servers: readonly string[],
     storage: Storage,
     readonly fetch: typeof globalThis.fetch,
+    readonly trapListeners: Instance["trapListeners"],
   ) {
     // It may only reject. What is thrown would pass through the core, and leave it broken.
     this.storage = { update: async (...given) => storage.update(...given), names: async () => storage.names() };
@@ -46,7 +47,7 @@ export class Host {
   }
 
   sleep(ms: number): Task {
-    return endingOnTrap(sleep(ms));
+    return endingOnTrap(this, sleep(ms));
   }
 
   /** Gives the reply's status, its promised length or 0, each piece of its body, and then `undefined`. */
@@ -72,7 +73,7 @@ export class Host {
     const parts = exchange();
     let isOver = false;
     const next = () => parts.next().then((part) => part.value, asText);
-    return endingOnTrap({ next, cancel: () => isOver || ending.abort() });
+    return endingOnTrap(this, { next, cancel: () => isOver || ending.abort() });
   }
 
   /** Once it is cancelled, `change` no longer exists. */
@@ -109,7 +110,7 @@ export class Host {
 }
 
 /** A core that has trapped cancels nothing, and its timers and connections would keep Node from exiting. */
-function endingOnTrap({ next, cancel }: Task): Task {
+function endingOnTrap({ trapListeners }: Host, { next, cancel }: Task): Task {
   trapListeners.add(cancel);
   return {
     next,

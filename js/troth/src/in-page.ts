@@ -2,12 +2,9 @@
 
 import { LocalEngine } from "./engine.js";
 import type { Storage } from "./storage.js";
-import { failingOnTrap, loadGuarded } from "./trap.js";
-
-let loaded: Promise<unknown> | undefined;
+import { failingOnTrap, sharedInstance } from "./trap.js";
 
 export async function engineInPage(module: WebAssembly.Module, storage: Storage, fetch?: typeof globalThis.fetch) {
-  loaded ??= loadGuarded({ module_or_path: module });
-  await loaded;
-  return failingOnTrap(new LocalEngine(storage, fetch));
+  const instance = await sharedInstance(() => module);
+  return failingOnTrap(instance, new LocalEngine(instance, storage, fetch));
 }

@@ -5,24 +5,24 @@ import { LocalEngine } from "./engine.js";
 import { fileStorage } from "./files.js";
 import { fetchTrusting } from "./node-tls.js";
 import { type Options, Phone, parseNetwork } from "./phone.js";
-import { failingOnTrap, loadGuarded } from "./trap.js";
+import { failingOnTrap, sharedInstance } from "./trap.js";
 
 export * from "./common.js";
 export { fileStorage };
-
-let loaded: Promise<unknown> | undefined;
 
 /**
  * `network` is `network.json`, as text or parsed: all that the phone takes on trust. No server is asked yet.
  * What the phone has seen is kept in `~/.local/state/troth-js`, unless another storage is given.
  */
 export async function connect(network: string | object, options: Options = {}): Promise<Phone> {
-  loaded ??= loadGuarded({ module_or_path: readFile(new URL("../core/core_bg.wasm", import.meta.url)) });
-  await loaded;
+  const instance = await sharedInstance(() => readFile(new URL("../core/core_bg.wasm", import.meta.url)));
   const home = join(process.env.XDG_STATE_HOME || join(homedir(), ".local/state"), "troth-js");
   const file: { tls_roots?: unknown } | null = parseNetwork(network);
   const roots = Array.isArray(file?.tls_roots) ? file.tls_roots.map(String) : [];
   const fetch = options.fetch ?? (roots.length > 0 ? fetchTrusting(roots) : undefined);
   const storage = options.storage ?? fileStorage(home);
-  return Phone.open(failingOnTrap(new LocalEngine(storage, fetch)), network, { ...options, storage });
+  return Phone.open(failingOnTrap(instance, new LocalEngine(instance, storage, fetch)), network, {
+    ...options,
+    storage,
+  });
 }

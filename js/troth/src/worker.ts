@@ -3,17 +3,23 @@
 import { type Engine, LocalEngine } from "./engine.js";
 import { indexedDbStorage } from "./indexed-db.js";
 import { type Reply, stopwatch, type ToWorker } from "./messages.js";
-import { loadGuarded, trap, trapListeners } from "./trap.js";
+import { type Instance, loadGuarded } from "./trap.js";
 
 const storage = indexedDbStorage();
 const engines = new Map<number, Engine>();
 const cancellers = new Map<number, () => void>();
 
-// The page then ends this worker, and fails its calls.
-trapListeners.add((error) => reportError(error));
+let instance: Instance;
+
+async function start(module: WebAssembly.Module) {
+  instance = await loadGuarded(module);
+  // The page then ends this worker, and fails its calls.
+  instance.trapListeners.add((error) => reportError(error));
+  postMessage("ready");
+}
 
 addEventListener("message", ({ data }: MessageEvent<ToWorker>) => {
-  if ("module" in data) loadGuarded({ module_or_path: data.module }).then(() => postMessage("ready"), reportError);
+  if ("module" in data) start(data.module).catch(reportError);
   else if ("cancel" in data) cancellers.get(data.cancel)?.();
   else if ("drop" in data) engines.delete(data.drop);
   else serve(data).catch(reportError);
@@ -21,7 +27,7 @@ addEventListener("message", ({ data }: MessageEvent<ToWorker>) => {
 
 async function serve({ call, engine: id, method, args }: Extract<ToWorker, { call: number }>) {
   const elapsed = stopwatch();
-  const engine = engines.get(id) ?? new LocalEngine(storage);
+  const engine = engines.get(id) ?? new LocalEngine(instance, storage);
   engines.set(id, engine);
   const cancelled = new Promise<void>((resolve) => cancellers.set(call, resolve));
   const work: Promise<unknown> = Reflect.apply(engine[method], engine, [...args, cancelled]);
@@ -32,5 +38,5 @@ async function serve({ call, engine: id, method, args }: Extract<ToWorker, { cal
   // The core holds on to `cancelled` until it settles.
   cancellers.get(call)?.();
   cancellers.delete(call);
-  if (!trap) postMessage({ call, took: elapsed(), ...ending } satisfies Reply);
+  if (!instance.trap) postMessage({ call, took: elapsed(), ...ending } satisfies Reply);
 }

@@ -146,14 +146,17 @@ test("a process whose core runs out of memory gets an error and exits, and its h
   expect((await (await phone({ storage: fileStorage(home) })).query(ROW)).rows).toHaveLength(1);
 });
 
-// A known issue: a core on the calling thread cannot be replaced. Any other fault shows as a pass, which fails this.
-test.fails("a process whose core has run out of memory can connect again", async () => {
+test("a process whose core has run out of memory can connect again", async () => {
   const again = `
     import { connect, memoryStorage, sql } from "troth";
     const open = () => connect(process.argv[1], { storage: memoryStorage(), timeoutMs: 60_000 });
-    await (await open()).query(sql\`SELECT * FROM lines WHERE id < 20000\`).catch(() => {});
-    await open().catch((error) => console.log(error.message));`;
+    const ask = (phone, most) =>
+      phone.query(sql\`SELECT * FROM lines WHERE id < \${most}\`).then(() => "answered", (error) => error.kind);
+    const first = await open();
+    console.log(await ask(first, 20000));
+    for (const second of await Promise.all([open(), open()])) console.log(await ask(second, 2));
+    console.log(await ask(first, 2), await ask(await open(), 20000), await ask(await open(), 2));`;
   const options = ["--wasm-max-mem-pages=50", "--input-type=module", "--eval", again, NETWORK];
-  const { stdout } = await promisify(execFile)(process.execPath, options).catch(() => ({ stdout: "" }));
-  expect(stdout).not.toContain("start this page or program again");
+  const { stdout } = await promisify(execFile)(process.execPath, options);
+  expect(stdout).toBe("unsupported\nanswered\nanswered\nunsupported unsupported answered\n");
 });

@@ -15,12 +15,20 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     walrus::passes::gc::run(output.wasm_mut());
     output.emit(dir)?;
 
-    // See js/troth/src/trap.ts.
-    let (file, plain) = (std::path::Path::new(dir).join("core.js"), "wasm = instance.exports;");
-    let script = std::fs::read_to_string(&file)?;
-    if script.matches(plain).count() != 1 {
-        return Err("wasm-bindgen no longer takes the module's exports in the way that this expects".into());
+    // See js/troth/src/trap.ts. The script keeps its instance in variables, so it is put in a function, to have several.
+    let [script_file, types_file] = ["core.js", "core.d.ts"].map(|name| std::path::Path::new(dir).join(name));
+    let mut script = std::fs::read_to_string(&script_file)?.replace("\nexport class ", "\nclass ");
+    for (plain, changed) in [
+        ("wasm = instance.exports;", "wasm = guard(instance.exports);"),
+        ("export { initSync, __wbg_init as default };", "return { Core, load: __wbg_init };"),
+    ] {
+        if script.matches(plain).count() != 1 {
+            return Err(format!("wasm-bindgen no longer writes `{plain}`, as this expects").into());
+        }
+        script = script.replace(plain, changed);
     }
-    let guarded = "wasm = __wbg_init.guard?.(instance.exports) ?? instance.exports;";
-    Ok(std::fs::write(file, script.replace(plain, guarded))?)
+    std::fs::write(script_file, format!("export function newCore(guard = (exports) => exports) {{\n{script}\n}}\n"))?;
+    let types = std::fs::read_to_string(&types_file)?
+        + "export function newCore(guard?: (exports: object) => object): { Core: typeof Core, load: typeof __wbg_init };\n";
+    Ok(std::fs::write(types_file, types)?)
 }

@@ -1,11 +1,11 @@
 // The bare verifier of crates/wasm/src/verdict.rs, in the module from which that has not been cut.
 
 import { readFileSync } from "node:fs";
+import { newCore } from "../../core/core.js";
 import { fromHex, shown, toHex } from "./shown.js";
 
-// The query makes this a copy of its own, apart from the one that holds the module that ships.
-const { Core, initSync } = await import("../../core/core.js?uncut");
-const { memory } = initSync({ module: readFileSync(new URL("uncut.wasm", import.meta.url)) });
+const { Core, load } = newCore();
+const { memory } = await load({ module_or_path: readFileSync(new URL("uncut.wasm", import.meta.url)) });
 
 const SHOW = {
   header: (signers) => signers,
