@@ -75,5 +75,7 @@ fn pour(rows: &mut Rows<impl Read>, table: TableId, genesis: &mut Genesis, inter
         ensure!(!interrupt.happened(), "interrupted");
         genesis.insert(table, rows.row()?)?;
     }
+    // Ctrl-C also ends the writer of a pipe, which looks like the end of the file.
+    ensure!(!interrupt.happened(), "interrupted");
     Ok(())
 }

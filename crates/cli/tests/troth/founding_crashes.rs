@@ -1,11 +1,14 @@
 //! A founding is complete and synced, or absent.
 
-use crate::harness::Site;
+use crate::harness::{Site, signal};
+use rustix::process::Signal;
 use std::{
     fs,
+    io::Write,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    process::Command,
+    process::{Command, Stdio},
+    time::Duration,
 };
 
 /// Runs `troth` with the library in `founding_crashes.c`, and returns its exit code unless it was killed.
@@ -62,6 +65,21 @@ fn a_founding_that_is_killed_earlier_is_absent_and_the_next_removes_its_draft() 
     assert!(!site.path("net").exists());
     assert_eq!(run(&site, "never", init), Some(0));
     assert!(!tree(&site.path("")).iter().any(|path| path.to_string_lossy().contains(".troth-founding-")));
+}
+
+#[test]
+fn a_founding_that_is_interrupted_while_it_waits_for_a_pipe_is_absent() {
+    let site = Site::new();
+    site.write("schema.sql", "CREATE TABLE t (id BIGINT PRIMARY KEY);");
+    let init = "cluster init net --server a,b,c,d --schema schema.sql --load t=/dev/stdin";
+    let mut founding = site.troth(&Vec::from_iter(init.split(' '))).stdin(Stdio::piped()).spawn().unwrap();
+    // More than a pipe holds, so the founding has begun to read by the time that this is written.
+    let rows = String::from_iter((1_000_000..1_020_000).map(|id| format!("{id}\n")));
+    write!(founding.stdin.as_ref().unwrap(), "id\n{rows}").unwrap();
+    std::thread::sleep(Duration::from_secs(2));
+    signal(founding.id(), Signal::INT);
+    std::thread::sleep(Duration::from_secs(1));
+    assert!(!founding.wait().unwrap().success() && !site.path("net").exists());
 }
 
 #[test]
