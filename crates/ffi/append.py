@@ -7,6 +7,7 @@ import functools as _functools
 import itertools as _itertools
 import os as _os
 import threading as _threading
+from collections.abc import Sequence as _Sequence
 
 __all__ = [name for name in __all__ if not name.startswith("internal_")]
 
@@ -62,6 +63,21 @@ async def _uniffi_rust_call_async(rust_future, ffi_poll, ffi_complete, ffi_free,
         if not _is_forked:
             ffi_free(rust_future)
             internal_take_ready(poll)
+
+
+# Parameters. UniFFI would take the letters of a string, the keys of a dict, or a set in any order.
+
+
+def _only_lists(check):
+    def checked(values):
+        if isinstance(values, (str, bytes, bytearray, memoryview)) or not isinstance(values, _Sequence):
+            raise TypeError(f"parameters must be a list or a tuple, not {type(values).__name__}")
+        check(values)
+
+    return staticmethod(checked)
+
+
+_UniffiFfiConverterSequenceTypeCell.check_lower = _only_lists(_UniffiFfiConverterSequenceTypeCell.check_lower)
 
 
 # Forking. The child has none of the library's threads, and any lock that one of them held stays locked.

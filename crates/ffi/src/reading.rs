@@ -70,7 +70,7 @@ impl Rest {
 impl Phone {
     /// Reads one statement that is in no transaction.
     pub(crate) fn action(&self, sql: &str, parameters: Vec<Cell>) -> Result<Action> {
-        Ok(Session::default().read(sql, &value::parameters(parameters)?, &self.core.catalogue())?)
+        Ok(Session::default().read(sql, &value::parameters(sql, parameters)?, &self.core.catalogue())?)
     }
 
     fn reading(&self, sql: &str, parameters: Vec<Cell>) -> Result<Reading> {

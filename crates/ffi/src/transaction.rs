@@ -87,7 +87,7 @@ async fn statement(
     parameters: Vec<Cell>,
 ) -> Result<(Draft, Vec<Vec<Cell>>)> {
     let catalogue = phone.core.catalogue();
-    let command = troth_sql::parse(&sql, &value::parameters(parameters)?, &catalogue).map_err(invalid)?;
+    let command = troth_sql::parse(&sql, &value::parameters(&sql, parameters)?, &catalogue).map_err(invalid)?;
     let Some(mut reading) = draft.run(command, &catalogue)? else { return Ok((draft, Vec::new())) };
     let rows = phone.core.complete(&mut reading).await?;
     draft.finish(reading);

@@ -60,7 +60,10 @@ pub enum ColumnKind {
     Decimal,
 }
 
-pub fn parameters(cells: Vec<Cell>) -> Result<Vec<Datum>> {
+pub fn parameters(sql: &str, cells: Vec<Cell>) -> Result<Vec<Datum>> {
+    if let Some(n) = troth_sql::unused_parameter(sql, cells.len()) {
+        return Err(invalid(format!("{} values were given, but the statement does not use ${n}", cells.len())));
+    }
     let datum = |(Cell(value), n): (Cell, usize)| value.datum().map_err(|fault| invalid(format!("${n} {fault}")));
     cells.into_iter().zip(1..).map(datum).collect()
 }

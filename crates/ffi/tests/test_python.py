@@ -62,6 +62,15 @@ class Reading(WithPhone):
         kinds = " ".join(f"{column.name}:{column.kind.name}" for column in answer.columns)
         self.assertEqual(kinds, "id:INTEGER n:INTEGER b:BOOLEAN t:TIME s:TEXT x:BYTES")
 
+    async def test_every_value_must_be_used_and_stand_in_a_list(self):
+        for slip in "7", b"7", {"7": 1}, {7}:
+            with self.assertRaisesRegex(TypeError, "a list or a tuple"):
+                await self.phone.query("SELECT id FROM funds WHERE id = $1", slip)
+        await self.refuses(self.phone.query("SELECT id FROM funds WHERE id = $1 -- $2", [7, 8]), "does not use $2")
+        await self.refuses(self.phone.sign(self.key, "DELETE FROM samples WHERE id = $2", [7, 8]), "does not use $1")
+        await self.refuses(self.phone.begin().run("DELETE FROM samples", [7]), "does not use $1")
+        self.assertEqual((await self.phone.query("SELECT id FROM funds WHERE id = $1", (9,))).rows, [[9]])
+
     async def test_sums_are_exact_and_averages_are_decimals(self):
         total = 3 * LARGEST - 5
         average = Decimal(LARGEST - 2)
@@ -294,14 +303,15 @@ class Cancelling(WithPhone):
             await self.refuses(credit(), "has ended")
         await self.refuses(commit, "has ended")
 
-    @unittest.expectedFailure
     async def test_so_does_a_task_that_is_cancelled_before_it_calls_run(self):
         """A known issue. No line of the task runs, so the library cannot tell it from a statement that was left out."""
         transaction, credit = await self.half_a_transfer(37)
         task = asyncio.create_task(credit())
         task.cancel()
         await asyncio.wait([task])
-        await self.refuses(transaction.sign(self.key), "has ended")
+        # An expected failure. unittest's own mark would accept any other failure too.
+        with self.assertRaisesRegex(AssertionError, "not raised"):
+            await self.refuses(transaction.sign(self.key), "has ended")
 
     async def test_a_write_that_is_cancelled_once_it_has_ended_stays_outstanding(self):
         signed = await self.phone.sign(self.key, "INSERT INTO samples (id) VALUES (22)")

@@ -91,6 +91,14 @@ pub fn describe(text: &str, declared: &[Option<Kind>], catalogue: &Catalogue) ->
     description.map_err(|mistake| mistake.within(text))
 }
 
+/// The number of the first of `count` parameters that the statement does not use. [`parse`] lets those pass, since a
+/// script shares its values among its statements.
+pub fn unused_parameter(text: &str, count: usize) -> Option<usize> {
+    let used = (count > 0 && text.len() <= TEXT_BYTES_MAX).then(|| grammar::parameters(text).ok())??;
+    let used = std::collections::BTreeSet::from_iter(used);
+    (1..=count).find(|number| !used.contains(number))
+}
+
 /// The statement without its comments and line breaks, for showing a stranger's SQL: those could disguise it as another.
 pub fn without_comments(text: &str) -> Result<String, SqlError> {
     grammar::without_comments(text).map_err(|mistake| mistake.within(text))

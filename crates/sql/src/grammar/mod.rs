@@ -72,6 +72,12 @@ pub fn without_comments(text: &str) -> Checked<String> {
     Ok(line)
 }
 
+/// The numbers of the parameters that the text uses.
+pub fn parameters(text: &str) -> Checked<Vec<usize>> {
+    let used = token::tokens(text)?.into_iter().filter(|token| token.kind == Kind::Parameter);
+    Ok(used.filter_map(|token| token.text[1..].parse().ok()).collect())
+}
+
 /// Expressions with commas between them.
 pub fn expressions(text: &str) -> Checked<Vec<Expr>> {
     whole(text, |input| list(expression::value).parse_next(input))
