@@ -17,5 +17,10 @@ By hand, 35 commands of psql, JDBC's `DatabaseMetaData` and SQLAlchemy's reflect
 **Cost.** It refuses about one in six of the random queries that PostgreSQL answers, mostly for comparing decimals or computing with them or with dates.
 
 **Review.** An independent review found two syntax errors among the refusals that are put off, `a = b = c` and `XOR`. Both are now refused at once. Unknown aggregates were refused in every form tried.
-It is still open that a query on the catalogues is answered if no row reaches its unknown function or column. Refusing those would refuse psql's own commands. The test that is expected to fail is
-`proxy::a_catalogue_query_with_an_unknown_function_is_refused_though_no_row_reaches_it`.
+
+**Names that no row reaches.** A query on the catalogues was still answered if no row reached its unknown function or column. Refusing all that the interpreter lacks would refuse psql's own commands.
+So `local/names.txt` now lists the columns and functions that PostgreSQL 15 has, with each function's number of arguments, and any other is refused at once. The empty catalogues have their real columns.
+The tests are `proxy::a_catalogue_query_with_an_unknown_function_is_refused_though_no_row_reaches_it`, and seven of the fixed queries in `proxy::interpreter`.
+
+**What is left.** A real function or operator that the interpreter lacks is not typed, and the columns inside such an operator are not looked up. If no row reaches it, the query is answered where PostgreSQL may raise an error.
+No value in such an answer depends on it. To close that would take PostgreSQL's whole system of types, which was not tried. `a_catalogue_query_with_a_wrong_type` is expected to fail.

@@ -17,7 +17,8 @@ A `SELECT` of more constants than the protocol can count broke the connection, a
 **Review.** An independent review found that the bounds held for each client, but not for all together: six clients took 2.1 GB, and 200 may connect. Open portals were not counted at all.
 Now what clients keep comes out of one budget, and long statements and costly queries on the catalogues take turns (`proxy/memory.rs`). The same six clients take 0.5 GB.
 The test is `proxy::all_clients_together_keep_bounded_memory`; the turns were measured by hand. The cost is that such statements wait for each other, and that a client which keeps over 2 MiB can be refused.
-It is still open that a short statement with deeply nested `BETWEEN` takes 50 MB without a turn, so 200 clients could take 10 GB (20 took 1 GB).
-`proxy::a_short_statement_takes_little_memory` is expected to fail.
+That left a short statement with deeply nested `BETWEEN`, which took 50 MB without a turn (20 clients took 1 GB). Each `BETWEEN` copies its left side, and every statement was allowed the work of the longest.
+The allowance now grows with the text and the parameters, so a statement that takes no turn copies at most about 5 MB (*computed*). The test is `proxy::a_short_statement_takes_little_memory`.
+The cost is that a short statement with over about 14 nested `BETWEEN`s, or one that repeats its parameters to over 1 MiB, is refused as too intricate.
 
 **Review.** A second independent review read `proxy/memory.rs` and its callers. It found no count that is not given back, and no turn that is held while a socket is awaited.

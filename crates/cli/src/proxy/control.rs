@@ -61,9 +61,14 @@ pub struct Words<'a> {
 }
 
 impl<'a> Words<'a> {
-    /// Text that cannot be cut into tokens has no words, and is left for `troth_sql` to refuse.
+    /// Text that cannot be cut into tokens has no words, and is left for `troth_sql` to read or refuse.
     pub fn new(text: &'a str) -> Self {
         let mut tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location().unwrap_or_default();
+        // The tokenizer takes a comment that follows an operator for a part of it, and so misreads all that comes after.
+        let hides_comment = |each: &TokenWithSpan| matches!(&each.token, Token::CustomBinaryOperator(sign) if sign.contains("--") || sign.contains("/*"));
+        if tokens.iter().any(hides_comment) {
+            tokens.clear();
+        }
         tokens.retain(|token| !matches!(token.token, Token::Whitespace(_) | Token::SemiColon));
         let words = tokens.iter().map(|token| match &token.token {
             Token::Word(word) if word.quote_style.is_none() => word.value.to_ascii_lowercase(),
@@ -72,10 +77,6 @@ impl<'a> Words<'a> {
             other => other.to_string(),
         });
         Self { text, words: words.collect(), tokens }
-    }
-
-    pub fn first(&self) -> &str {
-        self.words.first().map_or("", String::as_str)
     }
 
     pub fn tokens(&self) -> &[TokenWithSpan] {

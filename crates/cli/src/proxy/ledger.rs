@@ -80,12 +80,13 @@ impl<'a> Ledger<'a> {
         let phone = self.proxy.phone.for_one_write();
         let signed = self.wait(phone.sign(self.key()?, intent))??;
         let id = signed.id();
-        phone.keep(&signed)?;
         // Not 40003, since many programs try again after any error of class 40.
         let unknown = |reason: &str| {
             Problem::new("08007", format!("the outcome of transaction {id} is unknown: {reason}"))
                 .hint(format!("It may yet commit. Before you redo it, ask: troth outcome {id}"))
         };
+        // The home may have it all the same, and whoever settles what is outstanding there will then send it.
+        phone.keep(&signed).map_err(|error| unknown(&error.to_string()))?;
         let (receipt, warrant) = match self.wait(phone.send(&signed)) {
             Err(_) => return Err(unknown("it was cancelled after it was sent")),
             Ok(Outcome::Unknown(error)) => return Err(unknown(&error.to_string())),

@@ -34,7 +34,7 @@ use std::{
     collections::HashMap,
     rc::Rc,
 };
-use troth_model::{Catalogue, Datum};
+use troth_model::{Catalogue, Datum, Type};
 use troth_sql::Zone;
 use value::{Table, Value};
 
@@ -155,12 +155,11 @@ impl Query {
         let parameters = self.parameters.iter().zip(&self.are_typed).enumerate().map(|(n, (&oid, &is_typed))| {
             let text = values.and_then(|values| types::text(values.get(n)?.clone()));
             let known = types::find(types::array::element(oid).unwrap_or(oid)).map(|known| known.spelling);
-            let is_label = oid >= types::FIRST_USER_OID;
-            if !is_label && known.is_none_or(|name| expression::cast_type(name).is_err()) {
+            if known.is_none_or(|name| expression::cast_type(name).is_err()) {
                 return Err(Problem::unsupported(format!("parameters of the type with OID {oid}")));
             }
             local.check_zone(types::TEXT, oid)?;
-            Ok((if is_typed && !is_label { oid } else { types::UNKNOWN }, Value::from(text).cast(oid)?))
+            Ok((if is_typed { oid } else { types::UNKNOWN }, Value::from(text).cast(oid)?))
         });
         let parameters = &parameters.collect::<Checked<Vec<_>>>()?;
         let uses = &check::Uses::default();
@@ -173,6 +172,12 @@ impl Query {
             None => Scope { is_sketch: false, ..scope }.query(&self.tree),
         }
     }
+}
+
+/// The ledger's enumerations, under the OIDs that `pg_type` gives them.
+pub fn enumerations(catalogue: &Catalogue) -> Vec<(Oid, Type)> {
+    let all = objects::Objects::new(catalogue).enumerations.into_iter();
+    all.map(|(oid, name, labels)| (oid as Oid, Type::Enum { name: name.into(), labels: labels.into() })).collect()
 }
 
 /// Whether the parser would take any of these for something else than PostgreSQL does, such as an alias.

@@ -8,15 +8,17 @@ use super::{
     problem::{Checked, Problem},
     types::{self, Field, Oid},
 };
-use std::{collections::HashMap, rc::Rc};
+use std::{cell::LazyCell, collections::HashMap, rc::Rc};
 use troth_client::Reading;
-use troth_model::{Catalogue, Datum};
+use troth_model::{Catalogue, Datum, Type};
 use troth_sql::{Command, Constants, Description, ErrorKind, Kind, Zone};
 
 /// For all of one client's named statements. Each counts as a kibibyte at least.
 const TEXT_BYTES_MAX: usize = 16 << 20;
 /// A statement that the proxy answers itself keeps its syntax tree, which is far larger than its text.
 const TREE_BYTES_PER_BYTE: usize = 32;
+/// The type of each holds a copy of all its labels.
+const DECLARED_LABELS_MAX: usize = 1024;
 
 pub struct Prepared {
     pub text: String,
@@ -32,7 +34,8 @@ pub enum Body {
     Empty,
     /// `troth_sql` reads its text again with each set of values.
     Ledger {
-        verb: String,
+        /// As they were described. An OID would not do, since clients are told that a label is text.
+        kinds: Vec<Kind>,
         lists: Vec<List>,
     },
     Constants(Constants),
@@ -84,7 +87,7 @@ impl Prepared {
     fn of_constants(text: &str, declared: &[Oid], catalogue: &Catalogue) -> Option<Checked<Self>> {
         use ErrorKind::*;
         let is_plain = declared.iter().all(|&oid| types::array::element(oid).is_none() && oid != types::OID);
-        match Constants::describe(text, &declared_kinds(declared).ok().filter(|_| is_plain)?, catalogue) {
+        match Constants::describe(text, &declared_kinds(declared, catalogue).ok().filter(|_| is_plain)?, catalogue) {
             Ok(constants) if constants.headings.len() > types::FIELDS_MAX => Some(Err(types::too_many_fields())),
             Ok(constants) => {
                 let kinds = constants.parameters.iter().enumerate();
@@ -111,18 +114,18 @@ impl Prepared {
         if (0..declared.len()).any(|n| types::array::element(declared[n]).is_some() && !is_list(n)) {
             return Err(Problem::unsupported("arrays, except in = ANY($1)"));
         }
-        let described = troth_sql::describe(&text, &declared_kinds(declared)?, catalogue);
-        let Description { parameters, command } = described.map_err(|error| Problem::in_sql(&text, error))?;
-        if lists.iter().any(|list| list.parameter >= parameters.len()) {
+        let described = troth_sql::describe(&text, &declared_kinds(declared, catalogue)?, catalogue);
+        let Description { parameters: kinds, command } = described.map_err(|error| Problem::in_sql(&text, error))?;
+        if lists.iter().any(|list| list.parameter >= kinds.len()) {
             return Err(Problem::unsupported("ANY here"));
         }
-        let parameters = parameters.iter().enumerate().map(|(n, kind)| match types::declared(declared, n) {
+        let parameters = kinds.iter().enumerate().map(|(n, kind)| match types::declared(declared, n) {
             Some(oid) => oid,
             None if is_list(n) => types::array::of(types::of_kind(kind)),
             None => types::of_kind(kind),
         });
         let (parameters, fields) = (parameters.collect(), fields(command, catalogue));
-        Ok(Self { parameters, fields, ..Self::new(&text, Body::Ledger { verb: words.first().to_uppercase(), lists }) })
+        Ok(Self { parameters, fields, ..Self::new(&text, Body::Ledger { kinds, lists }) })
     }
 
     /// The zone to read it in, if the session's is `present` now.
@@ -134,10 +137,14 @@ impl Prepared {
     pub fn command(&self, values: &[Datum], zone: Zone, catalogue: &Catalogue) -> Checked<Command> {
         let _turn = Turn::to_read(self.text.len() + size_of_values(values));
         let (mut text, mut values, mut oids) = (self.text.clone(), values.to_vec(), self.parameters.clone());
-        if let Body::Ledger { lists, .. } = &self.body {
+        let mut kinds = Vec::new();
+        if let Body::Ledger { lists, kinds: described } = &self.body {
             lists::spread(lists, &mut text, &mut values, &mut oids)?;
+            kinds.clone_from(described);
         }
-        let kinds = oids.into_iter().map(kind).collect::<Checked<Vec<_>>>()?;
+        for &oid in &oids[kinds.len()..] {
+            kinds.push(kind(oid)?);
+        }
         troth_sql::parse_described(&text, &values, &kinds, zone, catalogue)
             .map_err(|error| Problem::in_sql(&text, error))
     }
@@ -179,7 +186,18 @@ impl Statements {
     }
 }
 
-fn declared_kinds(declared: &[Oid]) -> Checked<Vec<Option<Kind>>> {
+fn declared_kinds(declared: &[Oid], catalogue: &Catalogue) -> Checked<Vec<Option<Kind>>> {
+    if declared.iter().filter(|&&oid| oid >= types::FIRST_USER_OID).count() > DECLARED_LABELS_MAX {
+        return Err(Problem::unsupported(format!("over {DECLARED_LABELS_MAX} parameters that are declared as labels")));
+    }
+    let enumerations = LazyCell::new(|| local::enumerations(catalogue));
+    let kind = |oid| match oid {
+        types::FIRST_USER_OID.. => {
+            let known = enumerations.iter().find(|(known, _)| *known == oid);
+            known.map(|(_, kind)| Kind::Of(kind.clone())).ok_or_else(|| Problem::unsupported(format!("the type {oid}")))
+        }
+        _ => kind(oid),
+    };
     (0..declared.len()).map(|n| types::declared(declared, n).map(kind).transpose()).collect()
 }
 
@@ -206,10 +224,16 @@ pub fn size(name: &str, statement: &Prepared) -> usize {
     let described = size_of_val(&statement.parameters[..]) + 128 * statement.fields.as_ref().map_or(0, Vec::len);
     let body = match &statement.body {
         Body::Prepare { statement, .. } | Body::Declare { query: statement, .. } => size("", statement),
+        Body::Ledger { kinds, .. } => kinds.iter().map(size_of_kind).sum(),
         Body::Constants(_) | Body::Local(_) => TREE_BYTES_PER_BYTE * statement.text.len(),
         _ => 0,
     };
     1024 + name.len() + statement.text.len() + described + body
+}
+
+fn size_of_kind(kind: &Kind) -> usize {
+    let labels = if let Kind::Of(Type::Enum { labels, .. }) = kind { &labels[..] } else { &[] };
+    size_of_val(kind) + size_of_val(labels) + labels.iter().map(String::len).sum::<usize>()
 }
 
 pub fn size_of_values(values: &[Datum]) -> usize {

@@ -170,9 +170,9 @@ impl<'a> Session<'a> {
         self.transaction.has_run |= matches!(statement.body, Body::Ledger { .. } | Body::Constants(_) | Body::Local(_));
         match &statement.body {
             Body::Empty => Ok(done("")),
-            Body::Ledger { verb, .. } => {
+            Body::Ledger { .. } => {
                 self.ledger.warrant = NO_WARRANT.into();
-                let progress = self.on_ledger(statement, verb, values, is_last)?;
+                let progress = self.on_ledger(statement, values, is_last)?;
                 self.show_warrant();
                 Ok(progress)
             }
@@ -220,21 +220,29 @@ impl<'a> Session<'a> {
         }
     }
 
-    fn on_ledger(&mut self, statement: &Prepared, verb: &str, values: &[Datum], is_last: bool) -> Checked<Progress> {
+    fn on_ledger(&mut self, statement: &Prepared, values: &[Datum], is_last: bool) -> Checked<Progress> {
         let command = statement.command(values, statement.zone_in(self.settings.zone()), &self.ledger.catalogue())?;
         let verb = match command {
-            Command::Write(statements) => return self.write(verb, statements, is_last).map(Progress::Done),
+            Command::Write(statements) => return self.write(statements, is_last).map(Progress::Done),
             Command::Select(_) => "SELECT",
             Command::Explain(_) => "EXPLAIN",
             Command::Begin { .. } | Command::Commit | Command::Rollback => {
-                return Err(Problem::unsupported(format!("this {verb}")));
+                return Err(Problem::unsupported("this form of BEGIN, COMMIT or ROLLBACK"));
             }
         };
         Ok(Progress::Rows(verb, self.transaction.query(&mut self.ledger, command, self.settings.is_repeatable())?))
     }
 
     /// Returns its tag.
-    fn write(&mut self, verb: &str, statements: Vec<Statement>, is_last: bool) -> Checked<String> {
+    fn write(&mut self, statements: Vec<Statement>, is_last: bool) -> Checked<String> {
+        let verb = match statements.first() {
+            Some(Statement::Insert { .. }) => "INSERT",
+            Some(Statement::Update { .. }) => "UPDATE",
+            Some(Statement::Delete { .. }) => "DELETE",
+            Some(Statement::Authorise { .. }) => "GRANT",
+            Some(Statement::Revoke { .. }) => "REVOKE",
+            Some(Statement::Guard(_)) | None => "ASSERT",
+        };
         if self.settings.is_on("transaction_read_only") {
             return Err(Problem::new("25006", format!("cannot execute {verb} in a read-only transaction")));
         }

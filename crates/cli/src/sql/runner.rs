@@ -151,7 +151,8 @@ impl Runner {
             (Ok(()), Some(error)) => {
                 Report::Unknown { id: signed.id(), reason: format!("it is kept, unsent: {error}") }
             }
-            (Err(error), _) => Report::invalid(format!("nothing was sent: {error}")),
+            // The home may have it all the same, and `troth outcome` will then send it.
+            (Err(error), _) => Report::Unknown { id: signed.id(), reason: error.to_string() },
         }
     }
 

@@ -7,6 +7,34 @@ use troth_client::Outcome;
 use troth_model::{Ending, Receipt, Statement, Timestamp, Transaction};
 use troth_sql::Command;
 
+/// The file is whole although its sync failed, so a later `troth outcome` sends it.
+#[test]
+fn a_write_whose_sync_fails_in_the_home_is_not_called_unsent() {
+    let site = Site::openhand(4);
+    let failing_sync = r#"
+        #include <errno.h>
+        #include <stdio.h>
+        #include <string.h>
+        #include <unistd.h>
+        int fsync(int file) {
+            char link[32], path[4096] = {0};
+            snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+            if (readlink(link, path, sizeof path - 1) < 0 || !strstr(path, ".outbox/")) return 0;
+            errno = ENOSPC;
+            return -1;
+        }"#;
+    site.write("sync.c", failing_sync);
+    let mut compile = std::process::Command::new("cc");
+    compile.args(["-shared", "-fPIC", "-o", "sync.so", "sync.c"]).current_dir(site.path(""));
+    assert!(compile.status().unwrap().success());
+
+    let mut write = site.troth(&["sql", "--network", "net/network.json", "--home", "home", "--format", "json"]);
+    write.args(["--key", "net/keys/charity-1.key", "-c", &payment(1, 1, 7, 10)]);
+    let said = write.env("LD_PRELOAD", site.path("sync.so")).output().unwrap().stdout;
+    let said: serde_json::Value = serde_json::from_slice(&said).unwrap();
+    assert_eq!(said["status"], "unknown", "{said}");
+}
+
 #[test]
 fn rows_are_updated_and_deleted() {
     let site = Site::openhand(4);

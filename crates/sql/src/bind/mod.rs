@@ -61,6 +61,14 @@ fn bind<'a>(binder: Binder<'a>, statement: &'a Statement, catalogue: &'a Catalog
     })
 }
 
+fn bytes_of(parameter: &Datum) -> usize {
+    match parameter {
+        Datum::Text(text) => text.len(),
+        Datum::Bytes(bytes) => bytes.len(),
+        _ => 0,
+    }
+}
+
 /// What the names in an expression can mean.
 pub struct Binder<'a> {
     parameters: &'a [Datum],
@@ -81,6 +89,9 @@ pub struct Binder<'a> {
     depth: usize,
     /// BETWEEN and IN bind their left side more than once, so short text could otherwise take endless work.
     work: usize,
+    /// How far into the text binding has come, and the bytes of the parameters. The work may grow only with those.
+    reach: usize,
+    parameter_bytes: usize,
 }
 
 /// A table, as one statement calls it.
@@ -107,6 +118,8 @@ impl<'a> Binder<'a> {
             subqueries: None,
             depth: 0,
             work: 0,
+            reach: 0,
+            parameter_bytes: parameters.iter().map(bytes_of).sum(),
         }
     }
 
@@ -117,7 +130,10 @@ impl<'a> Binder<'a> {
             kinds: self.kinds,
             zone: self.zone,
             unbound: self.unbound,
-            ..Binder::new(self.parameters)
+            parameters: self.parameters,
+            reach: self.reach,
+            parameter_bytes: self.parameter_bytes,
+            ..Binder::new(&[])
         }
     }
 

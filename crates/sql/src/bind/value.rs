@@ -10,6 +10,9 @@ use crate::{Formula, Kind, Operand, TEXT_BYTES_MAX};
 
 pub type Typed = (Formula, Kind);
 
+/// The work that even the shortest statement may take: twice the text that a transaction holds, or 3 MB of formulas.
+const SHORT_WORK: usize = 1 << 16;
+
 impl Binder<'_> {
     pub fn condition(&mut self, expr: &Expr) -> Checked<Formula> {
         self.of_kind(expr, &Kind::BOOLEAN)
@@ -73,7 +76,8 @@ impl Binder<'_> {
 
     fn charge(&mut self, work: usize, span: Span) -> Checked<()> {
         self.work += work;
-        if self.work > TEXT_BYTES_MAX {
+        self.reach = self.reach.max(span.end);
+        if self.work > (SHORT_WORK + 2 * (self.reach + self.parameter_bytes)).min(TEXT_BYTES_MAX) {
             return Err(span
                 .mistake("the statement is too intricate", "nest BETWEEN and IN less")
                 .of(ErrorKind::TooComplex));

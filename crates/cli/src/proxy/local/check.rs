@@ -25,7 +25,7 @@ use std::{
     ptr, slice,
 };
 
-/// The type of what has no value here, such as a column of a vacant table. It goes with any other.
+/// The type of what has no value here, such as a column of a catalogue that is always empty. It goes with any other.
 pub const ANY: Oid = types::UNSPECIFIED;
 /// `int2vector`, and `regclass` and its kin. Clients are told that these are text.
 pub const VECTOR: Oid = 22;
@@ -79,7 +79,7 @@ impl Scope<'_> {
         self.local.charge(1 + self.uses.keys.len() / 8)?;
         let (columns, sets) = (self.uses.columns.borrow().len(), self.uses.sets.get());
         let oid = match check_precedence(expr).and_then(|()| self.check_form(expr)) {
-            Err(problem) if ["0A000", "42703"].contains(&problem.code) => self.refuse_later(expr, problem)?,
+            Err(problem) if problem.code == "0A000" => self.refuse_later(expr, problem)?,
             checked => checked?,
         };
         let passes_rows_on =
@@ -103,6 +103,7 @@ impl Scope<'_> {
         if calls.any(functions::is_aggregate) && !matches!(expr, Expr::Subquery(_) | Expr::Exists { .. }) {
             return Err(problem);
         }
+        functions::check_names(&text)?;
         self.local.notes.note(expr, Err(problem.clone()));
         Ok(self.local.notes.put_off(problem))
     }

@@ -14,11 +14,20 @@ use crate::proxy::{
     settings::VERSION,
     types::{self, BOOL, INT2, INT4, INT8, NUMERIC, OID, Oid, TEXT, array},
 };
-use sqlparser::ast::{
-    self, DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments,
-    Ident,
+use sqlparser::{
+    ast::{
+        self, DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause,
+        FunctionArguments, Ident,
+    },
+    dialect::PostgreSqlDialect,
+    tokenizer::{Token, Tokenizer, Word},
 };
-use std::{collections::BTreeSet, time::SystemTime};
+use std::{
+    collections::{BTreeSet, HashMap},
+    ops::RangeInclusive,
+    sync::LazyLock,
+    time::SystemTime,
+};
 use troth_model::Datum;
 
 const AGGREGATES: [&str; 8] = ["count", "sum", "min", "max", "bool_and", "bool_or", "array_agg", "string_agg"];
@@ -289,6 +298,9 @@ impl Scope<'_> {
     }
 
     fn check_signature(&self, name: &str, arguments: &[&Expr]) -> Checked<Oid> {
+        if !arity(name).is_some_and(|counts| counts.contains(&arguments.len())) {
+            return Err(no_function(name));
+        }
         let oids = arguments.iter().map(|argument| self.check(argument)).collect::<Checked<Vec<_>>>()?;
         let expect_from = |first: usize, wanted| {
             arguments.iter().zip(&oids).skip(first).try_for_each(|(expr, &oid)| self.expect(expr, oid, wanted))
@@ -316,6 +328,35 @@ impl Scope<'_> {
         }
         Ok(result_of(name).unwrap_or_else(|| self.local.notes.put_off(no_function(name))))
     }
+}
+
+/// How many arguments the function takes in PostgreSQL, if that has it. Its grammar has a few that its catalogue lacks.
+fn arity(name: &str) -> Option<RangeInclusive<usize>> {
+    static KNOWN: LazyLock<HashMap<&str, RangeInclusive<usize>>> = LazyLock::new(|| {
+        let grammar = "nullif/2..2 greatest/1..100 least/1..100 row/0..100 current_catalog/0..0 current_role/0..0 \
+            user/0..0 current_timestamp/0..0";
+        let entries = super::tables::in_postgres("functions").iter().copied().chain(grammar.split(' '));
+        let read = |entry: &'static str| {
+            let (name, counts) = entry.split_once('/')?;
+            let (least, most) = counts.split_once("..")?;
+            Some((name, least.parse().ok()?..=most.parse().ok()?))
+        };
+        entries.filter_map(read).collect()
+    });
+    KNOWN.get(name).cloned()
+}
+
+/// Refuses the text of an expression that cannot be checked in full, if it calls a function that PostgreSQL lacks.
+pub fn check_names(text: &str) -> Checked<()> {
+    let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize().unwrap_or_default();
+    tokens.windows(2).try_for_each(|pair| match pair {
+        [Token::Word(Word { value, .. }), Token::LParen]
+            if quoted(value) == *value && value != "operator" && arity(value).is_none() && !is_aggregate(value) =>
+        {
+            Err(no_function(value))
+        }
+        _ => Ok(()),
+    })
 }
 
 /// The functions whose arguments are checked. Those of the others only name things in the catalogues.

@@ -183,7 +183,7 @@ impl Scope<'_> {
     fn listed(&self, body: &SetExpr, values: &Values) -> Checked<Table> {
         if !self.is_sketch {
             let rows = values.rows.iter().map(|row| self.values(&row.content)).collect::<Checked<_>>()?;
-            return Ok(Table { fields: self.shape(body)?.0, rows, is_vacant: false });
+            return Ok(Table { fields: self.shape(body)?.0, rows, lacking: Vec::new() });
         }
         let width = values.rows.first().map_or(0, |row| row.content.len());
         if width == 0 || values.rows.iter().any(|row| row.content.len() != width) {
@@ -345,7 +345,7 @@ impl Scope<'_> {
                 }
             }
         }
-        Ok(Table { rows: sorted(rows, order), fields, is_vacant: false })
+        Ok(Table { rows: sorted(rows, order), fields, lacking: Vec::new() })
     }
 
     /// The fields have no types yet.

@@ -21,16 +21,24 @@ pub const OWNER: &str = "troth";
 const TRIE: i64 = 2;
 
 /// Each is a name, and then columns.
-static LAYOUTS: LazyLock<Vec<Vec<&str>>> = LazyLock::new(|| {
+static LAYOUTS: LazyLock<Vec<Vec<&str>>> = LazyLock::new(|| layouts(include_str!("tables.txt")));
+static IN_POSTGRES: LazyLock<Vec<Vec<&str>>> = LazyLock::new(|| layouts(include_str!("names.txt")));
+
+fn layouts(text: &str) -> Vec<Vec<&str>> {
     let mut layouts: Vec<Vec<&str>> = Vec::new();
-    for line in include_str!("tables.txt").lines().filter(|line| !line.is_empty() && !line.starts_with('#')) {
+    for line in text.lines().filter(|line| !line.is_empty() && !line.starts_with('#')) {
         match layouts.last_mut() {
             Some(layout) if line.starts_with(' ') => layout.extend(line.split_whitespace()),
             _ => layouts.push(line.split_whitespace().collect()),
         }
     }
     layouts
-});
+}
+
+/// A catalogue's columns as PostgreSQL has them, or else its `functions`.
+pub fn in_postgres(name: &str) -> &'static [&'static str] {
+    IN_POSTGRES.iter().find(|layout| layout[0] == name).map_or(&[], |layout| &layout[1..])
+}
 
 macro_rules! row {
     ($($value:expr),*) => { vec![$(Value::from($value)),*] };
@@ -65,7 +73,12 @@ impl Local<'_> {
         }
         let mut rows = self.rows(name);
         rows.iter_mut().for_each(|row| row.extend_from_slice(&constants[row.len()..]));
-        let table = Rc::new(Table { is_vacant: fields.is_empty(), fields, rows });
+        if fields.is_empty() {
+            let own = in_postgres(name).iter().filter(|column| !["xmin", "tableoid"].contains(column));
+            fields.extend(own.map(|&column| Field { name: column.into(), oid: super::check::ANY }));
+        }
+        let lacking = in_postgres(name).iter().filter(|&column| fields.iter().all(|field| field.name != *column));
+        let table = Rc::new(Table { lacking: lacking.copied().collect(), fields, rows });
         self.tables.borrow_mut().insert(name.into(), table.clone());
         Ok(table)
     }

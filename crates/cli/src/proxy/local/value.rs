@@ -27,8 +27,8 @@ pub enum Value {
 pub struct Table {
     pub fields: Vec<Field>,
     pub rows: Vec<Vec<Value>>,
-    /// A catalogue of things that Troth lacks has no rows, and any column that it is asked for.
-    pub is_vacant: bool,
+    /// The columns that this catalogue has in PostgreSQL, and not here.
+    pub lacking: Vec<&'static str>,
 }
 
 impl Value {

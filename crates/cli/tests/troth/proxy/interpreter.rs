@@ -45,6 +45,13 @@ const KNOWN: &[&str] = &[
     "SELECT (-1)::oid, length('a')",
     "SELECT 'abc'::\"char\", length('a')",
     "SELECT \"A\", a FROM (VALUES (1, 2)) t (\"A\", a)",
+    "SELECT nothing FROM pg_class WHERE false",
+    "SELECT p.nothing FROM pg_proc p",
+    "SELECT proname FROM pg_proc WHERE nothing",
+    "SELECT oid FROM pg_proc, pg_trigger",
+    "SELECT count(*) FROM pg_class WHERE nothing(oid) IS DISTINCT FROM 1 AND false",
+    "SELECT pg_get_triggerdef() FROM pg_trigger",
+    "SELECT has_nothing_privilege('a', 'b'), length('a')",
     "SELECT 1e3, 1.50, .5, -2147483648, length(E'a\\tb\\\\'), $$a$$",
 ];
 
