@@ -48,6 +48,14 @@ fn a_row_that_enters_or_leaves_a_total_is_a_conflict() {
     );
 }
 
+/// Q20, a known issue. Servers cannot evaluate `coalesce`, so the transaction reports the whole table as read.
+#[test]
+#[should_panic(expected = "reader: COMMIT")]
+fn a_row_that_only_the_phone_can_rule_out_is_no_conflict() {
+    let reader = "SELECT id FROM parts WHERE coalesce(weight, 0) = 10 => (1)";
+    after(reader, "committed", &["UPDATE parts SET bin = 3 WHERE id = 5"]);
+}
+
 #[test]
 fn a_page_ends_at_its_last_row() {
     let reader = "SELECT id FROM parts ORDER BY weight DESC LIMIT 2 OFFSET 1 => (4) (3)";
