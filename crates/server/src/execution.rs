@@ -25,14 +25,14 @@ use crate::{
     clock_check::ClockCheck,
     consensus::{Block, Log, Witness},
     ordering::{Delivery, Orderer},
-    pending::Pending,
+    pending::{Pending, SCREENING_BLOCKS_MAX},
     runtime::elapsed,
 };
 
 /// Up to here a server is only lagging, and a peer that trims its log has the blocks anyway.
 const BLOCKS_BEHIND_MAX: u64 = 256;
 /// A transaction whose signature was being checked as its key was revoked joins the mempool within so many blocks.
-const REVOKED_BLOCKS: u64 = 64;
+const REVOKED_BLOCKS: u64 = 2 * SCREENING_BLOCKS_MAX;
 const BLOCKS_BETWEEN_TRIMS: u64 = 64;
 /// After a longer silence between two new final blocks, this server was cut off or the chain stood still.
 const TIP_GAP_MAX: Duration = Duration::from_secs(2);
