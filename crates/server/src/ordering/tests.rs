@@ -250,3 +250,12 @@ fn a_throttled_members_small_writes_hold_back_its_staffs_largest_for_only_some_s
     });
     assert!(waited.is_some_and(|blocks| blocks > 1), "{waited:?}");
 }
+
+#[test]
+fn a_throttled_lanes_small_writes_pass_its_large_one_which_goes_in_the_next_trial() {
+    let mut leader = Fixture::new();
+    leader.orderer.throttle(member(0), Throttle { until_view: 100, views_per_trial: 2 }, 0);
+    let (large, [small, later]) = (large(SOON), some());
+    assert!(leader.lead(&[large.clone(), small.clone()]) == [small], "the small write waits");
+    assert!(leader.lead(std::slice::from_ref(&later)) == [large, later]);
+}
