@@ -157,3 +157,27 @@ async fn a_burst_from_the_only_address_that_connects_is_not_reset() {
     let _visitor = connect(local(2), &listener);
     assert_eq!(listener.accept(&newcomers).await.1, only);
 }
+
+/// Each counts as somebody else to the other, but only while it is not frequent itself. So neither can prolong the resets.
+#[tokio::test]
+async fn two_bursts_do_not_keep_each_other_out() {
+    let mut listener = Listener::bind((local(1), 0).into()).unwrap();
+    let newcomers = Newcomers::new(ENOUGH);
+    let bursts = [1, 2].map(local);
+    for from in bursts {
+        let _first = connect(from, &listener).unwrap();
+        listener.accept(&newcomers).await;
+    }
+    let seen_at = listener.bystander_seen_at;
+    let mut waiting = Vec::from_iter(bursts.iter().cycle().take(ENOUGH).map(|&from| newcomers.count(from.into())));
+    for from in bursts {
+        assert!(newcomers.turns_away(from.into()));
+        waiting.pop();
+        let _next = connect(from, &listener).unwrap();
+        assert_eq!(listener.accept(&newcomers).await.1, from.into(), "each gets any place that is free");
+        waiting.push(newcomers.count(from.into()));
+    }
+    assert_eq!(listener.bystander_seen_at, seen_at);
+    sleep(NEWCOMER_WAIT_MAX).await;
+    assert!(!listener.has_bystanders() && !listener.regulate(&newcomers), "they are held back as a crowd is");
+}
