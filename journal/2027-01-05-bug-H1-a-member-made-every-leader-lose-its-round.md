@@ -21,10 +21,42 @@ It costs an honest member on such links a wait of up to n rounds for each large 
 `relay::a_member_whose_transactions_came_late_from_several_leaders_spoils_few_rounds` and `a_member_that_signs_differently_for_each_server_and_keeps_uploading_spoils_few_rounds` fail without it.
 At 30 Mbit/s the chain then makes 27 blocks in 10 s, where it made 11, and 40 with no attack.
 
-**Still open.** A member's gossip can fill slow links, since each server that it gives a transaction to sends it to all. At 30 Mbit/s, 2.5 MB stopped the simulated chain for 8 s, and rounds were
-lost for 6 s more until the voters knew the member. While a member uploaded 1 MB a second to each server at 100 Mbit/s, the chain made 17 blocks in 10 s, and 5 without the second fix.
-Real servers send votes ahead of gossip, which the simulation does not. `relay::a_member_cannot_make_leaders_lose_their_rounds` shows it, and is expected to fail.
-Gossip that announces a large transaction before it sends it has not been tried.
+**The third fix: gossip is paced.** Each server sent all that it was given to all its peers at once, and votes queued behind that. At 30 Mbit/s, 2.5 MB stopped the simulated chain for 8 s.
+A member that kept uploading stopped it for as long as that lasted. Priorities do not help, since neither a message that is being sent nor a socket's buffer can be overtaken.
+
+- Peers now acknowledge gossip, once for each 8 KiB or more. Only a window is in flight: what the link has been seen to carry in its shortest round trip and 50 ms more, and at least 32 KiB (`gossip/pace.rs`).
+  The slowest peer that a quorum needs sets the pace, so f peers can neither stop it nor speed it up. Without any acknowledgement 32 KiB a second still go.
+- A transaction that does not fit the window goes in pieces. Each piece has the digest of the whole, so that lost messages cannot splice two transactions into a forgery.
+- Lanes take turns (`gossip/outbox.rs`). What waits for gossip waits in the mempool, under its limits.
+- A leader carries only one window of a lane's transactions that it has not gossiped yet. The rest wait for their gossip.
+- A lane that signs one transaction in two ways is throttled at once. Only the holder of the key can make that evidence.
+- A transaction that is too long for its lane's share of a block is passed over. Before, a throttled lane's small writes waited behind its large one for the next trial.
+  No order among a member's unconfirmed transactions was ever promised.
+
+None of this is a rule of voting. It changes only when gossip is sent, and what a leader chooses to propose.
+
+| Seven simulated servers at 16 Mbit/s, while a member uploads to each for 20 s | Blocks of 80, before | After | Another member's longest wait |
+|---|--:|--:|--:|
+| Large transactions | 0 | 72 | 2 s |
+| Small ones | 0 | 74 | 1 s |
+| Large ones, signed differently for each server | 0 | 49 | 2 s |
+| The same, without the throttle for two signatures | 0 | 31 | 6 s |
+| So many that no voter has room for gossip | not run | 43 | 5 s |
+
+On 12 real servers at 30 Mbit/s, the first attack left 53 blocks in 26 s before, and 96 after. While a member uploaded 1 MB a second to each, there were 10 blocks in 28 s before, and writes took up to 8 s.
+After, there were 47 in 26 s, and writes took up to 3 s. Those are single runs on a busy machine, of a release build before and a test build after.
+
+The tests are those rows, from `relay::a_member_that_keeps_uploading_more_than_the_links_carry_does_not_stop_the_chain` on, and `an_honest_members_large_transactions_cross_slow_links_without_costing_a_round`.
+`gossip/tests.rs` and `gossip/pace.rs` have lost pieces and lying peers, and `ordering: a_throttled_lanes_small_writes_pass_its_large_one` has the last point.
+`relay::a_member_cannot_make_leaders_lose_their_rounds` was the expected failure. It now passes even without the pacing, presumably because its small transactions pass the large ones, and then hide nothing.
+
+**What pacing costs.** Servers from before and after do not understand each other's gossip. A server holds up to 512 KiB of pieces for each peer. With a round trip of 80 ms, gossip uses only two thirds of a slow link, and in a model 37% of one of 1 Gbit/s. On the slow one,
+five large transactions took 12.5 s where the link needs 7.3 s. A window starts small and doubles with each round trip, so a server's first large transaction waits for about four.
+If a route becomes over 50 ms longer for good, its window stays at 32 KiB until the server restarts. The simulations of full links take about twice as long to run.
+
+**Still open.** A member can still make voters ask, as by keeping each server's lane full of other transactions. Rounds are then lost until f + 1 leaders have been late, and in each trial.
+`relay::a_member_that_makes_voters_ask_for_its_transactions_does_not_slow_the_chain` shows it, and is expected to fail. A leader could propose only what a quorum has announced that it holds.
+That was not built: every server would announce every transaction, and one whose announcements were lost would still need a trial.
 
 **A wrong guess.** The prototype counted a member's two lanes together. A thief with a staff key could then have crowded out the revocation of that key.
 
@@ -34,5 +66,3 @@ A review of the second found two ways around it, by reading, and closed them.
 - *Many keys.* A voter blamed the owner of the one key with the most late bytes. A member could spread its bytes over its staff's keys, so that an honest member with one larger late transaction was throttled in its place.
   Bytes are now counted by lane, from 32 samples, and a lane is blamed only for over 64 KiB of its own. The test is `slow_asks: a_member_cannot_shift_the_blame`.
 - *Revoked keys.* A member could revoke a key while its transactions waited, and nobody was blamed for them. A key that was revoked lately now counts for its former owner, by the lookup that charges the member's quota. Only that lookup has a test, in `junk.rs`.
-
-A throttled lane keeps its order, so its small writes also wait behind a large one for the next trial.

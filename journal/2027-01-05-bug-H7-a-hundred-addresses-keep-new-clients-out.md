@@ -21,4 +21,6 @@ and only for 2 s after somebody else has been accepted. So a lone visitor can st
 
 **Review.** An independent review found that a burst from one address was reset although nobody else wanted to connect, since its own first connections counted as somebody else's.
 The address that was last accepted as a visitor is now never reset (`a_burst_from_the_only_address_that_connects_is_not_reset`). Two or more such bursts that together fill the queue can still reset each other for 2 s.
+That is the documented treatment of a frequent address, and breaks no promise. Each still gets any place that is free, neither can prolong those 2 s, and a client that is reset calls again or calls another server
+(`two_bursts_do_not_keep_each_other_out`). It was left so, because forgetting a visitor once it turns frequent would let each new address of a flood hide the real visitors.
 Nothing is reset unless the queue is full, and the two tables of addresses are bounded by its length.

@@ -24,4 +24,5 @@ The window now also grows with each block. The test is `a_throttled_members_smal
 
 The review also removed seven parts of the leaders' side in turn. No test noticed four: the eviction of what a member without quota has signed, the window's opening, the exemption of a first transaction, and that of a member below its share. Each now has a test.
 It found no way to get an honest leader blamed, by reading alone, except that a signature check would have to outlast the execution of 64 blocks after a revocation.
+That was reproduced later, as was a replay after seven blocks with transactions. The mempool now refuses a verdict that is older than what it remembers, and the transaction is screened again (`service/tests.rs`).
 The window bounds the rate of waste, not its ratio to what is sent: a member can still have about 32 KiB logged in vain in every other block (*computed*), and pays for that from its quota.

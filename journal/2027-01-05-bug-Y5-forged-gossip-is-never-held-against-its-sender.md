@@ -10,23 +10,25 @@ Expired and replayed transactions were as free. A copy of one in the same batch,
 Beyond it the peer's gossip is ignored for a minute, and the log names it. Copies have no signature checked. A server that is catching up charges nobody.
 
 **A wrong guess.** The review suggested counting refused bytes. But a hostile member can have an honest validator pass on 8 MiB a second that a peer cannot use.
-It sends the same transactions to every server, or lets them expire at once, or grants and revokes a key in every block. So bytes that a member really signed count for a tenth.
+It sends the same transactions to every server, or lets them expire at once, or grants and revokes a key in every block. So bytes that a member really signed have a budget of their own.
 One transaction stands for its message. It is drawn by size, and is checked only when the budget has run out, oldest first. By then this server has executed the grant of its key.
 A key that was revoked still counts as a member's.
 
 **Measured.** The review's flood took each of three servers 14 s of CPU in 40 s before, and 5 s after, against 2 s with no flood (test builds, one run each, on a busy machine).
 What remains is presumably the receiving and decrypting, which any junk on any channel costs. The documents now say so.
 
-**Cost and limits.** Replays of genuine transactions are heard at up to 10 MiB a second. An honest peer can still be ignored for a minute if two hostile members send it their whole rates
-at once, or if one does while this server's execution is over 8 s behind that peer's. That is as if its gossip were lost: it still proposes those transactions in its own turn.
+**Cost and limits.** Replays of genuine transactions are heard at up to 17 MiB a second. Servers must have about the same `member_bytes_per_s`, or one could gossip faster than another allows.
 
 **The tests.** `simulation/gossip` has the flood, a replay, and an honest peer that is ahead or behind. `gossip/waste.rs` has the budget's own tests.
 
 **Review.** An independent review found that a server which lags needed no hostile member to ignore an honest peer: a key that was granted meanwhile counted as a stranger's, so an import with a new staff key was enough.
-A server that a quorum has left behind now gives the discount to any good signature. A stranger's flood is then ignored only above 10 MiB a second, until the server has caught up.
+A server that a quorum has left behind now gives the discount to any good signature. A stranger's flood is then ignored only above 17 MiB a second, until the server has caught up.
 The test is `a_server_that_lags_still_hears_a_peer_that_passes_on_a_new_keys_transactions`. Revoked keys and members over their quota get the discount, and each peer's account holds at most 1,024 samples.
-Two hostile members can still get an honest peer ignored. So can one that keeps changing keys, if that peer's execution is about 4 s ahead of a quorum's (*computed*).
-No write is lost by that, but each waits for its server's turn: up to 1 s among four simulated servers (`a_server_whose_gossip_everyone_ignores_still_commits_its_clients_writes`).
-Voters must then ask for those transactions, so on slow links an honest member's large ones can be throttled as in H1.
 
-`gossip::waste: two_members_cannot_get_an_honest_peers_gossip_ignored` shows what is left, and is expected to fail.
+**The second fix.** At first a member's bytes counted for a tenth, which covered one member's two lanes. Two hostile members could get an honest peer ignored, and any other discount would have given way to more of them.
+So a server now gossips at most what four lanes take in, 16 MiB a second, however many members write to it. Its peers allow just that rate for what members have signed, and 64 MiB at once.
+One member that kept changing keys could do the same to a peer whose execution was ahead of a quorum's, since no certificate then showed the others that they lagged.
+A server now also counts as lagging if its execution is over 1 s behind the final blocks.
+
+`gossip::waste: two_members_cannot_get_an_honest_peers_gossip_ignored` was the expected failure. `gossip: however_many_members_flood_a_server_it_gossips_no_faster_than_its_peers_allow` and
+`simulation: gossip::a_quorum_that_lags_still_hears_a_peer_that_passes_on_a_new_keys_transactions` are new, and fail without their parts of the fix.

@@ -16,7 +16,7 @@ use crate::{
     consensus::{Anchor, Log, Seat},
     execution::{self, Executor, Priority, Replica},
     feed::Feed,
-    gossip::{Gossip, Unchecked},
+    gossip::{Batches, Gossip, Pace, Unchecked},
     links,
     ordering::Orderer,
     pending::Pending,
@@ -228,6 +228,10 @@ impl Server {
             own,
         };
         let relaying = runtime.child("relay").spawn(|runtime| relay.run(runtime, [proposals, asks]));
+        let others = seat.chain.servers.iter().filter(|&peer| *peer != seat.key).cloned();
+        let clock = runtime.child("pace");
+        let pace = Pace::new(move || clock.current(), others, seat.faults);
+        let gossip_in = Batches::new(gossip_out.clone(), gossip_in, pace.clone());
         let (network, hearer) = (seat.chain.network, unchecked.clone());
         let hearing = runtime.child("hearing").spawn(move |runtime| hearer.hear(runtime, network, gossip_in, checker));
         let (to_certifier, executed) = mpsc::channel(1);
@@ -253,7 +257,7 @@ impl Server {
         };
 
         let (teller, timer) = (gossip.clone(), gossip.clone());
-        let telling = runtime.child("telling").spawn(|runtime| teller.tell(runtime, news, gossip_out));
+        let telling = runtime.child("telling").spawn(|runtime| teller.tell(runtime, pace, news, gossip_out));
         let intake = runtime.child("intake").spawn(|runtime| timer.keep_time(runtime));
         let signing = runtime.child("backlog_notes").spawn(|runtime| note_exchange.run(runtime, backlog_notes));
         // These five block, so each has a thread to itself and none holds up the engine.

@@ -130,7 +130,35 @@ fn a_server_that_lags_still_hears_a_peer_that_passes_on_a_new_keys_transactions(
     });
 }
 
-/// Hostile members can bring that about for an honest server, if they are several.
+/// The peer is the only fast server. No certificate shows the others that they are behind it.
+#[test]
+fn a_quorum_that_lags_still_hears_a_peer_that_passes_on_a_new_keys_transactions() {
+    Simulation::run_unstarted(91, 4, async |simulation| {
+        let speed = |row_time| Speed { row_time, spell_factor: 1.0, spell_phase: Duration::ZERO };
+        for server in 0..4 {
+            simulation.set_speed(server, speed(Duration::from_micros(45)));
+            simulation.start(server).await;
+        }
+        commit(simulation, 0, 1).await;
+        simulation.kill(3).await;
+        (0..3).for_each(|server| simulation.set_speed(server, speed(100 * SECOND)));
+        let staff = &SecretKey::from_seed([103; 32]);
+        let proof = staff.prove_possession(simulation.network().id, 1);
+        let grant = Statement::Authorise { key: staff.public(), name: String::new(), proof };
+        let grant = sign(simulation, &member_key(), 1, vec![grant]);
+        simulation.service(1).offer(grant.clone()).unwrap();
+        simulation.wait(SECOND).await;
+
+        send(simulation, &[large(simulation, staff, Timestamp(0))], 15).await;
+        assert!(!simulation.service(0).is_behind() && simulation.receipt(0, grant.id()).unwrap().is_none());
+        simulation.crash(&[1, 2], 0.0).await;
+        simulation.gossip_as(3, &[simulation.note(3)]).await;
+        simulation.wait(SECOND).await;
+        assert_eq!(simulation.service(0).pending(), 1, "an honest peer is ignored");
+    });
+}
+
+/// As when a forgery has been sent with its key.
 #[test]
 fn a_server_whose_gossip_everyone_ignores_still_commits_its_clients_writes() {
     Simulation::run(90, 4, async |simulation| {

@@ -1,9 +1,9 @@
 //! Bounds the gossip that a peer can have this server screen in vain.
 //!
 //! No single transaction shows its sender to be faulty. An honest peer passes on one that this server already has. If it is
-//! a little ahead or behind, it also passes on one that has just expired here, or whose key was just granted or revoked. A
-//! hostile member can cause all of that on purpose, but only with its own signatures, and only as fast as the peer's mempool
-//! takes them in. So each peer has a budget, and what a member has signed counts for a tenth.
+//! a little ahead or behind, it also passes on one that has just expired here, or whose key was just granted or revoked. Hostile
+//! members can cause all of that on purpose, but only with their own signatures, and however many they are, only as fast as an
+//! honest server ever gossips. So each peer has two budgets: one of that rate for what members have signed, and a small one for the rest.
 //!
 //! To check every signature would cost far more than the screening does. So one transaction, drawn at random, stands for its
 //! message. It is checked as late as possible, when this server has had time to execute the grant of its key.
@@ -17,9 +17,12 @@ use troth_model::{PublicKey, Signature, SignedTransaction, TransactionId};
 
 /// The budget holds what one of a member's two lanes can take in during this time.
 const BURST_SECONDS: usize = 8;
-/// It regains one part in so many of a lane's rate, which covers both lanes at the discount.
+/// It regains one part in so many of a lane's rate.
 const RATE_DIVISOR: usize = 4;
-const DISCOUNT: usize = 10;
+/// An honest server gossips at most what so many lanes take in.
+const HONEST_LANES: usize = 4;
+/// So much of that may come at once, as when this server was paused.
+const HONEST_BURST_SECONDS: usize = 4;
 /// An honest peer sends about 50 messages a second.
 const SAMPLES_MAX: usize = 1024;
 
@@ -27,6 +30,8 @@ const SAMPLES_MAX: usize = 1024;
 pub struct Waste {
     lane_bytes_per_s: usize,
     debt: usize,
+    /// What was moved here from the debt, since members had signed it.
+    signed_debt: usize,
     reckoned_at: SystemTime,
     /// The oldest is first.
     samples: VecDeque<Sample>,
@@ -40,9 +45,14 @@ struct Sample {
     bytes: usize,
 }
 
+/// The most that a server sends to each peer.
+pub fn honest_bytes_per_s(lane_bytes_per_s: usize) -> usize {
+    lane_bytes_per_s.max(SignedTransaction::BYTES_MAX).saturating_mul(HONEST_LANES)
+}
+
 impl Waste {
     pub fn new(lane_bytes_per_s: usize) -> Self {
-        Self { lane_bytes_per_s, debt: 0, reckoned_at: UNIX_EPOCH, samples: VecDeque::new() }
+        Self { lane_bytes_per_s, debt: 0, signed_debt: 0, reckoned_at: UNIX_EPOCH, samples: VecDeque::new() }
     }
 
     /// Counts the transactions of one message that were of no use. Returns whether the peer is still within its budget.
@@ -55,6 +65,8 @@ impl Waste {
     ) -> bool {
         let seconds = now.duration_since(std::mem::replace(&mut self.reckoned_at, now)).unwrap_or_default();
         let regained = (self.lane_bytes_per_s / RATE_DIVISOR) as f64 * seconds.as_secs_f64();
+        let honest_rate = honest_bytes_per_s(self.lane_bytes_per_s);
+        self.signed_debt = self.signed_debt.saturating_sub((honest_rate as f64 * seconds.as_secs_f64()) as usize);
         let bytes: usize = wasted.iter().map(|one| one.bytes().len()).sum();
         self.debt = self.debt.saturating_sub(regained as usize) + bytes;
         if self.debt <= self.lane_bytes_per_s / RATE_DIVISOR {
@@ -76,10 +88,11 @@ impl Waste {
         while self.debt > self.lane_bytes_per_s.max(SignedTransaction::BYTES_MAX).saturating_mul(BURST_SECONDS) {
             let Some(Sample { signer, id, signature, bytes }) = self.samples.pop_front() else { return false };
             if is_members(&signer) && signer.signed(&id.message(), &signature) {
-                self.debt = self.debt.saturating_sub(bytes - bytes / DISCOUNT);
+                self.debt = self.debt.saturating_sub(bytes);
+                self.signed_debt += bytes;
             }
         }
-        true
+        self.signed_debt <= honest_rate.saturating_mul(HONEST_BURST_SECONDS)
     }
 }
 
@@ -121,7 +134,6 @@ mod tests {
 
     /// Y5 in `docs/bugs.md`. Each of two members fills both of its lanes with what is of no use by the time that it arrives.
     #[test]
-    #[should_panic(expected = "an honest peer is ignored")]
     fn two_members_cannot_get_an_honest_peers_gossip_ignored() {
         assert_eq!(ends_after(&[&large()], 4 * LANE, true), None, "an honest peer is ignored");
     }

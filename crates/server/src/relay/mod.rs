@@ -65,6 +65,11 @@ impl Relay {
         let (mut turn, mut next_retry) = (None::<Turn>, runtime.current());
         let mut heard = by_turns([(Kind::List, lists.1), (Kind::Ask, asks.1)]);
         loop {
+            // Voters that hold another signature would all ask. No leader can feign that, so no round need be lost to learn it.
+            for signer in self.pending.take_signed_twice() {
+                let view = self.witness.certified_view();
+                self.orderer.throttle(signer, self.slow_asks.throttle_from(view), view);
+            }
             // A timer is not ready when it is first polled, so it would always lose to a flood of messages.
             if self.assembly.is_waiting() && runtime.current() >= next_retry {
                 let step = self.assembly.retry();

@@ -53,16 +53,19 @@ impl SlowAsks {
     }
 
     pub fn blame(&mut self, signer: Signer, leader: u16, view: u64) -> Option<Throttle> {
-        // Each trial has the next leader, so this spans enough trials for the throttle to last while the member goes on.
-        let views_per_trial = self.servers + 1;
-        let memory = (2 * self.faults as u64 + 2) * views_per_trial;
+        let memory = self.throttle_from(0).until_view;
         self.late.insert((signer, leader), view);
         self.late.retain(|_, last| *last + memory > view);
         let mut views = Vec::from_iter(self.late.range((signer, 0)..=(signer, u16::MAX)).map(|(_, &view)| view));
         views.sort_unstable();
         // Faulty leaders cannot prolong it.
-        let view = views.iter().nth_back(self.faults)?;
-        Some(Throttle { until_view: view + memory, views_per_trial })
+        Some(self.throttle_from(*views.iter().nth_back(self.faults)?))
+    }
+
+    /// Each trial has the next leader, so this spans enough trials for the throttle to last while the member goes on.
+    pub fn throttle_from(&self, view: u64) -> Throttle {
+        let views_per_trial = self.servers + 1;
+        Throttle { until_view: view + (2 * self.faults as u64 + 2) * views_per_trial, views_per_trial }
     }
 }
 
