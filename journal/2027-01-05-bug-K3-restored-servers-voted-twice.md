@@ -34,20 +34,40 @@ The [older rules](rejoining.md) still apply besides, as a last defence against a
    Answers carry a number drawn at this start, so they come after every lost vote.
 5. **The doubt lasts.** Only the first vote after the silence removes it, and from then on 3 applies. This silence is not saved in the gate, so that a true word from an operator can lift it.
 6. **A server that takes itself for new** has heard every peer. A final block or a vote after view 2 would have left a certificate with an honest signer,
-   unless all of those have lost their disks too. So it can repeat only a vote in view 1 or 2 that no honest peer holds, and nothing final is undone.
+   unless all of those have lost their disks too. So it can have lost only votes in views 1 and 2. No honest server proposes or votes for a block in those,
+   so the only possible vote is to give them up, and casting that again contradicts nothing.
+7. **A folder that was left behind** has a genuine record, so step 1 is true only of its own votes. See the next section.
 
 **What is left** is a whole disk that is rolled back unannounced, and the like cases in docs/restoring.md. No rule can notice that and also restart unattended after a power loss on all.
 Twelve servers bear two of those beside three liars. The third forks the chain, and `simulation/restores` keeps that as an expected failure.
+
+## A folder that was left behind
+
+**How it showed.** A server moves to another machine with a copy of its folder, and the old folder is later started again. Beside one liar of 4, or three such folders beside three liars of 12, that forked the chain.
+Nothing on the old disk has changed, so the evidence must be elsewhere.
+
+- **On the same machine,** every mark now names its *family*, a number that copies inherit. A folder that takes over leaves a note for its family, whatever its path.
+- **On another,** the peers hold it (`consensus/takeovers.rs`). A server without a record to trust announces a *takeover*: the view M + 2 of step 4, with a message authentication code that only its own key makes.
+  Each peer saves the highest, and shows it in its answers. The server votes only once max(2f + 1, n - 1 - f) peers show it.
+  A server that is shown a takeover at or after its last recorded vote, and has not saved that one itself, puts its record in doubt on the disk.
+
+**Why it is safe.** Every vote of the old folder is in a view up to the takeover's, by step 4. Every start hears min(2f + 1, n - 1 - f) peers. The two counts add up to n + f, so among n - 1 peers they share f + 1, and one is honest.
+The old folder therefore hears of the takeover before it may vote, and step 4 then covers the copy's votes. The copy's own later starts ignore it: its record is after that view, and it saved the takeover before it sent it.
+A liar cannot forge one, and an old one is before the record. An old folder saves the takeover that it was shown only after the doubt, so a crash cannot lose the doubt, and an operator's word still lifts it.
+
+A peer that has lost its data since counts among the f here. A copy that is vouched for announces nothing, since that word exists for when too few peers are there.
+Two copies that run at the same time are still one liar.
 
 ## Tests
 
 `simulation/restores` stages the fork among 4 and 12 servers, with copied data, a copied or declared folder, an empty disk and a lost log, and has J3's case.
 `troth: restores` does it with real copies, and runs the commands. `host/voted/tests.rs` tries eleven ways to put an old folder back.
 `storms::with_noticed_restores` excuses no second vote.
+`a_folder_that_was_left_behind` (two) and `nor_do_three_of_12` fail if takeovers are ignored. `nor_does_one_that_was_left_behind` and `a_server_that_loses_its_record_in_the_first_round` were expected failures.
 
 **Review.** An independent review found three faults. A folder that was moved aside, put back and then changed passed for the last one;
 the note in the user's home now gives it away. Servers that build their own first state, as in the reference run, had no record, and waited for every peer. The rename of a folder that is a container's
-mount point went unseen; that one has no test. A folder that is left behind while a copy runs elsewhere is still not noticed, and is an expected failure in `host/voted/tests.rs`.
+mount point went unseen; that one has no test. It also found the folder that is left behind, which is fixed above.
 
 The review found the changed tests as strict as before. `when_every_server_goes_back` and the scenario `two-histories` need a false word to make their second history, and judge the client as they did.
 `with_its_gate_held_open_it_would` now demands more of an empty disk. The older storms draw the same faults from the same seeds.
@@ -59,6 +79,8 @@ Another review read the note in the user's home and the record of a server that 
 - One rename and one sync of a folder before each vote, which is two in a round. That lowers the slowest disk that the timeouts bear. It was not measured under load.
 - A server whose whole folder was restored needs 2f + 1 peers that vote. Among 4 that is all of them, so a liar that does not answer keeps it out.
 - More than f folders that are moved at once need their operators' word. So does a first start from copied folders while a server is absent, and a folder from before this change.
+- A takeover takes about half a second, mostly while the server waits anyway. Among 12 it needs 8 peers that answer, where 7 that vote were enough. A copy that votes puts its original in doubt, even if it was only a trial.
+- A new network's first block is in round 3, which is two message delays later for each empty round, or a timeout if that round's leader is absent.
 - `/v1/status` gains `restore` and `advice`. In an inquiry's answer, "votes" now excludes a server that sits rounds out.
 
 ## Wrong guesses
@@ -66,4 +88,6 @@ Another review read the note in the user's home and the record of a server that 
 - A file that names its own inode and birth time misses a copy that is written over it in place, and a restore of the journal alone.
 - Comparing a file's change time with a time in its contents would catch those. But a power cut can save either without the other, which would look like a restore.
 - Syncing the record beside the journal, and not after it, would save the wait. A crash could then leave the record ahead.
+- A server that takes itself for new could alone refuse to vote for a block in the first rounds. But its lost vote may have been to finalise one, and giving that round up would contradict it.
+- The copy's first vote could serve as its announcement. But a vote need not reach any honest peer that the old folder hears.
 - A header that is dated after the start could stand in for the 2f + 1 peers. That would make safety depend on clocks.

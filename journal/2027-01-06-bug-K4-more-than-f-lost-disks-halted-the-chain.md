@@ -54,8 +54,8 @@ Recoveries went through in the simulation under a flood of forged and malformed 
 The two changed tests demand as much of safety as before, and each fails when the silence that it guards is removed.
 
 With K10's fix, 57 storms of 4 servers and 30 of 12 with false witnesses passed on new seeds. Another 168 of 4 and 30 of 12 began before the first save, and none forked or lost a write.
-Eight of those halted because no peer offered a state (below). In one, a server that had lost its record before any round had ended voted twice in round 1, which step 6 of K3's argument admits.
-`restores::a_server_that_loses_its_record_in_the_first_round_does_not_vote_in_it_again` is now its expected failure.
+Eight of those halted because no peer offered a state (below). In one, a server that had lost its record before any round had ended voted twice in round 1, which step 6 of K3's argument then admitted.
+`restores::a_server_that_loses_its_record_in_the_first_round_does_not_vote_in_it_again` is its test, and passes now that the first two rounds have no block.
 
 ## What it cost
 

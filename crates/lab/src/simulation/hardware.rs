@@ -114,6 +114,11 @@ impl Machine for Hardware {
         };
         Ok(())
     }
+
+    fn record_doubt(&self) -> io::Result<()> {
+        self.voted.lock().record = VoteRecord::Doubtful;
+        Ok(())
+    }
 }
 
 impl Storage for Hardware {

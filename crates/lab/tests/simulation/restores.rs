@@ -17,6 +17,8 @@ enum Way {
     LogLost,
     /// Its whole disk is rolled back, and nobody says so.
     Undeclared,
+    /// It has moved to another machine with a copy of its folder, and the old folder is started again.
+    LeftBehind,
 }
 
 const NOTICED: [Way; 4] = [Way::DataCopied, Way::CopiedOrDeclared, Way::Emptied, Way::LogLost];
@@ -27,6 +29,10 @@ fn stage_a_fork(servers: usize, liars: Range<usize>, restored: Range<usize>, way
     let (ahead, going_back, behind) = (0..liars.start, liars.start..restored.end, restored.end..servers);
     Simulation::run(66, servers, async |simulation| {
         commit(simulation, 0, 1).await;
+        let mut left_behind = Vec::new();
+        for server in restored.clone().filter(|_| matches!(way, Way::LeftBehind)) {
+            left_behind.push(move_away(simulation, server).await);
+        }
         for server in behind.clone() {
             simulation.cut_off(server).await;
         }
@@ -48,6 +54,7 @@ fn stage_a_fork(servers: usize, liars: Range<usize>, restored: Range<usize>, way
                 Way::Emptied => simulation.replace_disk(server, Disk::default()),
                 Way::LogLost => simulation.replace_log(server, Disk::default()),
                 Way::Undeclared => simulation.replace_disk(server, copy),
+                Way::LeftBehind => simulation.replace_disk(server, left_behind.remove(0)),
             }
             if let Way::Emptied | Way::LogLost = way {
                 simulation.take_snapshot(server, behind.start);
@@ -98,6 +105,52 @@ fn three_restored_servers_of_12_join_no_three_liars_in_a_fork() {
     NOTICED.into_iter().for_each(|way| stage_a_fork(12, 3..6, 6..9, way));
 }
 
+/// Stops a server, and runs a copy of its folder until that has voted. Returns the folder that is left behind.
+async fn move_away(simulation: &mut Simulation, server: usize) -> Disk {
+    simulation.kill(server).await;
+    let (old, sent) = (simulation.backup(server), simulation.votes_sent(server));
+    simulation.replace_disk(server, simulation.backup(server).in_doubt());
+    simulation.start(server).await;
+    until(simulation, || simulation.votes_sent(server) > sent).await;
+    old
+}
+
+#[test]
+fn a_folder_that_was_left_behind_on_another_machine_joins_no_liar_of_4_in_a_fork() {
+    stage_a_fork(4, 1..2, 2..3, Way::LeftBehind);
+}
+
+#[test]
+fn nor_do_three_of_12_join_three_liars() {
+    stage_a_fork(12, 3..6, 6..9, Way::LeftBehind);
+}
+
+/// With a server dead it cannot hear enough peers that vote. The takeover that put it in doubt must not do so again.
+#[test]
+fn a_folder_that_was_left_behind_waits_after_a_power_loss_on_all_until_it_is_vouched_for() {
+    Simulation::run(68, 4, async |simulation| {
+        commit(simulation, 0, 1).await;
+        let old = move_away(simulation, 3).await;
+        simulation.crash(&[0, 1, 2, 3], 0.0).await;
+        simulation.replace_disk(3, old);
+        let sent = simulation.votes_sent(3);
+        for server in 1..4 {
+            simulation.start(server).await;
+        }
+        for _ in 0..2 {
+            simulation.wait(10 * SECOND).await;
+            assert_eq!((simulation.service(3).restore(), simulation.votes_sent(3)), (Some(Restore::Suspected), sent));
+            simulation.kill(3).await;
+            simulation.start(3).await;
+        }
+        simulation.kill(3).await;
+        simulation.vouch(3);
+        simulation.start(3).await;
+        simulation.wait(10 * SECOND).await;
+        assert_eq!(simulation.service(3).restore(), None);
+    });
+}
+
 /// Those that are in doubt must not take each other's word for how far the chain has come.
 #[test]
 fn nor_do_six_without_any_liar() {
@@ -123,9 +176,8 @@ fn four_servers_bear_one_undeclared_rollback_beside_a_liar() {
     stage_a_fork(4, 1..2, 2..3, Way::Undeclared);
 }
 
-/// A known issue. While no round has ended, nothing tells a server that has lost its record from one that is new.
+/// While no round has ended, nothing tells a server that has lost its record from one that is new.
 #[test]
-#[should_panic(expected = "it has voted twice")]
 fn a_server_that_loses_its_record_in_the_first_round_does_not_vote_in_it_again() {
     Simulation::run_unstarted(78, 4, async |simulation| {
         let unused = simulation.backup(1);

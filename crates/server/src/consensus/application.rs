@@ -9,7 +9,7 @@ use futures::StreamExt;
 use std::{future, time::Duration};
 use troth_model::{CLOCK_SKEW_MAX, Timestamp};
 
-use super::{Block, Scheme, Slot};
+use super::{Block, EMPTY_VIEWS, Scheme, Slot};
 use crate::{Runtime, Timing, clock_check::ClockCheck, ordering::Orderer, runtime::WallClock, settings::millis};
 
 const RETRY: Duration = Duration::from_millis(50);
@@ -35,7 +35,7 @@ impl<R: Runtime> commonware_consensus::Application<R> for Application {
         ancestry: impl Ancestry<Block>,
         (): (),
     ) -> Option<Digested<Block>> {
-        if slot.round.view().get() <= self.silent_through {
+        if slot.round.view().get() <= self.silent_through.max(EMPTY_VIEWS) {
             return None;
         }
         let parent = ancestry.peek()?.clone();

@@ -15,6 +15,7 @@
 //!   waits until 2f + 1 peers *that vote* have answered. f + 1 of those are honest, and so one is in every quorum.
 //!   If its operator has said that only k servers may lie, f + 1 + k will do.
 //! - A server without any record may instead be new. It is taken for that if every peer answers, and no round has ended.
+//! - A server whose record is older than a [takeover](super::takeovers) that a peer shows it has no record to trust.
 //!
 //! In every case it first executes all that its peers showed to be final.
 //! `journal/2027-01-05-bug-K3-restored-servers-voted-twice.md` has the argument, and says what is not covered.
@@ -30,8 +31,9 @@ use std::{
 use troth_client::Restore;
 
 use super::{
-    Scheme, Seat, VIEWS_KEPT,
+    EMPTY_VIEWS, Scheme, Seat, VIEWS_KEPT,
     seconding::WholePeers,
+    takeovers::{Takeover, TakeoverKey, Takeovers},
     vote_record::VoteRecord,
     witness::{Finalization, Signed, Step, Testimony, Vote, Witness},
 };
@@ -62,6 +64,12 @@ pub struct Inquiry {
     finalized: Option<Finalization>,
     /// The newest signature of its own that it has been shown.
     own: Step,
+    takeover_key: TakeoverKey,
+    takeovers: Takeovers,
+    /// The view of the highest takeover of its own that each peer has shown.
+    shown: BTreeMap<Participant, u64>,
+    /// The view of the one that it must announce before it votes, once it knows that.
+    announced: Option<u64>,
 }
 
 pub struct Decision {
@@ -91,7 +99,14 @@ struct Answer {
 
 impl Inquiry {
     /// `journal` has read this server's journal, and nothing else.
-    pub fn new(seat: &Seat, journal: &Witness, record: VoteRecord, whole_peers: WholePeers, now: SystemTime) -> Self {
+    pub fn new(
+        seat: &Seat,
+        journal: &Witness,
+        record: VoteRecord,
+        takeovers: Takeovers,
+        whole_peers: WholePeers,
+        now: SystemTime,
+    ) -> Self {
         let me = Participant::new(seat.number.into());
         let (highest, finalized, _, vote) = journal.testify(me);
         let disk = Remembered {
@@ -115,6 +130,10 @@ impl Inquiry {
             last_news: now,
             finalized: finalized.into_iter().chain(seat.anchor.clone()).max_by_key(Viewable::view),
             own: Step::default(),
+            takeover_key: seat.takeover_key,
+            takeovers,
+            shown: BTreeMap::new(),
+            announced: None,
         }
     }
 
@@ -148,6 +167,59 @@ impl Inquiry {
         if self.highest_view > before || is_first && self.answers.len() <= self.answers_needed() {
             self.last_news = time;
         }
+    }
+
+    /// Takes in the takeover that a peer holds for this server, before the rest of its answer. Returns whether that has
+    /// just put the record in doubt, which the caller must make durable.
+    pub fn hear_takeover(&mut self, peer: Participant, takeover: Option<Takeover>) -> bool {
+        let Some((view, _)) = takeover.filter(|&shown| shown == self.takeover_key.announce(shown.0)) else {
+            return false;
+        };
+        self.shown.insert(peer, view);
+        // One that this folder knows of has put it in doubt before, so an operator has vouched for it since.
+        let is_known = self.takeovers.saved(self.me).is_some_and(|(known, _)| known >= view);
+        let is_replaced = !is_known && matches!(self.disk.record, VoteRecord::Last(vote) if vote.view <= view);
+        if is_replaced {
+            tracing::warn!(
+                view,
+                "another copy of this server's folder has run in its place. Make sure that it has stopped"
+            );
+            // The peers that vote are counted again, so that M is from their answers.
+            (self.disk.record, self.voters) = (VoteRecord::Doubtful, BTreeSet::new());
+        }
+        is_replaced
+    }
+
+    /// What it must tell its peers, if it has no record to trust. That is saved here first.
+    pub fn takeover_to_announce(&mut self) -> Option<Takeover> {
+        if let VoteRecord::Last(_) = self.disk.record {
+            return None;
+        }
+        if self.announced.is_none() && self.knows_its_past() {
+            self.announced = Some(if self.is_in_doubt() { self.lost_votes_bound() } else { EMPTY_VIEWS });
+        }
+        let view = self.announced.into_iter().chain(self.shown.values().copied()).max()?;
+        self.takeovers.hear(self.me, self.takeover_key.announce(view));
+        self.takeovers.saved(self.me).filter(|_| self.announced.is_some() && !self.has_announced())
+    }
+
+    /// Whether, if it must announce a takeover, so many peers have saved it that every start will hear an honest one.
+    fn has_announced(&self) -> bool {
+        let is_held = |view: u64| {
+            let holders = self.shown.values().filter(|&&shown| shown >= view).count();
+            holders >= self.whole_peers.needed.min(self.peers()).max(self.peers() - self.faults)
+                && self.takeovers.saved(self.me).is_some_and(|(saved, _)| saved >= view)
+        };
+        matches!(self.disk.record, VoteRecord::Last(_)) || self.announced.is_some_and(is_held)
+    }
+
+    fn knows_its_past(&self) -> bool {
+        !self.is_in_doubt() || self.voters.len() >= self.whole_peers.needed
+    }
+
+    /// If it is in doubt and knows its past, it has cast no vote after this view.
+    fn lost_votes_bound(&self) -> u64 {
+        self.own.view.max(self.first_highest_view + 2)
     }
 
     /// Only signatures count, so a liar can keep nobody waiting for longer than the truth would.
@@ -186,9 +258,9 @@ impl Inquiry {
         // Nobody is left to hear, and too few vote. Liars who claim this falsely could as well stop voting.
         let cannot_move =
             fresh.len() == self.peers() && fresh.iter().filter(|answer| !answer.is_voting).count() >= self.faults;
-        let knows_its_past = !self.is_in_doubt() || self.voters.len() >= self.whole_peers.needed;
         fresh.len() >= self.answers_needed()
-            && knows_its_past
+            && self.knows_its_past()
+            && self.has_announced()
             && is_caught_up
             && (has_passed || stands_still || cannot_move)
     }
@@ -211,7 +283,7 @@ impl Inquiry {
             VoteRecord::Last(vote) if self.disk.lacks(vote) => vote.view,
             // It has left every earlier round, and the journal may have lost its votes in those.
             VoteRecord::Last(_) => self.disk.vote.unwrap_or_default().view.saturating_sub(1),
-            _ if self.is_in_doubt() => self.own.view.max(self.first_highest_view + 2),
+            _ if self.is_in_doubt() => self.lost_votes_bound(),
             _ => 0,
         };
         Decision { highest_view: self.highest_view, silent_through, unsure_through, floor: self.finalized }

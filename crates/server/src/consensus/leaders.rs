@@ -12,7 +12,7 @@ use commonware_cryptography::blake3::Digest;
 use parking_lot::Mutex;
 use std::{collections::BTreeSet, sync::Arc};
 
-use super::{Chain, Scheme};
+use super::{Chain, EMPTY_VIEWS, Scheme};
 
 /// A leader is named once it has lost this many of its rounds in a row, and again each time that the count has doubled.
 const LOST_ROUNDS_TO_NAME: u64 = 4;
@@ -77,7 +77,7 @@ impl Reporter for LeaderWatch {
         let view = activity.view().get();
         match activity {
             Activity::Finalization(_) => drop(self.note_round(view, false)),
-            Activity::Nullification(_) => {
+            Activity::Nullification(_) if view > EMPTY_VIEWS => {
                 if let Some(rounds) = self.note_round(view, true) {
                     let leader = self.chain.leader_number(view);
                     tracing::warn!(leader, rounds, "a leader keeps losing its rounds: it is down, cut off or faulty");

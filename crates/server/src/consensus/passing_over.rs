@@ -7,7 +7,7 @@ use commonware_consensus::{Automaton, CertifiableAutomaton, Handoff, types::Roun
 use commonware_cryptography::blake3::Digest;
 use commonware_utils::channel::oneshot::{self, Receiver};
 
-use super::{Slot, leaders::LeaderWatch};
+use super::{EMPTY_VIEWS, Slot, leaders::LeaderWatch};
 
 #[derive(Clone)]
 pub struct PassingOver<A> {
@@ -24,7 +24,8 @@ impl<A: Automaton<Context = Slot, Digest = Digest>> Automaton for PassingOver<A>
     }
 
     async fn verify(&mut self, slot: Slot, block: Digest) -> Receiver<bool> {
-        if self.leaders.passes_over(slot.round.view().get()) {
+        let view = slot.round.view().get();
+        if view <= EMPTY_VIEWS || self.leaders.passes_over(view) {
             let (_, closed) = oneshot::channel();
             return closed;
         }

@@ -6,7 +6,7 @@
 use commonware_codec::{Decode, DecodeExt, Encode};
 use commonware_cryptography::certificate::{Scheme as _, Verifier};
 use commonware_p2p::{Receiver, Recipients, Sender};
-use commonware_runtime::IoBuf;
+use commonware_runtime::{Clock, IoBuf};
 use commonware_storage::metadata::{self, Metadata};
 use commonware_utils::{ordered::Quorum, sequence::U64};
 use rand::RngExt;
@@ -17,9 +17,10 @@ use super::{
     Log, Scheme,
     inquiry::{Decision, Inquiry},
     seconding::{EXPLAIN_EVERY, Seconds},
+    takeovers::{Takeover, Takeovers},
     witness::{Nullify, Testimony, Witness},
 };
-use crate::{PeerKey, Runtime, Service, ordering::Orderer};
+use crate::{Context, Engine, Machine, PeerKey, Runtime, Service, ordering::Orderer};
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
 
@@ -27,17 +28,22 @@ const ASK_EVERY: Duration = Duration::from_millis(100);
 pub enum Message {
     /// A number that the asker drew as it started.
     Question(u64),
-    /// That number, a testimony, and whether the witness votes.
-    Answer(u64, Box<Testimony>, bool),
+    /// That number, a testimony, whether the witness votes, and the asker's highest takeover that it has saved.
+    Answer(u64, Box<Testimony>, bool, Option<Takeover>),
     /// See [`super::seconding`]. Its number is 0.
     Second(Nullify),
+    /// See [`super::takeovers`]. Its number is 0.
+    Takeover(Takeover),
 }
 
 impl Message {
     pub fn encode(self) -> IoBuf {
         match self {
             Self::Question(start) => (start, 0u8).encode().into(),
-            Self::Answer(start, testimony, is_voting) => (start, 1u8, *testimony, is_voting).encode().into(),
+            Self::Answer(start, testimony, is_voting, held) => {
+                (start, 1u8, *testimony, is_voting, held).encode().into()
+            }
+            Self::Takeover(takeover) => (0u64, 3u8, takeover).encode().into(),
             Self::Second(vote) => (0u64, 2u8, vote).encode().into(),
         }
     }
@@ -47,9 +53,15 @@ impl Message {
         if bytes.as_ref().get(size_of::<u64>()) == Some(&2) {
             return <(u64, u8, Nullify)>::decode(bytes).ok().map(|(_, _, vote)| Self::Second(vote));
         }
-        match <(u64, Option<(Testimony, bool)>)>::decode_cfg(bytes, &((), ((limit, limit, limit, ()), ()))).ok()? {
+        if bytes.as_ref().get(size_of::<u64>()) == Some(&3) {
+            return <(u64, u8, Takeover)>::decode_cfg(bytes, &((), (), ((), ()))).ok().map(|all| Self::Takeover(all.2));
+        }
+        let config = ((), ((limit, limit, limit, ()), (), ((), ())));
+        match <(u64, Option<(Testimony, bool, Option<Takeover>)>)>::decode_cfg(bytes, &config).ok()? {
             (start, None) => Some(Self::Question(start)),
-            (start, Some((testimony, is_voting))) => Some(Self::Answer(start, Box::new(testimony), is_voting)),
+            (start, Some((testimony, is_voting, held))) => {
+                Some(Self::Answer(start, Box::new(testimony), is_voting, held))
+            }
         }
     }
 }
@@ -62,13 +74,14 @@ pub struct Rejoin {
     pub orderer: Orderer,
     pub service: Service,
     pub seconds: Seconds,
+    pub takeovers: Takeovers,
 }
 
 impl Rejoin {
     /// Asks until it can decide. Answers the peers for as long as the server runs.
     pub async fn run(
         self,
-        mut runtime: impl Runtime,
+        mut runtime: Context<impl Engine, impl Machine>,
         (mut to_peers, mut from_peers): (impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>),
         inquiry: Inquiry,
         decide: oneshot::Sender<Decision>,
@@ -81,6 +94,9 @@ impl Rejoin {
                 biased;
                 () = runtime.sleep_until(next_question), if asking.is_some() => {
                     let (now, executed) = (runtime.current(), self.service.executed_view());
+                    if let Some(takeover) = asking.as_mut().and_then(|(inquiry, _)| inquiry.takeover_to_announce()) {
+                        to_peers.send(Recipients::All, Message::Takeover(takeover).encode(), true);
+                    }
                     match asking.take_if(|(inquiry, _)| inquiry.is_over(now, self.orderer.logged_view(), executed)) {
                         Some((inquiry, decide)) => drop(decide.send(inquiry.decide())), // The server may be stopping.
                         None => drop(to_peers.send(Recipients::All, Message::Question(this_start).encode(), true)),
@@ -102,15 +118,25 @@ impl Rejoin {
                 (Some(Message::Question(start)), _) => {
                     // This comes first, so that the testimony reaches as far as any vote that this server has lost.
                     let is_voting = self.witness.certified_view() >= self.service.silent_through();
-                    let answer = Message::Answer(start, Box::new(self.witness.testify(number)), is_voting);
+                    let testimony = Box::new(self.witness.testify(number));
+                    let answer = Message::Answer(start, testimony, is_voting, self.takeovers.saved(number));
                     to_peers.send(Recipients::One(peer), answer.encode(), true);
                 }
-                (Some(Message::Answer(start, testimony, is_voting)), Some((inquiry, _))) if start == this_start => {
+                (Some(Message::Answer(start, testimony, is_voting, held)), Some((inquiry, _)))
+                    if start == this_start =>
+                {
+                    if inquiry.hear_takeover(number, held) {
+                        if !runtime.record_doubt() {
+                            return;
+                        }
+                        self.service.note_restore(inquiry.restore());
+                    }
                     inquiry.hear(number, *testimony, is_voting, &mut runtime);
                     if let Some(newest) = inquiry.finalized().filter(|&newest| followed.as_ref() != Some(newest)) {
                         self.log.follow(followed.insert(newest.clone()).clone());
                     }
                 }
+                (Some(Message::Takeover(takeover)), _) => self.takeovers.hear(number, takeover),
                 (Some(Message::Second(vote)), _) => drop(self.seconds.lock().insert(number, vote)),
                 _ => {}
             }

@@ -88,6 +88,10 @@ impl Machine for RealMachine {
     fn record_second(&self, second: Step) -> io::Result<()> {
         tokio::task::block_in_place(|| self.voted.lock().record_second(second)).map_err(unrecorded)
     }
+
+    fn record_doubt(&self) -> io::Result<()> {
+        tokio::task::block_in_place(|| self.voted.lock().record_doubt()).map_err(unrecorded)
+    }
 }
 
 fn unrecorded(cause: io::Error) -> io::Error {

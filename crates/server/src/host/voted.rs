@@ -9,7 +9,8 @@
 //! copied mark, or the file `restored`. The server's next vote, or an operator who vouches, removes all of those.
 //!
 //! A folder that is moved aside and put back holds a genuine mark, which knows nothing of the copy that ran in its place.
-//! Two things give it away: the trace of its rename, and a [`Note`] that the copy left outside the folder.
+//! Two things give it away: the trace of its rename, and a [`Note`] that the copy left outside the folder. A second note is
+//! for all the copies of one folder, wherever they are, and so gives away one that was left behind on the same machine.
 //!
 //! An operator's bound on the number of liars is a further folder, whose name holds its identity in the same way.
 //! A rename ends it too.
@@ -115,6 +116,8 @@ pub struct Voted {
     path: PathBuf,
     entries: Vec<Entry>,
     note: Option<Note>,
+    /// That of any mark that was found here.
+    family: Option<u64>,
 }
 
 struct Entry {
@@ -142,6 +145,8 @@ struct Mark {
     last_move: u64,
     /// An inode number and a birth time.
     identity: (u64, u64),
+    /// A number that the first mark chose, and that each mark which replaces a copy of it takes over.
+    family: u64,
 }
 
 impl Voted {
@@ -178,12 +183,16 @@ impl Voted {
             Some((_, mark)) if mark.vote >= second => return Ok(()),
             Some(_) => {}
             // It may have lost later votes, which the new mark will not show.
-            None => {
-                self.doubt()?;
-                self.entries.push(Entry { path: self.path.join(RESTORED), mark: None, is_genuine: false, bound: None });
-            }
+            None => self.record_doubt()?,
         }
         self.write_alone(second)
+    }
+
+    /// Puts the record in doubt, durably, until the next vote.
+    pub fn record_doubt(&mut self) -> io::Result<()> {
+        self.doubt()?;
+        self.entries.push(Entry { path: self.path.join(RESTORED), mark: None, is_genuine: false, bound: None });
+        Ok(())
     }
 
     pub fn liars_max(&self) -> Option<usize> {
@@ -225,12 +234,18 @@ impl Voted {
             let is_genuine = mark.is_some_and(|mark| identity(&entry.path()).is_ok_and(|is| is == mark.identity));
             entries.push(Entry { path: entry.path(), mark, is_genuine, bound: read_bound(&entry.path()) });
         }
-        Ok(Self { note: Note::of(&dir.canonicalize()?), path, entries })
+        let marks = entries.iter().filter_map(|entry| Some((entry.is_genuine, entry.mark?)));
+        let family = marks.max_by_key(|&(is_genuine, mark)| (is_genuine, mark.vote)).map(|(_, mark)| mark.family);
+        Ok(Self { note: Note::of(&dir.canonicalize()?), path, entries, family })
     }
 
     /// An operator's word overrules the note, which may be another user's and so out of the operator's reach.
     fn is_succeeded(&self, mark: Mark) -> bool {
-        !mark.is_vouched && self.note.as_ref().is_some_and(|note| note.names_other_than(mark.identity))
+        !mark.is_vouched && self.notes(mark.family).any(|note| note.names_other_than(mark.identity))
+    }
+
+    fn notes(&self, family: u64) -> impl Iterator<Item = Note> {
+        self.note.iter().flat_map(move |note| [note.clone(), note.of_family(family)])
     }
 
     fn genuine(&self) -> Option<(&Path, Mark)> {
@@ -259,10 +274,11 @@ impl Voted {
             None => self.draft()?,
         };
         let is_routine = self.entries.len() == 1 && self.genuine().is_some_and(|(_, mark)| !mark.is_vouched);
-        if let Some(note) = self.note.as_ref().filter(|_| !is_routine) {
-            note.write(identity);
+        let family = *self.family.get_or_insert(family_of(identity));
+        if !is_routine {
+            self.notes(family).for_each(|note| note.write(identity));
         }
-        let mark = Mark { vote, is_vouched, last_move: last_move(&self.path)?, identity };
+        let mark = Mark { vote, is_vouched, last_move: last_move(&self.path)?, identity, family };
         let path = self.path.join(mark.name());
         fs::rename(&old, &path)?;
         sync(&self.path)?;
@@ -293,15 +309,23 @@ impl Voted {
 
 impl Mark {
     fn name(self) -> String {
-        let Self { vote: Step { view, is_second }, is_vouched, last_move, identity: (inode, birth) } = self;
-        format!("{view}-{}-{}-{last_move}-{inode}-{birth}", u8::from(is_second), u8::from(is_vouched))
+        let Self { vote: Step { view, is_second }, is_vouched, last_move, identity: (inode, birth), family } = self;
+        format!("{view}-{}-{}-{last_move}-{inode}-{birth}-{family}", u8::from(is_second), u8::from(is_vouched))
     }
 
     fn parse(name: &str) -> Option<Self> {
-        let [view, second, vouched, last_move, inode, birth] = numbers(name)?;
+        // An older mark names no family, and is the first of its own.
+        let older =
+            || numbers(name).map(|[a, b, c, d, inode, birth]| [a, b, c, d, inode, birth, family_of((inode, birth))]);
+        let [view, second, vouched, last_move, inode, birth, family] = numbers(name).or_else(older)?;
         let vote = Step { view, is_second: second > 0 };
-        Some(Self { vote, is_vouched: vouched > 0, last_move, identity: (inode, birth) })
+        Some(Self { vote, is_vouched: vouched > 0, last_move, identity: (inode, birth), family })
     }
+}
+
+/// Birth times are as coarse as the kernel's tick, so the inode number tells apart the marks of one tick.
+fn family_of((inode, birth): (u64, u64)) -> u64 {
+    birth ^ inode.rotate_left(32)
 }
 
 fn read_bound(path: &Path) -> Option<Bound> {

@@ -54,6 +54,9 @@ pub trait Machine: Send + Sync + 'static {
 
     /// The same for a vote in a round that the server sits out. It never lowers the record, and ends no doubt or bound.
     fn record_second(&self, second: Step) -> io::Result<()>;
+
+    /// Puts the record in doubt, durably, until the next vote.
+    fn record_doubt(&self) -> io::Result<()>;
 }
 
 pub struct Context<E, M> {
@@ -108,6 +111,10 @@ impl<E: Engine, M: Machine> Context<E, M> {
 
     pub(crate) fn record_second(&self, second: Step) -> bool {
         self.record(|| self.machine.record_second(second))
+    }
+
+    pub(crate) fn record_doubt(&self) -> bool {
+        self.record(|| self.machine.record_doubt())
     }
 
     fn record(&self, write: impl FnOnce() -> io::Result<()>) -> bool {

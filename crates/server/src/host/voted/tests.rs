@@ -75,15 +75,24 @@ fn nor_does_one_that_is_put_back_and_then_changed() {
     }
 }
 
-/// A known issue. The copy leaves its note for the path at which it ran, on the machine on which it ran.
+/// That is on the same machine. From another, it is the peers that tell: see `simulation/restores`.
 #[test]
-#[should_panic(expected = "the old folder passes for the last one")]
 fn nor_does_one_that_was_left_behind_while_a_copy_ran_elsewhere() {
     let (root, elsewhere) = (founded(), TempDir::new().unwrap());
     start(&root, &[1, 2]);
     shell(&elsewhere, &format!("cp -a '{}/net' net", root.path().display()));
     start(&elsewhere, &[3]);
     assert_eq!(start(&root, &[]), VoteRecord::Doubtful, "the old folder passes for the last one");
+}
+
+#[test]
+fn nor_does_that_copy_once_the_old_folder_has_voted_again() {
+    let (root, elsewhere) = (founded(), TempDir::new().unwrap());
+    start(&root, &[1, 2]);
+    shell(&elsewhere, &format!("cp -a '{}/net' net", root.path().display()));
+    start(&elsewhere, &[3]);
+    start(&root, &[4]);
+    assert_eq!([start(&elsewhere, &[]), start(&root, &[])], [VoteRecord::Doubtful, VoteRecord::Last(vote(4))]);
 }
 
 /// The operator is another user here, and leaves the server's note as it was.

@@ -1,0 +1,90 @@
+//! How a folder that was left behind learns that a copy of it has voted in its place.
+//!
+//! A server that starts without a record of its own announces a takeover: a view that no vote of an earlier folder can be
+//! after. It votes only once so many peers have saved that, that every later start hears an honest one of them. A folder
+//! whose last vote is not after such a view, and which did not announce it, is no longer the last one.
+//! `journal/2027-01-05-bug-K3-restored-servers-voted-twice.md` has the argument.
+
+use commonware_cryptography::{Blake3, Hasher, blake3::Digest};
+use commonware_storage::metadata::{self, Metadata};
+use commonware_utils::{Participant, sequence::U64};
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use troth_model::{Founding, SecretKey};
+
+use crate::{Error, LogFailure, Runtime};
+
+const SAVE_EVERY: Duration = Duration::from_millis(100);
+
+/// A view, and a message authentication code for it. Only the server that made it ever checks it.
+pub type Takeover = (u64, Digest);
+
+/// The key of those codes. All copies of one server's folder have the same.
+#[derive(Clone, Copy)]
+pub struct TakeoverKey(Digest);
+
+impl TakeoverKey {
+    pub fn new(founding: &Founding, key: &SecretKey) -> Self {
+        Self(Blake3::hash(&[&founding.namespace(), b"_TAKEOVER", &key.seed()[..]]))
+    }
+
+    pub fn announce(&self, view: u64) -> Takeover {
+        (view, Blake3::hash(&[self.0.as_ref(), &view.to_le_bytes()]))
+    }
+}
+
+/// The highest takeover of each server, this one included.
+#[derive(Clone, Default)]
+pub struct Takeovers(Arc<Mutex<Held>>);
+
+#[derive(Default)]
+struct Held {
+    saved: BTreeMap<u64, Takeover>,
+    unsaved: BTreeMap<u64, Takeover>,
+}
+
+impl Takeovers {
+    /// Also returns the task that saves them.
+    pub async fn open<R: Runtime>(
+        runtime: R,
+        partition: String,
+        servers: usize,
+        log_failure: LogFailure,
+    ) -> Result<(Self, impl Future<Output = ()> + Send + use<R>), Error> {
+        let config = metadata::Config { partition, codec_config: ((), ()) };
+        let mut file: Metadata<R, U64, Takeover> = Metadata::init(runtime.child("file"), config)
+            .await
+            .map_err(|cause| Error::DamagedLog(format!("the takeovers cannot be read: {cause}")))?;
+        let saved = (0..servers as u64).filter_map(|server| Some((server, *file.get(&U64::new(server))?))).collect();
+        let held = Arc::new(Mutex::new(Held { saved, unsaved: BTreeMap::new() }));
+        let this = Self(held.clone());
+        let keep = async move {
+            loop {
+                runtime.sleep(SAVE_EVERY).await;
+                let mut unsaved = std::mem::take(&mut held.lock().unsaved);
+                unsaved.retain(|&server, new| file.get(&U64::new(server)).is_none_or(|old| old.0 < new.0));
+                let Some((last, takeover)) = unsaved.last_key_value().map(|(&server, &new)| (server, new)) else {
+                    continue;
+                };
+                unsaved.iter().for_each(|(&server, &new)| _ = file.put(U64::new(server), new));
+                file = match file.put_sync(U64::new(last), takeover).await {
+                    Ok(file) => file,
+                    Err(cause) => return log_failure.note_damage(format!("the takeovers cannot be saved: {cause}")),
+                };
+                held.lock().saved.append(&mut unsaved);
+            }
+        };
+        Ok((this, keep))
+    }
+
+    /// It must have come from `server` itself.
+    pub fn hear(&self, server: Participant, takeover: Takeover) {
+        let unsaved = &mut self.0.lock().unsaved;
+        let kept = unsaved.entry(server.get().into()).or_insert(takeover);
+        *kept = takeover.max(*kept);
+    }
+
+    pub fn saved(&self, server: Participant) -> Option<Takeover> {
+        self.0.lock().saved.get(&server.get().into()).copied()
+    }
+}
