@@ -5,19 +5,48 @@ So a liar could have given a client that is not strict an answer that lacked a w
 
 **Cause.** A header's age is a stamp's time less its date, and the wait counted towards neither.
 
-**Fix.** A server ages the date of each final block by its monotonic clock, for up to 11 s, and never stamps over a second before the result. After a start it does the same with the newest block in its log.
+**First fix.** A server ages the date of each final block by its monotonic clock, for up to 11 s, and never stamps over a second before the result. After a start it does the same with the newest block in its log.
 So once a write is 11 s old, every honest server that executed it then makes all earlier headers look over 10 s old, which is the usual `--max-age`. A late stamp is always safe.
 
 **Cost.** For the first seconds after such a wait, new headers look up to 10 s old. No format changed.
 
 **Test.** `simulation/clocks: clocks_that_are_all_set_back_make`, with and without a quick restart.
 
-**What is left.** Each case needs a quorum's clocks to be wrong together, and has a test beside that one which is expected to fail. `--strict` is safe in all of them.
-
-- *The clocks go back during an outage of all servers, by about its length.* No fix exists. Every server and client sees exactly what it would after a quick restart with right clocks.
-- *A client allows over 10 s.* Its answer can then be older by as much as the clocks lost. A stamp says one time for all headers. Ageing dates for longer would make usual clients refuse the new headers for as much longer,
-  and never giving the time back would leave the network ahead for good after every small correction.
-- *The one honest server among f + 1 missed all the blocks of a fast spell.* Its clock was always right, and it can know nothing. Only 2f + 1 stamps on every read would exclude it.
-
 **Review.** An independent review read the fix for restarts, replays, blocks that a liar dates ahead, and small corrections, and found no fault.
 While no clock goes back, an aged date keeps the lead that its block had when it was noted, so the fix makes no stamp later than that block already could.
+
+## The second fix: a stamp says what it covers
+
+Three cases were left: a limit of over 10 s, clocks that go back during an outage of all servers, and an honest stamper that missed a whole spell of fast clocks.
+
+1. **Each server keeps a count** (`clock_check/counts.rs`): the greatest of its blocks' dates, each aged by its monotonic clock, without limit. The count begins again, *from* its newest block,
+   at every start, and whenever it is over 1.5 s ahead of the wall clock. A server that knows that it was restored has none until it votes.
+2. **It tells its peers** in its replies to the clock probes that they already send every second.
+3. **A stamp needs 2f + 1 counts** that are at most 2.5 s ahead of its time. It carries the latest of their *from* dates, and, if they are over 2 s old, the date *until* which they are good.
+4. **A client** takes a header before *from* to be of unknown age, and one after *until* to be as old as that date. It makes no more calls than before.
+
+**Why it is sound.** Let a client be shown header H, which lacks a write in the later block W. One stamp is honest, and its 2f + 1 counts include one of an honest signer of W, as in [K2](2027-01-05-bug-K2-a-strict-read-missed-confirmed-writes.md).
+If that count was asked for before the signer executed W, the write is newer than *until*, or than 2 s. Otherwise, if W is not after the count's *from*, H is before it, and is refused.
+Otherwise the count is at least W's date plus the write's age, so the stamp makes H look that old, less 2.5 s at most. No step assumes anything of a wall clock.
+
+**Why reads finish.** A server takes the best 2f + 1 counts, so while at most f servers are faulty or have restarted, they narrow nothing. The server that gathers a reading drops a stamp that covers less than its own would,
+unless it covers the last 10 s and the newest header. So a liar cannot make a client with the usual limit refuse a header, though it can make one look 1.5 s older.
+
+**Cost.**
+
+- Each stamp has 16 more bytes, which is 64 in a reply among 12 servers.
+- After more than n - 2f - 1 servers have restarted, even one after another, headers from before that are of unknown age. A server or mirror that is still that far behind gives no answer, whatever the limit,
+  and `troth verify --max-age` refuses an answer that was saved before it. One liar's stamp can do the same to any header that is over 10 s old and not the newest.
+- A server stamps only once it has heard 2f others since its start.
+
+**Tests.** The three expected failures in `simulation/clocks` now pass. They measured a header's age as a stamp's time less its date, which was the client's rule, and now use its new rule.
+`nor_does_such_a_server_once_it_is_back` has the stamper rejoin, and `liars_whose_stamps_cover_nothing` checks that reads finish. `current/clocks: a_header_is_as_old_as_any_stamp` runs the real client.
+
+**What is left.** A client with `--cached` holds a reading for 5 minutes, and cannot learn of a spell of fast clocks that begins after it. A header that was dated ahead has the same bytes as one that was not,
+so only a new nonce can tell them apart, and that flag exists to do without one. `a_phone_that_uses_caches_notices_clocks_that_were_fast` is its expected failure.
+
+**Wrong guesses.**
+
+- This entry said that no fix exists for a step during an outage of all servers, since that looks just like a quick restart. It does, but that only shows that both must be treated alike. Distrusting every earlier header after either is safe, and costs no wait.
+- It also said that only 2f + 1 stamps on every read could cover a stamper that missed the spell. The servers can hear 2f + 1 among themselves, once a second.
+- Dating blocks by the monotonic clock after a step would need no new field. But each faulty leader could then move the network's time half a second further ahead, for good.

@@ -110,7 +110,7 @@ fn check(lines: &mut Lines, trust: &Trust, args: &Args, expected: Option<&str>) 
     let age = now.since(as_of_time);
     let age = match args.max_age {
         Some(most) => {
-            let age = age.max(network_time(args)?.since(as_of_time));
+            let age = age.max(age_by_the_network(args, as_of_time)?);
             ensure!(age <= most, "it shows the state of {} ago", show::duration(age));
             age
         }
@@ -126,10 +126,12 @@ fn check(lines: &mut Lines, trust: &Trust, args: &Args, expected: Option<&str>) 
 
 /// The network may run ahead of this machine's clock for good, once its servers' clocks have been fast. By that clock alone,
 /// a saved answer would then look new for as long.
-fn network_time(args: &Args) -> Result<Timestamp> {
+fn age_by_the_network(args: &Args, date: Timestamp) -> Result<Duration> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let phone = Phone::new(&Servers::new(&files::network(&args.network)?)?, Limits::default());
-    runtime.block_on(phone.time()).context("its age is unknown, since no server told the network's time")
+    let age = runtime.block_on(phone.age_of(date));
+    age.context("its age is unknown, since no server told the network's time")?
+        .context("its age is unknown, since most servers have restarted or had their clocks set back after it")
 }
 
 /// When the answer's state was the present. Today's header proves any past state, so its own date says nothing of that.

@@ -3,7 +3,7 @@
 //! The wall clock may say anything. It serves only to notice that the steady clock has stopped, as it does in sleep.
 
 use std::time::Duration;
-use troth_model::{Domain, Nonce, Timestamp, digest, wire};
+use troth_model::{Coverage, Domain, Nonce, Timestamp, digest, wire};
 
 /// A quartz clock drifts by under 30 ms in this time.
 const READING_LIFE: Duration = Duration::from_secs(300);
@@ -25,6 +25,7 @@ pub(crate) struct Fix {
     pub at: Now,
     pub time: Timestamp,
     pub life: Duration,
+    pub coverage: Coverage,
 }
 
 #[derive(Debug)]
@@ -47,8 +48,8 @@ impl Now {
 
 impl Fix {
     /// From the reading of a nonce that was `sent` then.
-    pub fn new(sent: Now, time: Timestamp) -> Self {
-        Self { at: sent, time, life: READING_LIFE }
+    pub fn new(sent: Now, time: Timestamp, coverage: Coverage) -> Self {
+        Self { at: sent, time, life: READING_LIFE, coverage }
     }
 
     /// The same fix, as of `now`. `None` if it has lapsed.
@@ -57,7 +58,8 @@ impl Fix {
         let (drift_ms, elapsed) = (lead(now) - lead(self.at), now.steady.saturating_sub(self.at.steady));
         let life = self.life.checked_sub(elapsed).filter(|_| drift_ms.unsigned_abs() <= DRIFT_MAX.as_millis())?;
         // A nap too short to end it still counts.
-        Some(Self { at: now, time: self.time.after(elapsed + Duration::from_millis(drift_ms.max(0) as u64)), life })
+        let time = self.time.after(elapsed + Duration::from_millis(drift_ms.max(0) as u64));
+        Some(Self { at: now, time, life, ..self })
     }
 }
 

@@ -108,9 +108,9 @@ impl Client {
         let (fix, age) = if self.limits.undated && terms.freshness == Freshness::Known {
             (None, UNKNOWN_AGE)
         } else {
-            let max_age = if Q::is_timeless(&answer) { Duration::MAX } else { self.limits.max_age };
+            let is_timeless = Q::is_timeless(&answer);
             let reading = reply.reading.as_ref().filter(|_| terms.freshness != Freshness::Known);
-            let (fix, age) = self.check_age(&header, terms, reading, max_age, now)?;
+            let (fix, age) = self.check_age(&header, terms, reading, is_timeless, now)?;
             if question.is_about_now() {
                 self.check_lag(header.header(), age, reading, terms.may_lag, now)?;
             }
@@ -168,7 +168,7 @@ impl Client {
         header: &Certified,
         terms: &Terms,
         reading: Option<&TimeReading>,
-        max_age: Duration,
+        is_timeless: bool,
         now: Now,
     ) -> Result<(Fix, Duration), Fault> {
         let (height, dated) = (header.header().height, header.header().time);
@@ -181,11 +181,16 @@ impl Client {
                 if terms.freshness == Freshness::Strict(nonce) && !is_strict {
                     return Err(Rejection::NotStrict.into());
                 }
-                (terms.wakings == self.clock.wakings).then_some(Fix::new(terms.sent, time))
+                (terms.wakings == self.clock.wakings).then_some(Fix::new(terms.sent, time, reading.coverage()))
             }
         };
         let (fix, time) = fix.and_then(|fix| Some((fix, fix.advanced(now)?.time))).ok_or(Fault::Lapsed)?;
-        let fault = match (time.since(dated), dated.since(time)) {
+        // Callers work out the network's time from the age of a timeless answer.
+        let (age, max_age) = match is_timeless {
+            true => (time.since(dated), Duration::MAX),
+            false => (fix.coverage.age(dated, time).unwrap_or(UNKNOWN_AGE), self.limits.max_age),
+        };
+        let fault = match (age, dated.since(time)) {
             (age, _) if age > max_age => Fault::TooOld { height, age, max_age },
             // It would pass for fresh until that date came.
             (_, lead) if lead > TimeReading::LEAD_MAX => Fault::Postdated { height, lead },

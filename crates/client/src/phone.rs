@@ -180,6 +180,12 @@ impl<D: Device> PhoneOn<D> {
         Ok(header.header().time.after(age))
     }
 
+    /// The most that the age of a header with this `date` can be, unless the servers cannot tell.
+    pub async fn age_of(&self, date: Timestamp) -> Result<Option<Duration>, Error> {
+        let time = self.time().await?;
+        Ok(self.client().clock.fix.and_then(|fix| fix.coverage.age(date, time)))
+    }
+
     /// One reply's worth of `query`.
     pub async fn ask(&self, query: &Query) -> Result<Accepted<Verified<Findings>>, Error> {
         self.run(self.errand(query.clone())).await

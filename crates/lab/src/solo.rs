@@ -13,9 +13,9 @@ use std::{path::Path, sync::Arc, time::Duration};
 use troth_client::Intent;
 use troth_database::{Budget, Database, Genesis, GenesisError, Inadmissible, ProveError, Quota, State};
 use troth_model::{
-    Catalogue, Committee, Datum, Ending, Founding, Freshness, Header, Network, Nonce, Query, Receipt, Reply, Request,
-    SecretKey, SignedTransaction, Stamp, StampDomain, Statement, TimeReading, Timestamp, Transaction, TransactionId,
-    wire,
+    Catalogue, Committee, Coverage, Datum, Ending, Founding, Freshness, Header, Network, Nonce, Query, Receipt, Reply,
+    Request, SecretKey, SignedTransaction, Stamp, StampDomain, Statement, TimeReading, Timestamp, Transaction,
+    TransactionId, wire,
 };
 use troth_sql::{Command, Schema};
 use troth_trie::{MemoryBudget, MemoryStore, Store, StoreError};
@@ -262,12 +262,23 @@ impl Solo {
 
     /// A reading of `nonce`, one of a batch of 16, for which each of these servers stamped that time.
     pub fn reading(&self, nonce: Nonce, times: &[(u16, Timestamp)]) -> TimeReading {
+        self.reading_that_covers(nonce, times, |_| Coverage::FULL)
+    }
+
+    /// The same, with each server's own coverage.
+    pub fn reading_that_covers(
+        &self,
+        nonce: Nonce,
+        times: &[(u16, Timestamp)],
+        coverage: impl Fn(u16) -> Coverage,
+    ) -> TimeReading {
         let batch = Nonce::batch((0..16).map(|n| if n == 5 { nonce } else { Nonce([100 + n; 32]) }));
         let domain = StampDomain::new(&self.network.founding);
         let stamp = |&(server, time): &(u16, Timestamp)| {
             let header_age_ms = time.since(self.header.time).as_millis().try_into().unwrap_or(u16::MAX);
-            let signature = self.servers[usize::from(server)].sign(&domain.message(batch.hash(), time, header_age_ms));
-            Stamp { server, time, header_age_ms, signature }
+            let coverage = coverage(server);
+            let message = domain.message(batch.hash(), time, header_age_ms, coverage);
+            Stamp { server, time, header_age_ms, coverage, signature: self.servers[usize::from(server)].sign(&message) }
         };
         TimeReading::new(&batch, 5, times.iter().map(stamp).collect())
     }

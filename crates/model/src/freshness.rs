@@ -42,7 +42,17 @@ pub struct Stamp {
     pub time: Timestamp,
     /// How old the newest header was that it knew a quorum to have signed. The greatest value means that or more.
     pub header_age_ms: u16,
+    pub coverage: Coverage,
     pub signature: Signature,
+}
+
+/// The dates of the headers whose ages a stamp's time tells, even if clocks have been set back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Coverage {
+    /// An earlier header may be of any age, since too many servers have restarted or lost time after it.
+    pub from: Timestamp,
+    /// A later header may be as old as this date, since the stamper has not heard from enough servers after it.
+    pub until: Timestamp,
 }
 
 /// What precedes all that a stamp signs. No vote and no other network's stamp starts the same way.
@@ -65,6 +75,15 @@ impl Nonce {
 
     pub fn leaf(self) -> Hash {
         digest(Domain::Nonce, &self.0)
+    }
+}
+
+impl Coverage {
+    pub const FULL: Self = Self { from: Timestamp(0), until: Timestamp(u64::MAX) };
+
+    /// The most that the age of a header with this `date` can be at `time`, if that is known.
+    pub fn age(self, date: Timestamp, time: Timestamp) -> Option<Duration> {
+        (date >= self.from).then(|| time.since(date.min(self.until)))
     }
 }
 
@@ -112,6 +131,14 @@ impl TimeReading {
         self.stamps.iter().map(|stamp| stamp.time).max().unwrap_or(Timestamp(u64::MAX))
     }
 
+    /// What every stamp covers, since any one of them may be the honest one.
+    pub fn coverage(&self) -> Coverage {
+        self.stamps.iter().fold(Coverage::FULL, |all, Stamp { coverage, .. }| Coverage {
+            from: all.from.max(coverage.from),
+            until: all.until.min(coverage.until),
+        })
+    }
+
     /// How old the newest certified header was. One stamp is honest, so liars can only make this too small.
     pub fn header_age(&self) -> Duration {
         Duration::from_millis(self.stamps.iter().map(|stamp| stamp.header_age_ms).min().unwrap_or(0).into())
@@ -134,7 +161,8 @@ impl StampDomain {
     }
 
     /// The bytes to sign.
-    pub fn message(&self, root: Hash, time: Timestamp, header_age_ms: u16) -> Vec<u8> {
-        [self.0.as_slice(), &root.0, &time.0.to_le_bytes(), &header_age_ms.to_le_bytes()].concat()
+    pub fn message(&self, root: Hash, time: Timestamp, header_age_ms: u16, coverage: Coverage) -> Vec<u8> {
+        let [time, from, until] = [time, coverage.from, coverage.until].map(|date| date.0.to_le_bytes());
+        [self.0.as_slice(), &root.0, &time, &header_age_ms.to_le_bytes(), &from, &until].concat()
     }
 }

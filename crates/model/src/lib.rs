@@ -63,7 +63,7 @@ pub use datum::Datum;
 pub use decimal::Decimal;
 pub use demand::{Demand, Need, Place};
 pub use expression::{Expression, Operator, Scalar, Undefined, Width};
-pub use freshness::{CLOCK_SKEW_MAX, Freshness, Nonce, Stamp, StampDomain, TimeReading};
+pub use freshness::{CLOCK_SKEW_MAX, Coverage, Freshness, Nonce, Stamp, StampDomain, TimeReading};
 pub use hash::{Domain, Hash, digest};
 pub use header::Header;
 pub use judge::Match;

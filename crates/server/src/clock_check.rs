@@ -7,6 +7,7 @@
 //! Peers are no help if their clocks jump too. So a jump that the monotonic clock reveals is also kept out of that time.
 
 mod block_dates;
+mod counts;
 mod reporter;
 mod samples;
 
@@ -17,18 +18,23 @@ use std::{
     sync::Arc,
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
-use troth_model::{Committee, Timestamp, wire};
+use troth_model::{Committee, Coverage, Stamp, Timestamp, wire};
 
 use crate::{
     PeerKey, Service,
     runtime::{WallClock, elapsed, now},
 };
+use counts::{Count, before};
 use reporter::Reporter;
 use samples::{Now, Samples};
 
 const TICK: Duration = Duration::from_millis(200);
 /// While all is well, the peers are probed on only one tick in this many.
 const TICKS_PER_PROBE: u64 = 5;
+/// A client's usual limit on age. A stamp that covers this much is as good as any to most of them.
+const USUAL_AGE_MAX: Duration = Duration::from_secs(10);
+/// How much earlier than its peers, or than its last block, an honest server may have last heard from the others.
+const PROBE_LAG_MAX: Duration = Duration::from_millis(1500);
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Message {
@@ -39,6 +45,7 @@ enum Message {
     Reply {
         sent: Timestamp,
         wall_time: Timestamp,
+        count: Option<Count>,
     },
 }
 
@@ -88,15 +95,26 @@ impl ClockCheck {
     ///
     /// A strict read relies on the stamp to bound the date of every header that this server has ever signed. Its disk may
     /// be an old one, so after a start there is none until it has executed a block that is newer than all of those.
-    pub fn time_to_sign(&self, executed_view: u64, clock: &impl WallClock) -> Option<Timestamp> {
+    pub fn time_to_sign(&self, executed_view: u64, clock: &impl WallClock) -> Option<(Timestamp, Coverage)> {
         let (samples, now) = self.read(clock);
-        samples.time_to_sign(now).filter(|_| executed_view > samples.rejoined_at)
+        let time = samples.time_to_sign(now).filter(|_| executed_view > samples.rejoined_at)?;
+        Some((time, samples.counts.coverage(time, now)?))
+    }
+
+    /// Whether a peer's stamp covers about as much as this server's would, or all that a client is likely to be shown.
+    /// `certified` is the date of the newest header.
+    pub fn covers_enough(&self, stamp: &Stamp, certified: Timestamp, clock: &impl WallClock) -> bool {
+        let (samples, now) = self.read(clock);
+        let own = samples.counts.coverage(stamp.time, now).unwrap_or(Coverage::FULL);
+        stamp.coverage.from <= own.from.max(certified.min(before(stamp.time, USUAL_AGE_MAX)))
+            && own.until.min(certified).since(stamp.coverage.until) <= PROBE_LAG_MAX
     }
 
     /// Call this before the block's header is signed.
     pub fn note_final_block(&self, date: Timestamp, clock: &impl WallClock) {
         let (mut samples, now) = self.read(clock);
         samples.blocks.note(date, now.monotonic);
+        samples.counts.note_block(date, now);
     }
 
     /// A block of any later view is no older than the newest that was final when this server started.
@@ -118,13 +136,15 @@ impl ClockCheck {
             tokio::select! {
                 biased;
                 () = clock.sleep_until(next_tick) => {
-                    let (verdict, now) = {
-                        let (samples, now) = self.read(&clock);
-                        (samples.verdict(now), now)
+                    let is_whole = service.restore().is_none();
+                    let (verdict, is_covered, now) = {
+                        let (mut samples, now) = self.read(&clock);
+                        samples.counts.set_counting(is_whole, now);
+                        (samples.verdict(now), samples.counts.coverage(now.wall, now).is_some(), now)
                     };
                     service.note_clock_error(verdict.ahead_ms());
                     reporter.report(verdict, &clock);
-                    if verdict != Verdict::Right || ticks % TICKS_PER_PROBE == 0 {
+                    if verdict != Verdict::Right || !is_covered || ticks % TICKS_PER_PROBE == 0 {
                         to_peers.send(Recipients::All, wire::encode(&Message::Probe { sent: now.monotonic }), true);
                     }
                     ticks += 1;
@@ -132,15 +152,19 @@ impl ClockCheck {
                 }
                 received = from_peers.recv() => {
                     let Ok((peer, bytes)) = received else { return };
-                    match wire::decode(bytes.as_ref(), 32, "clock probe") {
+                    match wire::decode(bytes.as_ref(), 48, "clock probe") {
                         Ok(Message::Probe { sent }) => {
                             let (samples, now) = self.read(&clock);
-                            let reply = Message::Reply { sent, wall_time: samples.steady(now).wall };
+                            let (wall_time, count) = (samples.steady(now).wall, samples.counts.own(now));
+                            let reply = Message::Reply { sent, wall_time, count };
                             drop(samples);
                             to_peers.send(Recipients::One(peer), wire::encode(&reply), true);
                         }
-                        Ok(Message::Reply { sent, wall_time }) => {
+                        Ok(Message::Reply { sent, wall_time, count }) => {
                             let (mut samples, now) = self.read(&clock);
+                            if let Some(count) = count {
+                                samples.counts.add(peer.clone(), count, sent, now);
+                            }
                             samples.add(peer, sent, wall_time, now);
                         }
                         Err(_) => {}

@@ -11,7 +11,9 @@ use commonware_p2p::{Receiver, Recipients, Sender};
 use futures::future::{Fuse, FusedFuture, FutureExt};
 use std::{collections::VecDeque, iter, pin::pin, time::Duration};
 use tokio::sync::mpsc;
-use troth_model::{Committee, Founding, Hash, Malformed, SecretKey, Signature, Stamp, StampDomain, Timestamp, wire};
+use troth_model::{
+    Committee, Coverage, Founding, Hash, Malformed, SecretKey, Signature, Stamp, StampDomain, Timestamp, wire,
+};
 
 use crate::{
     Error, PeerKey, Service,
@@ -40,7 +42,7 @@ const AGE_MAX: Duration = Duration::from_secs(2);
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum TimeMessage {
     Ask { root: Hash },
-    Tell { root: Hash, time: Timestamp, header_age_ms: u16, signature: Signature },
+    Tell { root: Hash, time: Timestamp, header_age_ms: u16, coverage: Coverage, signature: Signature },
 }
 
 impl TimeMessage {
@@ -158,17 +160,17 @@ impl Timekeeper {
         let server = self.servers.binary_search(peer).ok()?;
         match TimeMessage::decode(bytes).ok()? {
             TimeMessage::Ask { root } => {
-                let Stamp { time, header_age_ms, signature, .. } = self.stamp(root, clock)?;
-                Some(TimeMessage::Tell { root, time, header_age_ms, signature })
+                let Stamp { time, header_age_ms, coverage, signature, .. } = self.stamp(root, clock)?;
+                Some(TimeMessage::Tell { root, time, header_age_ms, coverage, signature })
             }
-            TimeMessage::Tell { root, time, header_age_ms, signature } => {
-                self.take(root, Stamp { server: server as u16, time, header_age_ms, signature });
+            TimeMessage::Tell { root, time, header_age_ms, coverage, signature } => {
+                self.take(root, Stamp { server: server as u16, time, header_age_ms, coverage, signature }, clock);
                 None
             }
         }
     }
 
-    fn take(&mut self, root: Hash, stamp: Stamp) {
+    fn take(&mut self, root: Hash, stamp: Stamp, clock: &impl WallClock) {
         let (server, time) = (stamp.server, stamp.time);
         let mut rounds = self.rounds.iter_mut().filter(|round| round.root() == root);
         let Some((waited, round)) = rounds.find_map(|round| Some((round.stop_awaiting(server)?, round))) else {
@@ -176,14 +178,16 @@ impl Timekeeper {
         };
         // A phone would blame this server for passing on a bad signature. One that is not needed is not checked.
         let voter = &self.committee.0[usize::from(server)];
-        let is_forged =
-            round.is_open() && !voter.signed(&self.domain.message(root, time, stamp.header_age_ms), &stamp.signature);
-        if is_forged || !round.is_plausible(time) {
+        let message = || self.domain.message(root, time, stamp.header_age_ms, stamp.coverage);
+        let is_forged = round.is_open() && !voter.signed(&message(), &stamp.signature);
+        // A phone goes by the stamp that covers least, so one liar's would have it refuse every header.
+        let is_unfit = is_forged || !self.clock_check.covers_enough(&stamp, self.service.certified_time(), clock);
+        if is_unfit || !round.is_plausible(time) {
             self.peers.was_useless(server);
         } else {
             self.peers.answered(server, waited);
         }
-        if round.is_open() && !is_forged {
+        if round.is_open() && !is_unfit {
             round.add(stamp, &self.committee);
         }
         // Earlier questions were lost. They must not go on counting against a peer that is back.
@@ -195,10 +199,10 @@ impl Timekeeper {
 
     /// A clock that is known to be wrong stamps nothing: with f liars, its stamp could pass an old header off as current.
     fn stamp(&self, root: Hash, clock: &impl WallClock) -> Option<Stamp> {
-        let time = self.clock_check.time_to_sign(self.service.executed_view(), clock)?;
+        let (time, coverage) = self.clock_check.time_to_sign(self.service.executed_view(), clock)?;
         let header_age_ms = time.since(self.service.certified_time()).as_millis().try_into().unwrap_or(u16::MAX);
-        let signature = self.key.sign(&self.domain.message(root, time, header_age_ms));
-        Some(Stamp { server: self.number, time, header_age_ms, signature })
+        let signature = self.key.sign(&self.domain.message(root, time, header_age_ms, coverage));
+        Some(Stamp { server: self.number, time, header_age_ms, coverage, signature })
     }
 }
 

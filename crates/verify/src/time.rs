@@ -34,7 +34,7 @@ impl Trust {
         if !stamps.iter().all(|stamp| is_near(stamp.time)) {
             return Err(Rejection::StampsDisagree);
         }
-        let message = |stamp: &Stamp| self.stamp_domain.message(root, stamp.time, stamp.header_age_ms);
+        let message = |stamp: &Stamp| self.stamp_domain.message(root, stamp.time, stamp.header_age_ms, stamp.coverage);
         let messages = Vec::from_iter(stamps.iter().map(message));
         let mut batch = Vec::new();
         for (Stamp { server, signature, .. }, message) in stamps.iter().zip(&messages) {

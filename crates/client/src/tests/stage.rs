@@ -155,9 +155,12 @@ impl Stage {
         }
         if let Some(nonce) = freshness.nonce().filter(|_| is_undated) {
             let (batch, domain) = (Nonce::batch([nonce]), StampDomain::new(&self.network.founding));
-            let signature =
-                |server: u16| self.keys[usize::from(server)].sign(&domain.message(batch.hash(), time, header_age_ms));
-            let stamps = (0..4).map(|server| Stamp { server, time, header_age_ms, signature: signature(server) });
+            let coverage = troth_model::Coverage::FULL;
+            let signature = |server: u16| {
+                self.keys[usize::from(server)].sign(&domain.message(batch.hash(), time, header_age_ms, coverage))
+            };
+            let stamps =
+                (0..4).map(|server| Stamp { server, time, header_age_ms, coverage, signature: signature(server) });
             Reply::add_reading(&mut reply, &TimeReading::new(&batch, 0, stamps.collect()));
         }
         reply

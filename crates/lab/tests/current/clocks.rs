@@ -1,7 +1,7 @@
 //! Whatever the phone's own clocks say.
 
 use crate::*;
-use troth_model::{Nonce, SecretKey};
+use troth_model::{Coverage, Nonce, SecretKey};
 
 const KINDS: usize = 6;
 
@@ -156,6 +156,48 @@ fn a_reading_that_a_liar_made_late_costs_one_more_round_trip_and_blames_nobody()
     phone.wait(8 * SECOND);
     assert!(matches!(fault(phone.ask_of(notes(&solo), &solo)), Fault::TooOld { .. }));
     assert_eq!(nonces(&phone)[..2], [false, true]);
+}
+
+/// The honest stamp says that clocks may have lost time. The three liars' stamps cover everything.
+#[test]
+fn a_header_is_as_old_as_any_stamp_allows_and_so_it_stays_under_a_held_reading() {
+    let solo = chain(5);
+    let (date, full) = (solo.header().time, Coverage::FULL);
+    let earlier = |ms| Timestamp(date.0 - ms);
+    let stories = [
+        (Coverage { from: date, ..full }, Some(Duration::ZERO)),
+        (Coverage { from: Timestamp(date.0 + 1), ..full }, None),
+        (Coverage { until: earlier(5_000), ..full }, Some(5 * SECOND)),
+        (Coverage { until: earlier(60_000), ..full }, None),
+    ];
+    for (honest, least_age) in stories {
+        let mut phone = Handset::new(&solo, 1, Limits { cached: true, max_age: 60 * SECOND, ..Limits::default() });
+        for _ in 0..2 {
+            let answer = phone.ask(notes(&solo), |_, request, time| {
+                let (bytes, times) = (solo.serve(request, time).unwrap(), [0, 9, 10, 11].map(|server| (server, time)));
+                let covers = |server| if server == 0 { honest } else { full };
+                let reading = request.freshness.nonce().map(|nonce| solo.reading_that_covers(nonce, &times, covers));
+                Reply { reading, ..Reply::decode(&bytes).unwrap() }.encode()
+            });
+            match least_age {
+                Some(least_age) => assert!(answer.unwrap().warrant.age >= least_age),
+                None => assert!(matches!(fault(answer), Fault::TooOld { .. })),
+            }
+        }
+    }
+}
+
+/// A known issue. Only a new reading would say that the clocks have been put right since this header was signed.
+#[test]
+#[should_panic(expected = "a header of 20 s ago passes for a new one")]
+fn a_phone_that_uses_caches_notices_clocks_that_were_fast() {
+    let mut solo = chain(1);
+    let mut phone = with_caches(&solo);
+    phone.ask_of(notes(&solo), &solo).unwrap();
+    solo.commit_at(phone.time.after(20 * SECOND), &[]);
+    phone.wait(20 * SECOND);
+    let answer = phone.ask_of(notes(&solo), &solo);
+    assert!(answer.is_err() || nonces(&phone).contains(&true), "a header of 20 s ago passes for a new one");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Wall clocks that are wrong by a day. The storms step them too, amid other faults.
 
 use crate::{known_issues::commits_within, *};
-use troth_model::{Nonce, TimeReading};
+use troth_model::{Coverage, Nonce, TimeReading};
 
 const DAY_MS: i64 = 86_400_000;
 
@@ -153,6 +153,53 @@ fn a_jump_stays_out_of_the_chain_although_one_server_restarts_and_believes_it() 
     });
 }
 
+fn assert_no_block_is_dated_ahead(simulation: &Simulation) {
+    let ahead = simulation.service(0).newest().unwrap().header.time.since(simulation.now());
+    assert!(ahead < SECOND, "a wrong jump has entered the chain, which is {ahead:?} ahead");
+}
+
+/// All clocks jump by a day. The last `believers` servers restart, or lie, and so tell the others the time with the jump.
+fn assert_a_jump_stays_out(servers: usize, believers: usize) {
+    Simulation::run(11, servers, async |simulation| {
+        commit(simulation, 0, 1).await;
+        (0..servers).for_each(|server| simulation.set_clock(server, DAY_MS));
+        for server in servers - believers..servers {
+            simulation.kill(server).await;
+            simulation.start(server).await;
+        }
+        simulation.wait(15 * SECOND).await;
+        assert_no_block_is_dated_ahead(simulation);
+        (0..servers).for_each(|server| simulation.set_clock(server, 0));
+        assert_back_in_5_s(simulation, 0, 2).await;
+    });
+}
+
+#[test]
+fn three_liars_of_12_and_two_restarted_servers_get_no_jump_believed() {
+    assert_a_jump_stays_out(12, 5);
+}
+
+/// A known issue. The others see just what they do when two servers are restarted to confirm a jump that is right.
+#[test]
+#[should_panic(expected = "a wrong jump has entered the chain")]
+fn a_liar_of_4_and_a_restarted_server_get_no_jump_believed() {
+    assert_a_jump_stays_out(4, 2);
+}
+
+#[test]
+fn a_jump_stays_out_of_the_chain_although_the_clocks_were_behind_it() {
+    Simulation::run(12, 4, async |simulation| {
+        commit(simulation, 0, 1).await;
+        for ahead_ms in [-30_000, DAY_MS] {
+            (0..4).for_each(|server| simulation.set_clock(server, ahead_ms));
+            simulation.wait(5 * SECOND).await;
+        }
+        assert_no_block_is_dated_ahead(simulation);
+        (0..4).for_each(|server| simulation.set_clock(server, 0));
+        assert_back_in_5_s(simulation, 0, 2).await;
+    });
+}
+
 /// That is how it looks when all machines were suspended. Until then no reading may make the old headers look new.
 #[test]
 fn a_jump_that_is_right_is_believed_after_a_tenth_of_it_or_a_restart() {
@@ -175,6 +222,11 @@ fn a_jump_that_is_right_is_believed_after_a_tenth_of_it_or_a_restart() {
     }
 }
 
+/// How old a client takes a header with this date to be.
+fn age_by(reading: &TimeReading, date: Timestamp) -> Duration {
+    reading.coverage().age(date, reading.latest()).unwrap_or(Duration::MAX)
+}
+
 /// A liar may show the header before a write's. A second after that write is `max_age` old, that header must look older.
 /// The clocks go back by 30 s, either while the servers run or during an `outage`.
 fn assert_no_time_is_lost(max_age: Duration, outage: Option<Duration>) {
@@ -192,10 +244,10 @@ fn assert_no_time_is_lost(max_age: Duration, outage: Option<Duration>) {
         simulation.wait(confirmed.after(max_age + SECOND).since(simulation.now())).await;
         let mut header_age = None;
         while simulation.now() < confirmed.after(45 * SECOND) {
-            if let Some(time) = read_time(simulation).await.map(|reading| reading.latest()) {
-                let age = simulation.now().since(confirmed);
-                assert!(time.since(date) >= max_age, "an answer may lack a write that was confirmed {age:?} ago");
-                header_age = simulation.service(0).newest().ok().map(|newest| time.since(newest.header.time));
+            if let Some(reading) = read_time(simulation).await {
+                let (age, looks) = (simulation.now().since(confirmed), age_by(&reading, Timestamp(date.0 - 1)));
+                assert!(looks > max_age, "an answer may lack a write that was confirmed {age:?} ago");
+                header_age = simulation.service(0).newest().ok().map(|newest| age_by(&reading, newest.header.time));
             }
             simulation.wait(SECOND / 4).await;
         }
@@ -209,23 +261,19 @@ fn clocks_that_are_all_set_back_make_no_old_header_look_new() {
     assert_no_time_is_lost(10 * SECOND, Some(SECOND));
 }
 
-/// A known issue. To every server and client, this is just what a quick restart with right clocks looks like.
+/// To every server and client, this is just what a quick restart with right clocks looks like.
 #[test]
-#[should_panic(expected = "an answer may lack a write")]
 fn clocks_that_are_all_set_back_by_the_length_of_an_outage_make_no_old_header_look_new() {
     assert_no_time_is_lost(10 * SECOND, Some(30 * SECOND));
 }
 
-/// A known issue. Dates go back to the wall clock, and a stamp says one time for all headers.
 #[test]
-#[should_panic(expected = "an answer may lack a write")]
 fn clocks_that_are_all_set_back_deceive_no_client_with_a_longer_limit_on_age() {
     assert_no_time_is_lost(20 * SECOND, None);
 }
 
-/// A known issue. Server 3 is honest, and its clock was always right. Only a strict reading has enough stamps.
+/// Server 3 is honest, and its clock was always right.
 #[test]
-#[should_panic(expected = "an answer may lack a write")]
 fn a_liar_and_a_server_that_missed_a_spell_of_fast_clocks_make_no_old_header_look_new() {
     Simulation::run(10, 4, async |simulation| {
         commit(simulation, 3, 1).await;
@@ -239,8 +287,51 @@ fn a_liar_and_a_server_that_missed_a_spell_of_fast_clocks_make_no_old_header_loo
         simulation.stamp_as(2, simulation.key(2).clone(), 0).await;
         simulation.wait(20 * SECOND).await;
         if let Ok(reading) = simulation.service(3).read_time(Nonce([0; 32])).await {
-            let looks = reading.latest().since(date);
+            let looks = age_by(&reading, date);
             assert!(looks >= 10 * SECOND, "an answer may lack a write that was confirmed 20 s ago");
+        }
+    });
+}
+
+/// Server 3 hears again from a server that signed those headers, and whose clock has been put right.
+#[test]
+fn nor_does_such_a_server_once_it_is_back_among_the_others() {
+    Simulation::run(13, 4, async |simulation| {
+        commit(simulation, 3, 1).await;
+        simulation.cut_off(3).await;
+        (0..3).for_each(|server| simulation.set_clock(server, 20_000));
+        simulation.wait(8 * SECOND).await;
+        let written = commit(simulation, 0, 2).await.version.height();
+        let date = simulation.service(0).reached(written).await.header.time;
+        (0..3).for_each(|server| simulation.set_clock(server, 0));
+        simulation.wait(17 * SECOND).await;
+        simulation.reconnect(3).await;
+        let mut header_age = None;
+        while simulation.now() < date.after(15 * SECOND) {
+            if let Ok(reading) = simulation.service(3).read_time(Nonce([0; 32])).await {
+                assert!(age_by(&reading, Timestamp(date.0 - 1)) > 17 * SECOND, "an answer may lack a write");
+                header_age = simulation.service(3).newest().ok().map(|newest| age_by(&reading, newest.header.time));
+            }
+            simulation.wait(SECOND / 4).await;
+        }
+        assert!(header_age.is_some_and(|age| age < 2 * SECOND), "reads have not resumed");
+    });
+}
+
+#[test]
+fn liars_whose_stamps_cover_nothing_make_no_header_look_old() {
+    Simulation::run(14, 12, async |simulation| {
+        simulation.wait(15 * SECOND).await;
+        simulation.crash(&[1, 2, 3], 0.0).await;
+        let (never, now) = (Timestamp(u64::MAX), simulation.now());
+        for (from, until) in [(never, never), (now, never), (Timestamp(0), Timestamp(now.0 - 5000))] {
+            for liar in 1..4 {
+                simulation.stamp_narrowly_as(liar, simulation.key(liar).clone(), 0, Coverage { from, until }).await;
+            }
+            for _ in 0..10 {
+                let coverage = read_time(simulation).await.expect("there is a reading").coverage();
+                assert!(now.since(coverage.from) >= 10 * SECOND && coverage.until == never, "{coverage:?}");
+            }
         }
     });
 }

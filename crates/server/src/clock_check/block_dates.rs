@@ -36,6 +36,11 @@ impl BlockDates {
         self.0.back().map_or(Timestamp(0), |block| block.date)
     }
 
+    /// The newest block's date, and all the time since it was noted.
+    pub fn newest_aged(&self, monotonic: Timestamp) -> Timestamp {
+        self.0.back().map_or(Timestamp(0), |block| block.date.after(monotonic.since(block.at)))
+    }
+
     /// The time that the blocks show to have come, whatever the wall clock says.
     pub fn time_reached(&self, monotonic: Timestamp) -> Timestamp {
         self.0.iter().map(|block| block.aged(monotonic)).max().unwrap_or(Timestamp(0))

@@ -7,7 +7,7 @@
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 use troth_model::{CLOCK_SKEW_MAX, TimeReading, Timestamp};
 
-use super::{Verdict, block_dates::BlockDates};
+use super::{Verdict, block_dates::BlockDates, counts::Counts};
 use crate::PeerKey;
 
 /// After this long, a peer that has not replied may have had its clock set.
@@ -32,6 +32,7 @@ pub struct Samples {
     faults: usize,
     by_peer: BTreeMap<PeerKey, Sample>,
     pub blocks: BlockDates,
+    pub counts: Counts,
     /// The last reading in which the wall clock was believed.
     believed: Option<Now>,
     /// See [`super::ClockCheck::note_rejoined_at`].
@@ -57,6 +58,7 @@ impl Samples {
             faults,
             by_peer: BTreeMap::new(),
             blocks: BlockDates::default(),
+            counts: Counts::new(faults),
             believed: None,
             rejoined_at: u64::MAX,
         }
@@ -64,11 +66,16 @@ impl Samples {
 
     /// Decides whether to believe the wall clock. Give it every reading before any other use.
     pub fn observe(&mut self, now: Now) {
+        self.counts.observe(now);
         let is_right = |this: &Self| {
             // This server's clock was slow before the jump, or stood still while its machine was frozen.
-            let was_slow = this.blocks.newest().since(this.steady(now).wall) > 2 * ERROR_MAX;
+            let (steady, chain) = (this.steady(now).wall, this.blocks.newest_aged(now.monotonic));
+            let was_slow = this.blocks.newest().since(steady) > 2 * ERROR_MAX;
+            // That accounts only for a jump that leaves the clock no further from the chain than it was.
+            let is_mended = was_slow && now.wall.since(chain) <= chain.since(steady) + STEP_MAX;
             let peers = this.peers_clocks(now).filter(|clock| now.wall.since(clock.earliest) <= STEP_MAX);
-            was_slow || peers.count() > this.faults
+            // A peer that has restarted believes any clock, so more than f are not enough.
+            is_mended || peers.count() >= (2 * this.faults).max(1)
         };
         if self.jump(now) <= STEP_MAX || self.doubt_left(now).is_zero() || is_right(self) {
             self.believed = Some(now);

@@ -1,0 +1,141 @@
+//! Which headers a stamp can give an age to, whatever the wall clocks have done.
+//!
+//! A client takes a header's age to be a stamp's time less its date. That is too little if the servers that signed a
+//! later header have lost time since: their clocks were set back, perhaps while they were down. So each server counts the
+//! time since its blocks by its monotonic clock, and tells its peers from which date that count is unbroken. Any 2f + 1
+//! servers include an honest signer of every header, so their counts together cover them all.
+//! `journal/2027-01-06-bug-K9-clocks-that-were-set-back-made-old-headers-look-new.md` has the argument.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::{collections::BTreeMap, time::Duration};
+use troth_model::{CLOCK_SKEW_MAX, Coverage, TimeReading, Timestamp};
+
+use super::samples::Now;
+use crate::PeerKey;
+
+/// No block is dated further ahead of a right clock. A count that is has been broken by a clock that went back.
+const LEAD_MAX: Duration = CLOCK_SKEW_MAX.saturating_add(TimeReading::SPREAD_MAX);
+/// The same for a peer's count, which that peer has held to its own clock.
+const PEERS_LEAD_MAX: Duration = LEAD_MAX.saturating_add(TimeReading::SPREAD_MAX);
+/// Peers are probed every second, so a count of this age is as new as any.
+const RECENT: Duration = Duration::from_secs(2);
+
+/// For each block dated after `from` that a server has executed, its date and the time since add up to `reached` at most.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Count {
+    from: Timestamp,
+    reached: Timestamp,
+}
+
+/// A count, as it was at some moment of this server's monotonic clock or later.
+#[derive(Clone, Copy)]
+struct Timed {
+    count: Count,
+    at: Timestamp,
+}
+
+pub struct Counts {
+    needed: usize,
+    newest: Timestamp,
+    /// It is `None` before the first block, and while this server may have lost blocks whose headers it has signed.
+    own: Option<Timed>,
+    /// The last of each peer. It stays true of the headers that were signed before it.
+    by_peer: BTreeMap<PeerKey, Timed>,
+}
+
+impl Counts {
+    pub fn new(faults: usize) -> Self {
+        Self { needed: 2 * faults + 1, newest: Timestamp(0), own: None, by_peer: BTreeMap::new() }
+    }
+
+    pub fn note_block(&mut self, date: Timestamp, now: Now) {
+        self.newest = self.newest.max(date);
+        if let Some(own) = self.own.as_mut().filter(|own| own.reached(now) < date) {
+            (own.count.reached, own.at) = (date, now.monotonic);
+        }
+    }
+
+    /// A count begins after the blocks that are known by then, since nothing tells how long ago those were signed.
+    pub fn set_counting(&mut self, is_counting: bool, now: Now) {
+        self.own = is_counting.then(|| self.own.unwrap_or(self.begin(now)));
+    }
+
+    /// Begins the count again if the wall clock has fallen behind it.
+    pub fn observe(&mut self, now: Now) {
+        if self.own.is_some_and(|own| own.reached(now).since(now.wall) > LEAD_MAX) {
+            self.own = Some(self.begin(now));
+        }
+    }
+
+    fn begin(&self, now: Now) -> Timed {
+        Timed { count: Count { from: self.newest, reached: Timestamp(0) }, at: now.monotonic }
+    }
+
+    pub fn own(&self, now: Now) -> Option<Count> {
+        self.own.map(|own| Count { reached: own.reached(now), ..own.count })
+    }
+
+    /// `sent` is when this server asked. A liar may choose it, which says no more than a false count would.
+    pub fn add(&mut self, peer: PeerKey, count: Count, sent: Timestamp, now: Now) {
+        if sent <= now.monotonic && self.by_peer.get(&peer).is_none_or(|held| held.at <= sent) {
+            self.by_peer.insert(peer, Timed { count, at: sent });
+        }
+    }
+
+    /// What a stamp that says `time` covers, if 2f + 1 counts bear that time out. Liars can narrow it only while honest
+    /// servers are missing, since the best 2f + 1 are taken.
+    pub fn coverage(&self, time: Timestamp, now: Now) -> Option<Coverage> {
+        let own = self.own(now).map(|count| Timed { count, at: now.monotonic });
+        let agrees = |timed: &Timed| timed.reached(now).since(time) <= PEERS_LEAD_MAX;
+        let mut counts = Vec::from_iter(self.by_peer.values().copied().chain(own).filter(agrees));
+        let age = |timed: &Timed| now.monotonic.since(timed.at).max(RECENT);
+        counts.sort_by_key(age);
+        let unchecked = age(counts.get(self.needed - 1)?);
+        counts.retain(|timed| age(timed) <= unchecked);
+        counts.sort_by_key(|timed| timed.count.from);
+        let until = if unchecked > RECENT { before(time, unchecked) } else { Coverage::FULL.until };
+        Some(Coverage { from: counts[self.needed - 1].count.from, until })
+    }
+}
+
+impl Timed {
+    fn reached(&self, now: Now) -> Timestamp {
+        self.count.reached.after(now.monotonic.since(self.at))
+    }
+}
+
+pub fn before(time: Timestamp, by: Duration) -> Timestamp {
+    Timestamp(time.0.saturating_sub(by.as_millis() as u64))
+}
+
+#[cfg(test)]
+mod tests {
+    use commonware_cryptography::{Signer, ed25519::PrivateKey};
+
+    use super::*;
+
+    const TRUE: u64 = 1_000_000_000;
+
+    /// What one server of four covers `after_ms` after its peers sent these counts.
+    fn covered(peers: &[(u64, u64)], after_ms: u64) -> Option<(u64, u64)> {
+        let at = |ms| Now { monotonic: Timestamp(ms), wall: Timestamp(TRUE + ms) };
+        let mut counts = Counts::new(1);
+        counts.note_block(Timestamp(5), at(0));
+        counts.set_counting(true, at(0));
+        for (peer, &(from, reached)) in (0..).zip(peers) {
+            let count = Count { from: Timestamp(from), reached: Timestamp(reached) };
+            counts.add(PrivateKey::from_seed(peer).public_key(), count, Timestamp(0), at(0));
+        }
+        counts.coverage(at(after_ms).wall, at(after_ms)).map(|coverage| (coverage.from.0, coverage.until.0))
+    }
+
+    #[test]
+    fn one_liar_neither_widens_nor_narrows_what_three_counts_cover() {
+        for lie in [(0, 0), (u64::MAX, TRUE), (0, u64::MAX)] {
+            assert_eq!(covered(&[(7, TRUE), (7, TRUE), lie], 0), Some((7, u64::MAX)));
+            assert_eq!(covered(&[(7, TRUE), (7, TRUE), lie], 9000), Some((7, TRUE)));
+            assert_eq!(covered(&[(7, TRUE + 20_000), (7, TRUE + 20_000), lie], 0), None);
+        }
+        assert_eq!(covered(&[(5, TRUE), (5, TRUE), (TRUE, 0)], 0), Some((5, u64::MAX)), "one restart costs nothing");
+    }
+}
