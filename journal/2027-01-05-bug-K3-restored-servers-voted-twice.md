@@ -74,6 +74,9 @@ The review found the changed tests as strict as before. `when_every_server_goes_
 Without its fix, J3's case failed only on the server's status, since it damaged the whole journal, which the older rules notice. A further case now damages only the last vote, and that server votes twice without the fix.
 Another review read the note in the user's home and the record of a server that builds its own first state, and found no fault in them. It found that K4's fix had broken step 4, which is [K10](2027-01-06-bug-K10-a-second-was-forgotten-unnoticed.md).
 
+The empty rounds moved each leader's turn in the simulations. In `a_restarted_server_that_cannot_keep_up`, the slow server then had no header to answer with by the end, and so did not call itself behind.
+It now judges that by the last block that it has executed. The test is unchanged.
+
 ## What it cost
 
 - One rename and one sync of a folder before each vote, which is two in a round. That lowers the slowest disk that the timeouts bear. It was not measured under load.
