@@ -642,3 +642,59 @@ def slow_disks(run):
             run.wait(40)
             run.say(f"{height() - before} blocks in 40 s")
             run.set_sync_time(slow, 0)
+
+
+# These two came from an independent tester.
+
+
+@scenario("further", liars=0)
+def bare_quorum(run):
+    """Three servers are dead throughout, so each of the other nine is needed. Those are killed, lose power, and lose or spoil their states."""
+    cluster = run.cluster
+    run.start()
+    dead = run.pick(3)
+    nine = others(dead)
+    with run.fault("SIGKILL, for good", dead, restarts=True, bearable=False):
+        cluster.kill(dead)
+        for harm in run.rng.sample(["kill", "power", "power", "state", "spoil", "old state", "mtu"], 7):
+            some = run.rng.sample(nine, run.rng.choice([1, 4, 9] if harm in ("kill", "power") else [1, 2]))
+            copy = cluster.copy(some[0])
+            run.wait(4)
+            with run.fault(harm, some, bearable=False, restarts=True, awaited=nine):
+                cluster.cut_power(some, run.rng) if harm == "power" else cluster.kill(some * (harm != "mtu"))
+                if "state" in harm:
+                    shutil.rmtree(state := cluster[some[0]].disk.path / "data/state")
+                    sh("cp", "-a", copy / "state", state) if "old" in harm else None
+                    sh("sync", "-f", state.parent)
+                if harm == "spoil":
+                    cluster.damage(some[0], run.rng, "state", "flipped")
+                if harm == "mtu":
+                    cluster.links(rule=f"ip saddr {address(some[0])} ip length > 600 drop")
+                    run.wait(15)
+                    cluster.links()
+                cluster.start(some)
+            shutil.rmtree(copy)
+        cluster.start(dead)
+
+
+@scenario("further")
+def grey(run):
+    """Links that drop only large packets or reset connections, disks that hang, and a pause of over a minute."""
+    cluster = run.cluster
+    run.start()
+    among = lambda some: "{ " + ", ".join(map(address, some)) + " }"
+    for what, rule in [("their large packets are dropped", "ip saddr {} ip length > 600 drop"), ("large packets to them are dropped", "ip daddr {} ip length > 600 drop"),
+                       ("one packet in 50 resets their connection", "ip saddr {} meta l4proto tcp numgen random mod 50 < 1 reject with tcp reset")]:
+        with run.fault(what, harmed := run.pick(3)):
+            cluster.links(rule=rule.replace("{}", among(harmed)))
+            run.wait(15)
+            cluster.links()
+    for count in (3, 12):
+        with run.fault("syncs take up to 16 s", harmed := run.pick(count)):
+            run.set_sync_time(harmed, 8000)
+            run.wait(20)
+            run.set_sync_time(harmed, 0)
+    with run.fault("SIGSTOP for 70 s", harmed := run.pick(3)):
+        cluster.pause(harmed)
+        run.wait(70)
+        cluster.resume(harmed)

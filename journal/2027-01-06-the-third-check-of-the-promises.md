@@ -1,0 +1,56 @@
+# The third check of the promises, and the first testers
+
+Three independent testers took the core, the clients and the operator's tools, all at 49cdcbb. They found eleven bugs that were not known. [docs/bugs.md](../docs/bugs.md) marks those as found by a tester.
+The tester of the core also ran [the check](../promise-check/README.md), on a very busy machine, and added the scenarios `bare-quorum` and `grey`. All 1,130,937 answers were right, and all 209,757 confirmed writes were kept.
+
+| Scenario | Seed | Build | Answers verified | Writes committed | Broken promises |
+|---|--:|---|--:|--:|---|
+| lost-folders | 176950 | 49cdcbb | 68065 | 14762 | none |
+| storm | 888809 | 49cdcbb | 47922 | 9444 | none |
+| power-folders | 185478 | 49cdcbb | 36687 | 7940 | none |
+| disks | 119032 | 49cdcbb | 62329 | 15485 | none |
+| crashes --load 5 | 143394 | 49cdcbb | 161184 | 11909 | [11] |
+| twins | 373869 | 49cdcbb | 62866 | 7698 | none |
+| restored-folder | 811594 | 49cdcbb | 18648 | 3978 | none |
+| empty-folders | 692542 | 49cdcbb | 10817 | 2054 | none |
+| old-disks | 331448 | 49cdcbb | 17154 | 4038 | none |
+| clocks | 283236 | 49cdcbb | 63673 | 15950 | none |
+| partitions | 282298 | 49cdcbb | 61584 | 11428 | none |
+| bare-quorum | 533234 | 49cdcbb | 50526 | 9900 | none |
+| grey | 503475 | 49cdcbb | 72911 | 15099 | none |
+| two-histories | 883147 | 49cdcbb | 0 | 0 | none |
+| fast-clocks | 472918 | 49cdcbb | 4817 | 1651 | none |
+| slow-disks | 652110 | 49cdcbb | 22892 | 2119 | none |
+| files | 94201 | 49cdcbb | 2928 | 646 | none |
+| trimmed-logs | 453582 | 49cdcbb | 13923 | 3116 | none |
+| proxy-faults | 852542 | 49cdcbb | 15132 | 2855 | none |
+| strict-after-clocks | 570091 | 49cdcbb | 6316 | 1680 | none |
+| slowest-server | 322728 | 49cdcbb | 15913 | 3655 | [10] |
+| near-capacity | 204886 | 49cdcbb | 16712 | 0 | [10] |
+| rot | 8526 | 9b58e3f | 47885 | 10390 | none |
+| absence | 414498 | 9b58e3f | 84390 | 17557 | none |
+| hidden-writes | 17108 | 9b58e3f | 4430 | 990 | none |
+| greedy-member | 764720 | 9b58e3f | 12659 | 2937 | none |
+| sync-liars | 730578 | 9b58e3f | 3664 | 917 | none |
+| doled-blocks | 582622 | 9b58e3f | 5752 | 1352 | none |
+| interrupted-imports | 833280 | 9b58e3f | 16521 | 3290 | none |
+| quick | 232637 | 9b58e3f | 48041 | 10513 | none |
+| damaged-imports | 16165 | 9b58e3f | 4064 | 1032 | none |
+| proxy-statements | 881050 | f6f331b | 1022 | 215 | none |
+| slow-import | 324346 | f6f331b | 11359 | 2746 | none |
+| empty-disks | 8217 | f6f331b | 8764 | 1784 | none |
+| restored-voter | 137282 | f6f331b | 14675 | 3087 | none |
+| power | 270180 | f6f331b | 34712 | 7540 | none |
+
+- `slowest-server` and `near-capacity` failed 13 and 3,748 requests, through the bugs L2 and L1, which were then open.
+- In `crashes --load 5`, nine counts of 10 to 22 MB took 36 to 64 s on starved cores, with a timeout of 30 s. An answer of many pages earns more time by making progress, which the checker allows only for the queries that it expects to be long.
+- `capped-memory` was not run, and no link had a delay.
+
+## Leads that were not followed up
+
+- After f + 1 clocks had been an hour slow for 4 and for 12 minutes, the chain waited a further 31 s and 106 s, in two runs of seven. The timeouts had grown while every round was lost, and the last round had to run out.
+- A server that stops on a disk error during a state sync can print a panic of its runtime as well.
+- A state sync cannot replace `data/state` if that is a mount point (*read*).
+- In one of 195 restores, a server's log had damage that showed only when the restored peer replayed it. It set its whole log aside, and with the restored one that halted four servers.
+- A move in two passes of `rsync` skipped index files that had changed within one second, and the servers then hung without a word.
+- `RELEASE` or `ROLLBACK TO` outside a transaction gives 3B001, where PostgreSQL gives 25P01.
