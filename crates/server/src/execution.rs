@@ -216,8 +216,10 @@ impl Executor {
         if self.is_after_snapshot { span - span / 10 } else { span / 2 }
     }
 
+    /// A wait for its own save is no wait for peers.
     fn waited(&self, runtime: &impl Runtime) -> Duration {
-        self.stuck.map_or(Duration::ZERO, |(waited, counted_at)| waited + elapsed(runtime, counted_at).min(TIP_GAP_MAX))
+        let counted_max = if self.saving.holds_up_log() { Duration::ZERO } else { TIP_GAP_MAX };
+        self.stuck.map_or(Duration::ZERO, |(waited, counted_at)| waited + elapsed(runtime, counted_at).min(counted_max))
     }
 
     /// With a snapshot and no vote in its journal, a server takes itself for one that has lost its log. It would sit

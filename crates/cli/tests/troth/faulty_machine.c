@@ -24,6 +24,8 @@ struct faults {
     int64_t saves_hang;
     // Time that only the wall clock and CLOCK_BOOTTIME have counted.
     int64_t suspended_ms;
+    // While this is not 0, every read of the state fails.
+    int64_t state_is_unreadable;
 };
 
 static struct faults none, *faults = &none;
@@ -63,6 +65,10 @@ static int fails(int64_t *error, int file) {
 }
 
 ssize_t pread64(int file, void *bytes, size_t length, off64_t offset) {
+    if (__atomic_load_n(&faults->state_is_unreadable, __ATOMIC_RELAXED) && is_in("/data/state/", file)) {
+        errno = EIO;
+        return -1;
+    }
     return fails(&faults->read_error, file) ? -1 : REAL(pread64)(file, bytes, length, offset);
 }
 

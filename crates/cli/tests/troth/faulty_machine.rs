@@ -14,9 +14,10 @@ pub enum Fault {
     CallsSpared,
     SavesHang,
     SuspendedMs,
+    StateIsUnreadable,
 }
 
-const FAULTS_BYTES: u64 = 7 * 8;
+const FAULTS_BYTES: u64 = 8 * 8;
 
 impl Site {
     /// Takes effect at once, or when server or mirror `n` is started on a faulty machine.

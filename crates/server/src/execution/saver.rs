@@ -43,6 +43,8 @@ struct Offers {
     offered: (Height, bool),
     saved: Height,
     is_saving: bool,
+    /// How many executed blocks the saver has yet to acknowledge.
+    unacknowledged: usize,
 }
 
 /// Saves after `interval`, or sooner once there are [`Limits::unsaved_bytes`].
@@ -51,7 +53,7 @@ pub fn saver(database: Database, interval: Duration, limits: Limits) -> (Saving,
     let unsaved_bytes_max = limits.unsaved_bytes.saturating_mul(2);
     let saved = database.checkpoint().height();
     let offered = (saved, !database.certificate().is_empty());
-    let offers = Offers { certified: None, overtaken: None, offered, saved, is_saving: false };
+    let offers = Offers { certified: None, overtaken: None, offered, saved, is_saving: false, unacknowledged: 0 };
     let savable = Savable(Arc::new((offers.into(), Notify::new())));
     (
         Saving { database: database.clone(), savable: savable.clone(), executed: sender, unsaved_bytes_max },
@@ -66,6 +68,11 @@ impl Saving {
         self.savable.0.0.lock().saved
     }
 
+    /// Whether the log delivers no further block until a save has ended.
+    pub fn holds_up_log(&self) -> bool {
+        self.savable.0.0.lock().unacknowledged >= UNSAVED_BLOCKS_MAX.get()
+    }
+
     pub fn checkpoint(&self) -> Checkpoint {
         self.database.checkpoint()
     }
@@ -75,6 +82,7 @@ impl Saving {
     /// It never waits for a certificate, which may lack this very server's next signature. The store bounds the memory of
     /// what is unsaved by itself, and the window lets no further block have transactions.
     pub async fn then_acknowledge(&self, block: Exact, clock: &impl Clock) {
+        self.savable.0.0.lock().unacknowledged += 1;
         let _ = self.executed.send(block); // A saver that has failed is already stopping the server.
         while self.database.unsaved_bytes() > self.unsaved_bytes_max && self.savable.has_work() {
             clock.sleep(Duration::from_millis(10)).await;
@@ -153,6 +161,7 @@ impl Saver {
                 self.savable.end_save(height);
                 tracing::debug!(%height, blocks = blocks.len(), "saved");
             }
+            self.savable.0.0.lock().unacknowledged -= blocks.len();
             blocks.into_iter().for_each(Exact::acknowledge);
         }
     }

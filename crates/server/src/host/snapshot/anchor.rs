@@ -56,6 +56,13 @@ fn choose_lower(offers: &[Height], faults: usize, least: Height, height: Height)
     (faults..offers.len()).find(|&place| offers[place] >= least).filter(|&place| !is_served && offers[place] < height)
 }
 
+/// Whether f + 1 validators offer one at `least` or above, so that an honest one does.
+pub async fn is_on_offer(peers: &Servers, founding: &Founding, least: Height) -> bool {
+    let validators = 0..peers.urls().len().min(founding.committee.0.len());
+    let offers = join_all(validators.map(|server| timeout(PEER_WAIT, ask(peers, server, founding, least))));
+    offers.await.into_iter().flatten().flatten().count() > founding.committee.faults()
+}
+
 /// What each validator offers now, the lowest first.
 async fn offers(peers: &Servers, founding: &Founding) -> Vec<Anchor> {
     let validators = 0..peers.urls().len().min(founding.committee.0.len());

@@ -34,6 +34,7 @@ use troth_trie::DiskStore;
 use super::folder::{DAMAGED_LOG, LOG, SHORTCUT, SNAPSHOT, STATE, cannot};
 use crate::{Error, Limits};
 use plan::Plan;
+use repair::RepairError;
 
 const COMPLAIN_EVERY: Duration = Duration::from_secs(15);
 
@@ -47,7 +48,9 @@ pub fn planned_network(dir: &Path) -> Option<Hash> {
     Some(Plan::load(&dir.join(SNAPSHOT))?.header.network)
 }
 
-/// Returns once the server's state is repaired, or replaced by a recent one. It waits for as long as no peer answers.
+/// Returns once the server's state is repaired, or replaced by a recent one. A validator that still has its data also
+/// returns if no peer has anything to give, and so tries that data again: the trouble may have passed, and its peers may
+/// need it. Any other waits for as long as no peer answers.
 ///
 /// The old state stays until the new one is whole. `trouble` is what is wrong with the data, unless it is just missing.
 /// A validator passes its network's `founding`, and a mirror passes none: see [`Plan::make`].
@@ -60,8 +63,9 @@ pub async fn fetch(
 ) -> Result<(), Error> {
     let (began, work) = (Instant::now(), dir.join(SNAPSHOT));
     if matches!(trouble, Some(Error::Store(StoreError::Damaged(_)))) && !work.exists() {
-        match repair::repair(dir, peers, limits.memory_budget()).await {
+        match repair::repair(dir, peers, founding, limits.memory_budget()).await {
             Ok(()) => return Ok(()),
+            Err(RepairError::NoHelp) => return try_own_data(),
             Err(failure) => tracing::warn!("the whole state must be fetched, because {}", failure.into_fatal()?),
         }
     }
@@ -75,6 +79,7 @@ pub async fn fetch(
             let plan = tokio::select! {
                 plan = Plan::make(peers, founding, least) => plan?,
                 plan = Plan::make_without_new_block(peers, founding, least) => plan?,
+                () = plan::no_help(peers, founding, least), if !is_needed(dir) => return try_own_data(),
                 never = complain(trouble, least) => match never {},
             };
             if let Some(Error::DamagedLog(_)) = trouble {
@@ -99,6 +104,12 @@ pub async fn fetch(
     let height = plan.header.height;
     plan.build(rows, work).await?;
     install(dir, height, began).await
+}
+
+/// That is no more than a restart by hand would do.
+fn try_own_data() -> Result<(), Error> {
+    tracing::warn!("the chain stands still and too few peers offer a state, so this server tries its own data again");
+    Ok(())
 }
 
 /// A state is never replaced by an older one, since it may hold the last copy of a confirmed write. One that is missing, or too
@@ -154,8 +165,8 @@ async fn complain(trouble: Option<&Error>, least: Height) -> Infallible {
         tracing::error!(
             "this server needs a state from its peers, because {trouble}. But they have proven no new block, which takes a \
              quorum without it. Failing that, over a third of the servers must offer a state, and one of those must be at \
-             height {least} or above. Start those that are down. If too many say this, waiting will not help. Delete \
-             nothing, and see docs/halts.md"
+             height {least} or above. Start those that are down. If too many say this for minutes, waiting will not \
+             help. Delete nothing, and see docs/halts.md"
         );
     }
 }

@@ -35,6 +35,8 @@ const MEMORY_PER_PART_BYTES: u64 = 96 << 20;
 const REPORT_EVERY: Duration = Duration::from_secs(2);
 /// How long a validator waits for a new block before it takes the chain to be standing still.
 pub const NEW_BLOCK_WAIT: Duration = Duration::from_secs(20);
+/// How long one that has data of its own waits for peers that have nothing to give.
+const HELP_WAIT: Duration = Duration::from_secs(40);
 /// A validator that gets fewer rows than this in so long asks whether its peers have the planned height at all.
 const STALL_ROWS: u64 = 5000;
 const STALL_WAIT: Duration = Duration::from_secs(5);
@@ -217,6 +219,19 @@ pub async fn new_block(phone: &Phone) -> Result<Header, Error> {
             return Ok(found.header().header().clone());
         }
         tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+/// Returns once a validator has waited in vain: the chain stands still, and no honest peer may have a state at `least` or
+/// above to give. Its peers may then be waiting for this one, as it is for them. Nobody waits for a mirror.
+pub async fn no_help(peers: &Servers, founding: Option<&Founding>, least: Height) {
+    let Some(founding) = founding else { return std::future::pending().await };
+    loop {
+        let phone = Phone::new(peers, troth_client::Limits::default());
+        let (new, ()) = tokio::join!(tokio::time::timeout(HELP_WAIT, new_block(&phone)), tokio::time::sleep(HELP_WAIT));
+        if !matches!(new, Ok(Ok(_))) && !anchor::is_on_offer(peers, founding, least).await {
+            return;
+        }
     }
 }
 

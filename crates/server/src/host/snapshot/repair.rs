@@ -25,7 +25,7 @@ use tokio::{
 };
 use troth_client::{Call, Limits, Phone, Servers};
 use troth_database::{Damage, MemoryBudget, Repair, StoreError};
-use troth_model::{Catalogue, Cursor, Height, Moment, Query, Reply, Request, Scan, Value, row, system};
+use troth_model::{Catalogue, Cursor, Founding, Height, Moment, Query, Reply, Request, Scan, Value, row, system};
 use troth_trie::DiskStore;
 use troth_verify::Handover;
 
@@ -62,12 +62,20 @@ pub enum RepairError {
     Unanswered,
     #[error("the rows that peers prove are not those of the damaged segment")]
     WrongRows,
+    /// This one calls for no state sync, which would wait in the same way.
+    #[error("no peer has a state to give")]
+    NoHelp,
     #[error(transparent)]
     Other(#[from] Error),
 }
 
 /// It succeeds only if it has replaced at least one segment, so a server cannot go round in circles.
-pub async fn repair(dir: &Path, peers: &Servers, budget: MemoryBudget) -> Result<(), RepairError> {
+pub async fn repair(
+    dir: &Path,
+    peers: &Servers,
+    founding: Option<&Founding>,
+    budget: MemoryBudget,
+) -> Result<(), RepairError> {
     let began = Instant::now();
     let folder = dir.join(STATE);
     wait_until_released(&folder).await;
@@ -114,6 +122,7 @@ pub async fn repair(dir: &Path, peers: &Servers, budget: MemoryBudget) -> Result
     tokio::select! {
         ended = with_certificates => ended?,
         ended = fetcher.without_certificates(wait) => ended?,
+        () = fetcher.no_help(founding) => return Err(RepairError::NoHelp),
     }
     let bytes = fetcher.wire_bytes.into_inner();
     tracing::info!(segments, bytes, took = ?began.elapsed(), "repaired the state");
@@ -195,6 +204,17 @@ impl Fetcher<'_> {
             }
             patience = patience.saturating_mul(2).min(PAGE_WAIT);
             sleep(CERTIFICATE_WAIT).await;
+        }
+    }
+
+    /// Like [`plan::no_help`], but it waits on while segments come.
+    async fn no_help(&self, founding: Option<&Founding>) {
+        loop {
+            let left = self.left.lock().len();
+            plan::no_help(self.peers, founding, self.saved).await;
+            if self.left.lock().len() == left {
+                return;
+            }
         }
     }
 

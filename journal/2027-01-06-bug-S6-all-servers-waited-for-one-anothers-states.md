@@ -1,0 +1,35 @@
+# S6: after a disk fault that passed, all servers waited for one another's states
+
+**How it showed.** An independent tester of the server made the syncs of the state hang for 130 s on three servers of four. In another run its reads failed for 3 s on all four.
+No server came back once the disks were sound. Their logs said that waiting would not help, although a restart by hand cured it in a second.
+
+**Causes.**
+
+1. The log delivers no block while 64 await a save. The executor counted that time as a wait for its peers' blocks, and gave up on blocks that were in its own log.
+2. A server that had stopped to fetch a state or a repair served nobody, and never looked at its own data again. With f or fewer left to serve, all waited for good.
+
+## The fix
+
+1. The executor does not count the time in which 64 blocks await a save.
+2. A validator that still has its state and log waits 40 s for its peers. It then starts from its own data again if the chain has made no block, no segment has been repaired,
+   and at most f peers offer a state that it could take. If the trouble recurs, so does the wait. A state sync that has begun is never given up in this way, and mirrors wait as before.
+
+## Why it is safe
+
+The second start is the one that a restart by hand makes: it checks the state against the log, reads the record of votes, and asks the peers before it votes. The wait has changed nothing on the disk,
+except for segments that were repaired. A server may be restarted at any moment, so no argument about votes or confirmed writes changes.
+
+Liars cannot prolong the wait, since a new block takes a quorum, and f + 1 offers include an honest one. Nor can they cut it short while honest peers have something to give, unless that takes over 20 s to plan and at most f have it.
+
+## Tests
+
+`troth: passing_faults` has one test for each cause, and `segment_repair::a_server_that_no_peer_can_repair_tries_its_own_state_again` has the wait for a repair. All three fail without the fix.
+
+## What it cost
+
+A server whose damage is real, and whose peers cannot help, opens its state and checks it again every 40 s or so. With `every_start_is_a_restore`, each of those starts counts as a restore.
+
+## Wrong guesses
+
+- To give up after a fixed time would have been simpler. But a slow link can make a plan take longer than any such time, and the server would then never finish one.
+- To start again at once if a check of the state finds no damage would not do. The fault may last through that check, or may have been in the log.
