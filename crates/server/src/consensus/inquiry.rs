@@ -17,6 +17,8 @@
 //! - A server without any record may instead be new. It is taken for that if every peer answers, and no round has ended.
 //! - A server whose record is older than a [takeover](super::takeovers) that a peer shows it has no record to trust.
 //!
+//! An operator who has lost the newest data can allow a second history. What peers show then silences nobody.
+//!
 //! In every case it first executes all that its peers showed to be final.
 //! `journal/2027-01-05-bug-K3-restored-servers-voted-twice.md` has the argument, and says what is not covered.
 
@@ -43,6 +45,8 @@ use crate::{Runtime, settings::millis};
 const ANSWER_LIFE: Duration = Duration::from_secs(1);
 /// A busy chain is always a little ahead of one who follows it.
 const LAG_VIEWS_MAX: u64 = 4;
+/// How long a second history waits for a peer that has not answered, whose backup may be the newest.
+const LATE_PEER_WAIT: Duration = Duration::from_secs(30);
 
 pub struct Inquiry {
     scheme: Scheme,
@@ -52,6 +56,8 @@ pub struct Inquiry {
     /// Longer than a round can last while a quorum is at work.
     patience: Duration,
     disk: Remembered,
+    /// Set if its operator allows a second history. Until then that needs an answer from every peer.
+    second_history: Option<SystemTime>,
     answers: BTreeMap<Participant, Answer>,
     /// The peers that have said that they vote.
     voters: BTreeSet<Participant>,
@@ -122,6 +128,7 @@ impl Inquiry {
             whole_peers,
             patience: millis(seat.timing.silence_timeout_ms),
             disk,
+            second_history: None,
             answers: BTreeMap::new(),
             voters: BTreeSet::new(),
             first_highest_view: 0,
@@ -135,6 +142,16 @@ impl Inquiry {
             shown: BTreeMap::new(),
             announced: None,
         }
+    }
+
+    /// Lets it vote in any round that is still open, whatever it has signed there before.
+    pub fn allow_second_history(&mut self, now: SystemTime) {
+        tracing::warn!(
+            "this server was vouched for despite lost votes, so it will go on from the newest data among its peers. It waits \
+             {} s for those that do not answer",
+            LATE_PEER_WAIT.as_secs()
+        );
+        self.second_history = Some(now + LATE_PEER_WAIT);
     }
 
     /// What the disk alone shows of a restore.
@@ -176,6 +193,11 @@ impl Inquiry {
             return false;
         };
         self.shown.insert(peer, view);
+        if self.second_history.is_some() {
+            // A backup may be older than any takeover. This one is saved as known, so that it causes no doubt later.
+            self.takeovers.hear(self.me, self.takeover_key.announce(view));
+            return false;
+        }
         // One that this folder knows of has put it in doubt before, so an operator has vouched for it since.
         let is_known = self.takeovers.saved(self.me).is_some_and(|(known, _)| known >= view);
         let is_replaced = !is_known && matches!(self.disk.record, VoteRecord::Last(vote) if vote.view <= view);
@@ -262,6 +284,7 @@ impl Inquiry {
             && self.knows_its_past()
             && self.has_announced()
             && is_caught_up
+            && self.second_history.is_none_or(|due| now >= due || self.answers.len() == self.peers())
             && (has_passed || stands_still || cannot_move)
     }
 
@@ -275,7 +298,7 @@ impl Inquiry {
     pub fn decide(self) -> Decision {
         // Nobody needs a vote in an earlier round.
         let mut silent_through = self.highest_view.saturating_sub(1);
-        if self.has_forgotten() {
+        if self.has_forgotten() && self.second_history.is_none() {
             silent_through = silent_through.max(self.own.view).max(self.first_highest_view + 2);
             tracing::info!(own = ?self.own, silent_through, "this server may have forgotten votes, so it sits some out");
         }

@@ -144,14 +144,16 @@ impl Rejoin {
     }
 }
 
-/// Makes a decision outlast restarts, after which its grounds may be out of reach. Returns the strictest yet.
+/// Makes a decision outlast restarts, after which its grounds may be out of reach. Returns the strictest yet,
+/// unless this one is for a second history, and so replaces the others.
 pub async fn keep_decision(
     runtime: impl Runtime,
     partition: String,
     silent_through: u64,
+    is_second_history: bool,
 ) -> Result<u64, metadata::Error> {
     let (kept, key) = (Metadata::init(runtime, metadata::Config { partition, codec_config: () }).await?, U64::new(0));
-    let silent_through = silent_through.max(kept.get(&key).copied().unwrap_or(0));
+    let silent_through = silent_through.max(kept.get(&key).copied().filter(|_| !is_second_history).unwrap_or(0));
     kept.put_sync(key, silent_through).await?;
     Ok(silent_through)
 }

@@ -81,6 +81,10 @@ impl Machine for RealMachine {
         self.voted.lock().liars_max()
     }
 
+    fn allows_second_history(&self) -> bool {
+        self.voted.lock().allows_second_history()
+    }
+
     fn record_vote(&self, vote: Step) -> io::Result<()> {
         tokio::task::block_in_place(|| self.voted.lock().record(vote)).map_err(unrecorded)
     }

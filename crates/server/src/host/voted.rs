@@ -13,7 +13,7 @@
 //! for all the copies of one folder, wherever they are, and so gives away one that was left behind on the same machine.
 //!
 //! An operator's bound on the number of liars is a further folder, whose name holds its identity in the same way.
-//! A rename ends it too.
+//! A rename ends it too. So is an operator's word that a second history may begin, and each replaces the other.
 
 mod note;
 
@@ -32,6 +32,7 @@ use note::Note;
 
 const RESTORED: &str = "restored";
 const LIARS: &str = "liars-";
+const SECOND_HISTORY: &str = "second-history-";
 /// A mark in the making.
 const DRAFT: &str = "draft";
 const INNER_FILE: &str = "identity";
@@ -57,14 +58,21 @@ pub fn bound_liars(dir: &Path, liars: usize) -> Result<(), Error> {
 /// Says that the stopped server in `dir` has sent no vote that its folder does not know of. If that is untrue, the server
 /// counts among those that lie.
 ///
-/// It still sits out any round in which its record shows a vote that its journal lacks, unless `despite_lost_votes`.
+/// It still sits out any round in which its record or a peer shows a vote that its journal lacks, unless
+/// `despite_lost_votes`. That holds until its next vote, and lets it take part in a second history.
 pub fn vouch(dir: &Path, despite_lost_votes: bool) -> Result<(), Error> {
     let _claim = claim(dir)?;
     let vouch = |mut voted: Voted| {
         let last = voted.entries.iter().filter_map(|entry| Some(entry.mark?.vote)).max();
-        voted.write(last.filter(|_| !despite_lost_votes).unwrap_or_default(), true)
+        voted.write(last.filter(|_| !despite_lost_votes).unwrap_or_default(), true)?;
+        if despite_lost_votes { voted.write_bound(SECOND_HISTORY) } else { Ok(()) }
     };
     Voted::read(dir).and_then(vouch).map_err(cannot("write in", &dir.join(VOTED)))
+}
+
+/// Whether the server in `dir` was vouched for despite lost votes, and has not voted since.
+pub fn allows_second_history(dir: &Path) -> bool {
+    Voted::read(dir).is_ok_and(|voted| voted.allows_second_history())
 }
 
 fn claim(dir: &Path) -> Result<Claim, Error> {
@@ -131,7 +139,8 @@ struct Entry {
 
 #[derive(Clone, Copy)]
 struct Bound {
-    liars_max: usize,
+    /// It is `None` in the word for a second history.
+    liars_max: Option<usize>,
     /// What [`last_move`] said when it was given.
     last_move: u64,
 }
@@ -196,7 +205,11 @@ impl Voted {
     }
 
     pub fn liars_max(&self) -> Option<usize> {
-        self.bound().map(|bound| bound.liars_max)
+        self.bound()?.liars_max
+    }
+
+    pub fn allows_second_history(&self) -> bool {
+        self.bound().is_some_and(|bound| bound.liars_max.is_none())
     }
 
     fn bound(&self) -> Option<Bound> {
@@ -213,10 +226,14 @@ impl Voted {
     }
 
     fn bound_liars(&self, liars: usize) -> io::Result<()> {
+        self.write_bound(&format!("{LIARS}{liars}-"))
+    }
+
+    fn write_bound(&self, prefix: &str) -> io::Result<()> {
         self.remove_bounds()?;
         let (draft, (inode, birth)) = self.draft()?;
         let last_move = last_move(&self.path)?;
-        fs::rename(draft, self.path.join(format!("{LIARS}{liars}-{last_move}-{inode}-{birth}")))?;
+        fs::rename(draft, self.path.join(format!("{prefix}{last_move}-{inode}-{birth}")))?;
         sync(&self.path)
     }
 
@@ -329,8 +346,13 @@ fn family_of((inode, birth): (u64, u64)) -> u64 {
 }
 
 fn read_bound(path: &Path) -> Option<Bound> {
-    let [liars, last_move, inode, birth] = numbers(path.file_name()?.to_str()?.strip_prefix(LIARS)?)?;
-    (identity(path).ok()? == (inode, birth)).then_some(Bound { liars_max: liars.try_into().ok()?, last_move })
+    let name = path.file_name()?.to_str()?;
+    let (liars_max, rest) = match name.strip_prefix(LIARS).and_then(|rest| rest.split_once('-')) {
+        Some((liars, rest)) => (Some(liars.parse().ok()?), rest),
+        None => (None, name.strip_prefix(SECOND_HISTORY)?),
+    };
+    let [last_move, inode, birth] = numbers(rest)?;
+    (identity(path).ok()? == (inode, birth)).then_some(Bound { liars_max, last_move })
 }
 
 fn numbers<const N: usize>(name: &str) -> Option<[u64; N]> {

@@ -49,6 +49,11 @@ pub trait Machine: Send + Sync + 'static {
     /// How many servers may lie, if its operator has said so since its last vote.
     fn liars_max(&self) -> Option<usize>;
 
+    /// Whether its operator has said, since its last vote, that it may vote again in rounds whose votes it has lost.
+    fn allows_second_history(&self) -> bool {
+        false
+    }
+
     /// Makes `vote` the record. It blocks until that is durable.
     fn record_vote(&self, vote: Step) -> io::Result<()>;
 
@@ -102,6 +107,10 @@ impl<E: Engine, M: Machine> Context<E, M> {
 
     pub(crate) fn liars_max(&self) -> Option<usize> {
         self.machine.liars_max()
+    }
+
+    pub(crate) fn allows_second_history(&self) -> bool {
+        self.machine.allows_second_history()
     }
 
     /// Returns whether the vote may leave. A failure stops the server, as any other of its disk does.

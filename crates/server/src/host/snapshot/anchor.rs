@@ -31,10 +31,11 @@ pub async fn find(peers: &Servers, founding: &Founding, least: Height) -> Result
 }
 
 /// The highest of f + 1 validators' offers, so that liars cannot make it old. It may be old even so, but is not below `least`.
-pub async fn find_highest(peers: &Servers, founding: &Founding, least: Height) -> Anchor {
+/// For a second history one offer will do, since only one backup may be left.
+pub async fn find_highest(peers: &Servers, founding: &Founding, least: Height, is_second_history: bool) -> Anchor {
     loop {
         let mut offers = offers(peers, founding).await;
-        let are_enough = offers.len() > founding.committee.faults();
+        let are_enough = is_second_history || offers.len() > founding.committee.faults();
         match offers.pop() {
             Some(anchor) if are_enough && anchor.header.height >= least => return anchor,
             _ => sleep(10 * RETRY).await,

@@ -31,7 +31,10 @@ use troth_database::{Database, StoreError};
 use troth_model::{Founding, Hash, Height};
 use troth_trie::DiskStore;
 
-use super::folder::{DAMAGED_LOG, LOG, SHORTCUT, SNAPSHOT, STATE, cannot};
+use super::{
+    folder::{DAMAGED_LOG, LOG, SHORTCUT, SNAPSHOT, STATE, cannot},
+    voted,
+};
 use crate::{Error, Limits};
 use plan::Plan;
 use repair::RepairError;
@@ -78,7 +81,7 @@ pub async fn fetch(
         None => {
             let plan = tokio::select! {
                 plan = Plan::make(peers, founding, least) => plan?,
-                plan = Plan::make_without_new_block(peers, founding, least) => plan?,
+                plan = Plan::make_without_new_block(peers, founding, least, voted::allows_second_history(dir)) => plan?,
                 () = plan::no_help(peers, founding, least), if !is_needed(dir) => return try_own_data(),
                 never = complain(trouble, least) => match never {},
             };

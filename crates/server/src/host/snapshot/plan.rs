@@ -73,10 +73,12 @@ impl Plan {
         peers: &Servers,
         founding: Option<&Founding>,
         least: Height,
+        is_second_history: bool,
     ) -> Result<Self, Error> {
         let Some(founding) = founding else { return std::future::pending().await };
         tokio::time::sleep(NEW_BLOCK_WAIT).await;
-        Self::at_or_below(peers, founding, anchor::find_highest(peers, founding, least).await, least).await
+        let highest = anchor::find_highest(peers, founding, least, is_second_history).await;
+        Self::at_or_below(peers, founding, highest, least).await
     }
 
     /// For `anchor`, or for a lower one if no honest peer may have that.

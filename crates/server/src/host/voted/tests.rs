@@ -158,6 +158,27 @@ fn a_bound_on_liars_lasts_until_the_next_vote_and_no_copy_keeps_it() {
 }
 
 #[test]
+fn so_does_the_word_for_a_second_history() {
+    let root = founded();
+    let dir = root.path().join("net/server");
+    let give = || Voted::read(&dir).unwrap().write_bound(SECOND_HISTORY).unwrap();
+    start(&root, &[1, 2]);
+    give();
+    assert_eq!((start(&root, &[]), allows_second_history(&dir)), (VoteRecord::Last(vote(2)), true));
+    assert_eq!(Voted::read(&dir).unwrap().liars_max(), None);
+    shell(&root, "cp -a net/server old");
+    start(&root, &[3]);
+    assert!(!allows_second_history(&dir));
+    shell(&root, "cp -a old/. net/server");
+    assert_eq!((start(&root, &[]), allows_second_history(&dir)), (VoteRecord::Doubtful, false));
+
+    give();
+    shell(&root, "mv net/server aside; mv aside net/server");
+    start(&root, &[]);
+    assert!(!allows_second_history(&dir));
+}
+
+#[test]
 fn nor_does_a_folder_that_is_moved_aside_and_put_back() {
     let root = founded();
     let read = || Voted::read(&root.path().join("net/server")).unwrap();

@@ -1,0 +1,144 @@
+//! A network whose newest data is gone starts again from its backups, as `docs/restoring.md` says.
+
+use crate::{
+    harness::{Site, payment, until},
+    mirrors::{said, status, wait_for_blocks},
+    restores::{shell, until_ready},
+};
+use serde_json::json;
+use std::{fs, ops::Range, thread, time::Duration};
+
+/// Four servers that have stopped. Each was backed up in turn, to `backup-N`, just after payment N + 1.
+fn with_rolling_backups() -> Site {
+    let mut site = Site::openhand(4);
+    for server in 0..4 {
+        site.sql(&payment(server as u64 + 1, 1, 7, 500)).expect("committed");
+        // A server saves at least every 32 blocks.
+        wait_for_blocks(&site, if server == 0 { 40 } else { 8 });
+        let height = status(&site, 0)["height"].as_u64();
+        until("it has the payment", || status(&site, server as u16)["height"].as_u64() >= height);
+        site.kill([server]);
+        shell(&site, &format!("cp -a net/server-{server} backup-{server}"));
+        if server == 0 {
+            // The later backups then hold a takeover that its own lacks.
+            assert_eq!(site.run(&["disk", "restored", "net/server-0"]).code, 0);
+        }
+        site.serve(server);
+        until_ready(&site, server as u16);
+    }
+    site.sql(&payment(5, 1, 7, 500)).expect("committed");
+    wait_for_blocks(&site, 8);
+    site.kill(0..4);
+    site
+}
+
+fn restore(site: &Site, servers: Range<usize>) {
+    servers.for_each(|n| shell(site, &format!("rm -r net/server-{n}; cp -a backup-{n} net/server-{n}")));
+}
+
+fn allow_second_history(site: &Site, servers: Range<usize>) {
+    for folder in servers.map(|server| format!("net/server-{server}")) {
+        assert_eq!(site.run(&["disk", "vouch", "--despite-lost-votes", &folder]).code, 0);
+    }
+}
+
+/// The client is a new one, since the old one has seen the first history.
+fn assert_goes_on_from_payment(site: &Site, servers: Range<u16>, last: u64) {
+    servers.clone().for_each(|server| until_ready(site, server));
+    site.sql_with(&["--home", "new"], &payment(9, 1, 7, 500)).expect("committed");
+    let found = site.sql_with(&["--home", "new"], "SELECT id FROM entries ORDER BY id").expect("verified");
+    assert_eq!(found["rows"], json!(Vec::from_iter((1..=last).chain([9]).map(|id| [id]))));
+    for server in servers {
+        let entries = || fs::read_dir(site.path(format!("net/server-{server}/voted"))).unwrap().count();
+        until("the operator's word is used up", || entries() == 1);
+    }
+}
+
+#[test]
+fn a_network_goes_on_from_the_newest_of_its_backups() {
+    let mut site = with_rolling_backups();
+    restore(&site, 0..4);
+    allow_second_history(&site, 0..4);
+    (0..4).for_each(|server| site.serve(server));
+    assert_goes_on_from_payment(&site, 0..4, 4);
+}
+
+#[test]
+fn it_does_so_though_that_server_starts_last() {
+    let mut site = with_rolling_backups();
+    restore(&site, 0..4);
+    allow_second_history(&site, 0..4);
+    (0..3).for_each(|server| site.serve(server));
+    // They would otherwise begin after 2 s.
+    thread::sleep(Duration::from_secs(5));
+    site.serve(3);
+    assert_goes_on_from_payment(&site, 0..4, 4);
+}
+
+#[test]
+fn a_quorum_of_backups_will_do() {
+    let mut site = with_rolling_backups();
+    restore(&site, 0..3);
+    allow_second_history(&site, 0..3);
+    (0..3).for_each(|server| site.serve(server));
+    assert_goes_on_from_payment(&site, 0..3, 3);
+}
+
+/// A plain vouching leaves them silent, and they save that decision.
+#[test]
+fn beside_one_whole_disk_nothing_is_lost_and_an_earlier_silence_is_lifted() {
+    let mut site = with_rolling_backups();
+    restore(&site, 1..4);
+    assert_eq!(site.run(&["disk", "vouch", "net/server-1", "net/server-2", "net/server-3"]).code, 0);
+    (0..3).for_each(|server| site.serve_aloud(server));
+    until("one waits", || (1..3).any(|server| said(&site, server).contains("may have lost votes, so it needs")));
+    site.kill(1..3);
+    allow_second_history(&site, 1..4);
+    (1..4).for_each(|server| site.serve(server));
+    assert_goes_on_from_payment(&site, 0..4, 5);
+}
+
+#[test]
+fn one_backup_of_data_will_do() {
+    let mut site = with_rolling_backups();
+    restore(&site, 0..4);
+    shell(&site, "for n in 0 1 3; do rm -r net/server-$n/data; done");
+    allow_second_history(&site, 0..4);
+    (0..4).for_each(|server| site.serve(server));
+    assert_goes_on_from_payment(&site, 0..4, 3);
+}
+
+/// Each log was copied some seconds before its state, as from a running server.
+fn with_states_newer_than_logs(servers: Range<usize>) -> Site {
+    let mut site = with_rolling_backups();
+    (0..4).for_each(|server| site.serve(server));
+    wait_for_blocks(&site, 40);
+    let height = status(&site, 0)["height"].as_u64();
+    (0..4).for_each(|server| until("it has saved", || status(&site, server)["height"].as_u64() >= height));
+    site.kill(0..4);
+    servers.for_each(|n| shell(&site, &format!("cp -a net/server-{n}/data/state backup-{n}/data")));
+    restore(&site, 0..4);
+    allow_second_history(&site, 0..4);
+    (0..4).for_each(|server| site.serve_aloud(server));
+    site
+}
+
+#[test]
+fn one_sound_backup_will_do_beside_copies_of_running_servers() {
+    let mut site = with_states_newer_than_logs(0..3);
+    (0..3)
+        .for_each(|server| until("it says why", || said(&site, server).contains("does not belong with the block log")));
+    site.kill(0..3);
+    shell(&site, "for n in 0 1 2; do mv net/server-$n/data net/server-$n/data.kept; done");
+    allow_second_history(&site, 0..3);
+    (0..3).for_each(|server| site.serve(server));
+    assert_goes_on_from_payment(&site, 0..4, 4);
+}
+
+/// A known issue. The blocks of those states are on no disk, and no command takes a state back to the end of its log.
+#[test]
+#[should_panic(expected = "waited in vain until a server of the copies is ready")]
+fn copies_of_running_servers_will_do_by_themselves() {
+    let site = with_states_newer_than_logs(0..4);
+    until("a server of the copies is ready", || (0..4).any(|server| status(&site, server)["ready"] == true));
+}
