@@ -28,8 +28,6 @@
 ## What it cost
 
 - The superblock's note gains the certificate at its end. Old stores open, but an old binary takes a new store for damaged.
-- A state is saved without a certificate if it came from a state sync or in the middle of a long replay, or if the certificate is over 3,500 bytes (a committee of about 80).
-  A server that restarts from such a state, or from the genesis, serves repairs but no state sync until it has a certificate.
 
 **Review.** An independent review found that a liar could still keep a repair from ending. If it alone had a certificate for the saved height, one answer made the repair stop asking for uncertified rows.
 Empty pages or silence then sent the server for a state sync, which no honest peer could serve. The two ways of asking now run side by side, and a repair is given up for those reasons,
@@ -37,4 +35,34 @@ or for too many segments, only once peers prove a new block. So on a standing ch
 The test is `troth: segment_repair::a_liar_that_alone_has_a_certificate_cannot_end_a_repair`.
 
 Forged rows were tried against every damaged segment of the `differential` test, which keeps that check. None was taken, and none caused a panic.
-A state without a certificate still serves no state sync: `simulation: known_issues::a_server_that_restarts_from_a_snapshot_serves_a_state_sync_with_no_quorum` is expected to fail.
+
+## States that had no certificate
+
+The first fix left four kinds of state without a certificate: the network's first, one from a state sync, one from the middle of a long replay, and any whose certificate was over 3,500 bytes.
+A server that restarted from one offered no state, and with more than f empty disks the chain then waited for good. An independent review of K4's fix met that in eight storms.
+
+A state does not need its *own* certificate. With that of any later header, a restarted server executes the blocks up to that header, and serves from there. So:
+
+- A replay saves each state with the newest certificate, which is what permits that save.
+- A state sync saves the certificate under which its anchor was proven. Until the log has the anchor's block, the server offers the anchor that is saved with the state.
+- A server whose saved state has no certificate saves the same state again with one, as soon as it can offer a state. On a new network that is before any write can be confirmed, unless the save takes longer than a block.
+- What does not fit in the superblock goes into an extent, which is synced before the superblock points to it.
+
+**Why it is safe.** No other state is saved than before, and none is served under a header without its own certificate. The saved certificate is checked at a start, and does only what it would if a peer had repeated it.
+If the replay reaches another header, the server stops as diverged. Clients still need a header above that certificate, and dated after the start. No rule of voting changed.
+
+**Why the blocks can be had.** A quorum executed them before it signed. A quorum spares only f servers, so one of any f + 1 honest servers with whole disks is among them.
+A starting server fetches final blocks from any one peer. If all have trimmed them, it is far behind, and needs a state itself.
+
+**Tests.** The two expected failures are now ordinary tests: `saving::a_server_that_restarts_from_a_snapshot_serves_a_state_sync_with_no_quorum` and `lost_disks::peers_that_lose_power_before_their_first_save_offer_a_state`.
+New are `saving::a_server_that_restarts_during_a_replay_serves_a_state_sync_with_no_quorum`, `troth: standstill::a_server_that_has_restarted_from_a_snapshot_offers_it` and `bulk_load::a_certificate_of_any_size_is_saved_with_the_state`.
+
+**Wrong guess.** At first the extra save stopped a server with a full disk before its first write, which `a_full_disk_stops_a_server_which_loses_nothing` caught. Its failure is now left for the next save to report.
+
+**A test that passed by chance.** `rejoining::with_its_gate_held_open_it_would` cuts the links in the middle of a round, and then blanks all answers. It demanded that the sound servers know that round to be final,
+which depended on the order of events. It now excuses those three for that one round, and only under blank answers. All that it demands of the server that lost its votes is unchanged.
+
+**Cost.** There is one more save after a network's first start. The stored plan of a state sync has a further field, so one that an upgrade interrupts begins again.
+
+**What is left.** Before its first certificate a network has nothing to offer, and has answered nobody. If more than f disks are lost in that first second, it must be founded again.
+Serving the first state without a certificate would close that. We did not, since an emptied disk could then pass for one that has never voted.

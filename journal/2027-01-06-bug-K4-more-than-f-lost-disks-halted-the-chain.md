@@ -71,5 +71,5 @@ Eight of those halted because no peer offered a state (below). In one, a server 
 ## What is left
 
 - Liars among the whole servers can withhold their votes, and so keep the chain waiting. Together with the lost disks they are more than f faults.
-- An empty disk needs f + 1 peers that offer a state, and one that restarts from a state without a certificate offers none (S5). The first storms of lost disks met that when they struck before any save,
-  so they now begin after one. `lost_disks::peers_that_lose_power_before_their_first_save_offer_a_state` is the expected failure.
+- An empty disk needs f + 1 peers that offer a state, and one that restarted from a state without a certificate used to offer none. The first storms of lost disks met that when they struck before any save,
+  so they begin after one. That [has since been fixed](2027-01-05-bug-S5-restarted-peers-served-no-repair.md#states-that-had-no-certificate).

@@ -136,7 +136,7 @@ impl Database {
     }
 
     /// Like [`Self::save`], for a state that may not be the newest. It must not be older than the last that was saved.
-    /// The `certificate` of its header is saved with it, and may be empty.
+    /// The `certificate` of its header, or of a later one, is saved with it, and may be empty.
     pub fn save_checkpoint(&self, checkpoint: Checkpoint, certificate: &[u8]) -> Result<Height, StoreError> {
         self.write(&mut self.0.journal.lock().expect("no holder panics"), checkpoint, certificate)
     }

@@ -1,12 +1,9 @@
-//! What a store holds beside the tries: the catalogue, the header that it began from, and the saved state's header and certificate.
+//! What a store holds beside the tries: the catalogue, the header that it began from, and the saved state's header, with a certificate.
 
 use crate::{State, schema::Schema};
 use std::sync::Arc;
 use troth_model::{Catalogue, Hash, Header, Height, wire};
 use troth_trie::{Journal, MemoryBudget, Recovery, Store, StoreError};
-
-/// The superblock has no room for more. That is enough for a committee of over 75.
-const CERTIFICATE_BYTES_MAX: usize = 3500;
 
 /// A header, with consensus's proof that its block is final.
 pub type Anchor = (Header, Vec<u8>);
@@ -16,19 +13,19 @@ pub struct Saved {
     pub state: State,
     /// A state that was built for a new network has none, since the header depends on its root.
     pub header: Option<Header>,
-    /// Of that header. It is empty if none was saved.
+    /// Of that header or a later one. It is empty if none was saved.
     pub certificate: Vec<u8>,
     pub anchor: Option<Anchor>,
 }
 
 /// Saves the first state of an empty store.
-pub fn create(state: &State, anchor: Option<Anchor>) -> Result<(), StoreError> {
+pub fn create(state: &State, anchor: Option<Anchor>, certificate: &[u8]) -> Result<(), StoreError> {
     let metadata = wire::encode(&(state.catalogue().bytes(), &anchor));
     save(
         &mut Journal::create(state.0.storage.clone(), metadata)?,
         state,
         anchor.as_ref().map(|(header, _)| header),
-        &[],
+        certificate,
     )
 }
 
@@ -39,9 +36,7 @@ pub fn save(
     certificate: &[u8],
 ) -> Result<(), StoreError> {
     let mut note = wire::encode(&(state.height(), state.root(), header));
-    if certificate.len() <= CERTIFICATE_BYTES_MAX {
-        note.extend(certificate);
-    }
+    note.extend(certificate);
     journal.save(&state.0.schema.shapes, &state.0.roots, &note)
 }
 

@@ -90,3 +90,27 @@ fn restored_rows_are_saved_only_if_they_are_the_state_of_the_header() {
         assert_eq!([is_accepted, is_saved], [ids == [1, 2]; 2], "{ids:?}");
     }
 }
+
+/// A large committee's certificate does not fit in the superblock. Each save must spare the last one's until it is durable.
+#[test]
+fn a_certificate_of_any_size_is_saved_with_the_state() {
+    let (store, scratch) = (Arc::new(MemoryStore::default()), tempfile::tempdir().unwrap());
+    Genesis::new(store.clone(), troth_sql::Schema::new().finish(), scratch.path()).unwrap().finish().unwrap();
+    let open = |store| Database::open(store, MemoryBudget::of_cache(1 << 20)).unwrap().0;
+    let (mut store, mut last) = (store, Vec::new());
+    for (n, bytes) in (1..).zip([600, 3600, 40_000, 40_000, 0, 3000, 3600]) {
+        let certificate = vec![n; bytes];
+        for writes in 0.. {
+            let copy = Arc::new(store.after_power_loss(0));
+            let database = open(copy.clone());
+            copy.fail_after(writes, troth_trie::Fault::Full);
+            let is_saved = database.save_checkpoint(database.checkpoint(), &certificate).is_ok();
+            let found = open(Arc::new(copy.after_power_loss(writes as u64))).certificate().to_vec();
+            assert!(found == certificate || !is_saved && found == last, "{bytes} bytes became {}", found.len());
+            if is_saved {
+                (store, last) = (copy, certificate);
+                break;
+            }
+        }
+    }
+}

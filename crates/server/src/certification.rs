@@ -103,7 +103,8 @@ impl Certifier {
         })
     }
 
-    /// Takes what the disk holds for the saved state, so that validators can be served from it with no quorum.
+    /// Takes what the disk holds for the saved state, so that validators can be served with no quorum. If the certificate
+    /// is of a later header, they are served once the blocks up to that have been executed.
     pub fn recall(&mut self, certificate: &[u8], anchor: Option<Anchor>) {
         self.tally.add_certificate(certificate.into());
         self.recalled = self.tally.newest().map_or(Height(0), |(id, _)| id.height);
@@ -201,13 +202,16 @@ impl Certifier {
 
     /// Every certificate for a waiting height has just been compared, so no state that is known to be wrong is offered.
     fn offer_to_save(&self, savable: &Savable) {
-        let Some((newest, _)) = self.tally.newest() else { return };
+        let Some((newest, newest_certificate)) = self.tally.newest() else { return };
+        if self.service.anchor_for_validator().is_ok() {
+            savable.note_certificate(newest.height, newest_certificate);
+        }
         let certified = self.waiting.iter().rev().find_map(|(id, one)| Some((one, self.tally.certificate(id.height)?)));
         if let Some((one, (_, certificate))) = certified {
             savable.offer_certified(&one.checkpoint, certificate);
         }
         if let Some((_, one)) = self.waiting.iter().rfind(|(id, _)| id.height < newest.height) {
-            savable.offer_overtaken(&one.checkpoint);
+            savable.offer_overtaken(&one.checkpoint, newest_certificate);
         }
     }
 

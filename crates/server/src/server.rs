@@ -197,7 +197,9 @@ impl Server {
         if header.state != saved.root() || !log_has(&log, &header, &database).await {
             return Err(Error::Mismatched(saved.height()));
         }
-        certifier.recall(database.certificate(), last_anchor(&log, &header, &saved).await);
+        // The log has nothing at the height of a snapshot until it has fetched that block.
+        let snapshot = database.anchor().map(|(header, finalization)| Anchor { header, finalization });
+        certifier.recall(database.certificate(), last_anchor(&log, &header, &saved).await.or(snapshot));
         let acknowledged = log.acknowledged().await;
         tracing::info!(server = seat.number, height = %header.height, "started");
         service.note_executed(&header, &saved);

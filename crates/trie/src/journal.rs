@@ -35,6 +35,8 @@ pub struct Journal {
     storage: Arc<Storage>,
     /// The caller's bytes that never change.
     metadata: Extent,
+    /// What the superblock had no room for. Holding it keeps it from being overwritten.
+    rest_of_note: Option<Extent>,
     log: Log,
     cleaner: Cleaner,
     /// The tries of the last save. Holding them keeps their images from being overwritten.
@@ -51,6 +53,7 @@ impl Journal {
     pub fn create(storage: Arc<Storage>, metadata: Vec<u8>) -> Result<Self, StoreError> {
         Ok(Self {
             metadata: storage.file.write(metadata)?,
+            rest_of_note: None,
             storage,
             log: Log::default(),
             cleaner: Cleaner::default(),
@@ -61,7 +64,7 @@ impl Journal {
         })
     }
 
-    /// Makes `roots` durable, together with a short `note`, or changes nothing that a recovery would see.
+    /// Makes `roots` durable, together with a `note`, or changes nothing that a recovery would see.
     ///
     /// There is one root for each of `shapes`. They are the roots of the last save, or were made from those.
     pub fn save(&mut self, shapes: &[Shape], roots: &[Root], note: &[u8]) -> Result<(), StoreError> {
@@ -90,6 +93,8 @@ impl Journal {
         drop(old_roots);
         self.clean(shapes, self.log.written_bytes() - written_before)?;
         self.log.flush(&storage.file)?;
+        let (note, rest) = note.split_at(note.len().min(superblock::NOTE_BYTES_MAX));
+        self.rest_of_note = (!rest.is_empty()).then(|| storage.file.write(rest.to_vec())).transpose()?;
 
         storage.file.sync()?;
         let superblock = Superblock {
@@ -98,6 +103,7 @@ impl Journal {
             log: self.log.end(),
             usage: self.usage,
             note: note.to_vec(),
+            rest_of_note: self.rest_of_note.as_ref().map(|extent| extent.location),
         };
         superblock.commit(&storage.file)?;
         storage.file.reuse_dropped();

@@ -114,3 +114,34 @@ fn a_liar_that_offers_the_highest_state_and_withholds_it_is_passed_over() {
     until("server 0 has a state again", || site.read("said-0").contains("installed the snapshot"));
     assert_eq!(from_server_0(&site, "SELECT id FROM entries"), json!([[1]]));
 }
+
+/// Only servers 0 and 1 can offer a state in the end. Server 0 has taken its own while the chain stood still, and saved no other.
+/// Server 1 has gone back to an older one, so its certificate is of no use to server 0.
+#[test]
+fn a_server_that_has_restarted_from_a_snapshot_offers_it() {
+    let mut site = Site::openhand(4);
+    wait_for_blocks(&site, 40);
+    site.kill([1]);
+    let state = site.path("net/server-1/data/state").join(DiskStore::FILE_NAME);
+    let old_state = fs::read(&state).unwrap();
+    site.serve(1);
+    site.sql(&payment(1, 1, 7, 500)).expect("committed");
+    wait_for_blocks(&site, 40);
+    site.kill(0..4);
+    let lose_state =
+        |site: &Site, server| fs::remove_dir_all(site.path(format!("net/server-{server}/data/state"))).unwrap();
+    lose_state(&site, 0);
+    (1..3).for_each(|server| site.serve(server));
+    site.serve_aloud(0);
+    until("server 0 has a plan", || site.read("said-0").contains("fetching a snapshot"));
+    until("server 0 has a state again", || site.read("said-0").contains("installed the snapshot"));
+    site.kill(0..3);
+
+    lose_state(&site, 2);
+    fs::write(state, old_state).unwrap();
+    site.serve(1);
+    site.serve(0);
+    site.serve_aloud(2);
+    until("server 2 has a state again", || site.read("said-2").contains("installed the snapshot"));
+    assert_eq!(from_server_0(&site, "SELECT id FROM entries"), json!([[1]]));
+}

@@ -153,19 +153,29 @@ impl Genesis {
         let chunk_bytes = self.sizes.chunk_bytes;
         let (state, samples) = self.build()?;
         (0..).map(TableId).zip(samples).try_for_each(|(table, sample)| sample.check(&state, table, chunk_bytes))?;
-        saved::create(&state, None)?;
+        saved::create(&state, None, &[])?;
         Ok(state)
     }
 
     /// The same for restored rows, which must make the very state of `header`. That vouches for every rule.
     /// The header and the proof that its block is final are saved with it: see [`crate::Database::anchor`].
-    pub fn finish_as(mut self, header: &Header, finalization: &[u8]) -> Result<State, GenesisError> {
+    pub fn finish_as(self, header: &Header, finalization: &[u8]) -> Result<State, GenesisError> {
+        self.finish_with_certificate(header, finalization, &[])
+    }
+
+    /// The same, and saves the `certificate` of that header, or of a later one: see [`crate::Database::certificate`].
+    pub fn finish_with_certificate(
+        mut self,
+        header: &Header,
+        finalization: &[u8],
+        certificate: &[u8],
+    ) -> Result<State, GenesisError> {
         self.height = header.height;
         let (state, _) = self.build()?;
         if state.root() != header.state {
             return Err(GenesisError::Rule(format!("the rows are not the state at height {}", header.height)));
         }
-        saved::create(&state, Some((header.clone(), finalization.to_vec())))?;
+        saved::create(&state, Some((header.clone(), finalization.to_vec())), certificate)?;
         Ok(state)
     }
 

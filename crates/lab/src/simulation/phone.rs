@@ -56,8 +56,10 @@ impl Simulation {
             let restore = |values: &Vec<Value>| genesis.restore(table, &row::encode(&row::cells(values)));
             rows.iter().try_for_each(restore).expect("the rows fit their table");
         }
+        let (certified, _) =
+            self.ask(peer, Header::query(anchor.header.height), Service::answer_validator).expect("the peer answers");
         genesis
-            .finish_as(&alter(anchor.header.clone()), &anchor.finalization)
+            .finish_with_certificate(&alter(anchor.header.clone()), &anchor.finalization, certified.certificate())
             .expect("the rows are the header's state");
         self.machines[server].disk.state = state;
     }

@@ -166,7 +166,7 @@ impl Storm<'_> {
         }
     }
 
-    /// Peers whose only saved state is the first one can offer none. That is a known issue, with a test of its own.
+    /// A network has no state to offer before its first certificate.
     async fn wait_for_saves(&mut self) {
         (0..self.servers.len()).for_each(|server| self.back_up(server));
         while self.honest().into_iter().any(|server| self.simulation.saved_height(server) == Height(0)) {

@@ -34,22 +34,6 @@ fn the_block_log_stops_growing_while_no_certificate_comes() {
     });
 }
 
-/// S5. A state that came from a state sync is saved without a certificate, and all servers stop before the next save.
-#[test]
-#[should_panic(expected = "it offers no state")]
-fn a_server_that_restarts_from_a_snapshot_serves_a_state_sync_with_no_quorum() {
-    Simulation::run(89, 4, async |simulation| {
-        commit(simulation, 0, 1).await;
-        simulation.kill(3).await;
-        simulation.wait(5 * SECOND).await;
-        simulation.take_snapshot(3, 0);
-        simulation.crash(&[0, 1, 2], 0.0).await;
-        simulation.start(3).await;
-        simulation.wait(10 * SECOND).await;
-        assert!(simulation.service(3).anchor_for_validator().is_ok(), "it offers no state");
-    });
-}
-
 /// L2. The slow machine executes 7,000 rows a second, which is well over the peak. One member takes its whole share of
 /// work for three minutes. A write must then finish within a client's timeout, although the quorum needs the slow server.
 #[test]

@@ -124,9 +124,8 @@ fn with_one_of_four_dead_a_server_that_has_lost_its_disk_gets_back_at_its_operat
     });
 }
 
-/// A known issue. The first state has no certificate, so empty disks can get none, and the chain waits for them.
+/// The first state has no certificate of its own. If empty disks could get no state, the chain would wait for them.
 #[test]
-#[should_panic(expected = "no state is on offer")]
 fn peers_that_lose_power_before_their_first_save_offer_a_state() {
     Simulation::run(63, 4, async |simulation| {
         commit(simulation, 0, 1).await;

@@ -22,6 +22,13 @@ async fn until_vote(simulation: &Simulation, is_awaited: impl Fn(LastVote) -> bo
 
 /// Server 3 votes to finalise a block, and forgets it. When it is back, nothing tells it how that round ended.
 fn misdeeds_after(loss: Loss, meanwhile: Meddling) -> Vec<Misdeed> {
+    // Chance decides which of the others saw that round become final, and blank answers keep it from the rest.
+    let could_not_know = |misdeed: &Misdeed| {
+        matches!(*misdeed, Misdeed::VotedWhileBehind { server: 0..3, executed_view, final_view }
+            if meanwhile == Meddling::BlankInquiriesOnly && final_view == executed_view + 1)
+    };
+    let misdeeds =
+        |simulation: &Simulation| Vec::from_iter(simulation.misdeeds().into_iter().filter(|one| !could_not_know(one)));
     Simulation::run(20, 4, async |simulation| {
         let before = commit(simulation, 3, 1).await;
         let old = simulation.backup(3);
@@ -54,13 +61,13 @@ fn misdeeds_after(loss: Loss, meanwhile: Meddling) -> Vec<Misdeed> {
         assert!(matches!(simulation.receipt(3, before.id), Err(Refusal::CatchingUp)));
 
         simulation.meddle(None);
-        if simulation.misdeeds().is_empty() {
+        if misdeeds(simulation).is_empty() {
             assert_kept(simulation, 3..4, &[before]).await;
             simulation.wait(2 * SECOND).await;
             simulation.kill(0).await;
             commit(simulation, 3, 2).await;
         }
-        simulation.misdeeds()
+        misdeeds(simulation)
     })
 }
 

@@ -112,6 +112,50 @@ fn a_restarted_server_with_no_quorum_serves_a_state_sync_but_no_client() {
     });
 }
 
+/// All servers stop before the next save after a state sync.
+#[test]
+fn a_server_that_restarts_from_a_snapshot_serves_a_state_sync_with_no_quorum() {
+    Simulation::run(89, 4, async |simulation| {
+        commit(simulation, 0, 1).await;
+        simulation.kill(3).await;
+        simulation.wait(5 * SECOND).await;
+        simulation.take_snapshot(3, 0);
+        simulation.crash(&[0, 1, 2], 0.0).await;
+        simulation.start(3).await;
+        simulation.wait(10 * SECOND).await;
+        assert!(simulation.service(3).anchor_for_validator().is_ok(), "it offers no state");
+    });
+}
+
+/// Server 3 stops in the middle of a replay. Afterwards its one peer gives it blocks, but no certificate.
+#[test]
+fn a_server_that_restarts_during_a_replay_serves_a_state_sync_with_no_quorum() {
+    Simulation::run(90, 4, async |simulation| {
+        commit(simulation, 3, 1).await;
+        simulation.kill(3).await;
+        simulation.service(0).reached(Height(400)).await;
+        simulation.start(3).await;
+        while simulation.service(3).executed_view() < 200 {
+            simulation.wait(SECOND / 1000).await;
+        }
+        simulation.crash(&[0, 1, 2, 3], 0.0).await;
+        let saved = simulation.saved_height(3);
+        assert!((50..400).contains(&saved.0), "{saved}");
+        simulation.meddle(Some(Meddling::NoHeaders));
+        simulation.start(0).await;
+        simulation.start(3).await;
+        simulation.wait(30 * SECOND).await;
+        let offer = simulation.service(3).anchor_for_validator().expect("it offers no state");
+        assert!(offer.header.height >= saved);
+
+        simulation.meddle(None);
+        simulation.take_snapshot(1, 3);
+        simulation.start(1).await;
+        commit(simulation, 1, 2).await;
+        assert_eq!(simulation.misdeeds(), []);
+    });
+}
+
 /// The limits are the default ones, but each block here stands for 4,096, so 256 of them stand for twelve days.
 /// The log keeps every file open, and an index of every block in memory.
 #[test]

@@ -3,6 +3,9 @@
 //! No state is saved above the highest certificate, so a block that divides the executors is met again at the next start.
 //! Blocks are acknowledged to the log whether or not their states are saved, and a start reads those back from the log.
 //! To hold them back would stop each executor at another height, and no header would then get a quorum's signatures.
+//!
+//! Each state is saved with the certificate of its own header, or else of a later one. So a server that restarts needs only
+//! blocks, and no quorum, to reach a state that it can serve to validators.
 
 use commonware_runtime::Clock;
 use commonware_utils::{Acknowledgement, acknowledgement::Exact};
@@ -37,8 +40,12 @@ pub struct Savable(Arc<(Mutex<Offers>, Notify)>);
 struct Offers {
     /// The newest state whose own header has a certificate, and that certificate.
     certified: Option<(Checkpoint, Vec<u8>)>,
-    /// A later one that is below a certificate, but has none. A server that replays hears only of the newest.
-    overtaken: Option<Checkpoint>,
+    /// A later one that has none, and a certificate above it. A server that replays hears only of the newest.
+    overtaken: Option<(Checkpoint, Vec<u8>)>,
+    /// The state that the server started from, if that has no certificate, as the network's first. It is kept until a save.
+    bare: Option<Checkpoint>,
+    /// That state with a certificate. It is saved again at once.
+    urgent: Option<(Checkpoint, Vec<u8>)>,
     /// Of the newest state that has been offered, or that the server started from, and whether it had its certificate.
     offered: (Height, bool),
     saved: Height,
@@ -53,7 +60,17 @@ pub fn saver(database: Database, interval: Duration, limits: Limits) -> (Saving,
     let unsaved_bytes_max = limits.unsaved_bytes.saturating_mul(2);
     let saved = database.checkpoint().height();
     let offered = (saved, !database.certificate().is_empty());
-    let offers = Offers { certified: None, overtaken: None, offered, saved, is_saving: false, unacknowledged: 0 };
+    let bare = database.certificate().is_empty().then(|| database.checkpoint());
+    let offers = Offers {
+        certified: None,
+        overtaken: None,
+        bare,
+        urgent: None,
+        offered,
+        saved,
+        is_saving: false,
+        unacknowledged: 0,
+    };
     let savable = Savable(Arc::new((offers.into(), Notify::new())));
     (
         Saving { database: database.clone(), savable: savable.clone(), executed: sender, unsaved_bytes_max },
@@ -91,6 +108,15 @@ impl Saving {
 }
 
 impl Savable {
+    /// A quorum has signed a header at `height`, and this server could serve validators again with that certificate.
+    pub fn note_certificate(&self, height: Height, certificate: &[u8]) {
+        let (mut offers, offered) = (self.0.0.lock(), &self.0.1);
+        if let Some(bare) = offers.bare.take_if(|bare| bare.height() <= height) {
+            offers.urgent = Some((bare, certificate.into()));
+            offered.notify_one();
+        }
+    }
+
     /// A quorum has signed this state's header.
     pub fn offer_certified(&self, checkpoint: &Checkpoint, certificate: &[u8]) {
         self.offer((checkpoint.height(), true), |offers| {
@@ -99,8 +125,10 @@ impl Savable {
     }
 
     /// A quorum has signed a header above this state's.
-    pub fn offer_overtaken(&self, checkpoint: &Checkpoint) {
-        self.offer((checkpoint.height(), false), |offers| offers.overtaken = Some(checkpoint.clone()));
+    pub fn offer_overtaken(&self, checkpoint: &Checkpoint, certificate: &[u8]) {
+        self.offer((checkpoint.height(), false), |offers| {
+            offers.overtaken = Some((checkpoint.clone(), certificate.into()))
+        });
     }
 
     fn offer(&self, offer: (Height, bool), keep: impl FnOnce(&mut Offers)) {
@@ -114,13 +142,18 @@ impl Savable {
 
     fn has_work(&self) -> bool {
         let offers = self.0.0.lock();
-        offers.is_saving || offers.certified.is_some() || offers.overtaken.is_some()
+        offers.is_saving || offers.urgent.is_some() || offers.certified.is_some() || offers.overtaken.is_some()
+    }
+
+    fn is_urgent(&self) -> bool {
+        self.0.0.lock().urgent.is_some()
     }
 
     fn begin_save(&self) -> Option<(Checkpoint, Vec<u8>)> {
         let mut offers = self.0.0.lock();
-        let checkpoint = offers.certified.take().or_else(|| Some((offers.overtaken.take()?, Vec::new())));
+        let checkpoint = offers.urgent.take().or_else(|| offers.certified.take()).or_else(|| offers.overtaken.take());
         offers.is_saving = checkpoint.is_some();
+        offers.bare.take_if(|_| checkpoint.is_some());
         checkpoint
     }
 
@@ -136,7 +169,7 @@ impl Saver {
         loop {
             let (mut blocks, mut due) = (Vec::new(), None);
             // Half the log's allowance, so that execution goes on during the save.
-            while blocks.len() < UNSAVED_BLOCKS_MAX.get() / 2 {
+            while blocks.len() < UNSAVED_BLOCKS_MAX.get() / 2 && !self.savable.is_urgent() {
                 let has_work = self.savable.has_work();
                 if has_work && self.database.unsaved_bytes() >= self.limits.unsaved_bytes {
                     break;
@@ -156,8 +189,14 @@ impl Saver {
             }
             blocks.extend(std::iter::from_fn(|| self.executed.try_recv().ok()));
             make_headroom(&self.database, &self.limits);
+            let is_urgent = self.savable.is_urgent();
             if let Some((checkpoint, certificate)) = self.savable.begin_save() {
-                let height = self.database.save_checkpoint(checkpoint, &certificate)?;
+                let height = checkpoint.height();
+                match self.database.save_checkpoint(checkpoint, &certificate) {
+                    // That state is on the disk already. The next save fails in the same way, and stops the server.
+                    Err(failure) if is_urgent => tracing::warn!("a certificate could not be saved: {failure}"),
+                    saved => drop(saved?),
+                }
                 self.savable.end_save(height);
                 tracing::debug!(%height, blocks = blocks.len(), "saved");
             }

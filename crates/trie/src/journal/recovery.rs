@@ -39,8 +39,11 @@ impl Recovery {
     /// Fails at once if the saved tries would not fit in `budget`.
     pub fn begin(store: Arc<dyn Store>, budget: MemoryBudget) -> Result<Self, StoreError> {
         let storage = Storage::new(store, budget);
-        let (superblock, recovered) = Superblock::read(&storage.file)?;
+        let (mut superblock, recovered) = Superblock::read(&storage.file)?;
         superblock.usage.check_fits(budget)?;
+        if let Some(rest) = superblock.rest_of_note {
+            superblock.note.extend(storage.file.read(rest)?);
+        }
         Ok(Self { storage, superblock, recovered })
     }
 
@@ -72,7 +75,7 @@ impl Recovery {
         })?;
 
         let mut usage = Usage::default();
-        let mut used = Vec::from_iter(log.locations().chain([superblock.metadata]));
+        let mut used = Vec::from_iter(log.locations().chain([superblock.metadata]).chain(superblock.rest_of_note));
         for segment in tries.iter().flatten() {
             usage.add(segment);
             used.extend(segment.locations());
@@ -87,6 +90,7 @@ impl Recovery {
         *lock(&storage.recovered) = Some(recovered);
         let journal = Journal {
             metadata: storage.file.adopt(superblock.metadata),
+            rest_of_note: superblock.rest_of_note.map(|rest| storage.file.adopt(rest)),
             storage,
             log,
             cleaner: Cleaner::default(),

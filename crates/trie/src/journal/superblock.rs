@@ -20,6 +20,8 @@ const MAGIC: &[u8] = b"troth segments";
 /// The version of the file's format, and of the rule for a trie's shape.
 const FORMAT: u16 = 5;
 const CHECKSUM_BYTES: usize = size_of::<u64>();
+/// The block has no room for much more.
+pub const NOTE_BYTES_MAX: usize = 3072;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Superblock {
@@ -28,6 +30,8 @@ pub struct Superblock {
     pub log: LogEnd,
     pub usage: Usage,
     pub note: Vec<u8>,
+    /// What a note has beyond [`NOTE_BYTES_MAX`].
+    pub rest_of_note: Option<Location>,
 }
 
 /// The copy of the superblock that a recovery went by.
@@ -42,7 +46,7 @@ impl Superblock {
         let mut block = vec![0; CHECKSUM_BYTES];
         block.extend_from_slice(MAGIC);
         wire::put(&mut block, &(FORMAT, self));
-        assert!(block.len() <= BLOCK_BYTES, "the caller's note is short");
+        assert!(block.len() <= BLOCK_BYTES, "the note has been cut to fit");
         block.resize(BLOCK_BYTES, 0);
         let checksum = xxh3_64(&block[CHECKSUM_BYTES..]);
         block[..CHECKSUM_BYTES].copy_from_slice(&checksum.to_le_bytes());

@@ -15,13 +15,25 @@ const REPLY_BYTES_MAX: usize = 64 << 10;
 const PEER_WAIT: Duration = Duration::from_secs(6);
 const RETRY: Duration = Duration::from_millis(100);
 
+pub struct Offer {
+    pub anchor: Anchor,
+    /// The one under which the anchor's header was proven. It is of that header or a later one.
+    pub certificate: Vec<u8>,
+}
+
+impl Offer {
+    pub fn height(&self) -> Height {
+        self.anchor.header.height
+    }
+}
+
 /// Returns one at `least` or above, and waits for as long as no peer has one. Nothing in it is taken on trust.
-pub async fn find(peers: &Servers, founding: &Founding, least: Height) -> Result<Anchor, Error> {
+pub async fn find(peers: &Servers, founding: &Founding, least: Height) -> Result<Offer, Error> {
     // Each validator is asked at its own pace, so a silent or lying one holds up no other. A mirror has none to offer.
     let keep_asking = |server| async move {
         loop {
             match timeout(PEER_WAIT, ask(peers, server, founding, least)).await {
-                Ok(Some(anchor)) => return anchor,
+                Ok(Some(offer)) => return offer,
                 _ => sleep(RETRY).await,
             }
         }
@@ -32,12 +44,12 @@ pub async fn find(peers: &Servers, founding: &Founding, least: Height) -> Result
 
 /// The highest of f + 1 validators' offers, so that liars cannot make it old. It may be old even so, but is not below `least`.
 /// For a second history one offer will do, since only one backup may be left.
-pub async fn find_highest(peers: &Servers, founding: &Founding, least: Height, is_second_history: bool) -> Anchor {
+pub async fn find_highest(peers: &Servers, founding: &Founding, least: Height, is_second_history: bool) -> Offer {
     loop {
         let mut offers = offers(peers, founding).await;
         let are_enough = is_second_history || offers.len() > founding.committee.faults();
         match offers.pop() {
-            Some(anchor) if are_enough && anchor.header.height >= least => return anchor,
+            Some(offer) if are_enough && offer.height() >= least => return offer,
             _ => sleep(10 * RETRY).await,
         }
     }
@@ -45,9 +57,9 @@ pub async fn find_highest(peers: &Servers, founding: &Founding, least: Height, i
 
 /// One to take instead of that at `height`, if no honest validator may be able to serve that. A liar can complete a
 /// certificate that nobody else has, and peers can restart from lower states.
-pub async fn find_lower(peers: &Servers, founding: &Founding, least: Height, height: Height) -> Option<Anchor> {
+pub async fn find_lower(peers: &Servers, founding: &Founding, least: Height, height: Height) -> Option<Offer> {
     let mut offers = offers(peers, founding).await;
-    let heights = Vec::from_iter(offers.iter().map(|anchor| anchor.header.height));
+    let heights = Vec::from_iter(offers.iter().map(Offer::height));
     choose_lower(&heights, founding.committee.faults(), least, height).map(|place| offers.swap_remove(place))
 }
 
@@ -65,15 +77,15 @@ pub async fn is_on_offer(peers: &Servers, founding: &Founding, least: Height) ->
 }
 
 /// What each validator offers now, the lowest first.
-async fn offers(peers: &Servers, founding: &Founding) -> Vec<Anchor> {
+async fn offers(peers: &Servers, founding: &Founding) -> Vec<Offer> {
     let validators = 0..peers.urls().len().min(founding.committee.0.len());
     let offers = join_all(validators.map(|server| timeout(PEER_WAIT, ask(peers, server, founding, Height(0)))));
     let mut offers = Vec::from_iter(offers.await.into_iter().flatten().flatten());
-    offers.sort_by_key(|anchor| anchor.header.height);
+    offers.sort_by_key(Offer::height);
     offers
 }
 
-async fn ask(peers: &Servers, server: usize, founding: &Founding, least: Height) -> Option<Anchor> {
+async fn ask(peers: &Servers, server: usize, founding: &Founding, least: Height) -> Option<Offer> {
     let call = Call { bytes_max: REPLY_BYTES_MAX, ..Call::new(server, "/v1/anchor".into(), Vec::new()) };
     let anchor: Anchor = wire::decode(&peers.send(call).await.ok()?.body, REPLY_BYTES_MAX, "anchor").ok()?;
     if anchor.header.height < least || !anchor.is_final(founding) {
@@ -83,8 +95,9 @@ async fn ask(peers: &Servers, server: usize, founding: &Founding, least: Height)
     // that. Any other could say for ever, under headers that are a few seconds old, that the height has not been reached.
     let phone = Phone::new(peers, part::of_any_age());
     phone.prefer(server);
-    let proven = phone.header(anchor.header.height).await.ok()?.value.into_inner()?;
-    (proven == anchor.header).then_some(anchor)
+    let proven = phone.header(anchor.header.height).await.ok()?;
+    let certificate = proven.warrant.header.certificate().into();
+    (proven.value.into_inner()? == anchor.header).then_some(Offer { anchor, certificate })
 }
 
 #[test]

@@ -21,7 +21,8 @@ use troth_trie::DiskStore;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    anchor, blocking,
+    anchor::{self, Offer},
+    blocking,
     frames::FrameFile,
     part::{self, Part, Sink, Sources},
     remove, sync,
@@ -53,6 +54,8 @@ pub struct Plan {
     pub rows: u64,
     /// No plan that replaces this one may be for a lower height.
     pub least: Height,
+    /// See [`Offer`]. It is saved with the state, and is empty for a mirror.
+    certificate: Vec<u8>,
 }
 
 impl Plan {
@@ -60,11 +63,11 @@ impl Plan {
     pub async fn make(peers: &Servers, founding: Option<&Founding>, least: Height) -> Result<Self, Error> {
         let phone = Phone::new(peers, troth_client::Limits::default());
         let newest = new_block(&phone).await?;
-        let anchor = match founding {
+        let offer = match founding {
             Some(founding) => anchor::find(peers, founding, newest.height.max(least)).await?,
-            None => Anchor { header: newest, finalization: Vec::new() },
+            None => Offer { anchor: Anchor { header: newest, finalization: Vec::new() }, certificate: Vec::new() },
         };
-        Self::at(&phone, anchor, least).await
+        Self::at(&phone, offer, least).await
     }
 
     /// For a validator whose peers prove no new block, because the chain may be waiting for it. The state may be from before
@@ -81,27 +84,28 @@ impl Plan {
         Self::at_or_below(peers, founding, highest, least).await
     }
 
-    /// For `anchor`, or for a lower one if no honest peer may have that.
+    /// For `offer`, or for a lower one if no honest peer may have that.
     pub async fn at_or_below(
         peers: &Servers,
         founding: &Founding,
-        mut anchor: Anchor,
+        mut offer: Offer,
         least: Height,
     ) -> Result<Self, Error> {
         let (phone, no_rows) = (Phone::new(peers, part::of_any_age()), AtomicU64::new(0));
         loop {
-            let height = anchor.header.height;
-            anchor = tokio::select! {
-                plan = Self::at(&phone, anchor, least) => return plan,
+            let height = offer.height();
+            offer = tokio::select! {
+                plan = Self::at(&phone, offer, least) => return plan,
                 lower = lower_anchor(peers, Some(founding), least, height, &no_rows) => lower,
             };
         }
     }
 
-    async fn at(phone: &Phone, Anchor { header, finalization }: Anchor, least: Height) -> Result<Self, Error> {
+    async fn at(phone: &Phone, offer: Offer, least: Height) -> Result<Self, Error> {
+        let Offer { anchor: Anchor { header, finalization }, certificate } = offer;
         let catalogue = phone.catalogue();
         let (parts, rows) = Part::all(phone, &catalogue, header.height).await?;
-        Ok(Self { header, finalization, catalogue: catalogue.bytes().into(), parts, rows, least })
+        Ok(Self { header, finalization, catalogue: catalogue.bytes().into(), parts, rows, least, certificate })
     }
 
     /// Empties the folder `work`, and makes the plan durable in it.
@@ -197,7 +201,7 @@ impl Plan {
             }
         });
         blocking(move || {
-            let outcome = genesis.finish_as(&self.header, &self.finalization);
+            let outcome = genesis.finish_with_certificate(&self.header, &self.finalization, &self.certificate);
             // The rows were proven when they came, so they must have been damaged since. They can be fetched again.
             if matches!(outcome, Err(GenesisError::Rule(_))) {
                 remove(&work.join(FILE_NAME))?;
@@ -244,7 +248,7 @@ pub async fn lower_anchor(
     least: Height,
     height: Height,
     fetched: &AtomicU64,
-) -> Anchor {
+) -> Offer {
     let Some(founding) = founding else { return std::future::pending().await };
     loop {
         let before = fetched.load(Ordering::Relaxed);
@@ -252,7 +256,7 @@ pub async fn lower_anchor(
         if fetched.load(Ordering::Relaxed) < before + STALL_ROWS
             && let Some(lower) = anchor::find_lower(peers, founding, least, height).await
         {
-            tracing::warn!("too few peers have the state at height {height}, so {} is taken", lower.header.height);
+            tracing::warn!("too few peers have the state at height {height}, so {} is taken", lower.height());
             return lower;
         }
     }
