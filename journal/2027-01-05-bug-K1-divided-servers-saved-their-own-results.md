@@ -32,7 +32,7 @@ No vote and no signature changes.
 ## What it cost
 
 - The saved state is about one block older. A server that hears no certificate at all saves nothing, however much it replays.
-- While no certificate comes the log cannot be trimmed, and its index takes about 68 bytes a block, or 23 MB a day. That part of R7 is open.
+- While no certificate comes the log cannot be trimmed. The last section says what bounds it.
 
 ## Wrong guesses
 
@@ -42,4 +42,23 @@ No vote and no signature changes.
 
 **Review.** An independent review read the saver, the certifier and the engine's pruning, and found no way to save a state that no quorum agrees on, or to trim a block that a start needs.
 A replay does save unchecked states below a certificate, as point 2 says. It ran the planted division again on real servers, and the mended binary committed.
-The open part of R7 now has a test that is expected to fail: `simulation: known_issues::the_block_log_stops_growing_while_no_certificate_comes`.
+
+## R7: the log grew for as long as no certificate came
+
+An independent review of the first draft measured it. The log indexes every block in memory, and keeps its files open, so empty blocks took about 35 MB a day until the fault was fixed.
+
+**Fix.** A server whose log has over 4,096 final blocks above the highest certificate drops its own votes on their way out (`consensus/pause.rs`). The bound is lower only in tests, where eight of the log's files hold fewer.
+No round can then end, in either way, so neither the log nor the engine grows. The engine keeps repeating its vote to give the open round up, and that gets through once a certificate has come.
+
+**Why it is safe.** To the protocol this is a lost message. Each vote is still journalled and recorded first, so one that leaves inside a certificate is on record too.
+
+**Why it ends.** A certificate needs no vote and no further block. Servers repeat their newest finalization while the chain stands still, so all come to the same last block, and they repeat their signatures of its header.
+Every block since the last certificate is still in the logs, for a server that has missed them. Liars cannot cause a pause, since honest servers alone make certificates, and a quorum that merely lags ends it by catching up.
+
+**Tests.** `saving::the_block_log_stops_growing_while_no_certificate_comes` was the expected failure. `a_chain_that_has_paused_for_a_certificate_goes_on_when_one_can_be_made` checks that no round ends and no file is added.
+It then goes on with a quorum that needs a server which missed every block, with and without restarts of the others.
+
+**Cost.** The log can hold 4,096 blocks more than its share, which is about 1 MB. A paused chain gives no service, but neither did one without certificates.
+
+**Designs that were dropped.** Moving the empty blocks to a plain file would bound memory, but peers could no longer fetch them, and a restart would execute days of them.
+Stopping the engine's clock would also stop the fetches of a server that the quorum needs.

@@ -19,7 +19,7 @@ No setting keeps all blocks any more. Existing logs are trimmed at the upgrade. 
 **Tests.** `simulation: saving::the_block_log_stops_growing_with_the_default_limits` and `replay::a_peer_that_doles_out_old_blocks_cannot_keep_a_validator_from_its_snapshot` were expected failures.
 Unit tests in `host/memory.rs` and `host/sockets.rs` check the shares.
 
-**Still open.** The log is not trimmed while no certificate comes (R7). The table of headers gains a row with each block, and its crown grows like any table's.
+**Still open.** The table of headers gains a row with each block, and its crown grows like any table's.
 
 **Measured.** One server made empty blocks as quickly as it could, with the code before this fix and `blocks_kept` set by hand. With 50,282 kept, it held 82 to 91 MB and about 20 files of the log from block 80,000 to block 805,000.
 With 350,000 kept, it grew until the log was first trimmed, and then held 141 to 150 MB and 92 to 96 files up to block 745,000. A run of a million blocks has not been made.

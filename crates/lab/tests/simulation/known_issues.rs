@@ -2,8 +2,7 @@
 
 use crate::{SECOND, commit};
 use std::time::Duration;
-use troth_lab::simulation::{Meddling, Simulation, Speed};
-use troth_server::Limits;
+use troth_lab::simulation::{Simulation, Speed};
 
 /// Whether a new note commits through server 0 within `limit`.
 pub async fn commits_within(limit: Duration, simulation: &Simulation, id: i64) -> bool {
@@ -12,26 +11,6 @@ pub async fn commits_within(limit: Duration, simulation: &Simulation, id: i64) -
         _ = commit(simulation, 0, id) => true,
         () = simulation.wait(limit) => false,
     }
-}
-
-/// R7. No state is saved without a certificate, and the log keeps every block after the saved state.
-#[test]
-#[should_panic(expected = "the log grows while no certificate comes")]
-fn the_block_log_stops_growing_while_no_certificate_comes() {
-    Simulation::run_unstarted(88, 4, async |simulation| {
-        let limits = Limits { blocks_kept: Some(64), blocks_per_file: 16.try_into().unwrap(), ..Limits::default() };
-        for server in 0..4 {
-            simulation.start_with(server, limits).await;
-        }
-        commit(simulation, 0, 1).await;
-        simulation.meddle(Some(Meddling::NoHeaders));
-        let files_after = async |wait| {
-            simulation.wait(wait).await;
-            simulation.log_files(0, "-blocks-").len()
-        };
-        let (early, late) = (files_after(40 * SECOND).await, files_after(64 * SECOND).await);
-        assert!(late <= early + early / 2, "the log grows while no certificate comes, from {early} files to {late}");
-    });
 }
 
 /// L2. The slow machine executes 7,000 rows a second, which is well over the peak. One member takes its whole share of

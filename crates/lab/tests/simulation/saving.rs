@@ -176,3 +176,56 @@ fn the_block_log_stops_growing_with_the_default_limits() {
         assert!(late <= early + early / 10, "the log's files grow with the chain, from {early} to {late}");
     });
 }
+
+/// No state is saved without a certificate, and the log keeps every block after the saved state.
+#[test]
+fn the_block_log_stops_growing_while_no_certificate_comes() {
+    Simulation::run_unstarted(88, 4, async |simulation| {
+        let limits = Limits { blocks_kept: Some(64), blocks_per_file: 16.try_into().unwrap(), ..Limits::default() };
+        for server in 0..4 {
+            simulation.start_with(server, limits).await;
+        }
+        commit(simulation, 0, 1).await;
+        simulation.meddle(Some(Meddling::NoHeaders));
+        let files_after = async |wait| {
+            simulation.wait(wait).await;
+            simulation.log_files(0, "-blocks-").len()
+        };
+        let (early, late) = (files_after(40 * SECOND).await, files_after(64 * SECOND).await);
+        assert!(late <= early + early / 2, "the log grows while no certificate comes, from {early} files to {late}");
+    });
+}
+
+/// The engine's own files must not grow in place of the blocks. The quorum that goes on has a server that missed them all.
+#[test]
+fn a_chain_that_has_paused_for_a_certificate_goes_on_when_one_can_be_made() {
+    for restarted in [&[][..], &[1], &[0, 1]] {
+        Simulation::run_unstarted(91, 4, async |simulation| {
+            for server in 0..4 {
+                let limits = Limits { blocks_per_file: 8.try_into().unwrap(), ..Limits::default() };
+                simulation.start_with(server, limits).await;
+            }
+            let before = commit(simulation, 0, 1).await;
+            simulation.meddle(Some(Meddling::NoHeaders));
+            simulation.kill(2).await;
+            let note = simulation.note(2);
+            simulation.service(0).offer(note.clone()).unwrap();
+            let footprint_after = async |wait| {
+                simulation.wait(wait).await;
+                (simulation.last_vote(0), simulation.log_files(0, "").len())
+            };
+            assert_eq!(footprint_after(35 * SECOND).await, footprint_after(20 * SECOND).await);
+
+            simulation.kill(3).await;
+            simulation.crash(restarted, 0.0).await;
+            simulation.meddle(None);
+            for &server in restarted.iter().chain(&[2]) {
+                simulation.start(server).await;
+            }
+            let during = committed(simulation, 0, &note).await;
+            let after = commit(simulation, 2, 3).await;
+            assert_kept(simulation, 2..3, &[before, during, after]).await;
+            assert_eq!(simulation.misdeeds(), []);
+        });
+    }
+}

@@ -19,6 +19,10 @@ impl Watermark {
         }
     }
 
+    pub fn height(&self) -> Height {
+        Height(self.0.0.load(Ordering::Acquire))
+    }
+
     pub async fn reached(&self, height: Height) {
         let (highest, raised) = &*self.0;
         loop {
