@@ -27,7 +27,27 @@ Clock probes must still come back within 10 s, and a client refuses a header tha
 and so make the next leader's round look slow too. In a model of ten servers, three such leaders lengthened the timeouts on every turn, fourfold in 100 rounds. A round now ends when the engine leaves it.
 The test is `timeouts: a_faulty_leader_cannot_pass_a_part`. Outages, restarts and the arithmetic were read, with no finding, and the test that moved is unchanged.
 
-A faulty leader can still slow the next round, by keeping its block from the next leader, who must then fetch it (read only). Among 12 servers that is at most half of the rounds, and the timeouts return to their
-setting in every cycle of leaders. Among 3f + 1 servers, with f of three or more, it could keep them long if those fetches also went to faulty servers first.
-
 **Runs on real servers.** The scenario `slow-disks` holds. With 300 ms on four servers, and with 200 ms on all, the chain made 12 blocks in 40 s on a busy machine, where it had made none.
+
+## Leaders that withhold their blocks
+
+**How it showed.** The same review read that a faulty leader can slow the next round, by keeping its block from the next leader. We thought that this mattered only among 3f + 1 servers, and that was wrong.
+In the simulation three faulty leaders each kept their blocks from three honest servers, voted only in their own rounds, and answered fetches just in time.
+Among 10 servers and among 12, rounds then took up to 10 s and more on quick links, and in three runs of four they were still growing after two minutes.
+
+**Cause.** The block log fetches a block from one peer at a time, and prefers those that have answered before. The timeout of a fetch is twice a round's, and grows with it.
+So a faulty peer could keep a server that the quorum needed waiting for two rounds, however long those were, and the median was no longer an honest leader's own time.
+
+**Fix.** A server that lacks a block a quarter of a round's timeout after its notarization asks f of its voters at once, leaving out the leader (`consensus/hedge.rs`). If the leader is faulty, one of those is honest.
+A withheld block then adds a quarter of a timeout and a round trip to one round. Twice that is only half a timeout and a constant, so the timeouts shrink again.
+
+**Why it is safe.** A reply is used only if it is the very block that a quorum has voted for, which the log was fetching anyway. It is then checked like any other. No vote and no format changed.
+The requests are those of the block log, so peers serve them one at a time and within its budget of bytes. Only one reply is decoded for each peer that was asked.
+
+**Tests.** `slowness::three_leaders_of_ten_that_withhold_their_blocks_cannot_keep_the_timeouts_long`, and the same among twelve. Without the fix they made 0 to 9 blocks in their last 20 s, and with it 40 or more.
+
+**Cost.** A server that is late with a block can be sent f further copies. If even the first of them takes over a quarter of a timeout, it asks for none for eight times as long, which spares slow links.
+So by withholding large blocks, faulty leaders can still keep the timeouts at some multiple of the time that f copies take to arrive (reasoned). They cannot make them grow beyond that.
+The request copies the library's private framing, an id and a tag. The version is pinned, and these tests fail if it changes.
+
+**Designs that were dropped.** A lower quantile than the median does not help, since each faulty leader could spoil three rounds. Fetches with a fixed timeout would fail for ever on slow links.

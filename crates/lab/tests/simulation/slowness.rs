@@ -2,7 +2,7 @@
 
 use crate::{SECOND, commit, height};
 use std::time::Duration;
-use troth_lab::simulation::Simulation;
+use troth_lab::simulation::{Meddling, Simulation};
 
 async fn commits_within(limit: Duration, simulation: &Simulation, id: i64) -> bool {
     tokio::select! {
@@ -59,4 +59,31 @@ fn the_chain_moves_on_slow_links_and_regains_its_pace() {
             assert!(height(simulation, 0) >= before + 35);
         });
     }
+}
+
+/// At first only the faulty servers supply withheld blocks, so the timeouts grow, and block logs learn to ask those servers.
+fn assert_timeouts_shrink_although_blocks_are_withheld(servers: usize, by: &'static [usize]) {
+    Simulation::run(83, servers, async |simulation| {
+        commit(simulation, 0, 1).await;
+        simulation.meddle(Some(Meddling::BlocksWithheld { by, others_supply: false }));
+        simulation.wait(15 * SECOND).await;
+        simulation.meddle(Some(Meddling::BlocksWithheld { by, others_supply: true }));
+        simulation.wait(100 * SECOND).await;
+        let before = height(simulation, 0);
+        simulation.wait(20 * SECOND).await;
+        let blocks = height(simulation, 0) - before;
+        // With the shortest timeouts a faulty leader's round takes about a second, and an honest one's under half of that.
+        assert!(blocks >= 25, "{blocks} blocks were made in 20 s");
+        assert_eq!(simulation.misdeeds(), []);
+    });
+}
+
+#[test]
+fn three_leaders_of_ten_that_withhold_their_blocks_cannot_keep_the_timeouts_long() {
+    assert_timeouts_shrink_although_blocks_are_withheld(10, &[1, 4, 7]);
+}
+
+#[test]
+fn three_leaders_of_twelve_that_withhold_their_blocks_cannot_keep_the_timeouts_long() {
+    assert_timeouts_shrink_although_blocks_are_withheld(12, &[1, 5, 9]);
 }

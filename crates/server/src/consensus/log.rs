@@ -13,7 +13,7 @@ use commonware_cryptography::{
 };
 use commonware_p2p::{Blocker, Provider, Receiver, Sender};
 use commonware_parallel::Sequential;
-use commonware_runtime::{Handle, Supervisor};
+use commonware_runtime::{Handle, Spawner, Supervisor};
 use commonware_storage::{
     archive::{self, prunable},
     translator::EightCap,
@@ -24,6 +24,7 @@ use troth_model::{Height, Timestamp};
 
 use super::{
     Block, FETCH_RETRY, LARGE_BUFFER_BYTES, MAILBOX_SIZE, SMALL_BUFFER_BYTES, Scheme, Seat, VIEWS_KEPT,
+    hedge::{HedgeWatch, hedge},
     witness::Finalization,
 };
 use crate::{Context, Engine, Error, Machine, PeerKey, ordering::Orderer, relay::Shelf, settings::millis};
@@ -31,10 +32,10 @@ use crate::{Context, Engine, Error, Machine, PeerKey, ordering::Orderer, relay::
 /// The log delivers no further block while this many are unacknowledged. The saver acknowledges them after each save.
 pub const UNSAVED_BLOCKS_MAX: NonZeroUsize = NZUsize!(64);
 
-type Mailbox = marshal::core::Mailbox<Scheme, Standard<Block>>;
+pub(super) type Mailbox = marshal::core::Mailbox<Scheme, Standard<Block>>;
 
 #[derive(Clone)]
-pub struct Log(Mailbox);
+pub struct Log(Mailbox, HedgeWatch);
 
 impl Log {
     /// Opens the log, and starts to deliver final blocks to `follower`, from about where it last saved.
@@ -82,10 +83,15 @@ impl Log {
             priority_requests: false,
             priority_responses: false,
         };
-        let missing = crate::links::limit_replies(runtime.child("reply_budget"), missing);
+        let (to_peers, from_peers) = crate::links::limit_replies(runtime.child("reply_budget"), missing);
+        let clock = runtime.child("hedge").stretched(seat.stretch.clone());
+        let (watch, hedge, from_peers) = hedge(clock, seat, proposed.clone(), from_peers);
+        let hedging = hedge.run(mailbox.clone(), to_peers.clone());
+        runtime.child("hedging").spawn(|_| hedging);
+        let missing = (to_peers, from_peers);
         let backfill = resolver::p2p::init(runtime.child("backfill").stretched(seat.stretch.clone()), config, missing);
 
-        Ok((Self(mailbox), marshal.start(follower, proposed, backfill)))
+        Ok((Self(mailbox, watch), marshal.start(follower, proposed, backfill)))
     }
 
     pub async fn block(&self, height: Height) -> Option<Digested<Block>> {
@@ -123,6 +129,11 @@ impl Log {
         // The engine ignores the whole request if it reaches a block that is not yet acknowledged.
         let kept = kept.max(UNSAVED_BLOCKS_MAX.get() as u64);
         self.0.prune(types::Height::new(saved.0.saturating_sub(kept)));
+    }
+
+    /// It must be told what the engine does.
+    pub(super) fn hedge_watch(&self) -> HedgeWatch {
+        self.1.clone()
     }
 
     pub(super) fn mailbox(&self) -> Mailbox {

@@ -32,7 +32,9 @@ impl<S: LimitedSender<PublicKey = PeerKey>> LimitedSender for PausingSender<S> {
     fn check(&mut self, recipients: Recipients<PeerKey>) -> Result<Self::Checked<'_>, SystemTime> {
         let is_paused = self.orderer.is_far_above_certificates();
         if !std::mem::replace(&mut self.was_paused, is_paused) && is_paused {
-            tracing::error!("no header has had a certificate for long, so this server sends no votes. See docs/halts.md");
+            tracing::error!(
+                "no header has had a certificate for long, so this server sends no votes. See docs/halts.md"
+            );
         }
         if is_paused { Err(UNIX_EPOCH) } else { self.network.check(recipients) }
     }

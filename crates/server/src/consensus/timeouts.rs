@@ -3,6 +3,7 @@
 //! A round is allowed twice the median length of the last 2f + 1. Those had different leaders, so the median lies between
 //! the lengths of two honest leaders' rounds, and faulty leaders can neither raise it nor hold it down. A round that times
 //! out lasts as long as its timeout, so the timeouts keep growing while most rounds are lost.
+//! [`super::hedge`] keeps faulty leaders from drawing out the honest leaders' rounds.
 //!
 //! A timeout only decides when this server votes to give a round up, which is safe at any moment. So servers need not agree.
 

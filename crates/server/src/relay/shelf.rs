@@ -41,7 +41,11 @@ impl Shelf {
         (Self { server, held: Arc::default(), outbox }, own)
     }
 
-    pub(super) fn put(&self, leader: PeerKey, block: Digested<Block>) {
+    pub fn has(&self, digest: Digest) -> bool {
+        self.held.lock().find(digest).is_some()
+    }
+
+    pub fn put(&self, leader: PeerKey, block: Digested<Block>) {
         let mut held = self.held.lock();
         for (_, waiter) in held.waiting.extract_if(.., |(digest, _)| *digest == block.digest()) {
             let _ = waiter.send(block.clone());
