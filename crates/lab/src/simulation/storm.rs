@@ -13,11 +13,12 @@ mod record;
 use rand::{RngExt, seq::IndexedRandom};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use troth_model::{Hash, Height, Timestamp};
-use troth_server::{Error, Newest, Service};
+use troth_server::{Error, Limits, Newest, Service};
 use troth_trie::StoreError;
 
 use super::{
-    Disk, LastVote, Meddling, Simulation, Speed, Treachery, ballast::Weight, speed::SPELL_PERIOD, wires::USUAL_LINK,
+    Disk, LastVote, Meddling, PATIENCE, Simulation, Speed, Treachery, ballast::Weight, speed::SPELL_PERIOD,
+    wires::USUAL_LINK,
 };
 use clocks::Machines;
 use record::Record;
@@ -25,6 +26,10 @@ use record::Record;
 const STORM: Duration = Duration::from_secs(20);
 /// How soon after the storm every honest server must answer, vote, and get a write committed.
 const RECOVERY_MAX: Duration = Duration::from_secs(60);
+/// The same where disks are slow, and a server may first wait in vain for blocks that are trimmed.
+const OLD_RECOVERY_MAX: Duration = Duration::from_secs(300);
+/// A server that lacks fewer blocks than 256 takes it that its peers have them.
+const BLOCKS_KEPT: u64 = 300;
 /// A real host waits longer, but then none would take an old state while the storm rages.
 const NEW_BLOCK_WAIT: Duration = Duration::from_secs(3);
 /// A storm has only about four writes a second, so each must be far costlier than a real one for execution to lag.
@@ -41,8 +46,18 @@ struct Storm<'a> {
     record: Record,
     counts: Counts,
     losses: Losses,
+    age: Option<Age>,
     /// What is offered to traitors that fill their blocks, and how many they have been offered.
     costly: Option<(Weight, i64)>,
+}
+
+/// How long the network has run when a storm of lost disks begins.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Age {
+    /// It has its first certificate, but may have saved no block's state.
+    New,
+    /// Its logs are trimmed, and the first backups are from before that. Disks may be slow from their next start on.
+    Old,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -69,24 +84,33 @@ struct Condition {
 
 /// Panics if a promise is broken. Returns what happened, and the hash of the last header.
 pub fn storm(seed: u64, servers: usize) -> (Counts, Hash) {
-    run(seed, servers, Losses::Unnoticed, None)
+    run(seed, servers, Losses::Unnoticed, None, None)
 }
 
 /// The same, but old disks come back as copies of files, and no server is excused a second vote.
 pub fn storm_of_noticed_restores(seed: u64, servers: usize) -> (Counts, Hash) {
-    run(seed, servers, Losses::Noticed, None)
+    run(seed, servers, Losses::Noticed, None, None)
 }
 
 /// The same, but more than f disks are old or empty at once, beside the traitors. Where too few are whole for the chain to
 /// go on by itself, the operators say how many traitors there are. If that is not enough either, it may wait for good.
 pub fn storm_of_lost_disks(seed: u64, servers: usize, meddling: Option<Meddling>) -> (Counts, Hash) {
-    let faults = (servers - 1) / 3;
-    let whole_min = faults + 1 + seed as usize / (faults + 1) % (servers - 2 * faults - 1);
-    run(seed, servers, Losses::Many { whole_min }, meddling)
+    run(seed, servers, many_losses(seed, servers), meddling, None)
 }
 
-fn run(seed: u64, servers: usize, losses: Losses, meddling: Option<Meddling>) -> (Counts, Hash) {
-    Simulation::run_unstarted(seed, servers, async |simulation| {
+/// The same, earlier or later in the network's life.
+pub fn storm_at_age(seed: u64, servers: usize, age: Age) -> (Counts, Hash) {
+    run(seed, servers, many_losses(seed, servers), None, Some(age))
+}
+
+fn many_losses(seed: u64, servers: usize) -> Losses {
+    let faults = (servers - 1) / 3;
+    Losses::Many { whole_min: faults + 1 + seed as usize / (faults + 1) % (servers - 2 * faults - 1) }
+}
+
+fn run(seed: u64, servers: usize, losses: Losses, meddling: Option<Meddling>, age: Option<Age>) -> (Counts, Hash) {
+    let patience = if age == Some(Age::Old) { 5 * PATIENCE } else { PATIENCE };
+    Simulation::run_for(patience, seed, servers, async |simulation| {
         simulation.meddle(meddling);
         let conditions = (0..servers).map(|_| Condition::default()).collect();
         let mut storm = Storm {
@@ -95,6 +119,7 @@ fn run(seed: u64, servers: usize, losses: Losses, meddling: Option<Meddling>) ->
             record: Record::default(),
             counts: Counts::new(),
             losses,
+            age,
             costly: None,
         };
         storm.begin(seed as usize).await;
@@ -103,9 +128,15 @@ fn run(seed: u64, servers: usize, losses: Losses, meddling: Option<Meddling>) ->
             storm.count("waits safely, with too few whole disks");
             return (storm.counts, Hash([0; 32]));
         }
-        storm.step_and_correct_clocks(Machines::Slow).await;
+        // The checks of clocks allow no time for slow disks.
+        let checks_clocks = age != Some(Age::Old);
+        if checks_clocks {
+            storm.step_and_correct_clocks(Machines::Slow).await;
+        }
         storm.end_slow_execution().await;
-        storm.step_and_correct_clocks(Machines::Quick).await;
+        if checks_clocks {
+            storm.step_and_correct_clocks(Machines::Quick).await;
+        }
         let last = storm.record.assert_all_is_kept(storm.simulation, &storm.honest()).await;
         let false_blocks = storm.simulation.watch().false_blocks.len();
         let excused = storm.simulation.watch().excused.len();
@@ -136,6 +167,11 @@ impl Storm<'_> {
         }
         for server in 0..self.servers.len() {
             self.simulation.machines[server].sync_time = Duration::from_millis(self.draw(&[1, 2, 5, 20]));
+            if self.age == Some(Age::Old) {
+                let blocks_per_file = 8.try_into().expect("it is not 0");
+                self.simulation.machines[server].limits =
+                    Limits { blocks_kept: Some(BLOCKS_KEPT), blocks_per_file, ..Limits::default() };
+            }
             let speed = self.draw_speed(row_time);
             self.simulation.set_speed(server, speed);
             self.set_clock_well(server);
@@ -169,8 +205,23 @@ impl Storm<'_> {
     /// A network has no state to offer before its first certificate.
     async fn wait_for_saves(&mut self) {
         (0..self.servers.len()).for_each(|server| self.back_up(server));
-        while self.honest().into_iter().any(|server| self.simulation.saved_height(server) == Height(0)) {
-            self.write_for(Duration::from_secs(1)).await;
+        let is_due = |simulation: &Simulation, server, age| match age {
+            Some(Age::New) => simulation.has_saved_a_certificate(server),
+            None => simulation.saved_height(server) > Height(0),
+            Some(Age::Old) => simulation.saved_height(server).0 > BLOCKS_KEPT + 100,
+        };
+        while !self.honest().into_iter().all(|server| is_due(self.simulation, server, self.age)) {
+            match self.age {
+                Some(Age::New) => self.tick().await,
+                None => self.write_for(Duration::from_secs(1)).await,
+                Some(Age::Old) => {
+                    self.write_for(Duration::from_secs(1)).await;
+                    self.simulation.wait(Duration::from_secs(4)).await;
+                }
+            }
+        }
+        for server in (0..self.servers.len()).filter(|_| self.age == Some(Age::Old)).collect::<Vec<_>>() {
+            self.simulation.machines[server].sync_time = Duration::from_millis(self.draw(&[2, 20, 100, 300]));
         }
     }
 
@@ -196,14 +247,15 @@ impl Storm<'_> {
         }
         let must_go_on = !self.loses_many() || self.recover().await;
         let (healed, honest) = (self.simulation.now(), self.honest());
+        let recovery_max = if self.age == Some(Age::Old) { OLD_RECOVERY_MAX } else { RECOVERY_MAX };
         let mut waiting =
             Vec::from_iter(honest.iter().map(|&server| (server, self.simulation.last_vote(server), None)));
         while !waiting.is_empty() {
             let waited = self.simulation.now().since(healed);
-            if waited >= RECOVERY_MAX && !must_go_on {
+            if waited >= recovery_max && !must_go_on {
                 return false;
             }
-            assert!(waited < RECOVERY_MAX, "no progress after the faults healed: {waiting:?}\n{}", self.describe());
+            assert!(waited < recovery_max, "no progress after the faults healed: {waiting:?}\n{}", self.describe());
             for server in 0..self.servers.len() {
                 self.start(server).await;
             }
@@ -266,7 +318,11 @@ impl Storm<'_> {
             match self.simulation.take_failure(server) {
                 Some(Error::Store(StoreError::Full(_))) => self.count("stopped by a full disk"),
                 Some(Error::Disk { .. }) => self.count("stopped by the disk of its log"),
-                Some(failure @ Error::Mismatched(_)) => {
+                Some(failure @ (Error::Mismatched(_) | Error::FarBehind(_))) => {
+                    if matches!(failure, Error::FarBehind(_)) {
+                        assert!(self.age == Some(Age::Old), "server {server} stopped: {failure}");
+                        self.count("found its blocks trimmed");
+                    }
                     let may_have = self.servers[server].forgetful_since.is_some();
                     assert!(may_have, "server {server} lost nothing, but stopped: {failure}");
                     self.servers[server].needs_snapshot = true;

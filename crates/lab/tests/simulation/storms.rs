@@ -3,7 +3,9 @@
 
 use std::{iter, panic, sync::Mutex, thread};
 use tracing_subscriber::EnvFilter;
-use troth_lab::simulation::{Counts, Meddling, Treachery, storm, storm_of_lost_disks, storm_of_noticed_restores};
+use troth_lab::simulation::{
+    Age, Counts, Meddling, Treachery, storm, storm_at_age, storm_of_lost_disks, storm_of_noticed_restores,
+};
 
 const STORMS_AT_ONCE: usize = 8;
 
@@ -43,6 +45,26 @@ fn with_false_witnesses_among_12() {
     weather("with_false_witnesses_among_12", 2, |seed| {
         storm_of_lost_disks(seed, 12, Some(Meddling::TraitorsPassForWhole)).0
     });
+}
+
+#[test]
+fn before_the_first_save_among_4() {
+    weather("before_the_first_save_among_4", 8, |seed| storm_at_age(seed, 4, Age::New).0);
+}
+
+#[test]
+fn before_the_first_save_among_12() {
+    weather("before_the_first_save_among_12", 1, |seed| storm_at_age(seed, 12, Age::New).0);
+}
+
+#[test]
+fn with_trimmed_logs_and_slow_disks_among_4() {
+    weather("with_trimmed_logs_and_slow_disks_among_4", 4, |seed| storm_at_age(seed, 4, Age::Old).0);
+}
+
+#[test]
+fn with_trimmed_logs_and_slow_disks_among_12() {
+    weather("with_trimmed_logs_and_slow_disks_among_12", 1, |seed| storm_at_age(seed, 12, Age::Old).0);
 }
 
 #[test]
