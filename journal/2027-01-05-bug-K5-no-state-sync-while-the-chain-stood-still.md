@@ -48,3 +48,14 @@ and so hold a certificate that they will not get while the chain stands still.
 
 The server also said that a damaged log "may be deleted", although on a standing chain it may hold the last copy of a final block. It now says to wait until writes commit.
 A state that cannot be opened sets no bound. That erases nothing readable, since the log is kept and is executed again (read only). The script of R2 passed on real servers.
+
+## A server that was only a little behind
+
+A storm of lost disks found another halt. The only two whole servers had each recovered by a state sync, so their logs began at heights 19 and 24. The other two went back to height 0.
+They waited for ever for blocks that nobody had, since a server gave up on blocks only if it was over 256 behind, and the chain could not get that far without them.
+
+Now a server that has not caught up since its start also gives up if it lacks any final block, and none has come for 30 s in which a quorum was in reach. It then fetches a state as above, so the same argument for safety holds.
+The test is `lost_disks::a_server_that_is_a_little_behind_peers_that_began_from_snapshots_asks_for_one_too`. Storms of lost disks now answer that request with a snapshot, as a real server's host does.
+
+The cost is a needless state sync where peers take over 30 s to supply one block. A server that is already answering is left alone, since faulty peers could otherwise make a voter stop by delaying a fetch.
+If such a server was cut off while all its peers took snapshots, and the chain then waits for it, it must be restarted (reasoned).

@@ -76,7 +76,7 @@ impl Executor {
             let update = tokio::select! {
                 biased;
                 update = log.recv() => update,
-                () = async { runtime.sleep(LOOK_EVERY).await }, if self.is_far_behind() => {
+                () = async { runtime.sleep(LOOK_EVERY).await }, if self.may_be_stuck() => {
                     if self.clock_check.agreed_time(&runtime).is_some() {
                         self.check_not_stuck(&runtime)?;
                     }
@@ -200,7 +200,7 @@ impl Executor {
     /// Only time in which new final blocks keep coming, or a quorum is in reach, counts. Peers that are out of reach may well
     /// have the next block.
     fn check_not_stuck(&mut self, runtime: &impl Runtime) -> Result<(), Error> {
-        if self.is_far_behind() {
+        if self.may_be_stuck() {
             let waited = self.waited(runtime);
             if waited > self.patience {
                 return Err(Error::FarBehind(self.replica.header().height));
@@ -230,6 +230,12 @@ impl Executor {
         let position = || state.versions().map(|versions| Position { height: state.height(), versions });
         self.service.note_far_behind(may_skip.then(position).transpose()?);
         Ok(())
+    }
+
+    /// Peers that have taken snapshots lack even recent blocks. If the chain waits for this server, it never gets far behind.
+    /// Such a server starts its wait afresh with each block.
+    fn may_be_stuck(&self) -> bool {
+        self.is_far_behind() || self.final_height > self.replica.header().height && self.service.newest().is_err()
     }
 
     fn is_far_behind(&self) -> bool {

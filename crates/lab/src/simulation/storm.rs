@@ -318,11 +318,13 @@ impl Storm<'_> {
             match self.simulation.take_failure(server) {
                 Some(Error::Store(StoreError::Full(_))) => self.count("stopped by a full disk"),
                 Some(Error::Disk { .. }) => self.count("stopped by the disk of its log"),
-                Some(failure @ (Error::Mismatched(_) | Error::FarBehind(_))) => {
-                    if matches!(failure, Error::FarBehind(_)) {
-                        assert!(self.age == Some(Age::Old), "server {server} stopped: {failure}");
-                        self.count("found its blocks trimmed");
-                    }
+                // Its peers have trimmed those blocks, or have lost them.
+                Some(Error::FarBehind(_)) if self.loses_many() => {
+                    self.count("stopped for lack of blocks");
+                    self.servers[server].needs_snapshot = true;
+                    self.start(server).await;
+                }
+                Some(failure @ Error::Mismatched(_)) => {
                     let may_have = self.servers[server].forgetful_since.is_some();
                     assert!(may_have, "server {server} lost nothing, but stopped: {failure}");
                     self.servers[server].needs_snapshot = true;

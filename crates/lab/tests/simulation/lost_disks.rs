@@ -4,6 +4,7 @@ use crate::{SECOND, assert_kept, commit};
 use std::ops::Range;
 use troth_lab::simulation::{Disk, Meddling, Simulation};
 use troth_model::{Height, Receipt};
+use troth_server::Error;
 
 type Loss = fn(&mut Simulation, usize, Disk);
 
@@ -136,6 +137,32 @@ fn peers_that_lose_power_before_their_first_save_offer_a_state() {
         }
         simulation.wait(30 * SECOND).await;
         assert!((0..2).all(|server| simulation.service(server).anchor_for_validator().is_ok()), "no state is on offer");
+    });
+}
+
+/// Servers 0 and 1 have recovered from empty disks, so they lack the few blocks that server 3 needs. The chain waits for it.
+#[test]
+fn a_server_that_is_a_little_behind_peers_that_began_from_snapshots_asks_for_one_too() {
+    Simulation::run(76, 4, async |simulation| {
+        let confirmed = commit(simulation, 0, 1).await;
+        let old = simulation.backup(3);
+        for (server, peer) in [(1, 0), (0, 1)] {
+            simulation.wait(3 * SECOND).await;
+            simulation.kill(server).await;
+            simulation.replace_disk(server, Disk::default());
+            simulation.take_snapshot(server, peer);
+            simulation.start(server).await;
+            simulation.wait(8 * SECOND).await;
+        }
+        simulation.crash(&[2, 3], 0.0).await;
+        OLD_DATA(simulation, 3, old);
+        simulation.bound_liars(3, 0);
+        simulation.start(3).await;
+        simulation.wait(40 * SECOND).await;
+        assert!(matches!(simulation.take_failure(3), Some(Error::FarBehind(_))), "it waits for blocks that nobody has");
+        simulation.take_snapshot(3, 0);
+        simulation.start(3).await;
+        assert_recovers(simulation, 3..4, confirmed).await;
     });
 }
 
