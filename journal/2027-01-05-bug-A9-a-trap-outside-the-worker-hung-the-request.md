@@ -18,3 +18,6 @@ Deeply nested SQL is refused before it can overflow the stack.
 
 **Connecting again.** At first a core on the calling thread could not be replaced, because the generated script keeps its one instance in variables of the module. The build now puts that script in a function,
 and `connect` makes a new instance once the last has trapped. The test is "a process whose core has run out of memory can connect again".
+
+**Review.** An independent tester of that change made the core trap 101 times in one Node process, each time with three writes under way on two clients. Every `connect` worked, and memory stayed at about 100 MB.
+No write that threw was applied, and the new client settled each unknown one exactly once. Browsers were not run.

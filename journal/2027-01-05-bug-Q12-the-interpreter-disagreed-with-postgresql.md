@@ -24,3 +24,8 @@ The tests are `proxy::a_catalogue_query_with_an_unknown_function_is_refused_thou
 
 **What is left.** A real function or operator that the interpreter lacks is not typed, and the columns inside such an operator are not looked up. If no row reaches it, the query is answered where PostgreSQL may raise an error.
 No value in such an answer depends on it. To close that would take PostgreSQL's whole system of types, which was not tried. `a_catalogue_query_with_a_wrong_type` is expected to fail.
+
+**Review.** An independent tester ran about 880 requests before and after the list of names: all of JDBC's `DatabaseMetaData`, SQLAlchemy's reflection through three drivers, asyncpg, postgres.js, six other libraries, and psql's commands.
+Only `\det+` had stopped working. It selects a column of a function in `FROM` that the interpreter lacks, and such a function was taken to have one column. That call is now refused only if a row reaches it.
+The test is `proxy::a_function_that_gives_records_is_not_refused_if_no_row_reaches_it`. The list also lacks a few real names, such as `rank`, `current_date`, `ctid` and a table's name as a value.
+Those are now refused although no row reaches them, which affected none of these tools.

@@ -22,3 +22,7 @@ The allowance now grows with the text and the parameters, so a statement that ta
 The cost is that a short statement with over about 14 nested `BETWEEN`s, or one that repeats its parameters to over 1 MiB, is refused as too intricate.
 
 **Review.** A second independent review read `proxy/memory.rs` and its callers. It found no count that is not given back, and no turn that is held while a socket is awaited.
+
+**Review.** A third independent tester found four kinds of copy that the allowance did not count, and one statement of 2 KB still took 4 GB. `ORDER BY 1, 1, ...` and `GROUP BY` copied an output's formula for each key.
+`LIKE` on an enumeration became a list of its labels. Each comparison of an `ASSERT` copied its subquery's condition. Those three now count as work. And every expression's type held a copy of its enumeration's labels, which are now shared.
+The test is `proxy::a_short_statement_that_repeats_its_parts_takes_little_memory`. No format changed. The cost is that a short statement is refused if it matches patterns against over about 65,000 labels in all.

@@ -11,3 +11,6 @@
 **Test.** `test_every_value_must_be_used_and_stand_in_a_list`.
 
 **Cost.** A statement with parameters is cut into tokens once more. That was not measured.
+
+**Review.** An independent tester tried 20 kinds of container and placeholder in Python, such as iterators, `$01`, gaps, and `$1` in quotes or a nested comment. Each was read rightly or refused,
+and a transaction could not commit after either refusal. Kotlin and Swift were not run.

@@ -14,3 +14,5 @@ so 10 was paid twice.
 **Cost.** If the file was never made, the user learns only at the write's expiry that it is safe to redo.
 
 **Rejected.** Removing the file is not enough. That can fail too, and another process may have sent it meanwhile.
+
+**Review.** An independent tester reran the failing sync through both programs. Each reported an unknown outcome, which `troth outcome` then settled as committed. No other caller of `keep` takes its failure for the write's.

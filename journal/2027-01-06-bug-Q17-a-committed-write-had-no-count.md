@@ -12,3 +12,6 @@ A statement that began with a byte order mark also lost its count.
 **Test.** `proxy::a_comment_after_an_operator_takes_no_count_away`.
 
 **Cost.** With no space between an operator and a comment, `PREPARE`, `DECLARE` and `= ANY($1)` are refused.
+
+**Review.** An independent tester compared 1,568 statements with PostgreSQL 15, with eight kinds of comment straight after each of 28 operators. None gave another answer or count.
+The refusal above also holds for the arguments of `EXECUTE`.

@@ -12,3 +12,7 @@ so `DELETE ... WHERE $1 < $2` deleted the wrong rows.
 **Test.** `proxy::a_parameter_keeps_its_time_zone_and_the_order_of_its_labels`.
 
 **Cost.** The proxy's own interpreter refuses a parameter that is declared as a label. A statement can declare at most 1,024 of those.
+
+**Review.** An independent tester compared about 880 prepared statements with PostgreSQL 15, with labels, lists and the spellings of types. One gave another answer: a parameter that was declared as an enumeration named `"Date"`
+was compared as a date, since the quoted name lost its capital. That is fixed, and the test is `proxy::an_enumeration_is_not_taken_for_a_type_whose_name_differs_only_in_case`.
+There is one more cost. If Troth's SQL refuses a statement with a parameter that is declared as a label, the message may blame that parameter.

@@ -9,3 +9,6 @@
 **Fix.** It looks once more at the end of each file. That costs nothing.
 
 **Test.** `founding_crashes::a_founding_that_is_interrupted_while_it_waits_for_a_pipe_is_absent`.
+
+**Review.** An independent tester sent Ctrl-C to a whole pipeline, so that the signal raced with the end of the file. None of 150 tries founded a network, against 5 of 5 before the fix.
+A writer that dies for another reason still looks like the end of the file, as it does to any program.

@@ -73,7 +73,7 @@ pub fn tables() -> Vec<Table> {
     let integer = |name| Column::required(name, Type::Integer);
     let bytes = |name| Column::required(name, Type::Bytes);
     let text = |name| Column::optional(name, Type::Text { chars_max: None });
-    let labels = ["committed", "aborted", "rejected"].map(String::from).to_vec();
+    let labels = ["committed", "aborted", "rejected"].map(String::from).to_vec().into();
 
     // The expiry comes first in the key so that new receipts land near one edge of the trie.
     let mut receipts = table(

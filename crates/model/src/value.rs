@@ -2,7 +2,7 @@
 
 use crate::{time, wire};
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::{io, ops::RangeInclusive};
+use std::{io, ops::RangeInclusive, sync::Arc};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Type {
@@ -15,7 +15,8 @@ pub enum Type {
     /// Held as the label's position, so labels sort as they were declared.
     Enum {
         name: String,
-        labels: Vec<String>,
+        /// Shared, since every expression of this type holds them.
+        labels: Arc<[String]>,
     },
     /// UTF-8 without NUL, sorted by its bytes. PostgreSQL's clients would take a NUL for the end of the text.
     Text {

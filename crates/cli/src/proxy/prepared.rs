@@ -17,7 +17,7 @@ use troth_sql::{Command, Constants, Description, ErrorKind, Kind, Zone};
 const TEXT_BYTES_MAX: usize = 16 << 20;
 /// A statement that the proxy answers itself keeps its syntax tree, which is far larger than its text.
 const TREE_BYTES_PER_BYTE: usize = 32;
-/// The type of each holds a copy of all its labels.
+/// The type of each counts as a copy of all its labels.
 const DECLARED_LABELS_MAX: usize = 1024;
 
 pub struct Prepared {

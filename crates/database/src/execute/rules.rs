@@ -82,7 +82,7 @@ pub fn misfit(table: &Table, column: ColumnId, cell: Cell) -> Reason {
             Reason::TextTooLong { table, column, limit: *limit }
         }
         Type::Enum { name, .. } => {
-            let expected = Type::Enum { name: Name::new(name).as_str().into(), labels: Vec::new() };
+            let expected = Type::Enum { name: Name::new(name).as_str().into(), labels: [].into() };
             Reason::WrongType { table, column, expected }
         }
         _ => Reason::WrongType { table, column, expected: kind.clone() },

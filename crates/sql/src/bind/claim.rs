@@ -29,8 +29,8 @@ impl<'a> Binder<'a> {
     pub(super) fn assert(mut self, condition: &Expr, catalogue: &'a Catalogue) -> Checked<Vec<Statement>> {
         self.subqueries = Some(Subqueries { catalogue, figures: Vec::new() });
         let formula = self.condition(condition)?;
-        let figures = self.subqueries.map_or(Vec::new(), |subqueries| subqueries.figures);
-        let claims = claims(formula, &figures, |(_, figure)| figure, condition.span)?;
+        let figures = self.subqueries.take().map_or(Vec::new(), |subqueries| subqueries.figures);
+        let claims = claims(&mut self, formula, &figures, |(_, figure)| figure, condition.span)?;
         Ok(claims.into_iter().map(|(claim, figures)| Statement::Guard(Guard { figures, claim })).collect())
     }
 
@@ -47,7 +47,7 @@ impl<'a> Binder<'a> {
             })?;
             Ok(place_of(figure, &mut figures))
         })?;
-        let claims = claims(formula, &figures, |figure| figure, span)?.into_iter();
+        let claims = claims(&mut binder, formula, &figures, |figure| figure, span)?.into_iter();
         Ok(claims.map(|(claim, figures)| Balance { group_by: group_by.to_vec(), figures, claim }).collect())
     }
 
@@ -175,6 +175,7 @@ fn pins_primary_key(condition: &Condition, table: &Table) -> bool {
 
 /// One claim for each comparison that must hold, with those of `all` the figures that it uses.
 fn claims<F: Clone + PartialEq>(
+    binder: &mut Binder,
     mut formula: Formula,
     all: &[F],
     figure: fn(&F) -> &Figure,
@@ -195,6 +196,10 @@ fn claims<F: Clone + PartialEq>(
             })
         };
         let (left, right) = (lower(&mut sides[0])?, lower(&mut sides[1])?);
+        // Each claim has its own copy of the conditions, however often they were written.
+        for copy in &used {
+            binder.charge(troth_model::wire::encode(figure(copy)).len() / 8, span)?;
+        }
         Ok((Claim { left, comparison, right }, used))
     };
     comparisons(for_servers(formula), true).into_iter().map(claim).collect()

@@ -165,7 +165,7 @@ impl<'a> Binder<'a> {
         for order in &select.order_by {
             let output = output_named(&order.by, plan)?;
             let by = match output {
-                Some(output) => plan.outputs[output].clone(),
+                Some(output) => self.copy(&plan.outputs[output], order.by.span)?,
                 None => self.value(&order.by, &Kind::TEXT)?.0,
             };
             let is_by = |(n, output): (usize, &Formula)| *output == by && !plan.is_window(n);
@@ -244,7 +244,7 @@ impl<'a> Binder<'a> {
         let is_plain =
             |output: usize| plan.outputs[output].reads_only(&|slot| slot < self.width()) && !plan.is_window(output);
         match if is_column { None } else { output_named(key, plan)? } {
-            Some(output) if is_plain(output) => Ok(plan.outputs[output].clone()),
+            Some(output) if is_plain(output) => self.copy(&plan.outputs[output], key.span),
             Some(_) => Err(key
                 .span
                 .mistake("rows cannot be grouped by an aggregate", "group by columns or periods")

@@ -74,7 +74,13 @@ impl Binder<'_> {
         Ok((folded(formula, expr.span)?, kind))
     }
 
-    fn charge(&mut self, work: usize, span: Span) -> Checked<()> {
+    /// One more use of a formula that is bound already.
+    pub(super) fn copy(&mut self, formula: &Formula, span: Span) -> Checked<Formula> {
+        self.charge(work_to_copy(formula), span)?;
+        Ok(formula.clone())
+    }
+
+    pub(super) fn charge(&mut self, work: usize, span: Span) -> Checked<()> {
         self.work += work;
         self.reach = self.reach.max(span.end);
         if self.work > (SHORT_WORK + 2 * (self.reach + self.parameter_bytes)).min(TEXT_BYTES_MAX) {
@@ -241,7 +247,8 @@ impl Binder<'_> {
         }
         match kind {
             Kind::Of(Type::Enum { labels, .. }) => {
-                let matching = (0..).zip(labels).filter(|(_, label)| like::matches(&pattern, label.as_bytes()));
+                self.charge(labels.len(), value.span)?;
+                let matching = (0..).zip(labels.iter()).filter(|(_, label)| like::matches(&pattern, label.as_bytes()));
                 // No label is numbered -1: it only keeps the list from being empty.
                 Ok(Formula::In(
                     Box::new(text),
@@ -251,6 +258,17 @@ impl Binder<'_> {
             _ => Ok(Formula::Like(Box::new(text), pattern)),
         }
     }
+}
+
+fn work_to_copy(formula: &Formula) -> usize {
+    let of_constant = |constant: &Operand| if let Operand::Bytes(bytes) = constant { 1 + bytes.len() / 16 } else { 1 };
+    let own = match formula {
+        Formula::Constant(constant) => of_constant(constant),
+        Formula::In(_, constants) => constants.iter().map(of_constant).sum(),
+        Formula::Like(_, pattern) => 1 + pattern.len() / 16,
+        _ => 1,
+    };
+    own + formula.parts().iter().map(work_to_copy).sum::<usize>()
 }
 
 /// An extension: where a time is wanted, an integer constant is a number of unix seconds.

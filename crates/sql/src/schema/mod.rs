@@ -70,7 +70,7 @@ impl Schema {
         if let Some(repeated) = written.iter().find(|label| !seen.insert(&label.text)) {
             return Err(taken("label", repeated));
         }
-        let labels = written.iter().map(|label| label.text.clone()).collect();
+        let labels = Vec::from_iter(written.iter().map(|label| label.text.clone())).into();
         self.enumerations.push(Type::Enum { name: name.text.clone(), labels });
         Ok(())
     }
