@@ -26,3 +26,4 @@ The cost is that a short statement with over about 14 nested `BETWEEN`s, or one 
 **Review.** A third independent tester found four kinds of copy that the allowance did not count, and one statement of 2 KB still took 4 GB. `ORDER BY 1, 1, ...` and `GROUP BY` copied an output's formula for each key.
 `LIKE` on an enumeration became a list of its labels. Each comparison of an `ASSERT` copied its subquery's condition. Those three now count as work. And every expression's type held a copy of its enumeration's labels, which are now shared.
 The test is `proxy::a_short_statement_that_repeats_its_parts_takes_little_memory`. No format changed. The cost is that a short statement is refused if it matches patterns against over about 65,000 labels in all.
+This took a browser's download past its limit of 280 KB, so the build now drops the hashes from the names of the module's imports. That saves 1.2 KB, and leaves 279.0.

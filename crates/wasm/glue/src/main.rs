@@ -10,6 +10,12 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut glue = wasm_bindgen_cli_support::Bindgen::new();
     glue.input_path(module).out_name("core").web(true)?.typescript(true).omit_default_module_path(true);
     let mut output = glue.remove_name_section(true).remove_producers_section(true).generate_output()?;
+    // These names end in a hash, which does not compress and is downloaded twice. A number does as well.
+    let hashed = output.wasm_mut().imports.iter_mut().filter(|import| import.name.starts_with("__wbg_"));
+    let renamed = Vec::from_iter(hashed.enumerate().map(|(n, import)| {
+        let short = format!("__wbg_{n}");
+        (std::mem::replace(&mut import.name, short.clone()), short)
+    }));
     output.wasm_mut().emit_wasm_file(uncut)?;
     output.wasm_mut().exports.remove("core_verdict")?;
     walrus::passes::gc::run(output.wasm_mut());
@@ -26,6 +32,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             return Err(format!("wasm-bindgen no longer writes `{plain}`, as this expects").into());
         }
         script = script.replace(plain, changed);
+    }
+    for (long, short) in renamed {
+        script = script.replace(&long, &short);
     }
     std::fs::write(script_file, format!("export function newCore(guard = (exports) => exports) {{\n{script}\n}}\n"))?;
     let types = std::fs::read_to_string(&types_file)?
