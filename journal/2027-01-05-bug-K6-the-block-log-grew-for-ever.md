@@ -24,6 +24,9 @@ Unit tests in `host/memory.rs` and `host/sockets.rs` check the shares.
 **Measured.** One server made empty blocks as quickly as it could, with the code before this fix and `blocks_kept` set by hand. With 50,282 kept, it held 82 to 91 MB and about 20 files of the log from block 80,000 to block 805,000.
 With 350,000 kept, it grew until the log was first trimmed, and then held 141 to 150 MB and 92 to 96 files up to block 745,000. A run of a million blocks has not been made.
 The difference is about 240 bytes for each kept block, where the index explains 96. We did not find what holds the rest.
+Without huge pages, and with freed memory given back at once, two later runs to 305,000 blocks differed by about 160 bytes. So a part is the allocator's. The library's write buffers are not the cause, since it frees them after each write.
+The division of memory now counts 240 bytes, and lets the log take a 32nd, which keeps as many blocks as before. That added 12 MB to the least memory.
+`the_limits_add_up_within_any_memory_whatever_the_settings_say` counts 240 too.
 
 **Review.** An independent review read the trimming, the saver and the library's pruning. Trimming counts back from a durable state, and no state is saved above a certificate, so it found no way to drop a block that a restart or K1 needs.
 It found no way to have a state that can still be opened replaced by an older one. It did find a new way never to catch up. A long state sync leaves a server far behind again, and if blocks then came at less than twice the chain's pace,

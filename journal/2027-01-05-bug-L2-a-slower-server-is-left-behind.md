@@ -1,11 +1,48 @@
-# L2: a slower server is left behind, and one crash then stops every write (open)
+# L2: a slower server was left behind, and one crash then stopped every write
 
-**How it shows.** One of four servers had a fifth of a core. After 50 s of one member's import it was 34 s behind, and a client that reached only it timed out.
-A quick server was then killed, and no write was confirmed for 118 s, since the quorum needed the slow one to execute its whole backlog.
+**How it showed.** An independent review of liveness held one of four servers to a fifth of a core. After 50 s of one member's import it was 34 s behind, and a client that reached only it timed out.
+A quick server was then killed, and no write was confirmed for 118 s, since the quorum needed the slow one to execute its whole backlog. An independent check of the promises found the lag too (P3).
 
-**The cause.** Every block may do the most work, and only the quickest quorum holds leaders back. Nothing bounds the work in a second.
+**Cause.** Every block could do the most work, and only the quickest quorum held leaders back. A server answered only from its own state.
 
-**What was tried.** A prototype gave the chain a budget of work for each second. In the simulation, the slowest header's age beside a greedy member fell from 14.2 s to 1.0 s (p99).
-It is not in the code. It held imports to about 6,000 rows a second, failed two existing tests of leaders, did not count waits for the disk, and never ran on real servers.
+## The fix
 
-**The test.** `simulation: known_issues::a_crash_does_not_stop_writes_while_a_slower_server_works_off_an_import` is an expected failure.
+**Back-pressure** (`ordering/back_pressure.rs`). Validators already send each other the newest header that they have signed. While one that is in touch has over 2,000,000 work units left to execute,
+each leader orders only its equal part of `limits.work_per_s`, and one member gets a seventh of that rate. A slow server cannot be told from a liar, so that rate is also the most that a liar can impose.
+With f leaders proposing nothing, 1,575,000 units a second are left. The benchmark's rows were measured at 265 units each, so its peak needs 1,325,000, and its busiest member 180,000 of its 300,000 (*computed*).
+We first went by the simulation's 216 units, and left too little room. The peak under back-pressure has been shown only in the simulation, since our machine was too busy to carry it at all.
+
+Voters count what each leader orders once the lag has lasted 3 s, and give no first vote to one that is 7,800,000 units over its part. They warn all their peers a second earlier.
+Without that warning, a liar could claim to lag to the voters alone, and have honest leaders refused. None of this changes which blocks are valid, and a first vote may always be withheld, so safety is untouched.
+
+**Forwarding** (`host/http/forwarding.rs`). A validator that is over a second behind passes a client's repeated call on to one peer that is not. It verifies the reply, since the client would blame it for a lie,
+and adds its own time reading. The peer gets a first call, which it never passes on. At most 16 queries and 16 writes are under way, and a call is repeated only to fetch a reply of over 128 KiB.
+
+**Slow disks** need a third part, since an idle chain leaves such a server behind too. In a simulation with syncs of 300 ms, a crash after three minutes stopped writes for 93 s.
+The engine and the block log each synced for every round, and queued the rounds that they had not reached. The engine's mailbox now holds 8 messages and not 1,024, and beyond those the library keeps only the newest finalization.
+`consensus/finalizations.rs` does the same in front of the log. Both only drop news that a later finalization implies, as a lossy link could. The wait fell to 10 s, and was 15 s with syncs of 600 ms.
+We first blamed the log alone, and that fix by itself changed nothing. The small mailbox by itself left 40 s at 600 ms.
+
+## Tests
+
+- `simulation: back_pressure::a_crash_does_not_stop_writes_while_a_slower_server_works_off_an_import` was an expected failure. Its neighbours have eight greedy members, a leader that ignores the back-pressure, a slow disk, and three liars that claim to lag at the peak.
+- `behind::as_the_only_server_in_reach_it_has_its_peers_answer` and `it_passes_on_no_lie_and_makes_one_call_for_each` run real processes. An older test there required such a client to wait. Its server now reaches no peer's port for clients, and it is otherwise unchanged.
+- In the review's own script the slow server's lag stayed under 5 s, its client was answered, and a write was confirmed 1 s after the kill. A second run took 2 s. The machine was crowded, and the code from before the fix took 57 s on it.
+- `slowest-server` held every promise in two runs. The three slow servers stayed under 9 s behind, and none of the 6,493 requests through a single server failed.
+
+## Costs
+
+- While any validator lags or claims to, an import runs at that validator's pace, or at about 3,000 rows a second if that is quicker. That includes a validator's replay after a start.
+- A strict read through a lagging server takes a second longer. Forwarding added 34 MB to the least memory, and takes a 16th of the sockets for clients, up to 128.
+- Peers have one new message. All servers should have the same `work_per_s`.
+
+## What is left
+
+A machine that cannot execute `work_per_s` still falls behind under a load that it cannot carry, and a crash then makes writes wait for it. No back-pressure can mend that while the peak must be carried beside a liar.
+`a_crash_does_not_stop_writes_beside_a_machine_below_the_least` is an expected failure. A lying peer can also cut a forwarded answer into small pages, in its turns, which slows that answer.
+
+## Other ways
+
+- A prototype held the chain to a fixed budget at all times. That slowed every import, cost costly leaders their rounds at once, and was too much for the review's slow server. Its budget was shared by all leaders, so faulty ones could use up half of it.
+- A lagging server could sign any header that f + 1 others have signed, and so never hold up a certificate. But then f + 1 liars could forge a state, which now takes 2f + 1. We did not build it.
+- A state sync in place of a replay exists already, but its time grows with the whole state, and it needs a chain that still makes certificates.

@@ -24,6 +24,7 @@ use crate::{
     clock_check::ClockCheck,
     consensus::{Anchor, Chain},
     execution::Savable,
+    ordering::BackPressure,
 };
 use tally::Tally;
 
@@ -41,6 +42,8 @@ pub enum HeaderMessage {
     /// The sender's own.
     Signature(HeaderId, Signature),
     Certificate(Vec<u8>),
+    /// Some validator lags, as the sender sees it, so it will refuse a leader that goes on ordering over its part of the work.
+    Warning,
 }
 
 /// A block's result, from which nothing may be answered yet.
@@ -122,15 +125,17 @@ impl Certifier {
         started: SystemTime,
         mut executed: mpsc::Receiver<Uncertified>,
         savable: Savable,
+        back_pressure: BackPressure,
         (mut to_peers, mut from_peers): (impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>),
     ) -> Result<(), Error> {
         let mut send = |message: HeaderMessage| drop(to_peers.send(Recipients::All, wire::encode(&message), true));
         let mut next_resend = runtime.current() + RESEND_EVERY;
         let mut passed_on = Height(0);
         loop {
+            let should_warn = back_pressure.review(runtime.current());
             // A timer is not ready when it is first polled, so it would always lose to a flood of messages.
             if runtime.current() >= next_resend {
-                self.repeated_messages().for_each(&mut send);
+                self.repeated_messages().chain(should_warn.then_some(HeaderMessage::Warning)).for_each(&mut send);
                 next_resend = runtime.current() + RESEND_EVERY;
             }
             tokio::select! {
@@ -141,7 +146,7 @@ impl Certifier {
                 }
                 received = from_peers.recv() => {
                     let Ok((peer, bytes)) = received else { return Ok(()) };
-                    self.hear(&peer, bytes.as_ref());
+                    self.hear(&peer, bytes.as_ref(), &back_pressure, runtime.current());
                 }
                 () = runtime.sleep_until(next_resend) => {}
             }
@@ -172,13 +177,16 @@ impl Certifier {
         signature.into_iter().chain(certificate)
     }
 
-    fn hear(&mut self, peer: &PeerKey, bytes: &[u8]) {
+    fn hear(&mut self, peer: &PeerKey, bytes: &[u8], back_pressure: &BackPressure, now: SystemTime) {
         let Some(peer) = self.chain.servers.position(peer) else { return };
         match wire::decode(bytes, HeaderMessage::bytes_max(self.chain.servers.len()), "message about a header") {
             Ok(HeaderMessage::Signature(id, signature)) => {
+                back_pressure.note_signed(peer, id.height, now);
+                self.service.note_signed(peer, id.time);
                 self.tally.add_signature(peer, id, signature);
             }
             Ok(HeaderMessage::Certificate(bytes)) => self.tally.add_certificate(bytes),
+            Ok(HeaderMessage::Warning) => back_pressure.note_warning(now),
             Err(_) => {}
         }
     }

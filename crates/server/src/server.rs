@@ -18,7 +18,7 @@ use crate::{
     feed::Feed,
     gossip::{Batches, Gossip, Pace, Unchecked},
     links,
-    ordering::Orderer,
+    ordering::{BackPressure, Orderer},
     pending::Pending,
     relay::{Assembly, Relay, Shelf, SlowAsks, Stock},
     service::Inbox,
@@ -189,8 +189,15 @@ impl Server {
         let started = runtime.current();
         let clock_check = seat.clock_check.clone();
 
-        let (orderer, final_blocks) =
-            Orderer::new(seat.number, &limits, pending.clone(), certifier.watermark(), header.height);
+        let back_pressure = BackPressure::new(seat.number, seat.chain.servers.len(), limits.work_per_s);
+        let (orderer, final_blocks) = Orderer::new(
+            seat.number,
+            &limits,
+            pending.clone(),
+            certifier.watermark(),
+            back_pressure.clone(),
+            header.height,
+        );
         let (shelf, own) = Shelf::new(seat.key.clone());
         let (log, marshal) =
             Log::start(&runtime, &seat, orderer.clone(), peers, blocker.clone(), shelf.clone(), missing_blocks).await?;
@@ -266,7 +273,7 @@ impl Server {
         let thread = |name| runtime.child(name).dedicated();
         let executor = thread("executor").spawn(|runtime| executor.run(runtime, final_blocks));
         let certifier = thread("certifier")
-            .spawn(move |runtime| certifier.run(runtime, started, executed, savable, header_signatures));
+            .spawn(move |runtime| certifier.run(runtime, started, executed, savable, back_pressure, header_signatures));
         let saver = thread("saver").spawn(|runtime| saver.run(runtime));
         let listening = thread("peers").spawn(|runtime| gossip.listen(runtime, unchecked, heard));
         let stamping = thread("timekeeper").spawn(|runtime| timekeeper.run(runtime, wishes, stamps));

@@ -79,6 +79,9 @@ pub struct Limits {
     pub member_bytes_per_s: usize,
     /// What one member may keep up in the blocks that this server proposes. A one-row insert costs about 200.
     pub member_work: u64,
+    /// What all leaders together order in a second while a validator lags, and seven times what one member gets then. The
+    /// slowest machine must be able to execute it. Give all servers the same, or those with more may lose their rounds.
+    pub work_per_s: u64,
     /// What this server may use of its machine, less its reserve for the worst blocks and peers. It is found out, not set.
     #[serde(skip)]
     pub memory_bytes: u64,
@@ -117,6 +120,7 @@ impl Default for Limits {
             pending_bytes: 32 << 20,
             member_bytes_per_s: 4 << 20,
             member_work: 600_000,
+            work_per_s: 2_100_000,
             memory_bytes: 2 << 30,
             process_bytes: None,
             peer_queue_bytes: 16 << 20,
@@ -192,6 +196,7 @@ impl Limits {
             ("limits.block_bytes", self.block_bytes == 0),
             ("limits.member_bytes_per_s", self.member_bytes_per_s == 0),
             ("limits.member_work", self.member_work == 0),
+            ("limits.work_per_s", self.work_per_s == 0),
             ("limits.unsaved_bytes", self.unsaved_bytes == 0),
         ];
         zeros.iter().find(|(_, is_zero)| *is_zero).map_or(Ok(()), |(name, _)| Err(BadSetting::TooSmall(name, "0")))

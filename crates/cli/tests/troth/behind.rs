@@ -4,7 +4,7 @@ use crate::{
     faulty_machine::Fault,
     harness::{Site, payment, until},
     mirrors::{status, url},
-    relay::relay,
+    relay::{Exchange, relay},
 };
 use serde_json::json;
 use std::{
@@ -17,14 +17,20 @@ use std::{
 };
 use troth_client::{Limits, Phone, Servers};
 use troth_lab::openhand;
-use troth_model::Network;
+use troth_model::{Header, Height, Network, Request};
 
 const IDS: &str = "SELECT id FROM entries ORDER BY id";
 
 /// Server 0 has executed payment 1, and not payment 2, which the client in `home` has made.
 fn site() -> Site {
+    site_with(|_| {})
+}
+
+/// `prepare` runs while server 0 is stopped.
+fn site_with(prepare: impl FnOnce(&Site)) -> Site {
     let mut site = Site::openhand(4);
     site.kill([0]);
+    prepare(&site);
     site.set(0, "unsaved_bytes", 1);
     site.serve_on_faulty_machine(0);
     site.sql_with(&["--server", &url(&site, 0)], &payment(1, 1, 7, 500)).expect("committed");
@@ -65,9 +71,69 @@ fn a_client_moves_on_at_once_and_does_not_take_it_for_a_liar() {
     assert!(failure.server == 0 && !failure.fault.is_lie() && failure.to_string().contains("behind"), "{failure}");
 }
 
+/// A query with a floor, one with a short limit on age, a strict one and a write, all through server 0 alone.
+fn assert_all_requests_finish(site: &Site, ids: std::ops::Range<u64>) {
+    let only = url(site, 0);
+    let ask = |options: &[&str], sql: &str| site.sql_with(&[&["--server", &only], options].concat(), sql);
+    for id in ids {
+        ask(&[], &payment(id, 1, 7, 5)).expect("committed");
+        let home = format!("new-{id}");
+        for options in [&[][..], &["--home", &home, "--max-age", "4"], &["--home", "strict", "--strict"]] {
+            let rows = ask(options, IDS).expect("verified")["rows"].as_array().unwrap().len();
+            assert!(rows as u64 == id || rows >= 2 && options.contains(&"--max-age"), "{rows} rows with {options:?}");
+        }
+    }
+}
+
+#[test]
+fn as_the_only_server_in_reach_it_has_its_peers_answer() {
+    let site = site();
+    until("its header is too old", || status(&site, 0)["lag_ms"].as_u64() > Some(5000));
+    assert_all_requests_finish(&site, 3..4);
+    let memo = "a".repeat(30_000);
+    let rows = (10..30).map(|id| format!("({id}, 1, 7, 'payment', 5, 0, 5, 1, 1, '{memo}')"));
+    for rows in Vec::from_iter(rows).chunks(4) {
+        let columns = "id, charity, fund, kind, amount, at, party, category, country, memo";
+        site.sql(&format!("INSERT INTO entries ({columns}) VALUES {}", rows.join(", "))).expect("committed");
+    }
+    let long = site.sql_with(&["--server", &url(&site, 0)], "SELECT memo FROM entries").expect("verified");
+    assert_eq!(long["rows"].as_array().unwrap().len(), 23);
+    site.set_fault(0, Fault::SavesHang, 0);
+}
+
+/// Two of its peers change one byte of each reply, in each part of it in turn. A client gives up a server that has lied.
+#[test]
+fn it_passes_on_no_lie_and_makes_one_call_for_each() {
+    let calls = Arc::new(AtomicUsize::new(0));
+    let site = site_with(|site| {
+        let peer = |server| {
+            let (honest, calls) = (url(site, server), calls.clone());
+            relay(move |request| {
+                let mut response = request.pass_to(&honest)?;
+                assert!(!request.target.contains("again"), "the peer might pass it on too");
+                let place = (calls.fetch_add(1, Relaxed) * 331 + 200) % response.body.len();
+                response.body[place] ^= u8::from(server != 3);
+                Some(response)
+            })
+        };
+        site.redirect_state_sync(0, (0..4).map(peer));
+    });
+    until("its header is too old", || status(&site, 0)["lag_ms"].as_u64() > Some(5000));
+    assert_all_requests_finish(&site, 3..5);
+
+    let (before, catalogue) = (calls.load(Relaxed), site.network().founding.catalogue);
+    let request = Request::new(Height(0), catalogue, Header::query(Height(1))).encode();
+    for target in ["/v1/query", "/v1/query?again"] {
+        Exchange { method: "POST".into(), target: target.into(), body: request.clone() }.pass_to(&url(&site, 0));
+    }
+    assert_eq!(calls.load(Relaxed), before + 1);
+    site.set_fault(0, Fault::SavesHang, 0);
+}
+
+/// It cannot pass requests on, since it reaches no peer's port for clients.
 #[test]
 fn as_the_only_server_in_reach_it_answers_once_it_meets_the_clients_floor_and_limit_on_age() {
-    let site = site();
+    let site = site_with(|site| site.redirect_state_sync(0, vec![relay(|_| None); 4]));
     let ask = |home, max_age, sql: &str| {
         let (behind, refusals) = watch_refusals(&site);
         let sql = sql.to_owned();

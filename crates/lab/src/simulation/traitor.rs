@@ -48,6 +48,9 @@ pub enum Treachery {
     AllowsNoWork,
     /// Each of its blocks is one large transaction, which it has signed with a key that is no member's.
     OrdersJunk,
+    /// It tells one side, again and again, that the first block is the last that it has executed. It is not among [`Self::ALL`],
+    /// which would change what each storm's seed draws.
+    ClaimsToLag,
 }
 
 pub struct Traitor {
@@ -76,7 +79,7 @@ impl Treachery {
     pub(super) fn limits(self, limits: Limits) -> Limits {
         match self {
             Self::Censors => Limits { pending_bytes: 0, ..limits },
-            Self::CostlyBlocks => Limits { member_work: u64::MAX, ..limits },
+            Self::CostlyBlocks => Limits { member_work: u64::MAX, work_per_s: u64::MAX, ..limits },
             _ => limits,
         }
     }
@@ -131,6 +134,13 @@ impl Traitor {
             (FalseRoots, HEADERS) => {
                 signed_header(bytes).into_iter().for_each(|header| self.sign_falsely(tap, header));
                 None
+            }
+            (ClaimsToLag, HEADERS) => {
+                let Some(header) = signed_header(bytes) else { return Some(to.clone()) };
+                let first = HeaderId { height: Height(1), ..header };
+                let claim = HeaderMessage::Signature(first, self.header_key.sign(&self.header_domain.message(&first)));
+                tap.send(HEADERS, tap.on_side(true, to), wire::encode(&claim));
+                Some(tap.on_side(false, to))
             }
             (WithholdsSignatures, HEADERS) => signed_header(bytes).map(|_| tap.on_side(true, to)),
             _ => Some(to.clone()),

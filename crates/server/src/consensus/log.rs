@@ -24,12 +24,13 @@ use troth_model::{Height, Timestamp};
 
 use super::{
     Block, FETCH_RETRY, LARGE_BUFFER_BYTES, MAILBOX_SIZE, SMALL_BUFFER_BYTES, Scheme, Seat, VIEWS_KEPT,
+    deliveries::{Deliveries, UNACKNOWLEDGED_BLOCKS_MAX},
     hedge::{HedgeWatch, hedge},
     witness::Finalization,
 };
 use crate::{Context, Engine, Error, Machine, PeerKey, ordering::Orderer, relay::Shelf, settings::millis};
 
-/// The log delivers no further block while this many are unacknowledged. The saver acknowledges them after each save.
+/// The log delivers no further block while this many wait for the saver, which acknowledges them after each save.
 pub const UNSAVED_BLOCKS_MAX: NonZeroUsize = NZUsize!(64);
 
 pub(super) type Mailbox = marshal::core::Mailbox<Scheme, Standard<Block>>;
@@ -67,7 +68,7 @@ impl Log {
             value_write_buffer: LARGE_BUFFER_BYTES,
             block_codec_config: seat.chain.clone(),
             max_repair: NZUsize!(32),
-            max_pending_acks: UNSAVED_BLOCKS_MAX,
+            max_pending_acks: UNACKNOWLEDGED_BLOCKS_MAX,
             strategy: Sequential,
         };
         let init = marshal::core::Actor::init(runtime.child("marshal").reading_log(), certificates, blocks, config);
@@ -91,6 +92,8 @@ impl Log {
         let missing = (to_peers, from_peers);
         let backfill = resolver::p2p::init(runtime.child("backfill").stretched(seat.stretch.clone()), config, missing);
 
+        let (follower, acknowledge) = Deliveries::new(follower);
+        runtime.child("deliveries").spawn(|_| acknowledge);
         Ok((Self(mailbox, watch), marshal.start(follower, proposed, backfill)))
     }
 

@@ -12,8 +12,11 @@ use crate::{CacheBytes, Error, Limits};
 
 /// The least that can be divided. With 384 MB, a flood of scans and connections killed a server whose tries were full.
 const DIVIDED_BYTES_MIN: u64 = 512_000_000;
-/// The worst block while it is executed, the crown nodes that the two blocks before it replaced, and the blocks that wait.
-const BLOCKS_RESERVE_BYTES: u64 = 360_000_000;
+/// The worst block while it is executed, the crown nodes that the two blocks before it replaced, and the blocks that wait,
+/// for the executor or in the log.
+const BLOCKS_RESERVE_BYTES: u64 = 426_000_000;
+/// The replies that a validator which lags has from its peers, and its copies of the requests.
+const FORWARDING_RESERVE_BYTES: u64 = 34_000_000;
 /// Each validator's last two proposals.
 const VALIDATOR_RESERVE_BYTES: u64 = 5_000_000;
 /// A faulty validator's queues at their least, its larger proposals, and the old block that is being read for it.
@@ -36,9 +39,11 @@ const PEER_QUEUE_BYTES_MIN: usize = 6 << 20;
 const QUEUES_PER_PEER: u64 = 11;
 /// The block log's index may take one part in so many. Its blocks then last for about 50 times as long as a state sync of
 /// the largest state that fits.
-const LOG_PARTS: u64 = 80;
-/// The log has two archives, and each takes up to 48 bytes for a block.
-const LOGGED_BLOCK_BYTES: u64 = 96;
+const LOG_PARTS: u64 = 32;
+/// As measured in a running server. The indexes of the log's two archives are 96 of them.
+const LOGGED_BLOCK_BYTES: u64 = 240;
+/// So much of that is in the reserve, since the least server could not spare it from its other shares.
+const LOG_RESERVE_BYTES: u64 = 12_000_000;
 /// One part in so many is left for memory that the allocator has yet to give back, and for dirty pages.
 const SLACK_PARTS: u64 = 6;
 /// A server that really has less than this left beside its reserve, or less than its slack, moves tails to the disk.
@@ -73,7 +78,7 @@ pub fn fit_to_memory(limits: Limits, servers: usize, validators: usize) -> Resul
 
 /// These do not shrink with the server: every legal block must be executed, and each queue must have room for one.
 fn reserve_bytes(validators: usize) -> u64 {
-    BLOCKS_RESERVE_BYTES + validators_reserve_bytes(validators)
+    BLOCKS_RESERVE_BYTES + FORWARDING_RESERVE_BYTES + LOG_RESERVE_BYTES + validators_reserve_bytes(validators)
 }
 
 fn validators_reserve_bytes(validators: usize) -> u64 {
@@ -169,7 +174,7 @@ fn divide(limits: Limits, memory_bytes: u64, cores: usize, validators: usize) ->
         - proofs_bytes(memory_bytes, cores)
         - unreserved_queues_bytes;
     let (blocks_kept, log_bytes) = log_share(&limits, memory_bytes);
-    let rest = rest - log_bytes;
+    let rest = rest - log_bytes.saturating_sub(LOG_RESERVE_BYTES);
     let percent = |share: u64| (rest / 100 * share) as usize;
     let cache_bytes = match limits.cache_bytes {
         CacheBytes::Auto => u64::MAX,
@@ -246,7 +251,7 @@ mod tests {
             + limits.feed_bytes
             + limits.shared_proof_bytes;
         let tries = limits.cache_size() + budget(memory).index_bytes() + budget(memory).unsaved_bytes();
-        let log = (limits.blocks_kept.unwrap() + limits.blocks_per_file.get()) * 96;
+        let log = (limits.blocks_kept.unwrap() + limits.blocks_per_file.get()) * 240 - LOG_RESERVE_BYTES;
         held as u64 + tries + log + FIXED_BYTES + proofs_bytes(memory, cores)
     }
 
@@ -269,7 +274,16 @@ mod tests {
         const WORST_BLOCK_BYTES: u64 = 210_000_000;
         const REPLACED_NODES_BYTES: u64 = 70_000_000;
         let (divided, block_bytes) = (memory - reserve_bytes(validators), crate::consensus::BODY_BYTES_MAX as u64);
-        let blocks_bytes = WORST_BLOCK_BYTES + 2 * REPLACED_NODES_BYTES + crate::ordering::QUEUED_BYTES_MAX as u64;
+        // The largest block that the log can keep has as many transactions as its work allows, and each costs at least 96.
+        let kept_bytes = 2
+            * crate::consensus::UNACKNOWLEDGED_BLOCKS_MAX.get() as u64
+            * (block_bytes + 192 * (troth_database::work::BLOCK_MAX / 96));
+        let blocks_bytes = kept_bytes
+            + FORWARDING_RESERVE_BYTES
+            + LOG_RESERVE_BYTES
+            + WORST_BLOCK_BYTES
+            + 2 * REPLACED_NODES_BYTES
+            + crate::ordering::QUEUED_BYTES_MAX as u64;
         let limits = divide(Limits::default(), divided, 2, validators);
         let (queue_bytes, proposals_bytes) = (limits.peer_queue_bytes as u64, 2 * limits.block_bytes as u64);
         // A state sync has at least 16 MiB, and the channels for small messages take about 2.
@@ -286,11 +300,10 @@ mod tests {
         assert!(all <= memory, "the worst case takes more memory than there is: {all} of {memory}");
     }
 
-    /// J8 in `docs/bugs.md`. The library keeps twice as many new final blocks as it may deliver unacknowledged.
+    /// The library keeps twice as many new final blocks as it may deliver unacknowledged.
     #[test]
-    #[should_panic(expected = "the blocks that the log has yet to deliver do not fit")]
     fn the_worst_case_fits_in_the_least_server_while_it_lags() {
-        let kept_bytes = (2 * crate::consensus::UNSAVED_BLOCKS_MAX.get() * Limits::default().block_bytes) as u64;
+        let kept_bytes = (2 * crate::consensus::UNACKNOWLEDGED_BLOCKS_MAX.get() * Limits::default().block_bytes) as u64;
         let (all, memory) = (worst_case_bytes(least_bytes(12), 12) + kept_bytes, least_bytes(12));
         assert!(all <= memory, "the blocks that the log has yet to deliver do not fit: {all} of {memory}");
     }
@@ -369,12 +382,12 @@ mod tests {
         };
         assert_eq!(megabytes(64_000, 2000, false), Ok(2000));
         assert_eq!(megabytes(64_000, 4800, true), Ok(1200));
-        assert_eq!(megabytes(4000, 2000, false), Ok(1000));
-        assert_eq!(megabytes(64_000, 1200, true), Ok(992));
+        assert_eq!(megabytes(4800, 2000, false), Ok(1200));
+        assert_eq!(megabytes(64_000, 1200, true), Ok(1104));
         let laptop = Allowed { machine_bytes: 4_000_000_000, group_bytes: u64::MAX, is_group_shared: true };
         assert_eq!(laptop.for_one_of(12, least_bytes(12)).ok(), Some(least_bytes(12)));
-        let message = "a server needs at least 992 MB of memory, and this one has 991 MB; raise its limit";
-        assert_eq!(megabytes(64_000, 991, false), Err(message.into()));
-        assert_eq!([1, 4, 12].map(|validators| least_bytes(validators) / 1_000_000), [977, 992, 1232]);
+        let message = "a server needs at least 1104 MB of memory, and this one has 1103 MB; raise its limit";
+        assert_eq!(megabytes(64_000, 1103, false), Err(message.into()));
+        assert_eq!([1, 4, 12].map(|validators| least_bytes(validators) / 1_000_000), [1089, 1104, 1344]);
     }
 }

@@ -149,7 +149,7 @@ fn serve(
         threads.handles(),
         server.service(),
         meter,
-        Some(validators),
+        Some((validators, http::Forwarder::new(&Servers::new(network)?))),
         settings.timing,
         limits,
     ));

@@ -15,10 +15,16 @@ const LOG_PARTS: u64 = 8;
 /// Blocks and their certificates each have a file of keys and a file of values.
 const FILES_PER_LOG_SECTION: u64 = 4;
 const HANDSHAKES_MAX: u64 = 1024;
+const FORWARDING_MAX: u64 = 128;
 
 /// How many sockets clients may have open at once.
 pub fn available() -> usize {
-    (for_strangers() - u64::from(handshakes_max().get())) as usize
+    (for_strangers() - u64::from(handshakes_max().get())) as usize - for_forwarding()
+}
+
+/// How many sockets a validator that lags may use to pass requests on.
+pub fn for_forwarding() -> usize {
+    (for_strangers() / 16).min(FORWARDING_MAX) as usize
 }
 
 /// The same at a mirror, which has no port for peers, but passes writes on.

@@ -14,10 +14,14 @@ use crate::consensus::{ALLOWANCE_MEMBERS_MAX, BODY_BYTES_MAX};
 const WINDOW_BYTES_MIN: usize = 32 << 10;
 /// Without this, a few small writes by a member's own key in each block would hold back a large one of its staff's for minutes.
 const WINDOW_BYTES_PER_BLOCK: usize = 8 << 10;
+/// Under back-pressure a member reaches its limit with about one part in so many of its usual share.
+const BACK_PRESSURE_PARTS: u64 = 8;
 
 #[derive(Clone)]
 pub struct Shares {
     member_work: u64,
+    /// A member that has done less is far from its share.
+    near_share: u64,
     /// Half of each member's work in the last block, a quarter of that in the one before, and so on.
     recent: BTreeMap<i64, u64>,
     /// For each member, its work divided by its [`work::least`], in the last block that had any of its transactions.
@@ -29,7 +33,17 @@ pub struct Shares {
 impl Shares {
     /// A member may do `member_work` in every block, and twice that after a rest.
     pub fn new(member_work: u64) -> Self {
-        Self { member_work, recent: BTreeMap::new(), cost_ratios: BTreeMap::new(), windows: BTreeMap::new() }
+        Self {
+            member_work,
+            near_share: member_work,
+            recent: BTreeMap::new(),
+            cost_ratios: BTreeMap::new(),
+            windows: BTreeMap::new(),
+        }
+    }
+
+    pub fn note_back_pressure(&mut self, is_on: bool) {
+        self.near_share = if is_on { self.member_work / BACK_PRESSURE_PARTS } else { self.member_work };
     }
 
     /// Takes each member's work in one block, and the part of it that was known beforehand.
@@ -59,7 +73,7 @@ impl Shares {
         for (member, &bytes) in unfitted {
             let spent: u64 = [work, &self.recent].into_iter().filter_map(|work| work.get(member)).sum();
             // An honest member at its share often has a few that do not fit.
-            if spent >= self.member_work && bytes > included.get(member).unwrap_or(&0) / 2 {
+            if spent >= self.near_share && bytes > included.get(member).unwrap_or(&0) / 2 {
                 self.windows.insert(*member, WINDOW_BYTES_MIN);
             }
         }
@@ -76,16 +90,15 @@ impl Shares {
         (likely as u64).clamp(least, least + work::TRANSACTION_MAX)
     }
 
-    /// It travels in the block, so it names only the members that have done the most.
-    pub fn allowance(&self) -> Allowance {
-        let mut used = Vec::from_iter(self.recent.clone());
+    /// `restrict` may lower it. It travels in the block, so it names only the members that have done the most.
+    pub fn allowance(&self, restrict: impl FnOnce(&mut Allowance)) -> Allowance {
+        let member = self.member_work.saturating_mul(2);
+        let mut allowance = Allowance { block: work::BLOCK_MAX, member, used: self.recent.clone() };
+        restrict(&mut allowance);
+        let mut used = Vec::from_iter(allowance.used);
         used.sort_by_key(|&(_, work)| Reverse(work));
         used.truncate(ALLOWANCE_MEMBERS_MAX);
-        Allowance {
-            block: work::BLOCK_MAX,
-            member: self.member_work.saturating_mul(2),
-            used: BTreeMap::from_iter(used),
-        }
+        Allowance { used: BTreeMap::from_iter(used), ..allowance }
     }
 }
 
@@ -93,7 +106,7 @@ impl Shares {
 fn a_member_that_always_takes_all_it_may_settles_at_its_share() {
     let mut shares = Shares::new(1000);
     let mut take = |overrun: u64| {
-        let Allowance { member, used, .. } = shares.allowance();
+        let Allowance { member, used, .. } = shares.allowance(|_| {});
         let left = member.saturating_sub(used.get(&1).copied().unwrap_or(0));
         shares.observe(&[(1, left + overrun)].into(), &BTreeMap::new());
         left

@@ -31,7 +31,14 @@ impl Fixture {
     fn new() -> Self {
         let pending = Pending::new(1 << 26, usize::MAX);
         let certified = Watermark::default();
-        let (orderer, _) = Orderer::new(0, &Limits::default(), pending.clone(), certified.clone(), Height(0));
+        let (orderer, _) = Orderer::new(
+            0,
+            &Limits::default(),
+            pending.clone(),
+            certified.clone(),
+            BackPressure::new(0, 4, 1),
+            Height(0),
+        );
         Self { orderer, pending, certified, branch: vec![block(Head::first(&founding()), &[])] }
     }
 
@@ -206,7 +213,8 @@ fn a_suspended_leader_proposes_and_is_allowed_only_empty_blocks() {
 #[test]
 fn a_replay_does_not_hold_all_the_blocks_that_the_log_delivers_at_once() {
     let pending = Pending::new(1 << 26, usize::MAX);
-    let (mut orderer, mut queue) = Orderer::new(0, &Limits::default(), pending, Watermark::default(), Height(0));
+    let (mut orderer, mut queue) =
+        Orderer::new(0, &Limits::default(), pending, Watermark::default(), BackPressure::new(0, 4, 1), Height(0));
     let body = [0, 1, 2, 3].map(|n| large(SOON + n));
     // The second burst finds the room that the first has given back.
     for burst in [1..65, 65..129] {

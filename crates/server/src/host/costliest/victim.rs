@@ -28,7 +28,7 @@ use crate::{
     feed::Feed,
     gossip::{Gossip, Unchecked},
     host::{http, usage::Meter},
-    ordering::Orderer,
+    ordering::{BackPressure, Orderer},
     pending::Pending,
     relay::{
         Assembly, Step, Stock,
@@ -197,7 +197,14 @@ impl Victim {
     fn relay(&self, message: &[u8]) -> Cost {
         let stock = Stock { pending: self.pending.clone(), unchecked: Unchecked::default() };
         let mut assembly = Assembly::new(self.chain.clone(), stock);
-        let (orderer, _) = Orderer::new(0, &Limits::default(), self.pending.clone(), Watermark::default(), Height(0));
+        let (orderer, _) = Orderer::new(
+            0,
+            &Limits::default(),
+            self.pending.clone(),
+            Watermark::default(),
+            BackPressure::new(0, 4, 1),
+            Height(0),
+        );
         let parent = Block::new(Head::first(&founding()), Vec::new(), self.chain.leader(0).clone());
         let start = Start::now(message.len());
         let step = assembly.hear_list(self.chain.leader(VIEW), message, VIEW);

@@ -72,6 +72,15 @@ impl Lanes {
             Err(_) => self.costly.run(caller.source, caller.class(), work).await?,
         }
     }
+
+    /// For work that is known to be costly.
+    pub async fn run_costly<T: Send + 'static>(
+        &self,
+        caller: &Caller,
+        work: impl FnOnce() -> Result<T, Refusal> + Send + 'static,
+    ) -> Result<T, Refusal> {
+        self.costly.run(caller.source, caller.class(), work).await?
+    }
 }
 
 fn attempt<T>(ration: Ration, work: impl FnOnce() -> Result<T, Refusal>) -> Outcome<T> {

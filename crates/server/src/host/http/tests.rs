@@ -37,6 +37,7 @@ fn api(threads: &Threads) -> Arc<Api> {
         lanes: Lanes::new(&threads.handles()),
         state_sync: Lane::new(&threads.handles().state_sync, 1),
         log_turn: Arc::default(),
+        forwarder: None,
         server: Some(0),
         floor_wait: Duration::ZERO,
         receipt_wait: Duration::ZERO,

@@ -1,0 +1,165 @@
+//! A validator that lags passes a request on to a peer that does not, so that a client which reaches no other is answered.
+//!
+//! Only a client's repeated call is passed on, to one peer, and as a first call, which no peer passes on further. The peer
+//! does the work that this server would have done. Nothing is tried again here but for a larger reply, so forwarding
+//! cannot multiply a load. The reply is verified first, since a client would take this server for the liar.
+
+use axum::body::Bytes;
+use parking_lot::Mutex;
+use std::time::Duration;
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, timeout},
+};
+use troth_client::{Call, Certifier, Fault, Servers};
+use troth_model::{Catalogue, Freshness, Hash, Malformed, Reply, Request, Submission, Timestamp, system};
+use troth_verify::Rejection;
+
+use super::{EncodedRequest, lanes::Lanes, turns::Caller};
+use crate::{Refusal, Service, host::sockets, service::LAG_MAX};
+
+/// Several silent peers in a row must leave a client time for an honest one.
+const PEER_WAIT: Duration = Duration::from_secs(4);
+const TURN_WAIT: Duration = Duration::from_secs(1);
+/// A peer that has failed is asked only as a last resort for so long.
+const AVOIDED_FOR: Duration = Duration::from_secs(60);
+/// Queries and writes each have so many calls at once, since a write's is held until it has a receipt.
+const CALLS_MAX: usize = 16;
+/// One call at a time may bring more.
+const SMALL_REPLY_BYTES: usize = 128 << 10;
+
+pub struct Forwarder {
+    peers: Servers,
+    queries: Semaphore,
+    writes: Semaphore,
+    large: Semaphore,
+    /// By peer, when it was last asked and when it last failed.
+    history: Mutex<Vec<(Option<Instant>, Option<Instant>)>>,
+}
+
+impl Forwarder {
+    /// The calls must carry no credential, or peers would serve them as a state sync, from a state of any age.
+    pub fn new(peers: &Servers) -> Self {
+        let (count, sockets) = (peers.urls().len(), sockets::for_forwarding());
+        let calls = (sockets / 4).clamp(1, CALLS_MAX);
+        Self {
+            peers: peers.apart(sockets / 2 / count),
+            queries: Semaphore::new(calls),
+            writes: Semaphore::new(calls),
+            large: Semaphore::new(1),
+            history: vec![(None, None); count].into(),
+        }
+    }
+
+    /// Returns a peer's reply to `request`, without a time reading, under a header that is hardly older than the newest.
+    /// The peer is first offered the `transaction`, if there is one.
+    pub async fn ask(
+        &self,
+        service: &Service,
+        (lanes, caller): (&Lanes, &Caller),
+        request: &EncodedRequest,
+        transaction: Option<&[u8]>,
+    ) -> Option<Vec<u8>> {
+        let turns = if transaction.is_some() { &self.writes } else { &self.queries };
+        let _turn = timeout(TURN_WAIT, turns.acquire()).await.ok()?;
+        let earliest = Timestamp(service.certified_time().0.saturating_sub(LAG_MAX.as_millis() as u64));
+        let peer = self.choose(&service.peers_at(earliest))?;
+        let own = service.newest().ok()?.state.catalogue().hash();
+        let call = |bytes_max| Ok(Call { bytes_max, ..call_for(peer, request.decode()?, own, transaction) });
+
+        let mut large_turn = None;
+        let mut body = self.send(|| call(SMALL_REPLY_BYTES)).await;
+        if body == Err(Fault::Endless) && transaction.is_none() {
+            large_turn = Some(timeout(PEER_WAIT, self.large.acquire()).await.ok()?);
+            body = self.send(|| call(Reply::BYTES_MAX)).await;
+        }
+        let mut reply = None;
+        if let Ok(body) = body {
+            let (peers, request, own) = (self.peers.clone(), request.clone(), service.newest().ok()?);
+            let check =
+                move || Ok(checked(peers.certifier(), own.state.catalogue(), &request.decode()?, earliest, &body));
+            let checked: Result<_, Refusal> = if large_turn.is_some() {
+                lanes.run_costly(caller, check).await
+            } else {
+                lanes.run(caller, 0, check).await
+            };
+            reply = checked.ok()?;
+        }
+        if reply.is_none() {
+            self.history.lock()[peer].1 = Some(Instant::now());
+        }
+        reply
+    }
+
+    /// The peers take turns, so that none bears all the load, and no liar spoils every page of an answer.
+    fn choose(&self, current: &[usize]) -> Option<usize> {
+        let mut history = self.history.lock();
+        let order = |&peer: &usize| {
+            let (asked, failed) = history[peer];
+            (failed.is_some_and(|failed| failed.elapsed() < AVOIDED_FOR), asked)
+        };
+        let peer = current.iter().copied().filter(|&peer| peer < history.len()).min_by_key(order)?;
+        history[peer].0 = Some(Instant::now());
+        Some(peer)
+    }
+
+    async fn send(&self, call: impl Fn() -> Result<Call, Malformed>) -> Result<Bytes, Fault> {
+        let call = || call().map_err(Rejection::from);
+        let send = async {
+            match self.peers.send(call()?).await {
+                Err(Fault::WasIdle) => self.peers.send(call()?).await,
+                ended => ended,
+            }
+        };
+        Ok(timeout(PEER_WAIT, send).await.map_err(|_| Fault::Silent)??.body)
+    }
+}
+
+/// This server adds the time reading itself. It can check the proofs only by its own catalogue, or by one in the reply.
+fn call_for(peer: usize, request: Request, own_catalogue: Hash, transaction: Option<&[u8]>) -> Call {
+    let catalogue = if request.catalogue == own_catalogue { own_catalogue } else { Hash::default() };
+    let request = Request { freshness: Freshness::Known, catalogue, ..request };
+    match transaction {
+        None => Call::new(peer, "/v1/query".into(), request.encode()),
+        Some(transaction) => {
+            Call::new(peer, "/v1/submit".into(), Submission { transaction: transaction.into(), request }.encode())
+        }
+    }
+}
+
+/// Makes every check by which a client could find a lie, and returns only what has been checked.
+fn checked(
+    certifier: &Certifier,
+    own_catalogue: &Catalogue,
+    request: &Request,
+    earliest: Timestamp,
+    body: &[u8],
+) -> Option<Vec<u8>> {
+    let reply = Reply::decode(body).ok()?;
+    let certified = certifier.certify(reply.header.clone(), reply.certificate).ok()?;
+    if reply.header.height < request.floor || reply.header.time < earliest {
+        return None;
+    }
+    let catalogue = match reply.catalogue {
+        [] if request.catalogue == own_catalogue.hash() => own_catalogue,
+        bytes => &troth_verify::catalogue(&certified, bytes).ok()?,
+    };
+    let mut lineage: &[u8] = &[];
+    if request.catching_up && reply.header.needs_lineage_to(request.floor) {
+        troth_verify::past_header(request.floor, &certified, catalogue, reply.lineage).ok()?;
+        lineage = reply.lineage;
+    }
+    match troth_verify::verify(&request.query, &certified, catalogue, reply.proofs) {
+        // A client's lookup of a receipt, a header or a key must come whole.
+        Ok(findings) => {
+            let is_lookup = matches!(&request.query.scans[..], [scan] if scan.table <= system::keys::TABLE);
+            if is_lookup && findings.pieces[0].end.is_some() && findings.pieces[0].rows.len() <= 1 {
+                return None;
+            }
+        }
+        Err(Rejection::BeforeFounding) => {}
+        Err(_) => return None,
+    }
+    // The certificate in the reply was not read if the header was known.
+    Some(Reply { reading: None, certificate: certified.certificate(), lineage, ..reply }.encode())
+}

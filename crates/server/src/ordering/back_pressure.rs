@@ -1,0 +1,188 @@
+//! Slows writes while a validator lags, so that the chain does not wait long for it when it is next needed for a quorum.
+//!
+//! A validator *lags* while it is in touch, and has yet to sign the headers of blocks that cost over [`BACKLOG_MAX`]. Leaders
+//! then order no more than `limits.work_per_s` together, each an equal part. So the chain goes at the pace of its slowest
+//! validator or at that rate, whichever is quicker, and a faulty validator that claims to lag can slow it no further.
+//!
+//! Voters hold faulty leaders to their parts. A liar could claim to lag to the voters alone, and so have an honest leader
+//! refused. So a voter first *warns* all its peers, and a leader that has been warned keeps to its part too.
+//!
+//! All of this only chooses transactions and withholds first votes. It never decides whether a block is valid.
+
+use parking_lot::Mutex;
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+use troth_database::{Allowance, work};
+use troth_model::{Height, Timestamp};
+
+const BACKLOG_MAX: u64 = work::BLOCK_MAX;
+/// A running validator repeats its newest signature, and any warning, twice a second.
+const SILENCE_MAX: Duration = Duration::from_secs(3);
+/// Once a validator has lagged this long without a break, its peers warn each other.
+const WARN_AFTER: Duration = Duration::from_secs(2);
+/// And from then on they count what each leader orders.
+const ENFORCE_AFTER: Duration = Duration::from_secs(3);
+/// A leader that is further over its part gets first votes only for empty blocks. An honest one orders nothing while it is
+/// over its part at all, so it would have to overrun by three of the costliest blocks before it has executed one.
+const LEADER_DEBT_MAX: u64 = 3 * (work::BLOCK_MAX + work::TRANSACTION_MAX);
+/// One member gets at most one part in so many, so that a lone import is borne by a far slower machine.
+const MEMBER_PARTS: u64 = 7;
+/// A member's unused time is saved up to this much, which outlasts the rounds of f faulty leaders in a row.
+const MEMBER_SAVED_MAX: Duration = Duration::from_secs(4);
+/// However much of its work faulty leaders have ordered, a member waits no longer for honest ones.
+const MEMBER_DEBT_MAX: Duration = Duration::from_secs(6);
+
+/// The certifier tells it of peers, and the executor of blocks.
+#[derive(Clone)]
+pub struct BackPressure(Arc<Mutex<State>>);
+
+struct State {
+    server: u16,
+    leader_work_per_s: u64,
+    member_work_per_s: u64,
+    /// The work of the newest blocks, as far as it fits in [`BACKLOG_MAX`], and its sum.
+    recent: VecDeque<(Height, u64)>,
+    recent_work: u64,
+    /// A peer that has not signed this height lags.
+    due: Height,
+    /// By peer, the height that it last signed, and when that was heard. These times are by the monotonic clock.
+    signed: BTreeMap<usize, (Height, SystemTime)>,
+    warned_at: Option<SystemTime>,
+    lagging_since: Option<SystemTime>,
+    is_on: bool,
+    is_enforced: bool,
+    /// The date of the last block that was executed.
+    now: Timestamp,
+    /// The dates at which their work so far is paid for.
+    leaders: BTreeMap<u16, Timestamp>,
+    members: BTreeMap<i64, Timestamp>,
+    /// The date of each leader's last block. Time that it left unused in that turn is lost.
+    last_led: BTreeMap<u16, Timestamp>,
+}
+
+impl BackPressure {
+    pub fn new(server: u16, servers: usize, work_per_s: u64) -> Self {
+        Self(Arc::new(Mutex::new(State {
+            server,
+            leader_work_per_s: (work_per_s / servers as u64).max(1),
+            member_work_per_s: (work_per_s / MEMBER_PARTS).max(1),
+            recent: VecDeque::new(),
+            recent_work: 0,
+            due: Height(0),
+            signed: BTreeMap::new(),
+            warned_at: None,
+            lagging_since: None,
+            is_on: false,
+            is_enforced: false,
+            now: Timestamp(0),
+            leaders: BTreeMap::new(),
+            members: BTreeMap::new(),
+            last_led: BTreeMap::new(),
+        })))
+    }
+
+    /// It is the peer's own word, so its signature need not have been checked.
+    pub fn note_signed(&self, peer: usize, height: Height, now: SystemTime) {
+        self.0.lock().signed.insert(peer, (height, now));
+    }
+
+    pub fn note_warning(&self, now: SystemTime) {
+        self.0.lock().warned_at = Some(now);
+    }
+
+    /// Decides anew whether a peer lags. Returns whether the others are to be warned.
+    pub fn review(&self, now: SystemTime) -> bool {
+        let state = &mut *self.0.lock();
+        let age = |time: SystemTime| now.duration_since(time).unwrap_or_default();
+        let laggard = state.signed.iter().find(|(_, (height, heard))| *height < state.due && age(*heard) < SILENCE_MAX);
+        state.lagging_since = laggard.map(|_| state.lagging_since.unwrap_or(now));
+        let lasted = state.lagging_since.map(age);
+        let is_enforced = lasted >= Some(ENFORCE_AFTER);
+        if let Some((&peer, _)) = laggard.filter(|_| is_enforced && !state.is_enforced) {
+            tracing::info!(peer, "a validator lags, so writes are held to limits.work_per_s");
+        }
+        state.is_enforced = is_enforced;
+        state.is_on = lasted.is_some() || state.warned_at.is_some_and(|time| age(time) < SILENCE_MAX);
+        lasted >= Some(WARN_AFTER)
+    }
+
+    pub(super) fn is_on(&self) -> bool {
+        self.0.lock().is_on
+    }
+
+    /// Takes each final block, once it has been executed, with each member's work in it.
+    pub(super) fn observe(&self, height: Height, leader: u16, time: Timestamp, work: &BTreeMap<i64, u64>) {
+        let state = &mut *self.0.lock();
+        let total = work.values().sum();
+        state.now = time;
+        if total > 0 {
+            state.recent.push_back((height, total));
+            state.recent_work += total;
+        }
+        // No peer is expected to have signed the very newest.
+        while state.recent_work > BACKLOG_MAX && state.recent.len() > 1 {
+            let (height, work) = state.recent.pop_front().expect("it has two");
+            (state.due, state.recent_work) = (height, state.recent_work - work);
+        }
+
+        let last_led = state.last_led.insert(leader, time).unwrap_or(time);
+        let paid_at = state.leaders.entry(leader).or_default();
+        *paid_at = last_led.max(*paid_at).after(time_for(total, state.leader_work_per_s));
+        let earliest = Timestamp(time.0.saturating_sub(MEMBER_SAVED_MAX.as_millis() as u64));
+        for (&member, &work) in work {
+            let paid_at = state.members.entry(member).or_default();
+            *paid_at = earliest.max(*paid_at).after(time_for(work, state.member_work_per_s));
+        }
+
+        // What was ordered while nobody lagged is no debt.
+        let latest = if state.is_on { time.after(MEMBER_DEBT_MAX) } else { time };
+        state.members.retain(|_, paid_at| {
+            *paid_at = latest.min(*paid_at);
+            *paid_at > earliest
+        });
+        for (&leader, paid_at) in &mut state.leaders {
+            if !(state.is_enforced || state.is_on && leader == state.server) {
+                *paid_at = time.min(*paid_at);
+            }
+        }
+    }
+
+    /// Lowers the allowance of this server's block, which is to be dated `time`, if a validator lags.
+    pub(super) fn restrict(&self, allowance: &mut Allowance, time: Timestamp) {
+        let state = self.0.lock();
+        if !state.is_on {
+            return;
+        }
+        let earned = |paid_at: &BTreeMap<u16, Timestamp>| paid_at.get(&state.server).map(|&since| time.since(since));
+        let unspent = earned(&state.leaders).min(earned(&state.last_led));
+        allowance.block = allowance.block.min(work_in(unspent.unwrap_or(MEMBER_SAVED_MAX), state.leader_work_per_s));
+        allowance.member = allowance.member.min(work_in(MEMBER_SAVED_MAX, state.member_work_per_s));
+        for (&member, &paid_at) in &state.members {
+            let spent = allowance.member.saturating_sub(work_in(time.since(paid_at), state.member_work_per_s));
+            if spent > allowance.used.get(&member).copied().unwrap_or(0) {
+                allowance.used.insert(member, spent);
+            }
+        }
+    }
+
+    /// Whether this leader has gone on ordering far more than its part, although it was warned.
+    pub(super) fn has_overrun(&self, leader: u16) -> bool {
+        let state = self.0.lock();
+        let debt = state.leaders.get(&leader).map_or(Duration::ZERO, |paid_at| paid_at.since(state.now));
+        state.is_enforced && work_in(debt, state.leader_work_per_s) > LEADER_DEBT_MAX
+    }
+}
+
+fn time_for(work: u64, work_per_s: u64) -> Duration {
+    Duration::from_millis(work.saturating_mul(1000) / work_per_s)
+}
+
+fn work_in(time: Duration, work_per_s: u64) -> u64 {
+    (time.as_millis() * u128::from(work_per_s) / 1000).try_into().unwrap_or(u64::MAX)
+}
+
+#[cfg(test)]
+mod tests;

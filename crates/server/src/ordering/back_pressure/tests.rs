@@ -1,0 +1,58 @@
+use super::*;
+
+const WORK_PER_S: u64 = 1_200_000;
+
+fn at(ms: u64) -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::from_millis(ms)
+}
+
+/// Four servers lead in turn for a minute, as server 0 sees it. Each takes all that it may, and server 1 ignores the
+/// back-pressure. Returns the work of each.
+fn lead(members: i64, hear: impl Fn(&BackPressure, Height, SystemTime)) -> [u64; 4] {
+    let servers = [0, 1, 2, 3].map(|server| BackPressure::new(server, 4, WORK_PER_S));
+    let mut totals = [0; 4];
+    for height in 1..=240 {
+        let (leader, time) = (height as usize % 4, Timestamp(1_000_000 + 250 * height));
+        let mut allowance = Allowance { member: 1_200_000, ..Allowance::WHOLE };
+        if leader != 1 {
+            servers[leader].restrict(&mut allowance, time);
+        }
+        let mut left = if servers[0].has_overrun(leader as u16) { 0 } else { allowance.block };
+        let work = BTreeMap::from_iter((0..members).map(|member| {
+            let member = if leader == 1 { -1 - member } else { member };
+            let work = left.min(allowance.member - allowance.used.get(&member).unwrap_or(&0));
+            left -= work;
+            (member, work)
+        }));
+        totals[leader] += work.values().sum::<u64>();
+        for server in &servers {
+            server.observe(Height(height), leader as u16, time, &work);
+            hear(server, Height(height), at(250 * height));
+            server.review(at(250 * height));
+        }
+    }
+    totals
+}
+
+#[test]
+fn peers_that_keep_up_or_are_silent_slow_nothing() {
+    let whole = [60 * work::BLOCK_MAX; 4];
+    assert_eq!(lead(9, |server, height, now| server.note_signed(7, Height(height.0 - 1), now)), whole);
+    let totals = lead(9, |server, _, _| server.note_signed(7, Height(0), at(0)));
+    assert!(totals.iter().all(|&total| total >= 56 * work::BLOCK_MAX), "{totals:?}");
+}
+
+#[test]
+fn while_a_peer_lags_each_leader_gets_its_part_and_a_faulty_one_little_more() {
+    let (totals, part) = (lead(40, |server, _, now| server.note_signed(7, Height(0), now)), 60 * WORK_PER_S / 4);
+    assert!([0, 2, 3].iter().all(|&leader| totals[leader].abs_diff(part) <= work::BLOCK_MAX), "{totals:?}");
+    // It has four turns before its work is counted, and may overrun by one more.
+    assert!(totals[1] < part + LEADER_DEBT_MAX + 5 * work::BLOCK_MAX, "{totals:?}");
+}
+
+#[test]
+fn a_warning_slows_this_leader_and_one_member_but_has_no_other_leader_refused() {
+    let [own, faulty, second, third] = lead(1, |server, _, now| server.note_warning(now));
+    assert!((own + second + third).abs_diff(60 * WORK_PER_S / MEMBER_PARTS) <= work::BLOCK_MAX);
+    assert_eq!(faulty, 60 * 1_200_000);
+}
