@@ -66,3 +66,14 @@ A review of the second found two ways around it, by reading, and closed them.
 - *Many keys.* A voter blamed the owner of the one key with the most late bytes. A member could spread its bytes over its staff's keys, so that an honest member with one larger late transaction was throttled in its place.
   Bytes are now counted by lane, from 32 samples, and a lane is blamed only for over 64 KiB of its own. The test is `slow_asks: a_member_cannot_shift_the_blame`.
 - *Revoked keys.* A member could revoke a key while its transactions waited, and nobody was blamed for them. A key that was revoked lately now counts for its former owner, by the lookup that charges the member's quota. Only that lookup has a test, in `junk.rs`.
+
+**Review of the pacing.** An independent tester found that a rolling restart could leave a server's gossip at 32 KiB a second. Gossip waited until one peer had room for half the window of another.
+Peers that had just come back had small windows, and those that then went down kept their large ones, so that room never came. Liars could have done the same by their silence.
+On 12 real servers, an import of 12 MB then took 54 s and 61 s, against 10 s without the first outage. No peer now needs room for more than half of its own window, and the second import is as fast as the first (single runs on a busy machine).
+The test is `gossip_keeps_its_pace_when_some_peers_come_back_and_others_go_down`. The table above is from before that change. Over five seeds its last row has 22 to 43 blocks before, and 34 to 37 after, and it had 23 once other changes had been merged.
+A first version made each peer wait for half of its own window even if that was the larger. `nor_does_one_that_keeps_signing_differently_for_each_server` then failed, since one write waited 6 s where 5 s are allowed.
+The version that was kept differs only where gossip would have been held back, and passed with six seeds of six. But the code from before this review also gave 6 s with one of those seeds, so that wait is part of what is still open,
+and an unrelated change can bring it about. Presumably the write went to a leader whose uplink was still full of its answers in a trial.
+
+An import of 60 MB, while two of seven servers at a time were paused or killed, took 28 s with pacing and 30 s without, and lost nothing. Reading found no way for a lying peer's pieces or acknowledgements
+to take unbounded memory, or to get an honest peer or member blamed. The simulations have fixed seeds and their own clock, but the longest takes about two minutes of a core, so it can run into the test runner's limit if it gets under half of one.

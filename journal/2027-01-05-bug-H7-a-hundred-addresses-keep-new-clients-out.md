@@ -24,3 +24,5 @@ The address that was last accepted as a visitor is now never reset (`a_burst_fro
 That is the documented treatment of a frequent address, and breaks no promise. Each still gets any place that is free, neither can prolong those 2 s, and a client that is reset calls again or calls another server
 (`two_bursts_do_not_keep_each_other_out`). It was left so, because forgetting a visitor once it turns frequent would let each new address of a flood hide the real visitors.
 Nothing is reset unless the queue is full, and the two tables of addresses are bounded by its length.
+
+**Review of the two bursts.** An independent tester read `two_bursts_do_not_keep_each_other_out` and ran it on a busy machine, and found nothing. No bursts were sent to a real server.

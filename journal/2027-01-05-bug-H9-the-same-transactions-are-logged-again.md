@@ -26,3 +26,5 @@ The review also removed seven parts of the leaders' side in turn. No test notice
 It found no way to get an honest leader blamed, by reading alone, except that a signature check would have to outlast the execution of 64 blocks after a revocation.
 That was reproduced later, as was a replay after seven blocks with transactions. The mempool now refuses a verdict that is older than what it remembers, and the transaction is screened again (`service/tests.rs`).
 The window bounds the rate of waste, not its ratio to what is sent: a member can still have about 32 KiB logged in vain in every other block (*computed*), and pays for that from its quota.
+
+**Review of the second screening.** An independent tester found nothing by reading. The mempool's height is read before the state and advanced after it, so a verdict can only seem older than it is.

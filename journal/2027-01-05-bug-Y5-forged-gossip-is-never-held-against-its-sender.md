@@ -32,3 +32,6 @@ A server now also counts as lagging if its execution is over 1 s behind the fina
 
 `gossip::waste: two_members_cannot_get_an_honest_peers_gossip_ignored` was the expected failure. `gossip: however_many_members_flood_a_server_it_gossips_no_faster_than_its_peers_allow` and
 `simulation: gossip::a_quorum_that_lags_still_hears_a_peer_that_passes_on_a_new_keys_transactions` are new, and fail without their parts of the fix.
+
+**Review of the second fix.** An independent tester compared the sender's cap with its peers' budgets by reading, also for a peer that resumes after a pause, and found no way to get an honest server ignored.
+None was ignored during imports on 4, 7 and 12 real servers, of which f at a time were paused, killed or restarted. No flood was sent to real servers.

@@ -108,12 +108,11 @@ impl Stream {
         self.at_a_quorum(|link| link.window as u64) as usize
     }
 
-    /// It waits for half a window, or a full link would carry a stream of tiny messages.
     fn room(&self, now: SystemTime) -> usize {
-        match self.at_a_quorum(|link| link.acknowledged + link.window as u64).saturating_sub(self.sent) as usize {
-            room if room >= self.window() / 2 => room,
-            _ if now >= self.probed.1 + STALL_TIME_MAX => STEP_BYTES,
-            _ => 0,
+        let window = self.window();
+        match self.at_a_quorum(|link| link.room(self.sent, window)) as usize {
+            0 if now >= self.probed.1 + STALL_TIME_MAX => STEP_BYTES,
+            room => room,
         }
     }
 
@@ -142,6 +141,13 @@ impl Stream {
 }
 
 impl Link {
+    /// It waits for half a window, or a full link would carry a stream of tiny messages. A quorum's window may be far larger
+    /// than this link's, as when peers with large ones have gone down, and half of that would never come.
+    fn room(&self, sent: u64, quorums_window: usize) -> u64 {
+        let room = (self.acknowledged + self.window as u64).saturating_sub(sent);
+        if room >= self.window.min(quorums_window) as u64 / 2 { room } else { 0 }
+    }
+
     /// Messages arrive in order, so whatever came before `position` has arrived or is lost.
     fn note_echo(&mut self, position: u64, now: SystemTime) {
         let Ok(place) = self.probes.binary_search_by_key(&position, |probe| probe.position) else { return };
@@ -200,6 +206,26 @@ mod tests {
         {
             let (used, wait_max) = flood(bytes_per_s, liars_answer);
             assert!(used > 1.0 / 3.0 && wait_max < Duration::from_millis(350), "{bytes_per_s}: {used}, {wait_max:?}");
+        }
+    }
+
+    /// As in a rolling restart. Those that are down have large windows, and those that are back have small ones.
+    #[test]
+    fn gossip_keeps_its_pace_when_some_peers_come_back_and_others_go_down() {
+        let peers = Vec::from_iter((0..11).map(|seed| PrivateKey::from_seed(seed).public_key()));
+        let mut now = SystemTime::UNIX_EPOCH;
+        let mut stream = Stream::new(peers.clone(), 3, now);
+        for up in [&peers[3..], &peers[..8]] {
+            let before = stream.sent;
+            for _ in 0..500 {
+                let room = stream.room(now).min(300_000);
+                let position = (room > 0).then(|| stream.note_sent(room, true, now).unwrap());
+                now += Duration::from_millis(20);
+                for (peer, position) in up.iter().filter_map(|peer| Some((peer, position?))) {
+                    stream.links.get_mut(peer).unwrap().note_echo(position, now);
+                }
+            }
+            assert!(stream.sent - before > 100_000_000, "{} bytes in 10 s", stream.sent - before);
         }
     }
 
