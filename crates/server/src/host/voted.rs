@@ -6,7 +6,8 @@
 //! device number is left out, since it can change at a reboot.
 //!
 //! The mark is outside `data`, so it stays true when that is replaced. Anything else in `voted` puts it in doubt: a
-//! copied mark, or the file `restored`. The server's next vote, or an operator who vouches, removes all of those.
+//! copied mark, one whose file names another key or network, or the file `restored`. The server's next vote, or an operator
+//! who vouches, removes all of those.
 //!
 //! A folder that is moved aside and put back holds a genuine mark, which knows nothing of the copy that ran in its place.
 //! Two things give it away: the trace of its rename, and a [`Note`] that the copy left outside the folder. A second note is
@@ -14,21 +15,27 @@
 //!
 //! An operator's bound on the number of liars is a further folder, whose name holds its identity in the same way.
 //! A rename ends it too. So is an operator's word that a second history may begin, and each replaces the other.
+//!
+//! A disk that is rolled back brings back an operator's word that has been used. So where that may happen, a word or a
+//! bound counts only together with its [`Token`].
 
 mod note;
+mod token;
 
 use std::{
     fs::{self, File, Metadata},
-    io,
+    io::{self, Write},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     thread,
     time::{Duration, UNIX_EPOCH},
 };
+use troth_model::{Network, SecretKey};
 
-use super::folder::{Claim, Folder, VOTED, cannot};
+use super::folder::{Claim, Folder, KEY, NETWORK, VOTED, cannot, parse};
 use crate::{Error, Step, VoteRecord};
 use note::Note;
+use token::{SHARED_MEMORY, Token};
 
 const RESTORED: &str = "restored";
 const LIARS: &str = "liars-";
@@ -40,7 +47,10 @@ const INNER_FILE: &str = "identity";
 /// Says that the stopped server in `dir` may have lost votes. That holds until it has safely voted again.
 pub fn declare_restored(dir: &Path) -> Result<(), Error> {
     let _claim = claim(dir)?;
-    let declare = |voted: Voted| voted.doubt().and_then(|()| voted.remove_bounds());
+    let declare = |voted: Voted| {
+        voted.vouch_token.remove();
+        voted.doubt().and_then(|()| voted.remove_bounds())
+    };
     Voted::read(dir).and_then(declare).map_err(cannot("write in", &dir.join(VOTED)))
 }
 
@@ -52,7 +62,7 @@ pub fn bound_liars(dir: &Path, liars: usize) -> Result<(), Error> {
         return Err(Error::TooManyLiars(faults));
     }
     let _claim = Claim::take(dir)?;
-    Voted::read(dir).and_then(|voted| voted.bound_liars(liars)).map_err(cannot("write in", &dir.join(VOTED)))
+    give_word(dir, |voted| voted.bound_liars(liars))
 }
 
 /// Says that the stopped server in `dir` has sent no vote that its folder does not know of. If that is untrue, the server
@@ -62,12 +72,20 @@ pub fn bound_liars(dir: &Path, liars: usize) -> Result<(), Error> {
 /// `despite_lost_votes`. That holds until its next vote, and lets it take part in a second history.
 pub fn vouch(dir: &Path, despite_lost_votes: bool) -> Result<(), Error> {
     let _claim = claim(dir)?;
-    let vouch = |mut voted: Voted| {
+    give_word(dir, |voted| {
         let last = voted.entries.iter().filter_map(|entry| Some(entry.mark?.vote)).max();
         voted.write(last.filter(|_| !despite_lost_votes).unwrap_or_default(), true)?;
         if despite_lost_votes { voted.write_bound(SECOND_HISTORY) } else { Ok(()) }
-    };
-    Voted::read(dir).and_then(vouch).map_err(cannot("write in", &dir.join(VOTED)))
+    })
+}
+
+fn give_word(dir: &Path, write: impl FnOnce(&mut Voted) -> io::Result<()>) -> Result<(), Error> {
+    let written = Voted::read(dir).and_then(|mut voted| write(&mut voted).map(|()| voted));
+    let Voted { vouch_token, bound_token, .. } = written.map_err(cannot("write in", &dir.join(VOTED)))?;
+    if Folder::read(dir)?.settings.every_start_is_a_restore {
+        vouch_token.check().and(bound_token.check()).map_err(cannot("write in", Path::new(SHARED_MEMORY)))?;
+    }
+    Ok(())
 }
 
 /// Whether the server in `dir` was vouched for despite lost votes, and has not voted since.
@@ -101,7 +119,7 @@ pub fn notice_move(dir: &Path) -> Result<(), Error> {
             voted.remove_bounds()?;
         }
         match voted.genuine() {
-            Some((path, mark)) if voted.is_succeeded(mark) || is_moved(&voted.path, mark.last_move)? => {
+            Some((path, mark)) if voted.is_succeeded(path, mark) || is_moved(&voted.path, mark.last_move)? => {
                 // A folder that had never run is no more in doubt than a copy of it.
                 if mark.vote == Step::default() { remove(path).and_then(|()| sync(&voted.path)) } else { voted.doubt() }
             }
@@ -126,11 +144,15 @@ pub struct Voted {
     note: Option<Note>,
     /// That of any mark that was found here.
     family: Option<u64>,
+    /// Whose votes this folder casts: a key and a network.
+    server: String,
+    vouch_token: Token,
+    bound_token: Token,
 }
 
 struct Entry {
     path: PathBuf,
-    /// What its name says, if it is a mark.
+    /// What its name says, if it is a mark, and not that of another key or network.
     mark: Option<Mark>,
     is_genuine: bool,
     /// Set if it is an operator's bound, and no copy of one.
@@ -162,13 +184,28 @@ impl Voted {
     /// Reads the record for one start, which uses up an operator's word.
     pub fn open(dir: &Path, every_start_is_a_restore: bool) -> Result<(Self, VoteRecord), Error> {
         let open = |mut voted: Self| {
+            let mark = voted.genuine().filter(|(_, mark)| mark.is_vouched);
+            let bound = voted.entries.iter().find(|entry| entry.bound.is_some()).map(|entry| entry.path.as_path());
+            let is_vouch_stale = !voted.vouch_token.take(mark.map(|(path, _)| path)) && every_start_is_a_restore;
+            let is_bound_stale = !voted.bound_token.take(bound) && every_start_is_a_restore;
+            if is_vouch_stale && mark.is_some() || is_bound_stale && bound.is_some() {
+                tracing::warn!(
+                    "what `troth disk` said of this server is ignored, since {SHARED_MEMORY} does not show that it is unused. \
+                     If it is still true, run the command again, on this machine and in this container"
+                );
+            }
+            if is_bound_stale {
+                voted = voted.remove_bounds().and_then(|()| Self::read(dir))?;
+            }
             match voted.genuine() {
-                Some((_, mark)) if mark.is_vouched && !voted.is_in_doubt() => voted.write_alone(mark.vote)?,
+                Some((_, mark)) if mark.is_vouched && !is_vouch_stale && !voted.is_in_doubt() => {
+                    voted.write_alone(mark.vote)?;
+                }
                 _ if every_start_is_a_restore => voted = voted.doubt().and_then(|()| Self::read(dir))?,
                 _ => {}
             }
             if every_start_is_a_restore {
-                // It holds for this start. A rollback that nobody declares would bring it back from the disk.
+                // It holds for this start alone.
                 voted.remove_bounds()?;
             }
             let record = match voted.genuine() {
@@ -225,40 +262,54 @@ impl Voted {
         Ok(())
     }
 
-    fn bound_liars(&self, liars: usize) -> io::Result<()> {
+    fn bound_liars(&mut self, liars: usize) -> io::Result<()> {
         self.write_bound(&format!("{LIARS}{liars}-"))
     }
 
-    fn write_bound(&self, prefix: &str) -> io::Result<()> {
+    fn write_bound(&mut self, prefix: &str) -> io::Result<()> {
         self.remove_bounds()?;
         let (draft, (inode, birth)) = self.draft()?;
         let last_move = last_move(&self.path)?;
-        fs::rename(draft, self.path.join(format!("{prefix}{last_move}-{inode}-{birth}")))?;
+        let path = self.path.join(format!("{prefix}{last_move}-{inode}-{birth}"));
+        fs::rename(draft, &path)?;
+        self.bound_token.give(&path);
         sync(&self.path)
     }
 
     fn remove_bounds(&self) -> io::Result<()> {
+        self.bound_token.remove();
         self.entries.iter().filter(|entry| entry.bound.is_some()).try_for_each(|entry| remove(&entry.path))?;
         self.create().and_then(|()| sync(&self.path))
     }
 
     fn read(dir: &Path) -> io::Result<Self> {
-        let (path, mut entries) = (dir.canonicalize()?.join(VOTED), Vec::new());
+        let dir = &dir.canonicalize()?;
+        let (path, server, mut entries) = (dir.join(VOTED), server_of(dir), Vec::new());
         let listed = if path.try_exists()? { Some(fs::read_dir(&path)?) } else { None };
         for entry in listed.into_iter().flatten() {
             let entry = entry?;
-            let mark = entry.file_name().to_str().and_then(Mark::parse);
+            // An older mark names no server.
+            let is_own =
+                !fs::read(entry.path().join(INNER_FILE)).is_ok_and(|of| !of.is_empty() && of != server.as_bytes());
+            let mark = entry.file_name().to_str().and_then(Mark::parse).filter(|_| is_own);
             let is_genuine = mark.is_some_and(|mark| identity(&entry.path()).is_ok_and(|is| is == mark.identity));
-            entries.push(Entry { path: entry.path(), mark, is_genuine, bound: read_bound(&entry.path()) });
+            entries.push(Entry {
+                path: entry.path(),
+                mark,
+                is_genuine,
+                bound: read_bound(&entry.path()).filter(|_| is_own),
+            });
         }
         let marks = entries.iter().filter_map(|entry| Some((entry.is_genuine, entry.mark?)));
         let family = marks.max_by_key(|&(is_genuine, mark)| (is_genuine, mark.vote)).map(|(_, mark)| mark.family);
-        Ok(Self { note: Note::of(&dir.canonicalize()?), path, entries, family })
+        let (vouch_token, bound_token) = (Token::of("vouch", &server, dir)?, Token::of("bound", &server, dir)?);
+        Ok(Self { note: Note::of(dir), path, entries, family, server, vouch_token, bound_token })
     }
 
-    /// An operator's word overrules the note, which may be another user's and so out of the operator's reach.
-    fn is_succeeded(&self, mark: Mark) -> bool {
-        !mark.is_vouched && self.notes(mark.family).any(|note| note.names_other_than(mark.identity))
+    /// An operator's word overrules the note, which may be another user's and so out of the operator's reach. But
+    /// without its token, a copy may have started since the word was given.
+    fn is_succeeded(&self, path: &Path, mark: Mark) -> bool {
+        !self.vouch_token.names(path) && self.notes(mark.family).any(|note| note.names_other_than(mark.identity))
     }
 
     fn notes(&self, family: u64) -> impl Iterator<Item = Note> {
@@ -304,6 +355,10 @@ impl Voted {
             self.entries.iter().try_for_each(|entry| remove(&entry.path))?;
             sync(&self.path)?;
         }
+        if is_vouched {
+            self.bound_token.remove();
+            self.vouch_token.give(&path);
+        }
         self.entries = vec![Entry { path, mark: Some(mark), is_genuine: true, bound: None }];
         Ok(())
     }
@@ -313,7 +368,9 @@ impl Voted {
         self.create()?;
         remove(&draft)?;
         fs::create_dir(&draft)?;
-        File::create(draft.join(INNER_FILE))?.sync_all()?;
+        let mut inner = File::create(draft.join(INNER_FILE))?;
+        inner.write_all(self.server.as_bytes())?;
+        inner.sync_all()?;
         sync(&draft)?;
         Ok((draft.clone(), identity(&draft)?))
     }
@@ -338,6 +395,12 @@ impl Mark {
         let vote = Step { view, is_second: second > 0 };
         Some(Self { vote, is_vouched: vouched > 0, last_move, identity: (inode, birth), family })
     }
+}
+
+fn server_of(dir: &Path) -> String {
+    let key = parse(&dir.join(KEY), SecretKey::from_hex).map(|key| key.public().to_string());
+    let network = parse(&dir.join(NETWORK), |text| serde_json::from_str::<Network>(text)).map(|it| it.id.to_string());
+    key.unwrap_or_default() + &network.unwrap_or_default()
 }
 
 /// Birth times are as coarse as the kernel's tick, so the inode number tells apart the marks of one tick.

@@ -228,3 +228,66 @@ fn a_second_raises_the_record_and_ends_neither_a_doubt_nor_a_bound() {
         assert_eq!((start(&root, &[]), read().liars_max()), (VoteRecord::Last(vote(9)), None), "{loss}");
     }
 }
+
+/// A disk that is rolled back keeps its inode numbers and birth times, as an entry does that is renamed.
+#[test]
+fn no_rollback_brings_back_a_word_that_a_start_has_used() {
+    let root = founded();
+    let dir = root.path().join("net/server");
+    let mark = || Voted::read(&dir).unwrap().genuine().unwrap().0.to_owned();
+    Voted::read(&dir).unwrap().write(vote(5), true).unwrap();
+    let snapshot = mark();
+    let (mut voted, found) = Voted::open(&dir, true).unwrap();
+    assert_eq!(found, VoteRecord::Last(vote(5)));
+    voted.record(vote(9)).unwrap();
+    // Nor does a later word count for the older disk.
+    for is_vouched_again in [false, true] {
+        Voted::read(&dir).unwrap().write(vote(9), is_vouched_again).unwrap();
+        fs::rename(mark(), &snapshot).unwrap();
+        assert_eq!(Voted::open(&dir, true).unwrap().1, VoteRecord::Doubtful);
+    }
+}
+
+#[test]
+fn no_rollback_brings_back_a_bound_that_a_start_has_used() {
+    let root = founded();
+    let dir = root.path().join("net/server");
+    Voted::read(&dir).unwrap().bound_liars(0).unwrap();
+    shell(&root, "mkdir snapshot; mv net/server/voted/liars-* snapshot");
+    Voted::open(&dir, true).unwrap();
+    shell(&root, "mv snapshot/* net/server/voted");
+    assert_eq!(Voted::read(&dir).unwrap().liars_max(), Some(0));
+    assert_eq!(Voted::open(&dir, true).unwrap().0.liars_max(), None);
+}
+
+fn give_key(dir: &Path) {
+    let seed: [u8; 32] = rand::random();
+    fs::write(dir.join("key"), String::from_iter(seed.map(|byte| format!("{byte:02x}")))).unwrap();
+}
+
+fn founded_with_key() -> TempDir {
+    let root = TempDir::new().unwrap();
+    let dir = root.path().join("net/server");
+    fs::create_dir_all(&dir).unwrap();
+    give_key(&dir);
+    begin(&dir).unwrap();
+    root
+}
+
+#[test]
+fn an_unused_word_does_not_overrule_the_note_of_a_copy_that_has_run_since() {
+    let (root, elsewhere) = (founded_with_key(), TempDir::new().unwrap());
+    start(&root, &[1, 2]);
+    Voted::read(&root.path().join("net/server")).unwrap().write(vote(2), true).unwrap();
+    shell(&elsewhere, &format!("cp -a '{}/net' net", root.path().display()));
+    start(&elsewhere, &[3]);
+    assert_eq!(start(&root, &[]), VoteRecord::Doubtful);
+}
+
+#[test]
+fn the_record_of_one_key_says_nothing_of_another() {
+    let root = founded_with_key();
+    start(&root, &[1, 2]);
+    give_key(&root.path().join("net/server"));
+    assert_eq!([start(&root, &[1]), start(&root, &[])], [VoteRecord::Doubtful, VoteRecord::Last(vote(1))]);
+}

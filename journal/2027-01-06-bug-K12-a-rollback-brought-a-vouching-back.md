@@ -1,0 +1,44 @@
+# K12: a rolled-back disk brought a used vouching back, and the chain forked
+
+**How it showed.** An independent tester of the operator's tools ran four servers with `every_start_is_a_restore`. The operators vouched truthfully, and two disks were then snapshotted before their servers started.
+A write was confirmed, those disks were rolled back, and both servers voted again at once. A `--strict` read proved the write absent, in 3 runs of 3. Nobody lied.
+
+**Cause.** A start used a vouching up by renaming the record, which is on the very disk that was rolled back. A bound from `troth disk recover` had the same hole.
+The tester also read two related faults, which tests then confirmed. A vouching that was never used overruled the note of a copy that had run since. And the record named neither key nor network,
+so a folder that was given another key took the old key's last vote for its own.
+
+## The fix
+
+- Each command also leaves a token in `/dev/shm`, which names the entry that it made in `voted` (`host/voted/token.rs`). Every start removes the server's tokens before it can vote.
+  With the setting, a vouching or a bound counts only if that start has just removed its token.
+- With or without the setting, a vouching overrules a note only while its token is there.
+- The file inside the record names the key and the network. A record of another one causes doubt, and its vote is ignored.
+
+## Why it is safe
+
+1. **A token shows that this server has not started on this machine since the command.** It is named after the key and the network, not the folder, so a start from any copy removes it.
+   A rollback of a disk does not touch memory, and a reboot clears it.
+2. **A later command does not revive an earlier one.** The token holds the entry's name. A record's name holds its last vote, and a bound's its inode and birth time.
+3. **Every failure leads to a wait.** A token that is missing, that another user owns, or that the server cannot remove counts for nothing.
+
+Without the setting, a vouching and a bound need no token. There every rollback must be declared, and `troth disk restored` ends both.
+
+## Tests
+
+`host/voted/tests.rs` has `no_rollback_brings_back_a_word`, `no_rollback_brings_back_a_bound`, `an_unused_word_does_not_overrule` and `the_record_of_one_key`. Each fails without the fix.
+The tester's case, with real snapshots of ext4 images, now leaves both servers in doubt.
+
+## What it cost
+
+With the setting, the command must run after the last reboot, and share `/dev/shm` with the server. On a system that has none, such a server cannot be vouched for, and the command says so.
+
+## What is left
+
+A machine that is restored together with its memory gets its tokens back, as it does a running server. A token also stays on one machine while a copy is vouched for and runs on another.
+[docs/restoring.md](../docs/restoring.md#what-is-not-noticed) lists both.
+
+## Wrong guesses
+
+- The boot's id alone misses a volume that is rolled back under a running system, which is the tester's case.
+- A flag of `troth serve` would stay in a unit file, and so vouch for every start.
+- A token for each word would leave the first one valid if an operator vouched twice.
