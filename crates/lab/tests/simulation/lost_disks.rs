@@ -271,3 +271,40 @@ fn seven_and_thirteen_servers_have_the_same_thresholds() {
         });
     }
 }
+
+/// Server 0 has only followed the chain, so its engine has no journal. Every other disk is as it was before the first start.
+#[test]
+fn new_folders_start_no_second_chain_beside_a_server_that_has_followed_the_first() {
+    for restarts in [true, false] {
+        Simulation::run_unstarted(76, 4, async |simulation| {
+            let mut unused = Vec::from_iter((0..4).map(|server| simulation.backup(server)));
+            let mut renew = |simulation: &mut Simulation, server| {
+                simulation.replace_disk(server, Disk::default());
+                simulation.replace_data(server, unused.remove(0));
+            };
+            for server in 0..4 {
+                simulation.start(server).await;
+            }
+            let confirmed = commit(simulation, 0, 1).await;
+            simulation.wait(5 * SECOND).await;
+            simulation.crash(&[0, 1], 0.0).await;
+            renew(simulation, 0);
+            simulation.start(0).await;
+            simulation.wait(10 * SECOND).await;
+            assert!(simulation.saved_height(0) >= confirmed.version.height());
+
+            simulation.crash(&[2, 3], 0.0).await;
+            if restarts {
+                simulation.kill(0).await;
+                simulation.start(0).await;
+            }
+            let sent = [0, 1, 2, 3].map(|server| simulation.votes_sent(server));
+            for server in 1..4 {
+                renew(simulation, server);
+                simulation.start(server).await;
+            }
+            simulation.wait(20 * SECOND).await;
+            assert_eq!([0, 1, 2, 3].map(|server| simulation.votes_sent(server)), sent, "a second chain has begun");
+        });
+    }
+}

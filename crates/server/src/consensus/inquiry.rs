@@ -154,6 +154,11 @@ impl Inquiry {
         self.second_history = Some(now + LATE_PEER_WAIT);
     }
 
+    /// Takes in the newest finalization in the block log. The journal lacks those that were only followed.
+    pub fn recall(&mut self, logged: Option<Finalization>) {
+        self.finalized = logged.into_iter().chain(self.finalized.take()).max_by_key(Viewable::view);
+    }
+
     /// What the disk alone shows of a restore.
     pub fn restore(&self) -> Option<Restore> {
         match self.disk.record {

@@ -4,6 +4,7 @@
 //! can be signed. The [`Inquiry`] says when that has gone far enough.
 
 use commonware_codec::{Decode, DecodeExt, Encode};
+use commonware_consensus::Viewable;
 use commonware_cryptography::certificate::{Scheme as _, Verifier};
 use commonware_p2p::{Receiver, Recipients, Sender};
 use commonware_runtime::{Clock, IoBuf};
@@ -86,6 +87,7 @@ impl Rejoin {
         inquiry: Inquiry,
         decide: oneshot::Sender<Decision>,
     ) {
+        let recalled = inquiry.finalized().cloned();
         let (mut asking, mut next_question) = (Some((inquiry, decide)), runtime.current());
         let (this_start, mut next_explanation) = (runtime.random(), runtime.current() + EXPLAIN_EVERY);
         let mut followed = None;
@@ -118,7 +120,10 @@ impl Rejoin {
                 (Some(Message::Question(start)), _) => {
                     // This comes first, so that the testimony reaches as far as any vote that this server has lost.
                     let is_voting = self.witness.certified_view() >= self.service.silent_through();
-                    let testimony = Box::new(self.witness.testify(number));
+                    let mut testimony = Box::new(self.witness.testify(number));
+                    // The witness knows only what the engine has seen, and a peer must not take the network for a new one.
+                    let known = [&recalled, &followed, &testimony.1].into_iter().flatten();
+                    testimony.1 = known.max_by_key(|finalization| finalization.view()).cloned();
                     let answer = Message::Answer(start, testimony, is_voting, self.takeovers.saved(number));
                     to_peers.send(Recipients::One(peer), answer.encode(), true);
                 }
