@@ -308,3 +308,52 @@ fn new_folders_start_no_second_chain_beside_a_server_that_has_followed_the_first
         });
     }
 }
+
+/// The logs of servers 0 and 1 begin at their snapshots, and server 2 is dead.
+fn lack_a_few_blocks(restarts: bool) {
+    Simulation::run(77, 4, async |simulation| {
+        commit(simulation, 3, 1).await;
+        if restarts {
+            simulation.kill(3).await
+        } else {
+            simulation.cut_off(3).await
+        }
+        let confirmed = commit(simulation, 0, 2).await;
+        simulation.wait(5 * SECOND).await;
+        for server in 0..2 {
+            simulation.kill(server).await;
+            simulation.replace_disk(server, Disk::default());
+            simulation.take_snapshot(server, 2);
+            simulation.bound_liars(server, 0);
+            simulation.start(server).await;
+            commit(simulation, server, 10 + server as i64).await;
+            simulation.wait(4 * SECOND).await;
+        }
+        simulation.kill(2).await;
+        assert!(simulation.saved_height(0) < Height(200));
+        if restarts {
+            simulation.start(3).await
+        } else {
+            simulation.reconnect(3).await
+        }
+        simulation.wait(40 * SECOND).await;
+        assert!(matches!(simulation.take_failure(3), Some(Error::FarBehind(_))), "it still waits for the blocks");
+
+        simulation.kill(3).await;
+        simulation.take_snapshot(3, 0);
+        simulation.start(3).await;
+        assert_recovers(simulation, 3..4, confirmed).await;
+    });
+}
+
+#[test]
+fn a_server_that_lacks_a_few_blocks_which_no_peer_has_takes_a_snapshot() {
+    lack_a_few_blocks(true);
+}
+
+/// A known issue. Only a server that has not answered since its start gives up on a few blocks.
+#[test]
+#[should_panic(expected = "it still waits for the blocks")]
+fn a_running_server_that_lacks_a_few_blocks_takes_a_snapshot() {
+    lack_a_few_blocks(false);
+}
