@@ -21,8 +21,8 @@ const NEW_ROUND_TRIPS: u32 = 3;
 /// A connection is taken to be open for this long after its last reply.
 const OPEN_FOR: Duration = Duration::from_secs(60);
 
-/// A spare call puts the phone in debt for this long, and each answer pays off a tenth of that. So a phone can make
-/// two at once, and then one for every ten answers or ten seconds, however slow the servers are.
+/// A spare call puts the phone in debt for this long, and each answer pays off a tenth of that. It may owe for two.
+/// A new phone starts with that debt, or the whole crowd would multiply its load as soon as replies were late.
 const SPARE_CALL: Duration = Duration::from_secs(10);
 const ANSWERS_PER_SPARE_CALL: u32 = 10;
 
@@ -35,6 +35,8 @@ pub(crate) struct Choice {
     /// to wait by slowing down little by little.
     pace: Option<Duration>,
     in_debt_until: Duration,
+    /// See [`Self::leave_the_crowd`].
+    earns_by_time: bool,
     wants_trial: bool,
     no_trial_until: Duration,
     random: fastrand::Rng,
@@ -61,10 +63,19 @@ impl Choice {
             favourite: None,
             standings,
             pace: None,
-            in_debt_until: Duration::ZERO,
+            in_debt_until: 2 * SPARE_CALL,
+            earns_by_time: false,
             wants_trial: false,
             no_trial_until: Duration::ZERO,
             random,
+        }
+    }
+
+    /// Few clients fetch a state or an answer of several pages, and a handshake is little beside those. So their first
+    /// debt is forgiven, and time pays off later ones too.
+    pub fn leave_the_crowd(&mut self) {
+        if !std::mem::replace(&mut self.earns_by_time, true) {
+            self.in_debt_until = Duration::ZERO;
         }
     }
 
@@ -103,11 +114,20 @@ impl Choice {
     }
 
     pub fn can_spare_a_call(&self, now: Duration) -> bool {
-        self.in_debt_until <= now + SPARE_CALL
+        self.in_debt_until <= self.paid_by_time(now) + SPARE_CALL
     }
 
     pub fn spare_a_call(&mut self, now: Duration) {
-        self.in_debt_until = self.in_debt_until.max(now) + SPARE_CALL;
+        self.in_debt_until = self.in_debt_until.max(self.paid_by_time(now)) + SPARE_CALL;
+    }
+
+    fn paid_by_time(&self, now: Duration) -> Duration {
+        if self.earns_by_time { now } else { Duration::ZERO }
+    }
+
+    #[cfg(test)]
+    pub fn earn_spare_calls(&mut self) {
+        self.in_debt_until = Duration::ZERO;
     }
 
     /// A second server was asked, and the answer that came first was late even so.
@@ -180,6 +200,7 @@ impl Choice {
     /// A server could make an answer last for ever without lying: one row a page, padded or not with seals that nobody
     /// needs. So each page is asked of another server, and one that sends very little has failed.
     pub fn cut_short(&mut self, server: usize, bytes: usize, now: Duration) {
+        self.leave_the_crowd();
         self.avoid(server, now + if bytes < PAGE_BYTES_MIN { AVOID_AFTER_FAILURE } else { AVOID_AFTER_PAGE });
     }
 

@@ -29,8 +29,6 @@ use troth_verify::{Rejection, Verified};
 
 /// A write that is proven to stand in its member's backlog goes to no further server for this long.
 const BACKLOG_PAUSE: Duration = Duration::from_secs(7);
-/// It is as long as the usual timeout.
-const OVERLOAD_PAUSE: Duration = Duration::from_secs(20);
 /// The speed of a probe is judged once its reply has been arriving for this long.
 const PROBE_MILLIS_MIN: u64 = 100;
 /// A page is cut off if it would take longer than this to arrive, unless it is as small as a slow link asks for.
@@ -217,6 +215,11 @@ impl<Q: Question> Errand<Q> {
         let limits = Limits { timeout: self.tempo.deadline.saturating_sub(now.steady), ..client.limits };
         self.tempo = Tempo::new(Expected::Long, &client.choice, &limits, now.steady);
         self.is_link_slow = true;
+        self.expect_later_page();
+    }
+
+    pub(crate) fn expect_later_page(&mut self) {
+        self.tempo.is_bulk = true;
     }
 
     fn question_for(&self, server: usize) -> &Q {
@@ -337,7 +340,13 @@ impl<Q: Question> Errand<Q> {
     fn call(&mut self, client: &mut Client, now: Now) -> Option<Call> {
         let tries = |server| self.tries(server, now);
         let is_spare = self.tempo.is_spare(now.steady);
-        let place = |server| Some((tries(server)?, self.turn_of(server).rank(is_spare)?));
+        // A server that was busy is known to be in reach, so it gets its second call before those that were silent.
+        let was_busy = |server| {
+            let is_busy = |attempt: &Attempt| attempt.fault.as_ref().is_some_and(Fault::is_busy);
+            self.attempts.iter().any(|attempt| attempt.server == server && is_busy(attempt))
+        };
+        let place =
+            |server| Some((tries(server)?, 2 * self.turn_of(server).rank(is_spare)? + u32::from(!was_busy(server))));
         let Some(server) = client.choice.pick(now.steady, &place) else {
             let awaits_owed_call = |server| tries(server).and(self.turn_of(server).rank(false)).is_some();
             let owed_at = (0..self.routes.len()).any(awaits_owed_call).then_some(self.tempo.owed_at);
@@ -532,29 +541,6 @@ impl<Q: Question> Errand<Q> {
         self.tempo.failed(&fault, self.unasked(client), now.steady);
         if self.is_backlogged {
             self.tempo.rest(Some(now.steady + BACKLOG_PAUSE));
-        }
-        if self.tempo.expected == Expected::Short {
-            self.spare_overloaded_servers(client);
-        }
-    }
-
-    /// Once the faulty servers and one honest one cannot account for the calls that go unanswered, the network is
-    /// overloaded. Each server still gets its one call, but another would only make the overload last longer.
-    fn spare_overloaded_servers(&mut self, client: &Client) {
-        let is_unanswered = |attempt: &&Attempt| {
-            matches!(attempt.state, State::Called(_)) || attempt.fault.as_ref().is_some_and(Fault::is_unanswered)
-        };
-        if self.attempts.iter().filter(is_unanswered).count() > faults(client) + 1 {
-            for attempt in &mut self.attempts {
-                if let State::Paused { until } = &mut attempt.state
-                    && attempt
-                        .fault
-                        .as_ref()
-                        .is_some_and(|fault| fault.is_unanswered() || matches!(fault, Fault::Unreachable(_)))
-                {
-                    *until = attempt.called_at + OVERLOAD_PAUSE;
-                }
-            }
         }
     }
 

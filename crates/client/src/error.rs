@@ -166,8 +166,9 @@ impl Fault {
         matches!(self, Self::Refused { status: 429, .. } | Self::Dropped)
     }
 
-    pub(crate) fn is_unanswered(&self) -> bool {
-        self.is_busy() || *self == Self::Silent
+    /// Whether every honest server may reply so in an overload, or while the chain stands still.
+    pub(crate) fn may_be_overload(&self) -> bool {
+        self.is_busy() || matches!(self, Self::Refused { status: 503, .. } | Self::TooOld { .. })
     }
 
     /// Whether the server did as it was asked, and may be asked again at once.

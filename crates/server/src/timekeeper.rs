@@ -32,6 +32,13 @@ const LONG_BEAT: Duration = Duration::from_millis(20);
 /// A beat with no nonce saves one batch, up to this many, that need not wait for a pause to end. Without them, a nonce
 /// that came just after another would wait a whole beat on a server with nothing to do.
 const SPARE_BATCHES_MAX: u32 = 8;
+/// A link on which stamps queue for longer than this is full.
+const QUEUEING_MAX: Duration = Duration::from_millis(140);
+/// Late stamps make each batch ask every peer, which fills the link further. So once they queue for this long, batches are
+/// spaced out for a while. On an empty link they can seem to queue for 50 ms, since round trips are measured in beats.
+const QUEUEING_TO_SPACE_OUT: Duration = Duration::from_millis(80);
+const SPACING: Duration = Duration::from_millis(100);
+const SPACING_LIFE: Duration = Duration::from_secs(10);
 pub const BATCH_MAX: usize = 4096;
 /// How many nonces may wait for a batch.
 pub const WISHES_MAX: usize = 2 * BATCH_MAX;
@@ -62,6 +69,8 @@ pub struct Timekeeper {
     service: Service,
     /// Oldest first.
     rounds: VecDeque<Round>,
+    /// It counts down by beats.
+    spacing_left: Duration,
 }
 
 impl Timekeeper {
@@ -85,6 +94,7 @@ impl Timekeeper {
             clock_check,
             service,
             rounds: VecDeque::new(),
+            spacing_left: Duration::ZERO,
         })
     }
 
@@ -96,15 +106,21 @@ impl Timekeeper {
         (mut to_peers, mut from_peers): (impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>),
     ) {
         let (mut pause, mut beat, mut spare_batches) = (pin!(Fuse::terminated()), BEAT, 0);
+        let mut held_for = Duration::ZERO;
         loop {
             let is_idle = pause.is_terminated();
             let first = tokio::select! {
                 biased;
                 () = &mut pause => {
                     self.age_rounds(beat, &mut to_peers);
+                    held_for = held_for.saturating_sub(beat);
+                    if !held_for.is_zero() {
+                        pause.set(clock.sleep(beat).fuse());
+                        continue;
+                    }
                     None
                 }
-                Some(wish) = wishes.recv(), if is_idle || spare_batches > 0 => Some(wish),
+                Some(wish) = wishes.recv(), if is_idle || spare_batches > 0 && held_for.is_zero() => Some(wish),
                 heard = from_peers.recv() => {
                     let Ok((peer, bytes)) = heard else { return };
                     if let Some(reply) = self.hear(&peer, bytes.as_ref(), &clock) {
@@ -119,6 +135,8 @@ impl Timekeeper {
             if batch.is_empty() {
                 spare_batches = SPARE_BATCHES_MAX.min(spare_batches + 1);
             } else {
+                // A lone client fills no link.
+                held_for = if batch.len() > 1 { SPACING.min(self.spacing_left) } else { Duration::ZERO };
                 self.begin_round(batch, &clock, &mut to_peers);
             }
             if !pause.is_terminated() {
@@ -153,6 +171,13 @@ impl Timekeeper {
             }
         }
         self.rounds.retain(|round| round.age < AGE_MAX && (round.is_open() || round.awaited().next().is_some()));
+        self.peers.age(beat);
+        let queueing = self.peers.queueing();
+        self.spacing_left =
+            if queueing > QUEUEING_TO_SPACE_OUT { SPACING_LIFE } else { self.spacing_left.saturating_sub(beat) };
+        if queueing > QUEUEING_MAX {
+            self.service.note_full_link();
+        }
     }
 
     /// Returns what to say in reply.

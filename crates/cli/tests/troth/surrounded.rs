@@ -6,8 +6,11 @@ use crate::{
 };
 use futures_util::future::join_all;
 use serde_json::json;
-use std::time::{Duration, Instant};
-use tokio::runtime::Runtime;
+use std::{
+    net::TcpListener,
+    time::{Duration, Instant},
+};
+use tokio::{io::copy_bidirectional, net::TcpStream, runtime::Runtime};
 use troth_client::{Limits, Outcome, Phone, Servers, Warrant};
 use troth_lab::{
     Sandbox,
@@ -15,7 +18,7 @@ use troth_lab::{
     openhand,
     workload::Ledger,
 };
-use troth_model::{Datum, Ending, Network};
+use troth_model::{Datum, Ending, Network, ServerAddress};
 
 /// Long enough for a busy machine.
 const AMPLE: Duration = Duration::from_secs(90);
@@ -106,6 +109,34 @@ fn one_honest_server_is_enough_among_liars_of_every_kind() {
         victim.live(first, ledger).await
     };
     Runtime::new().unwrap().block_on(join_all((0..Lie::ALL.len()).map(trial)));
+}
+
+/// The others take connections and say nothing.
+#[test]
+fn the_only_server_in_reach_is_found_and_is_called_again_if_it_loses_a_call() {
+    let sandbox = &four_servers(&small_ledger(1));
+    let trial = async |(silent, lost_calls, timeout): (usize, usize, Duration)| {
+        let door = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let others = Vec::from_iter((0..silent).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()));
+        let addresses = others.iter().map(TcpListener::local_addr).chain([door.local_addr()]);
+        let servers = addresses.map(|address| ServerAddress { url: format!("http://{}", address.unwrap()) }).collect();
+        let honest = sandbox.network().servers[0].url.trim_start_matches("http://").to_owned();
+        tokio::spawn(async move {
+            for _ in 0..lost_calls {
+                drop(door.accept().await);
+            }
+            while let Ok((mut client, _)) = door.accept().await {
+                let mut server = TcpStream::connect(&honest).await.unwrap();
+                tokio::spawn(async move { copy_bidirectional(&mut client, &mut server).await });
+            }
+        });
+        let network = Network { servers, ..sandbox.network().clone() };
+        let phone = Phone::new(&Servers::new(&network).unwrap(), Limits { timeout, ..Limits::default() });
+        let answer = openhand::ask(&phone, "SELECT memo FROM entries WHERE id = 5000").await;
+        assert_eq!(answer.map(|answer| answer.warrant.server).map_err(|error| error.to_string()), Ok(silent));
+    };
+    let cases = [(11, 0, AMPLE), (11, 1, AMPLE), (3, 1, Limits::default().timeout)];
+    Runtime::new().unwrap().block_on(join_all(cases.repeat(4).into_iter().map(trial)));
 }
 
 #[test]

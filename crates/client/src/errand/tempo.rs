@@ -1,33 +1,40 @@
 //! When an errand makes its next call.
 //!
 //! A call is *owed* when the last one failed, or has had its whole turn. Those calls are always made, so one honest
-//! server is enough. Any earlier call is *spare*: it may add to an overload, so the client has a budget of them.
+//! server is enough. Any earlier call is *spare*: it may add to an overload, so a client must earn it with answers.
 //! - One is made when a reply is late, or when a server is busy.
-//! - One follows the second call of a write, or of a client that has no open connection. With 3 bad servers of 12, one
-//!   such client in 22 draws two of them in a row, and cannot afford to wait for both.
+//! - One follows the second call of a client that has no open connection, since it may have drawn two bad servers.
 //!
-//! The more servers are late, the likelier it is that all are, and that no call can help. So turns double at first, and
-//! only then do the remaining servers get short ones.
+//! The more servers are late, the likelier it is that all are, and that no call can help. So turns are long for the first
+//! half of the time, and only then do the remaining servers get short ones. At the end the first two are called again,
+//! since the client's own link may have been down.
 //!
-//! Most clients are new, and so no budget can protect the servers. What does is that the schedule of one errand is
-//! bounded, however quickly its calls fail. Once every server has been asked, it backs off as a whole.
+//! Each call to a further server is a handshake, so the schedule is bounded however quickly its calls fail. Among twelve
+//! silent servers a query calls at 0, 5 and 10 s, and 14 times in all. See `docs/overload.md`.
 
 use crate::{Expected, Fault, Limits, choice::Choice};
 use std::time::Duration;
 
 /// How long a server has to itself when no call can be spared.
 pub const TURN: Duration = Duration::from_millis(1500);
+/// The same for a query's first reply. Through a full link that can take seconds, since lost packets must be sent again.
+const QUERY_TURN: Duration = Duration::from_secs(5);
 /// A server on trial that is as near as most answers within this time, and no other is called.
 const TRIAL_HEAD_START: Duration = Duration::from_millis(60);
-/// Time for the second server of a late write to prove a backlog, before a third is asked.
+/// Time for the second server of a late write to prove a backlog, before a spare call goes to a third.
 const BACKLOG_WAIT: Duration = Duration::from_millis(400);
+/// One write in 22 draws two of three bad servers, and should still take under 4 s. So its second turn is short.
+const SECOND_WRITE_TURN: Duration = Duration::from_millis(1200);
 /// A long reply is arriving if this much of it comes in each spell of patience. Less is a trickle.
 const ARRIVING_BYTES_MIN: usize = 4 << 10;
 
-/// A short query has gone to every server within this many times the patience, which is usually 4.8 s. A server cannot
-/// tell an old query from a new one before it has paid for the handshake, so an overload lasts for as long as old
-/// queries keep calling.
-const FIRST_ROUND: u32 = 24;
+/// A short query has gone to every server within this time, however long its timeout.
+const FIRST_ROUND: Duration = Duration::from_secs(20);
+/// A query keeps time for so many further calls. They go to servers that were busy, or else to those asked first.
+const SECOND_CALLS: u32 = 2;
+/// So many failures of a kind that an overload causes each bring the next call at once. The next one cuts a turn to
+/// [`TURN`], and any more leave the schedule as it is.
+const QUICK_RETRIES: u32 = 2;
 /// The time between further calls, once every server has been asked. The least is about one block.
 pub const BACKOFF_MIN: Duration = Duration::from_millis(250);
 const BACKOFF_MAX: Duration = Duration::from_secs(2);
@@ -52,6 +59,18 @@ pub(super) struct Tempo {
     /// Whether a call is being put off because a long reply is arriving.
     pub is_arriving: bool,
     calls: u32,
+    /// How many of [`SECOND_CALLS`] are still to come.
+    second_calls: u32,
+    has_asked_all: bool,
+    /// How many calls have failed as they would in an overload.
+    overloads: u32,
+    /// Whether a server has lied, or shown a header far older than the newest. A slow network causes neither, so the
+    /// spare call that follows need not be earned.
+    has_met_faulty: bool,
+    called_at: Duration,
+    /// Whether it fetches a state, or a later page of an answer. Few errands do, and they meet every bad server in turn.
+    /// So their turns are short, and any failure brings the next call.
+    pub is_bulk: bool,
     may_double: bool,
     /// How long a large write takes to send on a slow link.
     pub upload: Duration,
@@ -64,7 +83,7 @@ impl Tempo {
     pub fn new(expected: Expected, choice: &Choice, limits: &Limits, now: Duration) -> Self {
         let timeout = limits.timeout;
         let first_round = match expected {
-            Expected::Short => choice.patience(None, limits.patience, now).saturating_mul(FIRST_ROUND),
+            Expected::Short => FIRST_ROUND,
             Expected::Long => timeout,
             Expected::Held => limits.life(),
         };
@@ -82,6 +101,12 @@ impl Tempo {
             bytes_heard: 0,
             is_arriving: false,
             calls: 0,
+            second_calls: if expected == Expected::Held { 0 } else { SECOND_CALLS },
+            has_asked_all: false,
+            overloads: 0,
+            has_met_faulty: false,
+            called_at: now,
+            is_bulk: limits.undated,
             may_double: match expected {
                 Expected::Short => !choice.is_connected(now),
                 // Two at once would each take twice as long.
@@ -126,7 +151,7 @@ impl Tempo {
     }
 
     fn is_free(&self) -> bool {
-        self.is_trial && self.calls < 3
+        self.calls < 3 && (self.is_trial || self.has_met_faulty)
     }
 
     /// Whether a short answer that took this long was late. A long one or a receipt may take its time.
@@ -148,9 +173,15 @@ impl Tempo {
             self.may_double |= self.is_trial;
         }
         self.calls += 1;
+        let had_asked_all = std::mem::replace(&mut self.has_asked_all, unasked == 0);
+        self.second_calls = self.second_calls.saturating_sub(u32::from(had_asked_all));
+        self.called_at = now;
         self.patience = patience;
         self.bytes_heard = 0;
         self.owed_at = now + self.turn(unasked, now);
+        if self.expected == Expected::Held && self.calls == 2 && self.may_double {
+            self.owed_at = self.owed_at.min(self.first_late_at.max(now + SECOND_WRITE_TURN));
+        }
         self.late_at = match self.expected {
             _ if unasked == 0 => self.owed_at,
             _ if self.calls == 1 && self.is_trial => now + TRIAL_HEAD_START,
@@ -168,16 +199,25 @@ impl Tempo {
     /// How long the latest call has to itself.
     fn turn(&self, unasked: usize, now: Duration) -> Duration {
         let waited = now.saturating_sub(self.began);
+        // However short the timeout, the last server must get its turn after all the others stayed silent.
+        let last_turns = if self.upload.is_zero() { 2 } else { 4 };
+        let to_come = unasked as u32 + self.second_calls;
+        let share = self.turns_end.saturating_sub(now) / (to_come + last_turns);
         if unasked > 0 {
-            // However short the timeout, the last server must get its turn after all the others stayed silent.
-            let last_turns = if self.upload.is_zero() { 2 } else { 4 };
-            let share = self.turns_end.saturating_sub(now) / (unasked as u32 + last_turns);
             let half = (self.turns_end - self.began) / 2;
+            let least = if self.is_bulk || self.expected == Expected::Held { TURN } else { QUERY_TURN };
             // The first servers may be silent, so the next ones too have a slow link to themselves, while time allows.
             let upload = self.upload.min((half * 8 / 5).saturating_sub(waited));
-            TURN.max(self.patience).max(waited).min(share.max(half.saturating_sub(waited))).max(upload)
+            least.max(self.patience).max(waited).min(share.max(half.saturating_sub(waited))).max(upload)
         } else {
-            (waited / 2).min(self.backoff_max).max(BACKOFF_MIN)
+            let (backoff, left) = ((waited / 2).min(self.backoff_max), self.deadline.saturating_sub(now));
+            match self.second_calls {
+                // The last call keeps the time that is left.
+                0 if left < 2 * backoff => left,
+                0 => backoff,
+                _ => backoff.min(share),
+            }
+            .max(BACKOFF_MIN)
         }
     }
 
@@ -186,12 +226,22 @@ impl Tempo {
             Fault::WasIdle => self.calls -= 1,
             _ => self.may_double &= !fault.is_blameless(),
         }
+        self.has_met_faulty |= fault.is_lie() || matches!(fault, Fault::Lagging { .. });
         self.bytes_heard = 0;
         if unasked == 0 && !fault.is_blameless() {
             self.owed_at = self.owed_at.min(now + self.turn(unasked, now));
             self.late_at = self.owed_at;
         } else {
-            self.owed_at = if fault.is_busy() { self.owed_at.min(now + TURN) } else { now };
+            self.overloads += u32::from(fault.may_be_overload());
+            let turn_end = now + self.turn(unasked, now);
+            let has_time = self.turns_end - self.began >= QUERY_TURN;
+            self.owed_at = self.owed_at.min(match fault {
+                _ if (self.is_bulk || !has_time) && !fault.is_busy() => now,
+                Fault::Silent if self.calls > 1 && self.upload.is_zero() => turn_end,
+                _ if !fault.may_be_overload() || self.overloads <= QUICK_RETRIES => now,
+                _ if self.overloads == QUICK_RETRIES + 1 => turn_end.min(self.called_at + TURN),
+                _ => turn_end,
+            });
             self.late_at = now;
         }
     }

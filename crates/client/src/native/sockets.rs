@@ -51,6 +51,8 @@ impl Service<Uri> for WatchedConnector {
         let connecting = self.tcp.call(uri);
         let connect = async move {
             let tcp = connecting.await?;
+            // A reset is one packet. An orderly close takes three, and its packets are repeated if a full link drops them.
+            let _ = tcp.inner().set_zero_linger();
             closing.0.tell(Sighting::Connected);
             Ok(WatchedSocket { tcp, _closing: closing })
         };
@@ -91,7 +93,8 @@ impl Write for WatchedSocket {
         Pin::new(&mut self.tcp).poll_flush(context)
     }
 
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.tcp).poll_shutdown(context)
+    /// The socket is dropped next, which resets the connection.
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
     }
 }

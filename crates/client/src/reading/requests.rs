@@ -96,6 +96,9 @@ impl Reading {
             self.age_max = client.limits.max_answer_age;
         }
         let mut errand = Errand::within(timeout, query, client, now).routed(routes, may_overlap);
+        if self.replies() > 0 {
+            errand.expect_later_page();
+        }
         if self.shares.has_met_slow_link() {
             errand.expect_slow_link(client, now);
         }

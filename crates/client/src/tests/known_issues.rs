@@ -1,5 +1,5 @@
-//! L1 in `docs/bugs.md`: clients turn a delay into more load, which prolongs the delay. Each call to a further server
-//! is a handshake. Both tests assert what should hold, and are expected to fail until that is so.
+//! L1 in `docs/bugs.md`: clients must not turn a delay into more load, which would prolong the delay. Each call to a
+//! further server is a handshake.
 
 use super::stage::*;
 use std::time::Duration;
@@ -19,7 +19,6 @@ fn calls_per_query(delay: impl Fn(Duration) -> Duration) -> f64 {
 
 /// Under a load of two thirds of the capacity, a queue drains only if a query makes fewer than 1.5 calls.
 #[test]
-#[should_panic(expected = "late replies multiply the load")]
 fn full_queues_do_not_make_new_clients_call_more_servers() {
     assert_eq!(calls_per_query(|_| Duration::from_millis(150)), 1.0);
     let calls = calls_per_query(|_| Duration::from_secs(1));
@@ -28,10 +27,19 @@ fn full_queues_do_not_make_new_clients_call_more_servers() {
 
 /// Twelve servers must be tried within a timeout of 20 s. An even pace would make four calls in the first 6 s.
 #[test]
-#[should_panic(expected = "a short stall multiplies the load")]
 fn a_stall_of_six_seconds_does_not_send_a_query_to_every_server() {
     let calls = calls_per_query(|now| Duration::from_secs(6).saturating_sub(now) + Duration::from_millis(50));
     assert!(calls <= 4.0, "a short stall multiplies the load by {calls}");
+}
+
+/// An answered query takes about seven packets, and an ignored attempt to connect at least one. So a crowd that gets no
+/// answers can keep links full that would carry it. No schedule that tries all twelve servers can pass this.
+#[test]
+#[should_panic(expected = "an unanswered query costs more than an answered one")]
+fn a_query_that_no_server_answers_takes_no_more_packets_than_one_that_is_answered() {
+    let ignored = |_: &crate::Call, _| (crate::Call::CONNECT_TIME_MAX, Err(crate::Fault::Silent));
+    let calls = run(&mut Stage::new().client(SERVERS, 0), short_query(), ignored).asked.len();
+    assert!(calls <= 7, "an unanswered query costs more than an answered one: {calls} calls");
 }
 
 /// J6 was one write that took 23 s. This looks for such a wait in the client's own schedule.

@@ -13,6 +13,8 @@ const USELESS_PACE: Duration = Duration::from_secs(2);
 const PATIENCE_MAX: Duration = Duration::from_millis(200);
 /// Counted in rounds and not in time, so that the share of rounds that a peer can delay is small at any load.
 const DOUBT_ROUNDS: u64 = 500;
+/// The least that a peer can take is forgotten at this fraction of the passing time, since its route may become longer.
+const FORGETTING: u32 = 500;
 
 pub struct Peers {
     /// Starting after this server, so that where all are alike, each is asked by as many.
@@ -25,6 +27,8 @@ struct Peer {
     server: u16,
     /// How long its stamps have lately taken.
     pace: Duration,
+    /// The least that they have taken, if any has come.
+    least: Option<Duration>,
     /// A round's number.
     doubted_until: u64,
 }
@@ -39,7 +43,7 @@ pub struct Plan {
 
 impl Peers {
     pub fn new(own: u16, servers: u16, faults: usize) -> Self {
-        let peer = |server| Peer { server, pace: FIRST_PACE, doubted_until: 0 };
+        let peer = |server| Peer { server, pace: FIRST_PACE, least: None, doubted_until: 0 };
         Self { peers: (own + 1..servers).chain(0..own).map(peer).collect(), faults, rounds: 0 }
     }
 
@@ -70,9 +74,23 @@ impl Peers {
         self.peers.iter().filter(|peer| peer.pace < NEAR).count() >= self.faults
     }
 
+    /// How much longer stamps take than they can, from all but the f promptest peers. That is how it shows when clients'
+    /// packets queue on this server's link. Faulty peers can neither cause that nor hide it.
+    pub fn queueing(&self) -> Duration {
+        let excess = |peer: &Peer| peer.pace.saturating_sub(peer.least.unwrap_or(FIRST_PACE));
+        let mut excesses = Vec::from_iter(self.peers.iter().map(excess));
+        excesses.sort_unstable();
+        excesses.get(self.faults).copied().unwrap_or_default()
+    }
+
+    pub fn age(&mut self, by: Duration) {
+        self.peers.iter_mut().filter_map(|peer| peer.least.as_mut()).for_each(|least| *least += by / FORGETTING);
+    }
+
     pub fn answered(&mut self, server: u16, after: Duration) {
         if let Some(peer) = self.peers.iter_mut().find(|peer| peer.server == server) {
             peer.pace = (peer.pace + after) / 2;
+            peer.least = Some(peer.least.map_or(after, |least| least.min(after)));
         }
     }
 
@@ -88,5 +106,35 @@ impl Peers {
 
     pub fn was_useless(&mut self, server: u16) {
         self.still_silent(server, USELESS_PACE);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    /// Server 0 of twelve, whose peer n is 30 n ms away.
+    fn peers() -> Peers {
+        let mut peers = Peers::new(0, 12, 3);
+        (0..220).for_each(|n| peers.answered(1 + n % 11, 30 * MS * u32::from(1 + n % 11)));
+        peers
+    }
+
+    #[test]
+    fn neither_distance_nor_seven_silent_peers_pass_for_a_queue() {
+        let mut peers = peers();
+        (1..=7).for_each(|server| peers.was_useless(server));
+        assert_eq!(peers.queueing(), Duration::ZERO);
+    }
+
+    #[test]
+    fn three_prompt_peers_do_not_hide_a_queue_and_a_longer_route_is_learnt() {
+        let mut peers = peers();
+        (4..12).for_each(|server| peers.still_silent(server, 30 * MS * u32::from(server) + 200 * MS));
+        assert_eq!(peers.queueing(), 200 * MS);
+        peers.age(100_000 * MS);
+        assert_eq!(peers.queueing(), Duration::ZERO);
     }
 }

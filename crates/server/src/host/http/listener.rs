@@ -13,9 +13,10 @@ use tokio::{net::TcpListener, time::sleep};
 use super::policy::STALL_TIME_MAX;
 use super::{
     newcomers::Newcomers,
-    policy::{BACKLOG, FLOODER_MEMORY, NEWCOMER_WAIT_MAX, SHORT_BACKLOG},
+    policy::{BACKLOG, FLOODER_MEMORY, NEWCOMER_WAIT_MAX, SHORT_BACKLOG, THROTTLE_STEP},
     subscriber::Subscriber,
     syn_filter,
+    throttle::Throttle,
 };
 use crate::host::tls::Acceptor;
 
@@ -40,6 +41,7 @@ pub struct Listener {
     bystander_seen_at: Option<Instant>,
     /// Who that was. Every burst from one address begins as a bystander, and is no reason to turn itself away.
     bystander: Option<Subscriber>,
+    throttle: Throttle,
 }
 
 impl Listener {
@@ -66,11 +68,16 @@ impl Listener {
             flooders: BTreeMap::new(),
             bystander_seen_at: None,
             bystander: None,
+            throttle: Throttle::new(|| false),
         })
     }
 
     pub fn with_acceptor(self, acceptor: Acceptor) -> Self {
         Self { acceptor, ..self }
+    }
+
+    pub(super) fn with_throttle(self, throttle: Throttle) -> Self {
+        Self { throttle, ..self }
     }
 
     /// Returns what turns each accepted socket into a stream of HTTP.
@@ -99,9 +106,11 @@ impl Listener {
                 biased;
                 accepted = self.socket.accept() => accepted,
                 () = sleep(RECHECK), if !self.ignored.is_empty() || self.held_back_at.is_some() => continue,
+                () = sleep(THROTTLE_STEP), if self.throttle.is_active() => continue,
             };
             match accepted.and_then(|(stream, from)| Ok((stream.into_std()?, from.ip().into()))) {
                 Ok((stream, subscriber)) => {
+                    self.throttle.note_accepted();
                     if self.has_bystanders() && self.bystander != Some(subscriber) && newcomers.turns_away(subscriber) {
                         // A reset leaves the kernel nothing to remember.
                         let _ = SockRef::from(&stream).set_linger(Some(Duration::ZERO));
@@ -127,6 +136,9 @@ impl Listener {
             self.ignore(flooders);
         }
         let socket = || SockRef::from(&self.socket);
+        if self.throttle.step(Instant::now()) {
+            let _ = syn_filter::ignore(socket(), &self.ignored, self.throttle.admitted());
+        }
         // Where the backlog cannot be changed, it stays as it is.
         let has_enough =
             if self.has_bystanders() { newcomers.are_enough_visitors(&self.ignored) } else { newcomers.are_enough() };
@@ -150,7 +162,7 @@ impl Listener {
         let is_too_soon = now - self.filtered_at < FILTER_LIFE_MIN && !flooders.is_empty() && !self.ignored.is_empty();
         if flooders != self.ignored
             && !is_too_soon
-            && syn_filter::ignore(SockRef::from(&self.socket), &flooders).is_ok()
+            && syn_filter::ignore(SockRef::from(&self.socket), &flooders, self.throttle.admitted()).is_ok()
         {
             (self.ignored, self.filtered_at) = (flooders, now);
         }

@@ -52,6 +52,12 @@ pub const REMEMBERED_PER_NEWCOMER: usize = 8;
 /// A new connection that has had no turn by then is closed unread. Its client has asked other servers meanwhile.
 pub const NEWCOMER_WAIT_MAX: Duration = Duration::from_secs(2);
 
+/// While its link is full, a server admits an ever smaller share of the attempts to connect, and revises it this often.
+pub const THROTTLE_STEP: Duration = Duration::from_millis(100);
+
+/// That share does not fall while it accepts fewer connections a second than this, since they cannot be what fills the link.
+pub const THROTTLE_CONNECTIONS_MIN: f64 = 10.0;
+
 /// The kernel's queue of connections. When a server dies its clients all turn to the others at once, and a connection
 /// that overflows this waits for a second.
 pub const BACKLOG: i32 = 4096;

@@ -33,6 +33,23 @@ async fn a_connection_inherits_its_options_from_the_listener() {
 }
 
 #[tokio::test]
+async fn while_the_link_is_full_most_attempts_are_dropped_and_open_connections_still_work() {
+    let mut listener = Listener::bind((local(1), 0).into()).unwrap().with_throttle(Throttle::new(|| true));
+    let newcomers = Newcomers::new(ENOUGH);
+    let mut earlier = connect(local(1), &listener).unwrap();
+    let (mut accepted, _) = listener.accept(&newcomers).await;
+    while listener.throttle.admitted() > 0.005 {
+        sleep(THROTTLE_STEP).await;
+        (0..1000).for_each(|_| listener.throttle.note_accepted());
+        listener.regulate(&newcomers);
+    }
+    assert!((0..6).filter(|_| connect(local(2), &listener).is_some()).count() < 4);
+    accepted.set_nonblocking(false).unwrap();
+    earlier.write_all(b"still open").unwrap();
+    accepted.read_exact(&mut [0; 10]).unwrap();
+}
+
+#[tokio::test]
 async fn few_connections_may_wait_while_a_crowd_does_and_many_afterwards() {
     let mut listener = Listener::bind((local(1), 0).into()).unwrap();
     let newcomers = Newcomers::new(ENOUGH);
@@ -94,7 +111,7 @@ async fn the_filter_tells_both_kinds_of_address_apart_on_one_socket() {
     }
     let listener = Listener::bind((Ipv6Addr::UNSPECIFIED, 0).into()).unwrap();
     let can_connect = |ignored: &[Subscriber]| {
-        syn_filter::ignore(SockRef::from(&listener.socket), ignored).unwrap();
+        syn_filter::ignore(SockRef::from(&listener.socket), ignored, 1.0).unwrap();
         [local(2), v6].map(|from| connect(from, &listener).is_some())
     };
     let others = [Subscriber::V4(0), Subscriber::V6(1), Subscriber::V6(1 << 32)];
