@@ -94,3 +94,6 @@ It now judges that by the last block that it has executed. The test is unchanged
 - A server that takes itself for new could alone refuse to vote for a block in the first rounds. But its lost vote may have been to finalise one, and giving that round up would contradict it.
 - The copy's first vote could serve as its announcement. But a vote need not reach any honest peer that the old folder hears.
 - A header that is dated after the start could stand in for the 2f + 1 peers. That would make safety depend on clocks.
+
+**Review.** An independent tester read takeovers and the empty rounds, and found no way for a liar to silence an honest server. The scenarios `restored-folder`, `two-histories` and `power-folders` held.
+It found one fault, with real servers: an old folder that is given a backup of its copy's `data` takes the takeover for its own, and notices nothing.

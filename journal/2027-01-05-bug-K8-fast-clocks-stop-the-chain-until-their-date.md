@@ -41,3 +41,6 @@ That review named both, and the simulation reproduced them: the chain ended up a
 
 **What is left.** Among four servers 2f is f + 1. There, one liar and one restart look to the others exactly like the two restarts that confirm a right jump, which `a_jump_that_is_right` demands.
 So no rule passes both, and `a_liar_of_4_and_a_restarted_server` is an expected failure. A wrong jump makes no answer wrong, but the chain then needs `clock_ahead_s`.
+
+**Review.** An independent tester read both rules, and ran the scenarios `clocks` and `fast-clocks`, which held. The other honest servers are at least 2f, so liars cannot keep one server from believing the correction of its own clock.
+By the first rule, clocks that were a day slow can still jump to a day ahead. That was read and not run, and it makes no answer wrong.

@@ -50,3 +50,6 @@ so only a new nonce can tell them apart, and that flag exists to do without one.
 - This entry said that no fix exists for a step during an outage of all servers, since that looks just like a quick restart. It does, but that only shows that both must be treated alike. Distrusting every earlier header after either is safe, and costs no wait.
 - It also said that only 2f + 1 stamps on every read could cover a stamper that missed the spell. The servers can hear 2f + 1 among themselves, once a second.
 - Dating blocks by the monotonic clock after a step would need no new field. But each faulty leader could then move the network's time half a second further ahead, for good.
+
+**Review.** An independent tester found the changed tests as strict as before, and the scenarios `clocks`, `fast-clocks` and `strict-after-clocks` held.
+It found two faults: a mirror passes on a liar's stamp that covers nothing, and a restored server tells its count before it knows that it was restored.
