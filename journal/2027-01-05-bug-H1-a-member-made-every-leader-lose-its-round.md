@@ -52,7 +52,8 @@ The tests are those rows, from `relay::a_member_that_keeps_uploading_more_than_t
 
 **What pacing costs.** Servers from before and after do not understand each other's gossip. A server holds up to 512 KiB of pieces for each peer. With a round trip of 80 ms, gossip uses only two thirds of a slow link, and in a model 37% of one of 1 Gbit/s. On the slow one,
 five large transactions took 12.5 s where the link needs 7.3 s. A window starts small and doubles with each round trip, so a server's first large transaction waits for about four.
-If a route becomes over 50 ms longer for good, its window stays at 32 KiB until the server restarts. The simulations of full links take about twice as long to run.
+If a route becomes over 50 ms longer, its window falls to 32 KiB. At first it stayed there until a restart, as an independent review noticed. Now the shortest of 255 late acknowledgements in a row
+becomes the route's length (`gossip_regains_its_pace_after_a_route_has_become_longer`). The simulations of full links take about twice as long to run.
 
 **Still open.** A member can still make voters ask, as by keeping each server's lane full of other transactions. Rounds are then lost until f + 1 leaders have been late, and in each trial.
 `relay::a_member_that_makes_voters_ask_for_its_transactions_does_not_slow_the_chain` shows it, and is expected to fail. A leader could propose only what a quorum has announced that it holds.

@@ -50,6 +50,8 @@ struct Link {
     window: usize,
     round_trip_min: Duration,
     late_echoes: u8,
+    /// The shortest round trip among those late acknowledgements.
+    late_round_trip_min: Duration,
     probes: VecDeque<Probe>,
 }
 
@@ -99,6 +101,7 @@ impl Stream {
             window: WINDOW_BYTES_MIN,
             round_trip_min: Duration::MAX,
             late_echoes: 0,
+            late_round_trip_min: Duration::MAX,
             probes: VecDeque::new(),
         };
         Self { sent: 0, probed: (0, now), links: peers.into_iter().map(|peer| (peer, link())).collect(), faults }
@@ -160,6 +163,12 @@ impl Link {
         let ratio = allowed.div_duration_f64(round_trip).min(2.0);
         let carried = (probe.bytes_in_flight as f64 * ratio) as usize;
         self.late_echoes = if round_trip <= allowed { 0 } else { self.late_echoes.saturating_add(1) };
+        self.late_round_trip_min =
+            if self.late_echoes == 0 { Duration::MAX } else { self.late_round_trip_min.min(round_trip) };
+        // The window has long been at its least, so the delay is not gossip's own. The route has become longer.
+        if self.late_echoes == u8::MAX {
+            (self.round_trip_min, self.late_echoes) = (self.late_round_trip_min, 1);
+        }
         // What was lost counts as in flight too, so one acknowledgement can at most double the window.
         self.window = match self.late_echoes {
             0 => carried.clamp(self.window, 2 * self.window).min(WINDOW_BYTES_MAX),
@@ -226,6 +235,20 @@ mod tests {
                 }
             }
             assert!(stream.sent - before > 100_000_000, "{} bytes in 10 s", stream.sent - before);
+        }
+    }
+
+    #[test]
+    fn gossip_regains_its_pace_after_a_route_has_become_longer() {
+        let (peer, mut now) = (PrivateKey::from_seed(0).public_key(), SystemTime::UNIX_EPOCH);
+        let mut stream = Stream::new([peer.clone()], 0, now);
+        for round_trip_ms in [20, 120] {
+            for _ in 0..500 {
+                let position = stream.note_sent(stream.room(now), true, now).unwrap();
+                now += Duration::from_millis(round_trip_ms);
+                stream.links.get_mut(&peer).unwrap().note_echo(position, now);
+            }
+            assert_eq!(stream.window(), WINDOW_BYTES_MAX, "at {round_trip_ms} ms");
         }
     }
 
