@@ -42,3 +42,13 @@ Each state would have to be rebuilt as of the end of its log, and the log rewrit
 ## Wrong guesses
 
 - It seemed enough to ignore the signatures that peers show. But a server that had been started once without the word had saved its silence already.
+
+**Review.** An independent tester followed `docs/restoring.md` on real servers: 4 and 12, with backups taken under load, 1,600 blocks apart, or beginning at a snapshot, and with empty disks beside them.
+No row that the newest backup held was lost, and the word was gone from every folder afterwards. Three cases failed.
+
+- **The newest data was ignored if its server had not voted since it got it,** as when it had caught up during a halt. The others went on from their backups, confirmed a write, and then met the first history and stopped for good.
+  A server showed its peers only what its engine had journalled, and [K13's fix](2027-01-06-bug-K13-a-follower-denied-the-chain.md) read the block log only if that journal had no finalization at all. A start now does so whenever the log is ahead.
+  That is safe for K13's reason: an answer only gains a true certificate. `the_newest_data_counts_though_its_server_has_not_voted_since` forks without the change.
+- **A clean backup of a server that was fetching blocks has a final block above a gap.** All servers then wait for blocks that are on no disk, in 2 of 9 runs that stopped a server just after a pause. This is open, since it too needs a log to be cut back.
+  Going on below the gap without that would put other blocks at heights that the log has filled. `a_backup_of_a_server_that_lacked_blocks_will_do` is the expected failure.
+- **With `every_start_is_a_restore`, a state sync uses the word up,** and the servers then wait. The procedure now says to turn that setting off meanwhile.

@@ -8,7 +8,7 @@ What it had followed before its engine started, or had got with a snapshot, was 
 
 ## The fix
 
-A start takes the newest finalization of the journal or the snapshot's anchor, and failing those, that of the block log. An answer shows the newest among that, the one that the server has followed since, and the engine's (`consensus/rejoin.rs`).
+A start takes the newest finalization of the journal, the snapshot's anchor and the block log. An answer shows the newest among that, the one that the server has followed since, and the engine's (`consensus/rejoin.rs`).
 
 ## Why it is safe
 

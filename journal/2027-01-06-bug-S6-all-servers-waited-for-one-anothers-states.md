@@ -33,3 +33,7 @@ A server whose damage is real, and whose peers cannot help, opens its state and 
 
 - To give up after a fixed time would have been simpler. But a slow link can make a plan take longer than any such time, and the server would then never finish one.
 - To start again at once if a check of the state finds no damage would not do. The fault may last through that check, or may have been in the log.
+
+**Review.** An independent tester ran both of the first tester's cases again on real servers, and all came back. It then left a server with a damaged state, and one with a log older than its state, to retry for four minutes beside one peer.
+Neither became ready or changed its log, and their memory, threads and open files did not grow. The first fetched a state once a second peer was started, and answered rightly.
+A reading of the code found no way for a retry to skip a check of the data that a restart makes, or to end a download that has begun. A slow link to a single peer, for which a plan takes over 20 s, was not tried.

@@ -98,6 +98,20 @@ fn beside_one_whole_disk_nothing_is_lost_and_an_earlier_silence_is_lifted() {
     assert_goes_on_from_payment(&site, 0..4, 5);
 }
 
+/// Server 0 catches up while the chain stands still, so its log has the last payment, and its engine's journal is old.
+#[test]
+fn the_newest_data_counts_though_its_server_has_not_voted_since() {
+    let mut site = with_rolling_backups();
+    restore(&site, 0..1);
+    (0..3).for_each(|server| site.serve_aloud(server));
+    until("it has followed its peers", || said(&site, 0).contains("may have lost votes, so it needs"));
+    site.kill(0..3);
+    restore(&site, 1..4);
+    allow_second_history(&site, 1..4);
+    (0..4).for_each(|server| site.serve(server));
+    assert_goes_on_from_payment(&site, 0..4, 5);
+}
+
 #[test]
 fn one_backup_of_data_will_do() {
     let mut site = with_rolling_backups();
@@ -141,4 +155,33 @@ fn one_sound_backup_will_do_beside_copies_of_running_servers() {
 fn copies_of_running_servers_will_do_by_themselves() {
     let site = with_states_newer_than_logs(0..4);
     until("a server of the copies is ready", || (0..4).any(|server| status(&site, server)["ready"] == true));
+}
+
+/// A known issue. The log of server 0 has a final block above a gap, and no command cuts it back to before the gap.
+#[test]
+#[should_panic(expected = "waited in vain until the server that lacked blocks is ready")]
+fn a_backup_of_a_server_that_lacked_blocks_will_do() {
+    let mut site = with_rolling_backups();
+    (0..4).for_each(|server| site.serve(server));
+    // Their logs will begin at snapshots.
+    for server in 2..4 {
+        (0..4).for_each(|server| until_ready(&site, server));
+        wait_for_blocks(&site, 8);
+        site.kill([server]);
+        shell(&site, &format!("rm -r net/server-{server}/data"));
+        site.serve(server);
+    }
+    until_ready(&site, 3);
+    site.kill(0..4);
+    restore(&site, 0..1);
+    site.set(0, "catch_up_timeout_ms", 5000);
+    [0, 2, 3].into_iter().for_each(|server| site.serve_aloud(server));
+    until("it lacks blocks", || said(&site, 0).contains("no peer has supplied the block"));
+    site.kill([0, 2, 3]);
+
+    site.set(0, "catch_up_timeout_ms", 30_000);
+    shell(&site, "rm -r net/server-[123]/data");
+    allow_second_history(&site, 0..4);
+    (0..4).for_each(|server| site.serve(server));
+    until("the server that lacked blocks is ready", || status(&site, 0)["ready"] == true);
 }

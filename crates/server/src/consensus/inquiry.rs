@@ -358,6 +358,6 @@ impl Remembered {
     }
 }
 
-fn view_of(finalization: Option<&Finalization>) -> u64 {
+pub fn view_of(finalization: Option<&Finalization>) -> u64 {
     finalization.map_or(0, |finalization| finalization.view().get())
 }
