@@ -26,3 +26,6 @@ One read of the block log, at the start of a server that has only followed. No f
 ## Wrong guesses
 
 Feeding those certificates to the witness would be shorter. But its highest view also decides whether the server says that it votes, and what it may second.
+
+**Review.** An independent tester reran the first case on the landed build: all four servers wait and no client gets an answer, in 2 runs of 2. After `troth disk vouch --despite-lost-votes` on all,
+the chain went on from the follower's blocks, with the confirmed row. Nothing was found. A follower that is stopped halfway through its replay was not tried.

@@ -13,3 +13,6 @@
 **What was tried.** A second count would cover it: each second in which nothing arrives, while a final block is missing, a quorum is in reach and no save holds the log up. A new final block resets that count.
 It ended the tester's halt on real servers. But in that build, which had an earlier fix of K13 too, `replay::a_server_that_gains_on_the_chain` failed. The cause was not found, so the count was left out.
 The existing count cannot simply cover every small gap, since it demands blocks at twice the chain's pace.
+
+**Review.** An independent tester reran the first case on the landed build: the server fetches a state and the chain goes on within a minute, in 2 runs of 2.
+With `every_start_is_a_restore` that state sync ends the server's vouching, so the operator must vouch again.
