@@ -62,3 +62,6 @@ It then goes on with a quorum that needs a server which missed every block, with
 
 **Designs that were dropped.** Moving the empty blocks to a plain file would bound memory, but peers could no longer fetch them, and a restart would execute days of them.
 Stopping the engine's clock would also stop the fetches of a server that the quorum needs.
+
+**Review.** An independent tester paused five of seven real servers, with two dead and one that voted but lacked blocks. They stopped 4,097 blocks above the certificate, and the folder that was watched grew no more.
+All were then killed and restarted. They paused again, the one that lacked blocks took a state from them, and the chain went on with every write. With two disks emptied as well, the pause ended, and the chain went on after `troth disk recover`. Reading found no way for f faulty servers alone to cause or prolong a pause.

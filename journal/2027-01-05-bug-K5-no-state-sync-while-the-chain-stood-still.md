@@ -58,4 +58,9 @@ Now a server that has not caught up since its start also gives up if it lacks an
 The test is `lost_disks::a_server_that_is_a_little_behind_peers_that_began_from_snapshots_asks_for_one_too`. Storms of lost disks now answer that request with a snapshot, as a real server's host does.
 
 The cost is a needless state sync where peers take over 30 s to supply one block. A server that is already answering is left alone, since faulty peers could otherwise make a voter stop by delaying a fetch.
-If such a server was cut off while all its peers took snapshots, and the chain then waits for it, it must be restarted (reasoned).
+If such a server was cut off while all its peers took snapshots, and the chain then waits for it, we expected it to need a restart. That guess was wrong.
+
+**Review.** An independent tester froze one of seven real servers while four others took snapshots, and then killed the last two. The frozen one recovered by itself in under two minutes.
+A vote needs only the parent block, so its votes move the chain on with empty blocks until it is far behind. The test is `lost_disks::so_does_one_that_has_not_restarted`. With a restart in place of the freeze, it took 59 s.
+The storms had become less strict, since they let any server ask for a snapshot. They now fail if a running honest peer has the block that it gave up on.
+No way was found to replace a saved state by an older one.

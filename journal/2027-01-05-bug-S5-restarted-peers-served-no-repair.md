@@ -64,5 +64,10 @@ which depended on the order of events. It now excuses those three for that one r
 
 **Cost.** There is one more save after a network's first start. The stored plan of a state sync has a further field, so one that an upgrade interrupts begins again.
 
-**What is left.** Before its first certificate a network has nothing to offer, and has answered nobody. If more than f disks are lost in that first second, it must be founded again.
+**What is left.** Before its first certificate a network has nothing to offer, and has answered nobody. If more than f disks are lost by then, it must be founded again.
 Serving the first state without a certificate would close that. We did not, since an emptied disk could then pass for one that has never voted.
+
+**Review.** An independent tester found that a server offered an older state than its snapshot, if its old log ended within 256 blocks below that. Whoever took the offer lacked the blocks in between, as did that server.
+It now offers the higher of the two. The test is `lost_disks::a_server_that_has_taken_a_snapshot_offers_no_older_state_from_its_log`, in which it had offered height 3 in place of 17.
+The changed test of the gate is as strict towards the server that lost its votes. Where that server's disk is empty, the excused case arose with 3 of 12 seeds, so it is indeed chance.
+What is left lasts from the founding until a quorum first runs, and has an expected failure: `lost_disks::peers_that_have_never_had_a_certificate_offer_a_state`.

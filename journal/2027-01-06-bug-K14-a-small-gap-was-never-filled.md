@@ -8,7 +8,8 @@
 **The fix.** A storm found the same halt, and [K5's entry](2027-01-05-bug-K5-no-state-sync-while-the-chain-stood-still.md#a-server-that-was-only-a-little-behind) has the fix for a server that has just started.
 `simulation/lost_disks::a_server_that_lacks_a_few_blocks` is the tester's case, and fails without it.
 
-**What is left.** A server that was only cut off must be restarted. `a_running_server_that_lacks_a_few_blocks` is the expected failure.
+**What is left.** A server that was only cut off does not give up within 40 s, and `a_running_server_that_lacks_a_few_blocks` is the expected failure. We first thought that it waited for ever.
+But its votes move the chain on with empty blocks until it is far behind, and it then recovers by itself: `a_running_server_takes_that_snapshot_within_three_minutes`.
 
 **What was tried.** A second count would cover it: each second in which nothing arrives, while a final block is missing, a quorum is in reach and no save holds the log up. A new final block resets that count.
 It ended the tester's halt on real servers. But in that build, which had an earlier fix of K13 too, `replay::a_server_that_gains_on_the_chain` failed. The cause was not found, so the count was left out.

@@ -51,3 +51,6 @@ So by withholding large blocks, faulty leaders can still keep the timeouts at so
 The request copies the library's private framing, an id and a tag. The version is pinned, and these tests fail if it changes.
 
 **Designs that were dropped.** A lower quantile than the median does not help, since each faulty leader could spoil three rounds. Fetches with a fixed timeout would fail for ever on slow links.
+
+**Review.** An independent tester read the parsing of replies, and found no panic and no way to get another block accepted. The library ignores a reply that comes late, so nobody is banned for one.
+The rest after a slow reply has no bound: a process that is suspended during such a fetch asks no voters for eight times as long. Its block log fetches as before (read only).

@@ -204,9 +204,10 @@ impl Server {
         if header.state != saved.root() || !log_has(&log, &header, &database).await {
             return Err(Error::Mismatched(saved.height()));
         }
-        // The log has nothing at the height of a snapshot until it has fetched that block.
+        // The log has nothing at the height of a snapshot until it has fetched that block, but may have older ones.
         let snapshot = database.anchor().map(|(header, finalization)| Anchor { header, finalization });
-        certifier.recall(database.certificate(), last_anchor(&log, &header, &saved).await.or(snapshot));
+        let anchors = snapshot.into_iter().chain(last_anchor(&log, &header, &saved).await);
+        certifier.recall(database.certificate(), anchors.max_by_key(|anchor| anchor.header.height));
         let acknowledged = log.acknowledged().await;
         tracing::info!(server = seat.number, height = %header.height, "started");
         service.note_executed(&header, &saved);

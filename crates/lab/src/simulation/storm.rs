@@ -319,7 +319,15 @@ impl Storm<'_> {
                 Some(Error::Store(StoreError::Full(_))) => self.count("stopped by a full disk"),
                 Some(Error::Disk { .. }) => self.count("stopped by the disk of its log"),
                 // Its peers have trimmed those blocks, or have lost them.
-                Some(Error::FarBehind(_)) if self.loses_many() => {
+                Some(Error::FarBehind(height)) if self.loses_many() => {
+                    // A traitor's twin may miss the replies to its own requests.
+                    let honest = self.honest();
+                    let holder =
+                        honest.iter().find(|&&peer| honest.contains(&server) && self.has_block_after(peer, height));
+                    assert_eq!(
+                        holder, None,
+                        "server {server} gave up at height {height}, but a peer has the next block"
+                    );
                     self.count("stopped for lack of blocks");
                     self.servers[server].needs_snapshot = true;
                     self.start(server).await;
@@ -342,6 +350,15 @@ impl Storm<'_> {
             }
         }
         assert_eq!(self.simulation.misdeeds(), [], "an honest server signed what it must not");
+    }
+
+    /// Whether `peer` is running, has executed the block after `height`, and cannot have trimmed it.
+    fn has_block_after(&self, peer: usize, height: Height) -> bool {
+        let Some((service, _)) = &self.simulation.machines[peer].running else { return false };
+        let is_trimmed = self.age == Some(Age::Old) && self.simulation.saved_height(peer).0 > height.0 + BLOCKS_KEPT;
+        service.anchor_for_validator().is_ok_and(|offer| offer.header.height > height)
+            && self.simulation.snapshot_height(peer) <= height
+            && !is_trimmed
     }
 
     fn offer_costly_work(&mut self, server: usize) {

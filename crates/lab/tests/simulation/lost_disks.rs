@@ -1,6 +1,6 @@
 //! So many servers lose their votes that the chain cannot pass the rounds that they sit out without them.
 
-use crate::{SECOND, assert_kept, commit};
+use crate::{SECOND, assert_kept, commit, height};
 use std::ops::Range;
 use troth_lab::simulation::{Disk, Meddling, Simulation};
 use troth_model::{Height, Receipt};
@@ -166,6 +166,59 @@ fn a_server_that_is_a_little_behind_peers_that_began_from_snapshots_asks_for_one
     });
 }
 
+/// Server 0 is cut off, and is answering all the while. Its votes move the chain on, until it is far behind.
+#[test]
+fn so_does_one_that_has_not_restarted() {
+    Simulation::run(77, 7, async |simulation| {
+        let confirmed = commit(simulation, 0, 1).await;
+        simulation.cut_off(0).await;
+        for server in 1..5 {
+            simulation.wait(2 * SECOND).await;
+            simulation.kill(server).await;
+            simulation.replace_disk(server, Disk::default());
+            simulation.take_snapshot(server, 5);
+            simulation.start(server).await;
+            simulation.wait(6 * SECOND).await;
+        }
+        simulation.crash(&[5, 6], 0.0).await;
+        simulation.reconnect(0).await;
+        assert!(simulation.service(0).newest().is_ok() && height(simulation, 1) < 256);
+        assert!(matches!(simulation.failure(0).await, Error::FarBehind(_)));
+        simulation.take_snapshot(0, 1);
+        simulation.start(0).await;
+        assert_recovers(simulation, 0..1, confirmed).await;
+    });
+}
+
+/// Its log ends a little below the snapshot. Whoever took a state from there would lack the blocks in between.
+#[test]
+fn a_server_that_has_taken_a_snapshot_offers_no_older_state_from_its_log() {
+    Simulation::run(78, 4, async |simulation| {
+        commit(simulation, 3, 1).await;
+        simulation.kill(3).await;
+        simulation.wait(5 * SECOND).await;
+        simulation.take_snapshot(3, 0);
+        simulation.crash(&[0, 1, 2], 0.0).await;
+        simulation.start(3).await;
+        simulation.wait(10 * SECOND).await;
+        let offer = simulation.service(3).anchor_for_validator().unwrap();
+        assert_eq!(offer.header.height, simulation.snapshot_height(3));
+    });
+}
+
+/// A known issue. Servers 2 and 3 have lost the first state, and without them no header gets a certificate.
+#[test]
+#[should_panic(expected = "no state is on offer")]
+fn peers_that_have_never_had_a_certificate_offer_a_state() {
+    Simulation::run_unstarted(79, 4, async |simulation| {
+        for server in 0..2 {
+            simulation.start(server).await;
+        }
+        simulation.wait(60 * SECOND).await;
+        assert!((0..2).all(|server| simulation.service(server).anchor_for_validator().is_ok()), "no state is on offer");
+    });
+}
+
 /// Only server 8 has certificates of headers, so it alone votes to finalise a block for which the window is shut. Its
 /// peers hold that vote, and would ban it for a vote to give the same round up.
 #[test]
@@ -310,7 +363,7 @@ fn new_folders_start_no_second_chain_beside_a_server_that_has_followed_the_first
 }
 
 /// The logs of servers 0 and 1 begin at their snapshots, and server 2 is dead.
-fn lack_a_few_blocks(restarts: bool) {
+fn lack_a_few_blocks(restarts: bool, seconds: u32) {
     Simulation::run(77, 4, async |simulation| {
         commit(simulation, 3, 1).await;
         if restarts {
@@ -336,7 +389,7 @@ fn lack_a_few_blocks(restarts: bool) {
         } else {
             simulation.reconnect(3).await
         }
-        simulation.wait(40 * SECOND).await;
+        simulation.wait(seconds * SECOND).await;
         assert!(matches!(simulation.take_failure(3), Some(Error::FarBehind(_))), "it still waits for the blocks");
 
         simulation.kill(3).await;
@@ -348,12 +401,18 @@ fn lack_a_few_blocks(restarts: bool) {
 
 #[test]
 fn a_server_that_lacks_a_few_blocks_which_no_peer_has_takes_a_snapshot() {
-    lack_a_few_blocks(true);
+    lack_a_few_blocks(true, 40);
 }
 
 /// A known issue. Only a server that has not answered since its start gives up on a few blocks.
 #[test]
 #[should_panic(expected = "it still waits for the blocks")]
 fn a_running_server_that_lacks_a_few_blocks_takes_a_snapshot() {
-    lack_a_few_blocks(false);
+    lack_a_few_blocks(false, 40);
+}
+
+/// A vote needs only the parent block. So its votes move the chain on with empty blocks, until it is far behind.
+#[test]
+fn a_running_server_takes_that_snapshot_within_three_minutes() {
+    lack_a_few_blocks(false, 180);
 }
