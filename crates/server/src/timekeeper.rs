@@ -19,7 +19,7 @@ use crate::{
     Error, PeerKey, Service,
     clock_check::ClockCheck,
     peer_keys,
-    runtime::{WallClock, now},
+    runtime::{WallClock, elapsed, now},
 };
 use peers::Peers;
 use round::Round;
@@ -154,7 +154,7 @@ impl Timekeeper {
         clock: &impl WallClock,
         to_peers: &mut impl Sender<PublicKey = PeerKey>,
     ) {
-        let mut round = Round::new(batch, self.peers.plan(), now(clock));
+        let mut round = Round::new(batch, self.peers.plan(), now(clock), clock.current());
         if let Some(stamp) = self.stamp(round.root(), clock) {
             round.add(stamp, &self.committee);
         }
@@ -210,7 +210,7 @@ impl Timekeeper {
         if is_unfit || !round.is_plausible(time) {
             self.peers.was_useless(server);
         } else {
-            self.peers.answered(server, waited);
+            self.peers.answered(server, waited, elapsed(clock, round.started).saturating_sub(round.age));
         }
         if round.is_open() && !is_unfit {
             round.add(stamp, &self.committee);

@@ -87,10 +87,12 @@ impl Peers {
         self.peers.iter_mut().filter_map(|peer| peer.least.as_mut()).for_each(|least| *least += by / FORGETTING);
     }
 
-    pub fn answered(&mut self, server: u16, after: Duration) {
+    /// `after` leaves out the time for which this server has `stalled` meanwhile. A stamp that waited through a stall must not
+    /// pass for a quick one, or the peer's usual distance would then pass for a queue.
+    pub fn answered(&mut self, server: u16, after: Duration, stalled: Duration) {
         if let Some(peer) = self.peers.iter_mut().find(|peer| peer.server == server) {
             peer.pace = (peer.pace + after) / 2;
-            peer.least = Some(peer.least.map_or(after, |least| least.min(after)));
+            peer.least = Some(peer.least.unwrap_or(Duration::MAX).min(after + stalled));
         }
     }
 
@@ -118,7 +120,7 @@ mod tests {
     /// Server 0 of twelve, whose peer n is 30 n ms away.
     fn peers() -> Peers {
         let mut peers = Peers::new(0, 12, 3);
-        (0..220).for_each(|n| peers.answered(1 + n % 11, 30 * MS * u32::from(1 + n % 11)));
+        (0..220).for_each(|n| peers.answered(1 + n % 11, 30 * MS * u32::from(1 + n % 11), Duration::ZERO));
         peers
     }
 
@@ -126,6 +128,16 @@ mod tests {
     fn neither_distance_nor_seven_silent_peers_pass_for_a_queue() {
         let mut peers = peers();
         (1..=7).for_each(|server| peers.was_useless(server));
+        assert_eq!(peers.queueing(), Duration::ZERO);
+    }
+
+    #[test]
+    fn a_stall_of_this_server_does_not_turn_distance_into_a_queue() {
+        let mut peers = Peers::new(0, 12, 3);
+        let mut all_answer = |after, stalled| (1..12).for_each(|server| peers.answered(server, after, stalled));
+        all_answer(300 * MS, Duration::ZERO);
+        all_answer(10 * MS, 500 * MS);
+        (0..20).for_each(|_| all_answer(300 * MS, Duration::ZERO));
         assert_eq!(peers.queueing(), Duration::ZERO);
     }
 

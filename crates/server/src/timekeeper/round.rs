@@ -1,6 +1,9 @@
 //! One batch of nonces, waiting for enough stamps that agree.
 
-use std::{mem, time::Duration};
+use std::{
+    mem,
+    time::{Duration, SystemTime},
+};
 use tokio::sync::oneshot;
 use troth_model::{Committee, Hash, Stamp, TimeReading, Timestamp, Tree};
 
@@ -17,6 +20,8 @@ pub struct Round {
     /// The sum of the beats that have ended since it began. So neither a step of the clock nor a stall of this server
     /// counts against its peers.
     pub age: Duration,
+    /// By the monotonic clock.
+    pub started: SystemTime,
     /// Who has not answered, and at what age each was asked. A round outlives its reading, to learn their pace.
     awaited: Vec<(u16, Duration)>,
     unasked: Vec<u16>,
@@ -30,7 +35,7 @@ pub struct Round {
 }
 
 impl Round {
-    pub fn new(wishes: Vec<Wish>, plan: Plan, began: Timestamp) -> Self {
+    pub fn new(wishes: Vec<Wish>, plan: Plan, began: Timestamp, started: SystemTime) -> Self {
         let batch = TimeReading::batch(wishes.iter().map(|wish| wish.leaf));
         let Plan { mut first, patience, rest: mut unasked } = plan;
         if wishes.iter().any(|wish| wish.is_strict) {
@@ -38,7 +43,7 @@ impl Round {
         }
         let wishes = wishes.into_iter().enumerate().collect();
         let awaited = first.into_iter().map(|server| (server, Duration::ZERO)).collect();
-        Self { age: Duration::ZERO, awaited, unasked, patience, began, batch, wishes, stamps: Vec::new() }
+        Self { age: Duration::ZERO, started, awaited, unasked, patience, began, batch, wishes, stamps: Vec::new() }
     }
 
     pub fn root(&self) -> Hash {
