@@ -46,3 +46,19 @@ A machine that cannot execute `work_per_s` still falls behind under a load that 
 - A prototype held the chain to a fixed budget at all times. That slowed every import, cost costly leaders their rounds at once, and was too much for the review's slow server. Its budget was shared by all leaders, so faulty ones could use up half of it.
 - A lagging server could sign any header that f + 1 others have signed, and so never hold up a certificate. But then f + 1 liars could forge a state, which now takes 2f + 1. We did not build it.
 - A state sync in place of a replay exists already, but its time grows with the whole state, and it needs a chain that still makes certificates.
+
+**Review.** An independent tester found two faults in the fix, and both are fixed.
+
+- A voter counted the blocks that it replayed against their leaders, though nobody had been warned when those were ordered. In a simulation, two of seven servers came back after heavy writes, and a third crashed.
+  The quicker of the two then refused honest leaders, and five writes took 30 s. A voter now counts no other leader's work while it is itself behind, and they take 4 s.
+  A faulty leader is still refused, since f + 1 honest servers have signed the newest certificate. Test: `a_server_does_not_hold_the_blocks_that_it_replays_against_their_leaders`.
+- A stranger with 700 connections from one address took nearly all of a lagging server's calls to its peers, and an honest client waited 1 to 10 s or timed out. Addresses now take turns, and it waits under 1 s.
+  A stranger with many addresses can still crowd it out (*read*). Test: `one_address_that_floods_does_not_take_every_call`.
+
+The review's script and `slowest-server` held. The tester's machine could not carry the peak either, so four real servers ran with a fifth of `work_per_s` and a fifth of the peak, while one server's disk hung.
+No write failed, but a tenth more load was refused in part, at 1,020 rows a second. A row cost 300 units there and not 265, so **the peak has only 2 to 5% of room** beside f leaders that propose nothing.
+No way was found, by reading, to pass a stale or unverified reply through a lagging server.
+
+The tests of forwarding fail without it or without its checks, and those of floods fail without the back-pressure or the warnings. But none of the simulations failed when voters refused nobody, so `nor_does_such_a_leader_with_forty_members` was added.
+`gate::a_silence_outlasts_a_restart_after_which_nobody_shows_its_grounds` failed at 9 of 300 timings, so any change could have broken it. Its server had asked a dead peer for a block three times, at 2 s each,
+and was killed before it had decided anything. The test now lets it catch up first. It passed at all 300 timings, and still fails if the decision is not kept.

@@ -19,3 +19,5 @@ a start reads back every block between the saved state and the last acknowledged
 **Test.** `host::memory: the_worst_case_fits_in_the_least_server_while_it_lags` was an expected failure. It adds up limits, and runs no server, and we did not count the live blocks again.
 
 **Not counted.** A replay asks for up to 32 old blocks at once. Each peer's queue for them is bounded, but the reserve counts only the faulty peers' queues (*read*).
+
+**Review.** An independent tester read the early acknowledgements, the trimming and the changed figures in the tests of memory, and found no fault. It did not count the live blocks either.

@@ -132,6 +132,7 @@ impl Certifier {
         let mut next_resend = runtime.current() + RESEND_EVERY;
         let mut passed_on = Height(0);
         loop {
+            back_pressure.note_behind(self.service.is_behind());
             let should_warn = back_pressure.review(runtime.current());
             // A timer is not ready when it is first polled, so it would always lose to a flood of messages.
             if runtime.current() >= next_resend {

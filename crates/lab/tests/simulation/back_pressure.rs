@@ -48,11 +48,16 @@ async fn start_with_one_slow(simulation: &mut Simulation, slow_row_us: u64, trea
 
 /// Eight members offer all the work that these servers take, for two minutes. Returns the slow server's greatest lag.
 async fn flood(simulation: &Simulation, servers: &[usize]) -> Duration {
-    let mut members = Vec::from_iter((1..=8).map(|member| simulation.costliest(member)));
+    flood_by(8, simulation, servers).await
+}
+
+async fn flood_by(count: u8, simulation: &Simulation, servers: &[usize]) -> Duration {
+    let mut members = Vec::from_iter((1..=count).map(|member| simulation.costliest(member)));
     let mut lag = Duration::ZERO;
     for step in 0..2400 {
         for &server in servers.iter().filter(|&&server| simulation.service(server).pending() < 16) {
-            let _ = simulation.service(server).offer(members[step % 8].next().unwrap()); // More is offered soon.
+            let transaction = members[step % usize::from(count)].next().unwrap();
+            let _ = simulation.service(server).offer(transaction); // More is offered soon.
         }
         simulation.wait(SECOND / 20).await;
         lag = lag.max(simulation.service(3).lag().unwrap());
@@ -77,6 +82,16 @@ fn nor_does_a_leader_that_ignores_the_back_pressure() {
         assert!(lag < 15 * SECOND, "{lag:?}");
         simulation.kill(1).await;
         assert!(commits_within(20 * SECOND, simulation, 2).await);
+    });
+}
+
+/// With so many members, only its voters hold it back. The lag is then about 4 s, and without them it passes 9 s.
+#[test]
+fn nor_does_such_a_leader_with_forty_members() {
+    Simulation::run_unstarted(86, 4, async |simulation| {
+        start_with_one_slow(simulation, LEAST_ROW_US, Some(Treachery::CostlyBlocks)).await;
+        let lag = flood_by(40, simulation, &[0, 1]).await;
+        assert!(lag < 7 * SECOND, "{lag:?}");
     });
 }
 
@@ -128,4 +143,31 @@ fn a_crash_does_not_stop_writes_beside_a_server_with_a_slow_disk() {
             assert!(commits_within(30 * SECOND, simulation, 2).await, "with syncs of {sync_time:?}");
         });
     }
+}
+
+/// Servers 5 and 6 miss a minute of heavy work. Server 5 replays it while server 6 still lags, and is then needed.
+#[test]
+fn a_server_does_not_hold_the_blocks_that_it_replays_against_their_leaders() {
+    Simulation::run_unstarted(89, 7, async |simulation| {
+        for (server, row_us) in [10, 10, 10, 10, 10, 10, 1000].into_iter().enumerate() {
+            let row_time = Duration::from_micros(row_us);
+            simulation.set_speed(server, Speed { row_time, spell_factor: 1.0, spell_phase: Duration::ZERO });
+            simulation.start(server).await;
+        }
+        commit(simulation, 0, 1).await;
+        simulation.crash(&[5, 6], 0.0).await;
+        flood(simulation, &[0]).await;
+        simulation.start(5).await;
+        simulation.start(6).await;
+        while simulation.service(5).lag().is_none_or(|lag| lag > SECOND / 2) || simulation.service(5).is_sitting_out() {
+            simulation.wait(SECOND).await;
+        }
+        simulation.kill(1).await;
+        let began = simulation.now();
+        for id in 2..7 {
+            commit(simulation, 0, id).await;
+        }
+        let took = simulation.now().since(began);
+        assert!(took < 15 * SECOND, "honest leaders are refused, so five writes took {took:?}");
+    });
 }

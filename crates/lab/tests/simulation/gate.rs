@@ -120,6 +120,10 @@ fn a_silence_outlasts_a_restart_after_which_nobody_shows_its_grounds() {
             simulation.kill(3).await;
             simulation.meddle(meddling);
             simulation.start(3).await;
+            // It decides only once it has caught up. Each time that it asks the dead server for a block costs it 2 s.
+            while simulation.service(3).executed_view() < simulation.service(1).executed_view() {
+                simulation.wait(SECOND / 10).await;
+            }
             simulation.wait(5 * SECOND).await;
         }
         simulation.meddle(None);

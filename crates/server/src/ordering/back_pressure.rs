@@ -54,6 +54,8 @@ struct State {
     lagging_since: Option<SystemTime>,
     is_on: bool,
     is_enforced: bool,
+    /// Whether this server is itself behind. The blocks that it then executes may be from before any leader was warned.
+    is_behind: bool,
     /// The date of the last block that was executed.
     now: Timestamp,
     /// The dates at which their work so far is paid for.
@@ -77,6 +79,7 @@ impl BackPressure {
             lagging_since: None,
             is_on: false,
             is_enforced: false,
+            is_behind: false,
             now: Timestamp(0),
             leaders: BTreeMap::new(),
             members: BTreeMap::new(),
@@ -91,6 +94,10 @@ impl BackPressure {
 
     pub fn note_warning(&self, now: SystemTime) {
         self.0.lock().warned_at = Some(now);
+    }
+
+    pub fn note_behind(&self, is_behind: bool) {
+        self.0.lock().is_behind = is_behind;
     }
 
     /// Decides anew whether a peer lags. Returns whether the others are to be warned.
@@ -130,7 +137,9 @@ impl BackPressure {
 
         let last_led = state.last_led.insert(leader, time).unwrap_or(time);
         let paid_at = state.leaders.entry(leader).or_default();
-        *paid_at = last_led.max(*paid_at).after(time_for(total, state.leader_work_per_s));
+        // The f + 1 honest signers of the newest certificate are not behind, and they are enough to refuse a leader.
+        let counted = if state.is_behind && leader != state.server { 0 } else { total };
+        *paid_at = last_led.max(*paid_at).after(time_for(counted, state.leader_work_per_s));
         let earliest = Timestamp(time.0.saturating_sub(MEMBER_SAVED_MAX.as_millis() as u64));
         for (&member, &work) in work {
             let paid_at = state.members.entry(member).or_default();

@@ -8,14 +8,14 @@ use axum::body::Bytes;
 use parking_lot::Mutex;
 use std::time::Duration;
 use tokio::{
-    sync::Semaphore,
+    sync::{Semaphore, SemaphorePermit},
     time::{Instant, timeout},
 };
 use troth_client::{Call, Certifier, Fault, Servers};
 use troth_model::{Catalogue, Freshness, Hash, Malformed, Reply, Request, Submission, Timestamp, system};
 use troth_verify::Rejection;
 
-use super::{EncodedRequest, lanes::Lanes, turns::Caller};
+use super::{EncodedRequest, lanes::Lanes, queue::Source, turns::Caller};
 use crate::{Refusal, Service, host::sockets, service::LAG_MAX};
 
 /// Several silent peers in a row must leave a client time for an honest one.
@@ -27,14 +27,34 @@ const AVOIDED_FOR: Duration = Duration::from_secs(60);
 const CALLS_MAX: usize = 16;
 /// One call at a time may bring more.
 const SMALL_REPLY_BYTES: usize = 128 << 10;
+/// Addresses share so many lines by chance.
+const LINES: usize = 1024;
 
 pub struct Forwarder {
     peers: Servers,
-    queries: Semaphore,
-    writes: Semaphore,
+    queries: Calls,
+    writes: Calls,
     large: Semaphore,
     /// By peer, when it was last asked and when it last failed.
     history: Mutex<Vec<(Option<Instant>, Option<Instant>)>>,
+}
+
+/// Addresses take turns at these, so one that floods leaves each other address as many as it gets itself.
+struct Calls {
+    free: Semaphore,
+    /// Only the first of each line waits for a free call.
+    lines: Vec<Semaphore>,
+}
+
+impl Calls {
+    fn new(count: usize) -> Self {
+        Self { free: Semaphore::new(count), lines: Vec::from_iter((0..LINES).map(|_| Semaphore::new(1))) }
+    }
+
+    async fn acquire(&self, source: Source) -> Option<SemaphorePermit<'_>> {
+        let _first = self.lines[source.number() % LINES].acquire().await.ok()?;
+        self.free.acquire().await.ok()
+    }
 }
 
 impl Forwarder {
@@ -44,8 +64,8 @@ impl Forwarder {
         let calls = (sockets / 4).clamp(1, CALLS_MAX);
         Self {
             peers: peers.apart(sockets / 2 / count),
-            queries: Semaphore::new(calls),
-            writes: Semaphore::new(calls),
+            queries: Calls::new(calls),
+            writes: Calls::new(calls),
             large: Semaphore::new(1),
             history: vec![(None, None); count].into(),
         }
@@ -61,7 +81,7 @@ impl Forwarder {
         transaction: Option<&[u8]>,
     ) -> Option<Vec<u8>> {
         let turns = if transaction.is_some() { &self.writes } else { &self.queries };
-        let _turn = timeout(TURN_WAIT, turns.acquire()).await.ok()?;
+        let _turn = timeout(TURN_WAIT, turns.acquire(caller.source)).await.ok()??;
         let earliest = Timestamp(service.certified_time().0.saturating_sub(LAG_MAX.as_millis() as u64));
         let peer = self.choose(&service.peers_at(earliest))?;
         let own = service.newest().ok()?.state.catalogue().hash();
@@ -162,4 +182,23 @@ fn checked(
     }
     // The certificate in the reply was not read if the header was known.
     Some(Reply { reading: None, certificate: certified.certificate(), lineage, ..reply }.encode())
+}
+
+#[test]
+fn one_address_that_floods_does_not_take_every_call() {
+    use futures::FutureExt;
+    let calls = Calls::new(1);
+    let mut held = calls.acquire(Source::numbered(1)).now_or_never().flatten();
+    let sources = [1; 100].into_iter().chain([2]);
+    let mut waiting = Vec::from_iter(sources.map(|number| (number, calls.acquire(Source::numbered(number)).boxed())));
+    assert!(held.is_some() && waiting.iter_mut().all(|(_, call)| call.now_or_never().is_none()));
+    let served = [(); 3].map(|()| {
+        held = None;
+        let place = waiting.iter_mut().position(|(_, call)| {
+            held = call.now_or_never().flatten();
+            held.is_some()
+        });
+        waiting.remove(place.expect("a call is free")).0
+    });
+    assert_eq!(served, [1, 2, 1]);
 }

@@ -81,6 +81,10 @@ impl Source {
     pub fn numbered(number: usize) -> Self {
         Self(number % SOURCES)
     }
+
+    pub fn number(self) -> usize {
+        self.0
+    }
 }
 
 impl<T> Queue<T> {
