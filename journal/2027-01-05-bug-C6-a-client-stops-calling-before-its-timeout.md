@@ -13,3 +13,6 @@ Those go to servers that closed the connection or were busy, and otherwise to th
 **The cost.** An unanswered query makes 14 calls, not 12. A client that reaches only one of twelve servers, and gets silence from the others, may wait 17 s for its first answer, not 5.
 
 **The limit.** The total is bounded, so not every server can be called twice in 20 s. If the only server in reach is asked late, and both packets of that attempt to connect are lost, the query still times out.
+
+**Review.** An independent tester gave 288 new clients one real server among eleven silent addresses. None failed, and the slowest took 18.4 s.
+The two second calls make a modelled crowd's recovery three or four times as long. [L1](2027-01-05-bug-L1-a-crash-near-capacity-starts-a-collapse.md) has the figures.

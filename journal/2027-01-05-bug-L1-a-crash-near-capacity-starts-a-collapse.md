@@ -33,7 +33,7 @@ It then takes fewer time readings, and has the kernel drop attempts to connect. 
 | `near-capacity`, seed 308130 | not run to its end | collapse | no failure | collapse |
 | `near-capacity`, seed 864246 | collapse | collapse | not run | not run |
 
-This client and this server were not run together. The draft that bore the pause of 6 s with no failure spaced out its readings sooner, and made a write's third call at 4 s. Each of those breaks a test of waits.
+This client and this server were first run together in the review below. The draft that bore the pause of 6 s with no failure spaced out its readings sooner, and made a write's third call at 4 s. Each of those breaks a test of waits.
 
 **What is left.** The amplification is bounded, but it is not under one, and cannot be. A query must try all twelve servers, since only one may be in reach. Even one ignored packet for each is more than the 7 that an answered query takes.
 So a crowd that goes wholly unanswered keeps full any links that it used to fill by about a quarter or more (*computed*). The benchmark is harsher than real visitors, since in a stall each query brings a new one.
@@ -45,7 +45,7 @@ The collapse itself takes 12 real servers and 100 s, and is not in `./check`.
 
 **The cost.**
 - A silent server costs a new client 5 s, not 0.3. One that is merely slow keeps its client for ten answers. The last of twelve servers is asked after 17 s, not 5.
-- An overload of the servers' threads is borne less well. In the model of a crowd, 1.5 and 3 times the capacity leave 0.65 and 0.43 of it, not 0.87 and 0.61, and waits are still long 40 s later, at 0.6 of the capacity. They used to be normal after 8 to 15 s, and we have not seen this model recover.
+- An overload of the servers' threads is borne less well. In the model of a crowd, 1.5 and 3 times the capacity leave 0.65 and 0.43 of it, not 0.87 and 0.61, and waits are still long 40 s later, at 0.6 of the capacity. They used to be normal after 8 to 15 s. The review below saw it recover after 3 to 6 minutes.
 - Five tests that pinned those waits are now expected to fail, and all but that of an outage have a twin for what holds. A test of large pages now tries twelve orders of servers. Three tests of hedging now start with a client that has earned it. A write's third call comes at 3.2 s, not 2.4.
 - A server whose peers are nearly all late or away admits only about ten new connections a second, whatever the reason. Validators' new connections for state sync are not exempt. The peak was not measured again.
 
@@ -55,3 +55,47 @@ The collapse itself takes 12 real servers and 100 s, and is not in `./check`.
 - Turns of 2.5 s were too short for `near-capacity`, where a tenth of the replies through a full link take longer. It collapsed with both seeds.
 - We let every failure to connect in the first 10 s bring the next call at once. The model of a crowd then recovered in about a minute, but real servers collapsed: that is the last column above.
 - A gentler throttle seemed safer, since each dropped attempt is repeated. But the queue then stays full for too long, the chain stops, and nobody is answered.
+
+**Review.** An independent tester ran a release build of 6bcb126 on six cores of a busy machine. These are all of its runs with limited links. No answer was wrong.
+
+| Scenario | Result |
+|---|---|
+| Three killed; 1,200 packets a second | None of 54,282 queries failed. The p99 was 0.4 s |
+| The same at 950 | None failed, and the p99 was 1.4 s. With the fix of f64375c on the servers, none failed, and it was 1.5 s |
+| Four paused for 6 s | 21 failed, and the p99 was 15 s. Waits were normal 30 s after the pause |
+| `near-capacity`, seed 308130 | **Collapse.** None failed while three were dead, with links 96% busy. From their return on 1,687 timed out. Why it began then was not traced |
+| `near-capacity`, seed 864246 | **Collapse** after the kill, with 4,319 timeouts. Nine links were 95% busy even while no visitor could call a second server |
+
+*A new bug, fixed in f64375c.* Round trips are counted in beats, which leave out the server's own stalls. So after a stall, distant peers' stamps seemed to have taken 10 ms, and their usual time then passed for a queue.
+Four servers were 300 ms apart, on empty links. After one pause of 0.6 s, that server dropped three of four attempts to connect, for 18 s in one run and for all the remaining 36 s in two. On crowded cores it needed no pause.
+The least round trip now includes the stall, and the same run drops none. The test is `a_stall_of_this_server_does_not_turn_distance_into_a_queue`.
+
+*The model of a crowd does recover, but slowly.* These are the seconds until waits are normal, with servers that ignore surplus attempts to connect, as real ones do.
+
+| After 30 s of | an outage | 1.5 times the capacity | 3 times |
+|---|--:|--:|--:|
+| The client as it is, at 0.6 of the capacity | 183 | 306 | 332 |
+| The same at 0.5 | 43 | 86 | 89 |
+| At 0.6, behind a proxy that closes surplus connections | 30 | 39 | 47 |
+| At 0.6, without the two second calls that fix C6 | 66 | 71 | 78 |
+| At 0.6, if the first 2 failures to connect bring the next call at once, and not only the first | 110 | over 160 | over 160 |
+| The first 3 | 75 | 122 | 129 |
+| The first 4 | 53 | 57 | 68 |
+
+Meanwhile up to a fifth of the queries time out, nearly all of them new visitors'. Eleven of a query's 14 calls come after 10 s, so most handshakes go to old queries. A visitor of the model who has waited 8 s leaves,
+and new ones ask its other queries. So a handshake buys one answer and not five, and the servers can then answer only 0.4 of their capacity. Visitors who stay have not recovered after 70 s either.
+No change to the schedule was kept. Earlier calls are what collapsed real links above, and the second calls are the fix of C6. `at_half_of_the_capacity_the_crowd_that_an_outage_leaves` now pins a recovery.
+
+*Real servers that lack processor time did about as badly before the fix.* Twelve shared one core, and were offered 900 queries a second, and 2,700 for 15 s. Each version ran once, and the load's own cores lagged too.
+Of 104,661 queries, 34,484 failed at cbd37ef, and 32,059 with the fix. The former was normal after 55 s. The latter was still draining when the run ended after 60 s, at three calls for each query.
+A steady 2,000 a second was too much for that core, and the fixed code answered about 450 of them. On two cores it bore 5,000 with no failure.
+We judge the old bug worse: an ordinary crash started it, it stopped the chain, and it did not end.
+
+*One server in reach.* Eleven addresses were silent or dropped every packet, and one real server's replies were delayed by 0.05 or 1.5 s. None of 288 new clients' lookups, scans, joins and strict reads failed, before or after the fix.
+The slowest lookup took 18.4 s, not 5.8. So a server that needs over 3 s now fails some queries that it used to serve.
+
+*The throttle, by reading.* Three faulty peers cannot start it. Eight of eleven must be late or give no stamp, or two of three among four servers, where one faulty and one slow peer are enough.
+Peers that have just restarted give no stamp. So after a restart of most servers, a crowd can also keep out a validator's new connections for state sync. That was not run.
+
+*The changed tests are sound.* `large_pages` must now finish in twelve orders, the three tests of hedging keep their assertions, and a write's schedule is still pinned exactly. The five new expected failures keep their limits.
+But each stops at its first miss, so `an_overload_is_no_worse_for_hedging` no longer compares with unhedged clients or bounds the calls, and its twin's limits are up to 0.2 lower. The new test of an outage bounds the calls again.

@@ -199,6 +199,17 @@ fn with_a_time_reading_in_each_query_the_recovery_from_an_outage_takes_two_secon
     assert_recovery_from_an_outage(2);
 }
 
+/// At 0.6 of the capacity it takes three minutes. Most handshakes go to old queries, whose visitors then leave.
+#[test]
+fn at_half_of_the_capacity_the_crowd_that_an_outage_leaves_is_gone_in_45_seconds() {
+    let conduct = |_, second| if (10..40).contains(&second) { Dead } else { Honest };
+    let load = |second| usual_load(second).min(0.5);
+    let records = Scenario { seconds: 100, load: &load, conduct: &conduct, ..usual() }.run();
+    let recovery = recovery_seconds(&records, 40);
+    assert!(recovery <= 45, "normal after {recovery} s");
+    assert!(records.iter().filter(|record| record.due.as_secs() >= 40).all(|record| record.calls <= SERVERS + 2));
+}
+
 fn assert_recovery_from_an_outage(more_s: u64) {
     for (shedding, recovery_max) in [(Shedding::Ignore, 13), (Shedding::Close, 12)] {
         let conduct = |_, second| if (10..40).contains(&second) { Dead } else { Honest };
