@@ -53,7 +53,7 @@ Nothing on the old disk has changed, so the evidence must be elsewhere.
 
 **Why it is safe.** Every vote of the old folder is in a view up to the takeover's, by step 4. Every start hears min(2f + 1, n - 1 - f) peers. The two counts add up to n + f, so among n - 1 peers they share f + 1, and one is honest.
 The old folder therefore hears of the takeover before it may vote, and step 4 then covers the copy's votes. The copy's own later starts ignore it: its record is after that view, and it saved the takeover before it sent it.
-A liar cannot forge one, and an old one is before the record. An old folder saves the takeover that it was shown only after the doubt, so a crash cannot lose the doubt, and an operator's word still lifts it.
+A liar cannot forge one, and an old one is before the record. A folder keeps the takeovers that it knows of in `voted`, and not in `data`. It saves one that it was shown only after the doubt, so a crash cannot lose the doubt, and an operator's word still lifts it.
 
 A peer that has lost its data since counts among the f here. A copy that is vouched for announces nothing, since that word exists for when too few peers are there.
 Two copies that run at the same time are still one liar.
@@ -95,5 +95,15 @@ It now judges that by the last block that it has executed. The test is unchanged
 - The copy's first vote could serve as its announcement. But a vote need not reach any honest peer that the old folder hears.
 - A header that is dated after the start could stand in for the 2f + 1 peers. That would make safety depend on clocks.
 
-**Review.** An independent tester read takeovers and the empty rounds, and found no way for a liar to silence an honest server. The scenarios `restored-folder`, `two-histories` and `power-folders` held.
-It found one fault, with real servers: an old folder that is given a backup of its copy's `data` takes the takeover for its own, and notices nothing.
+## The review of takeovers and empty rounds
+
+**Review.** An independent tester read the counts of peers for 1 to 12 servers, forged and replayed takeovers, and the first start from copied folders, and found that a liar can silence no honest server.
+The scenarios `restored-folder`, `two-histories` and `power-folders` held. It found one fault, with real servers. A folder ignores a takeover that it knows of, and kept that knowledge in `data`.
+So an old folder that was given a backup of its copy's `data`, as when an operator falls back to the old machine, noticed nothing, and in the simulation voted twice.
+The knowledge is now a file in `voted`, and a copy of that folder is always in doubt. `nor_does_one_that_is_given_a_backup_of_its_copys_data` fails without that.
+The tests in `troth: backups` count the entries of `voted` to see that an operator's word is gone, and now leave that file out.
+
+Two admitted cases had no test, and are now expected failures. Neither fix below was tried.
+
+- `a_folder_whose_copy_was_vouched_for` forks four servers with one liar, although the operator's word was true. A vouched copy could announce too. But among four it would then need all three peers, and vouching exists for when they are not there.
+- `troth: restores::a_running_server_notices_a_copy` pauses a server while its copy votes. Peers cannot refuse the old one's votes, since a liar can pass those on. A server would need a quorum's leave for every few rounds.

@@ -51,5 +51,13 @@ so only a new nonce can tell them apart, and that flag exists to do without one.
 - It also said that only 2f + 1 stamps on every read could cover a stamper that missed the spell. The servers can hear 2f + 1 among themselves, once a second.
 - Dating blocks by the monotonic clock after a step would need no new field. But each faulty leader could then move the network's time half a second further ahead, for good.
 
-**Review.** An independent tester found the changed tests as strict as before, and the scenarios `clocks`, `fast-clocks` and `strict-after-clocks` held.
-It found two faults: a mirror passes on a liar's stamp that covers nothing, and a restored server tells its count before it knows that it was restored.
+**Review.** An independent tester checked the argument, and ran the scenarios `clocks`, `fast-clocks` and `strict-after-clocks`, which held. It found two faults, and fixed them.
+
+- **One lying upstream stopped every read through a mirror.** Only validators dropped a stamp that covers too little. A mirror passed it on and kept asking that upstream first.
+  It now asks others unless a reading covers its newest header, and passes a narrower one on only if none comes within 1.5 s. Test: `troth: mirrors::a_mirror_leaves_an_upstream_whose_stamps`.
+- **A restored server told its peers a count before it knew that it was restored.** That count lacked headers that it had signed, and peers keep the last one. In the simulation, an answer that lacked a write of 22 s ago looked 4 s old.
+  A server now tells its count only once it has heard its peers. Test: `nor_do_they_with_a_folder_that_was_left_behind`.
+
+That a liar can hide the age of a saved answer is now an expected failure, `a_liars_stamp_does_not_hide_the_age`.
+The changed tests are as strict as before. Dates rise strictly, so `assert_no_time_is_lost` judges the latest header that can lack the write, and under full coverage its new inequality is the old one.
+`a_liar_and_a_server_that_missed` would pass if no reading came, as it would have before. A reading does come, and makes the header look 28 s old.

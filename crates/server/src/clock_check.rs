@@ -34,7 +34,7 @@ const TICKS_PER_PROBE: u64 = 5;
 /// A client's usual limit on age. A stamp that covers this much is as good as any to most of them.
 const USUAL_AGE_MAX: Duration = Duration::from_secs(10);
 /// How much earlier than its peers, or than its last block, an honest server may have last heard from the others.
-const PROBE_LAG_MAX: Duration = Duration::from_millis(1500);
+pub const PROBE_LAG_MAX: Duration = Duration::from_millis(1500);
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Message {
@@ -155,7 +155,9 @@ impl ClockCheck {
                     match wire::decode(bytes.as_ref(), 48, "clock probe") {
                         Ok(Message::Probe { sent }) => {
                             let (samples, now) = self.read(&clock);
-                            let (wall_time, count) = (samples.steady(now).wall, samples.counts.own(now));
+                            // Until it has heard its peers, it may not know that it has lost blocks whose headers it signed.
+                            let is_whole = samples.rejoined_at < u64::MAX && service.restore().is_none();
+                            let (wall_time, count) = (samples.steady(now).wall, samples.counts.own(now).filter(|_| is_whole));
                             let reply = Message::Reply { sent, wall_time, count };
                             drop(samples);
                             to_peers.send(Recipients::One(peer), wire::encode(&reply), true);

@@ -49,8 +49,9 @@ fn assert_goes_on_from_payment(site: &Site, servers: Range<u16>, last: u64) {
     let found = site.sql_with(&["--home", "new"], "SELECT id FROM entries ORDER BY id").expect("verified");
     assert_eq!(found["rows"], json!(Vec::from_iter((1..=last).chain([9]).map(|id| [id]))));
     for server in servers {
-        let entries = || fs::read_dir(site.path(format!("net/server-{server}/voted"))).unwrap().count();
-        until("the operator's word is used up", || entries() == 1);
+        let entries = || fs::read_dir(site.path(format!("net/server-{server}/voted"))).unwrap().flatten();
+        let is_takeover = |entry: &fs::DirEntry| entry.file_name().to_string_lossy().starts_with("takeover-");
+        until("the operator's word is used up", || entries().filter(|entry| !is_takeover(entry)).count() == 1);
     }
 }
 

@@ -19,7 +19,8 @@ use std::{
 };
 use troth_client::{Limits, Phone, Servers};
 use troth_model::{
-    Height, Moment, Network, Reply, Request, ServerAddress, Versions,
+    Coverage, Hash, Height, Moment, Network, Reply, Request, SecretKey, ServerAddress, StampDomain, TimeReading,
+    Timestamp, Versions,
     wire::{self, Reader},
 };
 
@@ -245,6 +246,34 @@ fn bad_upstreams_cost_a_mirror_only_time() {
     assert_serves(&site, 4, 1);
     gives_blocks.store(true, Relaxed);
     assert_serves(&site, 4, 2);
+}
+
+/// Server 0 lies. It is the quickest with blocks, and its own stamp in each reading is genuine but covers no header.
+#[test]
+fn a_mirror_leaves_an_upstream_whose_stamps_cover_nothing() {
+    let mut site = site();
+    let full = Coverage::FULL;
+    for (id, coverage) in [(1, Coverage { from: full.until, ..full }), (2, Coverage { until: Timestamp(0), ..full })] {
+        kill(&site, 4);
+        let (voter, honest) = (url(&site, 0), url(&site, 1));
+        let key = SecretKey::from_hex(&site.read("net/server-0/key")).unwrap();
+        let domain = StampDomain::new(&site.network().founding);
+        let liar = relay(move |request| {
+            let mut response = request.pass_to(&voter)?;
+            if request.target.starts_with("/v1/time") {
+                let mut reading: TimeReading = wire::decode(&response.body, 1 << 20, "time reading").ok()?;
+                let root = reading.root(Hash(request.body.try_into().ok()?));
+                let stamp = reading.stamps.iter_mut().find(|stamp| stamp.server == 0)?;
+                stamp.signature = key.sign(&domain.message(root, stamp.time, stamp.header_age_ms, coverage));
+                stamp.coverage = coverage;
+                response.body = wire::encode(&reading);
+            }
+            Some(response)
+        });
+        let honest = relay(move |request| (!request.target.starts_with(BLOCKS)).then(|| request.pass_to(&honest))?);
+        site.mirror(4, &[liar, honest]);
+        assert_serves(&site, 4, id);
+    }
 }
 
 #[test]

@@ -1,9 +1,10 @@
 //! A server notices a restore by copying files, and an operator can tell it what it cannot know.
 
 use crate::{
-    harness::{Site, payment, until},
+    harness::{Site, kill, payment, signal, until},
     mirrors::status,
 };
+use rustix::process::Signal;
 use std::process::Command;
 use troth_lab::cluster;
 use troth_server::Plan;
@@ -60,6 +61,32 @@ fn no_fork_after_a_folder_is_moved_aside_put_back_and_changed() {
     let move_aside = format!("mv net/server-3 old; cp -a old net/server-3; {vouch}");
     let put_back = "rm -r net/server-3; mv old net/server-3; touch net/server-3/notes";
     stage_a_fork(&move_aside, put_back, "suspected", "troth disk vouch");
+}
+
+/// A known issue. A server asks for takeovers only as it starts. This one was paused, and taken for dead.
+#[test]
+#[should_panic(expected = "it votes on as if no copy had")]
+fn a_running_server_notices_a_copy_that_votes_in_its_place() {
+    let mut site = Site::openhand(4);
+    site.kill([3]);
+    site.serve_aloud(3);
+    until_ready(&site, 3);
+    let (paused, addresses) = (site.pid(3), cluster::loopback(site.ports.first() + 4, 1).unwrap().remove(0));
+    signal(paused, Signal::STOP);
+    // Its peers would keep their connections to it for a while.
+    site.kill(0..3);
+    (0..3).for_each(|server| site.serve(server));
+    let (http, peer) = (addresses.http, addresses.peer);
+    let listen = format!(r#"s/^http_listen.*/http_listen = "{http}"/; s/^peer_listen.*/peer_listen = "{peer}"/"#);
+    shell(&site, &format!("cp -a net/server-3 net/server-4; sed -i '{listen}' net/server-4/settings.toml"));
+    site.serve(4);
+    until_ready(&site, 4);
+    let height = status(&site, 4)["height"].as_u64();
+    kill(site.pid(4));
+
+    signal(paused, Signal::CONT);
+    until("it has caught up", || status(&site, 3)["height"].as_u64() > height);
+    assert!(site.read("said-3").contains("another copy"), "it votes on as if no copy had");
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use parking_lot::Mutex;
 use std::sync::Arc;
-use troth_server::VoteRecord;
+use troth_server::{Step, VoteRecord};
 use troth_trie::MemoryStore;
 
 use super::files::Files;
@@ -21,11 +21,19 @@ pub struct Disk {
 pub struct Voted {
     pub record: VoteRecord,
     pub liars_max: Option<usize>,
+    pub takeover: Option<u64>,
+}
+
+impl Voted {
+    /// Ends any doubt and bound.
+    pub fn record(&mut self, vote: Step) {
+        (self.record, self.liars_max) = (VoteRecord::Last(vote), None);
+    }
 }
 
 impl From<VoteRecord> for Voted {
     fn from(record: VoteRecord) -> Self {
-        Self { record, liars_max: None }
+        Self { record, liars_max: None, takeover: None }
     }
 }
 
@@ -41,6 +49,7 @@ impl Disk {
 
     /// The same disk, as a server finds it if it was restored by copying files, or if an operator has declared a restore.
     pub fn in_doubt(self) -> Self {
-        Self { voted: Arc::new(Mutex::new(VoteRecord::Doubtful.into())), ..self }
+        let voted = Voted { takeover: self.voted.lock().takeover, ..VoteRecord::Doubtful.into() };
+        Self { voted: Arc::new(Mutex::new(voted)), ..self }
     }
 }

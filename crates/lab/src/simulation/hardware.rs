@@ -102,7 +102,7 @@ impl Machine for Hardware {
     }
 
     fn record_vote(&self, vote: Step) -> io::Result<()> {
-        *self.voted.lock() = VoteRecord::Last(vote).into();
+        self.voted.lock().record(vote);
         Ok(())
     }
 
@@ -117,6 +117,15 @@ impl Machine for Hardware {
 
     fn record_doubt(&self) -> io::Result<()> {
         self.voted.lock().record = VoteRecord::Doubtful;
+        Ok(())
+    }
+
+    fn known_takeover(&self) -> Option<u64> {
+        self.voted.lock().takeover
+    }
+
+    fn record_takeover(&self, view: u64) -> io::Result<()> {
+        self.voted.lock().takeover = Some(view);
         Ok(())
     }
 }

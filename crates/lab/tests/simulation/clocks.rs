@@ -293,6 +293,37 @@ fn a_liar_and_a_server_that_missed_a_spell_of_fast_clocks_make_no_old_header_loo
     });
 }
 
+/// Server 1 signed the headers of the spell, and then starts from a folder that it had left behind. Server 2 is the liar, and goes back too.
+#[test]
+fn nor_do_they_with_a_folder_that_was_left_behind_and_has_only_just_started() {
+    for pause_ms in [0, 50, 100, 150] {
+        Simulation::run(15, 4, async |simulation| {
+            commit(simulation, 3, 1).await;
+            let left_behind = restores::move_away(simulation, 1, false).await;
+            simulation.cut_off(3).await;
+            let liars = simulation.backup(2);
+            (0..3).for_each(|server| simulation.set_clock(server, 20_000));
+            simulation.wait(8 * SECOND).await;
+            let written = commit(simulation, 0, 2).await.version.height();
+            let date = simulation.service(0).reached(written).await.header.time;
+            simulation.crash(&[0, 1, 2], 0.0).await;
+            (0..3).for_each(|server| simulation.set_clock(server, 0));
+            simulation.reconnect(3).await;
+            simulation.wait(18 * SECOND + Duration::from_millis(pause_ms)).await;
+            for (server, disk) in [(1, left_behind), (2, liars)] {
+                simulation.replace_disk(server, disk);
+                simulation.start(server).await;
+            }
+            simulation.wait(4 * SECOND).await;
+            simulation.kill(2).await;
+            simulation.stamp_as(2, simulation.key(2).clone(), 0).await;
+            let reading = simulation.service(3).read_time(Nonce([0; 32])).await;
+            let looks = reading.map_or(Duration::MAX, |reading| age_by(&reading, Timestamp(date.0 - 1)));
+            assert!(looks >= 10 * SECOND, "an answer that lacks a write of 22 s ago looks {looks:?} old");
+        });
+    }
+}
+
 /// Server 3 hears again from a server that signed those headers, and whose clock has been put right.
 #[test]
 fn nor_does_such_a_server_once_it_is_back_among_the_others() {
@@ -331,6 +362,26 @@ fn liars_whose_stamps_cover_nothing_make_no_header_look_old() {
             for _ in 0..10 {
                 let coverage = read_time(simulation).await.expect("there is a reading").coverage();
                 assert!(now.since(coverage.from) >= 10 * SECOND && coverage.until == never, "{coverage:?}");
+            }
+        }
+    });
+}
+
+/// A known issue. The server that gathers a reading lets a stamp cover as little as the last 10 s.
+#[test]
+#[should_panic(expected = "the age of a saved answer is unknown")]
+fn a_liars_stamp_does_not_hide_the_age_of_a_saved_answer() {
+    Simulation::run(16, 4, async |simulation| {
+        simulation.wait(5 * SECOND).await;
+        let saved = simulation.now();
+        simulation.wait(20 * SECOND).await;
+        simulation.kill(1).await;
+        let coverage = Coverage { from: saved.after(SECOND), ..Coverage::FULL };
+        simulation.stamp_narrowly_as(1, simulation.key(1).clone(), 0, coverage).await;
+        for _ in 0..20 {
+            for server in [0, 2, 3] {
+                let reading = simulation.service(server).read_time(Nonce([0; 32])).await.expect("there is a reading");
+                assert!(age_by(&reading, saved) < 60 * SECOND, "the age of a saved answer is unknown");
             }
         }
     });

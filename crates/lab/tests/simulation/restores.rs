@@ -19,6 +19,10 @@ enum Way {
     Undeclared,
     /// It has moved to another machine with a copy of its folder, and the old folder is started again.
     LeftBehind,
+    /// The same, after the old folder has been given a backup of the copy's `data`.
+    LeftBehindWithNewerData,
+    /// The same without that backup, but the copy was vouched for, and truly.
+    LeftBehindByAVouchedCopy,
 }
 
 const NOTICED: [Way; 4] = [Way::DataCopied, Way::CopiedOrDeclared, Way::Emptied, Way::LogLost];
@@ -30,8 +34,14 @@ fn stage_a_fork(servers: usize, liars: Range<usize>, restored: Range<usize>, way
     Simulation::run(66, servers, async |simulation| {
         commit(simulation, 0, 1).await;
         let mut left_behind = Vec::new();
-        for server in restored.clone().filter(|_| matches!(way, Way::LeftBehind)) {
-            left_behind.push(move_away(simulation, server).await);
+        for server in restored.clone() {
+            match way {
+                Way::LeftBehind | Way::LeftBehindWithNewerData => {
+                    left_behind.push(move_away(simulation, server, false).await)
+                }
+                Way::LeftBehindByAVouchedCopy => left_behind.push(move_away(simulation, server, true).await),
+                _ => {}
+            }
         }
         for server in behind.clone() {
             simulation.cut_off(server).await;
@@ -54,7 +64,13 @@ fn stage_a_fork(servers: usize, liars: Range<usize>, restored: Range<usize>, way
                 Way::Emptied => simulation.replace_disk(server, Disk::default()),
                 Way::LogLost => simulation.replace_log(server, Disk::default()),
                 Way::Undeclared => simulation.replace_disk(server, copy),
-                Way::LeftBehind => simulation.replace_disk(server, left_behind.remove(0)),
+                Way::LeftBehind | Way::LeftBehindByAVouchedCopy => {
+                    simulation.replace_disk(server, left_behind.remove(0))
+                }
+                Way::LeftBehindWithNewerData => {
+                    simulation.replace_disk(server, left_behind.remove(0));
+                    simulation.replace_data(server, copy);
+                }
             }
             if let Way::Emptied | Way::LogLost = way {
                 simulation.take_snapshot(server, behind.start);
@@ -106,10 +122,13 @@ fn three_restored_servers_of_12_join_no_three_liars_in_a_fork() {
 }
 
 /// Stops a server, and runs a copy of its folder until that has voted. Returns the folder that is left behind.
-async fn move_away(simulation: &mut Simulation, server: usize) -> Disk {
+pub async fn move_away(simulation: &mut Simulation, server: usize, is_vouched_for: bool) -> Disk {
     simulation.kill(server).await;
     let (old, sent) = (simulation.backup(server), simulation.votes_sent(server));
     simulation.replace_disk(server, simulation.backup(server).in_doubt());
+    if is_vouched_for {
+        simulation.vouch(server);
+    }
     simulation.start(server).await;
     until(simulation, || simulation.votes_sent(server) > sent).await;
     old
@@ -125,12 +144,25 @@ fn nor_do_three_of_12_join_three_liars() {
     stage_a_fork(12, 3..6, 6..9, Way::LeftBehind);
 }
 
+/// The copy knew of its own takeover, and the old folder must not take that knowledge for its own.
+#[test]
+fn nor_does_one_that_is_given_a_backup_of_its_copys_data() {
+    stage_a_fork(4, 1..2, 2..3, Way::LeftBehindWithNewerData);
+}
+
+/// A known issue. A copy that is vouched for announces no takeover.
+#[test]
+#[should_panic(expected = "the chain has forked")]
+fn a_folder_whose_copy_was_vouched_for_joins_no_liar_in_a_fork() {
+    stage_a_fork(4, 1..2, 2..3, Way::LeftBehindByAVouchedCopy);
+}
+
 /// With a server dead it cannot hear enough peers that vote. The takeover that put it in doubt must not do so again.
 #[test]
 fn a_folder_that_was_left_behind_waits_after_a_power_loss_on_all_until_it_is_vouched_for() {
     Simulation::run(68, 4, async |simulation| {
         commit(simulation, 0, 1).await;
-        let old = move_away(simulation, 3).await;
+        let old = move_away(simulation, 3, false).await;
         simulation.crash(&[0, 1, 2, 3], 0.0).await;
         simulation.replace_disk(3, old);
         let sent = simulation.votes_sent(3);

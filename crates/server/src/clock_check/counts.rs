@@ -37,7 +37,7 @@ struct Timed {
 pub struct Counts {
     needed: usize,
     newest: Timestamp,
-    /// It is `None` before the first block, and while this server may have lost blocks whose headers it has signed.
+    /// It is `None` while this server may have lost blocks whose headers it has signed.
     own: Option<Timed>,
     /// The last of each peer. It stays true of the headers that were signed before it.
     by_peer: BTreeMap<PeerKey, Timed>,

@@ -35,7 +35,7 @@ use troth_client::Restore;
 use super::{
     EMPTY_VIEWS, Scheme, Seat, VIEWS_KEPT,
     seconding::WholePeers,
-    takeovers::{Takeover, TakeoverKey, Takeovers},
+    takeovers::{Takeover, TakeoverKey},
     vote_record::VoteRecord,
     witness::{Finalization, Signed, Step, Testimony, Vote, Witness},
 };
@@ -71,7 +71,6 @@ pub struct Inquiry {
     /// The newest signature of its own that it has been shown.
     own: Step,
     takeover_key: TakeoverKey,
-    takeovers: Takeovers,
     /// The view of the highest takeover of its own that each peer has shown.
     shown: BTreeMap<Participant, u64>,
     /// The view of the one that it must announce before it votes, once it knows that.
@@ -92,6 +91,8 @@ pub struct Decision {
 /// What this server's own disk says.
 struct Remembered {
     record: VoteRecord,
+    /// The view of the highest takeover that this folder has announced, or has doubted its record for.
+    takeover: Option<u64>,
     vote: Option<Step>,
     highest_view: u64,
     /// The view of the snapshot that the state began from, or 0.
@@ -109,7 +110,7 @@ impl Inquiry {
         seat: &Seat,
         journal: &Witness,
         record: VoteRecord,
-        takeovers: Takeovers,
+        takeover: Option<u64>,
         whole_peers: WholePeers,
         now: SystemTime,
     ) -> Self {
@@ -117,6 +118,7 @@ impl Inquiry {
         let (highest, finalized, _, vote) = journal.testify(me);
         let disk = Remembered {
             record,
+            takeover,
             vote: vote.map(|vote| vote.step()),
             highest_view: highest.map_or(0, |certificate| certificate.step().view),
             snapshot_view: view_of(seat.anchor.as_ref()),
@@ -138,7 +140,6 @@ impl Inquiry {
             finalized: finalized.into_iter().chain(seat.anchor.clone()).max_by_key(Viewable::view),
             own: Step::default(),
             takeover_key: seat.takeover_key,
-            takeovers,
             shown: BTreeMap::new(),
             announced: None,
         }
@@ -200,11 +201,10 @@ impl Inquiry {
         self.shown.insert(peer, view);
         if self.second_history.is_some() {
             // A backup may be older than any takeover. This one is saved as known, so that it causes no doubt later.
-            self.takeovers.hear(self.me, self.takeover_key.announce(view));
             return false;
         }
         // One that this folder knows of has put it in doubt before, so an operator has vouched for it since.
-        let is_known = self.takeovers.saved(self.me).is_some_and(|(known, _)| known >= view);
+        let is_known = self.disk.takeover >= Some(view);
         let is_replaced = !is_known && matches!(self.disk.record, VoteRecord::Last(vote) if vote.view <= view);
         if is_replaced {
             tracing::warn!(
@@ -217,17 +217,18 @@ impl Inquiry {
         is_replaced
     }
 
-    /// What it must tell its peers, if it has no record to trust. That is saved here first.
-    pub fn takeover_to_announce(&mut self) -> Option<Takeover> {
-        if let VoteRecord::Last(_) = self.disk.record {
+    /// The highest takeover that it knows of, if it has no record to trust or begins a second history. The caller must
+    /// make its view durable, before it tells any peer and before it votes.
+    pub fn takeover(&mut self) -> Option<Takeover> {
+        let has_record = matches!(self.disk.record, VoteRecord::Last(_));
+        if has_record && self.second_history.is_none() {
             return None;
         }
-        if self.announced.is_none() && self.knows_its_past() {
+        if !has_record && self.announced.is_none() && self.knows_its_past() {
             self.announced = Some(if self.is_in_doubt() { self.lost_votes_bound() } else { EMPTY_VIEWS });
         }
         let view = self.announced.into_iter().chain(self.shown.values().copied()).max()?;
-        self.takeovers.hear(self.me, self.takeover_key.announce(view));
-        self.takeovers.saved(self.me).filter(|_| self.announced.is_some() && !self.has_announced())
+        Some(self.takeover_key.announce(view))
     }
 
     /// Whether, if it must announce a takeover, so many peers have saved it that every start will hear an honest one.
@@ -235,9 +236,13 @@ impl Inquiry {
         let is_held = |view: u64| {
             let holders = self.shown.values().filter(|&&shown| shown >= view).count();
             holders >= self.whole_peers.needed.min(self.peers()).max(self.peers() - self.faults)
-                && self.takeovers.saved(self.me).is_some_and(|(saved, _)| saved >= view)
         };
         matches!(self.disk.record, VoteRecord::Last(_)) || self.announced.is_some_and(is_held)
+    }
+
+    /// Whether its peers must still be told.
+    pub fn is_announcing(&self) -> bool {
+        self.announced.is_some() && !self.has_announced()
     }
 
     fn knows_its_past(&self) -> bool {

@@ -96,8 +96,13 @@ impl Rejoin {
                 biased;
                 () = runtime.sleep_until(next_question), if asking.is_some() => {
                     let (now, executed) = (runtime.current(), self.service.executed_view());
-                    if let Some(takeover) = asking.as_mut().and_then(|(inquiry, _)| inquiry.takeover_to_announce()) {
-                        to_peers.send(Recipients::All, Message::Takeover(takeover).encode(), true);
+                    if let Some((inquiry, _)) = &mut asking && let Some(takeover) = inquiry.takeover() {
+                        if !runtime.record_takeover(takeover.0) {
+                            return;
+                        }
+                        if inquiry.is_announcing() {
+                            to_peers.send(Recipients::All, Message::Takeover(takeover).encode(), true);
+                        }
                     }
                     match asking.take_if(|(inquiry, _)| inquiry.is_over(now, self.orderer.logged_view(), executed)) {
                         Some((inquiry, decide)) => drop(decide.send(inquiry.decide())), // The server may be stopping.

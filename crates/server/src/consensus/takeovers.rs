@@ -33,7 +33,7 @@ impl TakeoverKey {
     }
 }
 
-/// The highest takeover of each server, this one included.
+/// The highest takeover of each peer.
 #[derive(Clone, Default)]
 pub struct Takeovers(Arc<Mutex<Held>>);
 

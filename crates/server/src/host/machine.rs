@@ -96,6 +96,14 @@ impl Machine for RealMachine {
     fn record_doubt(&self) -> io::Result<()> {
         tokio::task::block_in_place(|| self.voted.lock().record_doubt()).map_err(unrecorded)
     }
+
+    fn known_takeover(&self) -> Option<u64> {
+        self.voted.lock().takeover()
+    }
+
+    fn record_takeover(&self, view: u64) -> io::Result<()> {
+        tokio::task::block_in_place(|| self.voted.lock().record_takeover(view)).map_err(unrecorded)
+    }
 }
 
 fn unrecorded(cause: io::Error) -> io::Error {

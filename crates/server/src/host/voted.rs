@@ -18,6 +18,8 @@
 //!
 //! A disk that is rolled back brings back an operator's word that has been used. So where that may happen, a word or a
 //! bound counts only together with its [`Token`].
+//!
+//! The name of one more file is the highest takeover that this folder knows of. That file is no ground for doubt.
 
 mod note;
 mod token;
@@ -40,6 +42,7 @@ use token::{SHARED_MEMORY, Token};
 const RESTORED: &str = "restored";
 const LIARS: &str = "liars-";
 const SECOND_HISTORY: &str = "second-history-";
+const TAKEOVER: &str = "takeover-";
 /// A mark in the making.
 const DRAFT: &str = "draft";
 const INNER_FILE: &str = "identity";
@@ -148,6 +151,7 @@ pub struct Voted {
     server: String,
     vouch_token: Token,
     bound_token: Token,
+    takeover: Option<u64>,
 }
 
 struct Entry {
@@ -241,6 +245,21 @@ impl Voted {
         Ok(())
     }
 
+    pub fn takeover(&self) -> Option<u64> {
+        self.takeover
+    }
+
+    /// Replaces the view of the highest takeover that this folder knows of, durably.
+    pub fn record_takeover(&mut self, view: u64) -> io::Result<()> {
+        let path = |view| self.path.join(format!("{TAKEOVER}{view}"));
+        self.create()?;
+        File::create(path(view))?;
+        self.takeover.filter(|&old| old != view).map_or(Ok(()), |old| remove(&path(old)))?;
+        sync(&self.path)?;
+        self.takeover = Some(view);
+        Ok(())
+    }
+
     pub fn liars_max(&self) -> Option<usize> {
         self.bound()?.liars_max
     }
@@ -284,10 +303,14 @@ impl Voted {
 
     fn read(dir: &Path) -> io::Result<Self> {
         let dir = &dir.canonicalize()?;
-        let (path, server, mut entries) = (dir.join(VOTED), server_of(dir), Vec::new());
+        let (path, server, mut entries, mut takeover) = (dir.join(VOTED), server_of(dir), Vec::new(), None);
         let listed = if path.try_exists()? { Some(fs::read_dir(&path)?) } else { None };
         for entry in listed.into_iter().flatten() {
             let entry = entry?;
+            if let Some([view]) = entry.file_name().to_str().and_then(|name| numbers(name.strip_prefix(TAKEOVER)?)) {
+                takeover = takeover.max(Some(view));
+                continue;
+            }
             // An older mark names no server.
             let is_own =
                 !fs::read(entry.path().join(INNER_FILE)).is_ok_and(|of| !of.is_empty() && of != server.as_bytes());
@@ -303,7 +326,7 @@ impl Voted {
         let marks = entries.iter().filter_map(|entry| Some((entry.is_genuine, entry.mark?)));
         let family = marks.max_by_key(|&(is_genuine, mark)| (is_genuine, mark.vote)).map(|(_, mark)| mark.family);
         let (vouch_token, bound_token) = (Token::of("vouch", &server, dir)?, Token::of("bound", &server, dir)?);
-        Ok(Self { note: Note::of(dir), path, entries, family, server, vouch_token, bound_token })
+        Ok(Self { note: Note::of(dir), path, entries, family, server, vouch_token, bound_token, takeover })
     }
 
     /// An operator's word overrules the note, which may be another user's and so out of the operator's reach. But

@@ -62,6 +62,12 @@ pub trait Machine: Send + Sync + 'static {
 
     /// Puts the record in doubt, durably, until the next vote.
     fn record_doubt(&self) -> io::Result<()>;
+
+    /// The view of the highest takeover that this folder has announced, or has doubted its record for.
+    fn known_takeover(&self) -> Option<u64>;
+
+    /// Raises that, durably. It is kept with the record, so that it cannot come with a backup of another folder's data.
+    fn record_takeover(&self, view: u64) -> io::Result<()>;
 }
 
 pub struct Context<E, M> {
@@ -124,6 +130,14 @@ impl<E: Engine, M: Machine> Context<E, M> {
 
     pub(crate) fn record_doubt(&self) -> bool {
         self.record(|| self.machine.record_doubt())
+    }
+
+    pub(crate) fn known_takeover(&self) -> Option<u64> {
+        self.machine.known_takeover()
+    }
+
+    pub(crate) fn record_takeover(&self, view: u64) -> bool {
+        self.known_takeover() >= Some(view) || self.record(|| self.machine.record_takeover(view))
     }
 
     fn record(&self, write: impl FnOnce() -> io::Result<()>) -> bool {

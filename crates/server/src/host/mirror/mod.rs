@@ -140,7 +140,7 @@ impl Mirror {
             return Err(Error::Foreign(header.height));
         }
         tracing::info!(height = %header.height, "started");
-        phones.spawn(readings::relay(upstreams.clone(), wishes));
+        phones.spawn(readings::relay(upstreams.clone(), service.clone(), wishes));
         let sockets_max = memory::write_sockets_max(self.network.founding.committee.0.len());
         phones.spawn(writes::relay(upstreams.clone(), service.clone(), pending, news, sockets_max));
 

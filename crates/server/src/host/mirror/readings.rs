@@ -7,13 +7,17 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use std::{sync::Arc, time::Duration};
 use tokio::{
     sync::mpsc,
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep, timeout, timeout_at},
 };
 use troth_client::Call;
-use troth_model::{Hash, TimeReading, wire};
+use troth_model::{Coverage, Hash, TimeReading, wire};
 
 use super::Upstreams;
-use crate::timekeeper::{BATCH_MAX, Wish};
+use crate::{
+    Service,
+    clock_check::PROBE_LAG_MAX,
+    timekeeper::{BATCH_MAX, Wish},
+};
 
 /// The pause after each batch. However many nonces come, upstreams get at most two roots in this time, one of them strict.
 const BEAT: Duration = Duration::from_millis(10);
@@ -23,18 +27,21 @@ const PATIENCE: Duration = Duration::from_millis(250);
 const ASKED_MAX: usize = 4;
 /// After this long the phones are told that there is no reading.
 const TIME_MAX: Duration = Duration::from_secs(2);
+/// After this long they get a reading that does not cover the mirror's header, if there is one. It still tells the time.
+const NARROW_AFTER: Duration = Duration::from_millis(1500);
 /// How long an upstream that failed, or was overtaken, is asked last.
 const DISFAVOUR: Duration = Duration::from_secs(10);
 
 struct Relay {
     upstreams: Upstreams,
+    service: Service,
     /// Until when each upstream is asked last.
     disfavoured: parking_lot::Mutex<Vec<Instant>>,
 }
 
-pub async fn relay(upstreams: Upstreams, mut wishes: mpsc::Receiver<Wish>) {
+pub async fn relay(upstreams: Upstreams, service: Service, mut wishes: mpsc::Receiver<Wish>) {
     let disfavoured = vec![Instant::now(); upstreams.count()].into();
-    let (relay, mut batch) = (Arc::new(Relay { upstreams, disfavoured }), Vec::new());
+    let (relay, mut batch) = (Arc::new(Relay { upstreams, service, disfavoured }), Vec::new());
     while wishes.recv_many(&mut batch, BATCH_MAX).await > 0 {
         // Apart, since an ordinary reading must not wait for 2f + 1 stamps.
         let strict = Vec::from_iter(batch.extract_if(.., |wish| wish.is_strict));
@@ -59,21 +66,39 @@ impl Relay {
         }
     }
 
-    /// The first true reading of `root` that has no more than `path_max` hashes.
+    /// The first true reading of `root` that has no more than `path_max` hashes, and covers this mirror's newest header.
+    ///
+    /// A phone goes by the stamp that covers least, so an upstream's own stamp could have it refuse every header.
     async fn read(&self, root: Hash, is_strict: bool, path_max: usize) -> Option<TimeReading> {
-        let (order, mut calls) = (self.order(), FuturesUnordered::new());
+        let (order, mut calls, began) = (self.order(), FuturesUnordered::new(), Instant::now());
+        let (date, mut narrow) = (self.service.newest().ok().map(|newest| newest.header.time), None);
+        let mut take = |(upstream, reading): (usize, TimeReading)| {
+            let Coverage { from, until } = reading.coverage();
+            if date.is_some_and(|date| date < from || date.since(until) > PROBE_LAG_MAX) {
+                narrow = Some(reading);
+                return None;
+            }
+            self.disfavoured.lock()[upstream] = Instant::now();
+            Some(reading)
+        };
         for upstream in order {
             calls.push(self.ask(upstream, root, is_strict, path_max));
-            if let Ok(Some(Some(reading))) = timeout(PATIENCE, calls.next()).await {
+            if let Some(reading) = timeout(PATIENCE, calls.next()).await.ok().flatten().flatten().and_then(&mut take) {
                 return Some(reading);
             }
             // It has failed or is late. If it is still first with a reading, it is forgiven.
             self.disfavoured.lock()[upstream] = Instant::now() + DISFAVOUR;
         }
-        calls.filter_map(std::future::ready).next().await
+        let mut late = calls.filter_map(std::future::ready);
+        while let Ok(Some(given)) = timeout_at(began + NARROW_AFTER, late.next()).await {
+            if let Some(reading) = take(given) {
+                return Some(reading);
+            }
+        }
+        if narrow.is_some() { narrow } else { late.next().await.map(|(_, reading)| reading) }
     }
 
-    async fn ask(&self, server: usize, root: Hash, is_strict: bool, path_max: usize) -> Option<TimeReading> {
+    async fn ask(&self, server: usize, root: Hash, is_strict: bool, path_max: usize) -> Option<(usize, TimeReading)> {
         let servers = &self.upstreams.servers;
         let target = if is_strict { "/v1/time?strict" } else { "/v1/time" };
         let reply = servers.send(Call::new(server, target.into(), root.0.into())).await.ok()?;
@@ -81,10 +106,7 @@ impl Relay {
         // A phone would blame this mirror for passing on a false one.
         let trust = servers.certifier().trust();
         trust.check_leaf(root, &reading).ok()?;
-        (reading.path.len() <= path_max && (!is_strict || trust.is_strict(&reading))).then(|| {
-            self.disfavoured.lock()[server] = Instant::now();
-            reading
-        })
+        (reading.path.len() <= path_max && (!is_strict || trust.is_strict(&reading))).then_some((server, reading))
     }
 
     /// From the quickest with blocks on, but those that have failed lately come last.

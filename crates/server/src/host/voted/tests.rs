@@ -117,6 +117,17 @@ fn the_record_outlasts_its_data_and_ordinary_work_around_it() {
 }
 
 #[test]
+fn a_known_takeover_outlasts_votes_and_the_data_and_is_no_ground_for_doubt() {
+    let root = founded();
+    let dir = root.path().join("net/server");
+    let mut voted = Voted::open(&dir, false).unwrap().0;
+    [7, 12].into_iter().for_each(|view| voted.record_takeover(view).unwrap());
+    voted.record_doubt().and_then(|()| voted.record(vote(13))).unwrap();
+    shell(&root, "rm -r net/server/data");
+    assert_eq!((start(&root, &[]), Voted::read(&dir).unwrap().takeover()), (VoteRecord::Last(vote(13)), Some(12)));
+}
+
+#[test]
 fn a_folder_that_is_copied_or_renamed_before_its_first_start_has_no_record() {
     for script in ["mv net/server old; cp -a old net/server", "mv net old; mv old net", "rm -r net/server/voted"] {
         let root = founded();
