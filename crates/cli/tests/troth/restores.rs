@@ -69,23 +69,26 @@ fn no_fork_after_a_folder_is_moved_aside_put_back_and_changed() {
 fn a_running_server_notices_a_copy_that_votes_in_its_place() {
     let mut site = Site::openhand(4);
     site.kill([3]);
+    // The original runs on the ports of a fifth server, so that the peers' calls reach the copy.
+    let addresses = cluster::loopback(site.ports.first() + 4, 1).unwrap().remove(0);
+    let (http, peer) = (addresses.http, addresses.peer);
+    let listen = format!(r#"s/^http_listen.*/http_listen = "{http}"/; s/^peer_listen.*/peer_listen = "{peer}"/"#);
+    shell(&site, &format!("cp net/server-3/settings.toml .; sed -i '{listen}' net/server-3/settings.toml"));
     site.serve_aloud(3);
-    until_ready(&site, 3);
-    let (paused, addresses) = (site.pid(3), cluster::loopback(site.ports.first() + 4, 1).unwrap().remove(0));
+    until_ready(&site, 4);
+    let paused = site.pid(3);
     signal(paused, Signal::STOP);
     // Its peers would keep their connections to it for a while.
     site.kill(0..3);
     (0..3).for_each(|server| site.serve(server));
-    let (http, peer) = (addresses.http, addresses.peer);
-    let listen = format!(r#"s/^http_listen.*/http_listen = "{http}"/; s/^peer_listen.*/peer_listen = "{peer}"/"#);
-    shell(&site, &format!("cp -a net/server-3 net/server-4; sed -i '{listen}' net/server-4/settings.toml"));
+    shell(&site, "cp -a net/server-3 net/server-4; cp settings.toml net/server-4");
     site.serve(4);
-    until_ready(&site, 4);
-    let height = status(&site, 4)["height"].as_u64();
+    until_ready(&site, 3);
+    let height = status(&site, 3)["height"].as_u64();
     kill(site.pid(4));
 
     signal(paused, Signal::CONT);
-    until("it has caught up", || status(&site, 3)["height"].as_u64() > height);
+    until("it has caught up", || status(&site, 4)["height"].as_u64() > height);
     assert!(site.read("said-3").contains("another copy"), "it votes on as if no copy had");
 }
 
