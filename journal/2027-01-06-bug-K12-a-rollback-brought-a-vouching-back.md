@@ -45,11 +45,11 @@ A machine that is restored together with its memory gets its tokens back, as it 
 
 **Review.** An independent tester reran the first case on the landed build: no fork, in 2 runs of 2. With real snapshots, a used `--despite-lost-votes` did not come back either, and a used bound was logged as ignored.
 Another user could not remove or link a token, and a forged file, symlink, pipe or folder counted for nothing. A read-only `/dev/shm` gives an error with the setting. Folders of the older build start as before.
-No way to a second vote was found. Four ways to a halt were, and this review fixed none:
+No way to a second vote was found. Four ways to a halt were:
 
-- If root runs `disk recover` or `vouch --despite-lost-votes` for a server of another user, that server cannot remove root's entry, and exits with `Permission denied` (4 of 4, one of them on the older build). Run those as the server's user.
-- New, and without the setting: a vouching that shares neither the server's home nor its `/dev/shm` is overruled by the server's old note. The command succeeds, and the log does not say why the server waits (2 of 2).
-- With the setting, a state sync after the start counts as another start, so the operator must vouch again (2 of 2).
-- New, with the setting: a token's name is predictable, so any local user can block the command until root removes what they put there.
+- If root runs `disk recover` or `vouch --despite-lost-votes` for a server of another user, that server cannot remove root's entry, and exits with `Permission denied` (4 of 4, one of them on the older build). Root now gives such folders to the server's user (`what_root_says_of_a_server`).
+- New, and without the setting: a vouching that shares neither the server's home nor its `/dev/shm` is overruled by the server's old note. The command succeeds, and the log does not say why the server waits (2 of 2). Waiting is the safe side, so the log now says why.
+- With the setting, a state sync after the start counts as another start, so the operator must vouch again (2 of 2). This is open, and has no test yet. The record should be opened once for each process.
+- New, with the setting: a token's name is predictable, so any local user can block the command until root removes what they put there. This is open, and `nothing_in_shared_memory_can_block_a_vouching` is expected to fail.
 
 Read, not run: where `fs.protected_hardlinks` is 0, another user can keep a link to a token and put it back. And the state sync before a start reads the word for a second history without its token, which only lets it accept fewer offers.

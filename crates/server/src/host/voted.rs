@@ -123,6 +123,12 @@ pub fn notice_move(dir: &Path) -> Result<(), Error> {
         }
         match voted.genuine() {
             Some((path, mark)) if voted.is_succeeded(path, mark) || is_moved(&voted.path, mark.last_move)? => {
+                if mark.is_vouched {
+                    tracing::warn!(
+                        "the vouching for this server is ignored. Its folder has moved since, another copy has run, or the \
+                         command shared neither its home nor its {SHARED_MEMORY}"
+                    );
+                }
                 // A folder that had never run is no more in doubt than a copy of it.
                 if mark.vote == Step::default() { remove(path).and_then(|()| sync(&voted.path)) } else { voted.doubt() }
             }
@@ -390,7 +396,7 @@ impl Voted {
         let draft = self.path.join(DRAFT);
         self.create()?;
         remove(&draft)?;
-        fs::create_dir(&draft)?;
+        create_for_the_server(&draft)?;
         let mut inner = File::create(draft.join(INNER_FILE))?;
         inner.write_all(self.server.as_bytes())?;
         inner.sync_all()?;
@@ -399,7 +405,9 @@ impl Voted {
     }
 
     fn create(&self) -> io::Result<()> {
-        fs::create_dir_all(&self.path)?;
+        if !self.path.is_dir() {
+            create_for_the_server(&self.path)?;
+        }
         sync(&self.path.join(".."))
     }
 }
@@ -418,6 +426,16 @@ impl Mark {
         let vote = Step { view, is_second: second > 0 };
         Some(Self { vote, is_vouched: vouched > 0, last_move, identity: (inode, birth), family })
     }
+}
+
+/// An operator may be root, and the server must be able to empty the folder.
+fn create_for_the_server(folder: &Path) -> io::Result<()> {
+    fs::create_dir(folder)?;
+    let owner = fs::metadata(folder.join(".."))?;
+    if rustix::process::geteuid().is_root() && owner.uid() != 0 {
+        std::os::unix::fs::lchown(folder, Some(owner.uid()), Some(owner.gid()))?;
+    }
+    Ok(())
 }
 
 fn server_of(dir: &Path) -> String {

@@ -302,3 +302,31 @@ fn the_record_of_one_key_says_nothing_of_another() {
     give_key(&root.path().join("net/server"));
     assert_eq!([start(&root, &[1]), start(&root, &[])], [VoteRecord::Doubtful, VoteRecord::Last(vote(1))]);
 }
+
+/// Only root can write in another user's folder, so this shows nothing to anyone else.
+#[test]
+fn what_root_says_of_a_server_is_left_to_the_servers_user() {
+    if rustix::process::geteuid().is_root() {
+        let root = TempDir::new().unwrap();
+        shell(&root, "mkdir server; chown 65534 server");
+        let dir = root.path().join("server");
+        Voted::read(&dir).unwrap().bound_liars(0).unwrap();
+        shell(&root, "test -z \"$(find server -type d ! -user 65534)\"");
+        assert_eq!(Voted::open(&dir, true).unwrap().0.liars_max(), Some(0));
+    }
+}
+
+/// A known issue. Any local user can work the token's name out.
+#[test]
+#[should_panic(expected = "a stranger has blocked the vouching")]
+fn nothing_in_shared_memory_can_block_a_vouching() {
+    let root = founded();
+    let dir = root.path().join("net/server");
+    let mut voted = Voted::read(&dir).unwrap();
+    let token = voted.vouch_token.path.clone();
+    fs::create_dir(&token).unwrap();
+    voted.write(vote(5), true).unwrap();
+    let found = Voted::open(&dir, true).unwrap().1;
+    fs::remove_dir(token).unwrap();
+    assert_eq!(found, VoteRecord::Last(vote(5)), "a stranger has blocked the vouching");
+}

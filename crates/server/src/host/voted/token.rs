@@ -19,7 +19,7 @@ pub const SHARED_MEMORY: &str = "/dev/shm";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
 pub struct Token {
-    path: PathBuf,
+    pub(super) path: PathBuf,
     /// The user who owns the server's folder.
     user: u32,
     failure: Option<io::Error>,
