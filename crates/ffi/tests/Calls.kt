@@ -51,7 +51,7 @@ fun main(args: Array<String>): Unit = runBlocking {
     val call = silent.accept().getInputStream().apply { read() }
     query.cancelAndJoin()
     // A call that went on would also hang up in the end, but it would then ask again.
-    call.readAllBytes()
+    try { call.readAllBytes() } catch (reset: java.net.SocketException) {}
     silent.soTimeout = 2000
     check(query.isCancelled && runCatching { silent.accept() }.isFailure) { "a cancelled query asked again" }
 }

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import contextlib
 import fcntl
 import json
 import unittest
@@ -230,7 +231,8 @@ class Cancelling(WithPhone):
         with self.assertRaises(asyncio.CancelledError):
             await task
         # A call that went on would also hang up in the end, but it would then ask again.
-        await reader.read()
+        with contextlib.suppress(ConnectionResetError):
+            await reader.read()
         writer.close()
         with self.assertRaises(asyncio.TimeoutError):
             await asyncio.wait_for(self.calls.get(), 2)
