@@ -142,6 +142,7 @@ impl ClockCheck {
                         samples.counts.set_counting(is_whole, now);
                         (samples.verdict(now), samples.counts.coverage(now.wall, now).is_some(), now)
                     };
+                    service.note_stamping(self.time_to_sign(service.executed_view(), &clock).is_some());
                     service.note_clock_error(verdict.ahead_ms());
                     reporter.report(verdict, &clock);
                     if verdict != Verdict::Right || !is_covered || ticks % TICKS_PER_PROBE == 0 {
