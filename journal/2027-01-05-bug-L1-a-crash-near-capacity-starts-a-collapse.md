@@ -99,3 +99,5 @@ Peers that have just restarted give no stamp. So after a restart of most servers
 
 *The changed tests are sound.* `large_pages` must now finish in twelve orders, the three tests of hedging keep their assertions, and a write's schedule is still pinned exactly. The five new expected failures keep their limits.
 But each stops at its first miss, so `an_overload_is_no_worse_for_hedging` no longer compares with unhedged clients or bounds the calls, and its twin's limits are up to 0.2 lower. The new test of an outage bounds the calls again.
+
+Native clients now hang up with a reset, so the tests of cancelling in Python and Kotlin accept that as they do an orderly close.

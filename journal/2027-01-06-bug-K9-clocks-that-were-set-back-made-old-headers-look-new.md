@@ -63,3 +63,6 @@ That assertion is now the expected failure `an_answer_that_was_saved_before_all_
 That a liar can hide the age of a saved answer is now an expected failure, `a_liars_stamp_does_not_hide_the_age`.
 The changed tests are as strict as before. Dates rise strictly, so `assert_no_time_is_lost` judges the latest header that can lack the write, and under full coverage its new inequality is the old one.
 `a_liar_and_a_server_that_missed` would pass if no reading came, as it would have before. A reading does come, and makes the header look 28 s old.
+
+**A server was ready before it could stamp.** Counts come only after a start, so a new cluster that had said `ready` refused its first queries, and `one_honest_server_is_enough_among_liars_of_any_one_kind` failed in 8 of 24 runs.
+A validator is now ready only while it would stamp the time.

@@ -26,6 +26,24 @@ fn the_chain_moves_on_slow_disks() {
     }
 }
 
+/// Its peers finalise blocks more quickly than it can sync their certificates.
+#[test]
+fn a_server_with_a_slow_disk_stores_new_blocks_after_a_restart() {
+    for sync_time in [300, 600].map(Duration::from_millis) {
+        Simulation::run(83, 4, async |simulation| {
+            commit(simulation, 0, 1).await;
+            simulation.kill(3).await;
+            simulation.wait(2 * SECOND).await;
+            simulation.set_sync_time(3, sync_time);
+            simulation.start(3).await;
+            simulation.wait(30 * SECOND).await;
+            let view = simulation.service(0).executed_view();
+            simulation.wait(120 * SECOND).await;
+            assert!(simulation.service(3).executed_view() > view, "with syncs of {sync_time:?} it stores no block");
+        });
+    }
+}
+
 #[test]
 fn twelve_servers_go_on_when_three_are_dead_and_four_have_slow_disks() {
     Simulation::run_unstarted(81, 12, async |simulation| {

@@ -23,6 +23,8 @@ use super::{
 };
 use crate::{Context, Engine, Machine, PeerKey, Runtime, Service, ordering::Orderer};
 
+/// How long the block of one final certificate is awaited, before the log is given a newer one all the same.
+const FOLLOW_PATIENCE: Duration = Duration::from_secs(5);
 const ASK_EVERY: Duration = Duration::from_millis(100);
 
 /// On the wire each is a number and a tag, and then the rest.
@@ -87,10 +89,10 @@ impl Rejoin {
         inquiry: Inquiry,
         decide: oneshot::Sender<Decision>,
     ) {
-        let recalled = inquiry.finalized().cloned();
+        let mut recalled = inquiry.finalized().cloned();
         let (mut asking, mut next_question) = (Some((inquiry, decide)), runtime.current());
         let (this_start, mut next_explanation) = (runtime.random(), runtime.current() + EXPLAIN_EVERY);
-        let mut followed = None;
+        let (mut followed_view, mut follow_anyway_at) = (0, runtime.current());
         loop {
             let (peer, message) = tokio::select! {
                 biased;
@@ -127,7 +129,7 @@ impl Rejoin {
                     let is_voting = self.witness.certified_view() >= self.service.silent_through();
                     let mut testimony = Box::new(self.witness.testify(number));
                     // The witness knows only what the engine has seen, and a peer must not take the network for a new one.
-                    let known = [&recalled, &followed, &testimony.1].into_iter().flatten();
+                    let known = [&recalled, &testimony.1].into_iter().flatten();
                     testimony.1 = known.max_by_key(|finalization| finalization.view()).cloned();
                     let answer = Message::Answer(start, testimony, is_voting, self.takeovers.saved(number));
                     to_peers.send(Recipients::One(peer), answer.encode(), true);
@@ -142,8 +144,15 @@ impl Rejoin {
                         self.service.note_restore(inquiry.restore());
                     }
                     inquiry.hear(number, *testimony, is_voting, &mut runtime);
-                    if let Some(newest) = inquiry.finalized().filter(|&newest| followed.as_ref() != Some(newest)) {
-                        self.log.follow(followed.insert(newest.clone()).clone());
+                    recalled = inquiry.finalized().cloned();
+                    // The log syncs each certificate before it reads any block that it has fetched. On a slow disk, a
+                    // stream of them would keep it from ever storing one.
+                    let has_room = self.orderer.logged_view() >= followed_view || runtime.current() >= follow_anyway_at;
+                    if let Some(newest) =
+                        inquiry.finalized().filter(|newest| has_room && newest.view().get() > followed_view)
+                    {
+                        (followed_view, follow_anyway_at) = (newest.view().get(), runtime.current() + FOLLOW_PATIENCE);
+                        self.log.follow(newest.clone());
                     }
                 }
                 (Some(Message::Takeover(takeover)), _) => self.takeovers.hear(number, takeover),
