@@ -103,6 +103,9 @@ So an old folder that was given a backup of its copy's `data`, as when an operat
 The knowledge is now a file in `voted`, and a copy of that folder is always in doubt. `nor_does_one_that_is_given_a_backup_of_its_copys_data` fails without that.
 The tests in `troth: backups` count the entries of `voted` to see that an operator's word is gone, and now leave that file out.
 
+A further independent tester found that this file outlived its chain. After a second history or a new founding in the same folder, its view hid every lower takeover.
+It now names its key and network, and `--despite-lost-votes` removes it (`a_takeover_is_not_known_in_another_network_or_history`).
+
 Two admitted cases had no test, and are now expected failures. Neither fix below was tried.
 
 - `a_folder_whose_copy_was_vouched_for` forks four servers with one liar, although the operator's word was true. A vouched copy could announce too. But among four it would then need all three peers, and vouching exists for when they are not there.

@@ -48,6 +48,7 @@ Another user could not remove or link a token, and a forged file, symlink, pipe 
 No way to a second vote was found. Four ways to a halt were:
 
 - If root runs `disk recover` or `vouch --despite-lost-votes` for a server of another user, that server cannot remove root's entry, and exits with `Permission denied` (4 of 4, one of them on the older build). Root now gives such folders to the server's user (`what_root_says_of_a_server`).
+  A further tester found the same with the file that `disk restored` makes, which the server now leaves as it is (`a_doubt_that_is_there_already`).
 - New, and without the setting: a vouching that shares neither the server's home nor its `/dev/shm` is overruled by the server's old note. The command succeeds, and the log does not say why the server waits (2 of 2). Waiting is the safe side, so the log now says why.
 - With the setting, a state sync after the start counts as another start, so the operator must vouch again (2 of 2). This is open, and has no test yet. The record should be opened once for each process.
 - New, with the setting: a token's name is predictable, so any local user can block the command until root removes what they put there. This is open, and `nothing_in_shared_memory_can_block_a_vouching` is expected to fail.

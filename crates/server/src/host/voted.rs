@@ -78,7 +78,7 @@ pub fn vouch(dir: &Path, despite_lost_votes: bool) -> Result<(), Error> {
     give_word(dir, |voted| {
         let last = voted.entries.iter().filter_map(|entry| Some(entry.mark?.vote)).max();
         voted.write(last.filter(|_| !despite_lost_votes).unwrap_or_default(), true)?;
-        if despite_lost_votes { voted.write_bound(SECOND_HISTORY) } else { Ok(()) }
+        if despite_lost_votes { voted.begin_second_history() } else { Ok(()) }
     })
 }
 
@@ -259,7 +259,9 @@ impl Voted {
     pub fn record_takeover(&mut self, view: u64) -> io::Result<()> {
         let path = |view| self.path.join(format!("{TAKEOVER}{view}"));
         self.create()?;
-        File::create(path(view))?;
+        let mut file = File::create(path(view))?;
+        file.write_all(self.server.as_bytes())?;
+        file.sync_all()?;
         self.takeover.filter(|&old| old != view).map_or(Ok(()), |old| remove(&path(old)))?;
         sync(&self.path)?;
         self.takeover = Some(view);
@@ -291,6 +293,12 @@ impl Voted {
         self.write_bound(&format!("{LIARS}{liars}-"))
     }
 
+    /// The views of the first history say nothing of takeovers in the second.
+    fn begin_second_history(&mut self) -> io::Result<()> {
+        self.takeover.take().map_or(Ok(()), |view| remove(&self.path.join(format!("{TAKEOVER}{view}"))))?;
+        self.write_bound(SECOND_HISTORY)
+    }
+
     fn write_bound(&mut self, prefix: &str) -> io::Result<()> {
         self.remove_bounds()?;
         let (draft, (inode, birth)) = self.draft()?;
@@ -314,7 +322,9 @@ impl Voted {
         for entry in listed.into_iter().flatten() {
             let entry = entry?;
             if let Some([view]) = entry.file_name().to_str().and_then(|name| numbers(name.strip_prefix(TAKEOVER)?)) {
-                takeover = takeover.max(Some(view));
+                // One of another key or network does not count. To know of too few takeovers can only cause a wait.
+                let is_own = fs::read(entry.path()).is_ok_and(|of| of == server.as_bytes());
+                takeover = takeover.max(is_own.then_some(view));
                 continue;
             }
             // An older mark names no server.
@@ -360,7 +370,10 @@ impl Voted {
 
     fn doubt(&self) -> io::Result<()> {
         self.create()?;
-        File::create(self.path.join(RESTORED))?;
+        // One that is there may be root's, which the server cannot open for writing.
+        if !self.path.join(RESTORED).try_exists()? {
+            File::create(self.path.join(RESTORED))?;
+        }
         sync(&self.path)
     }
 

@@ -330,3 +330,26 @@ fn nothing_in_shared_memory_can_block_a_vouching() {
     fs::remove_dir(token).unwrap();
     assert_eq!(found, VoteRecord::Last(vote(5)), "a stranger has blocked the vouching");
 }
+
+/// Its view would hide every takeover until the new chain had passed it.
+#[test]
+fn a_takeover_is_not_known_in_another_network_or_history() {
+    let root = founded_with_key();
+    let dir = root.path().join("net/server");
+    Voted::read(&dir).unwrap().record_takeover(900).unwrap();
+    give_key(&dir);
+    let mut voted = Voted::read(&dir).unwrap();
+    assert_eq!(voted.takeover(), None);
+    voted.record_takeover(7).unwrap();
+    assert_eq!(Voted::read(&dir).unwrap().takeover(), Some(7));
+    voted.begin_second_history().unwrap();
+    assert_eq!(Voted::read(&dir).unwrap().takeover(), None);
+}
+
+/// The server may not write to a file that root has made. Not even root can write to this one.
+#[test]
+fn a_doubt_that_is_there_already_is_not_written_again() {
+    let root = founded();
+    shell(&root, "mkdir net/server/voted/restored");
+    assert_eq!(Voted::open(&root.path().join("net/server"), true).unwrap().1, VoteRecord::Doubtful);
+}
