@@ -13,4 +13,6 @@ With syncs of 300 ms and a block every 250 ms, one always was. The log's tip nev
 
 **Cost.** If a block cannot be fetched, the next is tried up to 5 s later. A disk whose syncs take over 5 s could still starve in the same way (*read*).
 
+**Review.** An independent tester saw a real server with syncs of 300 ms store blocks after a restart, where the earlier build stored none. Its lag still grew, and once the quorum needed it, four blocks took 46 s.
+
 **Wrong guesses.** It looked like K14, or like a wait for the server's own save. A trace showed that the executor was told of no new block at all.

@@ -54,3 +54,31 @@ The tester of the core also ran [the check](../promise-check/README.md), on a ve
 - In one of 195 restores, a server's log had damage that showed only when the restored peer replayed it. It set its whole log aside, and with the restored one that halted four servers.
 - A move in two passes of `rsync` skipped index files that had changed within one second, and the servers then hung without a word.
 - `RELEASE` or `ROLLBACK TO` outside a transaction gives 3B001, where PostgreSQL gives 25P01.
+
+## The check after the fixes
+
+Each batch of fixes then went to a new tester, and every one of those found a further fault. The bugs' own entries have them. A last tester ran 19 scenarios on ed98ce6, beside the project's own tests.
+All 582,024 answers were right, and all 112,269 confirmed writes were kept. **`near-capacity` still broke promise 10** (L1): 4,622 of 18,583 queries timed out. The other 18 held.
+
+| Scenario | Seed | Build | Answers verified | Writes committed | Broken promises |
+|---|--:|---|--:|--:|---|
+| storm | 736992 | ed98ce6 | 41878 | 7876 | none |
+| lost-folders | 499508 | ed98ce6 | 63845 | 13025 | none |
+| power-folders | 943747 | ed98ce6 | 45245 | 10028 | none |
+| twins | 948508 | ed98ce6 | 59338 | 6874 | none |
+| clocks | 363376 | ed98ce6 | 71044 | 17657 | none |
+| slowest-server | 912265 | ed98ce6 | 16813 | 3820 | none |
+| slow-disks | 634390 | ed98ce6 | 22585 | 2139 | none |
+| restored-folder | 550483 | ed98ce6 | 16867 | 3406 | none |
+| empty-folders | 82408 | ed98ce6 | 13530 | 2518 | none |
+| two-histories | 321649 | ed98ce6 | 0 | 0 | none |
+| strict-after-clocks | 421522 | ed98ce6 | 6189 | 1654 | none |
+| crashes | 331055 | ed98ce6 | 57881 | 12568 | none |
+| partitions | 624457 | ed98ce6 | 52698 | 10079 | none |
+| trimmed-logs | 905819 | ed98ce6 | 14391 | 3230 | none |
+| hidden-writes | 567113 | ed98ce6 | 5209 | 1155 | none |
+| proxy-faults | 207785 | ed98ce6 | 16138 | 3147 | none |
+| bare-quorum | 37226 | ed98ce6 | 48333 | 10011 | none |
+| selftest | 614507 | ed98ce6 | 16051 | 3082 | none |
+| near-capacity | 262268 | ed98ce6 | 13989 | 0 | [10] |
+| **19 runs** | | | 582024 | 112269 | |

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import contextlib
 import fcntl
 import json
 import unittest

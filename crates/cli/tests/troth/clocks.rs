@@ -115,6 +115,9 @@ fn after_all_clocks_were_a_year_fast_the_network_goes_on_ahead_and_no_saved_answ
     verify(&site, "saved", "30").expect("refused");
     site.sql_with(&["--save", "later"], "SELECT amount FROM entries").expect("verified");
     verify(&site, "later", "3600").expect("verified");
+    // By this machine's clock it is dated a year ahead, so only the network's time shows that it ages.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert!(verify(&site, "later", "1").expect("refused").to_string().contains("it shows the state of"));
 }
 
 /// A known issue, and a cost of the fix of K9. Servers that have all restarted cannot tell the age of an earlier header.
