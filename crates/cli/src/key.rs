@@ -9,7 +9,7 @@ use std::{
     path::{Path, PathBuf},
     process::ExitCode,
 };
-use troth_model::SecretKey;
+use troth_model::{Consent, PublicKey, SecretKey};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -33,6 +33,19 @@ enum Action {
         #[arg(long, value_name = "N")]
         member: i64,
     },
+    /// With a member's own key, sign that a member's stolen or lost key be replaced. It cannot be taken back
+    Consent {
+        file: PathBuf,
+        /// The network's network.json
+        #[arg(long, env = "TROTH_NETWORK", value_name = "FILE")]
+        network: PathBuf,
+        /// The public key that is to be replaced
+        #[arg(long, value_name = "KEY", value_parser = public_key)]
+        old: PublicKey,
+        /// The public key that is to take its place. Make sure in person that it is that member's
+        #[arg(long, value_name = "KEY", value_parser = public_key)]
+        new: PublicKey,
+    },
 }
 
 pub fn run(Args { action }: Args) -> Result<ExitCode> {
@@ -54,9 +67,24 @@ pub fn run(Args { action }: Args) -> Result<ExitCode> {
             show::note(&format!("Member {member} lets it write with: {grant}"));
             proof.to_string()
         }
+        Action::Consent { file, network, old, new } => {
+            let consent = Consent::new(&files::key(&file)?, files::network(&network)?.id, old, new);
+            show::note(&format!(
+                "With those of over two thirds of the members, run: REPLACE KEY '{old}' WITH '{new}' SIGNED BY '...', '...';"
+            ));
+            consent.to_string()
+        }
     };
     writeln!(io::stdout(), "{line}")?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// With or without the `\x` that a query shows before it.
+fn public_key(text: &str) -> Result<PublicKey> {
+    let mut key = [0; 32];
+    hex::decode_to_slice(text.strip_prefix("\\x").unwrap_or(text), &mut key)
+        .context("a public key has 64 hex digits")?;
+    Ok(PublicKey(key))
 }
 
 /// It never replaces a file, which might hold the only copy of another key.

@@ -112,6 +112,12 @@ pub enum Reason {
     /// `room_at` is in seconds since 1970.
     #[error("member {member} has used up its storage quota; there will be room again at {}", time::format(*.room_at))]
     OverQuota { member: i64, room_at: i64 },
+    #[error("REPLACE KEY must be the only statement of its transaction")]
+    ReplacementNotAlone,
+    #[error("{key} is not a member's own key")]
+    NotOwnKey { key: PublicKey },
+    #[error("{found} members have signed for this with their own keys, and it takes {needed}")]
+    TooFewConsents { found: u64, needed: u64 },
 }
 
 impl Reason {

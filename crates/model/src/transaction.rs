@@ -1,8 +1,8 @@
 //! What a member signs to change the tables.
 
 use crate::{
-    ColumnId, Condition, Domain, Expression, Guard, Hash, Malformed, PublicKey, Reads, SecretKey, Signature, TableId,
-    Timestamp, TransactionId, Value, digest,
+    ColumnId, Condition, Consent, Domain, Expression, Guard, Hash, Malformed, PublicKey, Reads, SecretKey, Signature,
+    TableId, Timestamp, TransactionId, Value, digest,
     wire::{self, Reader},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -48,6 +48,13 @@ pub enum Statement {
     /// From the next transaction on, no block may include one that this key signed.
     Revoke {
         key: PublicKey,
+    },
+    /// Gives a member a new key of its own, and revokes the old one and all its staff's. Over two thirds of the members
+    /// must consent. It must be its transaction's only statement.
+    Replace {
+        old: PublicKey,
+        new: PublicKey,
+        consents: Vec<Consent>,
     },
 }
 

@@ -173,7 +173,7 @@ impl Executor {
         self.revoked.extend(revoked.iter().map(|&key| (key, state.height())));
         for signer in self.pending.signers() {
             let is_shut_out = state.is_shut_out(signer.member, time)?;
-            if !is_shut_out && (!signer.is_staff || self.revoked.is_empty()) {
+            if !is_shut_out && self.revoked.is_empty() {
                 continue;
             }
             for transaction in self.pending.held_for(signer) {

@@ -21,6 +21,7 @@ pub enum Statement {
     Assert(Expr),
     Grant { key: Expr, name: Expr, proof: Expr },
     Revoke { key: Expr },
+    Replace { old: Expr, new: Expr, consents: Vec<Expr> },
     Begin { is_read_only: bool },
     Commit,
     Rollback,

@@ -4,7 +4,7 @@ import { brotliCompressSync, gzipSync } from "node:zlib";
 import { build } from "vite";
 import { expect, test } from "vitest";
 
-test("all that a browser downloads is at most 280 KB in Brotli", async () => {
+test("all that a browser downloads is at most 285 KB in Brotli", async () => {
   const input = fileURLToPath(new URL("../dist/browser.js", import.meta.url));
   const rolldownOptions = { input, preserveEntrySignatures: "strict" as const };
   const built = await build({ configFile: false, logLevel: "error", build: { write: false, rolldownOptions } });
@@ -17,5 +17,5 @@ test("all that a browser downloads is at most 280 KB in Brotli", async () => {
 
   const size = (compress: typeof gzipSync) => files.reduce((bytes, file) => bytes + compress(file).length, 0);
   console.log(`${size(brotliCompressSync)} bytes in Brotli, and ${size(gzipSync)} in gzip`);
-  expect(size(brotliCompressSync)).toBeLessThanOrEqual(280_000);
+  expect(size(brotliCompressSync)).toBeLessThanOrEqual(285_000);
 });

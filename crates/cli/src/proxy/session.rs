@@ -241,6 +241,7 @@ impl<'a> Session<'a> {
             Some(Statement::Delete { .. }) => "DELETE",
             Some(Statement::Authorise { .. }) => "GRANT",
             Some(Statement::Revoke { .. }) => "REVOKE",
+            Some(Statement::Replace { .. }) => "REPLACE",
             Some(Statement::Guard(_)) | None => "ASSERT",
         };
         if self.settings.is_on("transaction_read_only") {

@@ -59,7 +59,9 @@ pub fn of_reason(reason: &Reason) -> &'static str {
         Reason::KeyNotProven { .. } => "28000",
         Reason::TooManyKeys { .. } => "53400",
         Reason::OverQuota { .. } => "53100",
-        Reason::NotStaffKey { .. } => "42704",
+        Reason::NotStaffKey { .. } | Reason::NotOwnKey { .. } => "42704",
+        Reason::ReplacementNotAlone => "25001",
+        Reason::TooFewConsents { .. } => "42501",
     }
 }
 

@@ -150,6 +150,29 @@ fn no_fund_pays_out_more_than_it_received_and_no_charity_uses_another_s() {
     assert_eq!(site.rows("SELECT id FROM entries ORDER BY id"), json!([[1], [2]]));
 }
 
+/// H6, by the commands of `docs/sql.md`.
+#[test]
+fn a_stolen_key_of_a_member_is_replaced_with_the_consent_of_the_others() {
+    let site = Site::openhand(4);
+    let (old, new) = (site.key().public().to_string(), site.run(&["key", "new", "new.key"]).stdout);
+    let key_of = |member| format!("net/keys/charity-{member}.key");
+    let consents = Vec::from_iter((2..29).map(|member| {
+        let replacement = ["--network", "net/network.json", "--old", &old, "--new", new.trim()];
+        format!("'{}'", site.run(&[&["key", "consent", &key_of(member)], &replacement[..]].concat()).stdout.trim())
+    }));
+    let replace = |consents: &[String]| {
+        let sql = format!("REPLACE KEY '{old}' WITH '{}' SIGNED BY {}", new.trim(), consents.join(", "));
+        site.sql_with(&["--key", &key_of(2)], &sql)
+    };
+    assert_says(&replace(&consents[1..]).expect("rejected"), "26 members have signed");
+    site.sql(&payment(1, 1, 7, 10)).expect("committed");
+
+    replace(&consents).expect("committed");
+    assert_says(&site.sql("DELETE FROM entries").expect("unknown"), "proven that no member has the key");
+    site.sql_with(&["--key", "new.key"], "UPDATE entries SET amount = 11 WHERE id = 1").expect("committed");
+    assert_eq!(site.rows("SELECT amount FROM entries"), json!([[11]]));
+}
+
 #[test]
 fn a_key_of_staff_writes_is_named_in_the_history_and_is_revoked_at_once() {
     let site = Site::openhand(4);

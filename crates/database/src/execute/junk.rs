@@ -91,8 +91,8 @@ impl State {
         };
         let is_late =
             self.height().next().0 > height.0 + GRACE_BLOCKS || time > revoked_at.after(Transaction::LIFE_MAX);
-        let member = self.integer(system::keys::TABLE, &revoked, system::keys::MEMBER)?;
-        Ok((!is_late).then_some(Signer { member, is_staff: true }))
+        let cells = row::decode(&self.catalogue().tables()[usize::from(system::keys::TABLE.0)], &revoked)?;
+        Ok(Signer::from_row(&cells).filter(|_| !is_late))
     }
 
     fn integer(&self, table: TableId, bytes: &[u8], column: ColumnId) -> Result<i64, StoreError> {

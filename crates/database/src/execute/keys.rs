@@ -1,13 +1,17 @@
-//! The keys of a member's staff. They write for the member, but only its own key can add or revoke them.
+//! The keys of a member's staff write for it, but only its own key can add or revoke them. That key is replaced only if
+//! over two thirds of the members consent.
 
 use super::{Failure, Signer, rules, tables::Tables};
 use crate::choose::Sought;
-use std::sync::Arc;
-use troth_model::{Cell, Condition, Era, Figure, PublicKey, Reason, Signature, Tally, Value, row, system::keys};
+use std::{collections::BTreeSet, sync::Arc};
+use troth_model::{
+    Cell, ColumnId, Condition, Consent, Era, Figure, PublicKey, Reason, Signature, Tally, Value, row, system::keys,
+};
 
 const NAME_BYTES_MAX: usize = 256;
 /// Checking that a key is sound takes a multiplication on the curve, and checking its proof of possession another.
 const KEY_WORK: u64 = 1024;
+const SIGNATURE_WORK: u64 = KEY_WORK / 2;
 
 pub fn authorise(
     tables: &mut Tables,
@@ -43,13 +47,77 @@ pub fn authorise(
 /// The key stays in the history, and so in the receipts of all that it wrote.
 pub fn revoke(tables: &mut Tables, signer: Signer, key: &PublicKey) -> Result<(), Failure> {
     is_in_charge(signer)?;
-    let (table, own_staff) = (tables.table(keys::TABLE)?, Signer { is_staff: true, ..signer });
-    match tables.get(keys::TABLE, &[Cell::Null, Cell::Null, Cell::Bytes(&key.0)])? {
-        Some(bytes) if Signer::from_row(&row::decode(table, &bytes)?) == Some(own_staff) => {
-            tables.remove(keys::TABLE, &bytes)
-        }
+    match find(tables, key)? {
+        Some((holder, bytes)) if holder == Signer { is_staff: true, ..signer } => remove(tables, &bytes),
         _ => Err(Failure::Rejected(Reason::NotStaffKey { key: *key, member: signer.member })),
     }
+}
+
+/// Nothing that the thief of `old` can do may make this fail, or outlast it.
+///
+/// So the new key gives no proof of possession, with which the thief could grant it first. And nothing follows in the
+/// transaction, since the thief could copy the statement into one of its own, and add a grant.
+pub fn replace(tables: &mut Tables, old: PublicKey, new: PublicKey, consents: &[Consent]) -> Result<(), Failure> {
+    tables.work.charge(KEY_WORK)?;
+    let member = owner(tables, &old)?.ok_or(Failure::Rejected(Reason::NotOwnKey { key: old }))?;
+    if new.is_weak() {
+        return Err(Failure::Rejected(Reason::WeakKey { key: new }));
+    } else if find(tables, &new)?.is_some() {
+        return Err(Failure::Rejected(Reason::KeyTaken { key: new }));
+    } else if find_revoked(tables, &new)?.is_some() {
+        return Err(Failure::Rejected(Reason::KeyRevoked { key: new }));
+    }
+    let mut consenting = BTreeSet::new();
+    for consent in consents {
+        tables.work.charge(SIGNATURE_WORK)?;
+        consenting.extend(owner(tables, &consent.key)?.filter(|_| consent.is_for(tables.network, old, new)));
+    }
+    // A key never replaces itself, even if there is no other member: its thief would be first.
+    let (found, needed) = (consenting.len() as u64, (count_members(tables)? * 2 / 3 + 1).max(2));
+    if found < needed {
+        return Err(Failure::Rejected(Reason::TooFewConsents { found, needed }));
+    }
+
+    // The thief chooses the staff's keys, and so what it costs to remove them. But it cannot have more than the most.
+    tables.work.lift_limit();
+    for bytes in tables.select(keys::TABLE, &Condition::equal(keys::MEMBER, member.into()), usize::MAX)? {
+        remove(tables, &bytes)?;
+    }
+    let since = Cell::Int(tables.version().0);
+    tables.add(keys::TABLE, &[since, Cell::Null, Cell::Bytes(&new.0), Cell::Int(member), Cell::Null])
+}
+
+/// Whom a key speaks for, and its row.
+type Found = (Signer, Arc<[u8]>);
+
+fn find(tables: &mut Tables, key: &PublicKey) -> Result<Option<Found>, Failure> {
+    let Some(bytes) = tables.get(keys::TABLE, &[Cell::Null, Cell::Null, Cell::Bytes(&key.0)])? else { return Ok(None) };
+    let signer = Signer::from_row(&row::decode(tables.table(keys::TABLE)?, &bytes)?);
+    Ok(signer.map(|signer| (signer, bytes)))
+}
+
+/// The member whose own key this is.
+fn owner(tables: &mut Tables, key: &PublicKey) -> Result<Option<i64>, Failure> {
+    Ok(find(tables, key)?.filter(|(signer, _)| !signer.is_staff).map(|(signer, _)| signer.member))
+}
+
+fn remove(tables: &mut Tables, bytes: &Arc<[u8]>) -> Result<(), Failure> {
+    let row = row::decode(tables.table(keys::TABLE)?, bytes)?;
+    let key = row::cell(&row, keys::KEY).bytes().and_then(|key| key.try_into().ok());
+    tables.revoked.extend(key.map(PublicKey));
+    tables.remove(keys::TABLE, bytes)
+}
+
+/// Each member had one key at the founding. Summaries rule out all later keys, however many there are.
+fn count_members(tables: &mut Tables) -> Result<u64, Failure> {
+    let first = || Condition::equal(ColumnId::SINCE, 0.into());
+    Ok(count(tables, Era::Live, first())? + count(tables, Era::History, first())?)
+}
+
+fn count(tables: &mut Tables, era: Era, condition: Condition) -> Result<u64, Failure> {
+    let count = Figure { condition, measure: None };
+    let found = tables.search(keys::TABLE, era, Sought::Figure(&count))?.figure(&count)?;
+    Ok(if let Tally::Count(keys) = found { keys } else { 0 })
 }
 
 /// The row that a revoked key has left in the history.
@@ -60,9 +128,7 @@ pub fn find_revoked(tables: &mut Tables, key: &PublicKey) -> Result<Option<Arc<[
 
 /// The count comes from the summaries of the index by member. It includes the member's own key.
 fn has_most_keys(tables: &mut Tables, member: i64) -> Result<bool, Failure> {
-    let count = Figure { condition: Condition::equal(keys::MEMBER, member.into()), measure: None };
-    let found = tables.search(keys::TABLE, Era::Live, Sought::Figure(&count))?.figure(&count)?;
-    Ok(matches!(found, Tally::Count(keys) if keys > keys::STAFF_KEYS_MAX.into()))
+    Ok(count(tables, Era::Live, Condition::equal(keys::MEMBER, member.into()))? > keys::STAFF_KEYS_MAX.into())
 }
 
 fn is_in_charge(signer: Signer) -> Result<(), Failure> {

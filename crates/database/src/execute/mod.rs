@@ -27,8 +27,8 @@ use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use tables::Tables;
 use troth_model::{
-    Cell, Ending, Header, Height, Malformed, PublicKey, Reason, Receipt, SignedTransaction, Statement, Timestamp,
-    Transaction, Version,
+    Cell, Ending, Header, Height, Malformed, PublicKey, Reason, Receipt, SignedTransaction, Timestamp, Transaction,
+    Version,
     system::{headers, receipts},
     wire,
 };
@@ -170,7 +170,7 @@ fn run_in_turn(
             Err(Failure::Store(error)) => return Err(error),
         };
         match ending {
-            Ending::Committed => revoked.extend(transaction.statements.iter().filter_map(revoked_key)),
+            Ending::Committed => revoked.extend(tables.revoked.drain(..)),
             _ => tables.roll_back(),
         }
         included.insert(candidate.id());
@@ -181,10 +181,6 @@ fn run_in_turn(
         *included_bytes.entry(signer.member).or_default() += candidate.bytes().len();
     }
     Ok(left_out)
-}
-
-fn revoked_key(statement: &Statement) -> Option<PublicKey> {
-    if let Statement::Revoke { key } = statement { Some(*key) } else { None }
 }
 
 impl From<StoreError> for Failure {

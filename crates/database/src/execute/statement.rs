@@ -14,6 +14,9 @@ pub fn run(
     signer: Signer,
     Transaction { reads, statements, .. }: &Transaction,
 ) -> Result<(), Failure> {
+    if statements.len() > 1 && statements.iter().any(|statement| matches!(statement, Statement::Replace { .. })) {
+        return Err(Failure::Rejected(Reason::ReplacementNotAlone));
+    }
     reads.iter().try_for_each(|reads| conflict::check(tables, reads))?;
     let mut run = Run { tables, signer, read_height: reads.as_ref().map(|reads| reads.height) };
     statements.iter().try_for_each(|statement| run.statement(statement))?;
@@ -50,6 +53,7 @@ impl<'a> Run<'_, 'a> {
             Statement::Guard(guard) => claims::check_guard(self.tables, guard),
             Statement::Authorise { key, name, proof } => keys::authorise(self.tables, self.signer, key, name, proof),
             Statement::Revoke { key } => keys::revoke(self.tables, self.signer, key),
+            Statement::Replace { old, new, consents } => keys::replace(self.tables, *old, *new, consents),
         }
     }
 

@@ -13,7 +13,7 @@ use crate::{State, choose::Sought, schema::Schema};
 use rayon::prelude::*;
 use std::{collections::BTreeMap, sync::Arc};
 use troth_model::{
-    Cell, ColumnId, Comparison, Condition, Era, Hash, KEY_BYTES_MAX, Reason, Table, TableId, Version,
+    Cell, ColumnId, Comparison, Condition, Era, Hash, KEY_BYTES_MAX, PublicKey, Reason, Table, TableId, Version,
     reason::Name,
     row::{self, Cells},
 };
@@ -39,6 +39,8 @@ pub struct Tables<'a> {
     made_bytes_before: u64,
     /// What the current transaction's rows count for against its member's quota.
     pub stored_bytes: u64,
+    /// The keys that the current transaction has revoked.
+    pub revoked: Vec<PublicKey>,
     pub work: Work,
     pub balances: Balances,
 }
@@ -57,6 +59,7 @@ impl<'a> Tables<'a> {
             waiting_bytes: 0,
             made_bytes_before: parent.0.storage.made_bytes(),
             stored_bytes: 0,
+            revoked: Vec::new(),
             work: Work::default(),
             balances: Balances::default(),
         }
@@ -75,6 +78,7 @@ impl<'a> Tables<'a> {
         self.balances.forget_changes();
         self.undo.clear();
         self.unapplied.clear();
+        self.revoked.clear();
         self.stored_bytes = 0;
     }
 

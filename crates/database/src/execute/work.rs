@@ -112,6 +112,11 @@ impl Work {
         Self { done: 0, most }
     }
 
+    /// What follows still counts against the block. The caller must bound it.
+    pub fn lift_limit(&mut self) {
+        self.most = u64::MAX;
+    }
+
     pub fn done(&self) -> u64 {
         self.done
     }

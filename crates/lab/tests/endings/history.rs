@@ -5,8 +5,8 @@ use troth_client::Intent;
 use troth_database::Quota;
 use troth_lab::Solo;
 use troth_model::{
-    ColumnId, Condition, Expression, Height, PublicKey, Range, Reads, Reason, Receipt, SecretKey, Statement, TableId,
-    Value, system,
+    ColumnId, Condition, Consent, Expression, Height, PublicKey, Range, Reads, Reason, Receipt, SecretKey, Statement,
+    TableId, Value, system,
 };
 
 const SCHEMA: &str = "
@@ -38,6 +38,7 @@ impl History {
         history.write_by_hand();
         history.read_first();
         history.manage_keys();
+        history.replace_a_key();
         ["committed", "over_quota"].into_iter().for_each(|code| history.send(code, &Solo::key(0), Vec::new()));
         history
     }
@@ -140,6 +141,19 @@ impl History {
         self.send("too_much_work", &own, grants[1..].to_vec());
         grants[1..].chunks(250).for_each(|some| self.send("committed", &own, some.to_vec()));
         self.send("too_many_keys", &own, grants[..1].to_vec());
+    }
+
+    fn replace_a_key(&mut self) {
+        let (network, old, new) = (self.solo.network.id, Solo::key(2).public(), Solo::key(200).public());
+        let replace = |members| {
+            let consents = (0..members).map(|member| Consent::new(&Solo::key(member), network, old, new)).collect();
+            Statement::Replace { old, new, consents }
+        };
+        let own = Solo::key(MEMBER);
+        self.send("too_few_consents", &own, vec![replace(26)]);
+        self.send("replacement_not_alone", &own, vec![replace(27), replace(27)]);
+        self.send("committed", &own, vec![replace(27)]);
+        self.send("not_own_key", &own, vec![replace(27)]);
     }
 
     fn sql(&mut self, code: &str, sql: &str) {

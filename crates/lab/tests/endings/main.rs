@@ -10,7 +10,7 @@ use history::History;
 use std::collections::BTreeSet;
 use troth_model::{Ending, Reason, Receipt, Timestamp, reason::Name, system::receipts, wire};
 
-const ROOT: &str = "67899111d312ba9f405ff26580233f4c3e224a77f8a67e20e69190766260fcd0";
+const ROOT: &str = "00544fd87db07276a44df6d9be1ff09edaf9df3a747d4b186f1ba5f5e34ff749";
 
 #[test]
 fn the_root_of_a_history_with_every_ending_is_as_pinned() {

@@ -3,7 +3,7 @@
 use crate::{SECOND, commit, committed};
 use troth_database::{Inadmissible, Quota};
 use troth_lab::simulation::Simulation;
-use troth_model::{SecretKey, SignedTransaction, Statement, TableId, Transaction, Value};
+use troth_model::{Consent, SecretKey, SignedTransaction, Statement, TableId, Transaction, Value};
 use troth_server::Refusal;
 
 fn sign(simulation: &Simulation, key: &SecretKey, salt: u128, statements: Vec<Statement>) -> SignedTransaction {
@@ -113,6 +113,28 @@ fn what_a_revoked_key_has_signed_leaves_the_mempool_unlogged() {
         committed(simulation, 0, &revoke).await;
         let before = logged(simulation);
         committed(simulation, 0, &own[24]).await;
+        simulation.wait(5 * SECOND).await;
+        assert_eq!(simulation.service(0).pending(), 0);
+        assert!(logged(simulation) - before < 1_000_000, "{}", logged(simulation) - before);
+    });
+}
+
+/// H6. The thief's transactions wait behind its costly ones, in the queue of the member's own key.
+#[test]
+fn what_a_replaced_key_has_signed_leaves_the_mempool_unlogged() {
+    Simulation::run_with_quota(90, 4, Quota::UNREACHABLE, async |simulation| {
+        commit(simulation, 0, 1).await;
+        let key = |seed| SecretKey::from_seed([seed; 32]);
+        let (network, old, new) = (simulation.network().id, key(1).public(), key(200).public());
+        let consents = (0..40).map(|member| Consent::new(&key(member), network, old, new)).collect();
+        let replace = sign(simulation, &key(2), 1, vec![Statement::Replace { old, new, consents }]);
+        let costly = Vec::from_iter(simulation.costliest(1).take(24));
+        costly.iter().for_each(|one| simulation.service(0).offer(one.clone()).unwrap());
+        (0..10).for_each(|salt| simulation.service(0).offer(padding(simulation, &key(1), salt)).unwrap());
+        committed(simulation, 0, &costly[2]).await;
+        simulation.service(0).offer(replace.clone()).unwrap();
+        committed(simulation, 0, &replace).await;
+        let before = logged(simulation);
         simulation.wait(5 * SECOND).await;
         assert_eq!(simulation.service(0).pending(), 0);
         assert!(logged(simulation) - before < 1_000_000, "{}", logged(simulation) - before);

@@ -50,11 +50,12 @@ fn bind<'a>(binder: Binder<'a>, statement: &'a Statement, catalogue: &'a Catalog
         Statement::Update(update) => Command::Write(vec![binder.update(update, catalogue)?]),
         Statement::Delete(delete) => Command::Write(vec![binder.delete(delete, catalogue)?]),
         Statement::Assert(condition) => Command::Write(binder.assert(condition, catalogue)?),
-        Statement::Grant { .. } | Statement::Revoke { .. } if binder.unbound.is_some() => {
+        Statement::Grant { .. } | Statement::Revoke { .. } | Statement::Replace { .. } if binder.unbound.is_some() => {
             binder.sketch_key(statement)?
         }
         Statement::Grant { key, name, proof } => Command::Write(vec![binder.grant(key, name, proof)?]),
         Statement::Revoke { key } => Command::Write(vec![binder.revoke(key)?]),
+        Statement::Replace { old, new, consents } => Command::Write(vec![binder.replace(old, new, consents)?]),
         Statement::Begin { is_read_only } => Command::Begin { is_read_only: *is_read_only },
         Statement::Commit => Command::Commit,
         Statement::Rollback => Command::Rollback,

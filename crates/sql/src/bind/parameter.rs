@@ -104,7 +104,7 @@ impl Binder<'_> {
             .ok_or_else(|| span.mistake(problem(), "give one for each, from $1").of(ErrorKind::UnknownParameter))
     }
 
-    /// GRANT and REVOKE take text, and cannot be made of NULLs.
+    /// GRANT, REVOKE and REPLACE take text, and cannot be made of NULLs.
     pub(super) fn sketch_key(mut self, statement: &Statement) -> Checked<Command> {
         if let Statement::Grant { key, .. } | Statement::Revoke { key } = statement {
             self.constant(key, &Kind::TEXT)?;
@@ -112,6 +112,11 @@ impl Binder<'_> {
         if let Statement::Grant { name, proof, .. } = statement {
             self.constant(name, &Kind::TEXT)?;
             self.constant(proof, &Kind::TEXT)?;
+        }
+        if let Statement::Replace { old, new, consents } = statement {
+            for text in [old, new].into_iter().chain(consents) {
+                self.constant(text, &Kind::TEXT)?;
+            }
         }
         Ok(Command::Write(Vec::new()))
     }

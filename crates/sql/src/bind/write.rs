@@ -1,8 +1,9 @@
-//! INSERT, UPDATE, DELETE, GRANT and REVOKE. Servers run these, so each must fit what a statement can say.
+//! INSERT, UPDATE, DELETE, GRANT, REVOKE and REPLACE. Servers run these, so each must fit what a statement can say.
 
+use std::array;
 use troth_model::{
-    Catalogue, Column, ColumnId, Condition, Expression, PublicKey, RuleKind, Signature, Statement, Table, TableId,
-    Type, Value,
+    Catalogue, Column, ColumnId, Condition, Consent, Expression, PublicKey, RuleKind, Signature, Statement, Table,
+    TableId, Type, Value,
 };
 
 use super::{Binder, find_columns, find_table};
@@ -71,6 +72,17 @@ impl<'a> Binder<'a> {
 
     pub(super) fn revoke(mut self, key: &Expr) -> Checked<Statement> {
         Ok(Statement::Revoke { key: self.key(key)? })
+    }
+
+    pub(super) fn replace(mut self, old: &Expr, new: &Expr, signed: &[Expr]) -> Checked<Statement> {
+        let (old, new, mut consents) = (self.key(old)?, self.key(new)?, Vec::new());
+        for expr in signed {
+            let hint = "write the 192 hex digits that `troth key consent` prints, in single quotes";
+            let bytes: [u8; 96] = self.hex(expr, "this is not a consent", hint)?;
+            let (key, signature) = (array::from_fn(|n| bytes[n]), array::from_fn(|n| bytes[32 + n]));
+            consents.push(Consent { key: PublicKey(key), signature: Signature(signature) });
+        }
+        Ok(Statement::Replace { old, new, consents })
     }
 
     fn key(&mut self, expr: &Expr) -> Checked<PublicKey> {

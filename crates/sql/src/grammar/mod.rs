@@ -30,7 +30,7 @@ pub fn statement(text: &str) -> Checked<Statement> {
     whole(text, |input| {
         let one = need(
             statement::statement,
-            "SELECT, INSERT, UPDATE, DELETE, ASSERT, GRANT, REVOKE, EXPLAIN, BEGIN, COMMIT or ROLLBACK",
+            "SELECT, INSERT, UPDATE, DELETE, ASSERT, GRANT, REVOKE, REPLACE, EXPLAIN, BEGIN, COMMIT or ROLLBACK",
         );
         terminated(one, opt(";")).parse_next(input)
     })

@@ -20,7 +20,7 @@ pub fn statement(input: &mut Input) -> Parsed<Statement> {
         insert.map(Statement::Insert),
         update.map(Statement::Update),
         delete.map(Statement::Delete),
-        alt((preceded("assert", value).map(Statement::Assert), grant, revoke)),
+        alt((preceded("assert", value).map(Statement::Assert), grant, revoke, replace)),
         preceded((alt(("begin", "start")), noise()), transaction_modes),
         (alt(("commit", "end")), noise()).map(|_| Statement::Commit),
         (alt(("rollback", "abort")), noise()).map(|_| Statement::Rollback),
@@ -169,4 +169,10 @@ fn grant(input: &mut Input) -> Parsed<Statement> {
 
 fn revoke(input: &mut Input) -> Parsed<Statement> {
     preceded(("revoke", symbol("KEY")), sum).map(|key| Statement::Revoke { key }).parse_next(input)
+}
+
+fn replace(input: &mut Input) -> Parsed<Statement> {
+    let (old, (), new) = preceded(("replace", symbol("KEY")), (sum, symbol("WITH"), sum)).parse_next(input)?;
+    let consents = preceded((symbol("SIGNED"), symbol("BY")), list(sum)).parse_next(input)?;
+    Ok(Statement::Replace { old, new, consents })
 }

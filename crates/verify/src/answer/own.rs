@@ -180,7 +180,10 @@ fn run(statements: &[Statement], mut rows: Vec<Vec<Value>>) -> Result<Vec<Vec<Va
                 }
             }
             Statement::Delete { condition, .. } => rows.retain(|values| !condition.selects(&row::cells(values))),
-            Statement::Guard(_) | Statement::Authorise { .. } | Statement::Revoke { .. } => {}
+            Statement::Guard(_)
+            | Statement::Authorise { .. }
+            | Statement::Revoke { .. }
+            | Statement::Replace { .. } => {}
         }
     }
     Ok(rows)
@@ -200,7 +203,7 @@ fn table_of(statement: &Statement) -> Option<TableId> {
         Statement::Insert { table, .. } | Statement::Update { table, .. } | Statement::Delete { table, .. } => {
             Some(*table)
         }
-        Statement::Authorise { .. } | Statement::Revoke { .. } => Some(system::keys::TABLE),
+        Statement::Authorise { .. } | Statement::Revoke { .. } | Statement::Replace { .. } => Some(system::keys::TABLE),
         Statement::Guard(_) => None,
     }
 }
