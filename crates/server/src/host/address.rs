@@ -31,6 +31,10 @@ impl Address {
         if let Ingress::Socket(address) = &self.0 { Some(address.ip()) } else { None }
     }
 
+    pub(super) fn port(&self) -> u16 {
+        self.0.port()
+    }
+
     pub(super) fn host_name(&self) -> Option<&str> {
         if let Ingress::Dns { host, .. } = &self.0 { Some(host.as_str()) } else { None }
     }

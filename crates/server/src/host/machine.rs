@@ -8,7 +8,10 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use super::{peers::PeerAddresses, voted::Voted};
+use super::{
+    peers::{Dials, PeerAddresses},
+    voted::Voted,
+};
 use crate::{Context, LogFailure, Machine, Step, VoteRecord};
 
 /// The monotonic clock starts in 1970, so that nobody can mistake it for a date. It starts after the first day of that
@@ -31,6 +34,7 @@ pub struct RealMachine {
     voted: Mutex<Voted>,
     record: VoteRecord,
     pub(super) peer_addresses: PeerAddresses,
+    pub(super) dials: Dials,
 }
 
 pub fn context(
@@ -46,6 +50,7 @@ pub fn context(
         voted: voted.into(),
         record,
         peer_addresses: PeerAddresses::default(),
+        dials: Dials::default(),
     };
     Context::new(engine, machine, log_failure)
 }

@@ -1,7 +1,9 @@
 //! Encrypted TCP connections to the committee, on which each server is known by its key.
 
+mod dials;
 mod port;
 
+pub(super) use dials::Dials;
 pub(super) use port::PeerAddresses;
 
 use commonware_cryptography::ChaCha20Poly1305;
@@ -50,7 +52,7 @@ pub fn connect(runtime: &RealContext, folder: &Folder) -> Result<(TcpLinks, Hand
         allowed_handshake_rate_per_subnet: Quota::per_second(NZU32!(1_000_000)),
         dial_frequency: Duration::from_millis(50),
         peer_connection_cooldown: Duration::from_millis(500),
-        dial_timeout: Duration::from_secs(3),
+        dial_timeout: port::CONNECT_TIME_MAX + port::HANDSHAKE_TIME_MAX,
         ping_frequency: SILENCE_MAX / 4,
         tracked_peer_sets: NZUsize!(1),
         // A blocked server counts as a fault, so one that has been mended must not stay blocked for long.
@@ -58,6 +60,8 @@ pub fn connect(runtime: &RealContext, folder: &Folder) -> Result<(TcpLinks, Hand
         ..closed_network
     };
     PeerAddresses::keep_resolving(runtime, &settings.peers);
+    let own = network.founding.committee.0.iter().position(|server| *server == key.public()).unwrap_or(0);
+    runtime.machine().dials.give_way_to(settings.peers.iter().take(own).map(Address::port).collect());
     let (mut connections, mut oracle) = lookup::Network::new(runtime.child("network"), config);
     oracle.track(0, Map::from_iter_dedup(servers.into_iter().zip(settings.peers.iter().map(Address::for_engine))));
     let channels = CHANNELS.map(|(channel, quota)| connections.register(channel, quota));

@@ -15,8 +15,10 @@ use std::{
     time::{Duration, Instant},
 };
 
+use super::dials::Attempt;
 use crate::host::{address::Address, machine::RealContext, sockets};
 
+pub const CONNECT_TIME_MAX: Duration = Duration::from_secs(3);
 pub const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
 /// A connection that is still open after this long has passed its handshake, and no longer takes a place.
 const PLACE_TIME_MAX: Duration = HANDSHAKE_TIME_MAX.saturating_add(Duration::from_secs(1));
@@ -34,6 +36,7 @@ pub struct Port {
 pub struct PlacedStream {
     stream: StreamOf<engine::Context>,
     _place: Option<Arc<()>>,
+    attempt: Option<Attempt>,
 }
 
 struct Places {
@@ -76,8 +79,11 @@ impl Network for RealContext {
     }
 
     async fn dial(&self, socket: SocketAddr) -> Result<(SinkOf<Self>, PlacedStream), Error> {
-        let (sink, stream) = self.engine().dial(socket).await?;
-        Ok((sink, PlacedStream { stream, _place: None }))
+        let machine = self.machine();
+        let attempt = machine.dials.begin(socket, &machine.peer_addresses.0.lock(), Instant::now())?;
+        let connected = tokio::time::timeout(CONNECT_TIME_MAX, self.engine().dial(socket)).await;
+        let (sink, stream) = connected.map_err(|_| Error::Timeout)??;
+        Ok((sink, PlacedStream { stream, _place: None, attempt }))
     }
 }
 
@@ -89,7 +95,7 @@ impl Listener for Port {
         loop {
             let (from, sink, stream) = self.listener.accept().await?;
             if let Some(place) = self.places.take(from.ip(), Instant::now()) {
-                return Ok((from, sink, PlacedStream { stream, _place: Some(place) }));
+                return Ok((from, sink, PlacedStream { stream, _place: Some(place), attempt: None }));
             }
         }
     }
@@ -100,8 +106,16 @@ impl Listener for Port {
 }
 
 impl Stream for PlacedStream {
-    fn recv(&mut self, len: usize) -> impl Future<Output = Result<IoBufs, Error>> + Send {
-        self.stream.recv(len)
+    async fn recv(&mut self, len: usize) -> Result<IoBufs, Error> {
+        let received = self.stream.recv(len).await;
+        self.attempt = self.attempt.take().and_then(|attempt| match &received {
+            Ok(_) => attempt.receive(len),
+            Err(_) => {
+                attempt.fail(Instant::now());
+                None
+            }
+        });
+        received
     }
 
     fn peek(&self, max_len: usize) -> &[u8] {

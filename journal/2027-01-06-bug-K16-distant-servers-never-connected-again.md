@@ -1,0 +1,18 @@
+# K16: servers that are far apart never connected again
+
+**How it showed.** An independent tester of the core delayed real packets between servers, and restarted one. With round trips of 240 to 400 ms it still lacked a peer after a minute.
+At 600 ms it found none in 135 s, and the chain halted when one more server of four was killed. No earlier test had both distance and a restart.
+
+**The cause.** Both ends of a link dial. The engine refuses a peer's call while it dials that peer itself, and dials again 0.5 to 1 s after an attempt *began*.
+An attempt takes two round trips, so distant servers were both always dialling. An attempt was also cut off after 3 s, which ruled out round trips of over 1.5 s.
+
+**The fix.** A server that is refused by one which comes before it in the committee does not dial that one for eight times as long as the attempt took, and at most 30 s (`host/peers/dials.rs`).
+The other keeps dialling. An attempt may now take 3 s to connect, and 5 s more for its handshake.
+
+**The test.** `troth: distance::servers_that_are_over_a_second_apart_all_connect` has relays that delay each direction by 600 ms. Without the fix no link came up in 180 s.
+With it, the tester's case held at round trips of 100, 300 and 600 ms, where the restarted server had all its peers after 2, 21 and 15 s.
+
+**The cost.** None among close servers, where the pause is over before the next attempt is due. The engine also refuses a call for half a second after each attempt of its own, so about one in three succeeds.
+
+**Wrong guesses.** A longer pause between all attempts only moves the limit, and slows every restart. If only one end ever dialled, a stranger could keep a link down by filling that one port.
+The pause cannot be a wait inside the attempt, since the engine refuses calls for all that time.
