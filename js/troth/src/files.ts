@@ -1,5 +1,5 @@
 import { randomUUID } from "node:crypto";
-import { mkdir, open, readdir, readFile, rename, rm, rmdir, unlink, writeFile } from "node:fs/promises";
+import { mkdir, open, readdir, readFile, rename, rm, rmdir, stat, unlink, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Change, Storage } from "./storage.js";
@@ -63,7 +63,11 @@ async function lock(folder: string): Promise<string> {
       const refusal = await rename(prepared, folder).catch((error: NodeJS.ErrnoException) => error);
       if (!refusal) return join(folder, id);
       const [found] = (await readdir(folder).catch(ifAbsent)) ?? [];
-      if (found !== holder) [holder, since] = [found, performance.now()];
+      if (found !== holder) {
+        // The holder may have died long before this process began. Both dates are by the file system's clock.
+        const [ours, theirs] = await Promise.all([stat(join(prepared, id)), stat(folder).catch(ifAbsent)]);
+        [holder, since] = [found, performance.now() - Math.max(0, ours.mtimeMs - (theirs?.ctimeMs ?? Infinity))];
+      }
       if (!found) await rmdir(folder).catch(() => {});
       if (performance.now() - since < HOLD_MS_MAX) continue;
       if (found) await rm(join(folder, found), { force: true });

@@ -133,6 +133,22 @@ test.each([Uint8Array.of(1), undefined])(
   },
 );
 
+test("the lock of a process that died long ago costs a new one no wait", async () => {
+  const home = folder();
+  const die = `
+    import { fileStorage } from "troth";
+    await fileStorage(process.argv[1]).update("floor", () => process.exit());`;
+  execFileSync(process.execPath, ["--input-type=module", "--eval", die, home]);
+  await new Promise((resolve) => setTimeout(resolve, 5100));
+  // To this one no time passes, as if each of many processes gave up early.
+  const hurry = `
+    import { fileStorage } from "troth";
+    performance.now = () => 0;
+    await fileStorage(process.argv[1]).update("floor", () => Uint8Array.of(2));`;
+  execFileSync(process.execPath, ["--input-type=module", "--eval", hurry, home], { timeout: 20_000 });
+  expect([...readFileSync(join(home, "floor"))]).toEqual([2]);
+}, 60_000);
+
 test("a process whose core runs out of memory gets an error and exits, and its home stays whole", async () => {
   const home = folder();
   const exhaust = `

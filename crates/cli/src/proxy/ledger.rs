@@ -105,7 +105,7 @@ impl<'a> Ledger<'a> {
                 "aborted",
                 Err(Problem::new(sqlstate::of_reason(&reason), format!("aborted: {reason}")).hint("begin again")),
             ),
-            Ending::Rejected(reason) => ("rejected", Err(Problem::rejected(&reason))),
+            Ending::Rejected(reason) => ("rejected", Err(super::transaction::rejection(&reason))),
         };
         self.has_committed = result.is_ok();
         let signers = show::count(warrant.header.signers().len() as u64, "signer");

@@ -53,8 +53,13 @@ impl Wire {
     }
 
     /// Whether Sync comes next. A client must send that or Flush before it waits, so it is safe to wait for either.
+    /// Some drivers put Flush or Close before it, which change no outcome. Those are passed over if it has come with them.
     pub fn is_at_sync(&mut self) -> bool {
-        io::BufRead::fill_buf(&mut self.socket).is_ok_and(|next| next.first() == Some(&b'S'))
+        let mut next = io::BufRead::fill_buf(&mut self.socket).unwrap_or_default();
+        while let [b'H' | b'C', a, b, c, d, ..] = *next {
+            next = next[1..].get(u32::from_be_bytes([a, b, c, d]) as usize..).unwrap_or_default();
+        }
+        next.first() == Some(&b'S')
     }
 
     fn frame(&mut self, letters: usize, bytes_max: usize) -> Checked<BytesMut> {

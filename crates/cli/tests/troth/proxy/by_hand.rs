@@ -98,6 +98,8 @@ fn messages_are_answered_as_postgresql_would_and_garbage_harms_nothing() {
         (vec![query(&format!("{}; {}", insert(20), insert(7)))], "C(INSERT 0 1) E(23505) Z(I)"),
         (vec![run(&insert(20)), message(b'H', &[])], "1 2 C(INSERT 0 1)"),
         (vec![run(&insert(21)), message(b'H', &[]), sync()], "1 2 C(INSERT 0 1) Z(I)"),
+        // Q21. A Flush or a Close before the Sync still leaves it the only write, which commits with no guard.
+        (vec![run(&insert(7)), message(b'H', &[]), message(b'C', &[b"P\0"]), sync()], "1 2 E(23505) Z(I)"),
         (vec![query("SELECT id FROM funds WHERE id >= 20")], "T D C(SELECT 1) Z(I)"),
         // A value that does not fit is found before the first row is sent, and before the write commits.
         (
