@@ -50,7 +50,23 @@ No way to a second vote was found. Four ways to a halt were:
 - If root runs `disk recover` or `vouch --despite-lost-votes` for a server of another user, that server cannot remove root's entry, and exits with `Permission denied` (4 of 4, one of them on the older build). Root now gives such folders to the server's user (`what_root_says_of_a_server`).
   A further tester found the same with the file that `disk restored` makes, which the server now leaves as it is (`a_doubt_that_is_there_already`).
 - New, and without the setting: a vouching that shares neither the server's home nor its `/dev/shm` is overruled by the server's old note. The command succeeds, and the log does not say why the server waits (2 of 2). Waiting is the safe side, so the log now says why.
-- With the setting, a state sync after the start counts as another start, so the operator must vouch again (2 of 2). This is open, and has no test yet. The record should be opened once for each process.
-- New, with the setting: a token's name is predictable, so any local user can block the command until root removes what they put there. This is open, and `nothing_in_shared_memory_can_block_a_vouching` is expected to fail.
+- With the setting, a state sync after the start counts as another start, so the operator must vouch again (2 of 2). This is fixed below.
+- New, with the setting: a token's name is predictable, so any local user can block the command until root removes what they put there. So is this.
 
-Read, not run: where `fs.protected_hardlinks` is 0, another user can keep a link to a token and put it back. And the state sync before a start reads the word for a second history without its token, which only lets it accept fewer offers.
+The tester read two more faults, which tests have since confirmed. Where `fs.protected_hardlinks` is 0, another user can keep a link to a token and put it back. And the state sync before a start reads the word for a second history without its token, which lets it go by fewer offers.
+
+## The second fix
+
+- **A process opens the record once,** before its first state sync or else before its engine, and keeps it in memory from then on (`open_once` in `host/run.rs`). The state sync asks that record about a second history.
+- **A token is an empty folder** that only its owner may write. Its name holds a hash of the entry, and ends in a random number. A start lists `/dev/shm`, and removes all tokens of its server.
+
+**Why it is safe.** The setting guards against a disk that goes back while no process remembers the last vote. A process that still runs does remember it, since each vote changes the record in memory before it leaves.
+If its journal has gone back meanwhile, the record is ahead and the server sits that round out. If `voted` has gone back, the next rename fails and the server stops.
+No hard link can be made to a folder. Another user can neither move the token out of the sticky `/dev/shm` nor put anything in it, and a folder that others may write does not count, since they could have moved it there.
+
+**Tests.** `nothing_in_shared_memory_can_block_a_vouching`, `no_link_brings_back_a_token`, and in `troth: restores`, `with_that_setting_a_vouching_outlasts_a_state_sync` and `with_that_setting_a_state_sync_ignores_a_word`. Each fails without the fix.
+
+**Cost.** With the setting, a word is now used up as a state sync begins, so a server that is stopped during one needs the word again. A token of the older build counts for nothing.
+A user who exhausts the inodes of `/dev/shm` still makes the command fail, as one who fills the server's disk would, and the command says so.
+
+**Wrong guess.** A name that is derived from the server's secret key needs no listing. But anyone can see it once it has been used, and occupy it afterwards.

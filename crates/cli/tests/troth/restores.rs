@@ -2,10 +2,10 @@
 
 use crate::{
     harness::{Site, kill, payment, signal, until},
-    mirrors::status,
+    mirrors::{said, status, wait_for_blocks},
 };
 use rustix::process::Signal;
-use std::process::Command;
+use std::{fs, process::Command};
 use troth_lab::cluster;
 use troth_server::Plan;
 
@@ -144,6 +144,47 @@ fn a_setting_takes_every_start_for_a_restore() {
     until("it is in doubt again", || status(&site, 0)["restore"] == "suspected");
     site.serve(1);
     until_ready(&site, 0);
+}
+
+fn take_every_start_for_a_restore(site: &Site, server: usize) {
+    let file = format!("net/server-{server}/settings.toml");
+    site.write(&file, site.read(&file).replace("a_restore = false", "a_restore = true"));
+}
+
+/// The server finds out that its log is empty only after it has used the word up.
+#[test]
+fn with_that_setting_a_vouching_outlasts_a_state_sync() {
+    let mut site = Site::openhand(4);
+    // A server saves at least every 32 blocks.
+    wait_for_blocks(&site, 48);
+    site.kill([0]);
+    take_every_start_for_a_restore(&site, 0);
+    shell(&site, "rm -r net/server-0/data/log/*");
+    assert_eq!(site.run(&["disk", "vouch", "net/server-0"]).code, 0);
+    site.serve_aloud(0);
+    until("it needs a state", || said(&site, 0).contains("fetching from peers"));
+    until("it is ready", || {
+        let status = status(&site, 0);
+        assert_ne!(status["restore"], "suspected", "the state sync has ended the vouching");
+        status["ready"] == true
+    });
+}
+
+/// A word that came back with a disk must not let a state sync take the offer of a single peer.
+#[test]
+fn with_that_setting_a_state_sync_ignores_a_word_without_its_token() {
+    let mut site = Site::openhand(4);
+    site.kill(0..4);
+    take_every_start_for_a_restore(&site, 0);
+    assert_eq!(site.run(&["disk", "vouch", "--despite-lost-votes", "net/server-0"]).code, 0);
+    // Any later word about the server removes the tokens, from whichever folder.
+    shell(&site, "cp -a net/server-0 net/server-4; rm -r net/server-0/data");
+    assert_eq!(site.run(&["disk", "restored", "net/server-4"]).code, 0);
+    site.serve_aloud(0);
+    until("it waits for its peers", || said(&site, 0).contains("needs a state from its peers"));
+    assert!(said(&site, 0).contains("is ignored"), "the state sync has begun on that word");
+    let mut entries = fs::read_dir(site.path("net/server-0/voted")).unwrap().flatten();
+    assert!(!entries.any(|entry| entry.file_name().to_string_lossy().starts_with("second-history")));
 }
 
 /// A copy of a folder that has never run looks the same before the first start as long after it.

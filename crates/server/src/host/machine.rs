@@ -5,6 +5,7 @@ use nix::time::{ClockId, clock_gettime};
 use parking_lot::Mutex;
 use std::{
     io,
+    sync::Arc,
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
@@ -31,7 +32,7 @@ pub struct RealMachine {
     /// See [`crate::Timing::clock_ahead_s`].
     ahead: Duration,
     disk: engine::Context,
-    voted: Mutex<Voted>,
+    voted: Arc<Mutex<Voted>>,
     record: VoteRecord,
     pub(super) peer_addresses: PeerAddresses,
     pub(super) dials: Dials,
@@ -41,13 +42,14 @@ pub fn context(
     engine: engine::Context,
     ahead: Duration,
     log_failure: LogFailure,
-    (voted, record): (Voted, VoteRecord),
+    voted: Arc<Mutex<Voted>>,
 ) -> RealContext {
+    let record = voted.lock().vote_record();
     let machine = RealMachine {
         started: uptime(),
         ahead,
         disk: engine.child("disk"),
-        voted: voted.into(),
+        voted,
         record,
         peer_addresses: PeerAddresses::default(),
         dials: Dials::default(),

@@ -2,6 +2,7 @@
 
 use commonware_runtime::{Runner, Spawner, Supervisor, tokio as engine};
 use futures::future::{self, Either};
+use parking_lot::Mutex;
 use std::{
     io,
     net::{SocketAddr, TcpListener},
@@ -44,8 +45,9 @@ pub fn run(dir: &Path, stop: impl Future<Output = ()>) -> Result<(), Error> {
     let servers = servers_here(&folder.settings.peers);
     let validators = folder.network.founding.committee.0.len();
     folder.settings.limits = memory::fit_to_memory(folder.settings.limits, servers, validators)?;
+    let mut voted = None;
     keep_running(dir, folder.settings.limits.memory_bytes, servers, |phones, threads, trouble| {
-        serve(dir, &folder, phones, threads, trouble, stop.as_mut())
+        serve(dir, &folder, &mut voted, phones, threads, trouble, stop.as_mut())
     })
 }
 
@@ -96,10 +98,20 @@ pub(super) fn servers_here(peers: &[Address]) -> usize {
     peers.iter().filter(|peer| peer.listen().ip().is_loopback()).count().max(1)
 }
 
+/// The first call uses up an operator's word, which then holds for as long as this process runs.
+fn open_once(voted: &mut Option<Arc<Mutex<Voted>>>, dir: &Path, folder: &Folder) -> Result<Arc<Mutex<Voted>>, Error> {
+    let opened = match voted.take() {
+        Some(opened) => opened,
+        None => Arc::new(Voted::open(dir, folder.settings.every_start_is_a_restore)?.0.into()),
+    };
+    Ok(voted.insert(opened).clone())
+}
+
 /// `trouble` is what ended the last attempt.
 fn serve(
     dir: &Path,
     folder: &Folder,
+    voted: &mut Option<Arc<Mutex<Voted>>>,
     phones: &tokio::runtime::Runtime,
     threads: &http::Threads,
     trouble: Option<&Error>,
@@ -119,10 +131,11 @@ fn serve(
         if network.servers.len() < 2 {
             return Err(Error::NoPeers);
         }
+        let is_second_history = open_once(voted, dir, folder)?.lock().allows_second_history();
         let fetch = pin!(async {
             match trouble {
                 Some(Error::LongReplay(replay)) => shortcut::take(dir, &peers, &limits, *replay).await,
-                _ => snapshot::fetch(dir, &peers, Some(&network.founding), &limits, trouble).await,
+                _ => snapshot::fetch(dir, &peers, Some(&network.founding), &limits, trouble, is_second_history).await,
             }
         });
         match phones.block_on(future::select(fetch, &mut stop)) {
@@ -141,7 +154,7 @@ fn serve(
     ownership::label(dir, &network.founding, &[folder::DATA, folder::LOG])?;
     let (database, saved) = server.saved();
     capacity::warn(dir, database, saved, &limits)?;
-    let voted = Voted::open(dir, settings.every_start_is_a_restore)?;
+    let voted = open_once(voted, dir, folder)?;
     phones.spawn(advise_while_restored(server.service(), dir.into()));
     let meter = Meter::start(phones.handle(), dir);
     phones.spawn(http::serve(

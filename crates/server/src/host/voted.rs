@@ -91,11 +91,6 @@ fn give_word(dir: &Path, write: impl FnOnce(&mut Voted) -> io::Result<()>) -> Re
     Ok(())
 }
 
-/// Whether the server in `dir` was vouched for despite lost votes, and has not voted since.
-pub fn allows_second_history(dir: &Path) -> bool {
-    Voted::read(dir).is_ok_and(|voted| voted.allows_second_history())
-}
-
 fn claim(dir: &Path) -> Result<Claim, Error> {
     Folder::read(dir)?;
     Claim::take(dir)
@@ -191,7 +186,8 @@ struct Mark {
 }
 
 impl Voted {
-    /// Reads the record for one start, which uses up an operator's word.
+    /// Reads the record for one start, which uses up an operator's word. A process does this once, and keeps the result
+    /// through its state syncs: no rollback of a disk changes what it remembers.
     pub fn open(dir: &Path, every_start_is_a_restore: bool) -> Result<(Self, VoteRecord), Error> {
         let open = |mut voted: Self| {
             let mark = voted.genuine().filter(|(_, mark)| mark.is_vouched);
@@ -218,14 +214,18 @@ impl Voted {
                 // It holds for this start alone.
                 voted.remove_bounds()?;
             }
-            let record = match voted.genuine() {
-                _ if voted.is_in_doubt() => VoteRecord::Doubtful,
-                Some((_, mark)) => VoteRecord::Last(mark.vote),
-                None => VoteRecord::Missing,
-            };
+            let record = voted.vote_record();
             Ok((voted, record))
         };
         Self::read(dir).and_then(open).map_err(cannot("use", &dir.join(VOTED)))
+    }
+
+    pub fn vote_record(&self) -> VoteRecord {
+        match self.genuine() {
+            _ if self.is_in_doubt() => VoteRecord::Doubtful,
+            Some((_, mark)) => VoteRecord::Last(mark.vote),
+            None => VoteRecord::Missing,
+        }
     }
 
     /// Makes `vote` the record, durably, and ends any doubt.
@@ -272,6 +272,7 @@ impl Voted {
         self.bound()?.liars_max
     }
 
+    /// Whether the server was vouched for despite lost votes, and has not voted since.
     pub fn allows_second_history(&self) -> bool {
         self.bound().is_some_and(|bound| bound.liars_max.is_none())
     }

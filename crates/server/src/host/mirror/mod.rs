@@ -119,7 +119,7 @@ impl Mirror {
                     spool =
                         Some(Spool::start(dir, puller_after(&newest), last).map_err(cannot("keep blocks in", dir))?);
                 }
-                snapshot::fetch(dir, &upstreams.servers, None, &limits, trouble).await
+                snapshot::fetch(dir, &upstreams.servers, None, &limits, trouble, false).await
             });
             match phones.block_on(future::select(fetch, &mut stop)) {
                 Either::Left((fetched, _)) => fetched?,

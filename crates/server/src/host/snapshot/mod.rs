@@ -31,10 +31,7 @@ use troth_database::{Database, StoreError};
 use troth_model::{Founding, Hash, Height};
 use troth_trie::DiskStore;
 
-use super::{
-    folder::{DAMAGED_LOG, LOG, SHORTCUT, SNAPSHOT, STATE, cannot},
-    voted,
-};
+use super::folder::{DAMAGED_LOG, LOG, SHORTCUT, SNAPSHOT, STATE, cannot};
 use crate::{Error, Limits};
 use plan::Plan;
 use repair::RepairError;
@@ -63,6 +60,7 @@ pub async fn fetch(
     founding: Option<&Founding>,
     limits: &Limits,
     trouble: Option<&Error>,
+    is_second_history: bool,
 ) -> Result<(), Error> {
     let (began, work) = (Instant::now(), dir.join(SNAPSHOT));
     if matches!(trouble, Some(Error::Store(StoreError::Damaged(_)))) && !work.exists() {
@@ -81,7 +79,7 @@ pub async fn fetch(
         None => {
             let plan = tokio::select! {
                 plan = Plan::make(peers, founding, least) => plan?,
-                plan = Plan::make_without_new_block(peers, founding, least, voted::allows_second_history(dir)) => plan?,
+                plan = Plan::make_without_new_block(peers, founding, least, is_second_history) => plan?,
                 () = plan::no_help(peers, founding, least), if !is_needed(dir) => return try_own_data(),
                 never = complain(trouble, least) => match never {},
             };

@@ -20,6 +20,10 @@ fn founded() -> TempDir {
     root
 }
 
+fn allows_second_history(dir: &Path) -> bool {
+    Voted::read(dir).unwrap().allows_second_history()
+}
+
 /// What a start finds. It then casts a vote in each of `views`.
 fn start(root: &TempDir, views: &[u64]) -> VoteRecord {
     let dir = root.path().join("net/server");
@@ -316,9 +320,8 @@ fn what_root_says_of_a_server_is_left_to_the_servers_user() {
     }
 }
 
-/// A known issue. Any local user can work the token's name out.
+/// Any local user can work out how the token's name begins.
 #[test]
-#[should_panic(expected = "a stranger has blocked the vouching")]
 fn nothing_in_shared_memory_can_block_a_vouching() {
     let root = founded();
     let dir = root.path().join("net/server");
@@ -329,6 +332,27 @@ fn nothing_in_shared_memory_can_block_a_vouching() {
     let found = Voted::open(&dir, true).unwrap().1;
     fs::remove_dir(token).unwrap();
     assert_eq!(found, VoteRecord::Last(vote(5)), "a stranger has blocked the vouching");
+}
+
+/// Where `fs.protected_hardlinks` is 0, any local user can link another's file.
+#[test]
+fn no_link_brings_back_a_token_that_a_start_has_used() {
+    let root = founded();
+    let dir = root.path().join("net/server");
+    let mut voted = Voted::read(&dir).unwrap();
+    voted.write(vote(5), true).unwrap();
+    let snapshot = voted.genuine().unwrap().0.to_owned();
+    let prefix = voted.vouch_token.path.display().to_string();
+    let mut listed = fs::read_dir(SHARED_MEMORY).unwrap().map(|entry| entry.unwrap().path());
+    let token = listed.find(|path| path.display().to_string().starts_with(&prefix)).unwrap();
+    let kept = TempDir::new_in(SHARED_MEMORY).unwrap();
+    drop(fs::hard_link(&token, kept.path().join("link")));
+
+    let (mut voted, _) = Voted::open(&dir, true).unwrap();
+    voted.record(vote(9)).unwrap();
+    fs::rename(voted.genuine().unwrap().0, snapshot).unwrap();
+    drop(fs::rename(kept.path().join("link"), &token));
+    assert_eq!(Voted::open(&dir, true).unwrap().1, VoteRecord::Doubtful);
 }
 
 /// Its view would hide every takeover until the new chain had passed it.
