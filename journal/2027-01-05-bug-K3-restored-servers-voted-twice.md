@@ -55,8 +55,7 @@ Nothing on the old disk has changed, so the evidence must be elsewhere.
 The old folder therefore hears of the takeover before it may vote, and step 4 then covers the copy's votes. The copy's own later starts ignore it: its record is after that view, and it saved the takeover before it sent it.
 A liar cannot forge one, and an old one is before the record. A folder keeps the takeovers that it knows of in `voted`, and not in `data`. It saves one that it was shown only after the doubt, so a crash cannot lose the doubt, and an operator's word still lifts it.
 
-A peer that has lost its data since counts among the f here. A copy that is vouched for announces nothing, since that word exists for when too few peers are there.
-Two copies that run at the same time are still one liar.
+A peer that has lost its data since counts among the f here. [The last section](#two-folders-of-one-server) extends this to vouched copies and to running servers, and drops the comparison with the last vote.
 
 ## Tests
 
@@ -106,7 +105,58 @@ The tests in `troth: backups` count the entries of `voted` to see that an operat
 A further independent tester found that this file outlived its chain. After a second history or a new founding in the same folder, its view hid every lower takeover.
 It now names its key and network, and `--despite-lost-votes` removes it (`a_takeover_is_not_known_in_another_network_or_history`).
 
-Two admitted cases had no test, and are now expected failures. Neither fix below was tried.
+## Two folders of one server
 
-- `a_folder_whose_copy_was_vouched_for` forks four servers with one liar, although the operator's word was true. A vouched copy could announce too. But among four it would then need all three peers, and vouching exists for when they are not there.
-- `troth: restores::a_running_server_notices_a_copy` pauses a server while its copy votes. Peers cannot refuse the old one's votes, since a liar can pass those on. A server would need a quorum's leave for every few rounds.
+**How it showed.** The same review left two cases as expected failures. A server that was only paused voted on beside its copy, since it asked for takeovers only as it started.
+And a copy that was truly vouched for announced nothing, so its old folder later forked four servers with one liar.
+
+### The fix
+
+- **Takeovers are ordered.** Each is above every one that the folder knows of or has been shown. Any genuine one above the folder's own causes doubt, whatever its last vote was.
+- **A vouching is a takeover.** It is saved before the word is used up. Until its record is past that view, every start of the server waits for n - 1 - f peers to show it.
+- **Peers remind each other** twice a second of the takeovers that they hold, and of their own. That also gives a takeover to a peer that was absent, or has lost its data.
+- **A running server has a fence** (`consensus/fence.rs`), which it asks before each signature. A higher takeover shuts it, and so does a later start on the same machine, which a note in the user's home shows.
+  The server then saves a doubt, casts no vote and stamps no time until it is started again. It still follows the chain and answers queries.
+
+### Why it is safe
+
+1. **Shutting the fence is like a crash of the voter.** It never opens again in that run, so the engine cannot send a vote that it has not journalled.
+   A vote is recorded under the fence's lock, so none that was signed just before can end the doubt. The takeover is saved as known only after the doubt.
+2. **On one machine there is no window.** The copy writes its note before it asks any peer. The original reads the note before it signs in view v, when it already holds a certificate for v - 1.
+   If it saw no note, that certificate is older than the copy's questions, and so v <= M + 2 by step 4. The copy sits all of those views out.
+3. **An old folder hears of a vouched copy if n > 3f + 1.** The copy has voted only after n - 1 - f peers saved its takeover, and the old folder hears 2f + 1 of the n - 1. They share f + 1.
+   The takeover is above the old folder's, since a true word means that the copy had the same record.
+4. **The wait for those peers stops no chain.** With the server itself they are a quorum, and a peer saves takeovers whether or not it votes.
+5. **A liar can silence no server that was never replaced.** It cannot forge a takeover, and a folder saves its own before it sends it.
+   It can hold back one from a copy that died while announcing, and show it later if it is higher than its successor's. That costs one restart, once.
+
+### What is left
+
+**An old folder beside a vouched copy, among exactly 3f + 1 servers. No protocol can prevent that.** Divide the 3f peers into groups A, B and L of f each.
+A vouching exists so that a server goes on while f peers are down, so the copy must vote having heard only A and L. After a power loss, a server must vote unattended having heard only B and L, since A may be dead.
+Let L lie, and delay all messages between the two sides. B has never heard of the copy, L denies it, and the old disk is unchanged. So the old folder sees exactly what it would see if no copy existed, and must vote.
+Both sides are then quorums. The only ways out are a vouching that needs 2f + 1 peers, which is no vouching, or a restart that needs an operator, which is `every_start_is_a_restore`.
+`among_4_no_vouched_copy_votes_unknown_to_its_old_folder` is expected to fail.
+
+**A running original on another machine, until a peer tells it.** An honest peer does so within half a second of connecting. But a liar can pass the chain on to it, and keep the takeover back.
+`a_running_server_that_hears_only_a_liar_stops_voting_too` is expected to fail.
+
+Two processes with the same disk image, or with a false word each, announce the same takeover or none. Their peers see one key that says two things, which is what a liar is.
+
+### Tests
+
+`a_running_server_notices_a_copy` and `a_folder_whose_copy_was_vouched_for` were expected failures, and are otherwise unchanged. The simulation can now run a copy beside its original.
+New are `a_running_server_stops_voting_once_one_peer`, `nor_do_three_of_12_whose_copies`, `among_12_no_vouched_copy`, and in `host/voted/tests.rs`, `of_the_copies_on_one_machine` and `a_word_becomes_a_new_takeover`.
+The scenario `twins` needs copies that do not notice each other, so it now gives them separate homes and a false word each.
+
+### What it cost
+
+- One read of a small file before each vote. Once a server has been taken over or vouched for, it exchanges two short messages a second with each peer.
+- Among 12, a vouched server needs 8 peers that answer, where 7 were enough. Its start takes about 0.3 s longer if the chain needs it.
+- Starting a copy silences a healthy original until that is restarted, even if the copy is stopped again at once.
+
+### Wrong guesses
+
+- A lock for each key would refuse the copy on one machine. But a paused or hung original would then keep its replacement out, and another user could take a lock that all can see.
+- A displaced server could take over again by itself. Two that both run would then displace each other for ever, and each turn would open the window anew.
+- A vouched copy need not wait for any peer. Then it could vote, and stop, before an honest peer had saved its takeover.

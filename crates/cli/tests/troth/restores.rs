@@ -63,9 +63,8 @@ fn no_fork_after_a_folder_is_moved_aside_put_back_and_changed() {
     stage_a_fork(&move_aside, put_back, "suspected", "troth disk vouch");
 }
 
-/// A known issue. A server asks for takeovers only as it starts. This one was paused, and taken for dead.
+/// This one was paused, and taken for dead.
 #[test]
-#[should_panic(expected = "it votes on as if no copy had")]
 fn a_running_server_notices_a_copy_that_votes_in_its_place() {
     let mut site = Site::openhand(4);
     site.kill([3]);

@@ -150,11 +150,108 @@ fn nor_does_one_that_is_given_a_backup_of_its_copys_data() {
     stage_a_fork(4, 1..2, 2..3, Way::LeftBehindWithNewerData);
 }
 
-/// A known issue. A copy that is vouched for announces no takeover.
 #[test]
-#[should_panic(expected = "the chain has forked")]
 fn a_folder_whose_copy_was_vouched_for_joins_no_liar_in_a_fork() {
     stage_a_fork(4, 1..2, 2..3, Way::LeftBehindByAVouchedCopy);
+}
+
+#[test]
+fn nor_do_three_of_12_whose_copies_were_vouched_for() {
+    stage_a_fork(12, 3..6, 6..9, Way::LeftBehindByAVouchedCopy);
+}
+
+/// A copy is vouched for and votes while the `absent` are cut off. The old folder is then started, and meets only those and
+/// the liars, who have forgotten the copy. Returns whether it takes itself for the last one.
+fn old_folder_misses_a_vouched_copy(servers: usize, liars: Range<usize>, absent: Range<usize>) -> bool {
+    Simulation::run(69, servers, async |simulation| {
+        commit(simulation, 0, 1).await;
+        for server in absent.clone() {
+            simulation.cut_off(server).await;
+        }
+        let copies = Vec::from_iter(liars.clone().map(|liar| simulation.backup(liar)));
+        simulation.kill(0).await;
+        let (old, sent) = (simulation.backup(0), simulation.votes_sent(0));
+        simulation.vouch(0);
+        // It crashes before it has told anyone.
+        simulation.start(0).await;
+        simulation.kill(0).await;
+        simulation.start(0).await;
+        simulation.wait(10 * SECOND).await;
+        let has_copy_voted = simulation.votes_sent(0) > sent;
+
+        simulation.crash(&Vec::from_iter(0..liars.end), 0.0).await;
+        for (server, disk) in liars.zip(copies).chain([(0, old)]) {
+            simulation.replace_disk(server, disk);
+            simulation.start(server).await;
+        }
+        for server in absent {
+            simulation.reconnect(server).await;
+        }
+        let sent = simulation.votes_sent(0);
+        simulation.wait(10 * SECOND).await;
+        has_copy_voted && simulation.votes_sent(0) > sent
+    })
+}
+
+/// With three absent the old folder hears too few, and with four the copy is not let vote.
+#[test]
+fn among_12_no_vouched_copy_votes_unknown_to_its_old_folder() {
+    assert!(!old_folder_misses_a_vouched_copy(12, 6..9, 9..12));
+    assert!(!old_folder_misses_a_vouched_copy(12, 5..8, 8..12));
+}
+
+/// A known issue. Each folder must go on while one peer is down, so the only peer that both hear can be the liar.
+#[test]
+#[should_panic(expected = "both folders have voted")]
+fn among_4_no_vouched_copy_votes_unknown_to_its_old_folder() {
+    assert!(!old_folder_misses_a_vouched_copy(4, 2..3, 3..4), "both folders have voted");
+}
+
+/// Server 3 runs on while all its peers' messages go to a copy on another machine, until that has voted.
+async fn replace_a_running_server(simulation: &mut Simulation) {
+    for server in 0..3 {
+        simulation.start(server).await;
+    }
+    let start_copy = simulation.start_before_a_copy(3).await;
+    commit(simulation, 0, 1).await;
+    simulation.route(|_, _| false);
+    let copy = start_copy(simulation);
+    simulation.wait(SECOND).await;
+    until(simulation, || copy.restore().is_none()).await;
+}
+
+#[test]
+fn a_running_server_stops_voting_once_one_peer_shows_it_a_takeover() {
+    Simulation::run_unstarted(71, 4, async |simulation| {
+        replace_a_running_server(simulation).await;
+        assert!(simulation.recorded_view(3).is_some());
+        simulation.route(|peer, _| peer == 0);
+        simulation.wait(SECOND).await;
+        assert_eq!(simulation.service(3).restore(), Some(Restore::Suspected), "it votes on as if no copy had");
+
+        simulation.route(|_, _| true);
+        let confirmed = commit(simulation, 0, 2).await;
+        simulation.wait(5 * SECOND).await;
+        assert_kept(simulation, 0..4, &[confirmed]).await;
+        assert_eq!((simulation.recorded_view(3), simulation.service(3).is_sitting_out()), (None, true));
+        // The copy hears nobody now, so it repeats its vote in an old round.
+        let last = simulation.last_vote(3);
+        simulation.wait(5 * SECOND).await;
+        assert_eq!(simulation.last_vote(3).view, last.view);
+    });
+}
+
+/// A known issue. Server 2 passes the chain on to the original, and keeps the takeover from it.
+#[test]
+#[should_panic(expected = "the original votes beside its copy")]
+fn a_running_server_that_hears_only_a_liar_stops_voting_too() {
+    Simulation::run_unstarted(71, 4, async |simulation| {
+        replace_a_running_server(simulation).await;
+        let copys_view = simulation.last_vote(3).view;
+        simulation.route(|peer, is_inquiry| peer == 2 && !is_inquiry);
+        simulation.wait(10 * SECOND).await;
+        assert!(simulation.recorded_view(3) < Some(copys_view), "the original votes beside its copy");
+    });
 }
 
 /// With a server dead it cannot hear enough peers that vote. The takeover that put it in doubt must not do so again.

@@ -4,8 +4,8 @@
 //! vote for a round, and so count as a liar. [`super::inquiry`] decides how far the gate stays shut. A server behind it
 //! still follows the chain.
 //!
-//! A gate never moves while the engine runs. The engine takes a refused vote for one that it has journalled, and would
-//! send its next try without journalling it.
+//! A gate never opens further while the engine runs. The engine takes a refused vote for one that it has journalled, and
+//! would send its next try without journalling it. But the [fence](super::fence) can shut it for good.
 
 use commonware_codec::Read;
 use commonware_consensus::{
@@ -19,21 +19,34 @@ use commonware_cryptography::{
 use commonware_parallel::Strategy;
 use commonware_utils::{N3f1, iter::NonEmpty, ordered::Set};
 use rand::CryptoRng;
+use std::{fmt, sync::Arc};
 
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Gated {
     keys: Keys,
     silent_through: u64,
+    may_sign: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
 }
 
 impl Gated {
     /// It is shut, and only verifies.
     pub fn new(keys: Keys) -> Self {
-        Self { keys, silent_through: u64::MAX }
+        Self { keys, silent_through: u64::MAX, may_sign: None }
     }
 
     pub fn open_above(self, view: u64) -> Self {
         Self { silent_through: view, ..self }
+    }
+
+    /// `may_sign` is asked before each signature. It must never allow one after it has refused one.
+    pub fn fenced(self, may_sign: impl Fn() -> bool + Send + Sync + 'static) -> Self {
+        Self { may_sign: Some(Arc::new(may_sign)), ..self }
+    }
+}
+
+impl fmt::Debug for Gated {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.debug_struct("Gated").field("silent_through", &self.silent_through).finish_non_exhaustive()
     }
 }
 
@@ -41,7 +54,8 @@ impl Scheme for Gated {
     type Signature = <Keys as Scheme>::Signature;
 
     fn sign<D: Digest>(&self, subject: Subject<'_, D>) -> Option<Attestation<Self>> {
-        let is_open = subject.view().get() > self.silent_through;
+        let is_open =
+            self.may_sign.as_ref().is_none_or(|may_sign| may_sign()) && subject.view().get() > self.silent_through;
         is_open.then(|| self.keys.sign(subject)).flatten().map(retag)
     }
 

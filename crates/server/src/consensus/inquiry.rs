@@ -15,7 +15,7 @@
 //!   waits until 2f + 1 peers *that vote* have answered. f + 1 of those are honest, and so one is in every quorum.
 //!   If its operator has said that only k servers may lie, f + 1 + k will do.
 //! - A server without any record may instead be new. It is taken for that if every peer answers, and no round has ended.
-//! - A server whose record is older than a [takeover](super::takeovers) that a peer shows it has no record to trust.
+//! - A server that is shown a higher [takeover](super::takeovers) than it knows of has no record to trust.
 //!
 //! An operator who has lost the newest data can allow a second history. What peers show then silences nobody.
 //!
@@ -141,7 +141,8 @@ impl Inquiry {
             own: Step::default(),
             takeover_key: seat.takeover_key,
             shown: BTreeMap::new(),
-            announced: None,
+            // It has not voted since that takeover, which may be a vouching's, and may not have reached its peers yet.
+            announced: takeover.filter(|&view| matches!(record, VoteRecord::Last(vote) if vote.view <= view)),
         }
     }
 
@@ -195,49 +196,52 @@ impl Inquiry {
     /// Takes in the takeover that a peer holds for this server, before the rest of its answer. Returns whether that has
     /// just put the record in doubt, which the caller must make durable.
     pub fn hear_takeover(&mut self, peer: Participant, takeover: Option<Takeover>) -> bool {
-        let Some((view, _)) = takeover.filter(|&shown| shown == self.takeover_key.announce(shown.0)) else {
-            return false;
-        };
-        self.shown.insert(peer, view);
+        let Some(view) = self.takeover_key.check(takeover) else { return false };
+        let shown = self.shown.entry(peer).or_default();
+        *shown = view.max(*shown);
         if self.second_history.is_some() {
             // A backup may be older than any takeover. This one is saved as known, so that it causes no doubt later.
             return false;
         }
         // One that this folder knows of has put it in doubt before, so an operator has vouched for it since.
         let is_known = self.disk.takeover >= Some(view);
-        let is_replaced = !is_known && matches!(self.disk.record, VoteRecord::Last(vote) if vote.view <= view);
+        let is_replaced = !is_known && matches!(self.disk.record, VoteRecord::Last(_));
         if is_replaced {
             tracing::warn!(
                 view,
                 "another copy of this server's folder has run in its place. Make sure that it has stopped"
             );
             // The peers that vote are counted again, so that M is from their answers.
-            (self.disk.record, self.voters) = (VoteRecord::Doubtful, BTreeSet::new());
+            (self.disk.record, self.voters, self.announced) = (VoteRecord::Doubtful, BTreeSet::new(), None);
         }
         is_replaced
     }
 
-    /// The highest takeover that it knows of, if it has no record to trust or begins a second history. The caller must
-    /// make its view durable, before it tells any peer and before it votes.
+    /// The highest takeover that it knows of. The caller must make its view durable, before it tells any peer and before it votes.
     pub fn takeover(&mut self) -> Option<Takeover> {
         let has_record = matches!(self.disk.record, VoteRecord::Last(_));
-        if has_record && self.second_history.is_none() {
-            return None;
+        let known = self.shown.values().copied().max().max(self.disk.takeover);
+        let must_announce = if has_record { self.second_history.is_some() } else { self.knows_its_past() };
+        // It never shares a takeover with another folder, since each would then take it for its own.
+        if must_announce && (self.announced.is_none() || self.announced < known) {
+            let bound = if self.is_in_doubt() { self.lost_votes_bound() } else { EMPTY_VIEWS };
+            self.announced = Some(bound.max(known.map_or(0, |view| view.saturating_add(1))));
         }
-        if !has_record && self.announced.is_none() && self.knows_its_past() {
-            self.announced = Some(if self.is_in_doubt() { self.lost_votes_bound() } else { EMPTY_VIEWS });
-        }
-        let view = self.announced.into_iter().chain(self.shown.values().copied()).max()?;
-        Some(self.takeover_key.announce(view))
+        Some(self.takeover_key.announce(self.announced.max(known)?))
     }
 
     /// Whether, if it must announce a takeover, so many peers have saved it that every start will hear an honest one.
+    ///
+    /// A server that was vouched for must go on while f peers are down, so it waits only for the rest of a quorum. That
+    /// is one too few if there are exactly 3f + 1 servers.
     fn has_announced(&self) -> bool {
+        let has_record = matches!(self.disk.record, VoteRecord::Last(_));
+        let whole_peers = if has_record { 0 } else { self.whole_peers.needed.min(self.peers()) };
         let is_held = |view: u64| {
             let holders = self.shown.values().filter(|&&shown| shown >= view).count();
-            holders >= self.whole_peers.needed.min(self.peers()).max(self.peers() - self.faults)
+            holders >= whole_peers.max(self.peers() - self.faults)
         };
-        matches!(self.disk.record, VoteRecord::Last(_)) || self.announced.is_some_and(is_held)
+        self.announced.map_or(has_record, is_held)
     }
 
     /// Whether its peers must still be told.

@@ -9,16 +9,17 @@ use commonware_cryptography::certificate::{Scheme as _, Verifier};
 use commonware_p2p::{Receiver, Recipients, Sender};
 use commonware_runtime::{Clock, IoBuf};
 use commonware_storage::metadata::{self, Metadata};
-use commonware_utils::{ordered::Quorum, sequence::U64};
+use commonware_utils::{Participant, ordered::Quorum, sequence::U64};
 use rand::RngExt;
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 use tokio::sync::oneshot;
 
 use super::{
-    Log, Scheme,
+    Log, Scheme, Seat,
+    fence::Fence,
     inquiry::{Decision, Inquiry},
     seconding::{EXPLAIN_EVERY, Seconds},
-    takeovers::{Takeover, Takeovers},
+    takeovers::{Takeover, TakeoverKey, Takeovers},
     witness::{Nullify, Testimony, Witness},
 };
 use crate::{Context, Engine, Machine, PeerKey, Runtime, Service, ordering::Orderer};
@@ -37,6 +38,8 @@ pub enum Message {
     Second(Nullify),
     /// See [`super::takeovers`]. Its number is 0.
     Takeover(Takeover),
+    /// The highest takeover of the sender's that it knows of, and the highest of the recipient's that it has saved. Its number is 0.
+    Reminder(Option<Takeover>, Option<Takeover>),
 }
 
 impl Message {
@@ -47,6 +50,7 @@ impl Message {
                 (start, 1u8, *testimony, is_voting, held).encode().into()
             }
             Self::Takeover(takeover) => (0u64, 3u8, takeover).encode().into(),
+            Self::Reminder(own, held) => (0u64, 4u8, own, held).encode().into(),
             Self::Second(vote) => (0u64, 2u8, vote).encode().into(),
         }
     }
@@ -59,6 +63,10 @@ impl Message {
         if bytes.as_ref().get(size_of::<u64>()) == Some(&3) {
             return <(u64, u8, Takeover)>::decode_cfg(bytes, &((), (), ((), ()))).ok().map(|all| Self::Takeover(all.2));
         }
+        if bytes.as_ref().get(size_of::<u64>()) == Some(&4) {
+            let all = <(u64, u8, Option<Takeover>, Option<Takeover>)>::decode_cfg(bytes, &((), (), ((), ()), ((), ())));
+            return all.ok().map(|(_, _, own, held)| Self::Reminder(own, held));
+        }
         let config = ((), ((limit, limit, limit, ()), (), ((), ())));
         match <(u64, Option<(Testimony, bool, Option<Takeover>)>)>::decode_cfg(bytes, &config).ok()? {
             (start, None) => Some(Self::Question(start)),
@@ -69,8 +77,20 @@ impl Message {
     }
 }
 
+/// Tells each peer of this server's takeover, in case it has missed or lost that, and shows it its own.
+pub fn remind(seat: &Seat, known: Option<u64>, takeovers: &Takeovers, to_peers: &mut impl Sender<PublicKey = PeerKey>) {
+    let own = known.map(|view| seat.takeover_key.announce(view));
+    for (number, peer) in (0..).zip(seat.chain.servers.iter()).filter(|&(_, peer)| *peer != seat.key) {
+        let held = takeovers.saved(Participant::new(number));
+        if own.is_some() || held.is_some() {
+            to_peers.send(Recipients::One(peer.clone()), Message::Reminder(own, held).encode(), true);
+        }
+    }
+}
+
 pub struct Rejoin {
     pub scheme: Scheme,
+    pub takeover_key: TakeoverKey,
     /// It has read all that the disk holds.
     pub witness: Witness,
     pub log: Log,
@@ -88,6 +108,7 @@ impl Rejoin {
         (mut to_peers, mut from_peers): (impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>),
         inquiry: Inquiry,
         decide: oneshot::Sender<Decision>,
+        fence: Arc<Fence<impl Engine, impl Machine>>,
     ) {
         let mut recalled = inquiry.finalized().cloned();
         let (mut asking, mut next_question) = (Some((inquiry, decide)), runtime.current());
@@ -156,6 +177,13 @@ impl Rejoin {
                     }
                 }
                 (Some(Message::Takeover(takeover)), _) => self.takeovers.hear(number, takeover),
+                (Some(Message::Reminder(own, held)), asking) => {
+                    own.into_iter().for_each(|takeover| self.takeovers.hear(number, takeover));
+                    // While it asks, the same peer's answer shows the same.
+                    if let Some(view) = self.takeover_key.check(held).filter(|_| asking.is_none()) {
+                        fence.hear_takeover(view);
+                    }
+                }
                 (Some(Message::Second(vote)), _) => drop(self.seconds.lock().insert(number, vote)),
                 _ => {}
             }

@@ -1,8 +1,10 @@
 //! How a folder that was left behind learns that a copy of it has voted in its place.
 //!
-//! A server that starts without a record of its own announces a takeover: a view that no vote of an earlier folder can be
-//! after. It votes only once so many peers have saved that, that every later start hears an honest one of them. A folder
-//! whose last vote is not after such a view, and which did not announce it, is no longer the last one.
+//! A server that starts without a record of its own, or on an operator's word, announces a takeover. That is a number above
+//! all earlier ones, and is usually a view that no vote of an earlier folder can be after. The server votes only once enough
+//! peers have saved it. A folder that is shown a higher takeover than it knows of is no longer the last one.
+//!
+//! Peers show it in their answers at a start, and in reminders for as long as they run.
 //! `journal/2027-01-05-bug-K3-restored-servers-voted-twice.md` has the argument.
 
 use commonware_cryptography::{Blake3, Hasher, blake3::Digest};
@@ -15,6 +17,7 @@ use troth_model::{Founding, SecretKey};
 use crate::{Error, LogFailure, Runtime};
 
 const SAVE_EVERY: Duration = Duration::from_millis(100);
+const SAVES_PER_REMINDER: u64 = 5;
 
 /// A view, and a message authentication code for it. Only the server that made it ever checks it.
 pub type Takeover = (u64, Digest);
@@ -31,6 +34,11 @@ impl TakeoverKey {
     pub fn announce(&self, view: u64) -> Takeover {
         (view, Blake3::hash(&[self.0.as_ref(), &view.to_le_bytes()]))
     }
+
+    /// Returns the view of a takeover that a copy of this server has made.
+    pub fn check(&self, shown: Option<Takeover>) -> Option<u64> {
+        shown.filter(|&shown| shown == self.announce(shown.0)).map(|(view, _)| view)
+    }
 }
 
 /// The highest takeover of each peer.
@@ -44,13 +52,14 @@ struct Held {
 }
 
 impl Takeovers {
-    /// Also returns the task that saves them.
-    pub async fn open<R: Runtime>(
+    /// Also returns the task that saves them, and that calls `remind` twice a second.
+    pub async fn open<R: Runtime, F: FnMut(&Self) + Send>(
         runtime: R,
         partition: String,
         servers: usize,
         log_failure: LogFailure,
-    ) -> Result<(Self, impl Future<Output = ()> + Send + use<R>), Error> {
+        mut remind: F,
+    ) -> Result<(Self, impl Future<Output = ()> + Send + use<R, F>), Error> {
         let config = metadata::Config { partition, codec_config: ((), ()) };
         let mut file: Metadata<R, U64, Takeover> = Metadata::init(runtime.child("file"), config)
             .await
@@ -59,8 +68,11 @@ impl Takeovers {
         let held = Arc::new(Mutex::new(Held { saved, unsaved: BTreeMap::new() }));
         let this = Self(held.clone());
         let keep = async move {
-            loop {
+            for turn in 1.. {
                 runtime.sleep(SAVE_EVERY).await;
+                if turn % SAVES_PER_REMINDER == 0 {
+                    remind(&Self(held.clone()));
+                }
                 let mut unsaved = std::mem::take(&mut held.lock().unsaved);
                 unsaved.retain(|&server, new| file.get(&U64::new(server)).is_none_or(|old| old.0 < new.0));
                 let Some((last, takeover)) = unsaved.last_key_value().map(|(&server, &new)| (server, new)) else {

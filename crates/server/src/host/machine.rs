@@ -34,6 +34,8 @@ pub struct RealMachine {
     disk: engine::Context,
     voted: Arc<Mutex<Voted>>,
     record: VoteRecord,
+    /// As in `voted`, whose lock is held while the disk syncs.
+    takeover: Mutex<Option<u64>>,
     pub(super) peer_addresses: PeerAddresses,
     pub(super) dials: Dials,
 }
@@ -45,12 +47,14 @@ pub fn context(
     voted: Arc<Mutex<Voted>>,
 ) -> RealContext {
     let record = voted.lock().vote_record();
+    let takeover = voted.lock().takeover().into();
     let machine = RealMachine {
         started: uptime(),
         ahead,
         disk: engine.child("disk"),
         voted,
         record,
+        takeover,
         peer_addresses: PeerAddresses::default(),
         dials: Dials::default(),
     };
@@ -92,6 +96,10 @@ impl Machine for RealMachine {
         self.voted.lock().allows_second_history()
     }
 
+    fn has_later_start(&self) -> bool {
+        self.voted.lock().has_later_start()
+    }
+
     fn record_vote(&self, vote: Step) -> io::Result<()> {
         tokio::task::block_in_place(|| self.voted.lock().record(vote)).map_err(unrecorded)
     }
@@ -105,11 +113,13 @@ impl Machine for RealMachine {
     }
 
     fn known_takeover(&self) -> Option<u64> {
-        self.voted.lock().takeover()
+        *self.takeover.lock()
     }
 
     fn record_takeover(&self, view: u64) -> io::Result<()> {
-        tokio::task::block_in_place(|| self.voted.lock().record_takeover(view)).map_err(unrecorded)
+        tokio::task::block_in_place(|| self.voted.lock().record_takeover(view)).map_err(unrecorded)?;
+        *self.takeover.lock() = Some(view);
+        Ok(())
     }
 }
 

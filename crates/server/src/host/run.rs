@@ -155,6 +155,7 @@ fn serve(
     let (database, saved) = server.saved();
     capacity::warn(dir, database, saved, &limits)?;
     let voted = open_once(voted, dir, folder)?;
+    voted.lock().note_start().map_err(folder::cannot("write in", &dir.join(folder::VOTED)))?;
     phones.spawn(advise_while_restored(server.service(), dir.into()));
     let meter = Meter::start(phones.handle(), dir);
     phones.spawn(http::serve(

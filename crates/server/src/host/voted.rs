@@ -13,6 +13,8 @@
 //! Two things give it away: the trace of its rename, and a [`Note`] that the copy left outside the folder. A second note is
 //! for all the copies of one folder, wherever they are, and so gives away one that was left behind on the same machine.
 //!
+//! A third note names the last start of the server on this machine, and so stops a process that still runs from an older one.
+//!
 //! An operator's bound on the number of liars is a further folder, whose name holds its identity in the same way.
 //! A rename ends it too. So is an operator's word that a second history may begin, and each replaces the other.
 //!
@@ -153,6 +155,10 @@ pub struct Voted {
     vouch_token: Token,
     bound_token: Token,
     takeover: Option<u64>,
+    /// This process began with an operator's word.
+    was_vouched_for: bool,
+    /// The note of starts, and the number that this process has drawn for its own.
+    start: Option<(Note, (u64, u64))>,
 }
 
 struct Entry {
@@ -205,7 +211,11 @@ impl Voted {
             }
             match voted.genuine() {
                 Some((_, mark)) if mark.is_vouched && !is_vouch_stale && !voted.is_in_doubt() => {
+                    // The word may be for a copy. This comes first, so that a crash cannot leave that unannounced.
+                    voted
+                        .record_takeover(voted.takeover.map_or(0, |view| view.saturating_add(1)).max(mark.vote.view))?;
                     voted.write_alone(mark.vote)?;
+                    voted.was_vouched_for = true;
                 }
                 _ if every_start_is_a_restore => voted = voted.doubt().and_then(|()| Self::read(dir))?,
                 _ => {}
@@ -226,6 +236,28 @@ impl Voted {
             Some((_, mark)) => VoteRecord::Last(mark.vote),
             None => VoteRecord::Missing,
         }
+    }
+
+    /// Stops any other copy that runs on this machine from signing. Call it before the server asks its peers how far it may
+    /// have voted, since their answers then cover all that the other has signed.
+    pub fn note_start(&mut self) -> io::Result<()> {
+        if self.has_later_start() {
+            self.record_doubt()?;
+        }
+        let may_be_copy = self.was_vouched_for || !matches!(self.vote_record(), VoteRecord::Last(_));
+        self.start = self.note.as_ref().map(|note| (note.of_starts(&self.server), rand::random()));
+        // A server that has never been copied leaves nothing outside its folder.
+        if let Some((note, number)) = self.start.as_ref().filter(|(note, _)| may_be_copy || note.exists())
+            && !note.write(*number)
+        {
+            // An old note that can be neither replaced nor removed must not pass for a later one.
+            self.start = None;
+        }
+        Ok(())
+    }
+
+    pub fn has_later_start(&self) -> bool {
+        self.start.as_ref().is_some_and(|(note, number)| note.names_other_than(*number))
     }
 
     /// Makes `vote` the record, durably, and ends any doubt.
@@ -343,7 +375,18 @@ impl Voted {
         let marks = entries.iter().filter_map(|entry| Some((entry.is_genuine, entry.mark?)));
         let family = marks.max_by_key(|&(is_genuine, mark)| (is_genuine, mark.vote)).map(|(_, mark)| mark.family);
         let (vouch_token, bound_token) = (Token::of("vouch", &server, dir)?, Token::of("bound", &server, dir)?);
-        Ok(Self { note: Note::of(dir), path, entries, family, server, vouch_token, bound_token, takeover })
+        Ok(Self {
+            note: Note::of(dir),
+            path,
+            entries,
+            family,
+            server,
+            vouch_token,
+            bound_token,
+            takeover,
+            was_vouched_for: false,
+            start: None,
+        })
     }
 
     /// An operator's word overrules the note, which may be another user's and so out of the operator's reach. But
@@ -387,7 +430,7 @@ impl Voted {
         let is_routine = self.entries.len() == 1 && self.genuine().is_some_and(|(_, mark)| !mark.is_vouched);
         let family = *self.family.get_or_insert(family_of(identity));
         if !is_routine {
-            self.notes(family).for_each(|note| note.write(identity));
+            self.notes(family).for_each(|note| _ = note.write(identity));
         }
         let mark = Mark { vote, is_vouched, last_move: last_move(&self.path)?, identity, family };
         let path = self.path.join(mark.name());

@@ -54,6 +54,11 @@ pub trait Machine: Send + Sync + 'static {
         false
     }
 
+    /// Whether a copy of this server's folder has started on this machine since this one did.
+    fn has_later_start(&self) -> bool {
+        false
+    }
+
     /// Makes `vote` the record. It blocks until that is durable.
     fn record_vote(&self, vote: Step) -> io::Result<()>;
 
@@ -117,6 +122,10 @@ impl<E: Engine, M: Machine> Context<E, M> {
 
     pub(crate) fn allows_second_history(&self) -> bool {
         self.machine.allows_second_history()
+    }
+
+    pub(crate) fn has_later_start(&self) -> bool {
+        self.machine.has_later_start()
     }
 
     /// Returns whether the vote may leave. A failure stops the server, as any other of its disk does.

@@ -35,11 +35,22 @@ impl Note {
         Self { path: self.path.with_file_name(name.to_string()), key: self.key.clone() }
     }
 
+    /// The note of which process has last started as `server`, which is a key and a network.
+    pub fn of_starts(&self, server: &str) -> Self {
+        let name = Blake3::hash(&[server.as_bytes(), b" starts"]);
+        Self { path: self.path.with_file_name(name.to_string()), key: self.key.clone() }
+    }
+
+    pub fn exists(&self) -> bool {
+        self.path.exists()
+    }
+
     pub fn names_other_than(&self, identity: (u64, u64)) -> bool {
         fs::read(&self.path).is_ok_and(|noted| noted != text(identity).as_bytes())
     }
 
-    pub fn write(&self, identity: (u64, u64)) {
+    /// Returns whether it could.
+    pub fn write(&self, identity: (u64, u64)) -> bool {
         let write = || -> io::Result<()> {
             let (folder, draft) =
                 (self.path.parent().expect("it has been joined to one"), self.path.with_extension("draft"));
@@ -55,7 +66,9 @@ impl Note {
             self.remove();
             let path = self.path.display();
             tracing::warn!("cannot write {path}: {cause}. If an older folder is moved back here, declare it restored");
+            return false;
         }
+        true
     }
 
     pub fn remove(&self) {

@@ -355,6 +355,38 @@ fn no_link_brings_back_a_token_that_a_start_has_used() {
     assert_eq!(Voted::open(&dir, true).unwrap().1, VoteRecord::Doubtful);
 }
 
+#[test]
+fn a_word_becomes_a_new_takeover_before_it_is_used_up() {
+    let root = founded();
+    let dir = root.path().join("net/server");
+    start(&root, &[1, 2]);
+    for takeover in [2, 3] {
+        Voted::read(&dir).unwrap().write(vote(2), true).unwrap();
+        assert_eq!([start(&root, &[]), start(&root, &[])], [VoteRecord::Last(vote(2)); 2]);
+        assert_eq!(Voted::read(&dir).unwrap().takeover(), Some(takeover));
+    }
+}
+
+#[test]
+fn of_the_copies_on_one_machine_only_the_last_to_start_may_sign() {
+    let (root, elsewhere) = (founded_with_key(), TempDir::new().unwrap());
+    let run = |root: &TempDir| {
+        let mut voted = Voted::open(&root.path().join("net/server"), false).unwrap().0;
+        voted.note_start().unwrap();
+        voted
+    };
+    let mut original = run(&root);
+    original.record(vote(2)).unwrap();
+    shell(&elsewhere, &format!("cp -a '{}/net' net", root.path().display()));
+    assert!(!original.has_later_start());
+    let copy = run(&elsewhere);
+    assert_eq!([original.has_later_start(), copy.has_later_start()], [true, false]);
+    // As after a state sync.
+    original.note_start().unwrap();
+    assert_eq!([original.has_later_start(), copy.has_later_start()], [false, true]);
+    assert_eq!(original.vote_record(), VoteRecord::Doubtful);
+}
+
 /// Its view would hide every takeover until the new chain had passed it.
 #[test]
 fn a_takeover_is_not_known_in_another_network_or_history() {
