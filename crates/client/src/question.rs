@@ -136,6 +136,10 @@ impl Question for TransactionId {
         let header = receipt.header().header();
         if receipt.is_some() || header.time > self.expiry { Ok(header.height) } else { Err(Fault::Pending) }
     }
+
+    fn is_timeless(receipt: &Option<Receipt>) -> bool {
+        receipt.is_some()
+    }
 }
 
 /// The same question, with the transaction itself for a server that lacks it.
@@ -171,6 +175,10 @@ impl Question for SignedTransaction {
 
     fn settle(&self, receipt: &Verified<Option<Receipt>>) -> Result<Height, Fault> {
         self.id().settle(receipt)
+    }
+
+    fn is_timeless(receipt: &Option<Receipt>) -> bool {
+        TransactionId::is_timeless(receipt)
     }
 }
 

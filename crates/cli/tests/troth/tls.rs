@@ -1,12 +1,16 @@
 //! Servers and mirrors that speak TLS, and the clients that reach them.
 
-use crate::harness::{Site, payment, until};
+use crate::{
+    harness::{Site, payment, until},
+    rejoining::from_server_0,
+};
 use rcgen::{CertificateParams, KeyPair, PKCS_ECDSA_P256_SHA256, PKCS_RSA_SHA256, SignatureAlgorithm};
 use serde_json::json;
 use std::{
     fs,
     io::{Read, Write},
     net::{TcpListener, TcpStream},
+    os::unix::fs::FileExt,
     time::{Duration, SystemTime},
 };
 use tokio::runtime::Runtime;
@@ -128,6 +132,29 @@ fn a_bad_pair_is_logged_and_the_old_certificate_stays_until_a_good_one_comes() {
     let network = Network { tls_roots: vec![good.certificate], ..site.network() };
     site.write("renewed.json", serde_json::to_vec(&network).unwrap());
     until("the status warns", || site.run(&["status", "--network", "renewed.json"]).stdout.contains(warning));
+}
+
+/// Y6. It mends itself by starting over within its process.
+#[test]
+fn a_server_mends_itself_after_a_bad_renewal_and_after_its_peers_have_changed_their_urls() {
+    let mut site = Site::new();
+    site.write(
+        "funds.csv",
+        String::from_iter(["id,charity\n".into()].into_iter().chain((0..20_000).map(|id| format!("{id},1\n")))),
+    );
+    site.up(&["--tls", "--servers", "4", "--load", "funds=funds.csv"]);
+    site.kill([0]);
+    let urls = site.read("net/server-0/network.json");
+    site.write("net/server-0/network.json", urls.replace("https://", "http://"));
+    site.serve_aloud(0);
+    from_server_0(&site, "SELECT count(*) FROM troth_keys");
+
+    site.write("net/server-0/network.json", urls);
+    Pair::new("127.0.0.1", &PKCS_RSA_SHA256, SystemTime::now() + HOUR).install(&site, "server-0");
+    let state = fs::File::options().write(true).open(site.path("net/server-0/data/state/segments")).unwrap();
+    (16_384..state.metadata().unwrap().len()).step_by(1000).for_each(|at| state.write_all_at(b"?", at).unwrap());
+    assert_eq!(from_server_0(&site, "SELECT count(*) FROM funds WHERE id % 2 = 0"), json!([[10_000]]));
+    assert!(site.read("said-0").contains("fetching from peers"));
 }
 
 #[test]

@@ -244,3 +244,19 @@ fn an_expiry_counts_from_the_networks_time_even_while_it_makes_no_blocks() {
     let expiry = phone.client.sign(&SecretKey::from_seed([0; 32]), Vec::new(), time, [0; 16]).unwrap().id().expiry;
     assert!(time == phone.time && (5 * SECOND..=60 * SECOND).contains(&expiry.since(time)));
 }
+
+/// P9. On slow disks a header is already old when it is certified.
+#[test]
+fn a_receipt_is_taken_under_an_old_header_and_its_absence_is_not() {
+    let mut solo = chain(5);
+    let [sent, unsent] = [(); 2].map(|()| solo.sign(&Solo::key(0), Vec::new()));
+    solo.commit(std::slice::from_ref(&sent));
+    let late = || {
+        let mut phone = Handset::new(&solo, 1, Limits::default());
+        phone.wait(20 * SECOND);
+        phone
+    };
+    let answer = late().ask_of(sent.id(), &solo).unwrap();
+    assert!(answer.value.is_some() && answer.warrant.age >= 20 * SECOND);
+    assert!(matches!(fault(late().ask_of(unsent.id(), &solo)), Fault::TooOld { .. }));
+}

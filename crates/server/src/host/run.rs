@@ -45,9 +45,16 @@ pub fn run(dir: &Path, stop: impl Future<Output = ()>) -> Result<(), Error> {
     let servers = servers_here(&folder.settings.peers);
     let validators = folder.network.founding.committee.0.len();
     folder.settings.limits = memory::fit_to_memory(folder.settings.limits, servers, validators)?;
-    let mut voted = None;
+    let (mut voted, mut acceptor) = (None, None);
     keep_running(dir, folder.settings.limits.memory_bytes, servers, |phones, threads, trouble| {
-        serve(dir, &folder, &mut voted, phones, threads, trouble, stop.as_mut())
+        // Peers' URLs and roots may have changed since the start, and mending needs them.
+        if let Some(now) =
+            trouble.and_then(|_| Folder::read(dir).ok()).filter(|now| now.network.id == folder.network.id)
+        {
+            folder.network = now.network;
+        }
+        let acceptor = tls::Acceptor::resume(&mut acceptor, dir, folder.settings.tls.as_ref(), phones.handle())?;
+        serve(dir, &folder, (&mut voted, acceptor), phones, threads, trouble, stop.as_mut())
     })
 }
 
@@ -111,7 +118,7 @@ fn open_once(voted: &mut Option<Arc<Mutex<Voted>>>, dir: &Path, folder: &Folder)
 fn serve(
     dir: &Path,
     folder: &Folder,
-    voted: &mut Option<Arc<Mutex<Voted>>>,
+    (voted, acceptor): (&mut Option<Arc<Mutex<Voted>>>, tls::Acceptor),
     phones: &tokio::runtime::Runtime,
     threads: &http::Threads,
     trouble: Option<&Error>,
@@ -119,7 +126,6 @@ fn serve(
 ) -> Result<(), Error> {
     let Folder { settings, key, network } = folder;
     let limits = super::sockets::fit_log(settings.limits);
-    let acceptor = tls::Acceptor::start(dir, settings.tls.as_ref(), phones.handle())?;
     let validators = http::Validators::new(&network.founding, key)?;
     let signer = validators.clone();
     let peers = Servers::new(network)?.authorised(move |recipient| signer.credential(recipient));

@@ -57,6 +57,21 @@ impl Acceptor {
         Ok(Self::Tls(Arc::new(config).into(), certificate))
     }
 
+    /// The same for a server that starts over to mend itself. It keeps the certificate that it had in `earlier`, since
+    /// the files may hold a bad renewal.
+    pub(super) fn resume(
+        earlier: &mut Option<Self>,
+        dir: &Path,
+        files: Option<&Files>,
+        runtime: &Handle,
+    ) -> Result<Self, Error> {
+        if let Some(Self::Tls(_, certificate)) = earlier {
+            certificate.watch_on(runtime);
+        }
+        let acceptor = earlier.take().map_or_else(|| Self::start(dir, files, runtime), Ok)?;
+        Ok(earlier.insert(acceptor).clone())
+    }
+
     pub fn certificate_days_left(&self) -> Option<i64> {
         match self {
             Self::Plain => None,

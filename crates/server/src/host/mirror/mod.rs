@@ -70,8 +70,10 @@ impl Mirror {
         Upstreams::new(&self.network)?; // Before anything is written.
         let (mut settings, mut stop) = (Settings::read(dir)?, pin!(stop));
         settings.limits = memory::fit_to_memory(settings.limits, servers, self.network.founding.committee.0.len())?;
+        let mut acceptor = None;
         run::keep_running(dir, settings.limits.memory_bytes, servers, |phones, threads, trouble| {
-            self.serve(dir, &settings, phones, threads, trouble, stop.as_mut())
+            let acceptor = tls::Acceptor::resume(&mut acceptor, dir, settings.tls.as_ref(), phones.handle())?;
+            self.serve(dir, (&settings, acceptor), phones, threads, trouble, stop.as_mut())
         })
     }
 
@@ -79,14 +81,13 @@ impl Mirror {
     fn serve(
         &self,
         dir: &Path,
-        settings: &Settings,
+        (settings, acceptor): (&Settings, tls::Acceptor),
         phones: &Runtime,
         threads: &http::Threads,
         trouble: Option<&Error>,
         mut stop: Pin<&mut impl Future<Output = ()>>,
     ) -> Result<(), Error> {
         let Settings { timing, limits, .. } = *settings;
-        let acceptor = tls::Acceptor::start(dir, settings.tls.as_ref(), phones.handle())?;
         let listener = phones.block_on(async { http::Listener::bind(self.listen) });
         let listener =
             listener.map_err(|cause| Error::MirrorListen { address: self.listen, cause })?.with_acceptor(acceptor);

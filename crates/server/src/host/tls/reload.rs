@@ -21,14 +21,18 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const SECONDS_PER_DAY: u64 = 24 * 60 * 60;
 
 #[derive(Debug)]
-pub struct CurrentCertificate(ArcSwap<Certificate>);
+pub struct CurrentCertificate(ArcSwap<Certificate>, Files);
 
 impl CurrentCertificate {
     /// An expired certificate is no reason not to start, because a validator is still needed for its votes.
     pub fn watch(files: Files, runtime: &Handle) -> Result<Arc<Self>, Error> {
-        let current = Arc::new(Self(ArcSwap::from_pointee(files.load()?)));
-        runtime.spawn(current.clone().follow(files));
+        let current = Arc::new(Self(ArcSwap::from_pointee(files.load()?), files));
+        current.watch_on(runtime);
         Ok(current)
+    }
+
+    pub fn watch_on(self: &Arc<Self>, runtime: &Handle) {
+        runtime.spawn(self.clone().follow(self.1.clone()));
     }
 
     /// Whole days until it expires, or -1 once it has.

@@ -1,0 +1,12 @@
+# Y6: two steps of docs/tls.md kept a server from mending itself
+
+**How it showed.** An independent tester of the operator's tools followed that page, and later damaged a running server's state.
+
+- A renewal had brought an RSA key, so the server had kept its old certificate. It then exited instead of mending itself.
+- Its peers had switched to TLS after its own last start. It called them at their old URLs for ever, although its `network.json` had the new ones.
+
+**The cause.** A server mends itself by starting over within its process. That loaded the certificate afresh, but kept the old `network.json`. Both were the wrong way round.
+
+**The fix.** Validators and mirrors keep their certificate when they start over. A validator reads its `network.json` again, and takes it if it is sound and of the same network.
+
+**The test.** `troth: tls::a_server_mends_itself_after_a_bad_renewal` has both faults at once. The fix cost nothing.
