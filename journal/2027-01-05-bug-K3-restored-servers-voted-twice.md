@@ -141,6 +141,16 @@ Both sides are then quorums. The only ways out are a vouching that needs 2f + 1 
 **A running original on another machine, until a peer tells it.** An honest peer does so within half a second of connecting. But a liar can pass the chain on to it, and keep the takeover back.
 `a_running_server_that_hears_only_a_liar_stops_voting_too` is expected to fail.
 
+This one is not impossible, and a lease that is counted in views was tried for it:
+
+- After each new certificate, for a view c, a server asks its peers for its takeover, with a nonce. Once min(2f + 1, n - 1 - f) have shown none that is higher, its engine may see votes and certificates up to view c + 1, and any that came before the question. All others are held back.
+- A copy asks for M again after its takeover is saved, and is silent through M + 3. An honest peer that saved the takeover is among those who answer each later question of the original, so the original gets no further.
+
+With it, that test passed, and so did the storms. But a server then needs a round trip to a quorum in each round, even to follow the chain, and two fault tests on slow links failed.
+In `the_chain_moves_on_slow_links_and_regains_its_pace`, a write among 12 servers missed its deadline. In `nor_does_one_that_keeps_signing_differently`, a hostile member slowed the chain to 32 blocks, where 40 are required.
+The prototype also left the engine's fetches of certificates unchecked, and was neither run with real servers nor reviewed, so it was not kept.
+A longer lease should cost less on slow links, but a restored server would then sit out, and might have to second, as many more rounds. That has not been tried.
+
 Two processes with the same disk image, or with a false word each, announce the same takeover or none. Their peers see one key that says two things, which is what a liar is.
 
 ### Tests
