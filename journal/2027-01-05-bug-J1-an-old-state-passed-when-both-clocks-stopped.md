@@ -35,3 +35,6 @@ The five tests in `crowd` and `waits` that hold those limits are now expected to
 One twin allowed 300 ms more for every kind of bad server. It now allows one reading, two beside liars and three beside silent servers. The other changed tests are as strict as before.
 The test with caches cannot pass either. It demands a nonce in the first request after a freeze that the phone cannot see, and so in every request, which no cache could then answer.
 A slow chain delays no stamp, since stamps wait for no block. The peak load was again not measured.
+
+**A second look at `--cached`.** The argument holds for any answer that is accepted with no call to a server after the query began. Holding a reading only for `--max-age`, as the fix of K9 does, does not help, since the frozen phone sees no time pass.
+One sound way is left: a small call with a nonce before each GET. That would keep the proofs in the cache, but the servers would again get one request for each query, which the flag exists to avoid. It was not built, and leaving the flag off is as safe.

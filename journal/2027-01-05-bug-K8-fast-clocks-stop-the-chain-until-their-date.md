@@ -44,3 +44,6 @@ So no rule passes both, and `a_liar_of_4_and_a_restarted_server` is an expected 
 
 **Review.** An independent tester read both rules, and ran the scenarios `clocks` and `fast-clocks`, which held. The other honest servers are at least 2f, so liars cannot keep one server from believing the correction of its own clock.
 By the first rule, clocks that were a day slow can still jump to a day ahead. That was read and not run, and it makes no answer wrong.
+
+**A second look at four servers.** A rule that asked for all three peers, or that discounted a peer which has just restarted, would keep that jump out. But take one server that was frozen for an hour, one that has restarted, and a liar that denies the jump.
+The frozen server sees just what it sees in the test, and the chain needs its vote, so it would stop for 6 minutes although no clock was ever wrong. That is worse than a fault which needs every honest clock to jump, so the rule stays.

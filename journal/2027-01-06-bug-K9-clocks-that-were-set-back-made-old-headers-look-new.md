@@ -42,8 +42,7 @@ unless it covers the last 10 s and the newest header. So a liar cannot make a cl
 **Tests.** The three expected failures in `simulation/clocks` now pass. They measured a header's age as a stamp's time less its date, which was the client's rule, and now use its new rule.
 `nor_does_such_a_server_once_it_is_back` has the stamper rejoin, and `liars_whose_stamps_cover_nothing` checks that reads finish. `current/clocks: a_header_is_as_old_as_any_stamp` runs the real client.
 
-**What is left.** A client with `--cached` holds a reading for 5 minutes, and cannot learn of a spell of fast clocks that begins after it. A header that was dated ahead has the same bytes as one that was not,
-so only a new nonce can tell them apart, and that flag exists to do without one. `a_phone_that_uses_caches_notices_clocks_that_were_fast` is its expected failure.
+**What was left.** Three cases, which [the third fix](#the-third-fix-held-readings-and-saved-answers) takes up.
 
 **Wrong guesses.**
 
@@ -66,3 +65,31 @@ The changed tests are as strict as before. Dates rise strictly, so `assert_no_ti
 
 **A server was ready before it could stamp.** Counts come only after a start, so a new cluster that had said `ready` refused its first queries, and `one_honest_server_is_enough_among_liars_of_any_one_kind` failed in 8 of 24 runs.
 A validator is now ready only while it would stamp the time.
+
+## The third fix: held readings and saved answers
+
+**With `--cached`, an answer could be older than `--max-age`.** The client held a reading for 5 minutes. If a quorum's clocks ran ahead after it and were put right, a header of that spell looked new when its date came.
+Such a header has the same bytes as a sound one, so a reading says nothing of writes after its nonce. The client now counts an answer as no newer than the reading that dates it, and sends a nonce once that is older than `--max-age`, or half of `--max-answer-age`.
+A write from before the nonce is covered by the argument above, and a later one is younger than the reading. So no clock of a server matters.
+The cost is one POST in every `--max-age` for each client, and warrants that state a greater age. `a_reading_lasts_five_minutes` demands no nonce for the very bytes that the bug's test must refuse, so it is now an expected failure.
+`a_reading_lasts_for_the_limit_on_age` has the same cases for what now holds. The tests of the fix are `a_phone_that_uses_caches_notices_clocks_that_were_fast` and `an_answer_from_a_cache_is_no_newer`.
+
+**One liar could hide the age of a saved answer,** in two ways.
+
+- Its stamp could cover only the last 10 s. A server now keeps a stamp that covers less than its own in reserve, until it has 2f + 1 stamps or 500 ms have passed, and then uses the widest first.
+  Of 2f + 1 stamps f + 1 are honest, so the reading covers as much as an honest one does. Refusing such stamps would let a liar stop all reads, by telling its count to the gatherer alone.
+  A reading that meets such a stamp may take one more round trip between servers. Test: `a_liars_stamp_does_not_hide_the_age`.
+- It could be the server that `troth verify` asked. That command now asks all servers, accepts on any reading that shows the answer young enough, and refuses once f + 1 have not. Test: `a_server_that_narrows_its_own_stamp`.
+
+**Restarts of one server after another lost all earlier headers.** A server that has started now takes over the counts of 2f + 1 peers, which it asked for after its own count began.
+Let W be a block that it signed before. If W's header was certified before the count began, one of those peers is an honest signer, whose count covers W by induction.
+If it was certified later, the date of the newest block at the start, plus the time since, covers it. The new count is the greatest of all these, from the latest of the peers' dates.
+None is taken that is over a second ahead of the clock, so liars cannot push a count to where it breaks, and clocks that went back still end it.
+Tests: `restarts_of_one_server_after_another`, and `counts: a_count_is_taken_over_only`. No format changed.
+
+**What cannot be fixed.** Let all servers stop after an answer is saved and a later write is confirmed, and start again. In one world that takes a second. In the other it takes a day, and all wall clocks go back by a day meanwhile.
+A monotonic clock does not outlast its machine's restart, so every party sees the same bytes and times in both. The answer is a day old in the second, so it must be refused in the first too, unless some wall clock is trusted.
+The same holds whenever fewer than 2f + 1 servers vouch for the time since, because the others may be the only honest signers of that write. Among four servers, one restart and one liar can cause that.
+`an_answer_that_was_saved_before_all_servers_restarted` stays an expected failure. Saving the answer again cures it.
+
+**Wrong guess.** This entry said that `--cached` could not be fixed, since only a new nonce tells the two headers apart. That is so, but the client need not tell them apart while the reading itself is younger than its limit.

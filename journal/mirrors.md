@@ -53,6 +53,7 @@ now and then, and can cost a busy phone a second round trip. That is why it is a
 | with one key for all URLs | another query | a hit | "server 0 lied: the rows are not those that the signed header commits to" |
 
 A reply that is merely too old blames nobody, as with [any held reading](current.md).
+Since [K9](2027-01-06-bug-K9-clocks-that-were-set-back-made-old-headers-look-new.md), a phone holds a reading for the cache only for `--max-age`, so one that asks more seldom gains nothing.
 
 ## How old a mirror's header is
 

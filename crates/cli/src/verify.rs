@@ -13,6 +13,7 @@ use crate::{
 };
 use anyhow::{Context, Result, bail, ensure};
 use file::{Line, Lines, Parameter};
+use futures_util::{StreamExt, stream::FuturesUnordered};
 use std::{
     io::{BufRead, BufReader},
     path::PathBuf,
@@ -20,7 +21,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 use troth_client::{Accepted, Action, Limits, Phone, Reading, Servers, Session, Warrant};
-use troth_model::{Catalogue, Datum, Query, Reply, Timestamp};
+use troth_model::{Catalogue, Datum, Network, Query, Reply, ServerAddress, Timestamp};
 use troth_sql::Splitter;
 use troth_verify::{Findings, Fork, Trust, Verified};
 
@@ -110,7 +111,7 @@ fn check(lines: &mut Lines, trust: &Trust, args: &Args, expected: Option<&str>) 
     let age = now.since(as_of_time);
     let age = match args.max_age {
         Some(most) => {
-            let age = age.max(age_by_the_network(args, as_of_time)?);
+            let age = age.max(age_by_the_network(args, as_of_time, most)?);
             ensure!(age <= most, "it shows the state of {} ago", show::duration(age));
             age
         }
@@ -126,12 +127,33 @@ fn check(lines: &mut Lines, trust: &Trust, args: &Args, expected: Option<&str>) 
 
 /// The network may run ahead of this machine's clock for good, once its servers' clocks have been fast. By that clock alone,
 /// a saved answer would then look new for as long.
-fn age_by_the_network(args: &Args, date: Timestamp) -> Result<Duration> {
+///
+/// No time reading makes an answer look too new, but a liar's can make it look old. So all servers are asked, and the answer
+/// counts as older than `most` only once f + 1 have said so, or the others have failed.
+fn age_by_the_network(args: &Args, date: Timestamp, most: Duration) -> Result<Duration> {
+    let network = files::network(&args.network)?;
+    let alone = |server: &ServerAddress| Servers::new(&Network { servers: vec![server.clone()], ..network.clone() });
+    let servers = network.servers.iter().map(alone).collect::<Result<Vec<_>, _>>()?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let phone = Phone::new(&Servers::new(&files::network(&args.network)?)?, Limits::default());
-    let age = runtime.block_on(phone.age_of(date));
-    age.context("its age is unknown, since no server told the network's time")?
-        .context("its age is unknown, since most servers have restarted or had their clocks set back after it")
+    runtime.block_on(async {
+        let ask = async |server| Phone::new(server, Limits::default()).age_of(date).await;
+        let mut replies = FuturesUnordered::from_iter(servers.iter().map(ask));
+        let (mut ages, mut failure) = (Vec::new(), None);
+        while ages.len() <= network.founding.committee.faults()
+            && let Some(reply) = replies.next().await
+        {
+            match reply {
+                Ok(Some(age)) if age <= most => return Ok(age),
+                Ok(age) => ages.push(age),
+                Err(error) => failure = Some(error),
+            }
+        }
+        if let Some(error) = failure.filter(|_| ages.is_empty()) {
+            return Err(error).context("its age is unknown, since no server told the network's time");
+        }
+        let least = ages.into_iter().flatten().min();
+        least.context("its age is unknown, since most servers have restarted or had their clocks set back after it")
+    })
 }
 
 /// When the answer's state was the present. Today's header proves any past state, so its own date says nothing of that.

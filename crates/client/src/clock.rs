@@ -24,6 +24,8 @@ pub struct Now {
 pub(crate) struct Fix {
     pub at: Now,
     pub time: Timestamp,
+    /// What `time` was when the reading's nonce was sent.
+    pub stamped: Timestamp,
     pub life: Duration,
     pub coverage: Coverage,
 }
@@ -49,7 +51,7 @@ impl Now {
 impl Fix {
     /// From the reading of a nonce that was `sent` then.
     pub fn new(sent: Now, time: Timestamp, coverage: Coverage) -> Self {
-        Self { at: sent, time, life: READING_LIFE, coverage }
+        Self { at: sent, time, stamped: time, life: READING_LIFE, coverage }
     }
 
     /// The same fix, as of `now`. `None` if it has lapsed.
@@ -71,6 +73,11 @@ impl Clock {
 
     pub fn time(&self, now: Now) -> Option<Timestamp> {
         Some(self.fix?.advanced(now)?.time)
+    }
+
+    /// How long ago the nonce of the reading that it holds was sent.
+    pub fn held_for(&self, now: Now) -> Option<Duration> {
+        self.fix?.advanced(now).map(|fix| fix.time.since(fix.stamped))
     }
 
     /// A copy of this process, made by a fork or from a snapshot, has the same secret and count. Unless each takes a new

@@ -21,6 +21,8 @@ pub(crate) struct Terms {
     /// The newest header when the request was made. The reply must show that it descends from it.
     left_at: Option<Certified>,
     wakings: u32,
+    /// Whether only a time reading can show that the answer is not out of date.
+    may_go_stale: bool,
     /// Whether other servers may be sending pages of the same answer meanwhile.
     pub may_overlap: bool,
     /// Whether the reply will do even if other servers are well ahead of it.
@@ -52,12 +54,14 @@ impl Client {
         unlinked: Option<Height>,
         now: Now,
     ) -> (Request, Terms) {
-        let time = self.clock.time(now);
+        let held_for = self.clock.held_for(now);
+        let may_go_stale = !may_overlap && question.may_go_stale(self.memory.floor());
+        // The answer will count as no newer than the reading, and must still be within the caller's limit when it ends.
+        let held_max = self.limits.max_age.min(self.limits.max_answer_age.map_or(Duration::MAX, |most| most / 2));
         // Both of the phone's clocks may have stood still, and nothing on the phone would show it. Only a new nonce rules
         // out a replay of what was current then. A cache does nothing but replay, so whoever uses one trusts those clocks.
-        let needs_reading =
-            needs_reading || !self.limits.cached && !may_overlap && question.may_go_stale(self.memory.floor());
-        let freshness = match time {
+        let needs_reading = needs_reading || may_go_stale && (!self.limits.cached || held_for > Some(held_max));
+        let freshness = match held_for {
             _ if self.is_strict_about(question) && !may_overlap && unlinked.is_none() => {
                 Freshness::Strict(self.clock.draw())
             }
@@ -69,10 +73,8 @@ impl Client {
         let (catching_up, catalogue) = (left_at.is_some(), self.memory.catalogue.hash());
         let request = Request { floor, catching_up, freshness, catalogue, query: question.query(), page_halvings: 0 };
         let floor = unlinked.map_or(floor, |height| height.max(floor));
-        (
-            request,
-            Terms { sent: now, freshness, floor, left_at, wakings: self.clock.wakings, may_overlap, may_lag: true },
-        )
+        let wakings = self.clock.wakings;
+        (request, Terms { sent: now, freshness, floor, left_at, wakings, may_go_stale, may_overlap, may_lag: true })
     }
 
     /// The target of a GET that every phone with this question and floor would make, if there is one and it is wanted.
@@ -110,9 +112,15 @@ impl Client {
         } else {
             let is_timeless = Q::is_timeless(&answer);
             let reading = reply.reading.as_ref().filter(|_| terms.freshness != Freshness::Known);
-            let (fix, age) = self.check_age(&header, terms, reading, is_timeless, now)?;
+            let (fix, mut age) = self.check_age(&header, terms, reading, is_timeless, now)?;
             if question.is_about_now() {
                 self.check_lag(header.header(), age, reading, terms.may_lag, now)?;
+            }
+            // Clocks that were fast after a reading may have dated this header, and been put right since. Only a later
+            // reading would show that. So the answer may lack any write since the reading, whatever its header's date.
+            if terms.may_go_stale && terms.freshness == Freshness::Known && !is_timeless {
+                age =
+                    age.max(self.clock.held_for(now).filter(|&held| held <= self.limits.max_age).ok_or(Fault::Lapsed)?);
             }
             (Some(fix), age)
         };

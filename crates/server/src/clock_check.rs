@@ -110,6 +110,12 @@ impl ClockCheck {
             && own.until.min(certified).since(stamp.coverage.until) <= PROBE_LAG_MAX
     }
 
+    /// Whether a peer's stamp leaves out earlier headers that this server's would cover, or this server cannot tell.
+    pub fn covers_less(&self, stamp: &Stamp, clock: &impl WallClock) -> bool {
+        let (samples, now) = self.read(clock);
+        stamp.coverage.from > samples.counts.coverage(stamp.time, now).unwrap_or(Coverage::FULL).from
+    }
+
     /// Call this before the block's header is signed.
     pub fn note_final_block(&self, date: Timestamp, clock: &impl WallClock) {
         let (mut samples, now) = self.read(clock);

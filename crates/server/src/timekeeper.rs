@@ -166,6 +166,7 @@ impl Timekeeper {
         for round in &mut self.rounds {
             round.age += beat;
             round.awaited().for_each(|(server, waited)| self.peers.still_silent(server, waited));
+            round.use_reserves(&self.committee);
             if let Some(rest) = round.widen() {
                 ask(to_peers, &self.servers, rest, round.root());
             }
@@ -213,7 +214,14 @@ impl Timekeeper {
             self.peers.answered(server, waited, elapsed(clock, round.started).saturating_sub(round.age));
         }
         if round.is_open() && !is_unfit {
-            round.add(stamp, &self.committee);
+            // Such a stamp does for a query, but would hide the age of an answer that was saved earlier.
+            if self.clock_check.covers_less(&stamp, clock) {
+                self.peers.was_narrow(server);
+                round.keep_in_reserve(stamp);
+            } else {
+                round.add(stamp, &self.committee);
+            }
+            round.use_reserves(&self.committee);
         }
         // Earlier questions were lost. They must not go on counting against a peer that is back.
         let earlier = self.rounds.iter_mut().take_while(|round| round.root() != root);

@@ -6,10 +6,12 @@ use crate::{
     harness::{Output, Site, payment, signal, until},
     mirrors::status,
     rejoining::{DATA, from_server_0},
+    relay::relay,
 };
 use rustix::process::Signal;
 use serde_json::json;
 use std::fs;
+use troth_model::{Reply, Request, SecretKey, StampDomain, Timestamp};
 
 const DAY_MS: i64 = 86_400_000;
 
@@ -120,11 +122,43 @@ fn after_all_clocks_were_a_year_fast_the_network_goes_on_ahead_and_no_saved_answ
     assert!(verify(&site, "later", "1").expect("refused").to_string().contains("it shows the state of"));
 }
 
-/// A known issue, and a cost of the fix of K9. Servers that have all restarted cannot tell the age of an earlier header.
+/// A known issue, and a cost of the fix of K9. Servers that were all down at once cannot tell the age of an earlier header.
 #[test]
 #[should_panic(expected = "its age is unknown")]
 fn an_answer_that_was_saved_before_all_servers_restarted_still_has_an_age() {
     verify(&go_on_a_year_ahead(), "saved", "3600").expect("verified");
+}
+
+/// The first server in the list is the liar, and the only one that answers quickly.
+#[test]
+fn a_server_that_narrows_its_own_stamp_does_not_hide_the_age_of_a_saved_answer() {
+    let site = Site::openhand(4);
+    site.sql_with(&["--save", "saved"], "SELECT amount FROM entries").expect("verified");
+    let mut network = site.network();
+    let (key, domain) =
+        (SecretKey::from_hex(&site.read("net/server-0/key")).unwrap(), StampDomain::new(&network.founding));
+    let voter = network.servers[0].url.clone();
+    let liar = relay(move |request| {
+        let mut response = request.pass_to(&voter)?;
+        let (nonce, mut reply) =
+            (Request::decode(&request.body).ok()?.freshness.nonce()?, Reply::decode(&response.body).ok()?);
+        let reading = reply.reading.as_mut()?;
+        let root = reading.root(nonce.leaf());
+        let stamp = reading.stamps.iter_mut().find(|stamp| stamp.server == 0)?;
+        stamp.coverage.from = Timestamp(u64::MAX);
+        stamp.signature = key.sign(&domain.message(root, stamp.time, stamp.header_age_ms, stamp.coverage));
+        response.body = reply.encode();
+        Some(response)
+    });
+    let honest = network.servers[1].url.clone();
+    network.servers.truncate(2);
+    network.servers[0].url = liar;
+    network.servers[1].url = relay(move |request| {
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        request.pass_to(&honest)
+    });
+    site.write("net/network.json", serde_json::to_vec(&network).unwrap());
+    verify(&site, "saved", "3600").expect("verified");
 }
 
 fn verify(site: &Site, file: &str, max_age: &str) -> Output {

@@ -123,18 +123,30 @@ fn with_caches(solo: &Solo) -> Handset {
     Handset::new(solo, 1, Limits { cached: true, ..Limits::default() })
 }
 
+/// A known issue, and a cost of the fix of K9. A reading now stands in for a nonce only for as long as the limit on age.
 #[test]
+#[should_panic(expected = "left: [true]\n right: [false]")]
 fn a_reading_lasts_five_minutes_unless_the_clocks_part() {
+    assert_a_reading_lasts(Limits::default().max_age, |phone| phone.wait(299 * SECOND));
+}
+
+#[test]
+fn a_reading_lasts_for_the_limit_on_age_and_five_minutes_at_most() {
+    assert_a_reading_lasts(Limits::default().max_age, |phone| phone.wait(9 * SECOND));
+    assert_a_reading_lasts(600 * SECOND, |phone| phone.wait(299 * SECOND));
+}
+
+fn assert_a_reading_lasts(max_age: Duration, longest_wait: fn(&mut Handset)) {
     let after = |passing: fn(&mut Handset)| {
         let mut solo = chain(1);
-        let mut phone = with_caches(&solo);
+        let mut phone = Handset::new(&solo, 1, Limits { cached: true, max_age, ..Limits::default() });
         phone.ask_of(notes(&solo), &solo).unwrap();
         passing(&mut phone);
         solo.commit_at(phone.time, &[]);
         phone.ask_of(notes(&solo), &solo).unwrap();
         nonces(&phone)
     };
-    assert_eq!(after(|phone| phone.wait(299 * SECOND)), [false]);
+    assert_eq!(after(longest_wait), [false]);
     assert_eq!(after(|phone| phone.wait(301 * SECOND)), [true]);
     assert_eq!(after(|phone| phone.sleep(SECOND / 2)), [false]);
     assert_eq!(after(|phone| phone.sleep(2 * SECOND)), [true]);
@@ -187,9 +199,8 @@ fn a_header_is_as_old_as_any_stamp_allows_and_so_it_stays_under_a_held_reading()
     }
 }
 
-/// A known issue. Only a new reading would say that the clocks have been put right since this header was signed.
+/// Only a new reading would say that the clocks have been put right since this header was signed.
 #[test]
-#[should_panic(expected = "a header of 20 s ago passes for a new one")]
 fn a_phone_that_uses_caches_notices_clocks_that_were_fast() {
     let mut solo = chain(1);
     let mut phone = with_caches(&solo);
@@ -198,6 +209,21 @@ fn a_phone_that_uses_caches_notices_clocks_that_were_fast() {
     phone.wait(20 * SECOND);
     let answer = phone.ask_of(notes(&solo), &solo);
     assert!(answer.is_err() || nonces(&phone).contains(&true), "a header of 20 s ago passes for a new one");
+}
+
+/// Fast clocks may have signed this header just after the reading. A slow reply must not stretch the limit either.
+#[test]
+fn an_answer_from_a_cache_is_no_newer_than_the_reading_that_dates_it() {
+    for (waited, has_nonce) in [(8 * SECOND, vec![false]), (10 * SECOND - Handset::ROUND_TRIP, vec![false, true])] {
+        let mut solo = chain(1);
+        let mut phone = with_caches(&solo);
+        phone.ask_of(notes(&solo), &solo).unwrap();
+        solo.commit_at(phone.time.after(waited), &[]);
+        phone.wait(waited);
+        let age = phone.ask_of(notes(&solo), &solo).unwrap().warrant.age;
+        assert_eq!(nonces(&phone), has_nonce);
+        assert!(has_nonce.contains(&true) || age >= waited, "it claims to be {age:?} old");
+    }
 }
 
 #[test]

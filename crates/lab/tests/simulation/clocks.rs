@@ -367,9 +367,24 @@ fn liars_whose_stamps_cover_nothing_make_no_header_look_old() {
     });
 }
 
-/// A known issue. The server that gathers a reading lets a stamp cover as little as the last 10 s.
 #[test]
-#[should_panic(expected = "the age of a saved answer is unknown")]
+fn restarts_of_one_server_after_another_do_not_hide_the_age_of_a_saved_answer() {
+    Simulation::run(17, 4, async |simulation| {
+        simulation.wait(5 * SECOND).await;
+        let saved = simulation.now();
+        for server in 0..4 {
+            simulation.wait(5 * SECOND).await;
+            simulation.kill(server).await;
+            simulation.start(server).await;
+        }
+        simulation.wait(5 * SECOND).await;
+        let age = age_by(&read_time(simulation).await.expect("there is a reading"), saved);
+        assert!((25 * SECOND..60 * SECOND).contains(&age), "a saved answer looks {age:?} old");
+    });
+}
+
+/// The liar's stamp covers the last 10 s, which is enough for a query.
+#[test]
 fn a_liars_stamp_does_not_hide_the_age_of_a_saved_answer() {
     Simulation::run(16, 4, async |simulation| {
         simulation.wait(5 * SECOND).await;

@@ -17,10 +17,13 @@ use crate::PeerKey;
 const LEAD_MAX: Duration = CLOCK_SKEW_MAX.saturating_add(TimeReading::SPREAD_MAX);
 /// The same for a peer's count, which that peer has held to its own clock.
 const PEERS_LEAD_MAX: Duration = LEAD_MAX.saturating_add(TimeReading::SPREAD_MAX);
+/// A count that is further ahead is not taken over, or a liar could bring every server's to the brink of [`LEAD_MAX`].
+const TAKEN_LEAD_MAX: Duration = TimeReading::SPREAD_MAX;
 /// Peers are probed every second, so a count of this age is as new as any.
 const RECENT: Duration = Duration::from_secs(2);
 
-/// For each block dated after `from` that a server has executed, its date and the time since add up to `reached` at most.
+/// For each block dated after `from` that a server has executed, its date and the time since its header was certified add up
+/// to `reached` at most.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct Count {
     from: Timestamp,
@@ -39,13 +42,16 @@ pub struct Counts {
     newest: Timestamp,
     /// It is `None` while this server may have lost blocks whose headers it has signed.
     own: Option<Timed>,
+    /// The newest block's date when `own` began, which it has `reached` then.
+    origin: Timed,
     /// The last of each peer. It stays true of the headers that were signed before it.
     by_peer: BTreeMap<PeerKey, Timed>,
 }
 
 impl Counts {
     pub fn new(faults: usize) -> Self {
-        Self { needed: 2 * faults + 1, newest: Timestamp(0), own: None, by_peer: BTreeMap::new() }
+        let origin = Timed { count: Count { from: Timestamp(0), reached: Timestamp(0) }, at: Timestamp(0) };
+        Self { needed: 2 * faults + 1, newest: Timestamp(0), own: None, origin, by_peer: BTreeMap::new() }
     }
 
     pub fn note_block(&mut self, date: Timestamp, now: Now) {
@@ -57,7 +63,7 @@ impl Counts {
 
     /// A count begins after the blocks that are known by then, since nothing tells how long ago those were signed.
     pub fn set_counting(&mut self, is_counting: bool, now: Now) {
-        self.own = is_counting.then(|| self.own.unwrap_or(self.begin(now)));
+        self.own = is_counting.then(|| self.own.unwrap_or_else(|| self.begin(now)));
     }
 
     /// Begins the count again if the wall clock has fallen behind it.
@@ -67,7 +73,8 @@ impl Counts {
         }
     }
 
-    fn begin(&self, now: Now) -> Timed {
+    fn begin(&mut self, now: Now) -> Timed {
+        self.origin = Timed { count: Count { from: self.newest, reached: self.newest }, at: now.monotonic };
         Timed { count: Count { from: self.newest, reached: Timestamp(0) }, at: now.monotonic }
     }
 
@@ -79,7 +86,25 @@ impl Counts {
     pub fn add(&mut self, peer: PeerKey, count: Count, sent: Timestamp, now: Now) {
         if sent <= now.monotonic && self.by_peer.get(&peer).is_none_or(|held| held.at <= sent) {
             self.by_peer.insert(peer, Timed { count, at: sent });
+            self.take_over(now);
         }
+    }
+
+    /// Extends this server's count to before its start, so that restarts one after another lose nothing.
+    ///
+    /// A header that was certified before the count began has an honest signer among any 2f + 1 peers, whose count covers
+    /// it if it was asked for since. Any other header from before is covered by the count's origin.
+    fn take_over(&mut self, now: Now) {
+        let is_near = |timed: &Timed| timed.reached(now).since(now.wall) <= TAKEN_LEAD_MAX;
+        let Some(own) = self.own.filter(|_| is_near(&self.origin)) else { return };
+        let is_of_use =
+            |timed: &&Timed| timed.at >= self.origin.at && timed.count.from < own.count.from && is_near(timed);
+        let mut counts = Vec::from_iter(self.by_peer.values().filter(is_of_use));
+        counts.sort_by_key(|timed| timed.count.from);
+        let Some(taken @ [.., last]) = counts.get(..self.needed) else { return };
+        let reached =
+            taken.iter().map(|timed| timed.reached(now)).fold(own.reached(now).max(self.origin.reached(now)), Ord::max);
+        self.own = Some(Timed { count: Count { from: last.count.from, reached }, at: now.monotonic });
     }
 
     /// What a stamp that says `time` covers, if 2f + 1 counts bear that time out. Liars can narrow it only while honest
@@ -127,6 +152,30 @@ mod tests {
             counts.add(PrivateKey::from_seed(peer).public_key(), count, Timestamp(0), at(0));
         }
         counts.coverage(at(after_ms).wall, at(after_ms)).map(|coverage| (coverage.from.0, coverage.until.0))
+    }
+
+    /// What the count of a server of four is, once these have come 100 ms after its start. They were asked for at `sent`.
+    fn taken_over(peers: &[(u64, u64)], sent: u64, newest: u64) -> (u64, u64) {
+        let at = |ms| Now { monotonic: Timestamp(ms), wall: Timestamp(TRUE + ms) };
+        let mut counts = Counts::new(1);
+        counts.note_block(Timestamp(newest), at(100));
+        counts.set_counting(true, at(100));
+        for (peer, &(from, reached)) in (0..).zip(peers) {
+            let count = Count { from: Timestamp(from), reached: Timestamp(reached) };
+            counts.add(PrivateKey::from_seed(peer).public_key(), count, Timestamp(sent), at(200));
+        }
+        counts.own(at(200)).map(|own| (own.from.0, own.reached.0)).unwrap()
+    }
+
+    #[test]
+    fn a_count_is_taken_over_only_from_three_new_ones_that_agree_with_the_clock() {
+        let (newest, peers) = (TRUE - 5000, [(7, TRUE), (9, TRUE + 50), (0, 0)]);
+        assert_eq!(taken_over(&peers, 100, newest), (9, TRUE + 150));
+        assert_eq!(taken_over(&peers, 100, TRUE + 500), (9, TRUE + 600));
+        assert_eq!(taken_over(&peers[..2], 100, newest).0, newest);
+        assert_eq!(taken_over(&peers, 99, newest).0, newest);
+        assert_eq!(taken_over(&[(7, TRUE), (7, TRUE + 1200), (0, 0)], 100, newest).0, newest);
+        assert_eq!(taken_over(&peers, 100, TRUE + 20_000).0, TRUE + 20_000);
     }
 
     #[test]

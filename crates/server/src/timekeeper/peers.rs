@@ -106,6 +106,13 @@ impl Peers {
         }
     }
 
+    /// It may be honest, so its pace stays. Others are asked beside it, so that a reading need not wait for a second trip.
+    pub fn was_narrow(&mut self, server: u16) {
+        if let Some(peer) = self.peers.iter_mut().find(|peer| peer.server == server) {
+            peer.doubted_until = self.rounds + DOUBT_ROUNDS;
+        }
+    }
+
     pub fn was_useless(&mut self, server: u16) {
         self.still_silent(server, USELESS_PACE);
     }

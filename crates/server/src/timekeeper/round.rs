@@ -9,6 +9,9 @@ use troth_model::{Committee, Hash, Stamp, TimeReading, Timestamp, Tree};
 
 use super::peers::Plan;
 
+/// How long a narrow stamp waits for better ones, if fewer than 2f + 1 servers answer.
+const RESERVE_TIME: Duration = Duration::from_millis(500);
+
 /// The leaf of a phone's nonce or of a mirror's batch, and where to send its reading. Dropping it says that there is none.
 pub struct Wish {
     pub leaf: Hash,
@@ -32,6 +35,8 @@ pub struct Round {
     wishes: Vec<(usize, Wish)>,
     /// At most one of each server, earliest first.
     stamps: Vec<Stamp>,
+    /// Those that cover less of the past than this server's would, and so are used only for want of better.
+    reserves: Vec<Stamp>,
 }
 
 impl Round {
@@ -43,7 +48,8 @@ impl Round {
         }
         let wishes = wishes.into_iter().enumerate().collect();
         let awaited = first.into_iter().map(|server| (server, Duration::ZERO)).collect();
-        Self { age: Duration::ZERO, started, awaited, unasked, patience, began, batch, wishes, stamps: Vec::new() }
+        let (stamps, reserves) = Default::default();
+        Self { age: Duration::ZERO, started, awaited, unasked, patience, began, batch, wishes, stamps, reserves }
     }
 
     pub fn root(&self) -> Hash {
@@ -77,6 +83,18 @@ impl Round {
     /// Times that pass are sure to agree with each other, and not just with this server's.
     pub fn is_plausible(&self, time: Timestamp) -> bool {
         time.since(self.began).max(self.began.since(time)) <= TimeReading::SPREAD_MAX / 2
+    }
+
+    pub fn keep_in_reserve(&mut self, stamp: Stamp) {
+        self.reserves.push(stamp);
+    }
+
+    /// Of 2f + 1 stamps, f + 1 are honest. So if the widest are used first, the reading covers as much as an honest one.
+    pub fn use_reserves(&mut self, committee: &Committee) {
+        if self.stamps.len() + self.reserves.len() > 2 * committee.faults() || self.age >= RESERVE_TIME {
+            self.reserves.sort_by_key(|stamp| stamp.coverage.from);
+            mem::take(&mut self.reserves).into_iter().for_each(|stamp| self.add(stamp, committee));
+        }
     }
 
     /// Any stamps that agree will do, so one with a wild time is never in the way: it just finds no company.
