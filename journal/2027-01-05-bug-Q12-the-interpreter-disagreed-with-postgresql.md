@@ -22,10 +22,23 @@ By hand, 35 commands of psql, JDBC's `DatabaseMetaData` and SQLAlchemy's reflect
 So `local/names.txt` now lists the columns and functions that PostgreSQL 15 has, with each function's number of arguments, and any other is refused at once. The empty catalogues have their real columns.
 The tests are `proxy::a_catalogue_query_with_an_unknown_function_is_refused_though_no_row_reaches_it`, and seven of the fixed queries in `proxy::interpreter`.
 
-**What is left.** A real function or operator that the interpreter lacks is not typed, and the columns inside such an operator are not looked up. If no row reaches it, the query is answered where PostgreSQL may raise an error.
-No value in such an answer depends on it. To close that would take PostgreSQL's whole system of types, which was not tried. `a_catalogue_query_with_a_wrong_type` is expected to fail.
+**What was left.** A real function or operator that the interpreter lacks is not typed, and the columns inside such an operator are not looked up. If no row reaches it, the query is answered where PostgreSQL may raise an error.
+No value in such an answer depends on it. The signatures, below, close most of that.
 
 **Review.** An independent tester ran about 880 requests before and after the list of names: all of JDBC's `DatabaseMetaData`, SQLAlchemy's reflection through three drivers, asyncpg, postgres.js, six other libraries, and psql's commands.
 Only `\det+` had stopped working. It selects a column of a function in `FROM` that the interpreter lacks, and such a function was taken to have one column. That call is now refused only if a row reaches it.
 The test is `proxy::a_function_that_gives_records_is_not_refused_if_no_row_reaches_it`. The list also lacks a few real names, such as `rank`, `current_date`, `ctid` and a table's name as a value.
 Those are now refused although no row reaches them, which affected none of these tools.
+
+**Signatures.** `local/signatures.txt` now lists the argument and result types of PostgreSQL's functions and operators, and the columns of the empty catalogues have their types.
+A call or an operator is refused at once unless a signature fits, by PostgreSQL's implicit conversions. So are the operands of `IS DISTINCT FROM`, `SUBSTRING`, `SIMILAR TO` and other forms that the interpreter lacks.
+The tests are `a_catalogue_query_with_a_wrong_type`, and 17 more fixed queries in `proxy::interpreter`. The cost is 52 KB in the binary.
+By hand, about 50 commands of psql, all of JDBC's `DatabaseMetaData`, and the reflection of SQLAlchemy through three drivers, of Django and of peewee printed the same before and after.
+
+**What is left.** A value of a type that the interpreter lacks, such as JSON or an interval, is taken to fit anywhere, and so is a result whose type depends on the signature. A subquery with a clause that it lacks is not checked beyond that clause,
+and a call that PostgreSQL finds ambiguous is not refused. No value in an answer depends on any of these, since a row that reaches one is refused. `a_catalogue_query_that_misuses_a_foreign_type` is expected to fail.
+
+**A wrong code.** A check of the promises found that `RELEASE` and `ROLLBACK TO` outside a transaction gave 3B001. They now give 25P01, as PostgreSQL does. The story `undone` in `with_psycopg.py` tests both codes.
+
+**Wrong guesses.** Of 25,000 random calls on an empty catalogue, PostgreSQL rejects 17,000 that the proxy used to answer. It now refuses four in five of those. That comparison also showed that the first version refused `text(oid)`, which PostgreSQL takes for a cast,
+and that `'pg_catalog.array_in'::regproc` had never equalled `typinput`. Both are fixed, and `what_postgresql_takes_for_a_cast` tests them. A `regclass` joined to an array of integers by `||` is still refused wrongly.

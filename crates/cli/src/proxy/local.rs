@@ -12,6 +12,7 @@ mod functions;
 mod join;
 mod objects;
 mod select;
+mod signatures;
 mod tables;
 mod value;
 

@@ -7,7 +7,7 @@
 use super::{
     Scope,
     expression::{is_arithmetic, sign},
-    functions, name,
+    functions, name, signatures,
 };
 use crate::proxy::{
     problem::{Checked, Problem},
@@ -25,7 +25,7 @@ use std::{
     ptr, slice,
 };
 
-/// The type of what has no value here, such as a column of a catalogue that is always empty. It goes with any other.
+/// Stands for each type that the interpreter lacks, such as JSON. It goes with any other.
 pub const ANY: Oid = types::UNSPECIFIED;
 /// `int2vector`, and `regclass` and its kin. Clients are told that these are text.
 pub const VECTOR: Oid = 22;
@@ -197,7 +197,47 @@ impl Scope<'_> {
                 expr,
                 trim_characters: None,
             } => trim_what.iter().try_for_each(|letters| text(letters).map(drop)).and_then(|()| text(expr)),
-            _ => Err(Problem::unsupported(expr)),
+            _ => self.check_lacking(expr).and(Err(Problem::unsupported(expr))),
+        }
+    }
+
+    /// The interpreter lacks these forms, but must refuse their misuse even if no row reaches them.
+    fn check_lacking(&self, expr: &Expr) -> Checked<()> {
+        let call = |name, first: &Expr, others: &[Option<&Expr>]| {
+            self.check_lacking_call(name, [first].into_iter().chain(others.iter().flatten().copied()))
+        };
+        match expr {
+            Expr::IsNotFalse(inner) | Expr::IsUnknown(inner) | Expr::IsNotUnknown(inner) => {
+                self.expect(inner, self.check(inner)?, BOOL)
+            }
+            Expr::IsDistinctFrom(left, right) | Expr::IsNotDistinctFrom(left, right) => {
+                self.check_compared(left, [&**right]).map(drop)
+            }
+            Expr::SimilarTo { expr, pattern, .. } => {
+                [expr, pattern].into_iter().try_for_each(|part| self.expect(part, self.check(part)?, TEXT))
+            }
+            Expr::UnaryOp { op, expr } => Err(no_operator(&op.to_string(), &[self.check(expr)?])),
+            Expr::AtTimeZone { timestamp, time_zone } => call("timezone", time_zone, &[Some(timestamp)]),
+            Expr::Extract { expr, .. }
+                if signatures::of_function("date_part", &[TEXT, self.check(expr)?]).is_empty() =>
+            {
+                Err(Problem::new("42883", "EXTRACT takes a time"))
+            }
+            Expr::Ceil { expr, .. } | Expr::Floor { expr, .. } => call("ceil", expr, &[]),
+            Expr::Position { expr, r#in } => call("position", r#in, &[Some(expr)]),
+            Expr::Substring { expr, substring_from, substring_for, .. } => {
+                call("substring", expr, &[substring_from.as_deref(), substring_for.as_deref()])
+            }
+            Expr::Overlay { expr, overlay_what, overlay_from, overlay_for } => {
+                call("overlay", expr, &[Some(overlay_what), Some(overlay_from), overlay_for.as_deref()])
+            }
+            Expr::Trim { expr, trim_what, .. } => call("btrim", expr, &[trim_what.as_deref()]),
+            Expr::Collate { expr, .. } => self.expect(expr, self.check(expr)?, TEXT),
+            Expr::Tuple(items) => items.iter().try_for_each(|item| self.check(item).map(drop)),
+            Expr::Like { expr, pattern, .. } | Expr::ILike { expr, pattern, .. } => {
+                self.check(pattern).and_then(|_| self.expect(expr, self.check(expr)?, TEXT))
+            }
+            _ => Ok(()),
         }
     }
 
@@ -236,7 +276,8 @@ impl Scope<'_> {
         let spelled = to.to_string().to_lowercase();
         let to = match (spelled.trim_start_matches("pg_catalog."), super::expression::cast_type(&spelled)) {
             ("regclass" | "regtype" | "regnamespace", _) => OBJECT,
-            ("regproc", _) if from == UNKNOWN || is_text(from) => TEXT,
+            // It is held as text, but may be compared with an OID.
+            ("regproc", _) if from == UNKNOWN || is_text(from) => return Ok(ANY),
             (_, Ok(oid)) => oid,
             // NULL can be cast to it all the same.
             (_, Err(problem)) => return Ok(self.local.notes.put_off(problem)),
@@ -259,13 +300,14 @@ impl Scope<'_> {
                 }
             }
             (oid @ (INT2 | INT4 | INT8 | ANY), _) => oid,
-            (oid, _) => return Err(no_operator("-", [oid, oid])),
+            (oid, _) => return Err(no_operator("-", &[oid])),
         };
         self.convert(whole, INT8, oid).and(Ok(oid))
     }
 
     fn check_operator(&self, whole: &Expr, left: &Expr, operator: &BinaryOperator, right: &Expr) -> Checked<Oid> {
         let (sign, oids) = (sign(operator), [self.check(left)?, self.check(right)?]);
+        self.local.charge(signatures::STEPS)?;
         let convert = |to| self.convert(left, oids[0], to).and_then(|()| self.convert(right, oids[1], to)).and(Ok(to));
         let typed = || oids.into_iter().filter(|oid| ![UNKNOWN, ANY].contains(oid));
         match &*sign {
@@ -273,6 +315,7 @@ impl Scope<'_> {
                 self.compare((left, oids[0]), (right, oids[1])).and(Ok(BOOL))
             }
             "~" | "!~" | "~*" | "!~*" if typed().all(is_text) => Ok(BOOL),
+            _ if signatures::of_operator(&sign, &oids).is_empty() => Err(no_operator(&sign, &oids)),
             _ if oids.contains(&ANY) && (is_arithmetic(operator) || sign == "||") => Ok(ANY),
             _ if is_arithmetic(operator) && oids != [UNKNOWN; 2] && typed().all(|oid| INTEGERS.contains(&oid)) => {
                 let oid = convert(shared(&oids)?)?;
@@ -284,7 +327,7 @@ impl Scope<'_> {
             {
                 convert(TEXT)
             }
-            _ => Err(no_operator(&sign, oids)),
+            _ => Err(no_operator(&sign, &oids)),
         }
     }
 
@@ -318,7 +361,7 @@ impl Scope<'_> {
             "~" | "!~" | "~*" | "!~*" => can_compare(oid, TEXT) && can_compare(item, TEXT),
             _ => false,
         };
-        if is_fit { self.meet(left, oid, item).and(Ok(BOOL)) } else { Err(no_operator(sign, [oid, item])) }
+        if is_fit { self.meet(left, oid, item).and(Ok(BOOL)) } else { Err(no_operator(sign, &[oid, item])) }
     }
 
     fn check_compared<'q>(&self, left: &Expr, others: impl IntoIterator<Item = &'q Expr>) -> Checked<Oid> {
@@ -336,7 +379,7 @@ impl Scope<'_> {
 
     pub fn compare(&self, (left, left_oid): (&Expr, Oid), (right, right_oid): (&Expr, Oid)) -> Checked<()> {
         if !can_compare(left_oid, right_oid) {
-            return Err(no_operator("=", [left_oid, right_oid]));
+            return Err(no_operator("=", &[left_oid, right_oid]));
         }
         self.meet(left, left_oid, right_oid).and_then(|()| self.meet(right, right_oid, left_oid))
     }
@@ -423,10 +466,10 @@ pub fn can_compare(left: Oid, right: Oid) -> bool {
 
 /// For a value that rows are sorted, grouped or told apart by.
 pub fn check_ordered(oid: Oid) -> Checked<()> {
-    if can_compare(oid, oid) { Ok(()) } else { Err(no_operator("<", [oid, oid])) }
+    if can_compare(oid, oid) { Ok(()) } else { Err(no_operator("<", &[oid, oid])) }
 }
 
-fn can_cast(from: Oid, to: Oid) -> bool {
+pub fn can_cast(from: Oid, to: Oid) -> bool {
     let are_both = |family: &[Oid]| family.contains(&from) && family.contains(&to);
     match (array::element(from), array::element(to)) {
         _ if from == to || [UNKNOWN, ANY].contains(&from) => true,
@@ -487,9 +530,13 @@ pub fn misplaced(what: &str) -> Problem {
     Problem::new("42803", format!("{what} cannot be used here"))
 }
 
-fn no_operator(sign: &str, oids: [Oid; 2]) -> Problem {
-    let [left, right] = oids.map(spell);
-    Problem::unsupported(format!("{left} {sign} {right}, in a query on no table of the ledger's"))
+/// The refusal can be put off only if PostgreSQL has the operator. One that is a word, such as OVERLAPS, is in no list.
+fn no_operator(sign: &str, oids: &[Oid]) -> Problem {
+    let types = Vec::from_iter(oids.iter().copied().map(spell)).join(" and ");
+    if signatures::of_operator(sign, oids).is_empty() && !sign.starts_with(char::is_alphabetic) {
+        return Problem::new("42883", format!("there is no operator {sign:.63} for {types}"));
+    }
+    Problem::unsupported(format!("{sign} for {types}, in a query on no table of the ledger's"))
 }
 
 fn spell(oid: Oid) -> &'static str {

@@ -3,7 +3,7 @@
 use super::{Scope, VALUE_STEPS_MAX, functions, name, value::Value};
 use crate::proxy::{
     problem::{Checked, Problem},
-    types::{self, BOOL, INT4, INT8, NUMERIC, Oid, TEXT, UNKNOWN},
+    types::{self, BOOL, INT4, INT8, NUMERIC, Oid, UNKNOWN},
 };
 use regex::{Regex, RegexBuilder};
 use sqlparser::ast::{
@@ -200,7 +200,7 @@ impl Scope<'_> {
         match (to.trim_start_matches("pg_catalog."), cast_type(&to)) {
             _ if value == Value::Null => Ok(value),
             (_, Ok(oid)) => value.cast(oid),
-            ("regproc", _) => value.cast(TEXT),
+            ("regproc", _) => Ok(value.text().map(|name| name.trim_start_matches("pg_catalog.").to_owned()).into()),
             (class @ ("regclass" | "regtype" | "regnamespace"), _) => {
                 let missing =
                     || Problem::new("42P01", format!("there is no {class} `{:.63}`", value.text().unwrap_or_default()));

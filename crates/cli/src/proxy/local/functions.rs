@@ -7,6 +7,7 @@ use super::{
     objects::quoted,
     qualified,
     select::sorted,
+    signatures,
     value::Value,
 };
 use crate::proxy::{
@@ -22,12 +23,7 @@ use sqlparser::{
     dialect::PostgreSqlDialect,
     tokenizer::{Token, Tokenizer, Word},
 };
-use std::{
-    collections::{BTreeSet, HashMap},
-    ops::RangeInclusive,
-    sync::LazyLock,
-    time::SystemTime,
-};
+use std::{collections::BTreeSet, time::SystemTime};
 use troth_model::Datum;
 
 const AGGREGATES: [&str; 8] = ["count", "sum", "min", "max", "bool_and", "bool_or", "array_agg", "string_agg"];
@@ -232,6 +228,7 @@ impl Scope<'_> {
             || (!counts_rows && list.is_some_and(|list| list.args.len() != arguments.len()))
             || (has_options && !is_aggregate(&name));
         if is_odd {
+            arguments.iter().try_for_each(|argument| self.check(argument).map(drop))?;
             return Err(Problem::unsupported(call));
         } else if !is_aggregate(&name) {
             return self.check_function(&call.name, &arguments);
@@ -298,10 +295,13 @@ impl Scope<'_> {
     }
 
     fn check_signature(&self, name: &str, arguments: &[&Expr]) -> Checked<Oid> {
-        if !arity(name).is_some_and(|counts| counts.contains(&arguments.len())) {
-            return Err(no_function(name));
-        }
         let oids = arguments.iter().map(|argument| self.check(argument)).collect::<Checked<Vec<_>>>()?;
+        self.local.charge(signatures::STEPS)?;
+        let fitting = signatures::of_function(name, &oids);
+        if fitting.is_empty() {
+            let is_cast = signatures::is_cast(name, &oids);
+            return if is_cast { Ok(self.local.notes.put_off(no_function(name))) } else { Err(no_function(name)) };
+        }
         let expect_from = |first: usize, wanted| {
             arguments.iter().zip(&oids).skip(first).try_for_each(|(expr, &oid)| self.expect(expr, oid, wanted))
         };
@@ -326,24 +326,29 @@ impl Scope<'_> {
             _ if OF_VALUES.split(' ').any(|known| known == name) => return Err(no_function(name)),
             _ => {}
         }
-        Ok(result_of(name).unwrap_or_else(|| self.local.notes.put_off(no_function(name))))
+        if let Some(oid) = result_of(name) {
+            return Ok(oid);
+        }
+        self.check_literals(arguments, &oids, &fitting)?;
+        self.local.notes.put_off(no_function(name));
+        Ok(signatures::result(&fitting))
     }
-}
 
-/// How many arguments the function takes in PostgreSQL, if that has it. Its grammar has a few that its catalogue lacks.
-fn arity(name: &str) -> Option<RangeInclusive<usize>> {
-    static KNOWN: LazyLock<HashMap<&str, RangeInclusive<usize>>> = LazyLock::new(|| {
-        let grammar = "nullif/2..2 greatest/1..100 least/1..100 row/0..100 current_catalog/0..0 current_role/0..0 \
-            user/0..0 current_timestamp/0..0";
-        let entries = super::tables::in_postgres("functions").iter().copied().chain(grammar.split(' '));
-        let read = |entry: &'static str| {
-            let (name, counts) = entry.split_once('/')?;
-            let (least, most) = counts.split_once("..")?;
-            Some((name, least.parse().ok()?..=most.parse().ok()?))
-        };
-        entries.filter_map(read).collect()
-    });
-    KNOWN.get(name).cloned()
+    /// Refuses a call that the interpreter lacks, such as `substring(a FROM b)`, if PostgreSQL would refuse it too.
+    pub fn check_lacking_call<'q>(&self, name: &str, arguments: impl IntoIterator<Item = &'q Expr>) -> Checked<()> {
+        self.check_signature(name, &Vec::from_iter(arguments)).map(drop)
+    }
+
+    /// Quoted text must be of the type that is wanted, if only one signature fits.
+    fn check_literals(&self, arguments: &[&Expr], oids: &[Oid], fitting: &[&signatures::Signature]) -> Checked<()> {
+        let [only] = fitting else { return Ok(()) };
+        (0..arguments.len()).try_for_each(|n| match types::named(only.parameter(n)) {
+            Some(to @ (BOOL | INT2 | INT4 | INT8 | OID)) if oids[n] == types::UNKNOWN && matches!(arguments[n], Expr::Value(literal) if !matches!(literal.value, ast::Value::Placeholder(_))) => {
+                self.convert(arguments[n], oids[n], to)
+            }
+            _ => Ok(()),
+        })
+    }
 }
 
 /// Refuses the text of an expression that cannot be checked in full, if it calls a function that PostgreSQL lacks.
@@ -351,7 +356,10 @@ pub fn check_names(text: &str) -> Checked<()> {
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize().unwrap_or_default();
     tokens.windows(2).try_for_each(|pair| match pair {
         [Token::Word(Word { value, .. }), Token::LParen]
-            if quoted(value) == *value && value != "operator" && arity(value).is_none() && !is_aggregate(value) =>
+            if quoted(value) == *value
+                && value != "operator"
+                && !signatures::is_function(value)
+                && !is_aggregate(value) =>
         {
             Err(no_function(value))
         }

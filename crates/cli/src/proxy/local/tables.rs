@@ -24,7 +24,7 @@ const TRIE: i64 = 2;
 static LAYOUTS: LazyLock<Vec<Vec<&str>>> = LazyLock::new(|| layouts(include_str!("tables.txt")));
 static IN_POSTGRES: LazyLock<Vec<Vec<&str>>> = LazyLock::new(|| layouts(include_str!("names.txt")));
 
-fn layouts(text: &str) -> Vec<Vec<&str>> {
+pub fn layouts(text: &str) -> Vec<Vec<&str>> {
     let mut layouts: Vec<Vec<&str>> = Vec::new();
     for line in text.lines().filter(|line| !line.is_empty() && !line.starts_with('#')) {
         match layouts.last_mut() {
@@ -35,8 +35,8 @@ fn layouts(text: &str) -> Vec<Vec<&str>> {
     layouts
 }
 
-/// A catalogue's columns as PostgreSQL has them, or else its `functions`.
-pub fn in_postgres(name: &str) -> &'static [&'static str] {
+/// A catalogue's columns as PostgreSQL has them.
+fn in_postgres(name: &str) -> &'static [&'static str] {
     IN_POSTGRES.iter().find(|layout| layout[0] == name).map_or(&[], |layout| &layout[1..])
 }
 
@@ -63,22 +63,29 @@ impl Local<'_> {
         }
         let layout = LAYOUTS.iter().find(|layout| layout[0] == name).ok_or_else(|| Problem::unsupported(name))?;
         let (mut fields, mut constants) = (Vec::new(), Vec::new());
+        let named = |kind| match kind {
+            "int2vector" => Some(super::check::VECTOR),
+            "regproc" => Some(super::check::ANY),
+            _ => types::named(kind),
+        };
         for column in &layout[1..] {
             let (column, constant) =
                 column.split_once('=').map_or((*column, None), |(column, text)| (column, Some(text)));
-            let named = |kind| types::named(kind).or((kind == "int2vector").then_some(super::check::VECTOR));
             let (name, oid) = column.split_once(':').map_or((column, None), |(name, kind)| (name, named(kind)));
             fields.push(Field { name: name.into(), oid: oid.unwrap_or(types::TEXT) });
             constants.push(Value::from(constant.map(|text| text.replace('+', " "))).cast(oid.unwrap_or(types::TEXT))?);
         }
         let mut rows = self.rows(name);
         rows.iter_mut().for_each(|row| row.extend_from_slice(&constants[row.len()..]));
+        let all = in_postgres(name).iter().map(|column| column.split_once(':').unwrap_or((column, "")));
         if fields.is_empty() {
-            let own = in_postgres(name).iter().filter(|column| !["xmin", "tableoid"].contains(column));
-            fields.extend(own.map(|&column| Field { name: column.into(), oid: super::check::ANY }));
+            let own = all.clone().filter(|(column, _)| !["xmin", "tableoid"].contains(column));
+            fields.extend(
+                own.map(|(column, kind)| Field { name: column.into(), oid: named(kind).unwrap_or(super::check::ANY) }),
+            );
         }
-        let lacking = in_postgres(name).iter().filter(|&column| fields.iter().all(|field| field.name != *column));
-        let table = Rc::new(Table { lacking: lacking.copied().collect(), fields, rows });
+        let lacking = all.map(|(column, _)| column).filter(|&column| fields.iter().all(|field| field.name != column));
+        let table = Rc::new(Table { lacking: lacking.collect(), fields, rows });
         self.tables.borrow_mut().insert(name.into(), table.clone());
         Ok(table)
     }
