@@ -1,13 +1,31 @@
-# Q20: a transaction aborts for a row that its query had ruled out (open)
+# Q20: a transaction aborts for a row that its query had ruled out
 
 **Who found it.** An independent tester of the core.
 
-**How it shows.** A transaction reads `WHERE coalesce(a, 0) = 5`. Another changes a row with `a = 9`, and the first aborts. So it does after `abs(a) = 5`, `ORDER BY a + 0 LIMIT 1` and `DISTINCT ... LIMIT 1`.
+**How it showed.** A transaction reads `WHERE coalesce(a, 0) = 5`. Another changes a row with `a = 9`, and the first aborts. So it does after `abs(a) = 5`, `ORDER BY a + 0 LIMIT 1` and `DISTINCT ... LIMIT 1`.
 The abort is visible and nothing is lost, but on a busy table such a transaction may never commit. Promise 28 says that only a conflict aborts.
 
 **Cause.** A transaction reports its reads as the conditions of its scans (`verify/src/answer/footprint.rs`). What the phone filters or sorts by itself is not in those, so the range is wider than the rows that mattered.
 
-**What was tried.** No fix was. The phone cannot just leave out the rows that it rejected, since a change may make one of them match. Servers would have to evaluate every expression that the phone can.
-Comparisons of `coalesce` and `abs` with a constant could be rewritten as plain conditions, which would cover the common cases.
+**Fix.** The phone cannot just leave out the rows that it rejected, since a change may make one of them match. So it says more in the conditions that servers already evaluate. No format changed.
 
-**Test.** `isolation: a_row_that_only_the_phone_can_rule_out_is_no_conflict` is expected to fail.
+- **`coalesce`, `CASE` and `abs`** in WHERE and ON are spelt out as AND, OR and NOT (`sql/src/pushdown/choices.rs`), and go into the scan. The test that picks a branch is never unknown, so the result has the same truth for every row.
+  No conflict is lost, because the range is still the condition that chose the rows. The random comparisons with PostgreSQL and SQLite now run through this code.
+- **A full page that the phone sorted,** also after DISTINCT, is read only up to its last row's first sort key (`pushdown/page.rs`). A row with a later key cannot enter the page.
+  A row whose key overflows stays in the range, since it would make the query fail. If anything else in the query could fail for a row, the range is not narrowed. Nor is the right side of a LEFT JOIN, whose rows can displace NULLs.
+
+**Tests.** In `isolation`: `a_row_that_only_the_phone_can_rule_out`, `a_row_that_enters_or_leaves_a_condition_with_a_choice` and `a_page_that_the_phone_sorted`.
+
+**Cost.** The browser's download grows by about 3 KB, to 283.6. An overflow of 128 bits inside such a condition now gives NULL, as in any other scan, where it was an error.
+
+**What is left.** `a_row_that_only_decimals_rule_out` is expected to fail. The needless aborts that remain are of two kinds.
+
+1. **Whether the row matters depends on other rows.** That is so for a condition on two tables that is not the join's equality, for `HAVING`, and for a limit on groups that are sorted by a total.
+   Whether a payment lifts its fund into `HAVING sum(amount) > 100` cannot be told from that payment. Each such row did go into the answer's computation. A check that looks at one row at a time must abort, or it would miss real conflicts.
+   Only running the whole query again in the block could do better, and its cost has no bound.
+2. **Servers could tell from the row, but lack the means.** That is so for decimal division, `round`, a cast to `VARCHAR(n)`, a choice that tests more than one arithmetic operation, and a condition that is too large once spelt out.
+   A page is also too wide for rows that tie in the first sort key, and if it has totals, no ORDER BY after DISTINCT, or other arithmetic that could fail. These are not impossible, and were not tried. The first three need new expressions in the protocol.
+
+**Wrong guess.** The first version took `x IS NULL` to be unknown when `x` is NULL, and so lost rows. Both random comparisons caught it. `a_condition_that_is_spelt_out_has_the_same_truth` now compares 20,000 random conditions with their results.
+
+**Changed tests.** Several tests in `answers`, and one of Python's, used `abs` or `CASE` to make the phone filter rows. They now use a form that it still filters, with the same assertions.

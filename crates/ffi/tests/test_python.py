@@ -88,8 +88,8 @@ class Reading(WithPhone):
             await self.refuses(self.rows(f"SELECT {value} FROM entries WHERE id = 1000", 10**15), "overflows")
 
     async def test_its_period_is_the_same_for_a_server_and_for_the_phone(self):
-        # No server can work out `abs`.
-        for time in ["at + $1", "at + $1 + abs(id - id)"]:
+        # No server can work out `abs` of more than one operation.
+        for time in ["at + $1", "at + $1 + abs(id - id + 0)"]:
             last = f"SELECT id FROM entries WHERE id = 1000 AND month({time}) = '9998-12-01'"
             self.assertEqual(await self.rows(last, 10**15), [[1000]])
 

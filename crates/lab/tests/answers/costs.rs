@@ -89,8 +89,8 @@ fn proof_is_charged_only_since_the_last_row() {
 #[test]
 fn the_more_rows_are_dropped_the_more_are_asked_for() {
     let solo = table(Budget::DEFAULT);
-    // Only the phone can judge a CASE, and it keeps the ids 0, 10, 20...
-    let sql = "SELECT id FROM t WHERE CASE WHEN id % 10 = 0 THEN true ELSE false END LIMIT 20";
+    // Only the phone can divide decimals, and it keeps the ids 0, 10, 20...
+    let sql = "SELECT id FROM t WHERE id % 10 / 1.0 = 0 LIMIT 20";
     let limit = |query: &Query| query.scans[0].rows.as_ref().unwrap().limit.unwrap();
     let limits: Vec<_> = queries(&solo, sql, AnswerBudget::default()).unwrap().iter().map(limit).collect();
     assert_eq!(limits, [20, 18 + 3 * 18, 10 + 3 * 82]);
@@ -145,7 +145,7 @@ fn explain_says_when_rows_lie_scattered_or_are_checked_on_the_phone() {
     for sql in ["SELECT id FROM t WHERE id < 900", "SELECT id FROM t WHERE id < 400 AND mixed = 0"] {
         assert_eq!(why(sql), "the index suits the query", "{sql}");
     }
-    assert!(why("SELECT id FROM t WHERE id = 1 AND abs(mixed) > 0").contains("checked on the client"));
+    assert!(why("SELECT id FROM t WHERE id = 1 AND mixed / 1.0 > 0").contains("checked on the client"));
     let on = "SELECT 1 FROM t a LEFT JOIN t b ON a.id = b.id AND a.mixed <= b.mixed WHERE a.id = 1";
     assert!(why(on).contains("checked on the client"));
 }

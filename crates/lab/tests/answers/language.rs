@@ -94,7 +94,7 @@ fn rows_are_ordered_and_paged() {
     expect(&mut solo, "SELECT name FROM pots ORDER BY 1 DESC LIMIT 2", "école; wells");
     expect(&mut solo, "SELECT id FROM gifts OFFSET 5", "6; 7");
     expect(&mut solo, "SELECT id FROM gifts LIMIT 0", "");
-    expect(&mut solo, "SELECT id FROM gifts WHERE abs(amount) < 50 LIMIT 1 OFFSET 1", "6");
+    expect(&mut solo, "SELECT id FROM gifts WHERE abs(amount) / 1.0 < 50 LIMIT 1 OFFSET 1", "6");
 }
 
 #[test]
@@ -138,7 +138,7 @@ fn a_page_carries_the_totals_of_all_that_match() {
     let page = "SELECT id, count(*) OVER (), sum(amount) OVER () FROM gifts WHERE amount > 0";
     expect(&mut solo, &format!("{page} ORDER BY amount DESC LIMIT 2"), "2 5 807; 5 5 807");
     expect(&mut solo, &format!("{page} ORDER BY -amount LIMIT 1 OFFSET 2"), "1 5 807");
-    expect(&mut solo, &format!("{page} AND abs(amount) < 200 LIMIT 1"), "1 3 207");
+    expect(&mut solo, &format!("{page} AND abs(amount) / 1.0 < 200 LIMIT 1"), "1 3 207");
     expect(&mut solo, &format!("{page} AND pot = 1"), "1 2 400; 2 2 400");
     expect(
         &mut solo,

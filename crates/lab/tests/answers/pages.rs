@@ -39,7 +39,7 @@ fn neither_pages_nor_little_memory_nor_writes_meanwhile_change_an_answer() {
         "SELECT id FROM entries WHERE fund > 2 ORDER BY amount DESC LIMIT 1500 OFFSET 1000",
         "SELECT id FROM entries ORDER BY country LIMIT 20",
         "SELECT id FROM entries ORDER BY amount % 700, memo LIMIT 20",
-        "SELECT id FROM entries WHERE abs(party - 7) < 1 ORDER BY at DESC LIMIT 9",
+        "SELECT id FROM entries WHERE abs(party - 7) / 1.0 < 1 ORDER BY at DESC LIMIT 9",
         "SELECT id, count(*) OVER (), avg(country) OVER () FROM entries WHERE memo LIKE '%1%' ORDER BY at",
         "SELECT country, month(at), count(DISTINCT fund), sum(amount), min(memo) FROM entries GROUP BY 1, 2",
         "SELECT e.id, name FROM entries e JOIN funds f ON f.id = fund ORDER BY e.memo",

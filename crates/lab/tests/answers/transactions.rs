@@ -70,7 +70,11 @@ fn a_page_is_read_up_to_its_last_row() {
     let (skipped, unseen) = ("DELETE FROM players WHERE id = 5", "UPDATE players SET score = 31 WHERE id = 3");
     covers("SELECT id FROM players ORDER BY score DESC LIMIT 2", &[before, skipped], &[after, unseen]);
     covers("SELECT id FROM players ORDER BY score DESC LIMIT 1 OFFSET 1", &[before, skipped], &[after, unseen]);
-    covers("SELECT id FROM players WHERE abs(score) < 50 ORDER BY score DESC LIMIT 1", &[before], &[after, unseen]);
+    covers(
+        "SELECT id FROM players WHERE abs(score) / 1.0 < 50 ORDER BY score DESC LIMIT 1",
+        &[before],
+        &[after, unseen],
+    );
     covers("SELECT id FROM players ORDER BY score DESC LIMIT 0", &[], &[before]);
     // This page is not full, so any new row would have been on it.
     covers("SELECT id FROM players WHERE team = 1 ORDER BY id LIMIT 3", &[after], &[unseen]);
@@ -171,7 +175,11 @@ fn what_cannot_be_foreseen_is_refused_and_spoils_the_transaction() {
 fn a_key_counts_from_the_first_row_that_asked_for_it() {
     // Rows beyond the limit are fetched, and ask for the second team too.
     let (join, rename) = ("JOIN teams t ON t.id = p.team", "UPDATE teams SET name = 'wasps' WHERE id = 2");
-    covers(&format!("SELECT name FROM players p {join} WHERE abs(score) > 20 ORDER BY p.id LIMIT 1"), &[rename], &[]);
+    covers(
+        &format!("SELECT name FROM players p {join} WHERE abs(score) / 1.0 > 20 ORDER BY p.id LIMIT 1"),
+        &[rename],
+        &[],
+    );
 }
 
 #[test]
@@ -250,7 +258,7 @@ fn a_query_that_saw_an_update_depends_on_which_rows_it_touches() {
 fn a_key_counts_from_the_first_row_even_if_a_later_one_asked_before_it() {
     let solo = league();
     let sql = "SELECT name FROM players a JOIN players b ON b.id = a.id JOIN teams t ON t.id = b.team
-               WHERE abs(a.score) < 45 ORDER BY a.id DESC LIMIT 1";
+               WHERE abs(a.score) / 1.0 < 45 ORDER BY a.id DESC LIMIT 1";
     let mut answer = solo.answer(sql, AnswerBudget::default()).in_transaction(&[], solo.catalogue()).unwrap();
     // The server cuts `b` so that player 3 reaches the second team before player 4, who is the answer.
     let end = Cursor { order: Order(vec![Sort::ascending(ColumnId(2))]), position: vec![3.into()] };

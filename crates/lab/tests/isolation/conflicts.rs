@@ -48,11 +48,53 @@ fn a_row_that_enters_or_leaves_a_total_is_a_conflict() {
     );
 }
 
-/// Q20, a known issue. Servers cannot evaluate `coalesce`, so the transaction reports the whole table as read.
 #[test]
-#[should_panic(expected = "reader: COMMIT")]
 fn a_row_that_only_the_phone_can_rule_out_is_no_conflict() {
     let reader = "SELECT id FROM parts WHERE coalesce(weight, 0) = 10 => (1)";
+    after(reader, "committed", &["UPDATE parts SET bin = 3 WHERE id = 5"]);
+}
+
+#[test]
+fn a_row_that_enters_or_leaves_a_condition_with_a_choice_is_a_conflict() {
+    for condition in [
+        "coalesce(weight, 10) = 10",
+        "CASE WHEN weight > 10 AND bin > 0 THEN false ELSE true END",
+        "coalesce(abs(weight), 0) < 11",
+        "abs(weight - 7) < 5 OR weight IS NULL",
+    ] {
+        let reader = &format!("SELECT id FROM parts WHERE {condition} => (1)");
+        let (enters, leaves) =
+            ("UPDATE parts SET weight = NULL WHERE id = 5", "UPDATE parts SET weight = 12 WHERE id = 1");
+        after(reader, "aborted by writer", &[enters, leaves, "INSERT INTO parts VALUES (6, NULL, 10)"]);
+        after(reader, "committed", &["INSERT INTO parts VALUES (6, 1, 12); DELETE FROM parts WHERE id > 1"]);
+    }
+}
+
+#[test]
+fn a_page_that_the_phone_sorted_ends_at_its_last_key() {
+    let reader = "SELECT id FROM parts ORDER BY weight + 1 LIMIT 1 OFFSET 1 => (2)";
+    let overflows = "INSERT INTO parts VALUES (6, 1, 9223372036854775807)";
+    after(
+        reader,
+        "aborted by writer",
+        &["DELETE FROM parts WHERE id = 1", "INSERT INTO parts VALUES (0, 1, 20)", overflows],
+    );
+    after(reader, "committed", &["INSERT INTO parts VALUES (6, 1, 21), (7, 1, NULL); DELETE FROM parts WHERE id > 2"]);
+
+    let reader = "SELECT DISTINCT bin FROM parts ORDER BY bin DESC LIMIT 2 => (9) (2)";
+    after(reader, "aborted by writer", &["DELETE FROM parts WHERE id = 4", "INSERT INTO parts VALUES (6, NULL, 0)"]);
+    after(reader, "committed", &["DELETE FROM parts WHERE bin = 1"]);
+
+    let reader =
+        "SELECT p.id FROM parts p LEFT JOIN bins b ON b.id = p.bin ORDER BY coalesce(name, 'a') LIMIT 1 => (5)";
+    after(reader, "aborted by writer", &["INSERT INTO bins VALUES (9, 'zzz')"]);
+}
+
+/// Q20, a known issue. Servers cannot divide decimals, so the transaction reports the whole table as read.
+#[test]
+#[should_panic(expected = "reader: COMMIT")]
+fn a_row_that_only_decimals_rule_out_is_no_conflict() {
+    let reader = "SELECT id FROM parts WHERE round(weight / 3.0) = 3 => (1)";
     after(reader, "committed", &["UPDATE parts SET bin = 3 WHERE id = 5"]);
 }
 

@@ -2,10 +2,13 @@
 
 use std::mem;
 
-use troth_model::{ColumnId, Comparison, Condition, Table, Type, system};
+use troth_model::{ColumnId, Comparison, Condition, Table, Type, system, wire};
 
-use super::Lowering;
+use super::{Lowering, choices::without_choices};
 use crate::{Formula, Operand, Plan, Source};
+
+/// A condition is spelt out for a scan only while the scan stays this small, so that no query becomes too long to send.
+const SPELT_OUT_SIZE_MAX: usize = 512;
 
 /// The source at this place in the FROM clause is not joined on equal columns.
 pub struct NoKey(pub usize);
@@ -43,8 +46,23 @@ pub fn place_conditions(plan: &mut Plan, tables: &mut Vec<&Table>) -> Result<(),
         let (earlier, [source, ..]) = plan.sources.split_at_mut(n) else { unreachable!("n is in range") };
         filters.retain(|part| source.join.left || !take_key(source, earlier, part));
     }
+    for source in &mut plan.sources {
+        let mut on = Vec::new();
+        mem::replace(&mut source.join.on, Formula::TRUE).split_into(&mut on);
+        if source.join.left { &mut on } else { &mut filters }.retain(|part| !take_spelt_out(source, part));
+        source.join.on = Formula::And(on);
+    }
     plan.filter = Formula::And(filters);
     Ok(())
+}
+
+fn take_spelt_out(source: &mut Source, part: &Formula) -> bool {
+    let room = SPELT_OUT_SIZE_MAX.saturating_sub(source.scan.condition.size());
+    let Condition::And(conditions) = &mut source.scan.condition else { unreachable!("a scan starts as TRUE") };
+    let lowered = without_choices(part).and_then(|part| Lowering(source.slots.clone()).condition(&part));
+    let fits =
+        |condition: &Condition| condition.size() <= room && wire::encode(condition).len() <= 64 * condition.size();
+    lowered.filter(fits).map(|condition| conditions.push(condition)).is_some()
 }
 
 fn take_condition(source: &mut Source, part: &Formula) -> bool {

@@ -1,8 +1,10 @@
 //! Moves work from the phone into scans, where summaries prove it without the rows. No move changes the answer.
 
+mod choices;
 mod join;
 mod lower;
 mod order;
+mod page;
 mod totals;
 
 use troth_model::Table;

@@ -4,14 +4,15 @@
 //! scan's condition, narrowed in two ways:
 //! - A joined table is read only at the keys that reached it, whether or not they found a partner there.
 //! - Once LIMIT is reached, the table that decides the order is read only up to the answer's last row. So are the keys
-//!   that came from it, though more may have been fetched.
+//!   that came from it, though more may have been fetched. If the phone sorted the rows, it is read up to that row's first
+//!   sort key, where [`Plan::rows_up_to`] can say so.
 //!
 //! Totals, groups and windows depend on every row that matches, so a limit does not narrow them.
 
 use std::collections::{BTreeMap, btree_map::Entry};
 
 use troth_model::{Condition, Cursor, Range, Value, row, wire};
-use troth_sql::{Plan, Source};
+use troth_sql::{Operand, Plan, Source};
 
 use super::{Row, join};
 
@@ -68,11 +69,16 @@ impl Footprint {
         }
     }
 
-    /// `last` is the place of the answer's last row, if the limit was reached.
-    pub fn ranges(&self, plan: &Plan, last: Option<&Cursor>) -> Vec<Range> {
+    /// `last` is the place of the answer's last row, and `last_key` its first sort key, if the limit was reached.
+    pub fn ranges(&self, plan: &Plan, last: Option<&Cursor>, last_key: Option<&Operand>) -> Vec<Range> {
+        let page = last_key.filter(|_| self.leader.is_none()).and_then(|key| plan.rows_up_to(key));
         let range = |(n, (source, keys)): (usize, (&Source, &Keys))| {
             let at_keys = if n == 0 { Condition::TRUE } else { keys.condition(source, last)? };
-            let condition = Condition::And(vec![source.scan.condition.clone(), at_keys]);
+            let mut conditions = vec![source.scan.condition.clone(), at_keys];
+            if let Some((_, on_the_page)) = page.as_ref().filter(|(sorted, _)| *sorted == n) {
+                conditions.push(on_the_page.clone());
+            }
+            let condition = Condition::And(conditions);
             Some(Range { table: source.scan.table, condition, last: last.filter(|_| self.leader == Some(n)).cloned() })
         };
         plan.sources.iter().zip(&self.keys).enumerate().filter_map(range).collect()

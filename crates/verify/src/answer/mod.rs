@@ -154,8 +154,9 @@ impl Answer {
     /// What the complete answer depended on, if it is a transaction's and not about the past.
     pub fn reads(&self) -> Option<Reads> {
         let footprint = self.footprint.as_ref().filter(|_| self.query.is_none())?;
-        let last = self.output.last_place().filter(|_| self.output.lacking(&self.plan) == Some(0));
-        let ranges = footprint.ranges(&self.plan, last).into_iter().chain(self.own.ranges());
+        let is_full = self.output.lacking(&self.plan) == Some(0);
+        let (last, last_key) = if is_full { (self.output.last_place(), self.output.last_key()) } else { (None, None) };
+        let ranges = footprint.ranges(&self.plan, last, last_key).into_iter().chain(self.own.ranges());
         Some(Reads { height: self.as_of?, ranges: ranges.filter(|_| self.plan.limit != Some(0)).collect() })
     }
 

@@ -26,6 +26,7 @@ pub struct Output {
     shown: u64,
     ready: Vec<Vec<Datum>>,
     last_place: Option<Cursor>,
+    last_key: Option<Operand>,
 }
 
 #[derive(Clone, Debug)]
@@ -47,6 +48,7 @@ impl Output {
             shown: 0,
             ready: Vec::new(),
             last_place: None,
+            last_key: None,
         }
     }
 
@@ -61,6 +63,11 @@ impl Output {
     /// That of the last row released.
     pub fn last_place(&self) -> Option<&Cursor> {
         self.last_place.as_ref()
+    }
+
+    /// The first sort key of the last row released, if the phone sorts.
+    pub fn last_key(&self) -> Option<&Operand> {
+        self.last_key.as_ref()
     }
 
     /// How many more rows it takes to reach the limit.
@@ -127,8 +134,9 @@ impl Output {
             Ok((window.output, plan.headings[window.output].kind.show_checked(total.result(&window.aggregate)?)?))
         });
         let totals: Vec<_> = totals.collect::<Result<_, _>>()?;
-        for Held { mut row, place, .. } in self.held.drain(..) {
+        for Held { mut row, place, sort_keys } in self.held.drain(..) {
             (self.released, self.last_place) = (self.released + 1, place);
+            self.last_key = sort_keys.into_iter().next();
             if self.released > plan.offset {
                 totals.iter().for_each(|(output, total)| row[*output] = total.clone());
                 self.ready.push(row);
