@@ -99,7 +99,7 @@ the write from the newest header that it has seen, which can only be too early, 
 The floor is judged when a reply arrives, and quick requests raise it with every block. A reply that takes 600 ms would be
 overtaken for ever. Now the oldest overtaken request holds back those that began after it, until it ends or for twice the time
 that it took, and never for more than half of their timeout. Nothing is held until something has been overtaken. Processes
-that share a home share the floor, but do not wait for each other.
+that share a home share the floor, and [wait for each other too](2027-01-06-bug-C12-another-process-starved-a-query.md).
 
 ## Catching up
 *A phone [now asks for the lineage every time](2027-01-05-bug-C8-a-client-in-use-missed-a-fork.md).*

@@ -1,6 +1,6 @@
 //! All that one phone knows. `current` says which replies it accepts.
 
-use crate::{Certifier, Intent, Memory, Now, TooLarge, choice::Choice, clock::Clock, turns::Turns};
+use crate::{Certifier, Intent, Memory, Now, TooLarge, choice::Choice, clock::Clock};
 use std::{sync::Arc, time::Duration};
 use troth_model::{PublicKey, SecretKey, Signature, SignedTransaction, Timestamp, Transaction, wire};
 
@@ -15,7 +15,6 @@ pub struct Client {
     pub(crate) certifier: Arc<Certifier>,
     pub(crate) memory: Memory,
     pub(crate) clock: Clock,
-    pub(crate) turns: Turns,
     pub(crate) limits: Limits,
     pub(crate) choice: Choice,
 }
@@ -100,7 +99,7 @@ impl Client {
         if limits.undated {
             choice.leave_the_crowd();
         }
-        Self { memory: Memory::blank(&certifier), certifier, clock, turns: Turns::default(), limits, choice }
+        Self { memory: Memory::blank(&certifier), certifier, clock, limits, choice }
     }
 
     pub fn memory(&self) -> &Memory {
@@ -110,6 +109,7 @@ impl Client {
     /// Takes in what an earlier run stored, or another process with the same home. Nothing is forgotten by this.
     pub fn recall(&mut self, stored: Memory) {
         self.memory.fork = self.memory.fork.take().or(stored.fork);
+        self.memory.turns = stored.turns;
         let Some(newest) = stored.newest else { return };
         if !self.finds_fork(&newest) && newest.header().height >= self.memory.floor() {
             (self.memory.newest, self.memory.catalogue) = (Some(newest), stored.catalogue);

@@ -24,7 +24,7 @@ use std::{
 };
 pub(crate) use tempo::TURN;
 use tempo::{BACKOFF_MIN, Tempo};
-use troth_model::{Freshness, Height, Reply, Request};
+use troth_model::{Freshness, Height, Reply, Request, Timestamp};
 use troth_verify::{Rejection, Verified};
 
 /// A write that is proven to stand in its member's backlog goes to no further server for this long.
@@ -50,6 +50,8 @@ pub struct Errand<Q> {
     /// Whether other errands for the same answer may run alongside it.
     may_overlap: bool,
     began: Duration,
+    /// By the wall clock.
+    began_at: Timestamp,
     bytes_heard: u64,
     tempo: Tempo,
     /// Whether the last call that ended proved that the member's writes are backed up.
@@ -192,6 +194,7 @@ impl<Q: Question> Errand<Q> {
             routes: Vec::new(),
             may_overlap: false,
             began: now.steady,
+            began_at: now.wall,
             bytes_heard: 0,
             tempo,
             is_backlogged: false,
@@ -250,7 +253,7 @@ impl<Q: Question> Errand<Q> {
     pub fn step(&mut self, client: &mut Client, now: Now, event: Event) -> Step<Q::Answer> {
         let step = self.advance(client, now, event);
         if let Step::Done(_) = step {
-            client.turns.end(self.began);
+            client.memory.turns.end(self.began_at);
         }
         step
     }
@@ -291,8 +294,11 @@ impl<Q: Question> Errand<Q> {
             Step::Done(Err(Error::Timeout(Failures(self.failures(client, now)))))
         } else if self.is_backlogged && !self.is_waiting() {
             Step::Done(Err(Error::Busy(Failures(self.failures(client, now)))))
-        } else if let Some(until) = client.turns.held_until(self.began, self.tempo.deadline - self.began, now.steady) {
-            Step::Wait { call: None, until }
+        } else if client.memory.turns.holds_back(self.began_at, now.wall)
+            // It keeps half of its timeout for itself.
+            && now.steady - self.began < (self.tempo.deadline - self.began) / 2
+        {
+            Step::Wait { call: None, until: now.steady + crate::turns::GLANCE }
         } else {
             let is_due = self.tempo.is_due(&client.choice, now.steady);
             let call = if is_due { self.call(client, now) } else { self.probe(client, now) };
@@ -486,7 +492,7 @@ impl<Q: Question> Errand<Q> {
     fn fail(&mut self, client: &mut Client, now: Now, server: usize, fault: Fault) {
         let (place, terms) = self.called(server);
         if matches!(fault, Fault::Overtaken | Fault::Unlinked(_)) {
-            client.turns.claim(self.began, now.steady - terms.sent.steady, now.steady);
+            client.memory.turns.claim(self.began_at, now.steady - terms.sent.steady, now.wall);
         }
         if let (Fault::Unlinked(height), Freshness::Strict(_)) = (&fault, terms.freshness) {
             self.unlinked = Some(*height);

@@ -1,6 +1,9 @@
 //! What a client must not forget.
 
-use crate::Certifier;
+use crate::{
+    Certifier,
+    turns::{Turn, Turns},
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
 use troth_model::{Catalogue, FORMAT, Hash, Header, Height, Malformed, wire};
@@ -13,6 +16,8 @@ pub struct Memory {
     pub(crate) newest: Option<Certified>,
     pub(crate) catalogue: Arc<Catalogue>,
     pub(crate) fork: Option<Fork>,
+    /// Losing this costs only time. It is stored after the rest, if any request has the turn.
+    pub(crate) turns: Turns,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -31,7 +36,7 @@ impl Memory {
 
     /// Of a client that has seen nothing.
     pub fn blank(certifier: &Certifier) -> Self {
-        Self { newest: None, catalogue: certifier.trust().catalogue().clone(), fork: None }
+        Self { newest: None, catalogue: certifier.trust().catalogue().clone(), fork: None, turns: Turns::default() }
     }
 
     /// No answer from below this height is accepted.
@@ -52,22 +57,30 @@ impl Memory {
     pub fn encode(&self, certifier: &Certifier) -> Vec<u8> {
         let signed = |header: &Certified| (header.header().clone(), header.certificate().to_vec());
         let is_changed = self.catalogue.hash() != certifier.trust().catalogue().hash();
-        wire::encode(&Stored {
+        let mut bytes = wire::encode(&Stored {
             format: FORMAT,
             newest: self.newest.as_ref().map(signed),
             catalogue: is_changed.then(|| self.catalogue.bytes().to_vec()),
             fork: self.fork.as_ref().map(Fork::encode),
-        })
+        });
+        bytes.extend(self.turns.0.iter().flat_map(wire::encode));
+        bytes
     }
 
     /// Headers are certified again, which refuses those that are damaged or of another network.
     pub fn decode(bytes: &[u8], certifier: &Certifier) -> Result<Self, Rejection> {
-        let stored: Stored = wire::decode(bytes, Self::BYTES_MAX, "record of what was seen")?;
+        let what = "record of what was seen";
+        let (stored, turn) = match wire::decode::<Stored>(bytes, Self::BYTES_MAX, what) {
+            Ok(stored) => (stored, None),
+            Err(_) => wire::decode::<(Stored, Turn)>(bytes, Self::BYTES_MAX, what)
+                .map(|(stored, turn)| (stored, Some(turn)))?,
+        };
         if stored.format != FORMAT {
             return Err(Malformed("record of what was seen: it is in another format").into());
         }
         let certify = |(header, certificate): Signed| certifier.certify(header, &certificate);
-        let mut memory = Self { newest: stored.newest.map(certify).transpose()?, ..Self::blank(certifier) };
+        let mut memory =
+            Self { newest: stored.newest.map(certify).transpose()?, turns: Turns(turn), ..Self::blank(certifier) };
         if let Some(catalogue) = stored.catalogue {
             memory.catalogue = Catalogue::decode(&catalogue)?.into();
         }
@@ -76,8 +89,8 @@ impl Memory {
     }
 
     /// The header's hash fixes the catalogue, and which servers signed it makes no difference.
-    fn essence(&self) -> (Option<Hash>, bool) {
-        (self.newest.as_ref().map(Certified::hash), self.fork.is_some())
+    fn essence(&self) -> (Option<Hash>, bool, Turns) {
+        (self.newest.as_ref().map(Certified::hash), self.fork.is_some(), self.turns)
     }
 }
 

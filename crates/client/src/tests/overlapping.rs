@@ -65,6 +65,40 @@ fn slow_requests_are_not_starved_and_no_answer_is_older_than_one_before_it() {
     }
 }
 
+/// C12. Each errand has a client of its own, as if in another process, and takes each step at the home.
+#[test]
+fn a_slow_request_is_not_starved_by_other_processes_with_the_same_home() {
+    let (stage, slow) = (Stage::new(), Duration::from_millis(600));
+    let (certifier, mut running, mut ended) = (stage.certifier(), Vec::new(), Vec::new());
+    let mut home = crate::Memory::blank(&certifier).encode(&certifier);
+    for clock in (0..2_000).map(|tick| TICK * tick) {
+        if clock.as_secs() < 5 && clock.as_millis() % 100 == 0 {
+            let client = stage.client(1, 0);
+            let delay = if clock.as_millis() == 100 { slow } else { 5 * TICK };
+            let errand = Errand::new(query(), &client, now(clock));
+            running.push((client, Running { errand, began: clock, delay, reply: None }));
+        }
+        running.retain_mut(|(client, Running { errand, began, delay, reply })| {
+            let event = reply.take_if(|(at, _)| *at <= clock).map_or(Event::Wake, |(_, event)| event);
+            client.recall(crate::Memory::decode(&home, &certifier).unwrap());
+            let step = errand.step(client, now(clock), event);
+            home = client.memory().encode(&certifier);
+            match step {
+                Step::Done(result) => ended.push((*began, clock, result.unwrap().warrant.as_of)),
+                Step::Wait { call: None, .. } => return true,
+                Step::Wait { call: Some(call), .. } => {
+                    let bytes = stage.reply(Script::at(1 + clock.as_millis().min(6_000) as u64 / 250));
+                    *reply = Some((clock + *delay, returned(0, Ok(stage.date(&call.body, bytes, now(clock).wall)))));
+                    return true;
+                }
+            }
+            false
+        });
+    }
+    assert!(ended.len() == 50 && ended.is_sorted_by_key(|(.., height)| *height));
+    assert!(ended.iter().all(|(began, at, _)| *at - *began <= 4 * slow), "{ended:?}");
+}
+
 /// Whether the client accepts a reply at height 7, or the first page of one, after it has accepted another at `newest`.
 fn accepts_after(newest: u64, may_overlap: bool, is_cut_short: bool) -> bool {
     let (stage, start) = (Stage::new(), now(Duration::ZERO));
