@@ -8,7 +8,7 @@
 **The fix.** A storm found the same halt, and [K5's entry](2027-01-05-bug-K5-no-state-sync-while-the-chain-stood-still.md#a-server-that-was-only-a-little-behind) has the fix for a server that has just started.
 `simulation/lost_disks::a_server_that_lacks_a_few_blocks` is the tester's case, and fails without it.
 
-**What is left.** A server that was only cut off does not give up within 40 s, and `a_running_server_that_lacks_a_few_blocks` is the expected failure. We first thought that it waited for ever.
+**What that left.** A server that was only cut off did not give up within 40 s. We first thought that it waited for ever.
 But its votes move the chain on with empty blocks until it is far behind, and it then recovers by itself: `a_running_server_takes_that_snapshot_within_three_minutes`.
 
 **What was tried.** A second count would cover it: each second in which nothing arrives, while a final block is missing, a quorum is in reach and no save holds the log up. A new final block resets that count.
@@ -17,3 +17,20 @@ The existing count cannot simply cover every small gap, since it demands blocks 
 
 **Review.** An independent tester reran the first case on the landed build: the server fetches a state and the chain goes on within a minute, in 2 runs of 2.
 With `every_start_is_a_restore` that state sync ends the server's vouching, so the operator must vouch again.
+
+## A server that was only cut off
+
+A server that is answering now also gives up on a small gap, if all of these hold:
+
+- It knows of a certificate for a later header than its own. So a quorum has had the block, and a state sync has something to gain. Servers that are all slow to get a block keep waiting.
+- No block has come for `catch_up_timeout_ms`, in which a quorum was in reach and no save held the log up. Any block starts that wait afresh, so a slow link need not keep pace.
+- It has also waited for 2(f + 1) timeouts of a fetch, which grow while rounds are slow. That is twice the time to ask every faulty peer in vain, and then an honest one.
+- Its log really lacks the next block. A sync that hangs on its own disk is therefore no reason.
+
+**Why it is safe.** It only starts a state sync in one more case, and [K5's argument](2027-01-05-bug-K5-no-state-sync-while-the-chain-stood-still.md#why-it-is-safe) does not depend on why one starts. The server keeps its log and its record of votes.
+
+**Test.** `a_running_server_that_lacks_a_few_blocks_takes_a_snapshot` was the expected failure, and is now an ordinary test.
+
+**Cost.** The halt still lasts 30 s, then 20 s for a new block, and a state sync. A server whose own link needs over 30 s for one block turns to a state sync a minute earlier than it did.
+
+**Wrong guess.** The count that was tried above would not have covered this case. The server's own votes keep making empty blocks final, and each of those reset the count.

@@ -26,7 +26,7 @@ use crate::{
     consensus::{Block, Log, Witness},
     ordering::{Delivery, Orderer},
     pending::{Pending, SCREENING_BLOCKS_MAX},
-    runtime::elapsed,
+    runtime::{Stretch, elapsed},
 };
 
 /// Up to here a server is only lagging, and a peer that trims its log has the blocks anyway.
@@ -53,6 +53,9 @@ pub struct Executor {
     pub blocks_kept: Option<u64>,
     /// How long to wait for the next block while far behind.
     pub patience: Duration,
+    /// Time enough to ask every faulty peer for a block in vain, and then an honest one. It grows with `stretch`.
+    pub fetch_time: Duration,
+    pub stretch: Stretch,
     /// Of the newest block known to be final, which may be far ahead of the last one executed.
     pub final_height: Height,
     /// See [`Log::acknowledged`]. It is as of the start.
@@ -76,9 +79,9 @@ impl Executor {
             let update = tokio::select! {
                 biased;
                 update = log.recv() => update,
-                () = async { runtime.sleep(LOOK_EVERY).await }, if self.may_be_stuck() => {
+                () = async { runtime.sleep(LOOK_EVERY).await }, if self.may_be_stuck() || self.may_have_gap() => {
                     if self.clock_check.agreed_time(&runtime).is_some() {
-                        self.check_not_stuck(&runtime)?;
+                        self.check_not_stuck(&runtime).await?;
                     }
                     continue;
                 }
@@ -87,7 +90,7 @@ impl Executor {
             match update {
                 Delivery::Tip(height) => {
                     self.final_height = self.final_height.max(height);
-                    self.check_not_stuck(&runtime)?;
+                    self.check_not_stuck(&runtime).await?;
                 }
                 Delivery::Block { height, held, acknowledgement } => {
                     let (waited, last_time) = (self.waited(&runtime), self.replica.header().time);
@@ -104,7 +107,7 @@ impl Executor {
                     self.is_after_snapshot &= self.is_far_behind() || self.service.newest().is_err();
                     let earned = self.earned(self.replica.header().time.since(last_time));
                     self.stuck = self.is_far_behind().then(|| (waited.saturating_sub(earned), runtime.current()));
-                    self.check_not_stuck(&runtime)?;
+                    self.check_not_stuck(&runtime).await?;
                 }
             }
             self.report_lag()?;
@@ -199,15 +202,19 @@ impl Executor {
 
     /// Only time in which new final blocks keep coming, or a quorum is in reach, counts. Peers that are out of reach may well
     /// have the next block.
-    fn check_not_stuck(&mut self, runtime: &impl Runtime) -> Result<(), Error> {
-        if self.may_be_stuck() {
-            let waited = self.waited(runtime);
-            if waited > self.patience {
-                return Err(Error::FarBehind(self.replica.header().height));
-            }
-            self.stuck = Some((waited, runtime.current()));
-        }
-        Ok(())
+    async fn check_not_stuck(&mut self, runtime: &impl Runtime) -> Result<(), Error> {
+        let (height, waited) = (self.replica.header().height, self.waited(runtime));
+        let is_stuck = if self.may_be_stuck() {
+            waited > self.patience
+        } else if self.may_have_gap() && self.service.certified_time() > self.replica.header().time {
+            // This server answers and votes, so neither faulty peers nor slow links may stop it, and nor may its own disk.
+            waited > self.patience.max(self.stretch.lengthen(self.fetch_time))
+                && self.log.block(height.next()).await.is_none()
+        } else {
+            return Ok(());
+        };
+        self.stuck = Some((waited, runtime.current()));
+        if is_stuck { Err(Error::FarBehind(height)) } else { Ok(()) }
     }
 
     /// A peer must supply blocks at twice the chain's pace, or it could dole them out for ever. But after a snapshot, another
@@ -236,6 +243,11 @@ impl Executor {
     /// Such a server starts its wait afresh with each block.
     fn may_be_stuck(&self) -> bool {
         self.is_far_behind() || self.final_height > self.replica.header().height && self.service.newest().is_err()
+    }
+
+    /// The log holds the newest final block that it has reported, so it can lack only those below.
+    fn may_have_gap(&self) -> bool {
+        self.final_height > self.replica.header().height.next()
     }
 
     fn is_far_behind(&self) -> bool {

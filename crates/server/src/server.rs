@@ -261,6 +261,8 @@ impl Server {
             clock_check,
             blocks_kept: limits.blocks_kept,
             patience: millis(timing.catch_up_timeout_ms),
+            fetch_time: millis(timing.fetch_timeout_ms) * 2 * (seat.faults as u32 + 1),
+            stretch: seat.stretch.clone(),
             stuck: None,
             priority: Priority::default(),
             revoked: Default::default(),

@@ -166,7 +166,7 @@ fn a_server_that_is_a_little_behind_peers_that_began_from_snapshots_asks_for_one
     });
 }
 
-/// Server 0 is cut off, and is answering all the while. Its votes move the chain on, until it is far behind.
+/// Server 0 is cut off, and is answering all the while.
 #[test]
 fn so_does_one_that_has_not_restarted() {
     Simulation::run(77, 7, async |simulation| {
@@ -404,14 +404,11 @@ fn a_server_that_lacks_a_few_blocks_which_no_peer_has_takes_a_snapshot() {
     lack_a_few_blocks(true, 40);
 }
 
-/// A known issue. Only a server that has not answered since its start gives up on a few blocks.
 #[test]
-#[should_panic(expected = "it still waits for the blocks")]
 fn a_running_server_that_lacks_a_few_blocks_takes_a_snapshot() {
     lack_a_few_blocks(false, 40);
 }
 
-/// A vote needs only the parent block. So its votes move the chain on with empty blocks, until it is far behind.
 #[test]
 fn a_running_server_takes_that_snapshot_within_three_minutes() {
     lack_a_few_blocks(false, 180);
