@@ -212,7 +212,7 @@ impl Certifier {
     /// Every certificate for a waiting height has just been compared, so no state that is known to be wrong is offered.
     fn offer_to_save(&self, savable: &Savable) {
         let Some((newest, newest_certificate)) = self.tally.newest() else { return };
-        if self.service.anchor_for_validator().is_ok() {
+        if self.service.certified_anchor().is_ok() {
             savable.note_certificate(newest.height, newest_certificate);
         }
         let certified = self.waiting.iter().rev().find_map(|(id, one)| Some((one, self.tally.certificate(id.height)?)));

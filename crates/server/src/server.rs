@@ -86,10 +86,15 @@ impl Server {
             SharedProofs::new(limits.shared_proof_bytes),
         );
         service.note_silent_through(u64::MAX);
-        if let Some((_, finalization)) = database.anchor() {
-            seat.anchor_at(finalization)?;
+        match database.anchor() {
+            Some((header, _)) if header.height == Height(0) => seat.has_fetched_first_state = true,
+            Some((_, finalization)) => seat.anchor_at(finalization)?,
+            None => {}
         }
         let header = database.header().unwrap_or_else(|| founding.header());
+        if header.height == Height(0) && database.certificate().is_empty() {
+            service.offer_first(Anchor::first(founding), saved.clone());
+        }
         let timekeeper = Timekeeper::new(founding, seat.number, key, seat.clock_check.clone(), service.clone())?;
         let note_exchange =
             NoteExchange::new(founding, seat.number, key, pending.clone(), service.backlog_notes().clone());
@@ -206,6 +211,7 @@ impl Server {
         }
         // The log has nothing at the height of a snapshot until it has fetched that block, but may have older ones.
         let snapshot = database.anchor().map(|(header, finalization)| Anchor { header, finalization });
+        let snapshot = snapshot.filter(|anchor| anchor.header.height > Height(0));
         let anchors = snapshot.into_iter().chain(last_anchor(&log, &header, &saved).await);
         certifier.recall(database.certificate(), anchors.max_by_key(|anchor| anchor.header.height));
         let acknowledged = log.acknowledged().await;

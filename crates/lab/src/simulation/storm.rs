@@ -399,7 +399,7 @@ impl Storm<'_> {
     fn highest_offer(&self, since: Timestamp) -> Option<usize> {
         let offer = |peer: usize| {
             let (service, _) = self.simulation.machines[peer].running.as_ref()?;
-            Some((service.anchor_for_validator().ok()?.header.height, peer))
+            Some((service.anchor_for_validator().ok()?.header.height, peer)).filter(|&(height, _)| height > Height(0))
         };
         let offers = Vec::from_iter((0..self.servers.len()).filter_map(offer));
         let is_due = self.loses_many() && self.simulation.now().since(since) > NEW_BLOCK_WAIT;

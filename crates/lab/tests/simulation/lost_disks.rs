@@ -136,7 +136,8 @@ fn peers_that_lose_power_before_their_first_save_offer_a_state() {
             simulation.start(server).await;
         }
         simulation.wait(30 * SECOND).await;
-        assert!((0..2).all(|server| simulation.service(server).anchor_for_validator().is_ok()), "no state is on offer");
+        let offer = |server| simulation.service(server).anchor_for_validator();
+        assert!((0..2).all(|server| offer(server).is_ok_and(|it| it.header.height > Height(0))), "no state is on offer");
     });
 }
 
@@ -206,9 +207,8 @@ fn a_server_that_has_taken_a_snapshot_offers_no_older_state_from_its_log() {
     });
 }
 
-/// A known issue. Servers 2 and 3 have lost the first state, and without them no header gets a certificate.
+/// Servers 2 and 3 have lost the first state, and without them no header gets a certificate.
 #[test]
-#[should_panic(expected = "no state is on offer")]
 fn peers_that_have_never_had_a_certificate_offer_a_state() {
     Simulation::run_unstarted(79, 4, async |simulation| {
         for server in 0..2 {

@@ -20,6 +20,12 @@ pub struct Anchor {
 }
 
 impl Anchor {
+    /// The founding vouches for the first state, and the engine begins there with no finalization. A server that has fetched
+    /// that state saves this with it, which shows that its folder is not a new one.
+    pub fn first(founding: &Founding) -> Self {
+        Self { header: founding.header(), finalization: Vec::new() }
+    }
+
     /// Whether the finalization is genuine, and is of the block that the header names. It says nothing of the header.
     pub fn is_final(&self, founding: &Founding) -> bool {
         let Ok(servers) = peer_keys(&founding.committee) else { return false };

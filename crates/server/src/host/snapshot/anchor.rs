@@ -85,9 +85,18 @@ async fn offers(peers: &Servers, founding: &Founding) -> Vec<Offer> {
     offers
 }
 
-async fn ask(peers: &Servers, server: usize, founding: &Founding, least: Height) -> Option<Offer> {
+/// That has no finalization, so it counts as no offer anywhere else.
+pub async fn offers_first(peers: &Servers, server: usize, founding: &Founding) -> bool {
+    matches!(timeout(PEER_WAIT, named(peers, server)).await, Ok(Some(anchor)) if anchor.header == founding.header())
+}
+
+async fn named(peers: &Servers, server: usize) -> Option<Anchor> {
     let call = Call { bytes_max: REPLY_BYTES_MAX, ..Call::new(server, "/v1/anchor".into(), Vec::new()) };
-    let anchor: Anchor = wire::decode(&peers.send(call).await.ok()?.body, REPLY_BYTES_MAX, "anchor").ok()?;
+    wire::decode(&peers.send(call).await.ok()?.body, REPLY_BYTES_MAX, "anchor").ok()
+}
+
+async fn ask(peers: &Servers, server: usize, founding: &Founding, least: Height) -> Option<Offer> {
+    let anchor = named(peers, server).await?;
     if anchor.header.height < least || !anchor.is_final(founding) {
         return None;
     }

@@ -8,6 +8,7 @@
 //! the disk changes until peers have proven a state, so a server that waits in vain can be started again as it was.
 
 mod anchor;
+mod first;
 mod frames;
 mod part;
 mod plan;
@@ -19,20 +20,22 @@ pub use frames::FrameFile;
 pub use part::ask_until_proven;
 pub use time_shares::{TimeShares, Turn};
 
+use futures::future::Either;
 use std::{
     convert::Infallible,
     fs, io,
     path::Path,
+    pin::pin,
     sync::{Arc, atomic::AtomicU64},
     time::{Duration, Instant},
 };
 use troth_client::Servers;
-use troth_database::{Database, StoreError};
+use troth_database::{Database, Genesis, StoreError};
 use troth_model::{Founding, Hash, Height};
 use troth_trie::DiskStore;
 
 use super::folder::{DAMAGED_LOG, LOG, SHORTCUT, SNAPSHOT, STATE, cannot};
-use crate::{Error, Limits};
+use crate::{Anchor, Error, Limits};
 use plan::Plan;
 use repair::RepairError;
 
@@ -77,15 +80,38 @@ pub async fn fetch(
     let mut plan = match stored.filter(|plan| plan.header.height >= least) {
         Some(plan) => plan,
         None => {
-            let plan = tokio::select! {
-                plan = Plan::make(peers, founding, least) => plan?,
-                plan = Plan::make_without_new_block(peers, founding, least, is_second_history) => plan?,
-                () = plan::no_help(peers, founding, least), if !is_needed(dir) => return try_own_data(),
-                never = complain(trouble, least) => match never {},
+            let found = {
+                let mut planning = pin!(async {
+                    tokio::select! {
+                        plan = Plan::make(peers, founding, least) => plan,
+                        plan = Plan::make_without_new_block(peers, founding, least, is_second_history) => plan,
+                    }
+                });
+                let plan = tokio::select! {
+                    plan = &mut planning => Some(plan?),
+                    () = first::offered(peers, founding, least) => None,
+                    () = plan::no_help(peers, founding, least), if !is_needed(dir) => return try_own_data(),
+                    never = complain(trouble, least) => match never {},
+                };
+                match plan {
+                    Some(plan) => Either::Left(plan),
+                    // Peers that get a certificate meanwhile serve the first state no more.
+                    None => {
+                        let (founding, scratch) = (founding.expect("it was offered"), dir.join(SHORTCUT));
+                        tokio::select! {
+                            plan = planning => Either::Left(plan?),
+                            rows = first::download(peers, founding, &scratch, limits) => Either::Right((founding, rows?)),
+                        }
+                    }
+                }
             };
             if let Some(Error::DamagedLog(_)) = trouble {
                 set_log_aside(dir)?;
             }
+            let plan = match found {
+                Either::Left(plan) => plan,
+                Either::Right((founding, rows)) => return install_first(dir, founding, rows, began).await,
+            };
             plan.save(&work)?;
             plan
         }
@@ -105,6 +131,19 @@ pub async fn fetch(
     let height = plan.header.height;
     plan.build(rows, work).await?;
     install(dir, height, began).await
+}
+
+/// `rows` are for a state in `data/shortcut/`. Nothing of that outlasts an interruption.
+async fn install_first(dir: &Path, founding: &Founding, rows: Genesis, began: Instant) -> Result<(), Error> {
+    let (Anchor { header, finalization }, built, work) = (Anchor::first(founding), dir.join(SHORTCUT), dir.join(SNAPSHOT));
+    blocking(move || {
+        rows.finish_as(&header, &finalization)?;
+        remove(&work)?;
+        fs::rename(&built, &work).map_err(cannot("rename", &built))
+    })
+    .await?;
+    sync(dir)?;
+    install(dir, Height(0), began).await
 }
 
 /// That is no more than a restart by hand would do.

@@ -318,7 +318,7 @@ impl Fetcher<'_> {
 
 /// An honest peer cuts along an index, and beyond the last cursor in that order. Any other cursors would pile up in the
 /// scan until honest peers refused it.
-fn may_follow(end: &Cursor, scan: &Scan, catalogue: &Catalogue) -> bool {
+pub fn may_follow(end: &Cursor, scan: &Scan, catalogue: &Catalogue) -> bool {
     Handover::of_cursor(end, scan, catalogue) != Handover::Unusable
         && scan.after.iter().all(|last| last.order != end.order || end.passes(last))
 }
