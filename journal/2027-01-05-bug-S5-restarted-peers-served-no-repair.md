@@ -64,10 +64,28 @@ which depended on the order of events. It now excuses those three for that one r
 
 **Cost.** There is one more save after a network's first start. The stored plan of a state sync has a further field, so one that an upgrade interrupts begins again.
 
-**What is left.** Before its first certificate a network has nothing to offer, and has answered nobody. If more than f disks are lost by then, it must be founded again.
-Serving the first state without a certificate would close that. We did not, since an emptied disk could then pass for one that has never voted.
+**What that left.** Before its first certificate a network had nothing to offer. If more than f disks were lost by then, it had to be founded again.
+We did not serve the first state without a certificate at first, since an emptied disk could then pass for one that has never voted.
 
 **Review.** An independent tester found that a server offered an older state than its snapshot, if its old log ended within 256 blocks below that. Whoever took the offer lacked the blocks in between, as did that server.
 It now offers the higher of the two. The test is `lost_disks::a_server_that_has_taken_a_snapshot_offers_no_older_state_from_its_log`, in which it had offered height 3 in place of 17.
 The changed test of the gate is as strict towards the server that lost its votes. Where that server's disk is empty, the excused case arose with 3 of 12 seeds, so it is indeed chance.
-What is left lasts from the founding until a quorum first runs, and has an expected failure: `lost_disks::peers_that_have_never_had_a_certificate_offer_a_state`.
+What was left lasted from the founding until a quorum first ran.
+
+## A network that has never had a certificate
+
+A server that starts from the first state, and knows of no certificate, now offers that state to validators. One that has waited 20 s for a new block, and has no later state of its own, fetches it if f + 1 peers offer it.
+It takes a certified state instead as soon as one can be planned.
+
+**Why it is safe.**
+
+1. **The rows are true.** The founding names the first root. Each page is proven under it, and the state that is built must have it.
+2. **An emptied disk does not pass for a new one.** The state is saved together with a note that it was fetched. If that server has no record of its votes, it is in doubt, and needs 2f + 1 peers that vote or its operator's bound on liars.
+   Without the note, emptied disks beside a server that had never run and a liar would have begun a second chain by themselves.
+3. **Nothing newer is erased.** A state above height 0 that can be opened is never replaced by it, and a sound log is kept.
+4. **Other state syncs are as before.** The offer has no finalization, so it counts towards no other choice. Clients are never given it.
+
+**Tests.** `lost_disks::peers_that_have_never_had_a_certificate_offer_a_state` was the expected failure. `troth: halts::a_network_that_has_never_had_a_certificate_serves_its_first_state` runs the whole recovery, and checks point 2.
+`peers_that_lose_power_before_their_first_save_offer_a_state` now demands a state above height 0, since the first one would otherwise satisfy it.
+
+**Cost.** The first state is fetched one page at a time, and a fetch that is interrupted begins again.

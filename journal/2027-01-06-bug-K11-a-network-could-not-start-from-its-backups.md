@@ -32,12 +32,12 @@ The command now leaves a word in `voted` that a second history may begin. While 
 
 `voted` has a further kind of entry. A second history begins 30 s later if a server is absent.
 
-## What is left
+## What that left
 
-The tester also copied running servers with `rsync`, which reads the log before the state. If every copy's state is newer than its log, no server starts. `copies_of_running_servers_will_do_by_themselves` is the expected failure.
+The tester also copied running servers with `rsync`, which reads the log before the state. If every copy's state is newer than its log, no server starts.
 
 The tester suggested that such servers offer their states while they wait. That cannot work: the engine begins only at a block that it holds, with its finalization, and the block of the newest state is on no disk.
-Each state would have to be rebuilt as of the end of its log, and the log rewritten too, since its files are also from different moments. That was not built. Nor would it always do, since a state's file that is copied while it changes can be torn.
+Each state would have to be rebuilt as of the end of its log, and the log rewritten too, since its files are also from different moments. That was built later, as below. It does not always do, since a state's file that is copied while it changes can be torn.
 
 ## Wrong guesses
 
@@ -49,6 +49,30 @@ No row that the newest backup held was lost, and the word was gone from every fo
 - **The newest data was ignored if its server had not voted since it got it,** as when it had caught up during a halt. The others went on from their backups, confirmed a write, and then met the first history and stopped for good.
   A server showed its peers only what its engine had journalled, and [K13's fix](2027-01-06-bug-K13-a-follower-denied-the-chain.md) read the block log only if that journal had no finalization at all. A start now does so whenever the log is ahead.
   That is safe for K13's reason: an answer only gains a true certificate. `the_newest_data_counts_though_its_server_has_not_voted_since` forks without the change.
-- **A clean backup of a server that was fetching blocks has a final block above a gap.** All servers then wait for blocks that are on no disk, in 2 of 9 runs that stopped a server just after a pause. This is open, since it too needs a log to be cut back.
-  Going on below the gap without that would put other blocks at heights that the log has filled. `a_backup_of_a_server_that_lacked_blocks_will_do` is the expected failure.
+- **A clean backup of a server that was fetching blocks has a final block above a gap.** All servers then wait for blocks that are on no disk, in 2 of 9 runs that stopped a server just after a pause. It too needs a log to be cut back.
+  Going on below the gap without that would put other blocks at heights that the log has filled.
 - **With `every_start_is_a_restore`, a state sync uses the word up,** and the servers then wait. The procedure now says to turn that setting off meanwhile.
+
+## Backups whose state and log do not meet
+
+`troth disk rebuild --from DATA FOLDER` now makes a server's data from any server's backup. It executes the backup's log as far as its first gap, and takes the highest block that is in the resulting history and has a finalization.
+That may be below the backup's state, which holds every past version and header. It then builds the state as of that block as a state sync would, and a new log with that one block.
+
+Every operator rebuilds from the same backup. A rebuilt state has no certificate, so no peer could verify it in a state sync. But a quorum that starts from it signs its header, and the rest can then fetch it as usual.
+
+**Why it is safe.**
+
+1. **It changes no rule of voting, and not the record of votes.** A rebuilt server is one that has taken a snapshot and lost its log. It sits out what it may have forgotten, until its operator allows a second history.
+2. **The new data is a prefix of the first history.** The block has a genuine finalization, and is the one that the header names. The rows must make that header's root. The header is checked by the saved certificate where that can be reached, and the command says if it cannot.
+3. **Nothing of the lost part is carried over:** no later block, finalization or certificate. Any of those would make the second history wait for good, or stop as diverged.
+4. **Nothing is erased.** The command works on copies, refuses a folder that has `data`, and puts the new data in place by one rename.
+
+It is an operator's command because it gives up writes whose blocks an absent server may still have, which no server can rule out.
+
+**Tests.** The two expected failures in `troth: backups` now run the command, and check the rows. `an_old_state_and_another_servers_torn_log_will_do_for_a_quorum` has the way forwards and a server that fetches the result.
+`rebuilt_servers_begin_no_second_history_without_the_operators_word` checks point 1.
+
+**Cost.** Writes that only the state had, after the end of its log, are lost. The command needs room for a copy of the backup.
+
+**What is left.** It takes one whole state, and one log with a block that the state can reach. A torn state is not mended from other copies. A state with no block at all cannot be used, as from a server that had only just installed its first snapshot.
+`a_backup_without_any_block_will_do` is the expected failure. To close it, a server would have to save a block and its finalization with each state.

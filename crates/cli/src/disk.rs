@@ -1,7 +1,8 @@
 //! `troth disk`: what only an operator can know about the disk of a stopped server.
 
 use anyhow::Result;
-use std::{path::PathBuf, process::ExitCode};
+use std::{io::{self, Write}, path::{Path, PathBuf}, process::ExitCode};
+use troth_server::Rebuilt;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -39,15 +40,33 @@ enum Command {
         #[arg(long, value_name = "K")]
         liars: usize,
     },
+    /// Make a server's `data` from a backup whose state and log do not meet, such as a copy of a running server
+    Rebuild {
+        /// The server's folder, which has no `data`
+        #[arg(required = true, value_name = "FOLDER")]
+        dirs: Vec<PathBuf>,
+        /// The `data` of any server's backup. Give all servers the same one
+        #[arg(long, value_name = "DATA")]
+        from: PathBuf,
+    },
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
     match args.command {
         Command::Restored { dirs } => dirs.iter().try_for_each(|dir| troth_server::declare_restored(dir))?,
         Command::Recover { dirs, liars } => dirs.iter().try_for_each(|dir| troth_server::bound_liars(dir, liars))?,
+        Command::Rebuild { dirs, from } => dirs.iter().try_for_each(|dir| rebuild(dir, &from))?,
         Command::Vouch { dirs, despite_lost_votes } => {
             dirs.iter().try_for_each(|dir| troth_server::vouch(dir, despite_lost_votes))?;
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn rebuild(dir: &Path, backup: &Path) -> Result<()> {
+    let Rebuilt { header, backup_height, is_proven } = troth_server::rebuild_from_backup(dir, backup)?;
+    let (height, hash) = (header.height, header.hash());
+    let proof = if is_proven { "its rows are proven" } else { "NO CERTIFICATE proves its rows" };
+    let line = format!("height {height}, header {hash}. The backup's state was at height {backup_height}, and {proof}");
+    Ok(writeln!(io::stdout(), "{}: {line}", dir.display())?)
 }

@@ -33,6 +33,10 @@ pub enum Error {
     NotEmpty(PathBuf),
     #[error("{} exists; the genesis state is built only in a folder without data", .0.display())]
     HasData(PathBuf),
+    #[error("{} exists; move it away first, and keep it until the chain has gone on", .0.display())]
+    DataInTheWay(PathBuf),
+    #[error("the backup's log has no final block that its state at height {0} can reach; put another backup's `log` beside that state")]
+    NoBlockForState(Height),
     #[error("these rows and members' keys do not make this network's genesis state; give those that it began with")]
     OtherGenesis,
     #[error("a server is already running in {}; stop it first (its process id is in the file `pid`)", .0.display())]

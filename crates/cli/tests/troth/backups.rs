@@ -150,17 +150,72 @@ fn one_sound_backup_will_do_beside_copies_of_running_servers() {
     assert_goes_on_from_payment(&site, 0..4, 4);
 }
 
-/// A known issue. The blocks of those states are on no disk, and no command takes a state back to the end of its log.
-#[test]
-#[should_panic(expected = "waited in vain until a server of the copies is ready")]
-fn copies_of_running_servers_will_do_by_themselves() {
-    let site = with_states_newer_than_logs(0..4);
-    until("a server of the copies is ready", || (0..4).any(|server| status(&site, server)["ready"] == true));
+/// Returns what the command says. Their old data is kept as `data.kept`.
+fn rebuild(site: &Site, servers: Range<usize>, backup: &str) -> String {
+    let rebuild = |server| {
+        let folder = format!("net/server-{server}");
+        shell(site, &format!("[ ! -e {folder}/data ] || mv {folder}/data {folder}/data.kept"));
+        let output = site.run(&["disk", "rebuild", "--from", backup, &folder]);
+        assert_eq!(output.code, 0, "{}", output.stderr);
+        output.stdout
+    };
+    servers.map(rebuild).collect()
 }
 
-/// A known issue. The log of server 0 has a final block above a gap, and no command cuts it back to before the gap.
+/// The blocks of those states are on no disk, so the newest is taken back to the end of its log.
 #[test]
-#[should_panic(expected = "waited in vain until the server that lacked blocks is ready")]
+fn copies_of_running_servers_will_do_by_themselves() {
+    let mut site = with_states_newer_than_logs(0..4);
+    (0..4)
+        .for_each(|server| until("it says why", || said(&site, server).contains("does not belong with the block log")));
+    site.run(&["disk", "rebuild", "--from", "backup-3/data", "net/server-0"]).expect_complaint(&["stop it first"]);
+    site.kill(0..4);
+    site.run(&["disk", "rebuild", "--from", "backup-3/data", "net/server-0"]).expect_complaint(&["move it away"]);
+    shell(&site, "cp -a backup-3 unread");
+    assert!(rebuild(&site, 0..4, "backup-3/data").contains("its rows are proven"));
+    shell(&site, "diff -r backup-3 unread");
+    allow_second_history(&site, 0..4);
+    (0..4).for_each(|server| site.serve(server));
+    assert_goes_on_from_payment(&site, 0..4, 4);
+}
+
+/// The state is from after the first payment. The log's files are from two later moments, as in a slow copy.
+#[test]
+fn an_old_state_and_another_servers_torn_log_will_do_for_a_quorum() {
+    let mut site = with_rolling_backups();
+    shell(
+        &site,
+        "mkdir mixed; cp -a backup-0/data/state net/server-2/data/log mixed; rm -r mixed/log/*-blocks-values
+         cp -a backup-2/data/log/*-blocks-values mixed/log; rm -r net/server-*/data",
+    );
+    rebuild(&site, 0..3, "mixed");
+    allow_second_history(&site, 0..4);
+    (0..4).for_each(|server| site.serve(server));
+    assert_goes_on_from_payment(&site, 0..4, 3);
+}
+
+/// They have forgotten votes, and the command says nothing of those.
+#[test]
+fn rebuilt_servers_begin_no_second_history_without_the_operators_word() {
+    let mut site = with_rolling_backups();
+    shell(&site, "rm -r net/server-[23]/voted");
+    rebuild(&site, 0..4, "backup-1/data");
+    (0..4).for_each(|server| site.serve_aloud(server));
+    until("it says why", || said(&site, 3).contains("a confirmed write may be gone"));
+    assert!((0..4).all(|server| status(&site, server)["height"].is_null()), "they have made a block");
+}
+
+/// A known issue. The engine begins only at a block that it holds, so a state alone is not enough.
+#[test]
+#[should_panic(expected = "has no final block that its state")]
+fn a_backup_without_any_block_will_do() {
+    let site = with_rolling_backups();
+    shell(&site, "rm -r backup-3/data/log/*");
+    rebuild(&site, 0..1, "backup-3/data");
+}
+
+/// The log of server 0 has a final block above a gap.
+#[test]
 fn a_backup_of_a_server_that_lacked_blocks_will_do() {
     let mut site = with_rolling_backups();
     (0..4).for_each(|server| site.serve(server));
@@ -182,7 +237,9 @@ fn a_backup_of_a_server_that_lacked_blocks_will_do() {
 
     site.set(0, "catch_up_timeout_ms", 30_000);
     shell(&site, "rm -r net/server-[123]/data");
+    rebuild(&site, 0..4, "net/server-0/data.kept");
     allow_second_history(&site, 0..4);
     (0..4).for_each(|server| site.serve(server));
     until("the server that lacked blocks is ready", || status(&site, 0)["ready"] == true);
+    assert_goes_on_from_payment(&site, 0..4, 1);
 }

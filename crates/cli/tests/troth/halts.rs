@@ -71,3 +71,25 @@ fn with_fewer_whole_disks_the_servers_refuse_and_say_why_until_newer_data_is_put
     site.serve(1);
     assert_goes_on_with_the_payment(&site);
 }
+
+/// Servers 2 and 3 lose all before a quorum has run. For all that they know it has, and server 1 hides that.
+#[test]
+fn a_network_that_has_never_had_a_certificate_serves_its_first_state() {
+    let mut site = Site::new();
+    site.write("funds.csv", "id,charity,name\n7,1,Wells\n");
+    let servers = Vec::from_iter((0..4).map(|n| format!("127.0.0.1:{}", site.ports.first() + n))).join(",");
+    assert_eq!(site.run(&["cluster", "init", "net", "--server", &servers, "--load", "funds=funds.csv"]).code, 0);
+    shell(&site, "rm -r net/server-[23]/data net/server-[23]/voted");
+    (0..4).for_each(|server| site.serve_aloud(server));
+    for server in 2..4 {
+        until("it has a state", || said(&site, server).contains("installed the snapshot"));
+        until("it names the command", || said(&site, server).contains("`troth disk recover --liars 0`"));
+    }
+    assert!((0..4).all(|server| status(&site, server)["height"].is_null()), "they have made a block");
+
+    site.kill(2..4);
+    assert_eq!(site.run(&["disk", "recover", "--liars", "0", "net/server-2", "net/server-3"]).code, 0);
+    (2..4).for_each(|server| site.serve(server));
+    site.sql(&payment(1, 1, 7, 500)).expect("committed");
+    assert_goes_on_with_the_payment(&site);
+}

@@ -144,7 +144,7 @@ impl Log {
     }
 }
 
-fn archive<C>(seat: &Seat, name: &str, codec_config: C) -> prunable::Config<EightCap, C> {
+pub(super) fn archive<C>(seat: &Seat, name: &str, codec_config: C) -> prunable::Config<EightCap, C> {
     let name = seat.partition(name);
     prunable::Config {
         translator: EightCap,

@@ -13,6 +13,7 @@
 //! data/snapshot/  a state that is being fetched from peers
 //! data/shortcut/  the same, while replaying remains a choice
 //! data/damaged/   the last log that was found damaged, which is never read and may be deleted once writes commit again
+//! rebuilding/     the work of `troth disk rebuild`, while that runs
 //! ```
 
 use serde::{Deserialize, Serialize};
@@ -43,6 +44,7 @@ pub const LOG: &str = "data/log";
 pub const DAMAGED_LOG: &str = "data/damaged";
 pub const SNAPSHOT: &str = "data/snapshot";
 pub const SHORTCUT: &str = "data/shortcut";
+pub const REBUILDING: &str = "rebuilding";
 
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

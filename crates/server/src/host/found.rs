@@ -297,7 +297,7 @@ pub fn copy_tree(from: &Path, to: &Path, is_local: bool) -> io::Result<()> {
     Ok(())
 }
 
-fn sync_tree(path: &Path) -> io::Result<()> {
+pub fn sync_tree(path: &Path) -> io::Result<()> {
     if path.is_dir() {
         fs::read_dir(path)?.par_bridge().try_for_each(|entry| sync_tree(&entry?.path()))?;
     }

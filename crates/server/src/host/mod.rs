@@ -25,7 +25,7 @@ pub use http::{Status, cors};
 pub use memory::{fit_to_memory, make_headroom};
 pub use mirror::Mirror;
 pub use run::run;
-pub use snapshot::{TimeShares, Turn};
+pub use snapshot::{Rebuilt, TimeShares, Turn, rebuild_from_backup};
 pub use sockets::make_room_for_sockets;
 pub use usage::{Usage, cpu_time, disk_bytes};
 pub use voted::{bound_liars, declare_restored, vouch};

@@ -12,12 +12,14 @@ mod first;
 mod frames;
 mod part;
 mod plan;
+mod rebuild;
 mod repair;
 pub mod shortcut;
 mod time_shares;
 
 pub use frames::FrameFile;
 pub use part::ask_until_proven;
+pub use rebuild::{Rebuilt, rebuild_from_backup};
 pub use time_shares::{TimeShares, Turn};
 
 use futures::future::Either;

@@ -1,0 +1,177 @@
+//! Rebuilds a server's data from a backup that no server can start from, because its state and its log do not meet.
+//!
+//! The engine begins only at a block that it holds, with its finalization. So this finds the last such block that the backup's
+//! state can reach: forwards by executing the log as far as its first gap, or else backwards, since a state holds every past
+//! one. The result is what a state sync to that height would leave, with that one block in a new log.
+//!
+//! It keeps no certificate and no later block, since those may be of heights that a second history will fill anew. It says
+//! nothing of votes: the server is one that has lost its log, until its operator says more.
+
+use commonware_runtime::{Runner, tokio as engine};
+use std::{fs, path::Path, sync::Arc};
+use troth_database::{Database, Genesis, ProveError, StoreError};
+use troth_model::{Founding, Header, HeaderId, Height, Moment, Query, Reply, Request, wire::Reader};
+use troth_trie::DiskStore;
+use troth_verify::Validators;
+
+use super::{first, remove, sync};
+use crate::{
+    Anchor, Error, Limits,
+    consensus::{Block, Seat},
+    execution::Replica,
+    host::{
+        diagnosis, fit_to_memory,
+        folder::{Claim, DATA, Folder, LOG, REBUILDING, STATE, cannot},
+        found::{copy_tree, sync_tree},
+    },
+    server::check_network,
+};
+
+type Archives = crate::consensus::Archives<engine::Context>;
+
+pub struct Rebuilt {
+    /// Of the new state.
+    pub header: Header,
+    /// Of the backup's state, which may be higher or lower.
+    pub backup_height: Height,
+    /// Whether the founding or a certificate vouches for the rows. Otherwise only the backup does.
+    pub is_proven: bool,
+}
+
+/// Makes `data` for the stopped server in `dir`, which has none. `backup` is any server's `data`, and is left as it is.
+pub fn rebuild_from_backup(dir: &Path, backup: &Path) -> Result<Rebuilt, Error> {
+    let Folder { settings, key, network } = Folder::read(dir)?;
+    let _claim = Claim::take(dir)?;
+    let (data, work, founding) = (dir.join(DATA), dir.join(REBUILDING), &network.founding);
+    if data.exists() {
+        return Err(Error::DataInTheWay(data));
+    }
+    let limits = fit_to_memory(settings.limits, 1, founding.committee.0.len())?;
+    let seat = Seat::new(founding, &key, settings.timing, limits)?;
+    remove(&work)?;
+    let rebuilt = rebuild(backup, &work, founding, &seat, &limits).and_then(|rebuilt| {
+        sync_tree(&work.join(DATA)).map_err(cannot("sync", &work))?;
+        fs::rename(work.join(DATA), &data).map_err(cannot("create", &data))?;
+        sync(dir).map(|()| rebuilt)
+    });
+    rebuilt.and_then(|rebuilt| remove(&work).map(|()| rebuilt)).inspect_err(|_| drop(remove(&work)))
+}
+
+fn rebuild(backup: &Path, work: &Path, founding: &Founding, seat: &Seat, limits: &Limits) -> Result<Rebuilt, Error> {
+    // Opening a state or a log can change it, so both are copied.
+    let (old_state, old_log) = (work.join("old-state"), work.join("old-log"));
+    copy_tree(&backup.join("state"), &old_state, true).map_err(cannot("copy the state in", backup))?;
+    for folder in fs::read_dir(backup.join("log")).map_err(cannot("read the log in", backup))? {
+        let folder = folder.map_err(cannot("read the log in", backup))?;
+        if let Some(name) = Archives::folder_for(seat, &folder.file_name().to_string_lossy()) {
+            copy_tree(&folder.path(), &old_log.join(name), true).map_err(cannot("copy", &folder.path()))?;
+        }
+    }
+
+    let (database, state) = Database::open(Arc::new(DiskStore::open(&old_state)?), limits.memory_budget())?;
+    check_network(founding, &database, &state)?;
+    let (header, backup_height) = (database.header().unwrap_or_else(|| founding.header()), state.height());
+    if header.state != state.root() || backup_height == Height(0) && header != founding.header() {
+        return Err(Error::Foreign(backup_height));
+    }
+    let mut replica = Replica::new(database.clone(), header, state);
+    let (anchor, block) = with_log(&old_log, seat, async |log| {
+        let last = last_anchor(&log, &mut replica, &database, founding, limits).await?;
+        last.or_else(|| (backup_height == Height(0)).then(|| (Anchor::first(founding), None)))
+            .ok_or(Error::NoBlockForState(backup_height))
+    })?;
+    let certified = certified_height(&replica, database.certificate(), founding)?;
+    // The backup's header has a root over all earlier ones, and a later header follows from it by execution.
+    let is_proven = certified >= backup_height;
+
+    let (new_state, new_log) = (work.join(STATE), work.join(LOG));
+    let mut genesis = Genesis::new(Arc::new(DiskStore::open(&new_state)?), replica.state().catalogue().clone(), work)?;
+    genesis.limit_memory(limits.memory_bytes);
+    copy_rows(&replica, anchor.header.height, &mut genesis)?;
+    drop((replica, database));
+    remove(&old_state)?;
+    genesis.finish_as(&anchor.header, &anchor.finalization)?;
+    fs::create_dir_all(&new_log).map_err(cannot("create", &new_log))?;
+    if let Some(block) = block {
+        with_log(&new_log, seat, async |log| log.add(&block).await)?;
+    }
+    Ok(Rebuilt { header: anchor.header, backup_height, is_proven })
+}
+
+fn with_log<T>(folder: &Path, seat: &Seat, work: impl AsyncFnOnce(Archives) -> Result<T, Error>) -> Result<T, Error> {
+    let (config, mut ended) = (engine::Config::new().with_storage_directory(folder), None);
+    let work = async |runtime| work(Archives::open(&runtime, seat).await?).await;
+    diagnosis::catch(|| ended = Some(engine::Runner::new(config).start(work)))?;
+    ended.expect("the engine has returned")
+}
+
+/// Executes the blocks that follow the state, and returns the highest one that is in its history and has a finalization.
+async fn last_anchor(
+    log: &Archives,
+    replica: &mut Replica,
+    database: &Database,
+    founding: &Founding,
+    limits: &Limits,
+) -> Result<Option<(Anchor, Option<Block>)>, Error> {
+    while let Some(block) = log.block(replica.header().height.next()).await {
+        replica.execute(&block)?;
+        replica.finalize();
+        if database.unsaved_bytes() >= limits.unsaved_bytes {
+            database.save()?;
+        }
+    }
+    let saved = database.anchor();
+    for height in log.heights().filter(|&height| Height(0) < height && height <= replica.header().height) {
+        let saved = saved.clone().filter(|(header, _)| header.height == height).map(|(_, finalization)| finalization);
+        let (Some(header), Some(finalization), Some(block)) =
+            (header_at(replica, height)?, log.finalization(height).await.or(saved), log.block(height).await)
+        else {
+            continue;
+        };
+        let anchor = Anchor { header, finalization };
+        if block.head().hash() == anchor.header.block && anchor.is_final(founding) {
+            return Ok(Some((anchor, Some(block))));
+        }
+    }
+    Ok(None)
+}
+
+fn header_at(replica: &Replica, height: Height) -> Result<Option<Header>, StoreError> {
+    let newest = replica.header();
+    if height == newest.height { Ok(Some(newest.clone())) } else { replica.state().past_header(height) }
+}
+
+/// The height of the backup's `certificate`, if that has been reached, and otherwise 0. It fails if that is of another header.
+fn certified_height(replica: &Replica, certificate: &[u8], founding: &Founding) -> Result<Height, Error> {
+    let Ok(id) = Reader(certificate).get::<HeaderId>("certificate") else { return Ok(Height(0)) };
+    let is_genuine = Validators::first(founding).check_certificate(&id, certificate).is_ok();
+    match header_at(replica, id.height)? {
+        Some(own) if own.id() == id && is_genuine => Ok(id.height),
+        Some(_) => Err(Error::Foreign(id.height)),
+        None => Ok(Height(0)),
+    }
+}
+
+/// Reads every version of every row as of `height`, by the queries that a state sync sends.
+fn copy_rows(replica: &Replica, height: Height, genesis: &mut Genesis) -> Result<(), Error> {
+    let (header, state) = (replica.header(), replica.state());
+    let (head, catalogue) = (Reply::head(header, &[]), state.catalogue());
+    for mut scan in first::whole_tables(catalogue) {
+        loop {
+            let (query, mut reply) = (Query { as_of: Moment::Height(height), scans: vec![scan.clone()] }, Vec::new());
+            state.prove(&Request::new(Height(0), catalogue.hash(), query), &head, &mut reply).map_err(|failure| match failure {
+                ProveError::Store(failure) => failure.into(),
+                other => Error::Failed(other.to_string()),
+            })?;
+            let proofs = Reply::decode(&reply).map_err(StoreError::from)?.proofs;
+            let page = troth_verify::unproven_piece(&scan, height, header, catalogue, proofs)
+                .map_err(|_| Error::Foreign(header.height))?;
+            first::restore(genesis, scan.table, &page)?;
+            match page.end {
+                Some(end) => scan.resume(end),
+                None => break,
+            }
+        }
+    }
+    Ok(())
+}
