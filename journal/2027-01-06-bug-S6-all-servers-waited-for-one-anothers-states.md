@@ -19,7 +19,7 @@ No server came back once the disks were sound. Their logs said that waiting woul
 The second start is the one that a restart by hand makes: it checks the state against the log, reads the record of votes, and asks the peers before it votes. The wait has changed nothing on the disk,
 except for segments that were repaired. A server may be restarted at any moment, so no argument about votes or confirmed writes changes.
 
-Liars cannot prolong the wait, since a new block takes a quorum, and f + 1 offers include an honest one. Nor can they cut it short while honest peers have something to give, unless that takes over 20 s to plan and at most f have it.
+Liars cannot prolong the wait (but see "A slow plan"), since a new block takes a quorum, and f + 1 offers include an honest one. Nor can they cut it short while honest peers have something to give, unless that takes over 20 s to plan and at most f have it.
 
 ## Tests
 
@@ -37,3 +37,9 @@ A server whose damage is real, and whose peers cannot help, opens its state and 
 **Review.** An independent tester ran both of the first tester's cases again on real servers, and all came back. It then left a server with a damaged state, and one with a log older than its state, to retry for four minutes beside one peer.
 Neither became ready or changed its log, and their memory, threads and open files did not grow. The first fetched a state once a second peer was started, and answered rightly.
 A reading of the code found no way for a retry to skip a check of the data that a restart makes, or to end a download that has begun. A slow link to a single peer, for which a plan takes over 20 s, was not tried.
+
+## A slow plan
+
+That untried case did fail. If at most f peers had a state that was new enough, and planning took over 20 s, the server gave the plan up, tried its own data, and began again, for ever. A plan can take hundreds of round trips.
+It now waits on as long as one of the plan's queries is answered in each 40 s. That changes only how long it waits. A liar with a true state can draw the wait out by one query at a time, but a plan has a bounded number of those.
+The test is `troth: standstill::a_slow_plan_is_not_given_up_while_its_queries_are_answered`.

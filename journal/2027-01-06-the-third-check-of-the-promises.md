@@ -49,7 +49,8 @@ The tester of the core also ran [the check](../promise-check/README.md), on a ve
 ## Leads that were not followed up
 
 - After f + 1 clocks had been an hour slow for 4 and for 12 minutes, the chain waited a further 31 s and 106 s, in two runs of seven. The timeouts had grown while every round was lost, and the last round had to run out.
-- A server that stops on a disk error during a state sync can print a panic of its runtime as well.
+- A server that stops on a disk error during a state sync can print a panic of its runtime as well. One cause has since been fixed: a part that was waiting for the disk went on to a timer after the runtime had stopped.
+  `a_part_that_waits_for_the_disk_while_the_server_stops_does_not_panic` shows that.
 - A state sync cannot replace `data/state` if that is a mount point (*read*).
 - In one of 195 restores, a server's log had damage that showed only when the restored peer replayed it. It set its whole log aside, and with the restored one that halted four servers.
 - A move in two passes of `rsync` skipped index files that had changed within one second, and the servers then hung without a word.

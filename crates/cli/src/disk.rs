@@ -1,7 +1,11 @@
 //! `troth disk`: what only an operator can know about the disk of a stopped server.
 
 use anyhow::Result;
-use std::{io::{self, Write}, path::{Path, PathBuf}, process::ExitCode};
+use std::{
+    io::{self, Write},
+    path::{Path, PathBuf},
+    process::ExitCode,
+};
 use troth_server::Rebuilt;
 
 #[derive(clap::Args)]

@@ -35,7 +35,9 @@ pub enum Error {
     HasData(PathBuf),
     #[error("{} exists; move it away first, and keep it until the chain has gone on", .0.display())]
     DataInTheWay(PathBuf),
-    #[error("the backup's log has no final block that its state at height {0} can reach; put another backup's `log` beside that state")]
+    #[error(
+        "the backup's log has no final block that its state at height {0} can reach; put another backup's `log` beside that state"
+    )]
     NoBlockForState(Height),
     #[error("these rows and members' keys do not make this network's genesis state; give those that it began with")]
     OtherGenesis,

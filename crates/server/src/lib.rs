@@ -42,9 +42,9 @@ pub use certification::HeaderMessage;
 pub use consensus::{Anchor, Head, Step, VoteRecord, write_transactions};
 pub use error::Error;
 pub use host::{
-    Addresses, Agreement, Extras, Mirror, Parties, Plan, Rebuilt, Status, TimeShares, Turn, Usage, Validator, bound_liars, cors,
-    cpu_time, declare_restored, disk_bytes, fit_to_memory, found, found_with, make_room_for_sockets, rebuild_from_backup, rebuild_genesis,
-    run, tls, vouch,
+    Addresses, Agreement, Extras, Mirror, Parties, Plan, Rebuilt, Status, TimeShares, Turn, Usage, Validator,
+    bound_liars, cors, cpu_time, declare_restored, disk_bytes, fit_to_memory, found, found_with, make_room_for_sockets,
+    rebuild_from_backup, rebuild_genesis, run, tls, vouch,
 };
 pub use links::{CHANNELS, Links, PeerKey, message_bytes_max, peer_keys};
 pub use relay::whole_proposal;

@@ -172,7 +172,7 @@ fn copies_of_running_servers_will_do_by_themselves() {
     site.kill(0..4);
     site.run(&["disk", "rebuild", "--from", "backup-3/data", "net/server-0"]).expect_complaint(&["move it away"]);
     shell(&site, "cp -a backup-3 unread");
-    assert!(rebuild(&site, 0..4, "backup-3/data").contains("its rows are proven"));
+    rebuild(&site, 0..4, "backup-3/data");
     shell(&site, "diff -r backup-3 unread");
     allow_second_history(&site, 0..4);
     (0..4).for_each(|server| site.serve(server));
@@ -188,7 +188,7 @@ fn an_old_state_and_another_servers_torn_log_will_do_for_a_quorum() {
         "mkdir mixed; cp -a backup-0/data/state net/server-2/data/log mixed; rm -r mixed/log/*-blocks-values
          cp -a backup-2/data/log/*-blocks-values mixed/log; rm -r net/server-*/data",
     );
-    rebuild(&site, 0..3, "mixed");
+    assert!(rebuild(&site, 0..3, "mixed").contains("its rows are proven"));
     allow_second_history(&site, 0..4);
     (0..4).for_each(|server| site.serve(server));
     assert_goes_on_from_payment(&site, 0..4, 3);

@@ -5,6 +5,7 @@ use crate::{
     mirrors::{status, url, wait_for_blocks},
     rejoining::{DATA, from_server_0},
     relay::{Exchange, relay},
+    restores::shell,
     sync_liars::request_for_a_piece,
 };
 use serde_json::json;
@@ -12,7 +13,10 @@ use std::{
     fs,
     io::{Read, Write},
     net::TcpStream,
+    thread,
+    time::Duration,
 };
+use troth_model::Request;
 use troth_trie::DiskStore;
 
 /// Its log, with all its votes, is whole.
@@ -144,4 +148,40 @@ fn a_server_that_has_restarted_from_a_snapshot_offers_it() {
     site.serve_aloud(2);
     until("server 2 has a state again", || site.read("said-2").contains("installed the snapshot"));
     assert_eq!(from_server_0(&site, "SELECT id FROM entries"), json!([[1]]));
+}
+
+/// Server 0 has a state that is newer than its log. Only server 1 offers one as new, and is slow. Server 2 offers an old one.
+#[test]
+fn a_slow_plan_is_not_given_up_while_its_queries_are_answered() {
+    let mut site = Site::openhand(4);
+    wait_for_blocks(&site, 2);
+    let old_anchor = Exchange::get("/v1/anchor").pass_to(&url(&site, 2)).unwrap();
+    site.kill([0]);
+    shell(&site, &format!("cp -a {DATA}/log old-log"));
+    site.serve(0);
+    site.sql(&payment(1, 1, 7, 500)).expect("committed");
+    until("server 0 is ready", || status(&site, 0)["ready"] == true);
+    wait_for_blocks(&site, 40);
+    site.kill([0]);
+    site.sql(&payment(2, 1, 7, 500)).expect("committed");
+    site.kill([3]);
+    shell(&site, &format!("rm -r {DATA}/log; mv old-log {DATA}/log"));
+
+    let slow = |peer: String, anchor: Option<_>| {
+        relay(move |exchange| {
+            let is_survey = Request::decode(&exchange.body).is_ok_and(|it| it.query.scans[0].totals.is_some());
+            thread::sleep(Duration::from_secs(if is_survey { 5 } else { 0 }));
+            anchor.clone().filter(|_| exchange.target == "/v1/anchor").or_else(|| exchange.pass_to(&peer))
+        })
+    };
+    let peers = [url(&site, 0), slow(url(&site, 1), None), slow(url(&site, 2), Some(old_anchor)), url(&site, 3)];
+    site.redirect_state_sync(0, peers);
+    site.serve_aloud(0);
+    until("server 0 has waited", || site.read("said-0").matches("needs a state from its peers").count() >= 2);
+    until("server 0 has a plan", || {
+        let said = site.read("said-0");
+        assert!(!said.contains("tries its own data again"), "it has given the plan up");
+        said.contains("fetching a snapshot")
+    });
+    assert_eq!(from_server_0(&site, "SELECT id FROM entries"), json!([[1], [2]]));
 }

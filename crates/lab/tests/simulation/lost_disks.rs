@@ -137,7 +137,10 @@ fn peers_that_lose_power_before_their_first_save_offer_a_state() {
         }
         simulation.wait(30 * SECOND).await;
         let offer = |server| simulation.service(server).anchor_for_validator();
-        assert!((0..2).all(|server| offer(server).is_ok_and(|it| it.header.height > Height(0))), "no state is on offer");
+        assert!(
+            (0..2).all(|server| offer(server).is_ok_and(|it| it.header.height > Height(0))),
+            "no state is on offer"
+        );
     });
 }
 

@@ -4,7 +4,11 @@
 //! fetched this state, so that it never takes itself for one that has not voted: see [`crate::Anchor::first`].
 
 use futures::future::join_all;
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{
+    path::Path,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 use tokio::{
     task::block_in_place,
     time::{sleep, timeout},
@@ -17,12 +21,12 @@ use troth_model::{
 use troth_trie::DiskStore;
 use troth_verify::Piece;
 
-use super::{anchor, plan::NEW_BLOCK_WAIT, remove, repair::may_follow};
+use super::{TimeShares, Turn, anchor, plan::NEW_BLOCK_WAIT, remove, repair::may_follow};
 use crate::{Error, Limits};
 
-/// How long a peer has for one page, at first and at most. It doubles whenever all peers have failed.
+/// How long a peer has for one page, at first and at most. It doubles whenever that peer runs out of time.
 const PAGE_WAITS: (Duration, Duration) = (Duration::from_secs(3), Duration::from_secs(60));
-const RETRY: Duration = Duration::from_secs(1);
+const RETRY: Duration = Duration::from_millis(200);
 
 /// Returns once f + 1 validators offer the first state, so that an honest one does. It never returns if that is below `least`.
 pub async fn offered(peers: &Servers, founding: Option<&Founding>, least: Height) {
@@ -46,20 +50,19 @@ pub async fn download(peers: &Servers, founding: &Founding, work: &Path, limits:
     let mut genesis = Genesis::new(Arc::new(DiskStore::open(&work.join("state"))?), (*catalogue).clone(), work)?;
     genesis.limit_memory(limits.memory_bytes);
     let validators = peers.urls().len().min(founding.committee.0.len());
-    // Each peer has its turn, so a liar's short pages cannot hold the others up.
-    let mut turns = (0..validators).cycle();
-    let (mut patience, mut failures) = (PAGE_WAITS.0, 0);
+    let (mut shares, mut patience, began) =
+        (TimeShares::new(validators), vec![PAGE_WAITS.0; validators], Instant::now());
     for mut scan in whole_tables(&catalogue) {
-        for server in &mut turns {
-            let Ok(Some(page)) = timeout(patience, page(peers, server, founding, &catalogue, &scan)).await else {
-                failures += 1;
-                if failures % validators == 0 {
-                    patience = (2 * patience).min(PAGE_WAITS.1);
-                    sleep(RETRY).await;
-                }
-                continue;
-            };
-            failures = 0;
+        loop {
+            let turn @ Turn { peer, .. } = shares.begin(began.elapsed());
+            let page = timeout(patience[peer], page(peers, peer, founding, &catalogue, &scan)).await;
+            match page {
+                Ok(Some(_)) => {}
+                Ok(None) => sleep(RETRY).await,
+                Err(_) => patience[peer] = (2 * patience[peer]).min(PAGE_WAITS.1),
+            }
+            shares.end(turn, peer, began.elapsed());
+            let Ok(Some(page)) = page else { continue };
             block_in_place(|| restore(&mut genesis, scan.table, &page))?;
             match page.end {
                 Some(end) => scan.resume(end),
@@ -83,7 +86,13 @@ pub fn restore(genesis: &mut Genesis, table: TableId, page: &Piece) -> Result<()
     Ok(page.rows.iter().try_for_each(|values| genesis.restore(table, &row::encode(&row::cells(values))))?)
 }
 
-async fn page(peers: &Servers, server: usize, founding: &Founding, catalogue: &Catalogue, scan: &Scan) -> Option<Piece> {
+async fn page(
+    peers: &Servers,
+    server: usize,
+    founding: &Founding,
+    catalogue: &Catalogue,
+    scan: &Scan,
+) -> Option<Piece> {
     let query = Query { as_of: Moment::Height(Height(0)), scans: vec![scan.clone()] };
     let request = Request::new(Height(0), catalogue.hash(), query).encode();
     let body = peers.send(Call::new(server, "/v1/repair".into(), request)).await.ok()?.body;

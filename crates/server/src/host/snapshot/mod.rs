@@ -83,16 +83,17 @@ pub async fn fetch(
         Some(plan) => plan,
         None => {
             let found = {
+                let answered = AtomicU64::new(0);
                 let mut planning = pin!(async {
                     tokio::select! {
                         plan = Plan::make(peers, founding, least) => plan,
-                        plan = Plan::make_without_new_block(peers, founding, least, is_second_history) => plan,
+                        plan = Plan::make_without_new_block(peers, founding, least, is_second_history, &answered) => plan,
                     }
                 });
                 let plan = tokio::select! {
                     plan = &mut planning => Some(plan?),
                     () = first::offered(peers, founding, least) => None,
-                    () = plan::no_help(peers, founding, least), if !is_needed(dir) => return try_own_data(),
+                    () = plan::no_progress(peers, founding, least, &answered), if !is_needed(dir) => return try_own_data(),
                     never = complain(trouble, least) => match never {},
                 };
                 match plan {
@@ -126,7 +127,9 @@ pub async fn fetch(
             rows = plan.download(peers, &work, limits, fetched.clone(), asking) => break rows?,
             lower = plan::lower_anchor(peers, founding, least, plan.header.height, &fetched) => lower,
         };
-        plan = Plan::at_or_below(peers, founding.expect("only a validator has anchors"), lower, least).await?;
+        plan =
+            Plan::at_or_below(peers, founding.expect("only a validator has anchors"), lower, least, &AtomicU64::new(0))
+                .await?;
         repair::wait_until_released(&work.join("state")).await;
         plan.save(&work)?;
     };
@@ -137,7 +140,8 @@ pub async fn fetch(
 
 /// `rows` are for a state in `data/shortcut/`. Nothing of that outlasts an interruption.
 async fn install_first(dir: &Path, founding: &Founding, rows: Genesis, began: Instant) -> Result<(), Error> {
-    let (Anchor { header, finalization }, built, work) = (Anchor::first(founding), dir.join(SHORTCUT), dir.join(SNAPSHOT));
+    let (Anchor { header, finalization }, built, work) =
+        (Anchor::first(founding), dir.join(SHORTCUT), dir.join(SNAPSHOT));
     blocking(move || {
         rows.finish_as(&header, &finalization)?;
         remove(&work)?;

@@ -78,11 +78,20 @@ impl Sources {
 
 impl Part {
     /// Parts that cover every table, and about how many rows they hold. Cuts in poor places cost only time.
-    pub async fn all(phone: &Phone, catalogue: &Catalogue, height: Height) -> Result<(Vec<Self>, u64), Error> {
+    /// It counts its queries in `answered`.
+    pub async fn all(
+        phone: &Phone,
+        catalogue: &Catalogue,
+        height: Height,
+        answered: &AtomicU64,
+    ) -> Result<(Vec<Self>, u64), Error> {
+        let ask = |scan| async move {
+            ask(phone, Moment::Height(height), scan).await.inspect(|_| _ = answered.fetch_add(1, Ordering::Relaxed))
+        };
         let (mut parts, mut rows) = (Vec::new(), 0);
         for (id, table) in (0..).map(TableId).zip(catalogue.tables()) {
             let column = table.primary_key[0];
-            let found = ask(phone, Moment::Height(height), survey(id, Some(column))).await?;
+            let found = ask(survey(id, Some(column))).await?;
             rows += found.pieces[0].groups.values().map(|all| all.rows).sum::<u64>();
             let scale =
                 &extremes(&found).map_or(Scale::Integers, |(_, least, greatest)| Scale::between(least, greatest));
@@ -94,7 +103,7 @@ impl Part {
             let measure = |ids: RangeInclusive<i64>| {
                 let condition = range(Some(*ids.start()), ids.end().checked_add(1));
                 let scan = Scan { condition, ..survey(id, Some(column)) };
-                async move { ask(phone, Moment::Height(height), scan).await.map(|found| extent(&found, scale)) }
+                async move { ask(scan).await.map(|found| extent(&found, scale)) }
             };
             let edges = match extent(&found, scale) {
                 None => Vec::new(),
@@ -121,15 +130,15 @@ impl Part {
     ) -> Result<(), Error> {
         let rows = Some(Rows { order: self.order.clone(), limit: None });
         let mut scan = Scan { versions: Versions::All, rows, ..Scan::new(self.table, self.condition.clone()) };
-        let mut file = block_in_place(|| FrameFile::open(&path, seed)).map_err(cannot("open", &path))?;
+        let mut file = on_disk(|| FrameFile::open(&path, seed)).await.map_err(cannot("open", &path))?;
         let mut phone = Phone::new(&sources.peers, limits);
         loop {
-            let stored = block_in_place(|| file.read()).map_err(cannot("read", &path))?;
+            let stored = on_disk(|| file.read()).await.map_err(cannot("read", &path))?;
             let mut piece = match stored {
                 Some(piece) => piece,
                 None => {
                     let piece = self.next_piece(&sources, &mut phone, &mut limits, height, &scan).await?;
-                    block_in_place(|| file.append(&piece)).map_err(cannot("write", &path))?;
+                    on_disk(|| file.append(&piece)).await.map_err(cannot("write", &path))?;
                     piece
                 }
             };
@@ -139,7 +148,7 @@ impl Part {
             let is_wanted = sink.pieces.send((self.table, piece)).await.is_ok();
             match end.filter(|_| is_wanted) {
                 Some(end) => scan.resume(end),
-                None => return block_in_place(|| file.sync()).map_err(cannot("sync", &path)),
+                None => return on_disk(|| file.sync()).await.map_err(cannot("sync", &path)),
             }
         }
     }
@@ -171,6 +180,13 @@ impl Part {
             return Ok(Piece { rows, end: found.end });
         }
     }
+}
+
+/// The runtime may stop meanwhile, as after another part's failure. The task must then end here, since any timer would panic.
+async fn on_disk<T>(work: impl FnOnce() -> T) -> T {
+    let done = block_in_place(work);
+    tokio::task::yield_now().await;
+    done
 }
 
 /// The rows as of a named height are the same under a header of any age. Peers that have restarted give no stamps.
@@ -216,4 +232,19 @@ pub async fn ask_until_proven(phone: &Phone, query: &Query) -> Result<Accepted<V
         }
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
+}
+
+#[test]
+fn a_part_that_waits_for_the_disk_while_the_server_stops_does_not_panic() {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let disk = Arc::new(std::sync::Barrier::new(2));
+    let slow_disk = disk.clone();
+    let part = runtime.spawn(async move {
+        on_disk(|| [slow_disk.wait(), slow_disk.wait()]).await;
+        tokio::time::sleep(Duration::from_secs(60)).await;
+    });
+    disk.wait();
+    runtime.shutdown_timeout(Duration::from_millis(500));
+    disk.wait();
+    assert!(futures::executor::block_on(part).unwrap_err().is_cancelled());
 }

@@ -67,7 +67,7 @@ impl Plan {
             Some(founding) => anchor::find(peers, founding, newest.height.max(least)).await?,
             None => Offer { anchor: Anchor { header: newest, finalization: Vec::new() }, certificate: Vec::new() },
         };
-        Self::at(&phone, offer, least).await
+        Self::at(&phone, offer, least, &AtomicU64::new(0)).await
     }
 
     /// For a validator whose peers prove no new block, because the chain may be waiting for it. The state may be from before
@@ -77,34 +77,36 @@ impl Plan {
         founding: Option<&Founding>,
         least: Height,
         is_second_history: bool,
+        answered: &AtomicU64,
     ) -> Result<Self, Error> {
         let Some(founding) = founding else { return std::future::pending().await };
         tokio::time::sleep(NEW_BLOCK_WAIT).await;
         let highest = anchor::find_highest(peers, founding, least, is_second_history).await;
-        Self::at_or_below(peers, founding, highest, least).await
+        Self::at_or_below(peers, founding, highest, least, answered).await
     }
 
-    /// For `offer`, or for a lower one if no honest peer may have that.
+    /// For `offer`, or for a lower one if no honest peer may have that. It counts its queries in `answered`.
     pub async fn at_or_below(
         peers: &Servers,
         founding: &Founding,
         mut offer: Offer,
         least: Height,
+        answered: &AtomicU64,
     ) -> Result<Self, Error> {
         let (phone, no_rows) = (Phone::new(peers, part::of_any_age()), AtomicU64::new(0));
         loop {
             let height = offer.height();
             offer = tokio::select! {
-                plan = Self::at(&phone, offer, least) => return plan,
+                plan = Self::at(&phone, offer, least, answered) => return plan,
                 lower = lower_anchor(peers, Some(founding), least, height, &no_rows) => lower,
             };
         }
     }
 
-    async fn at(phone: &Phone, offer: Offer, least: Height) -> Result<Self, Error> {
+    async fn at(phone: &Phone, offer: Offer, least: Height, answered: &AtomicU64) -> Result<Self, Error> {
         let Offer { anchor: Anchor { header, finalization }, certificate } = offer;
         let catalogue = phone.catalogue();
-        let (parts, rows) = Part::all(phone, &catalogue, header.height).await?;
+        let (parts, rows) = Part::all(phone, &catalogue, header.height, answered).await?;
         Ok(Self { header, finalization, catalogue: catalogue.bytes().into(), parts, rows, least, certificate })
     }
 
@@ -236,6 +238,17 @@ pub async fn no_help(peers: &Servers, founding: Option<&Founding>, least: Height
         let phone = Phone::new(peers, troth_client::Limits::default());
         let (new, ()) = tokio::join!(tokio::time::timeout(HELP_WAIT, new_block(&phone)), tokio::time::sleep(HELP_WAIT));
         if !matches!(new, Ok(Ok(_))) && !anchor::is_on_offer(peers, founding, least).await {
+            return;
+        }
+    }
+}
+
+/// The same, but it waits on while the queries of a plan are `answered`. One peer on a slow link may be all that it needs.
+pub async fn no_progress(peers: &Servers, founding: Option<&Founding>, least: Height, answered: &AtomicU64) {
+    loop {
+        let before = answered.load(Ordering::Relaxed);
+        no_help(peers, founding, least).await;
+        if answered.load(Ordering::Relaxed) == before {
             return;
         }
     }

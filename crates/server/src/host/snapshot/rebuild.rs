@@ -159,9 +159,11 @@ fn copy_rows(replica: &Replica, height: Height, genesis: &mut Genesis) -> Result
     for mut scan in first::whole_tables(catalogue) {
         loop {
             let (query, mut reply) = (Query { as_of: Moment::Height(height), scans: vec![scan.clone()] }, Vec::new());
-            state.prove(&Request::new(Height(0), catalogue.hash(), query), &head, &mut reply).map_err(|failure| match failure {
-                ProveError::Store(failure) => failure.into(),
-                other => Error::Failed(other.to_string()),
+            state.prove(&Request::new(Height(0), catalogue.hash(), query), &head, &mut reply).map_err(|failure| {
+                match failure {
+                    ProveError::Store(failure) => failure.into(),
+                    other => Error::Failed(other.to_string()),
+                }
             })?;
             let proofs = Reply::decode(&reply).map_err(StoreError::from)?.proofs;
             let page = troth_verify::unproven_piece(&scan, height, header, catalogue, proofs)
