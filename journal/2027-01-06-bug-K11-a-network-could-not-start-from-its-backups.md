@@ -76,3 +76,6 @@ It is an operator's command because it gives up writes whose blocks an absent se
 
 **What is left.** It takes one whole state, and one log with a block that the state can reach. A torn state is not mended from other copies. A state with no block at all cannot be used, as from a server that had only just installed its first snapshot.
 `a_backup_without_any_block_will_do` is the expected failure. To close it, a server would have to save a block and its finalization with each state.
+
+**A trial.** Four servers with 200,000 rows were copied file by file under 200 writes a second. Two copies whose states were read at once were rebuilt in 5 s each, from height 148 back to 106 and to 120, and the network went on from the first.
+Two whose states were read slowly, over 6 s and 12 s, were torn, and the command refused them as damaged.
