@@ -183,5 +183,7 @@ fn a_slow_plan_is_not_given_up_while_its_queries_are_answered() {
         assert!(!said.contains("tries its own data again"), "it has given the plan up");
         said.contains("fetching a snapshot")
     });
+    // Server 0 has lost votes, so the chain needs all the others.
+    site.serve(3);
     assert_eq!(from_server_0(&site, "SELECT id FROM entries"), json!([[1], [2]]));
 }
