@@ -63,6 +63,11 @@ impl Transaction {
         phone.submit(signed).await
     }
 
+    /// As the phone's method of this name. Kotlin calls it by itself.
+    pub fn keep_outstanding(&self, id: String) -> Result<()> {
+        self.phone.keep_outstanding(id)
+    }
+
     /// Ends it, and sends nothing.
     pub async fn sign(&self, key: Arc<Key>) -> Result<Signed> {
         self.sign_on(self.phone.clone(), key).await

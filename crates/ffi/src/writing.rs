@@ -79,6 +79,11 @@ impl Phone {
         background::run(async move { Ok(self.core.outstanding()?.iter().map(ToString::to_string).collect()) }).await
     }
 
+    /// Makes a transaction outstanding again, whose outcome may have been lost on its way. Kotlin calls this by itself.
+    pub fn keep_outstanding(&self, id: String) -> Result<()> {
+        Ok(self.core.keep_id(TransactionId::parse(self.core.network(), &id).map_err(invalid)?)?)
+    }
+
     /// Finds out how any transaction ended. One that is outstanding is sent again, which never applies it twice.
     pub async fn settle(self: Arc<Self>, id: String) -> Result<Outcome> {
         let id = TransactionId::parse(self.core.network(), &id).map_err(invalid)?;

@@ -41,6 +41,16 @@ fun main(args: Array<String>): Unit = runBlocking {
     launch(CancelOnWaking, CoroutineStart.UNDISPATCHED) { told = phone.submit(signed) }.join()
     check(told is Outcome.Committed || signed.id in phone.outstanding()) { "a cancellation lost an outcome" }
 
+    // A17. It is cancelled after the call has returned, but before its value has reached the caller.
+    val late = phone.sign(key, "INSERT INTO samples (id) VALUES (-5)")
+    launch {
+        val caller = coroutineContext.job
+        withContext(Dispatchers.IO) { coroutineScope { phone.submit(late) }.also { caller.cancel() } }
+        error("the outcome was not dropped")
+    }.join()
+    check(late.id in phone.outstanding()) { "a late cancellation lost an outcome" }
+    check(phone.settle(late.id) is Outcome.Committed && late.id !in phone.outstanding())
+
     val stranger = phone.write(generateKey(), "DELETE FROM samples WHERE id = -1")
     check(stranger is Outcome.Unknown && stranger.error is TrothException.UnknownKey) { stranger }
     check(runCatching { phone.query("SELECT nothing FROM funds") }.exceptionOrNull() is TrothException.Invalid)

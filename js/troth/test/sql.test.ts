@@ -36,3 +36,8 @@ test.each([0.5, 2 ** 53, Number.NaN, new Date(1500), new Date(Number.NaN), undef
     expect(() => sql`SELECT ${value as number}`).toThrow("cannot be a parameter");
   },
 );
+
+test("a value inside an escaped string is refused, and one after it is not", () => {
+  expect(() => JSON.stringify(sql`SELECT E'\' ${1} \''`)).toThrow("inside quotes");
+  expect(JSON.stringify(sql`SELECT E'\'', ${1}, 'a'`)).toContain("$1");
+});

@@ -27,9 +27,13 @@ impl Outbox {
     }
 
     pub fn keep(&self, transaction: &SignedTransaction) -> io::Result<()> {
+        self.keep_as(transaction.id(), transaction.bytes())
+    }
+
+    pub fn keep_as(&self, id: TransactionId, bytes: &[u8]) -> io::Result<()> {
         // Never emptied first: it may be here already, and have been sent.
-        let mut file = File::options().write(true).create(true).truncate(false).open(self.path(transaction.id()))?;
-        file.write_all(transaction.bytes())?;
+        let mut file = File::options().write(true).create(true).truncate(false).open(self.path(id))?;
+        file.write_all(bytes)?;
         file.sync_all()?;
         File::open(&self.dir)?.sync_all()
     }

@@ -24,6 +24,11 @@ impl Phone {
         self.device.home.iter().try_for_each(|home| home.outbox.keep(transaction).map_err(|error| home.unusable(error)))
     }
 
+    /// Undoes [`Self::forget`] for a transaction that has ended, if its outcome may not have been recorded after all.
+    pub fn keep_id(&self, id: TransactionId) -> Result<(), Error> {
+        self.device.home.iter().try_for_each(|home| home.outbox.keep_as(id, &[]).map_err(|error| home.unusable(error)))
+    }
+
     /// What has been kept and not forgotten, by this process or an earlier one.
     pub fn outstanding(&self) -> Result<Vec<TransactionId>, Error> {
         self.device.home.as_ref().map_or(Ok(Vec::new()), |home| home.outbox.ids().map_err(|error| home.unusable(error)))
