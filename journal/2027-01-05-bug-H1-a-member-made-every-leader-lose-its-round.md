@@ -55,8 +55,26 @@ five large transactions took 12.5 s where the link needs 7.3 s. A window starts 
 If a route becomes over 50 ms longer, its window falls to 32 KiB. At first it stayed there until a restart, as an independent review noticed. Now the shortest of 255 late acknowledgements in a row
 becomes the route's length (`gossip_regains_its_pace_after_a_route_has_become_longer`). The simulations of full links take about twice as long to run.
 
-**Still open.** A member can still make voters ask, as by keeping each server's lane full of other transactions. Rounds are then lost until f + 1 leaders have been late, and in each trial.
-`relay::a_member_that_makes_voters_ask_for_its_transactions_does_not_slow_the_chain` shows it, and is expected to fail. A leader could propose only what a quorum has announced that it holds.
+**The fourth fix: voters keep the gossip that they cannot take.** A member could still make voters ask, by keeping each server's lane full of other transactions, or by signing differently for each.
+Every voter had heard those transactions, and had thrown them away.
+
+- A server now keeps up to 2.2 MB of each peer's gossip that its mempool could not take, until that is ordered or expires (`pending/overflow.rs`). It does the same with what a final block left out.
+  This serves only to put blocks together. It is never proposed, and its signatures count as unchecked. A peer displaces only its own.
+- A server gossips at most 1.1 MB of a lane ahead of its blocks, so both of a member's lanes fit. On a quick link it is four windows if that is more, since asking is cheap there.
+
+No rule of voting and no format changed. A block that is put together still counts only if its head commits to those very bytes.
+The simulations of full lanes and of differing signatures went from 42 and 46 blocks of 80 to 79, and another member's longest wait from 6 and 2 s to 1 s.
+The tests are `a_member_that_makes_voters_ask_for_its_transactions_does_not_slow_the_chain`, which was the expected failure, `nor_does_one_whose_signatures_differ_slow_it`, and the unit tests of both limits.
+It costs 2 MB of reserve for each validator, so the least memory among twelve rose from 1,344 MB to 1,368. A lane's small writes can wait for their own server's turn as leader while 1.1 MB of that lane wait for a block.
+
+**Why the simulations were slow.** `a_member_that_signs_differently_for_each_server_and_keeps_uploading_spoils_few_rounds` took 140 s of CPU, and once ran into the test runner's limit on a busy machine.
+A profile put 62% of that in fractions of big integers, and much of the rest in their allocation. The engine's simulated network works out the rates of all 132 connections again whenever any message starts or ends.
+The lab now has the same model of an uplink in plain integers (`simulation/uplinks.rs`), and that test takes 30 s, with the same workload, limits and seed.
+The new model shows the fault as the old one did: the figures from before the fourth fix were taken with it. Simulations without a limit on uplinks are not touched.
+
+**Still open.** A faulty server can pass each of a member's transactions on to one peer only. Rounds are then lost until f + 1 leaders have been late, and in each trial.
+`relay::a_member_and_a_faulty_server_together_do_not_slow_the_chain` shows it, and is expected to fail: 9 blocks were made in the first 10 s, in place of 37.
+By reading, two members together can still overfill what a voter keeps, and one can hide a transaction behind four whose ids begin alike. A leader could propose only what a quorum has announced that it holds.
 That was not built: every server would announce every transaction, and one whose announcements were lost would still need a trial.
 
 **A wrong guess.** The prototype counted a member's two lanes together. A thief with a staff key could then have crowded out the revocation of that key.
@@ -77,4 +95,4 @@ The version that was kept differs only where gossip would have been held back, a
 and an unrelated change can bring it about. Presumably the write went to a leader whose uplink was still full of its answers in a trial.
 
 An import of 60 MB, while two of seven servers at a time were paused or killed, took 28 s with pacing and 30 s without, and lost nothing. Reading found no way for a lying peer's pieces or acknowledgements
-to take unbounded memory, or to get an honest peer or member blamed. The simulations have fixed seeds and their own clock, but the longest takes about two minutes of a core, so it can run into the test runner's limit if it gets under half of one.
+to take unbounded memory, or to get an honest peer or member blamed.

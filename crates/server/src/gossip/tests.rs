@@ -138,6 +138,18 @@ fn a_transaction_that_leaves_the_mempool_is_sent_no_further() {
     assert_eq!(received([first].into_iter().chain(rest)).unwrap(), [2]);
 }
 
+/// Peers may have no room for the lane, and keep only so much of this server's gossip besides.
+#[test]
+fn on_a_slow_link_a_lane_is_gossiped_no_further_ahead_of_its_blocks_than_peers_keep() {
+    let pending = mempool([(1, large(1)), (1, large(2)), (1, large(3)), (2, large(4))]);
+    pending.limit_untold(32 << 10);
+    let (mut outbox, pace) = (Outbox::default(), unlimited_pace());
+    let mut gossip = || received(std::iter::from_fn(|| outbox.next(&pending, &pace, 100_000))).unwrap();
+    assert_eq!(gossip(), [1, 4, 2]);
+    pending.note_final(troth_model::Height(1), &[large(1)]);
+    assert_eq!(gossip(), [3]);
+}
+
 #[test]
 fn a_frame_that_is_cut_short_or_claims_too_long_a_transaction_is_malformed() {
     let good = gossip_of(&mempool([(1, large(1))]), 100).swap_remove(0);

@@ -17,8 +17,8 @@ const DIVIDED_BYTES_MIN: u64 = 512_000_000;
 const BLOCKS_RESERVE_BYTES: u64 = 426_000_000;
 /// The replies that a validator which lags has from its peers, and its copies of the requests.
 const FORWARDING_RESERVE_BYTES: u64 = 34_000_000;
-/// Each validator's last two proposals.
-const VALIDATOR_RESERVE_BYTES: u64 = 5_000_000;
+/// Each validator's last two proposals, and its gossip that the mempool could not take.
+const VALIDATOR_RESERVE_BYTES: u64 = 7_000_000;
 /// A faulty validator's queues at their least, its larger proposals, and the old block that is being read for it.
 const FAULTY_RESERVE_BYTES: u64 = 100_000_000;
 /// A control group rounds its limit down to whole pages.
@@ -292,6 +292,7 @@ mod tests {
         let faulty_bytes = queues_bytes + 6 * block_bytes;
         let (all, faulty) = (validators as u64, (validators as u64 - 1) / 3);
         let peers_bytes = (all - faulty) * proposals_bytes + faulty * faulty_bytes;
+        let peers_bytes = peers_bytes + all * crate::pending::overflow::PEER_BYTES_MAX as u64;
         divided_bytes(divided, validators) + divided / SLACK_PARTS + blocks_bytes + peers_bytes
     }
 
@@ -383,11 +384,11 @@ mod tests {
         assert_eq!(megabytes(64_000, 2000, false), Ok(2000));
         assert_eq!(megabytes(64_000, 4800, true), Ok(1200));
         assert_eq!(megabytes(4800, 2000, false), Ok(1200));
-        assert_eq!(megabytes(64_000, 1200, true), Ok(1104));
+        assert_eq!(megabytes(64_000, 1200, true), Ok(1112));
         let laptop = Allowed { machine_bytes: 4_000_000_000, group_bytes: u64::MAX, is_group_shared: true };
         assert_eq!(laptop.for_one_of(12, least_bytes(12)).ok(), Some(least_bytes(12)));
-        let message = "a server needs at least 1104 MB of memory, and this one has 1103 MB; raise its limit";
-        assert_eq!(megabytes(64_000, 1103, false), Err(message.into()));
-        assert_eq!([1, 4, 12].map(|validators| least_bytes(validators) / 1_000_000), [1089, 1104, 1344]);
+        let message = "a server needs at least 1112 MB of memory, and this one has 1111 MB; raise its limit";
+        assert_eq!(megabytes(64_000, 1111, false), Err(message.into()));
+        assert_eq!([1, 4, 12].map(|validators| least_bytes(validators) / 1_000_000), [1091, 1112, 1368]);
     }
 }

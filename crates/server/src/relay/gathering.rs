@@ -1,5 +1,6 @@
 //! Finding the transactions that a list names.
 
+use std::cell::Cell;
 use troth_model::SignedTransaction;
 
 use super::messages::{List, Name, Salt};
@@ -11,6 +12,8 @@ use crate::{
 
 /// Of the transactions whose ids begin alike, so many are tried for a name. Any other is asked for.
 const TRIES_MAX: usize = 4;
+/// In one search, so many of the transactions that the mempool could not take are tried for all names together.
+const OVERFLOW_TRIES_MAX: usize = 1 << 15;
 
 /// Where a server has the transactions that gossip brought.
 pub struct Stock {
@@ -38,7 +41,7 @@ impl Gathering {
         Self { list, found, bytes }.take_carried(carried)
     }
 
-    /// Adds to `work` one for each name that it looks for, and for each unchecked transaction that it sorts.
+    /// Adds to `work` one for each name that it looks for, and for each further transaction that it tries or sorts.
     pub fn search(mut self, stock: &Stock, work: &mut usize) -> Option<Self> {
         // Taken first, or one that is being checked could slip from here to there unseen.
         let unchecked = stock.unchecked.batches();
@@ -46,7 +49,8 @@ impl Gathering {
         if self.is_whole() {
             return Some(self);
         }
-        self.search_among(unchecked.iter().flat_map(|batch| batch.transactions.iter().cloned()).collect(), work)
+        self.search_overflow(stock, work)?
+            .search_among(unchecked.iter().flat_map(|batch| batch.transactions.iter().cloned()).collect(), work)
     }
 
     pub fn is_of(&self, list: &List) -> bool {
@@ -76,6 +80,18 @@ impl Gathering {
             self.bytes -= found.replace(one).as_ref().map_or(0, encoded_len);
         }
         (self.bytes <= BODY_BYTES_MAX).then_some(self)
+    }
+
+    fn search_overflow(self, stock: &Stock, work: &mut usize) -> Option<Self> {
+        let tries = Cell::new(0);
+        let filled = self.fill(&mut 0, |name, salt| {
+            let alike =
+                (tries.get() < OVERFLOW_TRIES_MAX).then(|| stock.pending.overflow_among(name.ids(), TRIES_MAX))?;
+            tries.update(|tries| tries + alike.len().max(1));
+            pick(alike.iter(), name, salt)
+        });
+        *work += tries.get();
+        filled
     }
 
     fn search_among(self, mut some: Vec<SignedTransaction>, work: &mut usize) -> Option<Self> {
