@@ -38,8 +38,24 @@ We first blamed the log alone, and that fix by itself changed nothing. The small
 
 ## What is left
 
-A machine that cannot execute `work_per_s` still falls behind under a load that it cannot carry, and a crash then makes writes wait for it. No back-pressure can mend that while the peak must be carried beside a liar.
-`a_crash_does_not_stop_writes_beside_a_machine_below_the_least` is an expected failure. A lying peer can also cut a forwarded answer into small pages, in its turns, which slows that answer.
+A machine that cannot execute `work_per_s` still falls behind under a load that it cannot carry, and a crash then makes writes wait for it. `a_crash_does_not_stop_writes_beside_a_machine_below_the_least` is an expected failure.
+
+No back-pressure can mend that while the peak must be carried beside a liar. Take two worlds in which clients offer the peak. In one, an honest server executes half of it. In the other, a faulty server is quick, but signs each header
+just when that honest one would. The others see the same messages at the same times in both. They must carry the peak in the second, so they carry it in the first, and the slow server's backlog grows without limit.
+If f others then crash, every certificate needs its signature. It can sign only a state that it has computed, or one that it has fetched, and the time for either grows with the rows.
+So one of three things must give: the peak beside a liar, the rule that 2f + 1 servers have each computed a certified state, or a least machine. We state the least machine, and `work_per_s` moves it.
+Writes are only late in that case, and finish once the server has caught up.
+
+A stranger with many addresses can still crowd a lagging server's calls to its peers. Clients have no identity but their address, so no order of service can tell it from as many honest clients, and it can fill that server's link as well.
+
+## A lying peer's cursors
+
+A lagging server passed on any true page. So a lying peer could cut an answer into tiny pages in its turns, or give it a cursor in a useless order, which makes the rest dearer for every peer.
+A client guards against both by second opinions, but here it sees only one server.
+
+That server now gets them. A page that is cut short is passed on once f other peers have cut it in the same order and got at most twice as far, since one of those f + 1 is honest. A whole reply needs no second opinion,
+and nor does a page that gets 256 KiB further in the order of the page before. If the peers run out first, the one that got furthest is asked again, and that may be a liar.
+The first page of a long answer through a lagging server therefore costs f + 1 calls, one after another, and so does each honest page that gets nowhere. The test is `behind::it_passes_on_no_page_that_a_liar_has_cut_short`.
 
 ## Other ways
 

@@ -17,7 +17,7 @@ use std::{
 };
 use troth_client::{Limits, Phone, Servers};
 use troth_lab::openhand;
-use troth_model::{Header, Height, Network, Request};
+use troth_model::{Condition, Header, Height, Moment, Network, Order, Query, Reply, Request, Rows, Scan, TableId};
 
 const IDS: &str = "SELECT id FROM entries ORDER BY id";
 
@@ -127,6 +127,55 @@ fn it_passes_on_no_lie_and_makes_one_call_for_each() {
         Exchange { method: "POST".into(), target: target.into(), body: request.clone() }.pass_to(&url(&site, 0));
     }
     assert_eq!(calls.load(Relaxed), before + 1);
+    site.set_fault(0, Fault::SavesHang, 0);
+}
+
+/// One peer sends true pages, but cuts them as short as it can. The client has no other server to compare them with.
+#[test]
+fn it_passes_on_no_page_that_a_liar_has_cut_short() {
+    let lies = Arc::new(AtomicUsize::new(0));
+    let site = site_with(|site| {
+        let peer = |server| {
+            let (honest, lies) = (url(site, server), lies.clone());
+            relay(move |mut exchange| {
+                if let (1, Ok(request)) = (server, Request::decode(&exchange.body)) {
+                    lies.fetch_add(1, Relaxed);
+                    exchange.body = Request { page_halvings: 8, ..request }.encode();
+                }
+                exchange.pass_to(&honest)
+            })
+        };
+        site.redirect_state_sync(0, (0..4).map(peer));
+    });
+    let rows = Vec::from_iter((10..1000).map(|id| format!("({id}, 1, 7, 'donation', 5, 0)")));
+    site.sql(&format!("INSERT INTO entries (id, charity, fund, kind, amount, at) VALUES {}", rows.join(", ")))
+        .expect("committed");
+
+    let scan =
+        Scan { rows: Some(Rows { order: Order(Vec::new()), limit: None }), ..Scan::new(TableId(4), Condition::TRUE) };
+    let query = Query { as_of: Moment::Now, scans: vec![scan] };
+    let floor = Height(site.sql(IDS).expect("verified")["height"].as_u64().unwrap());
+    let request = Request::new(floor, site.network().founding.catalogue, query);
+    let proof_bytes = |server, page_halvings| {
+        let (body, mut bytes) = (Request { page_halvings, ..request.clone() }.encode(), None);
+        let exchange = Exchange { method: "POST".into(), target: "/v1/query?again".into(), body };
+        until("the server answers", || {
+            let reply = exchange.pass_to(&url(&site, server));
+            bytes = reply.and_then(|reply| Some(Reply::decode(&reply.body).ok()?.proofs.len()));
+            bytes.is_some()
+        });
+        bytes.unwrap()
+    };
+    // An honest peer cuts the smaller of these too.
+    for page_halvings in [0, 6] {
+        let (honestly, before) = (proof_bytes(2, page_halvings), lies.load(Relaxed));
+        assert!(proof_bytes(2, 8) < honestly / 2);
+        until("the liar has had its turns", || {
+            let passed_on = proof_bytes(0, page_halvings);
+            assert!(passed_on > honestly / 2, "{passed_on} bytes were passed on, and an honest page has {honestly}");
+            lies.load(Relaxed) >= before + 2
+        });
+    }
     site.set_fault(0, Fault::SavesHang, 0);
 }
 

@@ -3,6 +3,9 @@
 //! Only a client's repeated call is passed on, to one peer, and as a first call, which no peer passes on further. The peer
 //! does the work that this server would have done. Nothing is tried again here but for a larger reply, so forwarding
 //! cannot multiply a load. The reply is verified first, since a client would take this server for the liar.
+//!
+//! The exception is a page that is cut short. A true page with a bad cursor can turn the rest of an answer into a full scan,
+//! and the client, which sees only this server, can get no second opinion. So this server gets them: see [`Cut`].
 
 use axum::body::Bytes;
 use parking_lot::Mutex;
@@ -12,8 +15,8 @@ use tokio::{
     time::{Instant, timeout},
 };
 use troth_client::{Call, Certifier, Fault, Servers};
-use troth_model::{Catalogue, Freshness, Hash, Malformed, Reply, Request, Submission, Timestamp, system};
-use troth_verify::Rejection;
+use troth_model::{Catalogue, Freshness, Hash, Malformed, Order, Reply, Request, Submission, Timestamp, system};
+use troth_verify::{Findings, Rejection};
 
 use super::{EncodedRequest, lanes::Lanes, queue::Source, turns::Caller};
 use crate::{Refusal, Service, host::sockets, service::LAG_MAX};
@@ -27,6 +30,8 @@ const AVOIDED_FOR: Duration = Duration::from_secs(60);
 const CALLS_MAX: usize = 16;
 /// One call at a time may bring more.
 const SMALL_REPLY_BYTES: usize = 128 << 10;
+/// A whole page that got this far needs no second opinion, if it goes on in the same order as the last.
+const PAGE_PROGRESS_BYTES_MIN: usize = 256 << 10;
 /// Addresses share so many lines by chance.
 const LINES: usize = 1024;
 
@@ -44,6 +49,33 @@ struct Calls {
     free: Semaphore,
     /// Only the first of each line waits for a free call.
     lines: Vec<Semaphore>,
+}
+
+/// How a peer has cut a page short. The page is passed on once f other peers have cut it no better, since then an honest
+/// one has. Only the first page of an honest answer usually needs that.
+struct Cut {
+    /// Of each scan's cursor, if it has one.
+    orders: Vec<Option<Order>>,
+    progress_bytes: usize,
+}
+
+impl Cut {
+    /// `None` if the reply is whole, or goes well on along cursors that the client has already.
+    fn if_doubtful(request: &Request, Findings { pieces, .. }: &Findings) -> Option<Self> {
+        let orders = Vec::from_iter(pieces.iter().map(|piece| Some(piece.end.as_ref()?.order.clone())));
+        let progress_bytes = pieces.iter().map(|piece| piece.cost.progress_bytes).sum();
+        let goes_on = orders.iter().zip(&request.query.scans).all(|(order, scan)| {
+            order.as_ref().is_none_or(|order| scan.after.last().is_some_and(|last| last.order == *order))
+        });
+        let gets_far = progress_bytes >= PAGE_PROGRESS_BYTES_MIN >> request.page_halvings;
+        let is_plain = orders.iter().all(Option::is_none) || goes_on && gets_far;
+        (!is_plain).then_some(Self { orders, progress_bytes })
+    }
+
+    /// Honest peers may be at different heights, and cut at slightly different places.
+    fn is_as_good_as(&self, other: &Self) -> bool {
+        self.orders == other.orders && 2 * self.progress_bytes >= other.progress_bytes
+    }
 }
 
 impl Calls {
@@ -82,8 +114,41 @@ impl Forwarder {
     ) -> Option<Vec<u8>> {
         let turns = if transaction.is_some() { &self.writes } else { &self.queries };
         let _turn = timeout(TURN_WAIT, turns.acquire(caller.source)).await.ok()??;
-        let earliest = Timestamp(service.certified_time().0.saturating_sub(LAG_MAX.as_millis() as u64));
-        let peer = self.choose(&service.peers_at(earliest))?;
+        let faults = self.peers.certifier().trust().committee().faults();
+        let earliest = || Timestamp(service.certified_time().0.saturating_sub(LAG_MAX.as_millis() as u64));
+        let ask = |peer| self.ask_peer(peer, earliest(), service, (lanes, caller), request, transaction);
+        let (mut asked, mut cuts) = (Vec::new(), Vec::<(usize, Cut)>::new());
+        loop {
+            let mut peers = service.peers_at(earliest());
+            peers.retain(|&peer| asked.is_empty() || !asked.contains(&peer) && !self.is_avoided(peer));
+            let Some(peer) = self.choose(&peers) else { break };
+            asked.push(peer);
+            match ask(peer).await {
+                Some((reply, None)) => return Some(reply),
+                Some((reply, Some(cut))) => {
+                    if cuts.iter().filter(|(_, other)| cut.is_as_good_as(other)).count() >= faults {
+                        return Some(reply);
+                    }
+                    cuts.push((peer, cut));
+                }
+                None if cuts.is_empty() => return None,
+                None => {}
+            }
+        }
+        // Honest peers may disagree on the best index, or too few may be in reach. There is no memory to keep the pages.
+        let &(furthest, _) = cuts.iter().max_by_key(|(_, cut)| cut.progress_bytes)?;
+        Some(ask(furthest).await?.0)
+    }
+
+    async fn ask_peer(
+        &self,
+        peer: usize,
+        earliest: Timestamp,
+        service: &Service,
+        (lanes, caller): (&Lanes, &Caller),
+        request: &EncodedRequest,
+        transaction: Option<&[u8]>,
+    ) -> Option<(Vec<u8>, Option<Cut>)> {
         let own = service.newest().ok()?.state.catalogue().hash();
         let call = |bytes_max| Ok(Call { bytes_max, ..call_for(peer, request.decode()?, own, transaction) });
 
@@ -109,6 +174,10 @@ impl Forwarder {
             self.history.lock()[peer].1 = Some(Instant::now());
         }
         reply
+    }
+
+    fn is_avoided(&self, peer: usize) -> bool {
+        self.history.lock().get(peer).is_none_or(|(_, failed)| failed.is_some_and(|at| at.elapsed() < AVOIDED_FOR))
     }
 
     /// The peers take turns, so that none bears all the load, and no liar spoils every page of an answer.
@@ -154,7 +223,7 @@ fn checked(
     request: &Request,
     earliest: Timestamp,
     body: &[u8],
-) -> Option<Vec<u8>> {
+) -> Option<(Vec<u8>, Option<Cut>)> {
     let reply = Reply::decode(body).ok()?;
     let certified = certifier.certify(reply.header.clone(), reply.certificate).ok()?;
     if reply.header.height < request.floor || reply.header.time < earliest {
@@ -169,19 +238,20 @@ fn checked(
         troth_verify::past_header(request.floor, &certified, catalogue, reply.lineage).ok()?;
         lineage = reply.lineage;
     }
-    match troth_verify::verify(&request.query, &certified, catalogue, reply.proofs) {
+    let cut = match troth_verify::verify(&request.query, &certified, catalogue, reply.proofs) {
         // A client's lookup of a receipt, a header or a key must come whole.
         Ok(findings) => {
             let is_lookup = matches!(&request.query.scans[..], [scan] if scan.table <= system::keys::TABLE);
             if is_lookup && findings.pieces[0].end.is_some() && findings.pieces[0].rows.len() <= 1 {
                 return None;
             }
+            Cut::if_doubtful(request, &findings)
         }
-        Err(Rejection::BeforeFounding) => {}
+        Err(Rejection::BeforeFounding) => None,
         Err(_) => return None,
-    }
+    };
     // The certificate in the reply was not read if the header was known.
-    Some(Reply { reading: None, certificate: certified.certificate(), lineage, ..reply }.encode())
+    Some((Reply { reading: None, certificate: certified.certificate(), lineage, ..reply }.encode(), cut))
 }
 
 #[test]
