@@ -33,7 +33,23 @@ It then ran some twenty shapes of query at 256 kbit/s in the simulation, and fou
 Among 12 servers these sorts now take 183 and 294 s, and from one 148 and 235 s. The test is `sorts_of_several_rounds_finish_on_a_slow_link`.
 An overload was only reasoned about: a page that is cut off adds one call, and small pages are asked for one at a time.
 
-**Still open.** If three liars fill a slow link with endless replies to requests for small pages, and only one honest server is in reach, a long answer can time out.
-Such replies are not cut off, because hostile keys or long rows can make an honest one as large. `three_liars_that_fill_a_slow_link` shows it, as an expected failure.
+**The second fix: liars that fill the link.** With one honest server in reach, three liars could make a long answer time out by sending endless replies to requests for small pages.
+Those are not cut off, because hostile keys or long rows can make an honest one as large. We tried three queries against seven kinds of liar, among 4 addresses and among 12 of which 8 were silent, with six seeds each.
+Silent servers alone turned out to be enough. There were four causes.
+- The honest server's page shared the link with three others. On a slow link, a call that overlaps others now asks for the smallest page, of 4 to 8 KiB. Probes do not, or they would beat honest pages that have nearly arrived.
+- A call that was cut off, as a probe or as too slow, counted as that server's turn, and only two servers get a second. It is now called again after the others, or at once if it sent the last page and that had grown.
+- The wait for servers that failed was charged to the answer, and a small page earns too little to pay for it. On a slow link, 9 s for each further server are now excused, and progress that is not otherwise needed earns those back.
+- A liar kept the lead by sending a true page between any two failures. On a slow link, one failure now costs it the lead once its failures have taken 9 s and half as long as its pages.
+
+With only the first change 155 of the 252 runs timed out, and with all four none did. Liars that send every second page can still make an answer take about three times as long.
+The tests are `three_liars_that_fill_a_slow_link`, which was the expected failure, `nor_can_they_while_eight_further_servers_are_out_of_reach` and `nor_can_they_by_sending_true_pages_in_between`.
+The cost is that such an answer can go on for 99 s longer among twelve servers before it times out. Each page still has only the timeout.
+The model shares the link equally among replies. A liar that floods a phone's real link, whether or not it was asked, is beyond any client.
+
+Our first versions reopened C4, and liars held a small answer for up to 43 s. We blamed the second call after a cut-off, and narrowed it twice. The cause was that a client avoids a server which sends a page of under 16 KiB,
+so the honest server's smallest page put it behind the liars. A page that was asked to be so small is now exempt. The slow pages of C4's test then held no answer for over 10 s in 900 further runs.
+
+**The review's script,** `slow-link.sh`, was run with 12 real servers just before the second fix. At 256 kbit/s the read took 113 s and the import 88 s, and at 1 Mbit/s the import took 27 s and the write of 400 KiB 4 s.
+At 256 kbit/s that write was proven to have expired after 16 s, since it needs nearly all of its life to be sent. [L3](2027-01-05-bug-L3-an-import-races-its-own-uploads.md) has that limit, which a longer timeout lifts.
 
 **A wrong guess.** Cutting off only replies of over 96 KiB leaves a total of 90 KB to be fetched from all 12 servers at once, which takes 34 s (computed). The limit is 16 KiB.

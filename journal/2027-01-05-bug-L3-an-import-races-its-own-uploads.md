@@ -23,7 +23,9 @@ An application that makes many large writes at once must limit them itself, as t
   Now each copy has its time to upload until four fifths of the life have passed, even if an earlier call times out meanwhile. If all others are silent, the last server hears of a large write 1 s before it expires, not 1.4 s.
   The test is `a_large_write_has_a_slow_link_to_itself`.
 - The test with real processes could have failed on a busy machine. Its link slept for each packet, so it slowed with the load, and its lock let one upload starve another. The link now goes by the clock and is shared equally.
-  For a write of up to 16 KiB it guards only the first copy, since the second and third are meant to leave together if a block is late. A stall of about 2 s at the start of an upload would still fail it.
+  For a write of up to 16 KiB it guards only the first copy, since the second and third are meant to leave together if a block is late.
+  A stall of about 2 s at the start of an upload could still fail it, with no fault in the client. The client times a call from when it decides on it, but the test's link began to carry it only once a thread had read the whole body.
+  An idle link now counts an upload from the client's last reply, which came before that decision. Without a stall, that differs by the time that it takes to sign and store one round.
 
 **A wrong guess.** A write's turn cannot begin when its body has been sent. A browser does not say when that is, the kernel takes the whole body at once, and a liar can read as slowly as it likes.
 

@@ -1,4 +1,4 @@
-# J6: one write through Node took 23 s (not reproduced)
+# J6: one write through Node took 23 s (not traced)
 
 **How it showed.** In [one run](chaos.md) at `6b87b21`, one of 25,281 commits took 23 s while at most three of twelve servers were faulty. That run's harness and record were not kept.
 
@@ -6,10 +6,18 @@
 Three servers at a time were paused, killed or emptied for 3, 8 or 25 s, and every second time they were consecutive leaders. The next fault began once all twelve were ready.
 In two runs with 42 such faults, **all 8,207 writes committed, and the slowest took 4.0 s.** These were test builds on a busy machine. No server lied or was rolled back, no client was killed, and `6b87b21` itself was not run.
 
-**Possible causes, none of them shown.**
+**Paths that can take so long.** We then read the client for them, as it is now and as it was at `6b87b21`. Without the record, we cannot say which it was.
 
-- A server with a new disk then said that it was ready before it voted (T1). A harness that went by that could have had more than three servers out while it counted three, and the chain would have waited.
-- A write's turns at its servers double during the first half of its life. With a long timeout, a write that meets about six useless servers in a row, as faults move, waits that long (*computed*).
-- The reading of the time and the submission then had a timeout each. Since `8871726` a write has one deadline, so at the default of 20 s it would end as `unknown` instead.
+- *Faults that move.* A write's turns at its servers double during the first half of its life, so that a stalled chain does not draw twelve copies of every write. With a timeout of 60 s,
+  the sixth server is called after 25.6 s. That run moved its faults, so five servers in a row could drop one write while only three were faulty at a time.
+  The schedule has changed since, but it doubled then too. The write still finishes before it expires. Shorter turns would bring back the amplification of L1, so we left them.
+- *An abort.* A transaction that aborts is tried again after a random wait, whose window doubles up to 32 s and is kept from one transaction to the next. That needs no faulty server at all (*read*).
+- *The client's own faults.* That harness killed clients 504 times, and paused them too. Node has no file locks, so a process that died while it held its home's lock then cost the next one 5 s (*read*).
 
-**The test.** There is none, since nothing shows the fault.
+A server with a new disk also said then that it was ready before it voted (T1), so the harness may have had more than three servers out while it counted three.
+
+**Three fixed faulty servers are not enough.** The fourth server hears of a write within 6.4 s, however long the timeout. A new client first needs a time reading, which three silent servers delay by 10 s,
+but it then avoids those for the write. Three faulty leaders in a row add about 3 s. That is about 20 s at the very most (*computed*).
+Since `8871726` the reading and the submission also share one deadline, so with the default timeout no single write can take 23 s.
+
+**The tests.** `troth-client: late_writes` has the three fixed servers, and the five that follow one another. Nothing was changed, so both pass.

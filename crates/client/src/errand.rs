@@ -351,8 +351,17 @@ impl<Q: Question> Errand<Q> {
             let is_busy = |attempt: &Attempt| attempt.fault.as_ref().is_some_and(Fault::is_busy);
             self.attempts.iter().any(|attempt| attempt.server == server && is_busy(attempt))
         };
-        let place =
-            |server| Some((tries(server)?, 2 * self.turn_of(server).rank(is_spare)? + u32::from(!was_busy(server))));
+        // One that was cut off may be a liar, so all others have their turns before its next. But if it sent the last page,
+        // pages have only grown too large.
+        let was_slow = |server: usize| {
+            let sent_last_page = self.routes.get(server).is_some_and(|route| route.sent_last_page);
+            let is_slow = |attempt: &Attempt| attempt.was_cut_off() && !(sent_last_page && attempt.page_halvings > 0);
+            self.attempts.iter().any(|attempt| attempt.server == server && is_slow(attempt))
+        };
+        let place = |server| {
+            let round = 2 * tries(server)? + u32::from(was_slow(server));
+            Some((round, 2 * self.turn_of(server).rank(is_spare)? + u32::from(!was_busy(server))))
+        };
         let Some(server) = client.choice.pick(now.steady, &place) else {
             let awaits_owed_call = |server| tries(server).and(self.turn_of(server).rank(false)).is_some();
             let owed_at = (0..self.routes.len()).any(awaits_owed_call).then_some(self.tempo.owed_at);
@@ -381,6 +390,9 @@ impl<Q: Question> Errand<Q> {
         let is_last_left = fault == Some(Fault::OverShare) && !is_spare && self.attempts.iter().all(has_had_its_turn);
         let bytes_max = if is_last_left { Reply::BYTES_MAX } else { self.turn_of(server).bytes_max() };
         let page_halvings = self.routes.get(server).map_or(0, |route| route.page_halvings);
+        // The replies that it overlaps may be liars', and leave it a fraction of the link.
+        let page_halvings =
+            if self.is_link_slow && is_hedge && !is_probe { Request::PAGE_HALVINGS_MAX } else { page_halvings };
         let request = Request { page_halvings, ..request };
         let shared = may_share.then(|| client.shared_target(&request, &terms)).flatten();
         let detour = terms.detour();
@@ -461,7 +473,9 @@ impl<Q: Question> Errand<Q> {
         }
         client.choice.answered(server, now.steady);
         if Q::is_cut_short(&value) {
-            client.choice.cut_short(server, proofs.len(), now.steady);
+            // The smallest page is all that was asked of it, and must not put it behind the liars.
+            let bytes = if page_halvings == Request::PAGE_HALVINGS_MAX { usize::MAX } else { proofs.len() };
+            client.choice.cut_short(server, bytes, now.steady);
         }
 
         let header = value.header().clone();
@@ -509,17 +523,19 @@ impl<Q: Question> Errand<Q> {
         let attempt = &mut self.attempts[place];
         // It may only be behind, and then serves a second call. Those that have not been asked still come before it.
         let is_passed_over = is_lagging || attempt.is_first && matches!(fault, Fault::Refused { status: 503, .. });
-        if is_passed_over || attempt.is_first && matches!(fault, Fault::WasIdle | Fault::Lapsed) {
+        attempt.fault = Some(fault.clone());
+        // One that was cut off has yet to be asked for a page that it has time to send.
+        let was_cut_off = attempt.was_cut_off();
+        if is_passed_over || attempt.is_first && (was_cut_off || matches!(fault, Fault::WasIdle | Fault::Lapsed)) {
             attempt.tries = 0;
         }
         attempt.state = if fault.is_blameless() || self.is_backlogged {
             State::Paused { until: now.steady }
         } else {
             client.choice.failed(server, &fault, now.steady);
-            let pause = if is_passed_over { Duration::ZERO } else { BACKOFF_MIN };
+            let pause = if is_passed_over || attempt.is_first && was_cut_off { Duration::ZERO } else { BACKOFF_MIN };
             if fault.may_pass() { State::Paused { until: now.steady + pause } } else { State::GivenUp }
         };
-        attempt.fault = Some(fault.clone());
         // The long reply is still arriving, so no other call is owed.
         if attempt.is_probe {
             self.routes[server].may_probe = fault.is_blameless() || is_passed_over;
@@ -582,6 +598,10 @@ fn faults(client: &Client) -> usize {
 }
 
 impl Attempt {
+    fn was_cut_off(&self) -> bool {
+        matches!((&self.fault, self.is_probe), (Some(Fault::TooSlow), _) | (Some(Fault::Silent), true))
+    }
+
     fn paused_until(&self) -> Option<Duration> {
         if let State::Paused { until } = self.state { Some(until) } else { None }
     }

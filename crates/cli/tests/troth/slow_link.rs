@@ -31,6 +31,8 @@ struct Wire {
     /// Every request so far.
     uploads: Vec<Upload>,
     carried_until: Option<Instant>,
+    /// When the client was last given a reply, unless it has made a request since.
+    replied_at: Option<Instant>,
 }
 
 struct Upload {
@@ -70,13 +72,18 @@ impl Uplink {
     /// Returns the upload's place.
     fn begin(&self, is_write: bool, body: &[u8]) -> usize {
         let (mut wire, start) = (self.wire.lock().unwrap(), is_write.then(|| body[..body.len().min(100)].to_vec()));
+        let replied_at = wire.replied_at.take();
         let uploads = wire.catch_up();
+        let is_idle = uploads.iter().all(|upload| upload.bytes_left == 0.0);
         // If a small write has arrived and its block is late, it is meant to go to two further servers almost at once.
         let guarded = if body.len() > 16 << 10 { usize::MAX } else { 1 };
         let mut copies = uploads.iter().filter(|upload| is_write && upload.start == start).take(guarded);
         self.has_seen_a_race.fetch_or(copies.any(|copy| copy.bytes_left > 0.0), Relaxed);
         uploads.push(Upload { start, bytes_left: body.len() as f64 });
-        uploads.len() - 1
+        // The client times a call from when it decides on it, and a busy machine may bring it here seconds later. It cannot
+        // have decided before its last reply, so an idle link counts from then.
+        wire.carried_until = replied_at.filter(|_| is_idle).or(wire.carried_until);
+        wire.uploads.len() - 1
     }
 
     /// Passes one request on, and its reply back.
@@ -100,6 +107,7 @@ impl Uplink {
         }
         let mut words = head.split(' ').map(String::from);
         let reply = Exchange { method: words.next()?, target: words.next()?, body }.pass_to(server)?;
+        self.wire.lock().unwrap().replied_at = Some(Instant::now());
         client.write_all(&[reply.head.as_bytes(), &reply.body].concat()).ok()
     }
 }

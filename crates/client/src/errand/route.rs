@@ -12,6 +12,7 @@ pub(crate) struct Route<Q> {
     pub turn: Turn,
     /// Whether it may be probed for a small answer while another server's long reply is arriving.
     pub may_probe: bool,
+    pub sent_last_page: bool,
     /// See [`troth_model::Request::page_halvings`].
     pub page_halvings: u8,
 }

@@ -6,6 +6,9 @@
 //!
 //! Each server may waste two turns free of charge, and is passed over once it has wasted one. Otherwise enough lying
 //! mirrors could use up the time before an honest server is asked.
+//!
+//! On a slow link the same goes for servers that fail. Pages are small there, so one page cannot earn back the time that
+//! it took to find a server that sends it.
 
 use crate::{Accepted, Error, Failure, Failures, Fault, errand::TURN};
 use std::{mem, ops::Range, time::Duration};
@@ -25,6 +28,9 @@ pub(super) struct TimeAllowance {
     /// When the latest page came.
     charged_until: Duration,
     turn: Duration,
+    /// How long small pages have waited for other servers' calls, less what progress has earned beyond `used`.
+    excused: Duration,
+    servers: u32,
     /// Each server that has sent a page, and how much longer its pages took than they earned.
     wasted: Vec<(usize, Duration)>,
 }
@@ -38,7 +44,8 @@ pub(super) struct Timing {
 
 impl TimeAllowance {
     /// Returns how long the page may take.
-    pub fn begin_page(&mut self, timeout: Duration) -> Result<Duration, Error> {
+    pub fn begin_page(&mut self, timeout: Duration, servers: usize) -> Result<Duration, Error> {
+        self.servers = servers as u32;
         self.turn = TURN.min(timeout / TURNS_PER_TIMEOUT_MIN);
         if self.used >= timeout {
             let stalled = |&(server, _): &(usize, Duration)| Failure { server, fault: Fault::Stalled };
@@ -68,7 +75,15 @@ impl TimeAllowance {
         let turn = if reply.call.page_halvings > 0 { SLOW_LINK_TURNS * self.turn } else { self.turn };
         let free = (2 * turn).saturating_sub(*wasted).min(took.saturating_sub(earned));
         *wasted = wasted.saturating_add(took).saturating_sub(earned);
-        self.used = self.used.saturating_add(waited.saturating_sub(free)).saturating_sub(earned);
+        let mut charged = waited.saturating_sub(free);
+        if reply.call.page_halvings > 0 {
+            let excusable = (2 * turn * self.servers.saturating_sub(1)).saturating_sub(self.excused);
+            let excused = charged.min(took.saturating_sub(reply.call.took)).min(excusable);
+            (charged, self.excused) = (charged - excused, self.excused + excused);
+        }
+        self.used = self.used.saturating_add(charged);
+        self.excused = self.excused.saturating_sub(earned.saturating_sub(self.used));
+        self.used = self.used.saturating_sub(earned);
         Timing { took, is_stalling: *wasted > turn }
     }
 }

@@ -50,7 +50,7 @@ impl Reading {
         if (!may_overlap || self.shares.is_slow()) && !self.requests.is_empty() {
             return Ok(None);
         }
-        let timeout = self.time.begin_page(timeout)?;
+        let timeout = self.time.begin_page(timeout, client.choice.servers())?;
         let faults = client.certifier.trust().committee().faults();
         let usual_turns = self.shares.turns(client.choice.servers(), faults)?;
         let place = |server| self.shares.is_untried(server).then_some((0, 0));
@@ -87,6 +87,7 @@ impl Reading {
                 question,
                 turn,
                 may_probe: self.shares.is_untried(server),
+                sent_last_page: self.shares.last_sender == Some(server),
                 page_halvings: self.shares.page_halvings(server),
             }
         };

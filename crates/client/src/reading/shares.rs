@@ -52,6 +52,8 @@ const PLAIN_SCAN_SIZE: usize = 32;
 const YIELD_BYTES_MIN: usize = 1 << 20;
 /// A server is passed over after this many failures in a row. One late page should not cost it a long attempt.
 const STRIKES: u32 = 2;
+/// On a slow link, one failure is enough once a server's failures have taken this long, and half as long as its pages.
+const LOST_TIME_FREE: Duration = Duration::from_secs(9);
 /// An answer that is known to be long waits this many turns for each server that it has tried, before it tries another.
 const LONG_ANSWER_TURNS: u32 = 4;
 /// A server is outpaced once its pages have taken a turn more than this many times what the quickest would have needed.
@@ -78,6 +80,7 @@ pub(super) struct Shares {
     waited: Duration,
     /// How long the latest page took.
     page_took: Duration,
+    pub last_sender: Option<usize>,
     /// How often pages are halved for the link, once one has been too slow.
     link_halvings: Option<u8>,
 }
@@ -96,6 +99,8 @@ struct Share {
     strikes: u32,
     /// What was received in vain by the errands in which it failed.
     lost_bytes: u64,
+    /// How long those errands took, on a slow link.
+    lost_millis: u64,
     /// Whether its latest page was mostly padding.
     is_padding: bool,
     /// Whether a call to it has failed by its own fault.
@@ -328,14 +333,14 @@ impl Shares {
         self.waited += took;
         // A server that merely lost to a hedged request within its turn has not failed.
         for failure in failures.iter().filter(|failure| failure.fault != Fault::Silent || took >= TURN) {
-            self.fail(failure.server, &failure.fault, bytes);
+            self.fail(failure.server, &failure.fault, bytes, took);
         }
     }
 
     /// Counts a page, and the failures on the way to it.
     pub fn record(&mut self, reply: &Accepted<Verified<Findings>>, Timing { took, is_stalling }: Timing) {
         self.waste(reply.wasted_bytes, &reply.warrant.failures, took);
-        self.page_took = took;
+        (self.page_took, self.last_sender) = (took, Some(reply.warrant.server));
         self.fit_pages(reply.call, reply.warrant.server);
         let share = self.of(reply.warrant.server);
         share.sent_bytes += reply.warrant.wire_bytes;
@@ -367,14 +372,19 @@ impl Shares {
         (share.strikes, share.is_cut_off) = (0, false);
     }
 
-    fn fail(&mut self, server: usize, fault: &Fault, lost_bytes: u64) {
+    fn fail(&mut self, server: usize, fault: &Fault, lost_bytes: u64, took: Duration) {
+        let lost_millis = if self.has_met_slow_link() { took.as_millis() as u64 } else { 0 };
         let share = self.of(server);
         share.has_lied |= fault.is_lie();
         share.has_failed |= !fault.is_blameless();
         share.is_cut_off |= *fault == Fault::TooSlow;
         share.lost_bytes += lost_bytes;
+        share.lost_millis += lost_millis;
         // A page clears a server's strikes, so a liar could otherwise break off a large reply between any two small ones.
-        let strikes = if share.lost_bytes > ROOM_MIN + share.depth { STRIKES } else { 1 };
+        // On a slow link that wastes few bytes, but much time.
+        let is_wasteful = share.lost_bytes > ROOM_MIN + share.depth
+            || share.lost_millis > LOST_TIME_FREE.as_millis() as u64 + share.sent_millis / 2;
+        let strikes = if is_wasteful { STRIKES } else { 1 };
         // An honest page can be this large, so its server keeps the lead, and is given more room next time.
         if *fault == Fault::OverShare {
             self.largest_page = LARGEST_REPLY;

@@ -7,6 +7,7 @@ mod crowd;
 mod device;
 mod history;
 mod known_issues;
+mod late_writes;
 #[cfg(feature = "native")]
 mod native;
 mod overlapping;

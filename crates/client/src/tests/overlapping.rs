@@ -103,7 +103,7 @@ fn a_slow_request_is_not_starved_by_other_processes_with_the_same_home() {
 fn accepts_after(newest: u64, may_overlap: bool, is_cut_short: bool) -> bool {
     let (stage, start) = (Stage::new(), now(Duration::ZERO));
     let mut client = stage.client(1, 0);
-    let route = Route { question: None, turn: Turn::USUAL, may_probe: false, page_halvings: 0 };
+    let route = Route { question: None, turn: Turn::USUAL, may_probe: false, sent_last_page: false, page_halvings: 0 };
     let mut slow = Errand::new(query(), &client, start).routed(vec![route], may_overlap);
     let Step::Wait { call: Some(call), .. } = slow.step(&mut client, start, Event::Wake) else { panic!() };
     run(&mut client, query(), |_, _| stage.honest(newest)).result.unwrap();
@@ -148,8 +148,10 @@ fn a_reply_that_slept_on_the_way_says_nothing_of_the_time() {
 fn a_second_opinion_that_is_overtaken_is_held_to_the_newest_history() {
     let (stage, start) = (Stage::new(), now(Duration::ZERO));
     let mut client = stage.client(1, 0);
-    let mut opinion = Errand::new(query(), &client, start)
-        .routed(vec![Route { question: None, turn: Turn::USUAL, may_probe: false, page_halvings: 0 }], true);
+    let mut opinion = Errand::new(query(), &client, start).routed(
+        vec![Route { question: None, turn: Turn::USUAL, may_probe: false, sent_last_page: false, page_halvings: 0 }],
+        true,
+    );
     let Step::Wait { call: Some(call), .. } = opinion.step(&mut client, start, Event::Wake) else { panic!() };
     run(&mut client, query(), |_, _| stage.honest(9)).result.unwrap();
 
