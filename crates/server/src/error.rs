@@ -2,7 +2,7 @@
 
 use std::{io, net::SocketAddr, path::PathBuf, time::Duration};
 use troth_database::GenesisError;
-use troth_model::{Hash, Height, PublicKey};
+use troth_model::{Hash, Header, Height, PublicKey};
 use troth_trie::StoreError;
 
 use crate::{BadSetting, DiskError};
@@ -96,11 +96,25 @@ pub enum Error {
          memory or its version is wrong"
     )]
     Diverged { height: Height, own: Hash, certified: Hash },
+    #[error(
+        "the chain has forked: a quorum made the block {own} final at height {height}, and a quorum now certifies {certified} \
+         there. The folder `data` may hold the last copy of confirmed writes, and has been left as it is. To follow the other \
+         history, move it away and keep it"
+    )]
+    Fork { height: Height, own: Hash, certified: Hash },
     #[error("the server stopped because a part of it failed: {0}")]
     Failed(String),
 }
 
 impl Error {
+    /// Only final blocks are executed. So if a header that was computed here names another block than a `certified` one of
+    /// the same height, that is no damage, and the peers cannot give back what a state sync would remove.
+    pub(crate) fn unless_same_block(own: &Header, certified: Hash) -> Result<(), Self> {
+        // The first header names no block.
+        let is_same = own.height == Height(0) || own.block == certified;
+        if is_same { Ok(()) } else { Err(Self::Fork { height: own.height, own: own.block, certified }) }
+    }
+
     /// Whether the trouble lies in this server's data alone, which its peers can replace.
     pub(crate) fn calls_for_snapshot(&self) -> bool {
         matches!(

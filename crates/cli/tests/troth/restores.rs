@@ -63,6 +63,60 @@ fn no_fork_after_a_folder_is_moved_aside_put_back_and_changed() {
     stage_a_fork(&move_aside, put_back, "suspected", "troth disk vouch");
 }
 
+/// Each server has announced a takeover, as after `troth cluster join`. Three then lose `voted`, and keep their newest data.
+#[test]
+fn a_vouching_for_data_without_its_record_is_not_overruled_by_the_servers_own_old_takeover() {
+    let mut site = Site::openhand(4);
+    wait_for_blocks(&site, 8);
+    site.kill(0..4);
+    assert_eq!(site.run(&["disk", "vouch", "net/server-0", "net/server-1", "net/server-2"]).code, 0);
+    (0..4).for_each(|server| site.serve(server));
+    (0..4).for_each(|server| until_ready(&site, server));
+    site.sql(&payment(1, 1, 7, 500)).expect("committed");
+    wait_for_blocks(&site, 8);
+    site.kill(0..4);
+
+    shell(&site, "rm -r net/server-[012]/voted");
+    assert_eq!(site.run(&["disk", "vouch", "net/server-0", "net/server-1", "net/server-2"]).code, 0);
+    (0..4).for_each(|server| site.serve_aloud(server));
+    until("they are ready", || {
+        assert!((0..3).all(|server| !said(&site, server).contains("another copy")), "the vouching was overruled");
+        (0..4).all(|server| status(&site, server)["ready"] == true)
+    });
+    site.sql(&payment(2, 1, 7, 500)).expect("committed");
+}
+
+/// Its vouching is used up, so its journal no longer excuses it.
+#[test]
+fn a_folder_that_was_vouched_for_without_a_record_still_notices_its_successor() {
+    let mut site = Site::openhand(4);
+    wait_for_blocks(&site, 8);
+    site.kill(0..4);
+    shell(&site, "rm -r net/server-3/voted");
+    let vouch_and_serve = |site: &mut Site, folder: &str, home: &str| {
+        let mut vouch = site.troth(&["disk", "vouch", folder]);
+        assert!(vouch.env("XDG_STATE_HOME", site.path(home)).status().unwrap().success());
+        let mut serve = site.troth(&["serve", folder]);
+        serve.env("XDG_STATE_HOME", site.path(home));
+        site.spawn_aloud(3, serve);
+    };
+    // No peer runs, so it cannot vote.
+    vouch_and_serve(&mut site, "net/server-3", "operator");
+    until("it has read its journal", || {
+        let mut names = fs::read_dir(site.path("net/server-3/voted")).unwrap().flatten().map(|entry| entry.file_name());
+        names.any(|name| name.to_string_lossy().starts_with("takeover-") && name != "takeover-0")
+    });
+    site.kill([3]);
+
+    shell(&site, "cp -a net/server-3 successor");
+    (0..3).for_each(|server| site.serve(server));
+    vouch_and_serve(&mut site, "successor", "elsewhere");
+    until_ready(&site, 3);
+    kill(site.read("successor/pid").trim().parse().unwrap());
+    site.serve_aloud(3);
+    until("it is told", || said(&site, 3).contains("another copy"));
+}
+
 /// This one was paused, and taken for dead.
 #[test]
 fn a_running_server_notices_a_copy_that_votes_in_its_place() {

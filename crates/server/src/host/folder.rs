@@ -13,6 +13,7 @@
 //! data/snapshot/  a state that is being fetched from peers
 //! data/shortcut/  the same, while replaying remains a choice
 //! data/damaged/   the last log that was found damaged, which is never read and may be deleted once writes commit again
+//!                 If data/log is a link or a mount point, that is data/log/damaged/
 //! rebuilding/     the work of `troth disk rebuild`, while that runs
 //! ```
 

@@ -112,6 +112,10 @@ impl Machine for RealMachine {
         tokio::task::block_in_place(|| self.voted.lock().record_doubt()).map_err(unrecorded)
     }
 
+    fn take_vouching(&self) -> bool {
+        self.voted.lock().take_vouching()
+    }
+
     fn known_takeover(&self) -> Option<u64> {
         *self.takeover.lock()
     }

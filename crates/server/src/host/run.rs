@@ -129,7 +129,7 @@ fn serve(
     let validators = http::Validators::new(&network.founding, key)?;
     let signer = validators.clone();
     let peers = Servers::new(network)?.authorised(move |recipient| signer.credential(recipient));
-    let is_fetching = trouble.is_some() || snapshot::is_needed(dir);
+    let is_fetching = trouble.is_some() || snapshot::is_needed(dir)?;
     if trouble.is_none() {
         ownership::check(dir, &network.founding, &limits, is_fetching)?;
     }
@@ -148,6 +148,8 @@ fn serve(
             Either::Left((fetched, _)) => fetched?,
             Either::Right(_) => return Ok(()),
         }
+        // Data may have come into reach meanwhile.
+        ownership::check(dir, &network.founding, &limits, false)?;
     }
 
     let listener = phones.block_on(async { http::Listener::bind(settings.http_listen) });

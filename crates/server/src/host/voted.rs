@@ -157,6 +157,8 @@ pub struct Voted {
     takeover: Option<u64>,
     /// This process began with an operator's word.
     was_vouched_for: bool,
+    /// [`Self::take_vouching`] has been called.
+    is_vouching_taken: bool,
     /// The note of starts, and the number that this process has drawn for its own.
     start: Option<(Note, (u64, u64))>,
 }
@@ -283,6 +285,11 @@ impl Voted {
         Ok(())
     }
 
+    /// Whether this process began with an operator's word, and has not been asked that before.
+    pub fn take_vouching(&mut self) -> bool {
+        !std::mem::replace(&mut self.is_vouching_taken, true) && self.was_vouched_for
+    }
+
     pub fn takeover(&self) -> Option<u64> {
         self.takeover
     }
@@ -385,6 +392,7 @@ impl Voted {
             bound_token,
             takeover,
             was_vouched_for: false,
+            is_vouching_taken: false,
             start: None,
         })
     }

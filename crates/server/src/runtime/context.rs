@@ -73,6 +73,11 @@ pub trait Machine: Send + Sync + 'static {
 
     /// Raises that, durably. It is kept with the record, so that it cannot come with a backup of another folder's data.
     fn record_takeover(&self, view: u64) -> io::Result<()>;
+
+    /// Whether this start has used up an operator's word. It is true for the first call at most.
+    fn take_vouching(&self) -> bool {
+        false
+    }
 }
 
 pub struct Context<E, M> {
@@ -147,6 +152,10 @@ impl<E: Engine, M: Machine> Context<E, M> {
 
     pub(crate) fn record_takeover(&self, view: u64) -> bool {
         self.known_takeover() >= Some(view) || self.record(|| self.machine.record_takeover(view))
+    }
+
+    pub(crate) fn take_vouching(&self) -> bool {
+        self.machine.take_vouching()
     }
 
     fn record(&self, write: impl FnOnce() -> io::Result<()>) -> bool {

@@ -1,4 +1,4 @@
-//! A mirror's folder. It holds nothing that cannot be fetched again.
+//! A mirror's folder. It holds nothing that cannot be fetched again, unless the chain has forked.
 //!
 //! ```text
 //! settings.toml   `[tls]`, `[timing]` and `[limits]`, as for a server; it need not exist

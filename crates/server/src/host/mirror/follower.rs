@@ -45,6 +45,11 @@ impl Follower {
         let (mut saved_at, mut unsaved_blocks, mut ahead) = (Instant::now(), 0, None);
         while let Some(Run { blocks, last_header, newest }) = runs.blocking_recv() {
             for block in &blocks {
+                if let Err(fork) = Error::unless_same_block(last.header(), block.head().parent) {
+                    // What it has executed may be on no other disk. A saver that has failed says why.
+                    let _ = saves.send(());
+                    return Err(fork);
+                }
                 let included = last.execute(block)?.included;
                 self.compare(last.header(), last_header.as_ref())?;
                 last.finalize();

@@ -33,7 +33,7 @@ use troth_trie::DiskStore;
 
 use super::{
     address::Address,
-    folder::{DATA, SNAPSHOT, STATE, cannot},
+    folder::{DATA, STATE, cannot},
     http, memory, ownership, run, snapshot, tls,
     usage::Meter,
 };
@@ -58,6 +58,7 @@ impl Mirror {
     /// Runs in `dir` until `stop` is ready, or until it fails. It must not be called from an async task.
     ///
     /// If its state is missing or damaged, or nobody has the blocks that it lacks, it fetches a snapshot and carries on.
+    /// At a fork it fails, and keeps its state.
     pub fn run(mut self, dir: &Path, stop: impl Future<Output = ()>) -> Result<(), Error> {
         let listed = self.network.servers.iter().filter_map(|server| server.host_and_port().parse().ok());
         let listed: Vec<Address> = listed.collect();
@@ -103,7 +104,7 @@ impl Mirror {
         phones.spawn(http::serve(listener, threads.handles(), service.clone(), meter, None, timing, limits));
 
         let upstreams = Upstreams::new(&self.network)?;
-        let is_fetching = trouble.is_some() || dir.join(SNAPSHOT).exists() || !dir.join(STATE).exists();
+        let is_fetching = trouble.is_some() || snapshot::lacks_state(dir)?;
         if trouble.is_none() {
             ownership::check(dir, &self.network.founding, &limits, is_fetching)?;
         }
@@ -137,6 +138,7 @@ impl Mirror {
             Either::Left((header, _)) => header?,
             Either::Right(_) => return Ok(()),
         };
+        database.header().map_or(Ok(()), |own| Error::unless_same_block(&own, header.block))?;
         if header.state != saved.root() {
             return Err(Error::Foreign(header.height));
         }

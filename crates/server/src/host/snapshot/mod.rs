@@ -16,6 +16,7 @@ mod rebuild;
 mod repair;
 pub mod shortcut;
 mod time_shares;
+mod volumes;
 
 pub use frames::FrameFile;
 pub use part::ask_until_proven;
@@ -31,21 +32,36 @@ use std::{
     sync::{Arc, atomic::AtomicU64},
     time::{Duration, Instant},
 };
-use troth_client::Servers;
+use troth_client::{Phone, Servers};
 use troth_database::{Database, Genesis, StoreError};
-use troth_model::{Founding, Hash, Height};
+use troth_model::{Founding, Hash, Header, Height};
 use troth_trie::DiskStore;
 
-use super::folder::{DAMAGED_LOG, LOG, SHORTCUT, SNAPSHOT, STATE, cannot};
+use super::folder::{DATA, SHORTCUT, SNAPSHOT, STATE, cannot};
 use crate::{Anchor, Error, Limits};
 use plan::Plan;
 use repair::RepairError;
 
 const COMPLAIN_EVERY: Duration = Duration::from_secs(15);
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+/// The state that a snapshot is to replace. One that is missing, or too damaged to be opened, has the default.
+#[derive(Default, PartialEq)]
+struct OwnState {
+    /// A state is never replaced by an older one, since it may hold the last copy of a confirmed write.
+    least: Height,
+    /// Nor is it replaced by one of another history. It is `None` for the first state.
+    header: Option<Header>,
+}
 
 /// Without its log, a server that had saved nothing yet would take itself for one that has never voted.
-pub fn is_needed(dir: &Path) -> bool {
-    dir.join(SNAPSHOT).exists() || !dir.join(STATE).exists() || !dir.join(LOG).exists()
+pub fn is_needed(dir: &Path) -> Result<bool, Error> {
+    Ok(lacks_state(dir)? || !volumes::has_log(dir)?)
+}
+
+/// Whether the state is missing, or a snapshot is under way.
+pub fn lacks_state(dir: &Path) -> Result<bool, Error> {
+    Ok(exists(&dir.join(SNAPSHOT))? || !exists(&dir.join(STATE))?)
 }
 
 /// The network whose state is being fetched into `dir`, if any is.
@@ -55,7 +71,7 @@ pub fn planned_network(dir: &Path) -> Option<Hash> {
 
 /// Returns once the server's state is repaired, or replaced by a recent one. A validator that still has its data also
 /// returns if no peer has anything to give, and so tries that data again: the trouble may have passed, and its peers may
-/// need it. Any other waits for as long as no peer answers.
+/// need it. So does one whose data comes into reach meanwhile. Any other waits for as long as no peer answers.
 ///
 /// The old state stays until the new one is whole. `trouble` is what is wrong with the data, unless it is just missing.
 /// A validator passes its network's `founding`, and a mirror passes none: see [`Plan::make`].
@@ -76,24 +92,60 @@ pub async fn fetch(
         }
     }
 
+    loop {
+        let own = own_state(dir, limits, trouble).await?;
+        let Some(height) = prepare(dir, peers, founding, limits, trouble, is_second_history, &own).await? else {
+            return try_own_data();
+        };
+        let now = own_state(dir, limits, trouble).await?;
+        if now == own || now == OwnState::default() {
+            return install(dir, height, began).await;
+        }
+        tracing::warn!("this server's own state has come into reach, so the snapshot is planned again");
+        repair::wait_until_released(&work.join("state")).await;
+        discard_work(dir)?;
+    }
+}
+
+/// Builds a state in `data/snapshot/`, and returns its height. It returns `None` if the server should try its own data instead.
+async fn prepare(
+    dir: &Path,
+    peers: &Servers,
+    founding: Option<&Founding>,
+    limits: &Limits,
+    trouble: Option<&Error>,
+    is_second_history: bool,
+    own: &OwnState,
+) -> Result<Option<Height>, Error> {
+    let work = dir.join(SNAPSHOT);
     let stored = Plan::load(&work);
-    let least = if founding.is_some() { least_height(dir, limits, trouble).await? } else { Height(0) };
-    let least = stored.as_ref().map_or(least, |plan| plan.least.max(least));
+    let least = stored.as_ref().map_or(own.least, |plan| plan.least.max(own.least));
+    if stored.as_ref().is_some_and(|plan| plan.header.height < least) {
+        // It would keep the server from trying its own state, which is newer.
+        discard_work(dir)?;
+    }
+    let own = own.header.as_ref();
     let mut plan = match stored.filter(|plan| plan.header.height >= least) {
-        Some(plan) => plan,
+        Some(plan) => {
+            // The plan may be from a time when the state was out of reach. A validator must be able to finish without peers.
+            if founding.is_none() {
+                plan::check_history(&Phone::new(peers, troth_client::Limits::default()), own).await?;
+            }
+            plan
+        }
         None => {
             let found = {
                 let answered = AtomicU64::new(0);
                 let mut planning = pin!(async {
                     tokio::select! {
-                        plan = Plan::make(peers, founding, least) => plan,
-                        plan = Plan::make_without_new_block(peers, founding, least, is_second_history, &answered) => plan,
+                        plan = Plan::make(peers, founding, least, own) => plan,
+                        plan = Plan::make_without_new_block(peers, founding, least, own, is_second_history, &answered) => plan,
                     }
                 });
                 let plan = tokio::select! {
                     plan = &mut planning => Some(plan?),
                     () = first::offered(peers, founding, least) => None,
-                    () = plan::no_progress(peers, founding, least, &answered), if !is_needed(dir) => return try_own_data(),
+                    () = waited_in_vain(dir, peers, founding, least, &answered) => return Ok(None),
                     never = complain(trouble, least) => match never {},
                 };
                 match plan {
@@ -109,11 +161,11 @@ pub async fn fetch(
                 }
             };
             if let Some(Error::DamagedLog(_)) = trouble {
-                set_log_aside(dir)?;
+                volumes::set_log_aside(dir)?;
             }
             let plan = match found {
                 Either::Left(plan) => plan,
-                Either::Right((founding, rows)) => return install_first(dir, founding, rows, began).await,
+                Either::Right((founding, rows)) => return build_first(dir, founding, rows).await.map(Some),
             };
             plan.save(&work)?;
             plan
@@ -127,19 +179,39 @@ pub async fn fetch(
             rows = plan.download(peers, &work, limits, fetched.clone(), asking) => break rows?,
             lower = plan::lower_anchor(peers, founding, least, plan.header.height, &fetched) => lower,
         };
-        plan =
-            Plan::at_or_below(peers, founding.expect("only a validator has anchors"), lower, least, &AtomicU64::new(0))
-                .await?;
+        plan = Plan::at_or_below(
+            peers,
+            founding.expect("only a validator has anchors"),
+            lower,
+            least,
+            own,
+            &AtomicU64::new(0),
+        )
+        .await?;
         repair::wait_until_released(&work.join("state")).await;
         plan.save(&work)?;
     };
     let height = plan.header.height;
     plan.build(rows, work).await?;
-    install(dir, height, began).await
+    Ok(Some(height))
+}
+
+/// Returns once the server has data of its own, and its peers have given it nothing for a while since then.
+async fn waited_in_vain(dir: &Path, peers: &Servers, founding: Option<&Founding>, least: Height, answered: &AtomicU64) {
+    let has_data = || matches!(is_needed(dir), Ok(false));
+    loop {
+        while !has_data() {
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+        plan::no_progress(peers, founding, least, answered).await;
+        if has_data() {
+            return;
+        }
+    }
 }
 
 /// `rows` are for a state in `data/shortcut/`. Nothing of that outlasts an interruption.
-async fn install_first(dir: &Path, founding: &Founding, rows: Genesis, began: Instant) -> Result<(), Error> {
+async fn build_first(dir: &Path, founding: &Founding, rows: Genesis) -> Result<Height, Error> {
     let (Anchor { header, finalization }, built, work) =
         (Anchor::first(founding), dir.join(SHORTCUT), dir.join(SNAPSHOT));
     blocking(move || {
@@ -149,7 +221,7 @@ async fn install_first(dir: &Path, founding: &Founding, rows: Genesis, began: In
     })
     .await?;
     sync(dir)?;
-    install(dir, Height(0), began).await
+    Ok(Height(0))
 }
 
 /// That is no more than a restart by hand would do.
@@ -158,24 +230,21 @@ fn try_own_data() -> Result<(), Error> {
     Ok(())
 }
 
-/// A state is never replaced by an older one, since it may hold the last copy of a confirmed write. One that is missing, or too
-/// damaged to be opened, sets no bound.
-async fn least_height(dir: &Path, limits: &Limits, trouble: Option<&Error>) -> Result<Height, Error> {
+async fn own_state(dir: &Path, limits: &Limits, trouble: Option<&Error>) -> Result<OwnState, Error> {
     let (folder, budget) = (dir.join(STATE), limits.memory_budget());
-    if !folder.join(DiskStore::FILE_NAME).exists() {
-        return Ok(Height(0));
+    if !exists(&folder.join(DiskStore::FILE_NAME))? {
+        return Ok(OwnState::default());
     }
     repair::wait_until_released(&folder).await;
     let lacks_blocks = matches!(trouble, Some(Error::FarBehind(_) | Error::Mismatched(_)));
     blocking(move || match DiskStore::open(&folder).and_then(|store| Database::open(Arc::new(store), budget)) {
-        // The same snapshot again would lack the same blocks.
-        Ok((database, state))
-            if lacks_blocks && database.anchor().is_some_and(|(at, _)| at.height == state.height()) =>
-        {
-            Ok(state.height().next())
+        Ok((database, state)) => {
+            // The same snapshot again would lack the same blocks.
+            let is_useless = lacks_blocks && database.anchor().is_some_and(|(at, _)| at.height == state.height());
+            let least = if is_useless { state.height().next() } else { state.height() };
+            Ok(OwnState { least, header: database.header() })
         }
-        Ok((_, state)) => Ok(state.height()),
-        Err(StoreError::Damaged(_)) => Ok(Height(0)),
+        Err(StoreError::Damaged(_)) => Ok(OwnState::default()),
         Err(failure) => Err(failure.into()),
     })
     .await
@@ -183,21 +252,26 @@ async fn least_height(dir: &Path, limits: &Limits, trouble: Option<&Error>) -> R
 
 /// Puts the state that has been built in `data/snapshot/` in the place of the old one.
 async fn install(dir: &Path, height: Height, began: Instant) -> Result<(), Error> {
-    let (work, state, spent) = (dir.join(SNAPSHOT), dir.join(STATE), dir.join(SHORTCUT));
+    // The folder stays, and with it any lock that the threads of the last attempt still hold.
+    repair::wait_until_released(&dir.join(STATE)).await;
+    let dir = dir.to_owned();
     blocking(move || {
-        remove(&state)?;
-        fs::rename(work.join("state"), &state).map_err(cannot("replace", &state))?;
-        let data = state.parent().expect("the state is inside the data folder");
-        sync(data)?;
-        // Half of the folder would pass for a snapshot that is still to be fetched, so it first gets a name that nobody heeds.
-        remove(&spent)?;
-        fs::rename(&work, &spent).map_err(cannot("rename", &work))?;
-        sync(data)?;
-        remove(&spent)
+        volumes::replace_state(&dir.join(SNAPSHOT).join("state"), &dir.join(STATE))?;
+        volumes::finish_setting_log_aside(&dir)?;
+        discard_work(&dir)
     })
     .await?;
     tracing::info!(%height, took = ?began.elapsed(), "installed the snapshot");
     Ok(())
+}
+
+/// Half of `data/snapshot/` would pass for a snapshot that is still to be fetched, so it first gets a name that nobody heeds.
+fn discard_work(dir: &Path) -> Result<(), Error> {
+    let (work, spent) = (dir.join(SNAPSHOT), dir.join(SHORTCUT));
+    remove(&spent)?;
+    fs::rename(&work, &spent).map_err(cannot("rename", &work))?;
+    sync(&dir.join(DATA))?;
+    remove(&spent)
 }
 
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T, Error> + Send + 'static) -> Result<T, Error> {
@@ -217,14 +291,12 @@ async fn complain(trouble: Option<&Error>, least: Height) -> Infallible {
     }
 }
 
-/// From here on the server is one that has lost its log, and so sits out the rounds in which it may have voted.
-fn set_log_aside(dir: &Path) -> Result<(), Error> {
-    let (log, aside) = (dir.join(LOG), dir.join(DAMAGED_LOG));
-    remove(&aside)?;
-    fs::rename(&log, &aside).map_err(cannot("set aside", &log))?;
-    // While the chain stands still, it may hold the last copy of a final block.
-    tracing::warn!("the damaged log is now in {}, and may be deleted once writes commit again", aside.display());
-    Ok(())
+/// A disk that fails is not one that is empty.
+fn exists(path: &Path) -> Result<bool, Error> {
+    match path.try_exists() {
+        Err(cause) if cause.kind() == io::ErrorKind::NotADirectory => Ok(false),
+        found => found.map_err(cannot("look for", path)),
+    }
 }
 
 fn sync(path: &Path) -> Result<(), Error> {

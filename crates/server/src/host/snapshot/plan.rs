@@ -60,14 +60,23 @@ pub struct Plan {
 
 impl Plan {
     /// With a `founding` to check it by, the plan is for a height at which a validator can begin, and not below `least`.
-    pub async fn make(peers: &Servers, founding: Option<&Founding>, least: Height) -> Result<Self, Error> {
+    /// It fails if the peers' history lacks `own`, which is the header of the state that is to be replaced.
+    pub async fn make(
+        peers: &Servers,
+        founding: Option<&Founding>,
+        least: Height,
+        own: Option<&Header>,
+    ) -> Result<Self, Error> {
         let phone = Phone::new(peers, troth_client::Limits::default());
-        let newest = new_block(&phone).await?;
+        let mut newest = new_block(&phone).await?;
+        while founding.is_none() && newest.height < least {
+            newest = new_block(&phone).await?;
+        }
         let offer = match founding {
             Some(founding) => anchor::find(peers, founding, newest.height.max(least)).await?,
             None => Offer { anchor: Anchor { header: newest, finalization: Vec::new() }, certificate: Vec::new() },
         };
-        Self::at(&phone, offer, least, &AtomicU64::new(0)).await
+        Self::at(&phone, offer, least, own, &AtomicU64::new(0)).await
     }
 
     /// For a validator whose peers prove no new block, because the chain may be waiting for it. The state may be from before
@@ -76,13 +85,14 @@ impl Plan {
         peers: &Servers,
         founding: Option<&Founding>,
         least: Height,
+        own: Option<&Header>,
         is_second_history: bool,
         answered: &AtomicU64,
     ) -> Result<Self, Error> {
         let Some(founding) = founding else { return std::future::pending().await };
         tokio::time::sleep(NEW_BLOCK_WAIT).await;
         let highest = anchor::find_highest(peers, founding, least, is_second_history).await;
-        Self::at_or_below(peers, founding, highest, least, answered).await
+        Self::at_or_below(peers, founding, highest, least, own, answered).await
     }
 
     /// For `offer`, or for a lower one if no honest peer may have that. It counts its queries in `answered`.
@@ -91,22 +101,31 @@ impl Plan {
         founding: &Founding,
         mut offer: Offer,
         least: Height,
+        own: Option<&Header>,
         answered: &AtomicU64,
     ) -> Result<Self, Error> {
         let (phone, no_rows) = (Phone::new(peers, part::of_any_age()), AtomicU64::new(0));
         loop {
             let height = offer.height();
             offer = tokio::select! {
-                plan = Self::at(&phone, offer, least, answered) => return plan,
+                plan = Self::at(&phone, offer, least, own, answered) => return plan,
                 lower = lower_anchor(peers, Some(founding), least, height, &no_rows) => lower,
             };
         }
     }
 
-    async fn at(phone: &Phone, offer: Offer, least: Height, answered: &AtomicU64) -> Result<Self, Error> {
+    async fn at(
+        phone: &Phone,
+        offer: Offer,
+        least: Height,
+        own: Option<&Header>,
+        answered: &AtomicU64,
+    ) -> Result<Self, Error> {
         let Offer { anchor: Anchor { header, finalization }, certificate } = offer;
         let catalogue = phone.catalogue();
         let (parts, rows) = Part::all(phone, &catalogue, header.height, answered).await?;
+        // The phone has now seen a header at that height or above, and accepts none from another history.
+        check_history(phone, own).await?;
         Ok(Self { header, finalization, catalogue: catalogue.bytes().into(), parts, rows, least, certificate })
     }
 
@@ -211,6 +230,20 @@ impl Plan {
             Ok(outcome.map(drop)?)
         })
         .await
+    }
+}
+
+/// Waits until the peers prove their header at the height of `own`, and fails if that is of another block.
+pub async fn check_history(phone: &Phone, own: Option<&Header>) -> Result<(), Error> {
+    let Some(own) = own else { return Ok(()) };
+    loop {
+        match phone.header(own.height).await.map(|accepted| accepted.value.into_inner()) {
+            Ok(Some(proven)) => return Error::unless_same_block(own, proven.block),
+            Ok(None) => tracing::warn!("the state here is at height {}, which no peer has reached", own.height),
+            Err(troth_client::Error::Fork(fork)) => return Err(Error::Failed(fork.to_string())),
+            Err(error) => tracing::warn!("the snapshot waits for peers: {error}"),
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
     }
 }
 

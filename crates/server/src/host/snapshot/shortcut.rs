@@ -67,7 +67,7 @@ impl Lookout {
 
     async fn plan(&self) -> Result<Option<Duration>, Error> {
         let least = self.service.far_behind().map_or(Height(0), |here| here.height);
-        let plan = Plan::make(&self.peers, Some(&self.founding), least).await?;
+        let plan = Plan::make(&self.peers, Some(&self.founding), least, None).await?;
         let there = Position { height: plan.header.height, versions: plan.rows };
         let replay = self.service.far_behind().and_then(|here| needless_replay(here, there, self.gain));
         replay.map(|replay| plan.save(&self.dir.join(SHORTCUT)).map(|()| replay)).transpose()

@@ -1,0 +1,83 @@
+//! A state of the first history may be the last copy of confirmed writes, so no state of a second history replaces it.
+
+use crate::{
+    harness::{Site, payment, until},
+    mirrors::{assert_serves, said, status, wait_for_blocks},
+    restores::{shell, until_ready},
+};
+use std::fs;
+
+/// Four servers, each of which has a backup from before the payment.
+fn with_backups() -> Site {
+    let mut site = Site::openhand(4);
+    wait_for_blocks(&site, 8);
+    site.kill(0..4);
+    for server in 0..4 {
+        shell(&site, &format!("cp -a net/server-{server} backup-{server}"));
+        site.serve(server);
+    }
+    wait_for_blocks(&site, 8);
+    site
+}
+
+fn begin_second_history(site: &mut Site, servers: usize) {
+    for server in 0..servers {
+        shell(site, &format!("rm -r net/server-{server}; cp -a backup-{server} net/server-{server}"));
+        assert_eq!(site.run(&["disk", "vouch", "--despite-lost-votes", &format!("net/server-{server}")]).code, 0);
+        site.serve(server);
+    }
+}
+
+/// Returns the height that it names.
+fn until_stopped_at_fork(site: &Site, n: u16, folder: &str) -> u64 {
+    let before = said(site, n).matches("installed the snapshot").count();
+    until("it stops at the fork", || {
+        assert_eq!(said(site, n).matches("installed the snapshot").count(), before, "it has replaced its state");
+        said(site, n).contains("the chain has forked") && !site.path(folder).join("pid").exists()
+    });
+    said(site, n).split("final at height ").nth(1).unwrap().split(',').next().unwrap().parse().unwrap()
+}
+
+#[test]
+fn a_mirror_stops_at_a_fork_and_keeps_all_that_it_has_executed() {
+    let mut site = with_backups();
+    shell(&site, "mkdir net/mirror-4; echo 'timing.save_interval_ms = 60000' > net/mirror-4/settings.toml");
+    site.mirror(4, &[]);
+    assert_serves(&site, 4, 1);
+    let served = status(&site, 4)["height"].as_u64().unwrap();
+    site.kill(0..4);
+    begin_second_history(&mut site, 4);
+    let height = until_stopped_at_fork(&site, 4, "net/mirror-4");
+    assert!(height >= served);
+
+    let state = |site: &Site| fs::read(site.path("net/mirror-4/data/state/segments")).unwrap();
+    let kept = state(&site);
+    site.mirror(4, &[]);
+    assert_eq!(until_stopped_at_fork(&site, 4, "net/mirror-4"), height);
+    // This stands for any reason to fetch a snapshot, such as damage or trimmed blocks.
+    shell(&site, "mkdir net/mirror-4/data/snapshot");
+    site.mirror(4, &[]);
+    assert_eq!(until_stopped_at_fork(&site, 4, "net/mirror-4"), height);
+    assert!(state(&site) == kept);
+
+    shell(&site, "mv net/mirror-4/data net/mirror-4/data.kept");
+    site.mirror(4, &[]);
+    until_ready(&site, 4);
+}
+
+#[test]
+fn a_server_does_not_replace_a_state_of_the_first_history() {
+    let mut site = with_backups();
+    site.sql(&payment(1, 1, 7, 500)).expect("committed");
+    // A server saves at least every 32 blocks.
+    wait_for_blocks(&site, 40);
+    let height = status(&site, 0)["height"].as_u64();
+    until("it has saved", || status(&site, 3)["height"].as_u64() >= height);
+    site.kill(0..4);
+    begin_second_history(&mut site, 3);
+    until_ready(&site, 0);
+    wait_for_blocks(&site, 40);
+    shell(&site, "rm -r net/server-3/data/log");
+    site.serve_aloud(3);
+    until_stopped_at_fork(&site, 3, "net/server-3");
+}

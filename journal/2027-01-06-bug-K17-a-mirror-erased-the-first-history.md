@@ -1,0 +1,23 @@
+# K17: a mirror did not stop at a fork, and erased the first history
+
+**How it showed.** An independent tester of the operator's tools started a network again from a backup, beside a mirror that held five later rows. Once the second history passed the mirror's height,
+the mirror fetched a snapshot, deleted the only copy of those rows, and called itself ready. `docs/restoring.md` said that it stops.
+
+**Cause.** A block with another parent, and a state with another root, both counted as damage, which a state sync mends. Nothing asked whether the peers' history contains the state that is replaced.
+
+**The fix.** Only final blocks are executed, so the block that a state's header names is final even if its execution went wrong. If a certified header names another block at that height, the chain has forked.
+That is the new `Error::Fork`, which ends the process. It is checked in three places:
+
+- A running mirror checks each block's parent. It saves what it has executed before it stops.
+- A mirror that starts checks the header that its upstreams prove at its height.
+- Every plan of a state sync that replaces a readable state checks it, for validators too. That covers a damaged segment, trimmed blocks and a lost log.
+  The client that made the plan asks, so the answer is from the plan's history. A mirror also checks a stored plan, and no longer takes a snapshot that is older than its state.
+
+**Why it is safe.** It only refuses state syncs. A liar cannot cause that without a quorum's certificate for another history.
+
+**Tests.** Both tests of `troth: forks` fail without the fix.
+
+**Cost.** One more query in a state sync. After a second history has begun, a server with newer data no longer mends itself. Its operator must move `data` away, as the recipe always said.
+
+**What is not covered.** A state whose journal is too damaged to be opened names no block, and is replaced. A validator that gives up a long replay for a snapshot makes no such check, but it stops at the first block
+of the other history that it executes. No command reads rows from a mirror's state alone, which is the known issue K11.

@@ -1,0 +1,19 @@
+# K20: a vouching was overruled by the server's own old takeover
+
+**How it showed.** An independent tester of the operator's tools set three folders of four up again from their keys, settings and newest `data`, and vouched for them, as `docs/halts.md` says.
+Each logged that another copy had run, and the chain stood still until they were vouched for again.
+
+**Cause.** Every server of a network that was founded by `troth cluster join` has announced a takeover, which its peers keep. A vouching announces one at the view of the last recorded vote, and so covers all before.
+Without the old `voted` that view was 0. The tests found their networks in place, and had no takeover.
+
+**The fix.** The start that uses up a vouching raises its takeover to the view of the last vote in the journal, and saves that before it tells any peer. A higher takeover still puts the record in doubt.
+
+**Why it is safe.** The folder then announces what it would have announced with its own record, which is never ahead of a whole journal. Only a start with an operator's word does this, and a server for which that word is false
+already counts as one that lies. A copy that later takes over from this folder announces a higher view, as before.
+
+**Wrong guess.** The report proposed comparing every takeover with the journal's last vote. But a copy that is vouched for can announce a lower view than that, and the folder that it replaces would then not notice.
+Raising the takeover at every start until the first vote has a like fault: after a crash between the journal and the record, both folders would reach the same view.
+
+**Tests.** `troth: a_vouching_for_data_without_its_record` fails without the fix. `a_folder_that_was_vouched_for_without_a_record_still_notices_its_successor` guards the rule that a folder which was left behind must wait.
+
+**What is not covered.** A server that had not voted since its last takeover is still overruled, and so is one that is stopped in the moment between using the word up and reading its journal. A second vouching holds, as `docs/restoring.md` now says.
