@@ -35,7 +35,7 @@ It then takes fewer time readings, and has the kernel drop attempts to connect. 
 
 This client and this server were first run together in the review below. The draft that bore the pause of 6 s with no failure spaced out its readings sooner, and made a write's third call at 4 s. Each of those breaks a test of waits.
 
-**What is left.** The amplification is bounded, but it is not under one, and cannot be. A query must try all twelve servers, since only one may be in reach. Even one ignored packet for each is more than the 7 that an answered query takes.
+**What was left,** before [the second fix](#fewer-packets). The amplification is bounded, but it is not under one, and cannot be. A query must try all twelve servers, since only one may be in reach. Even one ignored packet for each is more than the 7 that an answered query takes.
 So a crowd that goes wholly unanswered keeps full any links that it used to fill by about a quarter or more (*computed*). The benchmark is harsher than real visitors, since in a stall each query brings a new one.
 In `near-capacity` the validators have links of their own, so no server notices its full link. TCP's own acknowledgements and repeats there take the nine from 75% to between 84 and 94% with no second call at all.
 
@@ -101,3 +101,60 @@ Peers that have just restarted give no stamp. So after a restart of most servers
 But each stops at its first miss, so `an_overload_is_no_worse_for_hedging` no longer compares with unhedged clients or bounds the calls, and its twin's limits are up to 0.2 lower. The new test of an outage bounds the calls again.
 
 Native clients now hang up with a reset, so the tests of cancelling in Python and Kotlin accept that as they do an orderly close.
+
+## Fewer packets
+
+We then recorded every packet at one server, in both kinds of collapse. The kernel's congestion control was BBR.
+
+**`near-capacity` was overloaded by acknowledgements before any client retried.** On an idle link a reply leaves as one large packet, and gets one acknowledgement. Once round trips take some milliseconds, TCP sends its
+two or three segments apart, and Linux acknowledges each of a young connection's segments at once. That was 2.8 acknowledgements for a query, not 1.15, and two thirds of the packets on the limited way to the server.
+Repeated data was negligible. In the collapse that followed, only attempts to connect, acknowledgements and resets got through.
+
+**A visit with TLS took 14 to 16 packets for its first query and its end.** Four were bare acknowledgements within the handshakes. The end of the TLS handshake went apart from the request.
+And the reset that should have ended a connection came after TLS's farewell, which the server answered with a FIN, which drew a second reset.
+
+**After a pause of 20 s, nine in ten of the packets that reach a server are attempts to connect.** The way there is this. Writes rise to 16 calls each. From 10 s on every header is too old, so each query brings a new visitor, who makes several handshakes.
+The throttle then falls to its floor, and the validators lose too many packets to restart the chain.
+
+**The fix.** The native client delays its acknowledgements from before it connects, sends the end of the TLS handshake with its first request, and ends with the reset alone. The server's listener delays its first acknowledgement.
+A visit of one query takes 8 or 9 packets, and a query on a busy link gets 1.7 acknowledgements. The HTTP library cannot set an option before it connects, so the client now tries a host's addresses itself.
+No format, schedule or limit changed. Only the reset works on systems other than Linux and Android, and **none of the client's part helps a browser.**
+
+**The runs.** Twelve real servers ran on six cores of a busy machine, with the load of the runs above. No answer was wrong. Unless a row says otherwise, the binary was a release build that also had the experiment below, with clients that ignored it.
+
+| Scenario | Before | With the fix |
+|---|---|---|
+| Three killed; 1,200 packets a second | not run again | None failed, and the p99 was 0.4 s. Links were 46% busy, not 55% |
+| The same at 950 | not run again | None failed, and the p99 was 0.5 s |
+| Four paused for 6 s | not run again | None failed, and the p99 was 6.3 s. Waits were normal 11 s after the pause |
+| Four paused for 20 s | collapse | **collapse,** in every run below |
+| `near-capacity`, seed 864246 | collapse, with 4,182 timeouts | None of 36,429 failed, and the slowest took 6 s. The nine links were 95% busy. A test build |
+| `near-capacity`, seed 308130 | not run again | None of 35,314 failed, and the slowest took 4.1 s. They were 88% busy |
+| `near-capacity`, seed 5171 | not run | None of 36,110 failed, and the slowest took 6.6 s. They were 97% busy. A test build of the fix alone |
+
+Five more runs lacked processor time, so that the load itself was seconds late. They say only that the fix does not cure that. A pause of 6 s failed no query in one, and collapsed in another. At 950 packets none failed.
+Those three ended with under 90% of the load answered. Pauses of 15 and 20 s collapsed.
+A test build of the fix alone bore the pause of 6 s with no failure, and was normal 11 s after it. It then ran short of processor time too, with its links 40% busy, and ended under 90%.
+
+**Tried, and not kept: holding requests through a stall.** A crowded server whose chain stood still sent the first byte of its reply at once, and the rest when the chain moved, at a limited pace. A client that got that byte
+put off its next call until 14 s, and slowed down once f + 1 servers had sent it. That brought the stall down to between 1.1 and 1.6 calls for each query, from between 2.1 and 3.8. The pause of 20 s still collapsed in all six runs.
+
+| Variant | After the pause |
+|---|---|
+| As described, but writes did not slow down | The chain did not restart |
+| No throttle, and a server that wakes resets the connections that have waited for it | The same |
+| With the throttle and that reset, and turns of 5 s for a held write | About 1,000 answers a second for 10 s, and then a collapse |
+| Clients wait until their timeout, and replies leave at the pace at which the requests came | 400 and then 1,000 a second for 5 s each, and then a collapse |
+| The same, with a gentler throttle and no repeated SYN | The chain did not restart. The load was up to 1 s late |
+| Turns of 3 s for a held write, and replies leave only while the link's queue is short | 350 and then 1,100 a second for 5 s each, and then a collapse |
+
+The eight servers that stayed up hold all 12,000 waiting visitors, and their links are nearly full when the chain moves. A little more makes the queue longer than TCP's timer, and most replies are then sent twice.
+Time readings fail, the throttle closes, and each visitor that it turns away sends up to 28 SYNs. Holding would also have let a liar cost a new client 14 s, not 5.
+A cure probably needs an unanswered query to cost fewer packets than the links carry for each, which here is 14, or else priority for the validators' packets.
+
+**Not tried.** A server still does not notice a full link from its clients' connections. The throttle's two leads above are as they were, and so are the five tests of waits that are expected to fail.
+
+**The tests.** `tls: a_visit_sends_only_its_hello_and_one_packet_with_its_request`, `sockets: acknowledgements_wait_for_data`, and one more assertion in `a_connection_inherits_its_options_from_the_listener`. Only the second was also run without the fix, and it then failed.
+`a_query_that_no_server_answers_takes_no_more_packets` is still expected to fail.
+
+**The cost.** One more system call for each write of the client. A proxy that writes a reply in small parts with Nagle's algorithm on can now delay a connection's first reply by 40 ms, as it already could the later ones.

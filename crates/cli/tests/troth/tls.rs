@@ -245,3 +245,29 @@ fn requests_and_replies_of_many_records_share_a_connection() {
     assert_eq!(output.statuses(), [&["committed"; 8][..], &["verified"; 2]].concat(), "{}", output.stderr);
     assert_eq!(output.lines()[9]["rows"], json!(vec![[memo]; 2400]));
 }
+
+/// A busy machine can delay the request until the kernel has sent the end of the handshake alone, so one visit of 20 will do.
+#[test]
+#[cfg(target_os = "linux")]
+fn a_visit_sends_only_its_hello_and_one_packet_with_its_request() {
+    let (site, runtime) = (site_with_tls(&["--servers", "1"]), Runtime::new().unwrap());
+    let network = site.network();
+    let pieces_sent = || {
+        let relay = TcpListener::bind("127.0.0.1:0").unwrap();
+        let servers = vec![ServerAddress { url: format!("https://{}", relay.local_addr().unwrap()) }];
+        let visitor = Servers::new(&Network { servers, ..network.clone() }).unwrap();
+        runtime.spawn(async move { visitor.status(0).await });
+        let (mut client, _) = relay.accept().unwrap();
+        let mut server = TcpStream::connect(network.servers[0].url.trim_start_matches("https://")).unwrap();
+        let (mut from, mut to) = (server.try_clone().unwrap(), client.try_clone().unwrap());
+        std::thread::spawn(move || std::io::copy(&mut from, &mut to));
+        let (mut pieces, mut buffer) = (0, [0; 4096]);
+        while let Ok(length @ 1..) = client.read(&mut buffer) {
+            server.write_all(&buffer[..length]).unwrap();
+            pieces += 1;
+        }
+        pieces
+    };
+    let visits = Vec::from_iter((0..20).map(|_| pieces_sent()));
+    assert!(visits.contains(&2), "{visits:?}");
+}

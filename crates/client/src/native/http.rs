@@ -5,16 +5,16 @@
 use super::{
     SetupError,
     servers::Watcher,
-    sockets::{WatchedConnector, WatchedSocket},
+    sockets::{Abrupt, WatchedConnector},
 };
 use crate::{Call, Fault};
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::{Request, Response, Uri, body::Incoming};
-use hyper_rustls::{HttpsConnector, MaybeHttpsStream};
+use hyper_rustls::HttpsConnector;
 use hyper_util::{
-    client::legacy::{self, connect::HttpConnector},
+    client::legacy,
     rt::{TokioExecutor, TokioTimer},
 };
 use rustls::{
@@ -67,11 +67,7 @@ impl HttpClient {
     }
 
     fn with_config(tls: Arc<ClientConfig>, watcher: Watcher, idle_max: usize) -> Self {
-        let mut tcp = HttpConnector::new();
-        tcp.set_nodelay(true);
-        tcp.set_connect_timeout(Some(Call::CONNECT_TIME_MAX));
-        tcp.enforce_http(false);
-        let connector = Connector(HttpsConnector::from((WatchedConnector { tcp, watcher }, tls.clone())));
+        let connector = Connector(HttpsConnector::from((WatchedConnector { watcher }, tls.clone())));
         let pool = legacy::Client::builder(TokioExecutor::new())
             .pool_timer(TokioTimer::new())
             .pool_max_idle_per_host(idle_max)
@@ -110,7 +106,7 @@ pub fn tls_provider() -> CryptoProvider {
 struct Connector(HttpsConnector<WatchedConnector>);
 
 impl Service<Uri> for Connector {
-    type Response = MaybeHttpsStream<WatchedSocket>;
+    type Response = Abrupt;
     type Error = Box<dyn Error + Send + Sync>;
     type Future = BoxFuture<'static, Result<Self::Response, Self::Error>>;
 
@@ -122,7 +118,9 @@ impl Service<Uri> for Connector {
     /// never finishes its handshakes could make the client hold any number of sockets.
     fn call(&mut self, uri: Uri) -> Self::Future {
         let connecting = timeout(Call::TIME_MAX, self.0.call(uri));
-        Box::pin(async { connecting.await?.map_err(|error| explain_handshake(&*error).map_or(error, Into::into)) })
+        Box::pin(async {
+            connecting.await?.map(Abrupt).map_err(|error| explain_handshake(&*error).map_or(error, Into::into))
+        })
     }
 }
 

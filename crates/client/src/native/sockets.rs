@@ -1,31 +1,54 @@
-//! A TCP connector that tells a watcher of each socket that it opens and closes, so that a benchmark can count them.
+//! TCP connections that take as few packets as they can, since packets are what fills a server's link in an overload.
+//!
+//! With the kernel's and the libraries' defaults, half of a short visit's packets carry nothing: acknowledgements that could
+//! have gone with the next data, and farewells. A watcher is told of each socket, so that a benchmark can count them.
 
 use super::servers::{Sighting, Watcher};
-use futures_util::{FutureExt, future::BoxFuture};
+use crate::Call;
+use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use hyper::{
     Uri,
     rt::{Read, ReadBufCursor, Write},
 };
-use hyper_util::client::legacy::connect::{Connected, Connection, HttpConnector};
+use hyper_rustls::MaybeHttpsStream;
+use hyper_util::{
+    client::legacy::connect::{Connected, Connection},
+    rt::TokioIo,
+};
+use socket2::SockRef;
 use std::{
     io::{self, IoSlice},
+    net::SocketAddr,
     pin::Pin,
-    task::{Context, Poll},
+    task::{Context, Poll, ready},
+    time::Duration,
+};
+use tokio::{
+    net::{TcpSocket, TcpStream, lookup_host},
+    time::timeout,
 };
 use tower_service::Service;
 
-type Tcp = <HttpConnector as Service<Uri>>::Response;
+/// How long one of a host's addresses has to itself, before the next is tried as well.
+const HEAD_START: Duration = Duration::from_millis(300);
+/// A TLS client's first write is its hello, its second ends the handshake, and its third is a request.
+const LAST_HANDSHAKE_WRITE: u32 = 2;
 
 #[derive(Clone, Debug)]
 pub(super) struct WatchedConnector {
-    pub tcp: HttpConnector,
     pub watcher: Watcher,
 }
 
 pub(super) struct WatchedSocket {
-    tcp: Tcp,
+    tcp: TokioIo<TcpStream>,
+    is_tls: bool,
+    writes: u32,
     _closing: ReportClosing,
 }
+
+/// A connection that ends with a reset alone, which is one packet. An orderly close takes three and TLS's farewell
+/// another, and those are repeated if a full link drops them.
+pub(super) struct Abrupt(pub MaybeHttpsStream<WatchedSocket>);
 
 /// Reports the closing also when the attempt to connect fails or is cancelled.
 struct ReportClosing(Watcher);
@@ -38,26 +61,65 @@ impl Drop for ReportClosing {
 
 impl Service<Uri> for WatchedConnector {
     type Response = WatchedSocket;
-    type Error = <HttpConnector as Service<Uri>>::Error;
-    type Future = BoxFuture<'static, Result<WatchedSocket, Self::Error>>;
+    type Error = io::Error;
+    type Future = BoxFuture<'static, io::Result<WatchedSocket>>;
 
-    fn poll_ready(&mut self, context: &mut Context) -> Poll<Result<(), Self::Error>> {
-        self.tcp.poll_ready(context)
+    fn poll_ready(&mut self, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
     }
 
     fn call(&mut self, uri: Uri) -> Self::Future {
         self.watcher.tell(Sighting::SocketOpened);
         let closing = ReportClosing(self.watcher.clone());
-        let connecting = self.tcp.call(uri);
         let connect = async move {
-            let tcp = connecting.await?;
-            // A reset is one packet. An orderly close takes three, and its packets are repeated if a full link drops them.
-            let _ = tcp.inner().set_zero_linger();
+            let is_tls = uri.scheme_str() == Some("https");
+            let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
+            let addresses = lookup_host((host, uri.port_u16().unwrap_or(if is_tls { 443 } else { 80 }))).await?;
+            let tcp = timeout(Call::CONNECT_TIME_MAX, connect_to_any(addresses.collect())).await??;
             closing.0.tell(Sighting::Connected);
-            Ok(WatchedSocket { tcp, _closing: closing })
+            Ok(WatchedSocket { tcp: TokioIo::new(tcp), is_tls, writes: 0, _closing: closing })
         };
         connect.boxed()
     }
+}
+
+/// Tries the addresses in turn, and does not wait long for one, as RFC 8305 asks. The second is of the other IP version.
+async fn connect_to_any(mut addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
+    if let Some(other) = addresses.iter().position(|address| address.is_ipv4() != addresses[0].is_ipv4()) {
+        addresses[1..=other].rotate_right(1);
+    }
+    let (mut addresses, mut attempts, mut first_error) = (addresses.into_iter(), FuturesUnordered::new(), None);
+    loop {
+        attempts.extend(addresses.next().map(connect));
+        match timeout(HEAD_START, attempts.next()).await {
+            Ok(Some(Ok(tcp))) => return Ok(tcp),
+            Ok(Some(Err(error))) => _ = first_error.get_or_insert(error),
+            Ok(None) => return Err(first_error.unwrap_or_else(|| io::Error::other("its name has no address"))),
+            Err(_) => {}
+        }
+    }
+}
+
+async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_nodelay(true)?;
+    let _ = socket.set_zero_linger();
+    // The last step of TCP's handshake then goes with the first data.
+    delay_acknowledgements(SockRef::from(&socket));
+    socket.connect(address).await
+}
+
+/// Linux otherwise acknowledges each of a connection's first segments at once. The setting lapses whenever an
+/// acknowledgement has waited in vain for data to go with.
+fn delay_acknowledgements(_socket: SockRef) {
+    #[cfg(any(target_os = "linux", target_os = "android"))]
+    let _ = _socket.set_tcp_quickack(false);
+}
+
+/// While this is on, the kernel keeps what is written, for 200 ms at most.
+fn cork(_socket: SockRef, _is_on: bool) {
+    #[cfg(any(target_os = "linux", target_os = "android"))]
+    let _ = _socket.set_tcp_cork(_is_on);
 }
 
 impl Connection for WatchedSocket {
@@ -73,16 +135,27 @@ impl Read for WatchedSocket {
 }
 
 impl Write for WatchedSocket {
-    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.tcp).poll_write(context, bytes)
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
     }
 
+    /// The end of a TLS handshake goes in one packet with the first request.
     fn poll_write_vectored(
         mut self: Pin<&mut Self>,
         context: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.tcp).poll_write_vectored(context, slices)
+        let write = self.writes.saturating_add(1);
+        if self.is_tls && write == LAST_HANDSHAKE_WRITE {
+            cork(self.tcp.inner().into(), true);
+        }
+        let written = ready!(Pin::new(&mut self.tcp).poll_write_vectored(context, slices));
+        if self.is_tls && write == LAST_HANDSHAKE_WRITE + 1 {
+            cork(self.tcp.inner().into(), false);
+        }
+        self.writes = write;
+        delay_acknowledgements(self.tcp.inner().into());
+        Poll::Ready(written)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -93,8 +166,78 @@ impl Write for WatchedSocket {
         Pin::new(&mut self.tcp).poll_flush(context)
     }
 
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl Connection for Abrupt {
+    fn connected(&self) -> Connected {
+        self.0.connected()
+    }
+}
+
+impl Read for Abrupt {
+    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, into: ReadBufCursor) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_read(context, into)
+    }
+}
+
+impl Write for Abrupt {
+    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.0).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        slices: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.0).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.0.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_flush(context)
+    }
+
     /// The socket is dropped next, which resets the connection.
     fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
         Poll::Ready(Ok(()))
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+    use std::{future::poll_fn, net::TcpListener};
+
+    /// A busy machine can let the delay run out before this looks, so one try of 20 will do.
+    #[tokio::test]
+    async fn acknowledgements_wait_for_data_from_the_start_and_again_after_each_request() {
+        for _ in 0..20 {
+            let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+            listener.set_nonblocking(true).unwrap();
+            let uri = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
+            let mut socket = WatchedConnector { watcher: Watcher::default() }.call(uri).await.unwrap();
+            let has_acknowledged_handshake = listener.accept().is_ok();
+            poll_fn(|context| Pin::new(&mut socket).poll_write(context, b"request")).await.unwrap();
+            if !has_acknowledged_handshake && !SockRef::from(socket.tcp.inner()).tcp_quickack().unwrap() {
+                return;
+            }
+        }
+        panic!("each segment is acknowledged at once");
+    }
+
+    #[tokio::test]
+    async fn any_address_of_a_host_will_do() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let open = listener.local_addr().unwrap();
+        let closed = ["[::1]:1", "[::1]:2", "127.0.0.1:1"].map(|address| address.parse().unwrap());
+        assert_eq!(connect_to_any([&closed[..], &[open]].concat()).await.unwrap().peer_addr().unwrap(), open);
+        assert!(connect_to_any(closed.into()).await.is_err() && connect_to_any(Vec::new()).await.is_err());
     }
 }

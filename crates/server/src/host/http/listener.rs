@@ -59,6 +59,9 @@ impl Listener {
         socket.set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
         socket.bind(&address.into())?;
         socket.listen(BACKLOG)?;
+        // A connection's first bytes are then acknowledged by the reply to them. Listening would undo this.
+        #[cfg(target_os = "linux")]
+        socket.set_tcp_quickack(false)?;
         Ok(Self {
             socket: TcpListener::from_std(socket.into())?,
             acceptor: Acceptor::Plain,

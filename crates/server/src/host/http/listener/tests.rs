@@ -30,6 +30,7 @@ async fn a_connection_inherits_its_options_from_the_listener() {
     let stream = Socket::from(listener.accept(&Newcomers::new(ENOUGH)).await.0);
     assert_eq!((stream.tcp_nodelay().unwrap(), stream.tcp_user_timeout().unwrap()), (true, Some(STALL_TIME_MAX)));
     assert_eq!(stream.tcp_notsent_lowat().unwrap(), UNSENT_BYTES_MAX);
+    assert!(!stream.tcp_quickack().unwrap());
 }
 
 #[tokio::test]
