@@ -74,7 +74,7 @@ with no cap as well. Offered 2,500 a second, it answered all but one, with a p99
 
 - **A row needs about three pages from the store, and one or two of them from the disk:** a leaf in each of two indexes, and often the page above.
   Only transactions from peers were read ahead, so the first row of the table read none ahead, and is worse than one of twelve would be.
-- **The system read twice what was asked.** Files are now [opened for random reads](../crates/trie/src/disk/files.rs). A server that starts with
+- **The system read twice what was asked.** Files are now opened for random reads. A server that starts with
   nothing cached and ample memory should warm up more slowly for it; that was not measured.
 - **LZ4 takes the store from 196 bytes a row to 125,** so 1,620 MB is a third of the pages, but half of the files. Other rows may shrink less.
   With no cap, at 5M rows and 10,000 a second, two soaks side by side wrote 36-57 MB/s with it and 66-115 without. It cost 0.05 to 0.28 of a core

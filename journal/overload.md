@@ -32,7 +32,7 @@ only if k is 1 or 2. This took three tries to see.
   did not help, and for five after it has met an overload.
 - gives each server as long as all before it had, for the first half of its time. The rest then get short turns.
 - gives up a query at a refusal with a quorum's notes, and a write once 7 of 12 have refused it with their own.
-  [protocol.md](../docs/protocol.md#busy-notes) has the exact rule.
+  [protocol.md](../docs/protocol.md#backlog-notes) has the exact rule.
 
 ## With and without hedging
 
