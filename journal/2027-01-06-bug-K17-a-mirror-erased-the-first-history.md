@@ -10,14 +10,13 @@ That is the new `Error::Fork`, which ends the process. It is checked in three pl
 
 - A running mirror checks each block's parent. It saves what it has executed before it stops.
 - A mirror that starts checks the header that its upstreams prove at its height.
-- Every plan of a state sync that replaces a readable state checks it, for validators too. That covers a damaged segment, trimmed blocks and a lost log.
+- Every plan of a state sync that replaces a readable state checks it, for validators too. That covers a damaged segment, trimmed blocks, a lost log, and a snapshot in place of a long replay.
   The client that made the plan asks, so the answer is from the plan's history. A mirror also checks a stored plan, and no longer takes a snapshot that is older than its state.
 
 **Why it is safe.** It only refuses state syncs. A liar cannot cause that without a quorum's certificate for another history.
 
-**Tests.** Both tests of `troth: forks` fail without the fix.
+**Tests.** The tests of `troth: forks` fail without the fix.
 
-**Cost.** One more query in a state sync. After a second history has begun, a server with newer data no longer mends itself. Its operator must move `data` away, as the recipe always said.
+**Cost.** One more query in a state sync, and a snapshot in place of a replay first opens the old state. After a second history has begun, a server with newer data no longer mends itself. Its operator must move `data` away, as the recipe always said.
 
-**What is not covered.** A state whose journal is too damaged to be opened names no block, and is replaced. A validator that gives up a long replay for a snapshot makes no such check, but it stops at the first block
-of the other history that it executes. No command reads rows from a mirror's state alone, which is the known issue K11.
+**What is not covered.** A state whose journal is too damaged to be opened names no block, and is replaced. No command reads rows from a mirror's state alone, which is the known issue K11.

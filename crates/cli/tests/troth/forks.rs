@@ -65,8 +65,8 @@ fn a_mirror_stops_at_a_fork_and_keeps_all_that_it_has_executed() {
     until_ready(&site, 4);
 }
 
-#[test]
-fn a_server_does_not_replace_a_state_of_the_first_history() {
+/// Server 3 is down, and has a payment that the second history lacks.
+fn with_an_absent_server() -> Site {
     let mut site = with_backups();
     site.sql(&payment(1, 1, 7, 500)).expect("committed");
     // A server saves at least every 32 blocks.
@@ -76,8 +76,40 @@ fn a_server_does_not_replace_a_state_of_the_first_history() {
     site.kill(0..4);
     begin_second_history(&mut site, 3);
     until_ready(&site, 0);
+    site
+}
+
+#[test]
+fn a_server_does_not_replace_a_state_of_the_first_history() {
+    let mut site = with_an_absent_server();
     wait_for_blocks(&site, 40);
     shell(&site, "rm -r net/server-3/data/log");
+    site.serve_aloud(3);
+    until_stopped_at_fork(&site, 3, "net/server-3");
+}
+
+#[test]
+fn nor_does_it_in_place_of_a_long_replay() {
+    let mut site = with_an_absent_server();
+    site.sql_with(&["--home", "new"], &payment(2, 1, 7, 500)).expect("committed");
+    site.kill(0..3);
+    for server in 0..3 {
+        site.set(server, "block_interval_ms", 1);
+        site.serve(server);
+    }
+    (0..20).for_each(|_| wait_for_blocks(&site, 50));
+    // Their logs then begin here, so that it meets no block of their history before it has chosen.
+    site.kill(0..3);
+    shell(&site, "mv net/server-0/data kept; rm -r net/server-[12]/data");
+    for server in 0..3 {
+        let folder = format!("net/server-{server}");
+        assert_eq!(site.run(&["disk", "rebuild", "--from", "kept", &folder]).code, 0);
+        assert_eq!(site.run(&["disk", "vouch", "--despite-lost-votes", &folder]).code, 0);
+        site.set(server, "block_interval_ms", 250);
+    }
+    (0..3).for_each(|server| site.serve(server));
+    until_ready(&site, 0);
+    site.set(3, "shortcut_gain_ms", 0);
     site.serve_aloud(3);
     until_stopped_at_fork(&site, 3, "net/server-3");
 }

@@ -14,10 +14,10 @@ use std::{
     time::{Duration, Instant},
 };
 use tokio::time::{sleep, timeout};
-use troth_client::Servers;
+use troth_client::{Phone, Servers};
 use troth_model::{Founding, Height};
 
-use super::{Plan, install, remove};
+use super::{Plan, install, own_state, plan::check_history, remove};
 use crate::{
     Error, Limits, Position, Service,
     host::folder::{SHORTCUT, SNAPSHOT, cannot},
@@ -82,15 +82,16 @@ fn needless_replay(here: Position, there: Position, gain: Duration) -> Option<Du
     (replay > Duration::from_micros(there.versions * FETCHED_ROW_US) + gain).then_some(replay)
 }
 
-/// Carries out the plan, or else leaves the server as it was.
+/// Carries out the plan, or else leaves the server as it was. It fails if the peers have another history.
 pub async fn take(dir: &Path, peers: &Servers, limits: &Limits, replay: Duration) -> Result<(), Error> {
     let (began, work) = (Instant::now(), dir.join(SHORTCUT));
-    match prepare(&work, peers, limits, replay).await {
+    match prepare(dir, &work, peers, limits, replay).await {
         Ok(height) => {
             // From here on, a server that is interrupted finishes the snapshot. It needs no peer for that.
             fs::rename(&work, dir.join(SNAPSHOT)).map_err(cannot("rename", &work))?;
             install(dir, height, began).await
         }
+        Err(fork @ Error::Fork { .. }) => remove(&work).and(Err(fork)),
         Err(failure) => {
             tracing::warn!("{failure}; replaying after all");
             remove(&work)
@@ -98,8 +99,10 @@ pub async fn take(dir: &Path, peers: &Servers, limits: &Limits, replay: Duration
     }
 }
 
-async fn prepare(work: &Path, peers: &Servers, limits: &Limits, replay: Duration) -> Result<Height, Error> {
+async fn prepare(dir: &Path, work: &Path, peers: &Servers, limits: &Limits, replay: Duration) -> Result<Height, Error> {
     let plan = Plan::load(work).ok_or(Error::Failed("the plan of a snapshot is gone".into()))?;
+    let (own, phone) = (own_state(dir, limits, None).await?, Phone::new(peers, troth_client::Limits::default()));
+    timeout(PATIENCE, check_history(&phone, own.header.as_ref())).await.map_err(|_| Error::SlowSnapshot)??;
     let fetched = Arc::<AtomicU64>::default();
     let rows = tokio::select! {
         done = plan.download(peers, work, limits, fetched.clone(), troth_client::Limits::default()) => done?,
