@@ -12,3 +12,6 @@
 No library can know what an app does with a value later on. One that must be sure signs first and stores the id, as [docs/bindings.md](../docs/bindings.md) says.
 
 **Wrong guesses.** Checking for a cancellation once more before the return only narrows the window. Listing every recent write as outstanding would let an app take another write's outcome for that of the one that timed out.
+
+**Review.** An independent tester found that the outcome was still lost if the app had closed the object by then, as in `phone.begin().use { ... }`. The watch called a closed object, and ignored the error.
+It now has a handle of its own, so a closed phone lives on for up to 5 s after a write. `Calls.kt` has this case too. Each of the two cases loses its write without its fix.

@@ -51,6 +51,21 @@ fun main(args: Array<String>): Unit = runBlocking {
     check(late.id in phone.outstanding()) { "a late cancellation lost an outcome" }
     check(phone.settle(late.id) is Outcome.Committed && late.id !in phone.outstanding())
 
+    // The same, but the transaction has been closed by then.
+    var closed = ""
+    launch {
+        val caller = coroutineContext.job
+        withContext(Dispatchers.IO) {
+            phone.begin().use {
+                it.run("INSERT INTO samples (id) VALUES (-6)")
+                closed = (it.commit(key) as Outcome.Committed).id
+            }
+            caller.cancel()
+        }
+    }.join()
+    check(closed in phone.outstanding()) { "closing a transaction lost its outcome" }
+    check(phone.settle(closed) is Outcome.Committed)
+
     val stranger = phone.write(generateKey(), "DELETE FROM samples WHERE id = -1")
     check(stranger is Outcome.Unknown && stranger.error is TrothException.UnknownKey) { stranger }
     check(runCatching { phone.query("SELECT nothing FROM funds") }.exceptionOrNull() is TrothException.Invalid)
