@@ -10,3 +10,6 @@
 **The fix.** Validators and mirrors keep their certificate when they start over. A validator reads its `network.json` again, and takes it if it is sound and of the same network.
 
 **The test.** `troth: tls::a_server_mends_itself_after_a_bad_renewal` has both faults at once. The fix cost nothing.
+
+**Review.** An independent tester found that the fix had brought a fault. If a URL in `network.json` had been mistyped since the start, the server took that file, and exited instead of mending itself.
+It now keeps the file that it had, unless it can use the new one's URLs and roots. `tls::a_server_mends_itself_although_a_url` fails without that, and the first test fails without the first fix.

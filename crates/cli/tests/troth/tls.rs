@@ -157,6 +157,26 @@ fn a_server_mends_itself_after_a_bad_renewal_and_after_its_peers_have_changed_th
     assert!(site.read("said-0").contains("fetching from peers"));
 }
 
+/// Y6. It reads that file again when it starts over.
+#[test]
+fn a_server_mends_itself_although_a_url_has_been_mistyped_since_its_start() {
+    let mut site = Site::new();
+    site.write(
+        "funds.csv",
+        String::from_iter(["id,charity\n".into()].into_iter().chain((0..20_000).map(|id| format!("{id},1\n")))),
+    );
+    site.up(&["--tls", "--servers", "4", "--load", "funds=funds.csv"]);
+    site.kill([0]);
+    site.serve_aloud(0);
+    from_server_0(&site, "SELECT count(*) FROM troth_keys");
+
+    site.write("net/server-0/network.json", site.read("net/server-0/network.json").replacen("https://", "", 1));
+    let state = fs::File::options().write(true).open(site.path("net/server-0/data/state/segments")).unwrap();
+    (16_384..state.metadata().unwrap().len()).step_by(1000).for_each(|at| state.write_all_at(b"?", at).unwrap());
+    assert_eq!(from_server_0(&site, "SELECT count(*) FROM funds WHERE id % 2 = 0"), json!([[10_000]]));
+    assert!(site.read("said-0").contains("fetching from peers"));
+}
+
 #[test]
 fn a_server_does_not_start_with_an_rsa_key() {
     let site = Site::new();

@@ -48,9 +48,8 @@ pub fn run(dir: &Path, stop: impl Future<Output = ()>) -> Result<(), Error> {
     let (mut voted, mut acceptor) = (None, None);
     keep_running(dir, folder.settings.limits.memory_bytes, servers, |phones, threads, trouble| {
         // Peers' URLs and roots may have changed since the start, and mending needs them.
-        if let Some(now) =
-            trouble.and_then(|_| Folder::read(dir).ok()).filter(|now| now.network.id == folder.network.id)
-        {
+        let is_usable = |now: &Folder| now.network.id == folder.network.id && Servers::new(&now.network).is_ok();
+        if let Some(now) = trouble.and_then(|_| Folder::read(dir).ok()).filter(is_usable) {
             folder.network = now.network;
         }
         let acceptor = tls::Acceptor::resume(&mut acceptor, dir, folder.settings.tls.as_ref(), phones.handle())?;
