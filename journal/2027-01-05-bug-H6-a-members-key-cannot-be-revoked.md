@@ -19,3 +19,7 @@ A browser downloads 2 KB more, which is 281 KB, so the test of that size now all
 - The new key could revoke the thief's staff afterwards. But the thief can first empty the account that pays for revocations.
 - The statement could share a transaction. But the thief could copy it into one of its own, and grant a key after it.
 - In a network of one member, its own consent is over two thirds. But the thief would be first.
+
+**Review.** An independent tester found no fault, on real networks of 1, 2, 3, 4 and 1,500 members that `--parties` had founded. Twelve replacements each raced 40 grants by the thief, and left only the new key.
+A server that then fetched the state refused the old keys, and would not bring one back. The statement works with parameters through the proxy and in Node.
+`what_the_thief_grants_earlier_in_the_same_block` covers a race that those runs did not meet. Among three members or fewer the old key must consent too, so a *lost* key cannot be replaced there.

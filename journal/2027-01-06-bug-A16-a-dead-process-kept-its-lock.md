@@ -7,3 +7,5 @@
 **The fix.** The count now starts when the lock was taken, by the file system's dates. If a clock jumps, a lock may be broken early. That is safe, since its holder's update then fails.
 
 **The test.** `the lock of a process that died long ago` in `js/troth/test/remembering.test.ts`. The fix costs a process that finds the lock taken two more calls to the file system.
+
+**Review.** An independent tester ended scripts until one left its lock behind. The next five runs with a `timeoutMs` of 4,000 all got their answers.

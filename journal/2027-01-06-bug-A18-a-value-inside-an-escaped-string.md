@@ -5,3 +5,5 @@
 **The cause.** The check took the escaped quote for the end of the string.
 
 **The fix.** It now reads `E'...'` as the parser does. The test is `a value inside an escaped string` in `js/troth/test`. The fix cost nothing.
+
+**Review.** An independent tester tried escaped strings and comments in Node, and found no wrong answer. The check does not know that comments nest, so a value inside a nested one is ignored and not refused.

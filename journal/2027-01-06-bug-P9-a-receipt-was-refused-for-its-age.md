@@ -10,3 +10,5 @@ The scenario `slow-disks` also met this once in two runs, while the timeouts wer
 **The test.** `current/clocks: a_receipt_is_taken_under_an_old_header`. The fix cost nothing.
 
 **What it does not change.** In that run 33 queries timed out too, and they still would. No answer within `--max-age` existed, and the third promise forbids an older one. On such disks, clients must allow a greater age.
+
+**Review.** An independent tester read what else depends on an answer's age, and found no fault. Such a header must still reach the client's floor, and `expired` still needs a recent one. The test fails without the fix.

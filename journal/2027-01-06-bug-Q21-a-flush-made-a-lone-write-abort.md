@@ -7,3 +7,5 @@
 **The fix.** The proxy passes over Flush and Close messages that have arrived together with the Sync. It still never waits after a Flush, since the client may be waiting too.
 
 **The test.** A story in `proxy/by_hand.rs` sends both before the Sync. Without the fix the write gets its tag before it has committed. The fix cost nothing.
+
+**Review.** An independent tester saw the test fail on a build from before the fix.

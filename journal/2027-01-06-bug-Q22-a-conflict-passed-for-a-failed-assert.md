@@ -9,3 +9,5 @@
 **The test.** `undone` in `with_psycopg.py` gets 40001 beside a true `ASSERT`, and P0004 for a false one.
 
 **The cost.** Each guard takes 11 more bytes, and the receipt of such a rejection shows two large numbers in place of the counts.
+
+**Review.** An independent tester saw the test fail on a build from before the fix, with P0004 in place of 40001.

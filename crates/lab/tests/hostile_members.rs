@@ -124,3 +124,16 @@ fn nothing_that_the_thief_does_blocks_the_replacement_or_outlasts_it() {
     assert_eq!(solo.commit(&block), [1, 2].map(|place| (place, Inadmissible::UnknownKey)));
     assert_eq!(solo.select("SELECT key FROM troth_keys WHERE member = 0").rows.len(), 1);
 }
+
+#[test]
+fn what_the_thief_grants_earlier_in_the_same_block_is_revoked_too() {
+    let (mut solo, stolen, new) = (Solo::new(SCHEMA), Solo::key(0), other_key(0));
+    let replacement = replace(&solo, stolen.public(), new.public(), ENOUGH);
+    let block =
+        [(&stolen, grant(&solo, &other_key(1), 0)), (&stolen, replacement.clone()), (&Solo::key(1), replacement)]
+            .map(|(key, statement)| solo.sign(key, vec![statement]));
+    assert_eq!(solo.commit(&block), []);
+    assert_eq!(solo.receipt(block[0].id()).unwrap().ending, Ending::Committed);
+    assert_eq!(solo.select("SELECT key FROM troth_keys WHERE member = 0").rows.len(), 1);
+    assert!(writes(&mut solo, &new) && !writes(&mut solo, &other_key(1)));
+}
