@@ -42,3 +42,6 @@ and a call that PostgreSQL finds ambiguous is not refused. No value in an answer
 
 **Wrong guesses.** Of 25,000 random calls on an empty catalogue, PostgreSQL rejects 17,000 that the proxy used to answer. It now refuses four in five of those. That comparison also showed that the first version refused `text(oid)`, which PostgreSQL takes for a cast,
 and that `'pg_catalog.array_in'::regproc` had never equalled `typinput`. Both are fixed, and `what_postgresql_takes_for_a_cast` tests them. A `regclass` joined to an array of integers by `||` is still refused wrongly.
+
+**Review of the signatures.** An independent tester ran about 800 requests before and after: psql's commands, SQLAlchemy through three drivers, pgcli, asyncpg, Django, peewee, and 26 queries in the style of other tools. The tools got the same results.
+One query had stopped working, because `timezone` was missing from the list, so that `AT TIME ZONE` was refused though no row reached it. It is now listed, and `at_time_zone_is_not_refused` tests that.

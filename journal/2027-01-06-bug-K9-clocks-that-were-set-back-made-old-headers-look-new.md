@@ -93,3 +93,7 @@ The same holds whenever fewer than 2f + 1 servers vouch for the time since, beca
 `an_answer_that_was_saved_before_all_servers_restarted` stays an expected failure. Saving the answer again cures it.
 
 **Wrong guess.** This entry said that `--cached` could not be fixed, since only a new nonce tells the two headers apart. That is so, but the client need not tell them apart while the reading itself is younger than its limit.
+
+**Review of the third fix.** An independent tester read the three arguments, and verified a saved answer after each of 12 restarts in turn, among four servers and from a machine whose clock was a day slow.
+With right clocks the age was right every time. With all clocks set back by 400 ms at each restart, it was at most 1 s too small, and unknown from the fourth. With each server restarted 8 s slow, it was right or unknown.
+The rule for `--cached` was only read. So was this: a liar whose count is just under a second ahead may make the count of a restarted server too far ahead for others to take over. That would refuse an answer, and never make one look new.

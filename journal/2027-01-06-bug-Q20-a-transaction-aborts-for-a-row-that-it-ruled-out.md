@@ -29,3 +29,11 @@ The abort is visible and nothing is lost, but on a busy table such a transaction
 **Wrong guess.** The first version took `x IS NULL` to be unknown when `x` is NULL, and so lost rows. Both random comparisons caught it. `a_condition_that_is_spelt_out_has_the_same_truth` now compares 20,000 random conditions with their results.
 
 **Changed tests.** Several tests in `answers`, and one of Python's, used `abs` or `CASE` to make the phone filter rows. They now use a form that it still filters, with the same assertions.
+
+**Review.** An independent tester compared about 31,000 random queries with PostgreSQL, most with choices or sorted pages, and some after a transaction's own writes. No answer differed.
+In about 1,300 transactions another write changed what a query had shown, and none of them committed. The changed tests are as strict as before.
+But totals had become costly. On a million rows, `SELECT count(*), sum(n) FROM t WHERE abs(g) = 5` took 5 MiB of proof and 2.4 s, where it had taken 1.7 KiB and 11 ms.
+The phone used to apply such a condition to groups, which summaries prove. Once spelt out it has arithmetic, of which summaries say nothing.
+So in a query with totals or DISTINCT, a spelt-out condition with arithmetic, two columns or LIKE now stays on the phone, and only narrows the range that a transaction reports. The proof is 1.7 KiB again.
+The test is `a_total_under_a_choice_is_still_proven_by_summaries`, and `a_total_reads_only_the_rows_that_its_choice` checks the range. Another 21,000 such queries and 125 conflicts then held.
+The cost is that a table which is joined to such rows still counts as read at their keys.

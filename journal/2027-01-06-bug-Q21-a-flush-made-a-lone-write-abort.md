@@ -9,3 +9,6 @@
 **The test.** A story in `proxy/by_hand.rs` sends both before the Sync. Without the fix the write gets its tag before it has committed. The fix cost nothing.
 
 **Review.** An independent tester saw the test fail on a build from before the fix.
+
+**A second review.** Another tester ran the case through pg8000, and 15 of 15 updates committed. Eight sequences by hand had a second statement, an error, a `ROLLBACK`, a false length or the connection's end behind the Flush, and none committed early.
+A Sync that arrives later than its Flush is still not seen, so such a write can fail with 40001.

@@ -11,3 +11,5 @@
 **The cost.** Each guard takes 11 more bytes, and the receipt of such a rejection shows two large numbers in place of the counts.
 
 **Review.** An independent tester saw the test fail on a build from before the fix, with P0004 in place of 40001.
+
+**A second review.** Another tester ran ten transactions with true, false and rolled-back `ASSERT`s before and after an `UPDATE`, with and without a changed count. Each got the code of the first guard that failed, or committed if none did.

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use troth_model::{ColumnId, Moment, Scan};
+use troth_model::{ColumnId, Condition, Moment, Scan};
 
 use crate::{Formula, Kind};
 
@@ -38,6 +38,8 @@ pub struct Source {
     /// If it asks for totals and no rows, each group stands for its rows: it is read as one row that holds only the
     /// grouped columns, and counts as many times as it has rows.
     pub scan: Scan,
+    /// Conditions that the phone applies, as a server would say them. They narrow what a transaction counts as read.
+    pub left_to_phone: Vec<Condition>,
     /// Where its columns lie in a joined row.
     pub slots: Range<usize>,
     pub join: Join,

@@ -163,3 +163,21 @@ fn one_reply_is_not_joined_with_itself_for_long() {
     assert!(answer.take_rows().len() < 200, "each row that came out was tried with 1,500 others");
     assert_eq!(solo.select(sql).rows.len(), 1500);
 }
+
+#[test]
+fn a_total_under_a_choice_is_still_proven_by_summaries() {
+    let schema = "CREATE TABLE t (id BIGINT PRIMARY KEY, g BIGINT, name TEXT); CREATE INDEX ON t (g) INCLUDE (name)";
+    let mut solo = Solo::with_rows(schema, |genesis| {
+        let table = genesis.catalogue().find("t").unwrap().0;
+        (0..10 * ROWS).try_for_each(|id| genesis.insert(table, [id.into(), (id % 3 - 1).into(), "ab".into()]))
+    })
+    .unwrap();
+    solo.budget = PAGES;
+    for sql in [
+        "SELECT count(*) FROM t WHERE abs(g) = 1",
+        "SELECT count(*) FROM t WHERE coalesce(name, '') LIKE '%b'",
+        "SELECT DISTINCT g FROM t WHERE coalesce(g, 0) % 2 = 0",
+    ] {
+        assert_eq!(queries(&solo, sql, AnswerBudget::default()).unwrap().len(), 1, "{sql}");
+    }
+}

@@ -71,6 +71,18 @@ fn a_row_that_enters_or_leaves_a_condition_with_a_choice_is_a_conflict() {
 }
 
 #[test]
+fn a_total_reads_only_the_rows_that_its_choice_lets_through() {
+    for reader in [
+        "SELECT count(*) FROM parts WHERE abs(weight) = 10 => (1)",
+        "SELECT count(p.id) FROM bins b LEFT JOIN parts p ON p.bin = b.id AND abs(weight) = 10 => (1)",
+    ] {
+        let (enters, leaves) = ("UPDATE parts SET weight = -10 WHERE id = 2", "DELETE FROM parts WHERE id = 1");
+        after(reader, "aborted by writer", &[enters, leaves]);
+        after(reader, "committed", &["INSERT INTO parts VALUES (6, 1, -11); DELETE FROM parts WHERE id > 1"]);
+    }
+}
+
+#[test]
 fn a_page_that_the_phone_sorted_ends_at_its_last_key() {
     let reader = "SELECT id FROM parts ORDER BY weight + 1 LIMIT 1 OFFSET 1 => (2)";
     let overflows = "INSERT INTO parts VALUES (6, 1, 9223372036854775807)";

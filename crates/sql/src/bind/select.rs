@@ -135,7 +135,14 @@ impl<'a> Binder<'a> {
         let slots = self.see(&name.text, table);
         self.tables[plan.sources.len()].is_aliased = written.alias.is_some();
         let join = Join { keys: Vec::new(), on: Formula::TRUE, left: false };
-        plan.sources.push(Source { name: table.name.clone(), scan, slots, join, reads_versions: false });
+        plan.sources.push(Source {
+            name: table.name.clone(),
+            scan,
+            left_to_phone: Vec::new(),
+            slots,
+            join,
+            reads_versions: false,
+        });
         Ok(())
     }
 

@@ -46,23 +46,39 @@ pub fn place_conditions(plan: &mut Plan, tables: &mut Vec<&Table>) -> Result<(),
         let (earlier, [source, ..]) = plan.sources.split_at_mut(n) else { unreachable!("n is in range") };
         filters.retain(|part| source.join.left || !take_key(source, earlier, part));
     }
+    let wants_groups = plan.aggregation.is_some() || plan.distinct;
     for source in &mut plan.sources {
         let mut on = Vec::new();
         mem::replace(&mut source.join.on, Formula::TRUE).split_into(&mut on);
-        if source.join.left { &mut on } else { &mut filters }.retain(|part| !take_spelt_out(source, part));
+        if source.join.left { &mut on } else { &mut filters }
+            .retain(|part| !take_spelt_out(source, part, wants_groups));
         source.join.on = Formula::And(on);
     }
     plan.filter = Formula::And(filters);
     Ok(())
 }
 
-fn take_spelt_out(source: &mut Source, part: &Formula) -> bool {
-    let room = SPELT_OUT_SIZE_MAX.saturating_sub(source.scan.condition.size());
+fn take_spelt_out(source: &mut Source, part: &Formula, wants_groups: bool) -> bool {
+    let used = source.scan.condition.size() + source.left_to_phone.iter().map(Condition::size).sum::<usize>();
+    let room = SPELT_OUT_SIZE_MAX.saturating_sub(used);
     let Condition::And(conditions) = &mut source.scan.condition else { unreachable!("a scan starts as TRUE") };
     let lowered = without_choices(part).and_then(|part| Lowering(source.slots.clone()).condition(&part));
     let fits =
         |condition: &Condition| condition.size() <= room && wire::encode(condition).len() <= 64 * condition.size();
-    lowered.filter(fits).map(|condition| conditions.push(condition)).is_some()
+    let Some(condition) = lowered.filter(fits) else { return false };
+    // In a scan it would have every row proven. The phone can apply it to groups, which summaries prove.
+    let is_taken = !(wants_groups && defeats_summaries(&condition));
+    if is_taken { conditions } else { &mut source.left_to_phone }.push(condition);
+    is_taken
+}
+
+/// Whether a summary may fail to decide it, even for rows that agree in every column that it reads.
+fn defeats_summaries(condition: &Condition) -> bool {
+    match condition {
+        Condition::And(parts) | Condition::Or(parts) => parts.iter().any(defeats_summaries),
+        Condition::Not(inner) => defeats_summaries(inner),
+        other => matches!(other, Condition::Formula(..) | Condition::Like(..)),
+    }
 }
 
 fn take_condition(source: &mut Source, part: &Formula) -> bool {

@@ -1,7 +1,7 @@
 //! The ranges that an answer depended on, which a transaction reports so that servers can check them at its commit.
 //!
 //! Too narrow a range would let a conflict through, and too wide a one aborts for nothing. Each table's range is its
-//! scan's condition, narrowed in two ways:
+//! scan's condition and [`Source::left_to_phone`], narrowed in two ways:
 //! - A joined table is read only at the keys that reached it, whether or not they found a partner there.
 //! - Once LIMIT is reached, the table that decides the order is read only up to the answer's last row. So are the keys
 //!   that came from it, though more may have been fetched. If the phone sorted the rows, it is read up to that row's first
@@ -75,6 +75,7 @@ impl Footprint {
         let range = |(n, (source, keys)): (usize, (&Source, &Keys))| {
             let at_keys = if n == 0 { Condition::TRUE } else { keys.condition(source, last)? };
             let mut conditions = vec![source.scan.condition.clone(), at_keys];
+            conditions.extend_from_slice(&source.left_to_phone);
             if let Some((_, on_the_page)) = page.as_ref().filter(|(sorted, _)| *sorted == n) {
                 conditions.push(on_the_page.clone());
             }
