@@ -29,8 +29,10 @@ use tokio::{
 };
 use tower_service::Service;
 
-/// How long one of a host's addresses has to itself, before the next is tried as well.
-const HEAD_START: Duration = Duration::from_millis(300);
+/// How long one of a host's addresses has to itself, before the next is tried as well. It is less if there are so many that
+/// the last would otherwise get no turn. The least bounds the sockets that a liar's name can make one call open, at 20.
+const HEAD_START_MAX: Duration = Duration::from_millis(300);
+const HEAD_START_MIN: Duration = Duration::from_millis(100);
 /// A TLS client's first write is its hello, its second ends the handshake, and its third is a request.
 const LAST_HANDSHAKE_WRITE: u32 = 2;
 
@@ -88,10 +90,11 @@ async fn connect_to_any(mut addresses: Vec<SocketAddr>) -> io::Result<TcpStream>
     if let Some(other) = addresses.iter().position(|address| address.is_ipv4() != addresses[0].is_ipv4()) {
         addresses[1..=other].rotate_right(1);
     }
+    let head_start = Call::CONNECT_TIME_MAX.div_f64(addresses.len() as f64 + 1.0).clamp(HEAD_START_MIN, HEAD_START_MAX);
     let (mut addresses, mut attempts, mut first_error) = (addresses.into_iter(), FuturesUnordered::new(), None);
     loop {
         attempts.extend(addresses.next().map(connect));
-        match timeout(HEAD_START, attempts.next()).await {
+        match timeout(head_start, attempts.next()).await {
             Ok(Some(Ok(tcp))) => return Ok(tcp),
             Ok(Some(Err(error))) => _ = first_error.get_or_insert(error),
             Ok(None) => return Err(first_error.unwrap_or_else(|| io::Error::other("its name has no address"))),
@@ -239,5 +242,22 @@ mod tests {
         let closed = ["[::1]:1", "[::1]:2", "127.0.0.1:1"].map(|address| address.parse().unwrap());
         assert_eq!(connect_to_any([&closed[..], &[open]].concat()).await.unwrap().peer_addr().unwrap(), open);
         assert!(connect_to_any(closed.into()).await.is_err() && connect_to_any(Vec::new()).await.is_err());
+    }
+
+    /// A busy machine can be too late for the last address, so one try of 10 will do.
+    #[tokio::test]
+    async fn eight_silent_addresses_leave_time_for_the_ninth() {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let (full, open) = (socket.listen(0).unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let (silent, open) = (full.local_addr().unwrap(), open.local_addr().unwrap());
+        let _fills_the_queue = TcpStream::connect(silent).await.unwrap();
+        for _ in 0..10 {
+            let connecting = connect_to_any([&[silent; 8][..], &[open]].concat());
+            if let Ok(tcp) = timeout(Call::CONNECT_TIME_MAX, connecting).await {
+                return assert_eq!(tcp.unwrap().peer_addr().unwrap(), open);
+            }
+        }
+        panic!("the last address is never tried");
     }
 }
