@@ -11,7 +11,7 @@ The other keeps dialling. An attempt may now take 3 s to connect, and 5 s more f
 
 **The test.** `troth: distance::servers_that_are_over_a_second_apart_all_connect` has relays that delay each direction by 600 ms. Without the fix no link came up in 180 s.
 With it, the tester's case held at round trips of 100, 300 and 600 ms, where the restarted server had all its peers after 2, 21 and 15 s. It also held at 1,000 ms, and among twelve servers at 600.
-At 2,000 ms the server connected, but fetched no block, which must come within `timing.fetch_timeout_ms`.
+At 2,000 ms the server connected, but fetched no block, which had to come within `timing.fetch_timeout_ms`. That was [K22](2027-01-06-bug-K22-late-blocks-kept-a-validators-link-full.md), and with its fix the case held.
 
 **The cost.** None among close servers, where the pause is over before the next attempt is due. The engine also refuses a call for half a second after each attempt of its own, so about one in three succeeds.
 

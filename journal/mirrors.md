@@ -19,7 +19,7 @@ neither does a voter for a block that is final. It keeps no log. After a crash i
 **Whom to follow.** One request waits at whoever brought the last block. Another upstream is asked after 350 ms without one, and every 2 s
 in any case, and whoever brings news is followed. Timeouts alone would never leave an upstream that is steadily 5 s late. It costs up to
 one block in eight sent twice (*computed*). A mirror takes a snapshot only if a certificate shows that the chain has gone on, and nobody
-has supplied the next block for 30 s.
+has supplied the next block for 30 s. A rival that only takes a slow link from an earlier call [is cut off](2027-01-06-bug-Y7-a-mirror-flooded-its-own-link.md).
 
 **What a voter pays.** The last 64 MiB of blocks are kept encoded, and served by the threads that serve phones. Older ones come from the log,
 which consensus also uses. So all followers take turns of about 20 ms at it, and it then rests four times as long.

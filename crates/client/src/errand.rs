@@ -69,6 +69,8 @@ pub struct Errand<Q> {
     failed_probes: usize,
     /// Whether a page of this answer has been cut off as too slow.
     is_link_slow: bool,
+    /// What it asks of a server that has no route. See [`Request::page_halvings`].
+    pub(crate) page_halvings: u8,
 }
 
 #[derive(Debug)]
@@ -205,6 +207,7 @@ impl<Q: Question> Errand<Q> {
             refusals_max: client.choice.servers(),
             failed_probes: 0,
             is_link_slow: false,
+            page_halvings: 0,
         }
     }
 
@@ -389,7 +392,7 @@ impl<Q: Question> Errand<Q> {
         let has_had_its_turn = |other: &Attempt| other.fault.is_some() || other.called_at + TURN <= now.steady;
         let is_last_left = fault == Some(Fault::OverShare) && !is_spare && self.attempts.iter().all(has_had_its_turn);
         let bytes_max = if is_last_left { Reply::BYTES_MAX } else { self.turn_of(server).bytes_max() };
-        let page_halvings = self.routes.get(server).map_or(0, |route| route.page_halvings);
+        let page_halvings = self.routes.get(server).map_or(self.page_halvings, |route| route.page_halvings);
         // The replies that it overlaps may be liars', and leave it a fraction of the link.
         let page_halvings =
             if self.is_link_slow && is_hedge && !is_probe { Request::PAGE_HALVINGS_MAX } else { page_halvings };

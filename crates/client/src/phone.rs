@@ -191,6 +191,13 @@ impl<D: Device> PhoneOn<D> {
         self.run(self.errand(query.clone())).await
     }
 
+    /// The same, but the reply is to be smaller than usual. See [`troth_model::Request::page_halvings`].
+    pub async fn ask_halved(&self, query: &Query, page_halvings: u8) -> Result<Accepted<Verified<Findings>>, Error> {
+        let mut errand = self.errand(query.clone());
+        errand.page_halvings = page_halvings;
+        self.run(errand).await
+    }
+
     pub(crate) fn errand<Q: Question>(&self, question: Q) -> Errand<Q> {
         let timeout = self.limits().timeout;
         Errand::within(timeout, question, &self.client(), self.now())

@@ -236,6 +236,11 @@ impl Servers {
 
     /// Adds to `heard` as the bytes of the reply arrive.
     pub(super) async fn call(&self, call: Call, heard: &AtomicUsize) -> Result<Delivery, Fault> {
+        self.send_within(call.time_max(), call, heard).await
+    }
+
+    /// Makes one call that may take `time_max`, and adds to `heard` as the bytes of the reply arrive. Nothing is checked.
+    pub async fn send_within(&self, time_max: Duration, call: Call, heard: &AtomicUsize) -> Result<Delivery, Fault> {
         self.watcher.tell(Sighting::Called { server: call.server, is_spare: call.target.ends_with("hedge") });
         let (server, called) = (&self.servers[call.server], Instant::now());
         let method = if call.body.is_empty() { Method::GET } else { Method::POST };
@@ -243,7 +248,7 @@ impl Servers {
         if let Some(credential) = self.credentials.as_ref().and_then(|credentials| credentials.0(call.server)) {
             request = request.header(AUTHORIZATION, credential);
         }
-        let (time_max, request) = (call.time_max(), request.body(call.body.into()));
+        let request = request.body(call.body.into());
         let ending = server.exchange(request, time_max, call.bytes_max, &call.promised, heard).await;
         ending.inspect_err(|fault| self.watcher.tell(Sighting::Failed { fault, after: called.elapsed() }))
     }

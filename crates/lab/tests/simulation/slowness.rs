@@ -79,6 +79,69 @@ fn the_chain_moves_on_slow_links_and_regains_its_pace() {
     }
 }
 
+/// Offers server 0 a thousand rows a second, which take 200 KB.
+async fn write_for(seconds: u32, simulation: &Simulation, member: u8) {
+    for transaction in simulation.rows(member, 250).take(4 * seconds as usize) {
+        simulation.service(0).offer(transaction).unwrap();
+        simulation.wait(SECOND / 4).await;
+    }
+}
+
+/// Whether server 3, which misses 30 s of those writes, comes to be as `wanted` within 100 s more of them.
+fn recovers_on_a_downlink_of(bytes_per_s: usize, wanted: fn(&Simulation) -> bool) -> bool {
+    Simulation::run(84, 4, async |simulation| {
+        commit(simulation, 0, 1).await;
+        simulation.limit_downlink(3, bytes_per_s).await;
+        simulation.kill(3).await;
+        write_for(30, simulation, 1).await;
+        simulation.start(3).await;
+        for member in 2..12 {
+            write_for(10, simulation, member).await;
+        }
+        wanted(simulation)
+    })
+}
+
+fn is_level(simulation: &Simulation) -> bool {
+    simulation.service(3).executed_view() + 8 > simulation.service(0).executed_view()
+}
+
+/// K22. Its requests timed out while their replies were on the way, and the repeats kept its link full.
+#[test]
+fn a_server_on_a_modest_link_catches_up_after_an_absence() {
+    let has_made_up_for_it =
+        |simulation: &Simulation| simulation.service(3).executed_view() + 100 > simulation.service(0).executed_view();
+    assert!(recovers_on_a_downlink_of(650_000, has_made_up_for_it));
+    assert!(recovers_on_a_downlink_of(900_000, is_level));
+}
+
+/// K22. Once it votes again, it is sent each new block more than twice.
+#[test]
+#[should_panic(expected = "it stays behind")]
+fn a_server_whose_link_carries_three_times_the_writes_draws_level() {
+    assert!(recovers_on_a_downlink_of(650_000, is_level), "it stays behind");
+}
+
+/// K22. No reply can come within `fetch_timeout_ms`, and the others' rounds are quick.
+#[test]
+fn a_restarted_server_catches_up_over_round_trips_of_over_two_seconds() {
+    for servers in [4, 12] {
+        Simulation::run(85, servers, async |simulation| {
+            commit(simulation, 0, 1).await;
+            simulation.kill(3).await;
+            simulation.wait(10 * SECOND).await;
+            simulation.delay_links_of(3, Duration::from_millis(1200)).await;
+            simulation.start(3).await;
+            let view = simulation.service(0).executed_view();
+            simulation.wait(40 * SECOND).await;
+            assert!(simulation.service(3).executed_view() > view, "it has fetched too little among {servers}");
+            // Now the quorum needs its vote.
+            simulation.crash(if servers == 4 { &[1] } else { &[1, 5, 9] }, 0.0).await;
+            assert!(commits_within(90 * SECOND, simulation, 2).await, "among {servers}");
+        });
+    }
+}
+
 /// At first only the faulty servers supply withheld blocks, so the timeouts grow, and block logs learn to ask those servers.
 fn assert_timeouts_shrink_although_blocks_are_withheld(servers: usize, by: &'static [usize]) {
     Simulation::run(83, servers, async |simulation| {

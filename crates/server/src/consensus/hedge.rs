@@ -41,8 +41,8 @@ const WAITS_PER_TIMEOUT: u32 = 4;
 const REST_FACTOR: u32 = 8;
 const QUEUED_MAX: usize = 16;
 /// The library's messages are an id, one of these, and the rest. Its own ids are random, and ours are views.
-const REQUEST: u8 = 0;
-const REPLY: u8 = 1;
+pub(super) const REQUEST: u8 = 0;
+pub(super) const REPLY: u8 = 1;
 
 /// A notarization whose block was lacking, and when it came.
 type Lack = (Notarization<Scheme, Digest>, SystemTime);

@@ -25,6 +25,7 @@ use troth_model::{Height, Timestamp};
 use super::{
     Block, FETCH_RETRY, LARGE_BUFFER_BYTES, MAILBOX_SIZE, SMALL_BUFFER_BYTES, Scheme, Seat, VIEWS_KEPT,
     deliveries::{Deliveries, UNACKNOWLEDGED_BLOCKS_MAX},
+    fetch_times::time_fetches,
     hedge::{HedgeWatch, hedge},
     witness::Finalization,
 };
@@ -89,8 +90,10 @@ impl Log {
         let (watch, hedge, from_peers) = hedge(clock, seat, proposed.clone(), from_peers);
         let hedging = hedge.run(mailbox.clone(), to_peers.clone());
         runtime.child("hedging").spawn(|_| hedging);
-        let missing = (to_peers, from_peers);
-        let backfill = resolver::p2p::init(runtime.child("backfill").stretched(seat.stretch.clone()), config, missing);
+        let (stretch, timeout) = (seat.stretch.follower(), millis(seat.timing.fetch_timeout_ms));
+        let clock = runtime.child("fetch_times");
+        let missing = time_fetches(clock, stretch.clone(), timeout, seat.faults, (to_peers, from_peers));
+        let backfill = resolver::p2p::init(runtime.child("backfill").stretched(stretch), config, missing);
 
         let (follower, acknowledge) = Deliveries::new(follower);
         runtime.child("deliveries").spawn(|_| acknowledge);

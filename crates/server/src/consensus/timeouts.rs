@@ -25,7 +25,7 @@ const MEDIANS_PER_TIMEOUT: u32 = 2;
 /// A round that spans an outage counts as only this many timeouts.
 const TIMEOUTS_PER_ROUND_MAX: u32 = 3;
 /// With the default settings a round may then take ten minutes.
-const PERCENT_MAX: u32 = 60_000;
+pub(super) const PERCENT_MAX: u32 = 60_000;
 
 #[derive(Clone)]
 pub struct Timeouts {

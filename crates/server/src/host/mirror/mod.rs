@@ -11,6 +11,7 @@
 mod folder;
 mod follower;
 mod puller;
+mod race;
 mod readings;
 mod spool;
 mod upstreams;

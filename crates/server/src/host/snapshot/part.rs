@@ -10,7 +10,7 @@ use std::{
     path::PathBuf,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicU8, AtomicU64, Ordering},
     },
     time::{Duration, Instant},
 };
@@ -31,6 +31,14 @@ use scale::Scale;
 const PIECE_BYTES_MIN: usize = 64 << 10;
 /// See [`more_patient`]. A reply that takes longer has a header that is too old in any case.
 const PATIENCE_MAX: Duration = Duration::from_secs(10);
+/// Several pieces share the link, and one that takes 10 s has too old a header. So pieces are halved when one is slower than
+/// this, and doubled again when one takes less than half of it. Slow peers supply few pieces, and cannot keep them small.
+const PIECE_TIME_MAX: Duration = Duration::from_secs(4);
+/// A piece then takes up to 64 KiB.
+const HALVINGS_MAX: u8 = 5;
+const HALVINGS_AFTER_TIMEOUT: u8 = 3;
+/// On a full link a reply often stalls for a moment, and a second copy would only add to that.
+const SLOW_LINK_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Part {
@@ -59,20 +67,45 @@ pub struct Sources {
     peers: Servers,
     shares: Arc<Mutex<TimeShares>>,
     began: Instant,
+    /// How often the size of the next piece is halved.
+    halvings: Arc<AtomicU8>,
 }
 
 impl Sources {
     pub fn new(peers: &Servers) -> Self {
         let shares = Arc::new(TimeShares::new(peers.urls().len()).into());
-        Self { peers: peers.clone(), shares, began: Instant::now() }
+        Self { peers: peers.clone(), shares, began: Instant::now(), halvings: Arc::default() }
     }
 
-    async fn ask(&self, phone: &Phone, height: Height, scan: Scan) -> Result<Findings, Error> {
+    /// Also returns how often the size of the piece was halved.
+    async fn ask(&self, phone: &Phone, height: Height, scan: Scan) -> Result<(Findings, u8), Error> {
         let turn = self.shares.lock().begin(self.began.elapsed());
         phone.prefer(turn.peer);
-        let accepted = ask_until_proven(phone, &Query { as_of: Moment::Height(height), scans: vec![scan] }).await?;
+        let query = &Query { as_of: Moment::Height(height), scans: vec![scan] };
+        let (accepted, halvings) = until_proven(|| self.ask_once(phone, query)).await?;
         self.shares.lock().end(turn, accepted.warrant.server, self.began.elapsed());
-        Ok(accepted.value.into_inner())
+        Ok((accepted.value.into_inner(), halvings))
+    }
+
+    async fn ask_once(
+        &self,
+        phone: &Phone,
+        query: &Query,
+    ) -> Result<(Accepted<Verified<Findings>>, u8), troth_client::Error> {
+        let (halvings, began) = (self.halvings.load(Ordering::Relaxed), Instant::now());
+        let result = phone.ask_halved(query, halvings).await;
+        let halve = |times: u8| _ = self.halvings.fetch_max(HALVINGS_MAX.min(halvings + times), Ordering::Relaxed);
+        match &result {
+            Err(troth_client::Error::Timeout(_)) => halve(HALVINGS_AFTER_TIMEOUT),
+            Ok(_) if began.elapsed() > PIECE_TIME_MAX => halve(1),
+            // The last piece of a part may be quick only because it is short.
+            Ok(accepted) if began.elapsed() < PIECE_TIME_MAX / 2 && accepted.value.pieces[0].end.is_some() => {
+                let fewer = halvings.saturating_sub(1);
+                let _ = self.halvings.compare_exchange(halvings, fewer, Ordering::Relaxed, Ordering::Relaxed);
+            }
+            _ => {}
+        }
+        Ok((result?, halvings))
     }
 }
 
@@ -162,7 +195,12 @@ impl Part {
         scan: &Scan,
     ) -> Result<Piece, Error> {
         loop {
-            let found = sources.ask(phone, height, scan.clone()).await?.pieces.remove(0);
+            if sources.halvings.load(Ordering::Relaxed) > 0 && limits.patience < SLOW_LINK_PATIENCE {
+                limits.patience = SLOW_LINK_PATIENCE;
+                *phone = Phone::new(&sources.peers, *limits);
+            }
+            let (mut found, halvings) = sources.ask(phone, height, scan.clone()).await?;
+            let found = found.pieces.remove(0);
             // An honest peer cuts along the primary key, and beyond the last cursor. Any other cursor would make every
             // later piece costlier, so another peer is drawn.
             let is_next = |end: &Cursor| end.order == self.order && scan.after.iter().all(|last| end.passes(last));
@@ -173,7 +211,7 @@ impl Part {
             }
             let rows: Vec<_> = found.rows.into_iter().map(|values| row::encode(&row::cells(&values))).collect();
             // Otherwise one peer could hold up the part with pieces that are true but nearly empty.
-            if rows.iter().map(Vec::len).sum::<usize>() < PIECE_BYTES_MIN && found.end.is_some() {
+            if rows.iter().map(Vec::len).sum::<usize>() < PIECE_BYTES_MIN >> halvings && found.end.is_some() {
                 *limits = more_patient(*limits);
                 *phone = Phone::new(&sources.peers, *limits);
             }
@@ -224,8 +262,12 @@ pub async fn ask(phone: &Phone, as_of: Moment, scan: Scan) -> Result<Verified<Fi
 }
 
 pub async fn ask_until_proven(phone: &Phone, query: &Query) -> Result<Accepted<Verified<Findings>>, Error> {
+    until_proven(|| phone.ask(query)).await
+}
+
+async fn until_proven<T, F: Future<Output = Result<T, troth_client::Error>>>(ask: impl Fn() -> F) -> Result<T, Error> {
     loop {
-        match phone.ask(query).await {
+        match ask().await {
             Ok(accepted) => return Ok(accepted),
             Err(troth_client::Error::Fork(fork)) => return Err(Error::Failed(fork.to_string())),
             Err(error) => tracing::warn!("the snapshot waits for peers: {error}"),
