@@ -113,10 +113,11 @@ And a copy that was truly vouched for announced nothing, so its old folder later
 ### The fix
 
 - **Takeovers are ordered.** Each is above every one that the folder knows of or has been shown. Any genuine one above the folder's own causes doubt, whatever its last vote was.
-- **A vouching is a takeover.** It is saved before the word is used up. Until its record is past that view, every start of the server waits for n - 1 - f peers to show it.
+- **A vouching is a takeover.** Before the word is used up, the folder's known takeover is raised to the view of its last vote. Until its record is past the known one, every start first hears min(2f + 1, n - 1 - f) peers.
+  If none shows a higher takeover, it announces the next one, and waits for n - 1 - f peers to show that.
 - **Peers remind each other** twice a second of the takeovers that they hold, and of their own. That also gives a takeover to a peer that was absent, or has lost its data.
 - **A running server has a fence** (`consensus/fence.rs`), which it asks before each signature. A higher takeover shuts it, and so does a later start on the same machine, which a note in the user's home shows.
-  The server then saves a doubt, casts no vote and stamps no time until it is started again. It still follows the chain and answers queries.
+  The server then saves a doubt, casts no vote and stamps no time until its process is started again. It still follows the chain and answers queries.
 
 ### Why it is safe
 
@@ -125,10 +126,10 @@ And a copy that was truly vouched for announced nothing, so its old folder later
 2. **On one machine there is no window.** The copy writes its note before it asks any peer. The original reads the note before it signs in view v, when it already holds a certificate for v - 1.
    If it saw no note, that certificate is older than the copy's questions, and so v <= M + 2 by step 4. The copy sits all of those views out.
 3. **An old folder hears of a vouched copy if n > 3f + 1.** The copy has voted only after n - 1 - f peers saved its takeover, and the old folder hears 2f + 1 of the n - 1. They share f + 1.
-   The takeover is above the old folder's, since a true word means that the copy had the same record.
+   A true word means that the copy had the same record, so its takeover is above any that a word leaves in the old folder. If the old folder has announced one since, the copy hears of that in the same way, and is in doubt.
 4. **The wait for those peers stops no chain.** With the server itself they are a quorum, and a peer saves takeovers whether or not it votes.
 5. **A liar can silence no server that was never replaced.** It cannot forge a takeover, and a folder saves its own before it sends it.
-   It can hold back one from a copy that died while announcing, and show it later if it is higher than its successor's. That costs one restart, once.
+   It can hold back one from a copy that died while announcing, and show it later if it is higher than its successor's. That costs one restart, once. After a second history it can do worse: see the review below.
 
 ### What is left
 
@@ -149,15 +150,18 @@ This one is not impossible, and a lease that is counted in views was tried for i
 With it, that test passed, and so did the storms. But a server then needs a round trip to a quorum in each round, even to follow the chain, and two fault tests on slow links failed.
 In `the_chain_moves_on_slow_links_and_regains_its_pace`, a write among 12 servers missed its deadline. In `nor_does_one_that_keeps_signing_differently`, a hostile member slowed the chain to 32 blocks, where 40 are required.
 The prototype also left the engine's fetches of certificates unchecked, and was neither run with real servers nor reviewed, so it was not kept.
-A longer lease should cost less on slow links, but a restored server would then sit out, and might have to second, as many more rounds. That has not been tried.
+A lease of 8 views was then tried, renewed after every 2, with the copy silent through M + 10. The liar's test and both of those slow-link tests passed.
+But a restored server then sits out, and may have to second, eight more rounds, and four of the first 119 simulations failed, after which the run was stopped:
+`a_running_server_takes_that_snapshot`, `with_one_of_four_dead_a_server_that_has_lost_its_disk`, `a_server_that_has_forgotten_votes` and `with_its_gate_held_open_it_would`. The fetches were still unchecked, so it was not kept either.
 
-Two processes with the same disk image, or with a false word each, announce the same takeover or none. Their peers see one key that says two things, which is what a liar is.
+Two processes with the same disk image announce no takeover, and two that start at the same moment can announce the same. So can two vouched folders, if the first stops after it has chosen its takeover and before its peers have saved it.
+Their peers see one key that says two things, which is what a liar is.
 
 ### Tests
 
 `a_running_server_notices_a_copy` and `a_folder_whose_copy_was_vouched_for` were expected failures, and are otherwise unchanged. The simulation can now run a copy beside its original.
-New are `a_running_server_stops_voting_once_one_peer`, `nor_do_three_of_12_whose_copies`, `among_12_no_vouched_copy`, and in `host/voted/tests.rs`, `of_the_copies_on_one_machine` and `a_word_becomes_a_new_takeover`.
-The scenario `twins` needs copies that do not notice each other, so it now gives them separate homes and a false word each.
+New are `a_running_server_stops_voting_once_one_peer`, `nor_do_three_of_12_whose_copies`, `among_12_no_vouched_copy`, and in `host/voted/tests.rs`, `of_the_copies_on_one_machine` and `a_word_becomes_a_takeover`.
+The scenario `twins` needs copies that do not notice each other, so it now gives them separate homes and a genuine record each, and refuses to pass unless they sign conflicting votes.
 
 ### What it cost
 
@@ -170,3 +174,21 @@ The scenario `twins` needs copies that do not notice each other, so it now gives
 - A lock for each key would refuse the copy on one machine. But a paused or hung original would then keep its replacement out, and another user could take a lock that all can see.
 - A displaced server could take over again by itself. Two that both run would then displace each other for ever, and each turn would open the window anew.
 - A vouched copy need not wait for any peer. Then it could vote, and stop, before an honest peer had saved its takeover.
+
+### The review of the fence
+
+**Review.** An independent tester checked the counts of peers and the proof for 3f + 1 servers. The proof holds, given its two premises: that a vouched server, and one that is merely restarted, must each go on while f peers are down.
+Notes name a key and a network, so several servers or networks can share a home. The scenarios `twins`, `two-histories`, `restored-folder` and `power-folders` held, at three tenths of the usual load.
+Four of the five new tests failed once their part of the fix was taken out. `nor_do_three_of_12_whose_copies` still passed while reminders carried the takeover, but its staging does fork if the old folders miss it, as the first fault below shows.
+The tester found three faults, with real servers:
+
+- **Two true words gave one takeover, and the chain could fork, even among 12.** A folder was vouched for and cast no vote. Its copy was then vouched for on another machine, and voted. Each had computed its takeover from the record alone,
+  so the old folder took the copy's for its own. A word's takeover is now chosen only after the peers have answered, as described above. `a_folder_that_was_vouched_for_before_its_copy` and `nor_do_three_of_12_that_were_vouched_for` fork without that.
+  It costs such a start one more question, of 0.1 s. And if the first folder did announce its takeover, the copy is in doubt, and may need a second word.
+- **A replaced server took over again after a state sync,** which makes a new fence. A process now remembers that it was replaced, and announces nothing (`a_replaced_server_stays_silent_after_a_snapshot`, `a_process_that_a_peer_has_told`).
+  `of_the_copies_on_one_machine` had pinned the old behaviour, and now asserts the opposite. A process that has never voted still forgets a copy on another machine in this way, as if it had been restarted.
+- **After a second history, one liar can halt the chain until the operators vouch.** Backups know nothing of later takeovers. A liar that keeps those back at the start can show them at any later time, to all their servers at once.
+  Nothing is lost, and a vouching ends the halt. This is not fixed, and `no_takeover_of_the_first_history` is expected to fail. A second history would have to begin above every takeover of the first, which no disk knows.
+  A fixed margin would do for one second history, but would put takeovers ahead of views for good, so that every restart announced one.
+
+It also noted that the note of starts is read before each vote, so a home on a network file system that hangs now stops that server's votes.

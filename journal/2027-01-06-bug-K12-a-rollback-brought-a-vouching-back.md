@@ -70,3 +70,6 @@ No hard link can be made to a folder. Another user can neither move the token ou
 A user who exhausts the inodes of `/dev/shm` still makes the command fail, as one who fills the server's disk would, and the command says so.
 
 **Wrong guess.** A name that is derived from the server's secret key needs no listing. But anyone can see it once it has been used, and occupy it afterwards.
+
+**Review.** An independent tester read the second fix for ways in which another user could block, forge or revive a token, and for a word that outlasts its process, and found none. It ran the fix's tests, and no new attack of another user's.
+One fault came from keeping the record through a state sync together with K3's fence, and is in [that entry](2027-01-05-bug-K3-restored-servers-voted-twice.md#the-review-of-the-fence).

@@ -333,7 +333,9 @@ def twins(run):
                 arrange(left)
         for original, copy in zip(originals, copies):
             cluster[original].signed |= cluster[copy].signed
-        run.say(f"the twins signed {sum(len(cluster[i].double_votes()) for i in originals)} pairs of conflicting votes")
+        run.say(f"the twins signed {(pairs := sum(len(cluster[i].double_votes()) for i in originals))} pairs of conflicting votes")
+        if not pairs or any("another copy" in cluster[i].log.read_text(errors="replace") for i in originals + copies):
+            raise RuntimeError("the twins did not lie: they noticed each other, or signed no conflicting votes")
         cluster.kill(copies)
         cluster.links()
 

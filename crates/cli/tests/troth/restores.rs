@@ -275,3 +275,36 @@ fn copied_folders_that_build_their_own_genesis_start_while_one_is_absent() {
     }
     (1..4).for_each(|server| until_ready(&site, server));
 }
+
+/// A known issue. Server 3 is the liar: it keeps a takeover from the first history, and shows it only later.
+#[test]
+#[should_panic(expected = "a liar has silenced it")]
+fn no_takeover_of_the_first_history_silences_a_server_in_the_second() {
+    let mut site = Site::openhand(4);
+    site.kill(0..4);
+    shell(&site, "cp -a net backup");
+    (1..4).for_each(|server| site.serve(server));
+    until_ready(&site, 3);
+    let later = status(&site, 3)["height"].as_u64().map(|height| height + 16);
+    until("the chain has grown", || status(&site, 3)["height"].as_u64() > later);
+    assert_eq!(site.run(&["disk", "restored", "net/server-0"]).code, 0);
+    site.serve(0);
+    until_ready(&site, 0);
+    site.kill(0..4);
+
+    shell(&site, "mv net first; cp -a backup net");
+    for server in 0..4 {
+        assert_eq!(site.run(&["disk", "vouch", "--despite-lost-votes", &format!("net/server-{server}")]).code, 0);
+        site.serve_aloud(server);
+    }
+    until_ready(&site, 0);
+    wait_for_blocks(&site, 4);
+    site.kill([3]);
+    shell(&site, "cd net/server-3/data/log; rm -rf *takeovers; cp -a ../../../../first/server-3/data/log/*takeovers .");
+    site.serve(3);
+    until("it is silenced, or has gone on for long", || {
+        let status = status(&site, 0);
+        status["restore"] == "suspected" || status["height"].as_u64() > later.map(|height| height + 200)
+    });
+    assert!(status(&site, 0)["restore"].is_null(), "a liar has silenced it");
+}

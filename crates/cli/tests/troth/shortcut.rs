@@ -2,10 +2,13 @@
 
 use crate::{
     harness::{Site, signal, until},
+    mirrors::{status, wait_for_blocks},
     rejoining::{DATA, EVERYTHING, assert_server_0_is_whole_and_votes, from_server_0, site, write_some},
+    restores::shell,
 };
 use rustix::process::Signal;
 use std::{thread, time::Duration};
+use troth_lab::cluster;
 
 fn set(site: &Site, server: usize, name: &str, value: u64) {
     let path = format!("net/server-{server}/settings.toml");
@@ -69,4 +72,26 @@ fn the_snapshot_is_given_up_if_the_chain_stops_for_want_of_this_server() {
     assert_eq!(from_server_0(&site, EVERYTHING), site.rows(EVERYTHING));
     write_some(&site, 3);
     assert!(!site.read("said-0").contains("installed the snapshot") && !site.path(DATA).join("shortcut").exists());
+}
+
+/// It would otherwise take its place back, and silence the copy.
+#[test]
+fn a_replaced_server_stays_silent_after_a_snapshot() {
+    let mut site = long_absence();
+    let addresses = cluster::loopback(site.ports.first() + 4, 1).unwrap().remove(0);
+    let (http, peer) = (addresses.http, addresses.peer);
+    let listen = format!(r#"s/^http_listen.*/http_listen = "{http}"/; s/^peer_listen.*/peer_listen = "{peer}"/"#);
+    shell(&site, &format!("cp -a net/server-0 net/server-4; sed -i '{listen}' net/server-4/settings.toml"));
+    site.kill(1..4);
+    for server in [0, 4] {
+        site.serve_aloud(server);
+        until("it has started", || site.read(&format!("said-{server}")).contains("started"));
+    }
+    site.kill([4]);
+    (1..4).for_each(|server| site.serve(server));
+
+    until("it has a snapshot", || site.read("said-0").contains("installed the snapshot"));
+    until("it has caught up", || status(&site, 0)["height"].as_u64() > Some(1000));
+    wait_for_blocks(&site, 24);
+    assert_eq!(status(&site, 0)["restore"], "suspected", "it has taken over again: {}", site.read("said-0"));
 }

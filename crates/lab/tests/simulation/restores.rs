@@ -23,6 +23,8 @@ enum Way {
     LeftBehindWithNewerData,
     /// The same without that backup, but the copy was vouched for, and truly.
     LeftBehindByAVouchedCopy,
+    /// The same, but the old folder had been vouched for too, as truly, and had not voted since.
+    LeftBehindWithAWord,
 }
 
 const NOTICED: [Way; 4] = [Way::DataCopied, Way::CopiedOrDeclared, Way::Emptied, Way::LogLost];
@@ -40,6 +42,15 @@ fn stage_a_fork(servers: usize, liars: Range<usize>, restored: Range<usize>, way
                     left_behind.push(move_away(simulation, server, false).await)
                 }
                 Way::LeftBehindByAVouchedCopy => left_behind.push(move_away(simulation, server, true).await),
+                Way::LeftBehindWithAWord => {
+                    simulation.kill(server).await;
+                    let copy = simulation.backup(server);
+                    simulation.vouch(server);
+                    left_behind.push(simulation.backup(server));
+                    simulation.replace_disk(server, copy);
+                    simulation.start(server).await;
+                    move_away(simulation, server, true).await;
+                }
                 _ => {}
             }
         }
@@ -64,7 +75,7 @@ fn stage_a_fork(servers: usize, liars: Range<usize>, restored: Range<usize>, way
                 Way::Emptied => simulation.replace_disk(server, Disk::default()),
                 Way::LogLost => simulation.replace_log(server, Disk::default()),
                 Way::Undeclared => simulation.replace_disk(server, copy),
-                Way::LeftBehind | Way::LeftBehindByAVouchedCopy => {
+                Way::LeftBehind | Way::LeftBehindByAVouchedCopy | Way::LeftBehindWithAWord => {
                     simulation.replace_disk(server, left_behind.remove(0))
                 }
                 Way::LeftBehindWithNewerData => {
@@ -158,6 +169,17 @@ fn a_folder_whose_copy_was_vouched_for_joins_no_liar_in_a_fork() {
 #[test]
 fn nor_do_three_of_12_whose_copies_were_vouched_for() {
     stage_a_fork(12, 3..6, 6..9, Way::LeftBehindByAVouchedCopy);
+}
+
+/// The two words must not lead to the same takeover, or the old folder would take the copy's for its own.
+#[test]
+fn a_folder_that_was_vouched_for_before_its_copy_joins_no_liar_in_a_fork() {
+    stage_a_fork(4, 1..2, 2..3, Way::LeftBehindWithAWord);
+}
+
+#[test]
+fn nor_do_three_of_12_that_were_vouched_for_before_their_copies() {
+    stage_a_fork(12, 3..6, 6..9, Way::LeftBehindWithAWord);
 }
 
 /// A copy is vouched for and votes while the `absent` are cut off. The old folder is then started, and meets only those and

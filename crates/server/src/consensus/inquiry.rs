@@ -141,8 +141,7 @@ impl Inquiry {
             own: Step::default(),
             takeover_key: seat.takeover_key,
             shown: BTreeMap::new(),
-            // It has not voted since that takeover, which may be a vouching's, and may not have reached its peers yet.
-            announced: takeover.filter(|&view| matches!(record, VoteRecord::Last(vote) if vote.view <= view)),
+            announced: None,
         }
     }
 
@@ -204,7 +203,7 @@ impl Inquiry {
             return false;
         }
         // One that this folder knows of has put it in doubt before, so an operator has vouched for it since.
-        let is_known = self.disk.takeover >= Some(view);
+        let is_known = self.disk.takeover.max(self.announced) >= Some(view);
         let is_replaced = !is_known && matches!(self.disk.record, VoteRecord::Last(_));
         if is_replaced {
             tracing::warn!(
@@ -221,7 +220,10 @@ impl Inquiry {
     pub fn takeover(&mut self) -> Option<Takeover> {
         let has_record = matches!(self.disk.record, VoteRecord::Last(_));
         let known = self.shown.values().copied().max().max(self.disk.takeover);
-        let must_announce = if has_record { self.second_history.is_some() } else { self.knows_its_past() };
+        // Another folder may have been vouched for with the same record, so it first hears whether that has taken over.
+        let follows_a_word = self.disk.may_follow_a_word() && self.answers.len() >= self.answers_needed();
+        let must_announce =
+            if has_record { self.second_history.is_some() || follows_a_word } else { self.knows_its_past() };
         // It never shares a takeover with another folder, since each would then take it for its own.
         if must_announce && (self.announced.is_none() || self.announced < known) {
             let bound = if self.is_in_doubt() { self.lost_votes_bound() } else { EMPTY_VIEWS };
@@ -241,7 +243,7 @@ impl Inquiry {
             let holders = self.shown.values().filter(|&&shown| shown >= view).count();
             holders >= whole_peers.max(self.peers() - self.faults)
         };
-        self.announced.map_or(has_record, is_held)
+        self.announced.map_or(has_record && !self.disk.may_follow_a_word(), is_held)
     }
 
     /// Whether its peers must still be told.
@@ -362,6 +364,11 @@ impl Inquiry {
 }
 
 impl Remembered {
+    /// A start on an operator's word raises the known takeover to the last vote's view, so this holds until a later vote.
+    fn may_follow_a_word(&self) -> bool {
+        matches!(self.record, VoteRecord::Last(vote) if self.takeover >= Some(vote.view))
+    }
+
     fn lacks(&self, vote: Step) -> bool {
         self.vote.unwrap_or_default() < vote
     }

@@ -119,7 +119,7 @@ impl Rejoin {
                 biased;
                 () = runtime.sleep_until(next_question), if asking.is_some() => {
                     let (now, executed) = (runtime.current(), self.service.executed_view());
-                    if let Some((inquiry, _)) = &mut asking && let Some(takeover) = inquiry.takeover() {
+                    if let Some((inquiry, _)) = &mut asking && fence.is_open() && let Some(takeover) = inquiry.takeover() {
                         if !runtime.record_takeover(takeover.0) {
                             return;
                         }

@@ -159,6 +159,7 @@ pub struct Voted {
     was_vouched_for: bool,
     /// [`Self::take_vouching`] has been called.
     is_vouching_taken: bool,
+    has_voted: bool,
     /// The note of starts, and the number that this process has drawn for its own.
     start: Option<(Note, (u64, u64))>,
 }
@@ -213,9 +214,11 @@ impl Voted {
             }
             match voted.genuine() {
                 Some((_, mark)) if mark.is_vouched && !is_vouch_stale && !voted.is_in_doubt() => {
-                    // The word may be for a copy. This comes first, so that a crash cannot leave that unannounced.
-                    voted
-                        .record_takeover(voted.takeover.map_or(0, |view| view.saturating_add(1)).max(mark.vote.view))?;
+                    // The word may be for a copy. A takeover that is not before the last vote has each start announce a
+                    // higher one. This comes first, so that a crash cannot leave the copy unannounced.
+                    if voted.takeover < Some(mark.vote.view) {
+                        voted.record_takeover(mark.vote.view)?;
+                    }
                     voted.write_alone(mark.vote)?;
                     voted.was_vouched_for = true;
                 }
@@ -244,7 +247,8 @@ impl Voted {
     /// have voted, since their answers then cover all that the other has signed.
     pub fn note_start(&mut self) -> io::Result<()> {
         if self.has_later_start() {
-            self.record_doubt()?;
+            // This process has been replaced, and a state sync does not change that.
+            return self.record_doubt();
         }
         let may_be_copy = self.was_vouched_for || !matches!(self.vote_record(), VoteRecord::Last(_));
         self.start = self.note.as_ref().map(|note| (note.of_starts(&self.server), rand::random()));
@@ -258,13 +262,15 @@ impl Voted {
         Ok(())
     }
 
+    /// Once a process has voted, nothing but a copy can put its record in doubt.
     pub fn has_later_start(&self) -> bool {
-        self.start.as_ref().is_some_and(|(note, number)| note.names_other_than(*number))
+        self.has_voted && self.is_in_doubt()
+            || self.start.as_ref().is_some_and(|(note, number)| note.names_other_than(*number))
     }
 
     /// Makes `vote` the record, durably, and ends any doubt.
     pub fn record(&mut self, vote: Step) -> io::Result<()> {
-        self.write(vote, false)
+        self.write(vote, false).map(|()| self.has_voted = true)
     }
 
     /// Raises the record to `second`, durably. The server's silence has not passed yet, so a doubt and a bound stay.
@@ -393,6 +399,7 @@ impl Voted {
             takeover,
             was_vouched_for: false,
             is_vouching_taken: false,
+            has_voted: false,
             start: None,
         })
     }

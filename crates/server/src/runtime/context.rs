@@ -54,7 +54,8 @@ pub trait Machine: Send + Sync + 'static {
         false
     }
 
-    /// Whether a copy of this server's folder has started on this machine since this one did.
+    /// Whether a copy of this server's folder has started on this machine since this process did, or was found to have
+    /// started elsewhere. That outlasts a state sync.
     fn has_later_start(&self) -> bool {
         false
     }

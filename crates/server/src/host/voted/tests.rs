@@ -356,11 +356,12 @@ fn no_link_brings_back_a_token_that_a_start_has_used() {
 }
 
 #[test]
-fn a_word_becomes_a_new_takeover_before_it_is_used_up() {
+fn a_word_becomes_a_takeover_before_it_is_used_up() {
     let root = founded();
     let dir = root.path().join("net/server");
     start(&root, &[1, 2]);
-    for takeover in [2, 3] {
+    // A second word must not raise it, or the folder would take its copy's next takeover for its own.
+    for takeover in [2, 2] {
         Voted::read(&dir).unwrap().write(vote(2), true).unwrap();
         assert_eq!([start(&root, &[]), start(&root, &[])], [VoteRecord::Last(vote(2)); 2]);
         assert_eq!(Voted::read(&dir).unwrap().takeover(), Some(takeover));
@@ -383,8 +384,21 @@ fn of_the_copies_on_one_machine_only_the_last_to_start_may_sign() {
     assert_eq!([original.has_later_start(), copy.has_later_start()], [true, false]);
     // As after a state sync.
     original.note_start().unwrap();
-    assert_eq!([original.has_later_start(), copy.has_later_start()], [false, true]);
+    assert_eq!([original.has_later_start(), copy.has_later_start()], [true, false]);
     assert_eq!(original.vote_record(), VoteRecord::Doubtful);
+}
+
+#[test]
+fn a_process_that_a_peer_has_told_of_a_copy_stays_replaced_through_a_state_sync() {
+    let root = founded_with_key();
+    let mut voted = Voted::open(&root.path().join("net/server"), false).unwrap().0;
+    voted.note_start().unwrap();
+    voted.record_doubt().unwrap();
+    assert!(!voted.has_later_start(), "an old folder that is started again may take over");
+    voted.record(vote(2)).unwrap();
+    voted.record_doubt().unwrap();
+    voted.note_start().unwrap();
+    assert!(voted.has_later_start());
 }
 
 /// Its view would hide every takeover until the new chain had passed it.
