@@ -91,3 +91,7 @@ It takes a certified state instead as soon as one can be planned.
 With 12 real servers and 60,000 rows, five that were emptied before the first start came back with no command.
 
 **Cost.** The first state is fetched one page at a time, and a fetch that is interrupted begins again.
+
+**Review.** An independent tester tried to begin a second chain after a confirmed write, with f servers falsely put back to the founding, f that had never run, and one that had lost its data, its log or its record too.
+That one was killed while it fetched the first state, and again afterwards. In five runs with 4 and 12 real servers no block was made until the rest came back, and the write was then there.
+A liar that sent tiny true pages did not hold the fetch up beside honest peers that took 4 s for each. A server that held the first state with that note later took a certified one as usual.

@@ -79,3 +79,8 @@ It is an operator's command because it gives up writes whose blocks an absent se
 
 **A trial.** Four servers with 200,000 rows were copied file by file under 200 writes a second. Two copies whose states were read at once were rebuilt in 5 s each, from height 148 back to 106 and to 120, and the network went on from the first.
 Two whose states were read slowly, over 6 s and 12 s, were torn, and the command refused them as damaged.
+
+**Review.** An independent tester copied running servers under load, rebuilt from one copy, and began a second history, nine times with 4 and 12 real servers. The command was killed at random moments, and in seven runs so were the starting servers.
+The chain went on each time, and the rows as of the rebuilt height were those of the first history. On 400 backups, nearly all with one file damaged or missing, the command never panicked, left half a result, or printed two headers for one height.
+Damage to the log can end it early, and the command then goes back further, so heed the height that it prints.
+The command could not be used where `data` is a mount point. [The procedure](../docs/restoring.md#if-no-backup-is-sound) now has a way round that, which was run with mount points and with links, but has no test.

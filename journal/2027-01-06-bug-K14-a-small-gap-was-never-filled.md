@@ -34,3 +34,6 @@ A server that is answering now also gives up on a small gap, if all of these hol
 **Cost.** The halt still lasts 30 s, then 20 s for a new block, and a state sync. A server whose own link needs over 30 s for one block turns to a state sync a minute earlier than it did.
 
 **Wrong guess.** The count that was tried above would not have covered this case. The server's own votes keep making empty blocks final, and each of those reset the count.
+
+**Review.** An independent tester paused one real server, had all the peers that it needed take state syncs, and killed f others. Writes resumed 58 to 62 s after the pause, in three runs with 7 and 12 servers, against 157 s without this change.
+In two of those the server was also killed during its state sync. No confirmed row was missing. Where the peers still had the blocks, it began no state sync, and writes resumed in 4 s.

@@ -43,3 +43,6 @@ A reading of the code found no way for a retry to skip a check of the data that 
 That untried case did fail. If at most f peers had a state that was new enough, and planning took over 20 s, the server gave the plan up, tried its own data, and began again, for ever. A plan can take hundreds of round trips.
 It now waits on as long as one of the plan's queries is answered in each 40 s. That changes only how long it waits. A liar with a true state can draw the wait out by one query at a time, but a plan has a bounded number of those.
 The test is `troth: standstill::a_slow_plan_is_not_given_up_while_its_queries_are_answered`.
+
+**Review.** An independent tester read this change and ran its tests, but tried no slow link on real servers. It found no way for the longer wait to change which state is taken.
+From the code, a liar that alone has a state that is new enough can also answer the whole plan and then withhold the rows. The server then waits, and does not try its own data again. That was so before this change, and was not run.
