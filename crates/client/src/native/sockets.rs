@@ -236,6 +236,19 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn only_the_end_of_a_tls_handshake_is_kept_for_the_next_write() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        for (scheme, kept) in [("https", [false, true, false, false]), ("http", [false; 4])] {
+            let uri = format!("{scheme}://{}", listener.local_addr().unwrap()).parse().unwrap();
+            let mut socket = WatchedConnector { watcher: Watcher::default() }.call(uri).await.unwrap();
+            for is_kept in kept {
+                poll_fn(|context| Pin::new(&mut socket).poll_write(context, b"bytes")).await.unwrap();
+                assert_eq!(SockRef::from(socket.tcp.inner()).tcp_cork().unwrap(), is_kept);
+            }
+        }
+    }
+
+    #[tokio::test]
     async fn any_address_of_a_host_will_do() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let open = listener.local_addr().unwrap();
