@@ -41,7 +41,7 @@ Silent servers alone turned out to be enough. There were four causes.
 - The wait for servers that failed was charged to the answer, and a small page earns too little to pay for it. On a slow link, 9 s for each further server are now excused, and progress that is not otherwise needed earns those back.
 - A liar kept the lead by sending a true page between any two failures. On a slow link, one failure now costs it the lead once its failures have taken 9 s and half as long as its pages.
 
-With only the first change 155 of the 252 runs timed out, and with all four none did. Liars that send every second page can still make an answer take about three times as long.
+With only the first change 155 of the 252 runs timed out, and with all four none did. Liars that send every second page can still make an answer take over five times as long as honest servers do: 201 s in place of 37.
 The tests are `three_liars_that_fill_a_slow_link`, which was the expected failure, `nor_can_they_while_eight_further_servers_are_out_of_reach` and `nor_can_they_by_sending_true_pages_in_between`.
 The cost is that such an answer can go on for 99 s longer among twelve servers before it times out. Each page still has only the timeout.
 The model shares the link equally among replies. A liar that floods a phone's real link, whether or not it was asked, is beyond any client.
@@ -53,3 +53,16 @@ so the honest server's smallest page put it behind the liars. A page that was as
 At 256 kbit/s that write was proven to have expired after 16 s, since it needs nearly all of its life to be sent. [L3](2027-01-05-bug-L3-an-import-races-its-own-uploads.md) has that limit, which a longer timeout lifts.
 
 **A wrong guess.** Cutting off only replies of over 96 KiB leaves a total of 90 KB to be fetched from all 12 servers at once, which takes 34 s (computed). The limit is 16 KiB.
+
+**Review.** An independent tester of the second fix ran the simulated export against 17 kinds of liar, with 20 to 150 seeds each. No answer was wrong, but liars that send the smallest true page within a second made it time out.
+
+- Their quick pages made the client ask for full ones, so the honest server's next page was cut off. The last of the four changes then charged that server with all the time that the errand had spent on silent ones.
+  It lost the lead for good, and the liars' pages used up the time. A page that is cut off now counts as one ordinary failure, and no time is charged for it.
+  With six such kinds of liar among 12 addresses, 31 of 180 runs timed out before, and 3 after. The test is `nor_can_they_by_making_the_honest_servers_page_too_large`. This was not repeated on real servers.
+- Two wrong guesses let a liar's failures add up from page to page. Counting its slow pages made far more runs fail, and counting its scant ones was defeated by a liar that slowed down later.
+- The two new tests had a bound of 180 s in a draft, and none when they were committed. One of their runs takes 201 s. No document promises a time, but they could no longer notice a slower client, so they now allow 240 s.
+- The new clock of `slow_link.rs` is as strict as the old one on what the test is for. With the import's window taken out, the test fails within 8 s under either clock.
+  With only the extra time for an upload taken out it passes under both, since the window keeps uploads short.
+
+**Still open.** Those three runs timed out in their first 35 s. Until a page has been cut off, the client does not know that its link is slow. It asks for full pages, and the time that it spends on eight silent servers counts.
+`nor_can_they_before_the_client_knows_that_its_link_is_slow` shows it, and is expected to fail. Excusing that time on every link would let silent servers prolong any answer, so we did not try it.

@@ -79,3 +79,7 @@ No way was found, by reading, to pass a stale or unverified reply through a lagg
 The tests of forwarding fail without it or without its checks, and those of floods fail without the back-pressure or the warnings. But none of the simulations failed when voters refused nobody, so `nor_does_such_a_leader_with_forty_members` was added.
 `gate::a_silence_outlasts_a_restart_after_which_nobody_shows_its_grounds` failed at 9 of 300 timings, so any change could have broken it. Its server had asked a dead peer for a block three times, at 2 s each,
 and was killed before it had decided anything. The test now lets it catch up first. It passed at all 300 timings, and still fails if the decision is not kept.
+
+**Review.** An independent tester of the second opinions read them for a way to pass on a liar's cursor, or to make calls without end, and found none beyond what is said above. Without them the new test fails: 1,218 bytes were passed on, of 17,486.
+It then ran twelve real servers, of which one lagged and three delayed each forwarded call by 3.5 s. All eight answers of 2.4 MB came, in up to 21 s, with or without second opinions. Their mean rose from 6 s to 12 s.
+A large page costs two calls, so three slow liars in a row could hold one first page for over 20 s, which is the default timeout (*computed*). That did not happen in these runs.

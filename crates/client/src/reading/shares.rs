@@ -373,7 +373,9 @@ impl Shares {
     }
 
     fn fail(&mut self, server: usize, fault: &Fault, lost_bytes: u64, took: Duration) {
-        let lost_millis = if self.has_met_slow_link() { took.as_millis() as u64 } else { 0 };
+        // A page that was cut off took little of that time, and liars' quick pages may be what made it so large.
+        let is_charged = self.has_met_slow_link() && *fault != Fault::TooSlow;
+        let lost_millis = if is_charged { took.as_millis() as u64 } else { 0 };
         let share = self.of(server);
         share.has_lied |= fault.is_lie();
         share.has_failed |= !fault.is_blameless();
