@@ -11,7 +11,8 @@ That is the new `Error::Fork`, which ends the process. It is checked in three pl
 - A running mirror checks each block's parent. It saves what it has executed before it stops.
 - A mirror that starts checks the header that its upstreams prove at its height.
 - Every plan of a state sync that replaces a readable state checks it, for validators too. That covers a damaged segment, trimmed blocks, a lost log, and a snapshot in place of a long replay.
-  The client that made the plan asks, so the answer is from the plan's history. A mirror also checks a stored plan, and no longer takes a snapshot that is older than its state.
+  The client that made the plan asks. While the chain moves, the answer is then from the plan's history. While it stands still, a peer that has kept the first history can pass the check (read only).
+  A mirror also checks a stored plan, and no longer takes a snapshot that is older than its state.
 
 **Why it is safe.** It only refuses state syncs. A liar cannot cause that without a quorum's certificate for another history.
 

@@ -84,6 +84,10 @@ impl<D: Device> PhoneOn<D> {
         self.client().recall_experience(stored, self.now());
     }
 
+    pub fn servers(&self) -> usize {
+        self.client().choice.servers()
+    }
+
     /// Asks this server first, for as long as it serves well.
     pub fn prefer(&self, server: usize) {
         self.client().prefer(server);

@@ -13,10 +13,14 @@ use std::{
     fs,
     io::{Read, Write},
     net::TcpStream,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     thread,
     time::Duration,
 };
-use troth_model::Request;
+use troth_model::{Freshness, Header, Height, Moment, Request, system::headers};
 use troth_trie::DiskStore;
 
 /// Its log, with all its votes, is whole.
@@ -186,4 +190,39 @@ fn a_slow_plan_is_not_given_up_while_its_queries_are_answered() {
     // Server 0 has lost votes, so the chain needs all the others.
     site.serve(3);
     assert_eq!(from_server_0(&site, "SELECT id FROM entries"), json!([[1], [2]]));
+}
+
+/// Server 0 has lost its log, and asks whether its state is in its peers' history. Whichever peer it asks first is the liar.
+#[test]
+fn a_liar_that_says_that_there_is_no_such_block_yet_is_passed_over() {
+    let mut site = Site::openhand(4);
+    let (query, catalogue) = (Header::query(Height(1 << 40)), site.phone().catalogue().hash());
+    let freshness = Freshness::Known;
+    let body = Request { floor: Height(0), catching_up: false, freshness, catalogue, query, page_halvings: 0 }.encode();
+    let not_yet = Exchange { method: "POST".into(), target: "/v1/query".into(), body }.pass_to(&url(&site, 1)).unwrap();
+    wait_for_blocks(&site, 80);
+    site.kill([0]);
+    fs::remove_dir_all(site.path(DATA).join("log")).unwrap();
+    site.sql(&payment(1, 1, 7, 500)).expect("committed");
+    site.kill([3]);
+
+    let (is_planning, liar) = (Arc::new(AtomicBool::new(false)), Arc::new(OnceLock::new()));
+    let peer = |server| {
+        let (is_planning, liar, not_yet, url) =
+            (is_planning.clone(), liar.clone(), not_yet.clone(), url(&site, server));
+        relay(move |exchange| {
+            let Ok(Request { query, .. }) = Request::decode(&exchange.body) else { return exchange.pass_to(&url) };
+            let is_planning = is_planning.fetch_or(query.as_of != Moment::Now, Relaxed);
+            let is_check = is_planning && query.as_of == Moment::Now && query.scans[0].table == headers::TABLE;
+            if is_check && *liar.get_or_init(|| server) == server {
+                Some(not_yet.clone())
+            } else {
+                exchange.pass_to(&url)
+            }
+        })
+    };
+    site.redirect_state_sync(0, [url(&site, 0), peer(1), peer(2), url(&site, 3)]);
+    site.serve_aloud(0);
+    until("server 0 has a state again", || site.read("said-0").contains("installed the snapshot"));
+    assert!(liar.get().is_some());
 }

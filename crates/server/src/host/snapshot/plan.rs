@@ -124,7 +124,6 @@ impl Plan {
         let Offer { anchor: Anchor { header, finalization }, certificate } = offer;
         let catalogue = phone.catalogue();
         let (parts, rows) = Part::all(phone, &catalogue, header.height, answered).await?;
-        // The phone has now seen a header at that height or above, and accepts none from another history.
         check_history(phone, own).await?;
         Ok(Self { header, finalization, catalogue: catalogue.bytes().into(), parts, rows, least, certificate })
     }
@@ -236,10 +235,15 @@ impl Plan {
 /// Waits until the peers prove their header at the height of `own`, and fails if that is of another block.
 pub async fn check_history(phone: &Phone, own: Option<&Header>) -> Result<(), Error> {
     let Some(own) = own else { return Ok(()) };
+    let mut servers = (0..phone.servers()).cycle();
     loop {
         match phone.header(own.height).await.map(|accepted| accepted.value.into_inner()) {
             Ok(Some(proven)) => return Error::unless_same_block(own, proven.block),
-            Ok(None) => tracing::warn!("the state here is at height {}, which no peer has reached", own.height),
+            Ok(None) => {
+                // An old reply says so truly, and a liar that replays one would keep the phone.
+                servers.next().into_iter().for_each(|server| phone.prefer(server));
+                tracing::warn!("the state here is at height {}, which a peer has not reached", own.height);
+            }
             Err(troth_client::Error::Fork(fork)) => return Err(Error::Failed(fork.to_string())),
             Err(error) => tracing::warn!("the snapshot waits for peers: {error}"),
         }
