@@ -192,3 +192,10 @@ The tester found three faults, with real servers:
   A fixed margin would do for one second history, but would put takeovers ahead of views for good, so that every restart announced one.
 
 It also noted that the note of starts is read before each vote, so a home on a network file system that hangs now stops that server's votes.
+
+**Review.** A second independent tester checked the choice of a takeover after the peers' answers, and found no fork and no halt. The case of two true words now ends in doubt, whether or not the first folder was started.
+Networks of 1, 4 and 12 real servers, with f of them absent, were vouched for at their first start and after moves, and were killed again and again while they announced. So were four with `every_start_is_a_restore`, and four that began a second history. All went on.
+Each such start raises the takeover, which can then be ahead of the last vote. A server that then also lost `voted` logged `another copy` despite its word, as the documents say.
+Among exactly 3f + 1 servers, the second of two vouched folders can still choose the first one's takeover, if it hears only liars and peers that missed that. No peer can tell it afterwards (reasoned).
+The changed tests are as strict as before. `of_the_copies_on_one_machine` and the scenario `twins` demand more, and that scenario held at a fifth of the usual load, with 14 pairs of conflicting votes.
+`a_word_becomes_a_takeover` still pins exact views, and the simulations now check that the announced one is new. Their `vouch` does what a real start does with a record of view 0.

@@ -27,3 +27,6 @@ Unless it replays at twice the chain's pace, it turns to a state sync after a wh
 
 **Designs that were dropped.** With a limit on the requests in flight, the library would serve new requests before repeated ones, and could starve the very block that is needed next.
 Passing a late reply off as the reply to the repeat would let a liar get an honest peer banned. Growing the timeout whenever it expires would let silent peers, or a partition, keep it long.
+
+**Review.** An independent tester read the fix for ways in which faulty peers could raise the timeout or keep it long, and found none. Only a reply to a request that was sent to that very peer is timed, and only once.
+With f faulty peers that answer slowly, the timeout does follow the slowest honest peer. After a suspension it can be eight times as long for up to 48 s among twelve servers (computed). The tester ran no liar against the fetches.

@@ -20,7 +20,13 @@ Peers get equal shares of the time (Y4), so slow liars supply few of the pieces,
 In the tester's case the paused mirror was level after 30 s, and the one that followed a single server after 20 s. The new mirror had 265,000 rows and was level after 73 s.
 
 **The cost.** Rivals still take up to a third of a slow link while a mirror catches up (computed). An upstream that sends over 12 KB/s of a reply that never ends delays the next rival by up to 2 s, where it was 350 ms.
-Liars that fill the link can delay a mirror that is far behind by 16 MiB for each of them. A snapshot on a slow link can lose its first 20 s. No format changed.
+Liars can delay a mirror that is far behind by 16 MiB for each of them. They need not fill its link for that: two thirds of the speed of one honest upstream will do.
+A snapshot on a slow link can lose its first 20 s. No format changed.
 
 **Designs that were dropped.** Two calls at most would let two slow liars hold both. Cutting off the slower of any two calls would let junk beat true blocks every time.
 Cutting off all other calls once a run is taken would let a liar that doles out single blocks cancel every honest run.
+
+**Review.** An independent tester gave a real mirror twelve upstreams, of which the honest ones sent 600 KB/s each, under 200 to 350 KB of writes a second. Three liars took the lead with a true run and then sent junk at 480 KB/s.
+In all three runs the mirror was level within 50 s, and stayed within 10 blocks. But in one of them it took 30 to 40 s, where it took 11 s without liars, and 6 s with them before the fix. That is the cost above, on a link that was not full.
+Liars that retake the lead after every sure call could impose it again and again (reasoned). These did not manage that.
+Three upstreams that took 4.5, 9 or 60 s for each piece did not make a snapshot's pieces smaller: the median stayed at 1 MB. A new mirror was ready after 45 to 59 s, against 45 to 50 s before the fix, and 33 s without liars (one run each).
