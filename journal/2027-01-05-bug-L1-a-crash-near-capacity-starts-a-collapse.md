@@ -158,3 +158,44 @@ A cure probably needs an unanswered query to cost fewer packets than the links c
 `a_query_that_no_server_answers_takes_no_more_packets` is still expected to fail.
 
 **The cost.** One more system call for each write of the client. A proxy that writes a reply in small parts with Nagle's algorithm on can now delay a connection's first reply by 40 ms, as it already could the later ones.
+
+## Review of fewer packets
+
+**Review.** An independent tester ran a release build of 87787cc, on six cores that were set aside for it on a busy machine. The load was that of the runs above. These are all of its runs with limited links, and no answer was wrong.
+A run lasted 60 s and had 54,282 queries, or 80 s and 74,286 if the pause was of 10 s or more. Kills came at 20 s and lasted 20 s, and pauses began at 18 s.
+
+| Scenario | Failed queries; writes | Query p99, s | Slowest query, s | Verdict |
+|---|---|--:|--:|---|
+| Three killed; 1,200 packets a second | 0; 0 | 0.37 | 6.4 | held |
+| | 0; 0 | 0.37 | 7.2 | held |
+| | 0; 0 | 0.38 | 7.1 | held |
+| The same at 950 | 0; 0 | 0.48 | 7.1 | held |
+| | 0; 0 | 0.47 | 6.4 | held |
+| | 0; 0 | 0.44 | 5.4 | held |
+| Four paused for 6 s | 0; 0 | 5.5 | 11.2 | held |
+| | 0; 0 | 5.5 | 11.1 | held |
+| | 0; 0 | 6.3 | 12.8 | held |
+| Four paused for 10 s | 52,473; 5,622 | never | never | **collapse** |
+| Four paused for 15 s | 52,447; 6,012 | never | never | **collapse** |
+| Four paused for 20 s | | | | void: the first block took 5 s, and the load missed its time to start. The last run below replaced it |
+| | 52,762; 6,056 | never | never | **collapse** |
+| | 52,558; 6,057 | never | never | **collapse** |
+| | 52,529; 6,055 | never | never | **collapse** |
+| `near-capacity`, seed 231020 | 0 of 35,701 | | 5.9 | held. The nine links were 94% busy |
+| `near-capacity`, seed 653567 | 0 of 35,719 | | 5.7 | held. They were 92% busy |
+
+So **a stall of 10 s is enough for the collapse,** where the README had named 20 s. That is the age at which clients refuse a header. Stalls between 6 and 10 s were not run.
+In each collapse the links went from 43% busy to full, and stayed so at 14 calls for each query. The load itself was at most 0.3 s late, as a mean over 5 s, so want of processor time was not the cause.
+
+*A new bug, fixed in 9bd4679.* Each of a host's addresses had 300 ms, and all of them 1.9 s, so the eighth was never tried. A client whose only server had seven silent addresses before a good one timed out, where it had been answered in 1.7 s.
+So did one with eight silent IPv6 addresses and one of IPv4. The turns now shrink with the number of addresses, to 100 ms at the least, and both are answered in 1.6 s or less. Addresses after the nineteenth still get no turn.
+The test is `eight_silent_addresses_leave_time_for_the_ninth`, which failed before.
+
+*A further cost.* A TLS proxy that does not take X25519 asks for a second hello, and the kernel keeps that for 200 ms. A query on a new connection through one took 0.23 s, not 0.02. Troth's own servers take X25519.
+
+*Nothing was lost or cut short.* Four real servers with TLS took writes and gave whole tables through an OpenSSL proxy, plain HTTP, and relays that split or cut the bytes. With 5% of one server's packets dropped, 30 visits and an import went through it, and a new mirror followed it.
+A server that had lost its data caught up meanwhile. Every table equalled what had been written, up to 26,131 rows. IPv6 worked by name and by literal. Killing 200 clients at random moments left that server with 106 open files, from 104.
+The client also builds and answers with its Linux options compiled out. It was not built for any other system.
+
+*The tests.* The listener's assertion fails without the fix. But `a_visit_sends_only_its_hello` passed without the corking, since its relay can read two packets at once.
+`only_the_end_of_a_tls_handshake_is_kept_for_the_next_write` now pins that, and fails without it.
