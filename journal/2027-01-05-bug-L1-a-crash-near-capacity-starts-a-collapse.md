@@ -185,7 +185,7 @@ A run lasted 60 s and had 54,282 queries, or 80 s and 74,286 if the pause was of
 | `near-capacity`, seed 653567 | 0 of 35,719 | | 5.7 | held. They were 92% busy |
 
 So **a stall of 10 s is enough for the collapse,** where the README had named 20 s. That is the age at which clients refuse a header. Stalls between 6 and 10 s were not run.
-In each collapse the links went from 43% busy to full, and stayed so at 14 calls for each query. The load itself was at most 0.3 s late, as a mean over 5 s, so want of processor time was not the cause.
+In each collapse the links went from about 42% busy to full, and stayed so at 14 calls for each query. The load itself was at most 0.3 s late, as a mean over 5 s, so want of processor time was not the cause.
 
 *A new bug, fixed in 9bd4679.* Each of a host's addresses had 300 ms, and all of them 1.9 s, so the eighth was never tried. A client whose only server had seven silent addresses before a good one timed out, where it had been answered in 1.7 s.
 So did one with eight silent IPv6 addresses and one of IPv4. The turns now shrink with the number of addresses, to 100 ms at the least, and both are answered in 1.6 s or less. Addresses after the nineteenth still get no turn.
