@@ -21,3 +21,8 @@ That is the new `Error::Fork`, which ends the process. It is checked in three pl
 **Cost.** One more query in a state sync, and a snapshot in place of a replay first opens the old state. After a second history has begun, a server with newer data no longer mends itself. Its operator must move `data` away, as the recipe always said.
 
 **What is not covered.** A state whose journal is too damaged to be opened names no block, and is replaced. No command reads rows from a mirror's state alone, which is the known issue K11.
+
+**Review.** An independent tester found one more way to the loss. A validator that started while the volume with its state was missing planned a snapshot of the second history, and exited.
+At its next start it finished that stored plan unchecked, and replaced the state. A stored plan that was made without a state is now discarded if there is one, unless that is the plan's own result.
+`nor_by_a_snapshot_that_was_planned_without_that_state` fails without that. No false fork and no endless wait came from a mirror that was ahead of its only upstream, from six rounds of damage to a mirror's state,
+or from a damaged log while the chain stood still, with running or restarted peers. Lying upstreams were considered only by reading the code.

@@ -19,3 +19,6 @@ Both used `Path::exists`, which is false for every error.
 **Tests.** In `troth: volumes`, `servers_whose_data_comes_late_try_it`, `data_that_cannot_be_read_is_not_taken_for_missing` and `a_state_that_comes_back_during_a_state_sync` fail without the fix.
 
 **Cost.** A state sync opens the old state twice, and so does a mirror's, which never did. A server whose state comes back during a state sync fetches everything again.
+
+**Review.** An independent tester ran the first case again, and all four servers were back 43 s after their volumes. A server and a mirror whose volumes were empty fetched a state into them.
+A state that came into reach between two starts could still be replaced by one of another history, which is fixed and told under K17.

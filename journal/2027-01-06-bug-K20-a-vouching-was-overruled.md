@@ -17,3 +17,7 @@ Raising the takeover at every start until the first vote has a like fault: after
 **Tests.** `troth: a_vouching_for_data_without_its_record` fails without the fix. `a_folder_that_was_vouched_for_without_a_record_still_notices_its_successor` guards the rule that a folder which was left behind must wait.
 
 **What is not covered.** A server that had not voted since its last takeover is still overruled, and so is one that is stopped in the moment between using the word up and reading its journal. A second vouching holds, as `docs/restoring.md` now says.
+
+**Review.** An independent tester ran the first case again, which passes, and saw no second vote. But the rule let two folders share a takeover where they did not before. One was vouched for during a halt, and voted in no later round.
+Its `data` was then copied without `voted` to another machine and vouched for. Both announced the view of that last vote, so the first was not told of the copy when it was started again. It still sat out the rounds in which peers showed it the copy's votes.
+A later change has a vouched server hear its peers first, and then announce a higher takeover than it knows of. With that the first folder was told, in two runs of two.

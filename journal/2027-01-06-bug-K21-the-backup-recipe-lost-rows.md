@@ -14,3 +14,5 @@ The tester's state sync needed about twice the state. The rest is a margin, sinc
 **Tests.** `troth: each_backup_is_a_whole_copy` runs the command that it reads from the document. `a_server_warns_if_it_has_no_room_for_a_state_sync` covers the warning. Both fail without the fix.
 
 **What we did not do.** A state sync could make room by deleting the old state first. But that may be the last copy of a confirmed write, so it stays, and the cost is disk.
+
+**Review.** An independent tester read the recipe and its tests, and found no fault. A disk that is short of room was not tried again.

@@ -113,3 +113,21 @@ fn nor_does_it_in_place_of_a_long_replay() {
     site.serve_aloud(3);
     until_stopped_at_fork(&site, 3, "net/server-3");
 }
+
+/// The snapshot is planned while the volume with the state is out of reach, and so cannot be checked against that state.
+#[test]
+fn nor_by_a_snapshot_that_was_planned_without_that_state() {
+    let mut site = with_an_absent_server();
+    wait_for_blocks(&site, 60);
+    shell(&site, "mv net/server-3/data/state away; ln -s ../../../volume net/server-3/data/state");
+    site.serve_aloud(3);
+    until("it has nowhere to put its snapshot", || {
+        said(&site, 3).contains("cannot create") && !site.path("net/server-3/pid").exists()
+    });
+    shell(&site, "mv away volume");
+    let state = |site: &Site| fs::read(site.path("volume/segments")).unwrap();
+    let kept = state(&site);
+    site.serve_aloud(3);
+    until_stopped_at_fork(&site, 3, "net/server-3");
+    assert!(state(&site) == kept);
+}

@@ -118,14 +118,16 @@ async fn prepare(
     own: &OwnState,
 ) -> Result<Option<Height>, Error> {
     let work = dir.join(SNAPSHOT);
-    let stored = Plan::load(&work);
+    let mut stored = Plan::load(&work);
     let least = stored.as_ref().map_or(own.least, |plan| plan.least.max(own.least));
-    if stored.as_ref().is_some_and(|plan| plan.header.height < least) {
-        // It would keep the server from trying its own state, which is newer.
+    let own = own.header.as_ref();
+    // A plan without a least height was made while no state could be read, so this one may be of another history.
+    let is_unchecked = |plan: &Plan| plan.least == Height(0) && own.is_some_and(|own| *own != plan.header);
+    // One that is too low would keep the server from trying its own state, which is newer.
+    if stored.take_if(|plan| plan.header.height < least || is_unchecked(plan)).is_some() {
         discard_work(dir)?;
     }
-    let own = own.header.as_ref();
-    let mut plan = match stored.filter(|plan| plan.header.height >= least) {
+    let mut plan = match stored {
         Some(plan) => {
             // The plan may be from a time when the state was out of reach. A validator must be able to finish without peers.
             if founding.is_none() {
