@@ -139,20 +139,7 @@ Let L lie, and delay all messages between the two sides. B has never heard of th
 Both sides are then quorums. The only ways out are a vouching that needs 2f + 1 peers, which is no vouching, or a restart that needs an operator, which is `every_start_is_a_restore`.
 `among_4_no_vouched_copy_votes_unknown_to_its_old_folder` is expected to fail.
 
-**A running original on another machine, until a peer tells it.** An honest peer does so within half a second of connecting. But a liar can pass the chain on to it, and keep the takeover back.
-`a_running_server_that_hears_only_a_liar_stops_voting_too` is expected to fail.
-
-This one is not impossible, and a lease that is counted in views was tried for it:
-
-- After each new certificate, for a view c, a server asks its peers for its takeover, with a nonce. Once min(2f + 1, n - 1 - f) have shown none that is higher, its engine may see votes and certificates up to view c + 1, and any that came before the question. All others are held back.
-- A copy asks for M again after its takeover is saved, and is silent through M + 3. An honest peer that saved the takeover is among those who answer each later question of the original, so the original gets no further.
-
-With it, that test passed, and so did the storms. But a server then needs a round trip to a quorum in each round, even to follow the chain, and two fault tests on slow links failed.
-In `the_chain_moves_on_slow_links_and_regains_its_pace`, a write among 12 servers missed its deadline. In `nor_does_one_that_keeps_signing_differently`, a hostile member slowed the chain to 32 blocks, where 40 are required.
-The prototype also left the engine's fetches of certificates unchecked, and was neither run with real servers nor reviewed, so it was not kept.
-A lease of 8 views was then tried, renewed after every 2, with the copy silent through M + 10. The liar's test and both of those slow-link tests passed.
-But a restored server then sits out, and may have to second, eight more rounds, and four of the first 119 simulations failed, after which the run was stopped:
-`a_running_server_takes_that_snapshot`, `with_one_of_four_dead_a_server_that_has_lost_its_disk`, `a_server_that_has_forgotten_votes` and `with_its_gate_held_open_it_would`. The fetches were still unchecked, so it was not kept either.
+**A running original on another machine** was left too, until a peer told it. [The lease](#the-lease) has closed that.
 
 Two processes with the same disk image announce no takeover, and two that start at the same moment can announce the same. So can two vouched folders, if the first stops after it has chosen its takeover and before its peers have saved it.
 Their peers see one key that says two things, which is what a liar is.
@@ -199,3 +186,63 @@ Each such start raises the takeover, which can then be ahead of the last vote. A
 Among exactly 3f + 1 servers, the second of two vouched folders can still choose the first one's takeover, if it hears only liars and peers that missed that. No peer can tell it afterwards (reasoned).
 The changed tests are as strict as before. `of_the_copies_on_one_machine` and the scenario `twins` demand more, and that scenario held at a fifth of the usual load, with 14 pairs of conflicting votes.
 `a_word_becomes_a_takeover` still pins exact views, and the simulations now check that the announced one is new. Their `vouch` does what a real start does with a record of view 0.
+
+## The lease
+
+**How it showed.** A server ran on while a copy took over on another machine. A liar passed the chain on to the original and kept the takeover back, so both voted.
+`a_running_server_that_hears_only_a_liar_stops_voting_too` was an expected failure.
+
+**Cause.** The fence shuts when a peer shows a takeover. Nothing made the original wait for a peer that would show it.
+
+### The fix
+
+Let G be min(2f + 1, n - 1 - f), the number of peers that every start hears. The engine is shown a vote or a certificate for view w only once G peers have *granted* that (`consensus/lease.rs`).
+This holds for its votes, its certificates, the answers to its fetches, and the finalization from which it starts. Each grant carries the takeover that the peer has saved for this server, and the fence sees that before the grant counts.
+
+- **Grants by view.** A peer sends one unasked whenever it has journalled a newer certificate. If that is for view c, the grant covers views up to c + 1. An answer at a start counts as such a grant.
+- **Grants by nonce.** If a message is still held back after 0.1 s, the server asks its peers with a nonce, and repeats that four times a second. G answers cover all that had arrived before the question, in whatever view.
+- **A server in doubt finds M twice.** Once enough peers have saved its takeover, it draws a new number for its questions, and counts the peers that vote again. It is silent through M + 2, as before, with that later M.
+
+### Why it is safe
+
+The claim is that the original casts no vote after M + 2. The copy waits until max(2f + 1, n - 1 - f) peers show its takeover. Any G peers share f + 1 with those, so one peer P in both is honest.
+With `--liars K` they share K + 1. A peer that has lost its data counts among the f, as above. If P's grant shows the takeover, the fence shuts before the grant counts, and the original signs nothing more.
+So P sent its grant before it had saved the takeover. The engine votes in view v only after it has seen a certificate for v - 1, or the votes that make one. There are two cases.
+
+1. **A grant by view let one of those messages pass.** Then P had journalled a certificate for some view c >= v - 2 before it saved the takeover. The answer in which P shows the copy its takeover is later, so it shows c or more, and M >= v - 2.
+   A peer reads its view before the takeover for a grant, and after it for an answer, so no race between its tasks breaks that order.
+2. **Grants by nonce let all of them pass.** Then every peer's signature in that certificate existed before the last of those questions, and so before P saved the takeover, and so before the copy's second round of questions.
+   Step 4 of [the first argument](#why-it-is-safe) uses only the signatures of peers, and gives M >= v - 2.
+
+The engine reports the finalization from which it starts just before it journals that, so P could grant its view and forget it in a crash. But a quorum had journalled that view's notarization before it voted to finalise, so step 4 gives M >= c there too.
+No step uses a clock. The lease only delays or drops messages, as a network may, so it cannot harm the engine's own safety. A restart forgets all grants, and the journal holds only what had been covered.
+
+### Why the chain still moves
+
+- **With f peers dead, or silent liars,** n - 1 - f >= G honest peers are left, and each answers a nonce. So a message waits at most for a question that is under way, 0.2 s, and one more round trip. A liar's grants can only help, and its messages for far views cause at most ten questions a second.
+- **After a power loss on all,** a peer answers a nonce from the moment that it starts, however far behind it is, and whether or not its engine runs. So no server waits for another's lease. G is what a start had to hear anyway.
+  Grants by view alone could deadlock here: two servers that lag would each wait for the other to reach the newest view.
+- **On slow links** the usual case has no round trip. A peer that votes in view w has a certificate for w - 1, and sent its grant when it got that. So when a quorum's votes are there, the grants normally are too.
+  A lease is counted in views and never expires, so no link is too slow for it. At most 64 messages are held for each peer and channel, and the oldest gives way.
+- **A network of one** has G = 0, and holds nothing back. Among 4 servers G is 2, and among 12 it is 7.
+
+### Tests
+
+`a_running_server_that_hears_only_a_liar_stops_voting_too` is now an ordinary test, and is otherwise unchanged. The tests in `lease.rs` check the counts, old nonces, the bound on held messages, and that a fetched certificate is held back.
+
+### What it cost
+
+- One message of under 60 bytes from each server to each peer in each round. It was not measured under load.
+- A server that reaches fewer than G peers no longer follows the chain. One peer was enough before.
+- A server that has fallen behind together with others may wait 0.1 s and a round trip for a certificate.
+- A restored server asks once more, which takes 0.1 s. If the chain moves meanwhile, its silence ends a round or two later.
+- The channel of inquiries allows 128 messages a second from each peer, where it allowed 32. So a liar can ask for four times as many testimonies.
+
+### Wrong guesses
+
+- **A lease of one view, renewed by a question in each round.** That put a round trip to a quorum into every round, and failed `the_chain_moves_on_slow_links_and_regains_its_pace` and `nor_does_one_that_keeps_signing_differently`.
+- **A lease of eight views, to hide that round trip.** A copy cannot know that its original is dead, so every restored server then had to sit out eight more rounds. For that long it counts against f.
+  Four simulations failed: `a_running_server_takes_that_snapshot`, `with_one_of_four_dead_a_server_that_has_lost_its_disk`, `a_server_that_has_forgotten_votes` and `with_its_gate_held_open_it_would`.
+  In each, among 4 servers, a second one is or soon goes down while the restored one is silent. Each further round must then be given up with a second, or cannot end at all (read from the tests, and not traced).
+  The length of a lease is thus paid for at every restore. The way out was to see that a grant needs no question: the peer's own view dates it, and the copy learns that view from the same peer.
+- **Refusing the signature, or holding back the vote, instead of the engine's input.** The engine would send its next try without journalling it, and a vote that is held back can still leave in a certificate.

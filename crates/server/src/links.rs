@@ -37,7 +37,7 @@ pub const CHANNELS: [(Channel, Quota); 12] = [
     (3, Quota::per_second(NZU32!(32))),  // proposed blocks
     (4, Quota::per_second(NZU32!(64))),  // missing blocks
     (5, Quota::per_second(NZU32!(128))), // transactions
-    (6, Quota::per_second(NZU32!(32))),  // what a restarted server has signed
+    (6, Quota::per_second(NZU32!(128))), // what a restarted server has signed, and grants
     (7, Quota::per_second(NZU32!(512))), // time readings
     (8, Quota::per_second(NZU32!(128))), // signatures of headers
     (9, Quota::per_second(NZU32!(8))),   // backlog notes

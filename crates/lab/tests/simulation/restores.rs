@@ -263,9 +263,8 @@ fn a_running_server_stops_voting_once_one_peer_shows_it_a_takeover() {
     });
 }
 
-/// A known issue. Server 2 passes the chain on to the original, and keeps the takeover from it.
+/// Server 2 passes the chain on to the original, and keeps the takeover from it.
 #[test]
-#[should_panic(expected = "the original votes beside its copy")]
 fn a_running_server_that_hears_only_a_liar_stops_voting_too() {
     Simulation::run_unstarted(71, 4, async |simulation| {
         replace_a_running_server(simulation).await;

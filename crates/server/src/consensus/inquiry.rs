@@ -16,6 +16,7 @@
 //!   If its operator has said that only k servers may lie, f + 1 + k will do.
 //! - A server without any record may instead be new. It is taken for that if every peer answers, and no round has ended.
 //! - A server that is shown a higher [takeover](super::takeovers) than it knows of has no record to trust.
+//! - One that has announced a takeover finds M again once its peers have saved that, since its original may still run.
 //!
 //! An operator who has lost the newest data can allow a second history. What peers show then silences nobody.
 //!
@@ -75,6 +76,8 @@ pub struct Inquiry {
     shown: BTreeMap<Participant, u64>,
     /// The view of the one that it must announce before it votes, once it knows that.
     announced: Option<u64>,
+    /// The takeover that enough peers had saved when it last began to count those that vote.
+    counted_after: Option<u64>,
 }
 
 pub struct Decision {
@@ -142,6 +145,7 @@ impl Inquiry {
             takeover_key: seat.takeover_key,
             shown: BTreeMap::new(),
             announced: None,
+            counted_after: None,
         }
     }
 
@@ -244,6 +248,17 @@ impl Inquiry {
             holders >= whole_peers.max(self.peers() - self.faults)
         };
         self.announced.map_or(has_record && !self.disk.may_follow_a_word(), is_held)
+    }
+
+    /// Returns true once for each takeover, when enough peers have saved it. The caller must then ignore all answers to
+    /// earlier questions. An original that still runs had its [lease](super::lease) until now, so M must be found again.
+    pub fn begins_again(&mut self) -> bool {
+        let begins = self.is_in_doubt() && self.has_announced() && self.counted_after != self.announced;
+        if begins {
+            (self.counted_after, self.voters) = (self.announced, BTreeSet::new());
+            self.first_highest_view = self.highest_view;
+        }
+        begins
     }
 
     /// Whether its peers must still be told.
@@ -354,7 +369,7 @@ impl Inquiry {
     }
 
     /// Up to f peers were outside any one quorum and up to f lie. But up to f may never answer.
-    fn answers_needed(&self) -> usize {
+    pub fn answers_needed(&self) -> usize {
         (2 * self.faults + 1).min(self.peers() - self.faults)
     }
 

@@ -18,6 +18,7 @@ use super::{
     Log, Scheme, Seat,
     fence::Fence,
     inquiry::{Decision, Inquiry},
+    lease::{self, Lease},
     seconding::{EXPLAIN_EVERY, Seconds},
     takeovers::{Takeover, TakeoverKey, Takeovers},
     witness::{Nullify, Testimony, Witness},
@@ -40,6 +41,10 @@ pub enum Message {
     Takeover(Takeover),
     /// The highest takeover of the sender's that it knows of, and the highest of the recipient's that it has saved. Its number is 0.
     Reminder(Option<Takeover>, Option<Takeover>),
+    /// Asks for a grant with this nonce. See [`super::lease`].
+    Renewal(u64),
+    /// The sender's newest certified view, the nonce if it was asked, and the recipient's highest takeover that it has saved.
+    Grant(u64, Option<u64>, Option<Takeover>),
 }
 
 impl Message {
@@ -51,6 +56,8 @@ impl Message {
             }
             Self::Takeover(takeover) => (0u64, 3u8, takeover).encode().into(),
             Self::Reminder(own, held) => (0u64, 4u8, own, held).encode().into(),
+            Self::Renewal(nonce) => (nonce, 5u8).encode().into(),
+            Self::Grant(view, nonce, held) => (view, 6u8, nonce, held).encode().into(),
             Self::Second(vote) => (0u64, 2u8, vote).encode().into(),
         }
     }
@@ -66,6 +73,13 @@ impl Message {
         if bytes.as_ref().get(size_of::<u64>()) == Some(&4) {
             let all = <(u64, u8, Option<Takeover>, Option<Takeover>)>::decode_cfg(bytes, &((), (), ((), ()), ((), ())));
             return all.ok().map(|(_, _, own, held)| Self::Reminder(own, held));
+        }
+        if bytes.as_ref().get(size_of::<u64>()) == Some(&5) {
+            return <(u64, u8)>::decode(bytes).ok().map(|(nonce, _)| Self::Renewal(nonce));
+        }
+        if bytes.as_ref().get(size_of::<u64>()) == Some(&6) {
+            let all = <(u64, u8, Option<u64>, Option<Takeover>)>::decode_cfg(bytes, &((), (), (), ((), ())));
+            return all.ok().map(|(view, _, nonce, held)| Self::Grant(view, nonce, held));
         }
         let config = ((), ((limit, limit, limit, ()), (), ((), ())));
         match <(u64, Option<(Testimony, bool, Option<Takeover>)>)>::decode_cfg(bytes, &config).ok()? {
@@ -98,6 +112,7 @@ pub struct Rejoin {
     pub service: Service,
     pub seconds: Seconds,
     pub takeovers: Takeovers,
+    pub lease: Arc<Lease>,
 }
 
 impl Rejoin {
@@ -112,7 +127,7 @@ impl Rejoin {
     ) {
         let mut recalled = inquiry.finalized().cloned();
         let (mut asking, mut next_question) = (Some((inquiry, decide)), runtime.current());
-        let (this_start, mut next_explanation) = (runtime.random(), runtime.current() + EXPLAIN_EVERY);
+        let (mut this_start, mut next_explanation) = (runtime.random(), runtime.current() + EXPLAIN_EVERY);
         let (mut followed_view, mut follow_anyway_at) = (0, runtime.current());
         loop {
             let (peer, message) = tokio::select! {
@@ -126,6 +141,9 @@ impl Rejoin {
                         if inquiry.is_announcing() {
                             to_peers.send(Recipients::All, Message::Takeover(takeover).encode(), true);
                         }
+                    }
+                    if let Some((inquiry, _)) = &mut asking && inquiry.begins_again() {
+                        this_start = runtime.random();
                     }
                     match asking.take_if(|(inquiry, _)| inquiry.is_over(now, self.orderer.logged_view(), executed)) {
                         Some((inquiry, decide)) => drop(decide.send(inquiry.decide())), // The server may be stopping.
@@ -146,14 +164,19 @@ impl Rejoin {
             let Some(number) = self.scheme.participants().index(&peer) else { continue };
             match (Message::decode(message, &self.scheme), &mut asking) {
                 (Some(Message::Question(start)), _) => {
-                    // This comes first, so that the testimony reaches as far as any vote that this server has lost.
+                    // These come first, so that the testimony reaches as far as any vote that this server has lost, and
+                    // any grant that it sent before it saved that takeover.
+                    let held = self.takeovers.saved(number);
                     let is_voting = self.witness.certified_view() >= self.service.silent_through();
                     let mut testimony = Box::new(self.witness.testify(number));
                     // The witness knows only what the engine has seen, and a peer must not take the network for a new one.
                     let known = [&recalled, &testimony.1].into_iter().flatten();
                     testimony.1 = known.max_by_key(|finalization| finalization.view()).cloned();
-                    let answer = Message::Answer(start, testimony, is_voting, self.takeovers.saved(number));
-                    to_peers.send(Recipients::One(peer), answer.encode(), true);
+                    // An answer also serves as a grant, for which the order is the opposite. The peer will ask again.
+                    if held == self.takeovers.saved(number) {
+                        let answer = Message::Answer(start, testimony, is_voting, held);
+                        to_peers.send(Recipients::One(peer), answer.encode(), true);
+                    }
                 }
                 (Some(Message::Answer(start, testimony, is_voting, held)), Some((inquiry, _)))
                     if start == this_start =>
@@ -164,7 +187,9 @@ impl Rejoin {
                         }
                         self.service.note_restore(inquiry.restore());
                     }
+                    let certified_view = testimony.0.as_ref().map_or(0, |highest| highest.view().get());
                     inquiry.hear(number, *testimony, is_voting, &mut runtime);
+                    self.lease.hear(number, certified_view, None);
                     recalled = inquiry.finalized().cloned();
                     // The log syncs each certificate before it reads any block that it has fetched. On a slow disk, a
                     // stream of them would keep it from ever storing one.
@@ -183,6 +208,14 @@ impl Rejoin {
                     if let Some(view) = self.takeover_key.check(held).filter(|_| asking.is_none()) {
                         fence.hear_takeover(view);
                     }
+                }
+                (Some(Message::Renewal(nonce)), _) => {
+                    let grant = lease::grant(self.witness.certified_view(), &self.takeovers, number, Some(nonce));
+                    to_peers.send(Recipients::One(peer), grant, true);
+                }
+                (Some(Message::Grant(view, nonce, held)), None) => {
+                    self.takeover_key.check(held).into_iter().for_each(|view| fence.hear_takeover(view));
+                    self.lease.hear(number, view, nonce);
                 }
                 (Some(Message::Second(vote)), _) => drop(self.seconds.lock().insert(number, vote)),
                 _ => {}

@@ -11,6 +11,7 @@ use commonware_storage::journal::{self, segmented::variable};
 use commonware_utils::Participant;
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc};
+use tokio::sync::Notify;
 
 use super::{LARGE_BUFFER_BYTES, SMALL_BUFFER_BYTES, Scheme, VIEWS_KEPT};
 use crate::{Error, Runtime};
@@ -23,7 +24,7 @@ pub type Finalization = types::Finalization<Scheme, Digest>;
 pub type Testimony = (Option<Certificate>, Option<Finalization>, Option<Certificate>, Option<Vote>);
 
 #[derive(Clone, Default)]
-pub struct Witness(Arc<Mutex<Seen>>);
+pub struct Witness(Arc<Mutex<Seen>>, Arc<Notify>);
 
 #[derive(Default)]
 struct Seen {
@@ -97,6 +98,17 @@ impl Witness {
         self.0.lock().highest.as_ref().map_or(0, |highest| highest.view().get())
     }
 
+    /// Waits until that is after `view`, and returns it.
+    pub async fn until_certified_after(&self, view: u64) -> u64 {
+        loop {
+            let (has_risen, certified_view) = (self.1.notified(), self.certified_view());
+            if certified_view > view {
+                return certified_view;
+            }
+            has_risen.await;
+        }
+    }
+
     pub fn final_view(&self) -> u64 {
         self.0.lock().finalized.as_ref().map_or(0, |finalized| finalized.view().get())
     }
@@ -121,6 +133,7 @@ impl Witness {
         }
         if seen.highest.as_ref().is_none_or(|highest| highest.step() < certificate.step()) {
             seen.highest = Some(certificate);
+            self.1.notify_waiters();
         }
     }
 }
