@@ -129,7 +129,7 @@ And a copy that was truly vouched for announced nothing, so its old folder later
    A true word means that the copy had the same record, so its takeover is above any that a word leaves in the old folder. If the old folder has announced one since, the copy hears of that in the same way, and is in doubt.
 4. **The wait for those peers stops no chain.** With the server itself they are a quorum, and a peer saves takeovers whether or not it votes.
 5. **A liar can silence no server that was never replaced.** It cannot forge a takeover, and a folder saves its own before it sends it.
-   It can hold back one from a copy that died while announcing, and show it later if it is higher than its successor's. That costs one restart, once. After a second history it can do worse: see the review below.
+   It can hold back one from a copy that died while announcing, and show it later if it is higher than its successor's. That costs one restart, once. After a second history it could do worse: see the review below.
 
 ### What is left
 
@@ -175,8 +175,7 @@ The tester found three faults, with real servers:
 - **A replaced server took over again after a state sync,** which makes a new fence. A process now remembers that it was replaced, and announces nothing (`a_replaced_server_stays_silent_after_a_snapshot`, `a_process_that_a_peer_has_told`).
   `of_the_copies_on_one_machine` had pinned the old behaviour, and now asserts the opposite. A process that has never voted still forgets a copy on another machine in this way, as if it had been restarted.
 - **After a second history, one liar can halt the chain until the operators vouch.** Backups know nothing of later takeovers. A liar that keeps those back at the start can show them at any later time, to all their servers at once.
-  Nothing is lost, and a vouching ends the halt. This is not fixed, and `no_takeover_of_the_first_history` is expected to fail. A second history would have to begin above every takeover of the first, which no disk knows.
-  A fixed margin would do for one second history, but would put takeovers ahead of views for good, so that every restart announced one.
+  Nothing is lost, and a vouching ends the halt. It was [fixed later](#takeovers-after-a-second-history).
 
 It also noted that the note of starts is read before each vote, so a home on a network file system that hangs now stops that server's votes.
 
@@ -246,3 +245,22 @@ No step uses a clock. The lease only delays or drops messages, as a network may,
   In each, among 4 servers, a second one is or soon goes down while the restored one is silent. Each further round must then be given up with a second, or cannot end at all (read from the tests, and not traced).
   The length of a lease is thus paid for at every restore. The way out was to see that a grant needs no question: the peer's own view dates it, and the copy learns that view from the same peer.
 - **Refusing the signature, or holding back the vote, instead of the engine's input.** The engine would send its next try without journalling it, and a vote that is held back can still leave in a certificate.
+
+## Takeovers after a second history
+
+**Cause.** A second history had to begin above every takeover of the first, and no backup knows how far those went.
+
+**The fix.** A takeover's number now has two parts. The low 38 bits are the view, and the high 26 name a history. Numbers are compared whole, so peers and messages are unchanged.
+A server that starts with `--despite-lost-votes` announces its takeover in a later history: one after the highest that it knows of, or its clock's time in units of 64 s if that is more. Every other takeover stays in the highest history that its folder knows of or has been shown.
+Where a takeover is compared with a vote, only its view counts. A folder that is vouched for without its record does not know its history, and takes that from any takeover that the word covers ([K20](2027-01-06-bug-K20-a-vouching-was-overruled.md)).
+
+**Why it is safe.** Each takeover is still above every one that its folder knows of or has been shown, which is all that the arguments above use. In the first history no number changes.
+A copy that knows nothing learns the history from its peers: the old folder voted only after n - 1 - f of them had saved its takeover, and the copy hears an honest one of those. A peer that has lost its data counts among the f, as before.
+The clock can only raise a number. It serves for a third history from the same backups, which knows nothing of the second. If it is behind the last attempt, a liar can still cause the old halt, and a vouching ends that.
+
+**Tests.** `no_takeover_of_the_first_history` was an expected failure. Its last wait, for 200 blocks, had never run to its end, and is as long as the harness allows one wait to be. It is now made in four steps, and asserts the same.
+`vouchings_and_takeovers_work_in_a_second_history` is new, and so is a test of the numbers in `takeovers.rs`.
+
+**What it cost.** Logs and the names in `voted` show takeovers of 19 digits after a second history.
+
+**Wrong guess.** A fixed margin above the last known takeover would put takeovers ahead of views for good, so that every restart announced one. It would also do for only one second history.

@@ -86,6 +86,36 @@ fn a_vouching_for_data_without_its_record_is_not_overruled_by_the_servers_own_ol
     site.sql(&payment(2, 1, 7, 500)).expect("committed");
 }
 
+/// Without `voted` they do not know which history their takeovers are of. Server 3 has its own, and is then restored.
+#[test]
+fn vouchings_and_takeovers_work_in_a_second_history_as_in_the_first() {
+    let mut site = Site::openhand(4);
+    site.kill(0..4);
+    for server in 0..4 {
+        assert_eq!(site.run(&["disk", "vouch", "--despite-lost-votes", &format!("net/server-{server}")]).code, 0);
+        site.serve(server);
+    }
+    (0..4).for_each(|server| until_ready(&site, server));
+    wait_for_blocks(&site, 16);
+    site.kill(0..4);
+
+    shell(&site, "rm -r net/server-[012]/voted");
+    assert_eq!(site.run(&["disk", "vouch", "net/server-0", "net/server-1", "net/server-2"]).code, 0);
+    (0..4).for_each(|server| site.serve_aloud(server));
+    until("they are ready", || {
+        assert!((0..4).all(|server| !said(&site, server).contains("another copy")), "the vouching was overruled");
+        (0..4).all(|server| status(&site, server)["ready"] == true)
+    });
+    site.sql(&payment(1, 1, 7, 500)).expect("committed");
+
+    // The folder that takes over knows nothing of the old one, and must still get above its takeover.
+    site.kill([3]);
+    shell(&site, "mv net/server-3/voted voted-3; ls voted-3 | sed -n 's/^takeover-//p' > old-takeover");
+    site.serve(3);
+    until_ready(&site, 3);
+    shell(&site, "test $(ls net/server-3/voted | sed -n 's/^takeover-//p') -gt $(cat old-takeover)");
+}
+
 /// Its vouching is used up, so its journal no longer excuses it.
 #[test]
 fn a_folder_that_was_vouched_for_without_a_record_still_notices_its_successor() {
@@ -276,9 +306,8 @@ fn copied_folders_that_build_their_own_genesis_start_while_one_is_absent() {
     (1..4).for_each(|server| until_ready(&site, server));
 }
 
-/// A known issue. Server 3 is the liar: it keeps a takeover from the first history, and shows it only later.
+/// Server 3 is the liar: it keeps a takeover from the first history, and shows it only later.
 #[test]
-#[should_panic(expected = "a liar has silenced it")]
 fn no_takeover_of_the_first_history_silences_a_server_in_the_second() {
     let mut site = Site::openhand(4);
     site.kill(0..4);
@@ -302,9 +331,11 @@ fn no_takeover_of_the_first_history_silences_a_server_in_the_second() {
     site.kill([3]);
     shell(&site, "cd net/server-3/data/log; rm -rf *takeovers; cp -a ../../../../first/server-3/data/log/*takeovers .");
     site.serve(3);
-    until("it is silenced, or has gone on for long", || {
-        let status = status(&site, 0);
-        status["restore"] == "suspected" || status["height"].as_u64() > later.map(|height| height + 200)
-    });
+    for blocks in [50, 100, 150, 200] {
+        until("it is silenced, or has gone on for long", || {
+            let status = status(&site, 0);
+            status["restore"] == "suspected" || status["height"].as_u64() > later.map(|height| height + blocks)
+        });
+    }
     assert!(status(&site, 0)["restore"].is_null(), "a liar has silenced it");
 }

@@ -36,7 +36,7 @@ use troth_client::Restore;
 use super::{
     EMPTY_VIEWS, Scheme, Seat, VIEWS_KEPT,
     seconding::WholePeers,
-    takeovers::{Takeover, TakeoverKey},
+    takeovers::{Takeover, TakeoverKey, in_later_history, takeover_at, view_of_takeover},
     vote_record::VoteRecord,
     witness::{Finalization, Signed, Step, Testimony, Vote, Witness},
 };
@@ -59,6 +59,10 @@ pub struct Inquiry {
     disk: Remembered,
     /// Set if its operator allows a second history. Until then that needs an answer from every peer.
     second_history: Option<SystemTime>,
+    /// The wall clock's time when that began.
+    second_history_date: Option<SystemTime>,
+    /// The view of the last vote in its journal, if this start has used up an operator's word for that.
+    vouched_view: Option<u64>,
     answers: BTreeMap<Participant, Answer>,
     /// The peers that have said that they vote.
     voters: BTreeSet<Participant>,
@@ -134,6 +138,8 @@ impl Inquiry {
             patience: millis(seat.timing.silence_timeout_ms),
             disk,
             second_history: None,
+            second_history_date: None,
+            vouched_view: None,
             answers: BTreeMap::new(),
             voters: BTreeSet::new(),
             first_highest_view: 0,
@@ -150,13 +156,18 @@ impl Inquiry {
     }
 
     /// Lets it vote in any round that is still open, whatever it has signed there before.
-    pub fn allow_second_history(&mut self, now: SystemTime) {
+    pub fn allow_second_history(&mut self, now: SystemTime, date: SystemTime) {
         tracing::warn!(
             "this server was vouched for despite lost votes, so it will go on from the newest data among its peers. It waits \
              {} s for those that do not answer",
             LATE_PEER_WAIT.as_secs()
         );
-        self.second_history = Some(now + LATE_PEER_WAIT);
+        (self.second_history, self.second_history_date) = (Some(now + LATE_PEER_WAIT), Some(date));
+    }
+
+    /// An operator has vouched for a journal whose last vote is in `view`. No takeover up to that view is another folder's.
+    pub fn note_vouching(&mut self, view: u64) {
+        self.vouched_view = Some(view);
     }
 
     /// Takes in the newest finalization in the block log. The journal lacks those that were only followed.
@@ -206,6 +217,10 @@ impl Inquiry {
             // A backup may be older than any takeover. This one is saved as known, so that it causes no doubt later.
             return false;
         }
+        // A folder that has lost its record has to learn from its peers which history this is.
+        if let Some(vouched_view) = self.vouched_view.filter(|&vouched_view| view_of_takeover(view) <= vouched_view) {
+            self.disk.takeover = self.disk.takeover.max(Some(takeover_at(vouched_view, Some(view))));
+        }
         // One that this folder knows of has put it in doubt before, so an operator has vouched for it since.
         let is_known = self.disk.takeover.max(self.announced) >= Some(view);
         let is_replaced = !is_known && matches!(self.disk.record, VoteRecord::Last(_));
@@ -231,7 +246,8 @@ impl Inquiry {
         // It never shares a takeover with another folder, since each would then take it for its own.
         if must_announce && (self.announced.is_none() || self.announced < known) {
             let bound = if self.is_in_doubt() { self.lost_votes_bound() } else { EMPTY_VIEWS };
-            self.announced = Some(bound.max(known.map_or(0, |view| view.saturating_add(1))));
+            let next = takeover_at(bound, known).max(known.map_or(0, |number| number.saturating_add(1)));
+            self.announced = Some(self.second_history_date.map_or(next, |date| in_later_history(next, date)));
         }
         Some(self.takeover_key.announce(self.announced.max(known)?))
     }
@@ -381,7 +397,7 @@ impl Inquiry {
 impl Remembered {
     /// A start on an operator's word raises the known takeover to the last vote's view, so this holds until a later vote.
     fn may_follow_a_word(&self) -> bool {
-        matches!(self.record, VoteRecord::Last(vote) if self.takeover >= Some(vote.view))
+        matches!(self.record, VoteRecord::Last(vote) if self.takeover.map(view_of_takeover) >= Some(vote.view))
     }
 
     fn lacks(&self, vote: Step) -> bool {

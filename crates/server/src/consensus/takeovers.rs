@@ -4,6 +4,8 @@
 //! all earlier ones, and is usually a view that no vote of an earlier folder can be after. The server votes only once enough
 //! peers have saved it. A folder that is shown a higher takeover than it knows of is no longer the last one.
 //!
+//! The number's high bits name a history. A second history raises those, since no backup knows how far the first one got.
+//!
 //! Peers show it in their answers at a start, and in reminders for as long as they run.
 //! `journal/2027-01-05-bug-K3-restored-servers-voted-twice.md` has the argument.
 
@@ -11,7 +13,11 @@ use commonware_cryptography::{Blake3, Hasher, blake3::Digest};
 use commonware_storage::metadata::{self, Metadata};
 use commonware_utils::{Participant, sequence::U64};
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
 use troth_model::{Founding, SecretKey};
 
 use crate::{Error, LogFailure, Runtime};
@@ -19,7 +25,28 @@ use crate::{Error, LogFailure, Runtime};
 const SAVE_EVERY: Duration = Duration::from_millis(100);
 const SAVES_PER_REMINDER: u64 = 5;
 
-/// A view, and a message authentication code for it. Only the server that made it ever checks it.
+/// The low bits of a takeover's number, which are its view. They last for 87 years at 100 rounds a second.
+const VIEW_BITS: u32 = 38;
+/// Leaves room for many more histories, however wrong a clock was.
+const DATED_HISTORY_MAX: u64 = (u64::MAX >> VIEW_BITS) - (1 << 20);
+const SECONDS_PER_HISTORY: u64 = 64;
+
+pub fn view_of_takeover(number: u64) -> u64 {
+    number & ((1 << VIEW_BITS) - 1)
+}
+
+/// The number of a takeover at `view`, in the history of the takeover `known`.
+pub fn takeover_at(view: u64, known: Option<u64>) -> u64 {
+    (known.unwrap_or(0) >> VIEW_BITS << VIEW_BITS) + view
+}
+
+/// The same view in a later history. The date puts that above an earlier attempt from the same backups too.
+pub fn in_later_history(number: u64, date: SystemTime) -> u64 {
+    let dated = date.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs() / SECONDS_PER_HISTORY;
+    number.saturating_add(1 << VIEW_BITS).max(dated.min(DATED_HISTORY_MAX) << VIEW_BITS | view_of_takeover(number))
+}
+
+/// A number, and a message authentication code for it. Only the server that made it ever checks it.
 pub type Takeover = (u64, Digest);
 
 /// The key of those codes. All copies of one server's folder have the same.
@@ -98,5 +125,24 @@ impl Takeovers {
 
     pub fn saved(&self, server: Participant) -> Option<Takeover> {
         self.0.lock().saved.get(&server.get().into()).copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_later_history_is_above_all_of_an_earlier_one_whatever_the_clock_says() {
+        let date = |seconds| UNIX_EPOCH + Duration::from_secs(seconds);
+        let second = in_later_history(2, date(1_800_000_000));
+        let far_in_the_second = takeover_at(1 << 37, Some(second));
+        // A third history from the same backups knows nothing of the second.
+        assert!(in_later_history(2, date(1_800_000_064)) > far_in_the_second);
+        for seconds in [0, 1_800_000_000, 1 << 60] {
+            let third = in_later_history(second, date(seconds));
+            assert!(third > far_in_the_second && in_later_history(third, date(seconds)) > third);
+            assert_eq!(view_of_takeover(third), 2);
+        }
     }
 }

@@ -216,8 +216,9 @@ impl Voted {
                 Some((_, mark)) if mark.is_vouched && !is_vouch_stale && !voted.is_in_doubt() => {
                     // The word may be for a copy. A takeover that is not before the last vote has each start announce a
                     // higher one. This comes first, so that a crash cannot leave the copy unannounced.
-                    if voted.takeover < Some(mark.vote.view) {
-                        voted.record_takeover(mark.vote.view)?;
+                    let takeover = crate::consensus::takeover_at(mark.vote.view, voted.takeover);
+                    if voted.takeover < Some(takeover) {
+                        voted.record_takeover(takeover)?;
                     }
                     voted.write_alone(mark.vote)?;
                     voted.was_vouched_for = true;
