@@ -139,7 +139,7 @@ Let L lie, and delay all messages between the two sides. B has never heard of th
 Both sides are then quorums. The only ways out are a vouching that needs 2f + 1 peers, which is no vouching, or a restart that needs an operator, which is `every_start_is_a_restore`.
 `among_4_no_vouched_copy_votes_unknown_to_its_old_folder` is expected to fail.
 
-**A running original on another machine** was left too, until a peer told it. [The lease](#the-lease) has closed that.
+**A running original on another machine** was left too, until a peer told it. [The lease](#the-lease) has closed that for a copy that is in doubt, and its review says what remains.
 
 Two processes with the same disk image announce no takeover, and two that start at the same moment can announce the same. So can two vouched folders, if the first stops after it has chosen its takeover and before its peers have saved it.
 Their peers see one key that says two things, which is what a liar is.
@@ -246,6 +246,22 @@ No step uses a clock. The lease only delays or drops messages, as a network may,
   The length of a lease is thus paid for at every restore. The way out was to see that a grant needs no question: the peer's own view dates it, and the copy learns that view from the same peer.
 - **Refusing the signature, or holding back the vote, instead of the engine's input.** The engine would send its next try without journalling it, and a vote that is held back can still leave in a certificate.
 
+**Review.** An independent tester checked the counts of peers for 1 to 12 servers, both cases of the argument, and that the lease decodes votes, certificates and fetch replies as the engine does. It found no new fork or halt.
+580 storms on new seeds held, and so did the scenarios `quick` and `bare-quorum`, with a debug build at a fifth of the usual load. It added four tests:
+
+- `a_copy_sits_out_the_rounds_that_its_original_entered` fails if M is not found a second time, for which there was no test.
+- `a_liars_false_grants_do_not_extend` fails if one grant is enough.
+- `renewals_of_the_lease_alone` cuts the power of 1, 2, 3, 4, 7 and 12 servers, leaves f dead, and loses every grant that was not asked for.
+- `the_chain_moves_while_f_servers_withhold_their_grants` also delays the links of f others by 2 s. Its run takes about 40 s of simulated time, and about 4 s without the lease.
+  The same liars cause as long a delay by withholding their votes, so they gain nothing.
+
+The old fault remains by two narrower roads:
+
+- **The original is paused, and its copy is vouched for.** The word is true when it is given, so the copy votes at once. The original can then enter the rounds that its last grants cover, which are at most two after its peers' last certificate.
+  With exactly 3f + 1 servers, liars and peers that missed the copy can also renew its lease. The copy cannot sit those rounds out, since a vouching is for when the chain needs its vote.
+  `a_paused_original_enters_no_round` is expected to fail.
+- **The copy takes itself for new** (reasoned). It is not in doubt, so it does not ask again after its takeover is saved. It must have heard from every peer that no round has ended.
+
 ## Takeovers after a second history
 
 **Cause.** A second history had to begin above every takeover of the first, and no backup knows how far those went.
@@ -264,3 +280,7 @@ The clock can only raise a number. It serves for a third history from the same b
 **What it cost.** Logs and the names in `voted` show takeovers of 19 digits after a second history.
 
 **Wrong guess.** A fixed margin above the last known takeover would put takeovers ahead of views for good, so that every restart announced one. It would also do for only one second history.
+
+**Review.** An independent tester read every comparison of a takeover with a view, and ran the tests of restores and backups with real servers. It found no fault in safety.
+`no_takeover_of_the_first_history` is as strict as before: it still waits for the same height, stops at the first sign of silence, and asserts the same. Only the time that the 200 blocks may take is longer.
+One small cost is new (reasoned). After a second history, a folder that is vouched for without its record knows its history only once a peer has answered. If it is restarted before that, its own old takeover puts it in doubt, and it needs another vouching.

@@ -47,6 +47,15 @@ impl Disk {
         }
     }
 
+    /// The same disk, as a server finds it if an operator has vouched for a copy of it.
+    pub fn vouched_for(self) -> Self {
+        let mut voted = *self.voted.lock();
+        if let VoteRecord::Last(vote) = voted.record {
+            voted.takeover = voted.takeover.max(Some(vote.view));
+        }
+        Self { voted: Arc::new(Mutex::new(voted)), ..self }
+    }
+
     /// The same disk, as a server finds it if it was restored by copying files, or if an operator has declared a restore.
     pub fn in_doubt(self) -> Self {
         let voted = Voted { takeover: self.voted.lock().takeover, ..VoteRecord::Doubtful.into() };

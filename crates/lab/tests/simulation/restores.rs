@@ -237,7 +237,7 @@ async fn replace_a_running_server(simulation: &mut Simulation) {
     let start_copy = simulation.start_before_a_copy(3).await;
     commit(simulation, 0, 1).await;
     simulation.route(|_, _| false);
-    let copy = start_copy(simulation);
+    let copy = start_copy(simulation, Disk::in_doubt);
     simulation.wait(SECOND).await;
     until(simulation, || copy.restore().is_none()).await;
 }
@@ -272,6 +272,78 @@ fn a_running_server_that_hears_only_a_liar_stops_voting_too() {
         simulation.route(|peer, is_inquiry| peer == 2 && !is_inquiry);
         simulation.wait(10 * SECOND).await;
         assert!(simulation.recorded_view(3) < Some(copys_view), "the original votes beside its copy");
+    });
+}
+
+#[test]
+fn a_liars_false_grants_do_not_extend_the_originals_lease() {
+    Simulation::run_unstarted(72, 4, async |simulation| {
+        simulation.meddle(Some(Meddling::FalseGrantsFrom(2)));
+        replace_a_running_server(simulation).await;
+        let copys_view = simulation.last_vote(3).view;
+        simulation.route(|peer, _| peer == 2);
+        simulation.wait(10 * SECOND).await;
+        let originals_view = simulation.recorded_view(3).expect("the liar shows it no takeover");
+        assert!(originals_view < copys_view, "the original votes beside its copy");
+    });
+}
+
+/// The copy hears its peers once, and its takeover is then delayed while the original votes on.
+#[test]
+fn a_copy_sits_out_the_rounds_that_its_original_entered_while_it_announced() {
+    Simulation::run_unstarted(73, 4, async |simulation| {
+        for server in 0..3 {
+            simulation.start(server).await;
+        }
+        let start_copy = simulation.start_before_a_copy(3).await;
+        commit(simulation, 0, 1).await;
+        simulation.meddle(Some(Meddling::NoTakeovers));
+        simulation.route(|_, is_inquiry| !is_inquiry);
+        let copy = start_copy(simulation, Disk::in_doubt);
+        simulation.wait(SECOND).await;
+        let first_view = simulation.last_vote(0).view;
+        simulation.route(|_, _| true);
+        until(simulation, || simulation.recorded_view(3) > Some(first_view + 10)).await;
+        simulation.wait(SECOND / 6).await;
+
+        // No peer sees the original's vote in the next round.
+        let seen_view = simulation.recorded_view(3);
+        simulation.route(|_, _| false);
+        simulation.meddle(Some(Meddling::NoVotes));
+        simulation.wait(10 * SECOND).await;
+        assert!(simulation.recorded_view(3) > seen_view);
+        assert!(copy.restore().is_some(), "the copy has voted in a round of its original");
+        simulation.meddle(None);
+        until(simulation, || copy.restore().is_none()).await;
+    });
+}
+
+/// A known issue. The original hears nothing while the copy starts, and has cast no vote that the copy lacks. Server 0 is
+/// dead, so the copy must vote at once, in a round that the original's lease still covers.
+#[test]
+#[should_panic(expected = "both folders have voted")]
+fn a_paused_original_enters_no_round_of_a_copy_that_was_vouched_for() {
+    Simulation::run_unstarted(74, 4, async |simulation| {
+        for server in 0..3 {
+            simulation.start(server).await;
+        }
+        let start_copy = simulation.start_before_a_copy(3).await;
+        commit(simulation, 0, 1).await;
+        simulation.kill(0).await;
+        simulation.cut_off(1).await;
+        simulation.wait(5 * SECOND).await;
+        let paused_in = simulation.recorded_view(3).unwrap();
+        simulation.route(|_, _| false);
+        simulation.reconnect(1).await;
+        until(simulation, || (1..3).any(|peer| simulation.last_vote(peer).view > paused_in)).await;
+        simulation.meddle(Some(Meddling::NoVotes));
+
+        start_copy(simulation, Disk::vouched_for);
+        until(simulation, || simulation.last_vote(3).view > paused_in).await;
+        assert_eq!(simulation.recorded_view(3), Some(paused_in));
+        simulation.route(|peer, is_inquiry| peer == 2 && !is_inquiry);
+        simulation.wait(10 * SECOND).await;
+        assert!(simulation.recorded_view(3) <= Some(paused_in), "both folders have voted");
     });
 }
 

@@ -79,6 +79,43 @@ fn the_chain_moves_on_slow_links_and_regains_its_pace() {
     }
 }
 
+/// All that are left are needed, and each waits for a round trip to all the others before it sees a vote.
+#[test]
+fn renewals_of_the_lease_alone_bring_the_chain_through_a_power_loss_with_f_dead() {
+    for servers in [1, 2, 3, 4, 7, 12] {
+        Simulation::run(85, servers, async |simulation| {
+            commit(simulation, 0, 1).await;
+            simulation.meddle(Some(Meddling::OnlyRenewals));
+            for id in 2..5 {
+                simulation.wait(Duration::from_millis(70 * id as u64)).await;
+                let left = servers - (servers - 1) / 3;
+                simulation.crash(&Vec::from_iter(0..if id == 2 { servers } else { left }), 0.0).await;
+                for server in 0..left {
+                    simulation.start(server).await;
+                }
+                assert!(commits_within(60 * SECOND, simulation, id).await, "write {id} among {servers}");
+            }
+        });
+    }
+}
+
+/// The liars' votes end each round before the slow servers have heard of it, so those grant only when they are asked.
+#[test]
+fn the_chain_moves_while_f_servers_withhold_their_grants_and_f_others_are_slow() {
+    for (servers, liars, slow) in [(4, &[1][..], 3..4), (12, &[1, 4, 7], 9..12)] {
+        Simulation::run(86, servers, async |simulation| {
+            commit(simulation, 0, 1).await;
+            simulation.meddle(Some(Meddling::NoGrantsFrom(liars)));
+            for server in slow {
+                simulation.delay_links_of(server, 2 * SECOND).await;
+            }
+            for id in 2..5 {
+                assert!(commits_within(60 * SECOND, simulation, id).await, "write {id} among {servers}");
+            }
+        });
+    }
+}
+
 /// Offers server 0 a thousand rows a second, which take 200 KB.
 async fn write_for(seconds: u32, simulation: &Simulation, member: u8) {
     for transaction in simulation.rows(member, 250).take(4 * seconds as usize) {
