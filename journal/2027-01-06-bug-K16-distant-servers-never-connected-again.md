@@ -20,4 +20,4 @@ The pause cannot be a wait inside the attempt, since the engine refuses calls fo
 
 **Review.** An independent tester cut off one of four close servers for 20 s, 24 times. Its links were all back after 2.6 s on average and 8.4 s at worst, against 1.9 and 3.2 s before the fix.
 A call that has waited out a partition counts as a long attempt. Leaving that wait out of the pause gave 2.3 and 4.5 s, which is too little gain to tell from chance, so it was not kept.
-A server whose port for peers *drops* packets still lacked peers after a minute, as it did before the fix. They are always dialling it, and so refuse its calls. One whose port resets connections had them all in 2 s.
+A server whose port for peers *drops* packets still lacked peers after a minute, as it did before the fix. They are always dialling it, and so refuse its calls. One whose port resets connections had them all in 2 s. That became [K26](2027-01-06-bug-K26-a-server-that-could-not-be-called-was-refused.md).

@@ -61,7 +61,7 @@ pub fn connect(runtime: &RealContext, folder: &Folder) -> Result<(TcpLinks, Hand
     };
     PeerAddresses::keep_resolving(runtime, &settings.peers);
     let own = network.founding.committee.0.iter().position(|server| *server == key.public()).unwrap_or(0);
-    runtime.machine().dials.give_way_to(settings.peers.iter().take(own).map(Address::port).collect());
+    runtime.machine().dials.among(settings.peers.iter().map(Address::port).collect(), own);
     let (mut connections, mut oracle) = lookup::Network::new(runtime.child("network"), config);
     oracle.track(0, Map::from_iter_dedup(servers.into_iter().zip(settings.peers.iter().map(Address::for_engine))));
     let channels = CHANNELS.map(|(channel, quota)| connections.register(channel, quota));

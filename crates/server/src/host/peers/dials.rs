@@ -3,6 +3,7 @@
 //! Both ends of a link dial, and the engine refuses a peer's call while it dials that peer itself. If an attempt takes longer
 //! than the pause between attempts, both are always dialling. So once a server has been refused by one that comes before it
 //! in the committee, it stops dialling that one for long enough to be called several times.
+//! It also rests after a call that nobody answered, since a peer whose port drops packets may still be able to call.
 
 use commonware_runtime::Error;
 use parking_lot::Mutex;
@@ -13,6 +14,10 @@ use std::{
     time::{Duration, Instant},
 };
 
+use super::port::CONNECT_TIME_MAX;
+
+/// The pause after a call that was met with silence for as long.
+const PAUSE_AFTER_SILENCE: Duration = CONNECT_TIME_MAX;
 /// The pause, in lengths of the attempt that was refused. Among close servers it is over before the next is due.
 const PAUSE_IN_ATTEMPTS: u32 = 8;
 const PAUSE_MAX: Duration = Duration::from_secs(30);
@@ -24,23 +29,26 @@ pub struct Dials(Arc<Mutex<State>>);
 
 #[derive(Default)]
 struct State {
-    /// Of the servers before this one.
+    /// By server.
     ports: Vec<u16>,
+    own: usize,
     /// By server.
     paused_until: HashMap<usize, Instant>,
 }
 
-/// A call to a server that comes before this one, which may yet be refused.
+/// A call that has not yet been accepted.
 pub struct Attempt {
     dials: Dials,
     server: usize,
+    gives_way: bool,
     began: Instant,
     received_bytes: usize,
+    was_refused: bool,
 }
 
 impl Dials {
-    pub fn give_way_to(&self, ports: Vec<u16>) {
-        self.0.lock().ports = ports;
+    pub fn among(&self, ports: Vec<u16>, own: usize) {
+        *self.0.lock() = State { ports, own, paused_until: HashMap::new() };
     }
 
     /// Fails at once during a pause, since the engine refuses the peer's calls for as long as this one lasts.
@@ -52,7 +60,8 @@ impl Dials {
         if state.paused_until.get(&server).is_some_and(|&until| now < until) {
             return Err(Error::ConnectionFailed);
         }
-        Ok(Some(Attempt { dials: self.clone(), server, began: now, received_bytes: 0 }))
+        let gives_way = server < state.own;
+        Ok(Some(Attempt { dials: self.clone(), server, gives_way, began: now, received_bytes: 0, was_refused: false }))
     }
 }
 
@@ -63,8 +72,33 @@ impl Attempt {
         (self.received_bytes <= HANDSHAKE_BYTES_MAX).then_some(self)
     }
 
-    pub fn fail(self, now: Instant) {
-        let pause = (PAUSE_IN_ATTEMPTS * (now - self.began)).min(PAUSE_MAX);
-        self.dials.0.lock().paused_until.insert(self.server, now + pause);
+    pub fn fail(mut self) {
+        self.was_refused = true;
     }
+}
+
+/// The engine ends an attempt that has run out of time by dropping it.
+impl Drop for Attempt {
+    fn drop(&mut self) {
+        let took = self.began.elapsed();
+        let pause = match self.was_refused {
+            true if self.gives_way => (PAUSE_IN_ATTEMPTS * took).min(PAUSE_MAX),
+            false if self.received_bytes == 0 && took >= PAUSE_AFTER_SILENCE => PAUSE_AFTER_SILENCE,
+            _ => return,
+        };
+        self.dials.0.lock().paused_until.insert(self.server, self.began + took + pause);
+    }
+}
+
+#[test]
+fn a_call_that_ran_out_of_time_is_followed_by_a_pause() {
+    let (dials, host) = (Dials::default(), IpAddr::from([10, 0, 0, 1]));
+    dials.among(vec![7000, 7001], 0);
+    let begin = |now| dials.begin((host, 7001).into(), &[vec![host], vec![host]], now);
+    drop(begin(Instant::now() - CONNECT_TIME_MAX).unwrap().unwrap().receive(1));
+    assert!(dials.0.lock().paused_until.is_empty(), "that one was answered");
+    let now = Instant::now();
+    drop(begin(now - CONNECT_TIME_MAX));
+    assert!(begin(now).is_err());
+    assert!(begin(Instant::now() + PAUSE_AFTER_SILENCE).is_ok());
 }

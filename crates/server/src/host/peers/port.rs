@@ -111,7 +111,7 @@ impl Stream for PlacedStream {
         self.attempt = self.attempt.take().and_then(|attempt| match &received {
             Ok(_) => attempt.receive(len),
             Err(_) => {
-                attempt.fail(Instant::now());
+                attempt.fail();
                 None
             }
         });
