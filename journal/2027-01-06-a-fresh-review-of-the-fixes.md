@@ -15,7 +15,7 @@ It has since been fixed, as [K23](2027-01-06-bug-K23-a-liar-held-the-check-of-th
 
 Two lesser points in the same code were only *read*:
 
-- That client keeps no header, so the plan and the check may be answered from different histories. After a second history has begun, a peer that still has the first can pass the check.
+- That client keeps no header, so the plan and the check may be answered from different histories. After a second history has begun, a peer that still has the first can pass the check. That has since been fixed as [Y9](2027-01-06-bug-Y9-the-first-history-vouched-for-the-second.md).
 - The header of an offer is asked of the peer that made it, but a hedged request can reach a liar, whose old reply voids the offer. Each try draws anew, so that only delays.
 
 ## Documents that were corrected

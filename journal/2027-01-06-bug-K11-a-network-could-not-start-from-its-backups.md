@@ -83,4 +83,12 @@ Two whose states were read slowly, over 6 s and 12 s, were torn, and the command
 **Review.** An independent tester copied running servers under load, rebuilt from one copy, and began a second history, nine times with 4 and 12 real servers. The command was killed at random moments, and in seven runs so were the starting servers.
 The chain went on each time, and the rows as of the rebuilt height were those of the first history. On 400 backups, nearly all with one file damaged or missing, the command never panicked, left half a result, or printed two headers for one height.
 Damage to the log can end it early, and the command then goes back further, so heed the height that it prints.
-The command could not be used where `data` is a mount point. [The procedure](../docs/restoring.md#if-no-backup-is-sound) now has a way round that, which was run with mount points and with links, but has no test.
+The command could not be used where `data` is a mount point.
+
+## Rebuilding on a mount point
+
+The command refused any `data` that existed, since it put the new one in place by a rename. The way round took a second folder with a copy of the key, and copies by hand.
+
+It now refuses only a state, a part of a log, an unfinished snapshot, or another network's label. If `data` exists, the command works inside it, and fills `data/log` and `data/state` where they are.
+The log counts as missing, by [K19's marker](2027-01-06-bug-K19-a-state-on-its-own-volume-was-deleted.md), until it and the state are whole and synced. So a crash leaves a server that has lost its log, and never a part of a log that passes for the whole.
+The cost is that the operator must then empty those folders again before a second try. `troth: backups::data_is_rebuilt_on_the_volumes_that_held_it` uses links, and fails without the fix. Four real servers also went on after a rebuild onto mount points.

@@ -11,7 +11,7 @@ That is the new `Error::Fork`, which ends the process. It is checked in three pl
 - A running mirror checks each block's parent. It saves what it has executed before it stops.
 - A mirror that starts checks the header that its upstreams prove at its height.
 - Every plan of a state sync that replaces a readable state checks it, for validators too. That covers a damaged segment, trimmed blocks, a lost log, and a snapshot in place of a long replay.
-  The client that made the plan asks. While the chain moves, the answer is then from the plan's history. While it stands still, a peer that has kept the first history can pass the check (read only).
+  The client that made the plan asks. While the chain moves, the answer is then from the plan's history. While it stands still, a peer that has kept the first history could pass the check, which is [Y9](2027-01-06-bug-Y9-the-first-history-vouched-for-the-second.md).
   A mirror also checks a stored plan, and no longer takes a snapshot that is older than its state.
 
 **Why it is safe.** It only refuses state syncs. A liar cannot cause that without a quorum's certificate for another history.
@@ -20,7 +20,7 @@ That is the new `Error::Fork`, which ends the process. It is checked in three pl
 
 **Cost.** One more query in a state sync, and a snapshot in place of a replay first opens the old state. After a second history has begun, a server with newer data no longer mends itself. Its operator must move `data` away, as the recipe always said.
 
-**What is not covered.** A state whose journal is too damaged to be opened names no block, and is replaced. No command reads rows from a mirror's state alone, which is the known issue K11.
+**What is not covered.** A state whose journal is too damaged to be opened names no block, so it is set aside ([Y8](2027-01-06-bug-Y8-an-unreadable-state-was-deleted.md)). No command reads rows from a mirror's state alone, which is the known issue K11.
 
 **Review.** An independent tester found one more way to the loss. A validator that started while the volume with its state was missing planned a snapshot of the second history, and exited.
 At its next start it finished that stored plan unchecked, and replaced the state. A stored plan that was made without a state is now discarded if there is one, unless that is the plan's own result.

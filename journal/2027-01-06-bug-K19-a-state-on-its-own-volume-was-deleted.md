@@ -14,7 +14,7 @@ So the first step makes the folder `setting-aside` in it, and the log counts as 
 
 **Tests.** `troth: a_state_and_a_log_on_another_volume` uses links, and fails without the fix. A unit test in `volumes.rs` interrupts the steps. Mount points need privileges, so only the tester's script covers those.
 
-**Cost.** A volume for the state needs room for two states, and a state sync copies the new one once more. `troth disk rebuild` and `troth cluster join` still make a plain `data`, which the operator can then move.
+**Cost.** A volume for the state needs room for two states, and a state sync copies the new one once more. `troth cluster join` still makes a plain `data`, which the operator can then move.
 
 **Review.** An independent tester killed a server with a damaged log at 27 points between setting the log aside and removing the snapshot's folder, 22 of them with the state and the log on mount points.
 It came back each time with every row, and then voted. Power cuts were not simulated. The recipes that move `data` away cannot rename a mount point, which `docs/restoring.md` now says.

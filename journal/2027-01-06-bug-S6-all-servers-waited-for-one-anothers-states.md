@@ -12,7 +12,7 @@ No server came back once the disks were sound. Their logs said that waiting woul
 
 1. The executor does not count the time in which 64 blocks await a save.
 2. A validator that still has its state and log waits 40 s for its peers. It then starts from its own data again if the chain has made no block, no segment has been repaired,
-   and at most f peers offer a state that it could take. If the trouble recurs, so does the wait. A state sync that has begun is never given up in this way, and mirrors wait as before.
+   and at most f peers offer a state that it could take. If the trouble recurs, so does the wait. A state sync that has begun was not given up in this way until [Y10](2027-01-06-bug-Y10-a-withheld-state-kept-a-server-from-its-own.md), and mirrors wait as before.
 
 ## Why it is safe
 
@@ -45,4 +45,4 @@ It now waits on as long as one of the plan's queries is answered in each 40 s. T
 The test is `troth: standstill::a_slow_plan_is_not_given_up_while_its_queries_are_answered`.
 
 **Review.** An independent tester read this change and ran its tests, but tried no slow link on real servers. It found no way for the longer wait to change which state is taken.
-From the code, a liar that alone has a state that is new enough can also answer the whole plan and then withhold the rows. The server then waits, and does not try its own data again. That was so before this change, and was not run.
+From the code, a liar that alone has a state that is new enough can also answer the whole plan and then withhold the rows. The server then waits, and does not try its own data again. That was so before this change, and has since been fixed as [Y10](2027-01-06-bug-Y10-a-withheld-state-kept-a-server-from-its-own.md).

@@ -46,7 +46,7 @@ enum Command {
     },
     /// Make a server's `data` from a backup whose state and log do not meet, such as a copy of a running server
     Rebuild {
-        /// The server's folder, which has no `data`
+        /// The server's folder, whose `data` is missing, or has no state and no log
         #[arg(required = true, value_name = "FOLDER")]
         dirs: Vec<PathBuf>,
         /// The `data` of any server's backup. Give all servers the same one

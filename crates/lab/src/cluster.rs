@@ -95,7 +95,11 @@ impl Cluster {
                 if let Some(restore) = status.and_then(|status| status.restore)
                     && unadvised_since.take_if(|since| since.elapsed() > ADVICE_WAIT).is_some()
                 {
-                    eprintln!("server {server}: {}", restore.advice(&self.folder(server).display().to_string()));
+                    let is_stuck = status.is_some_and(|status| status.restore_stuck);
+                    eprintln!(
+                        "server {server}: {}",
+                        restore.advice(&self.folder(server).display().to_string(), is_stuck)
+                    );
                 }
                 thread::sleep(POLL);
                 if interrupt.happened() {

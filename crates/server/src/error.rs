@@ -33,7 +33,7 @@ pub enum Error {
     NotEmpty(PathBuf),
     #[error("{} exists; the genesis state is built only in a folder without data", .0.display())]
     HasData(PathBuf),
-    #[error("{} exists; move it away first, and keep it until the chain has gone on", .0.display())]
+    #[error("{} exists; move it away first, with the rest of the state and the log, and keep them until the chain has gone on", .0.display())]
     DataInTheWay(PathBuf),
     #[error(
         "the backup's log has no final block that its state at height {0} can reach; put another backup's `log` beside that state"

@@ -243,3 +243,38 @@ fn a_backup_of_a_server_that_lacked_blocks_will_do() {
     until("the server that lacked blocks is ready", || status(&site, 0)["ready"] == true);
     assert_goes_on_from_payment(&site, 0..4, 1);
 }
+
+/// Links stand for mount points, which can no more be removed or renamed. Server 3 has lost its `data` altogether.
+#[test]
+fn data_is_rebuilt_on_the_volumes_that_held_it() {
+    let (mut site, volume) = (with_rolling_backups(), tempfile::tempdir_in("/dev/shm").unwrap());
+    std::os::unix::fs::symlink(volume.path(), site.path("volume")).unwrap();
+    shell(
+        &site,
+        "mv net/server-0/data volume/0; ln -s ../../volume/0 net/server-0/data
+         mkdir volume/0/lost+found volume/0/kept; mv volume/0/state volume/0/log volume/0/kept
+         for part in state log; do
+             mv net/server-1/data/$part volume/$part; ln -s ../../../volume/$part net/server-1/data/$part
+         done
+         rm -r net/server-2/data/* net/server-3/data",
+    );
+    let run = |server| site.run(&["disk", "rebuild", "--from", "backup-3/data", &format!("net/server-{server}")]);
+    shell(&site, "mv volume/state/segments kept");
+    run(1).expect_complaint(&["data/log/", "move it away"]);
+    shell(&site, "mv kept volume/state/segments; mkdir volume/log/.kept; mv volume/log/* volume/log/.kept");
+    run(1).expect_complaint(&["data/state/segments", "move it away"]);
+    shell(&site, "mv volume/state/segments volume/state/kept");
+    for output in (0..4).map(run) {
+        assert_eq!(output.code, 0, "{}", output.stderr);
+    }
+    shell(
+        &site,
+        "for file in 0/state/segments 0/kept/state/segments state/segments state/kept; do test -s volume/$file; done",
+    );
+    shell(&site, "test -z \"$(find net/ volume/ -name rebuilding -o -name setting-aside)\"");
+    allow_second_history(&site, 0..4);
+    (0..4).for_each(|server| site.serve_aloud(server));
+    assert_goes_on_from_payment(&site, 0..4, 4);
+    assert!((0..4).all(|server| !said(&site, server).contains("snapshot")));
+    site.kill(0..4);
+}

@@ -2,10 +2,13 @@
 
 use crate::{
     harness::{Site, payment, until},
-    mirrors::{assert_serves, said, status, wait_for_blocks},
+    mirrors::{assert_serves, said, status, url, wait_for_blocks},
+    rejoining::files_in,
+    relay::{Exchange, relay},
     restores::{shell, until_ready},
 };
-use std::fs;
+use std::{fs, sync::Arc};
+use troth_model::{Header, Height, Request};
 
 /// Four servers, each of which has a backup from before the payment.
 fn with_backups() -> Site {
@@ -130,4 +133,65 @@ fn nor_by_a_snapshot_that_was_planned_without_that_state() {
     site.serve_aloud(3);
     until_stopped_at_fork(&site, 3, "net/server-3");
     assert!(state(&site) == kept);
+}
+
+/// Nothing shows which history such a state is of. The second one must not take the place of the first.
+#[test]
+fn states_that_cannot_be_read_are_kept() {
+    let mut site = with_an_absent_server();
+    let (state, mut damaged) = (site.path("net/server-3/data/state"), Vec::new());
+    for _ in 0..2 {
+        let mut bytes = fs::read(state.join("segments")).unwrap();
+        bytes.iter_mut().step_by(50).for_each(|byte| *byte ^= 1);
+        fs::write(state.join("segments"), &bytes).unwrap();
+        damaged.push(bytes);
+        shell(&site, "rm -rf net/server-3/data/log");
+        site.serve_aloud(3);
+        until_ready(&site, 3);
+        site.kill([3]);
+        let files = Vec::from_iter(files_in(&state).iter().map(|file| fs::read(file).unwrap()));
+        assert!(damaged.iter().all(|bytes| files.contains(bytes)), "a damaged state is gone");
+        assert!(said(&site, 3).contains("the damaged state is now in"));
+    }
+}
+
+/// The second history stands still. Whichever peer is asked for an old header answers from the first.
+#[test]
+fn a_peer_with_the_first_history_does_not_vouch_for_a_snapshot_of_the_second() {
+    let mut site = with_backups();
+    site.sql(&payment(1, 1, 7, 500)).expect("committed");
+    wait_for_blocks(&site, 40);
+    let height = status(&site, 0)["height"].as_u64();
+    until("it has saved", || status(&site, 3)["height"].as_u64() >= height);
+    site.kill([3]);
+    wait_for_blocks(&site, 2);
+    let (last, catalogue) = (status(&site, 0)["height"].as_u64().unwrap(), site.phone().catalogue().hash());
+    let old_replies = Arc::new(Vec::from_iter((1..=last).map(|height| {
+        let query = Header::query(Height(height));
+        let body = Request::new(Height(0), catalogue, query.clone()).encode();
+        let exchange = Exchange { method: "POST".into(), target: "/v1/query?again".into(), body };
+        (query, exchange.pass_to(&url(&site, 0)).unwrap())
+    })));
+    site.kill(0..3);
+    begin_second_history(&mut site, 3);
+    until_ready(&site, 0);
+    until("the second history is the longer", || status(&site, 0)["height"].as_u64() > Some(last + 16));
+    site.kill([2]);
+
+    let peer = |server| {
+        let (old_replies, url) = (old_replies.clone(), url(&site, server));
+        relay(move |exchange| {
+            let asked = Request::decode(&exchange.body).ok().map(|request| request.query);
+            let old = old_replies.iter().find(|(query, _)| Some(query) == asked.as_ref());
+            old.map(|(_, reply)| reply.clone()).or_else(|| exchange.pass_to(&url))
+        })
+    };
+    site.redirect_state_sync(3, [peer(0), peer(1), url(&site, 2), url(&site, 3)]);
+    shell(&site, "rm -r net/server-3/data/log");
+    let state = |site: &Site| fs::read(site.path("net/server-3/data/state/segments")).unwrap();
+    let kept = state(&site);
+    site.serve_aloud(3);
+    until_stopped_at_fork(&site, 3, "net/server-3");
+    assert!(said(&site, 3).contains("fetching a snapshot"), "no peer answered from the first history");
+    assert!(state(&site) == kept && !site.path("net/server-3/data/snapshot").exists());
 }

@@ -9,9 +9,10 @@ use futures_util::future::join_all;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use std::{
+    collections::BTreeMap,
     fs,
     sync::{
-        Arc, OnceLock,
+        Arc, Mutex, OnceLock,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     thread,
@@ -347,4 +348,45 @@ fn a_mirror_of_a_mirror_catches_up_though_its_snapshot_outlasts_the_feed() {
         until("the mirror has a state, or has caught up", || is_installed() || is_ready());
     }
     assert!(is_ready(), "each snapshot is too old by the time that it is whole: {}", said(&site, 5));
+}
+
+/// The liar hands out each block late, under the certificate that was the newest when that block was made.
+#[test]
+fn a_mirror_that_is_fed_old_blocks_says_that_it_is_behind() {
+    let mut site = site();
+    kill(&site, 4);
+    wait_for_blocks(&site, 1);
+    let (voter, first) = (url(&site, 0), status(&site, 0)["height"].as_u64().unwrap());
+    let (runs, is_doling) = (Arc::new(Mutex::new(BTreeMap::new())), Arc::new(AtomicBool::new(false)));
+    let (recorded, source) = (runs.clone(), voter.clone());
+    thread::spawn(move || {
+        (first..first + 2000).map(|from| format!("{BLOCKS}?from={from}")).try_for_each(|target| {
+            let run = Exchange::get(&target).pass_to(&source)?;
+            recorded.lock().unwrap().insert(target, run);
+            Some(())
+        })
+    });
+    let (doling, honest) = (is_doling.clone(), voter.clone());
+    let liar = relay(move |request| {
+        if !doling.load(Relaxed) {
+            return request.pass_to(&voter);
+        }
+        thread::sleep(Duration::from_secs(1));
+        runs.lock()
+            .unwrap()
+            .get(&request.target)
+            .cloned()
+            .or_else(|| request.target.starts_with(BLOCKS).then(|| request.pass_to(&voter))?)
+    });
+    // Its blocks are out of reach, as on a link that is full.
+    let honest = relay(move |request| (!request.target.starts_with(BLOCKS)).then(|| request.pass_to(&honest))?);
+    site.mirror(4, &[liar, honest]);
+    until("the mirror has caught up", || status(&site, 4)["ready"] == true);
+    is_doling.store(true, Relaxed);
+    until("the mirror says that it is far behind", || {
+        let status = status(&site, 4);
+        status["lag_ms"].as_u64() > Some(5000) && status["ready"] == false
+    });
+    is_doling.store(false, Relaxed);
+    assert_serves(&site, 4, 1);
 }

@@ -1,6 +1,7 @@
 //! A server notices a restore by copying files, and an operator can tell it what it cannot know.
 
 use crate::{
+    faulty_machine::Fault,
     harness::{Site, kill, payment, signal, until},
     mirrors::{said, status, wait_for_blocks},
 };
@@ -338,4 +339,31 @@ fn no_takeover_of_the_first_history_silences_a_server_in_the_second() {
         });
     }
     assert!(status(&site, 0)["restore"].is_null(), "a liar has silenced it");
+}
+
+/// Its disk keeps it from catching up for longer than the advice waits, while the chain goes on.
+#[test]
+fn the_last_resort_is_not_suggested_to_a_server_that_is_only_slow() {
+    let mut site = Site::openhand(4);
+    site.kill([3]);
+    shell(&site, "cp -a net/server-3/data old");
+    site.serve(3);
+    until_ready(&site, 3);
+    site.sql(&payment(1, 1, 7, 500)).expect("committed");
+    wait_for_blocks(&site, 16);
+    site.kill([3]);
+    shell(&site, "rm -r net/server-3/data; mv old net/server-3/data");
+    site.set(3, "unsaved_bytes", 1);
+    site.set_fault(3, Fault::SavesHang, 1);
+    site.serve_on_faulty_machine(3);
+    until("it has advised its operator for a while", || {
+        said(&site, 3).matches("lacks votes that it has cast").count() >= 3
+    });
+    let table = site.run(&["status", "--network", "net/network.json"]).stdout;
+    let advice = [said(&site, 3), status(&site, 3).to_string(), table];
+    site.set_fault(3, Fault::SavesHang, 0);
+    for words in advice {
+        assert!(words.contains("lacks votes") && !words.contains("--despite-lost-votes"), "{words}");
+    }
+    until_ready(&site, 3);
 }

@@ -14,11 +14,11 @@ use std::{
     io::{Read, Write},
     net::TcpStream,
     sync::{
-        Arc, OnceLock,
+        Arc, Mutex, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 use troth_model::{Freshness, Header, Height, Moment, Request, system::headers};
 use troth_trie::DiskStore;
@@ -225,4 +225,99 @@ fn a_liar_that_says_that_there_is_no_such_block_yet_is_passed_over() {
     site.serve_aloud(0);
     until("server 0 has a state again", || site.read("said-0").contains("installed the snapshot"));
     assert!(liar.get().is_some());
+}
+
+const RETRY: &str = "tries its own data again";
+
+/// The chain waits for server 0, whose log is older than its state. Its true log is in `new-log`. Server 1 offers the highest
+/// state, and server 2 a lower one, which `is_new_enough` or not. Requests that are `withheld` get no answer.
+fn with_a_withheld_state(is_new_enough: bool, withheld: impl Fn(&Exchange) -> bool + Send + Sync + 'static) -> Site {
+    let mut site = Site::openhand(4);
+    wait_for_blocks(&site, 2);
+    let anchor = |site: &Site| Exchange::get("/v1/anchor").pass_to(&url(site, 2)).unwrap();
+    let old_anchor = anchor(&site);
+    site.kill([0]);
+    shell(&site, &format!("cp -a {DATA}/log old-log"));
+    site.serve(0);
+    site.sql(&payment(1, 1, 7, 500)).expect("committed");
+    until("server 0 is ready", || status(&site, 0)["ready"] == true);
+    wait_for_blocks(&site, 40);
+    site.kill([0]);
+    let grow = || {
+        let height = || status(&site, 2)["height"].as_u64().unwrap();
+        let wanted = height() + 8;
+        until("the chain has grown", || height() >= wanted);
+    };
+    grow();
+    let lower_anchor = if is_new_enough { anchor(&site) } else { old_anchor };
+    grow();
+    site.kill([3]);
+    shell(&site, &format!("mv {DATA}/log new-log; mv old-log {DATA}/log"));
+
+    let withheld = Arc::new(withheld);
+    let peer = |server, anchor: Option<_>| {
+        let (withheld, url) = (withheld.clone(), url(&site, server));
+        relay(move |exchange| match &anchor {
+            Some(_) if exchange.target == "/v1/anchor" => anchor.clone(),
+            _ if withheld(&exchange) => None,
+            _ => exchange.pass_to(&url),
+        })
+    };
+    site.redirect_state_sync(0, [url(&site, 0), peer(1, None), peer(2, Some(lower_anchor)), url(&site, 3)]);
+    site.serve_aloud(0);
+    site
+}
+
+/// The wrong log stands for any trouble that passes.
+fn assert_it_goes_on_from_its_own_data(site: &Site) {
+    shell(site, &format!("rm -r {DATA}/log; mv new-log {DATA}/log"));
+    let said = || site.read("said-0");
+    // This can take longer than `until` waits.
+    let began = Instant::now();
+    while !said().contains(RETRY) {
+        assert!(began.elapsed() < Duration::from_secs(150), "it never tries its own data");
+        thread::sleep(Duration::from_millis(100));
+    }
+    until("server 0 is ready", || status(site, 0)["ready"] == true);
+    site.sql(&payment(2, 1, 7, 500)).expect("committed");
+    assert_eq!(from_server_0(site, "SELECT id FROM entries"), json!([[1], [2]]));
+    assert!(!said().contains("installed the snapshot"));
+    until("the snapshot is dropped", || !site.path(DATA).join("snapshot").exists());
+}
+
+#[test]
+fn a_liar_that_alone_offers_a_state_and_withholds_its_rows_does_not_keep_a_server_from_its_own_data() {
+    let site = with_a_withheld_state(false, |exchange| request_for_a_piece(exchange).is_some());
+    until("server 0 has a plan", || site.read("said-0").contains("fetching a snapshot"));
+    assert_it_goes_on_from_its_own_data(&site);
+}
+
+/// The honest offer makes f + 1, but is not the one that is taken.
+#[test]
+fn nor_does_one_that_outbids_an_honest_offer_and_withholds_the_plan() {
+    let is_of_plan =
+        |exchange: &Exchange| Request::decode(&exchange.body).is_ok_and(|it| it.query.as_of != Moment::Now);
+    let site = with_a_withheld_state(true, is_of_plan);
+    until("server 0 waits", || site.read("said-0").contains("needs a state from its peers"));
+    assert_it_goes_on_from_its_own_data(&site);
+}
+
+/// The trouble stays, and the only peer is honest but slow.
+#[test]
+fn a_state_sync_goes_on_where_it_was_after_the_server_has_tried_its_own_data() {
+    let (is_open, pieces) = (Arc::new(AtomicBool::new(false)), Arc::new(Mutex::new(Vec::new())));
+    let (opened, passed) = (is_open.clone(), pieces.clone());
+    let site = with_a_withheld_state(false, move |exchange| {
+        let Some(Request { query, .. }) = request_for_a_piece(exchange) else { return false };
+        let is_withheld = query.scans[0].table == headers::TABLE && !opened.load(Relaxed);
+        passed.lock().unwrap().extend((!is_withheld).then_some(query.scans[0].table));
+        is_withheld
+    });
+    until("server 0 has a plan", || site.read("said-0").contains("fetching a snapshot"));
+    until("server 0 has waited", || site.read("said-0").matches(" of about ").count() >= 10);
+    until("server 0 tries its own data", || site.read("said-0").contains(RETRY));
+    assert!(!std::mem::take(&mut *pieces.lock().unwrap()).is_empty());
+    is_open.store(true, Relaxed);
+    until("server 0 has a state again", || site.read("said-0").contains("installed the snapshot"));
+    assert!(pieces.lock().unwrap().iter().all(|&table| table == headers::TABLE), "it has fetched rows twice");
 }

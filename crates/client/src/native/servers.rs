@@ -93,6 +93,9 @@ pub struct ServerStatus {
     pub clock_error_ms: Option<i64>,
     #[serde(default)]
     pub restore: Option<Restore>,
+    /// Whether neither it nor the chain has advanced for some time of that wait.
+    #[serde(default)]
+    pub restore_stuck: bool,
     /// Whole days until its TLS certificate expires, or -1 once it has.
     #[serde(default)]
     pub certificate_days_left: Option<i64>,
@@ -127,8 +130,11 @@ pub enum Restore {
 
 impl Restore {
     /// Returns what to tell the operator of the server in `folder`.
-    pub fn advice(self, folder: &str) -> String {
+    pub fn advice(self, folder: &str, is_stuck: bool) -> String {
         match self {
+            Self::Certain if !is_stuck => "its data lacks votes that it has cast, so it catches up, and votes again once the \
+                 chain has moved on without it. That needs no command. If the chain stands still, see its log and docs/halts.md"
+                .into(),
             Self::Suspected => format!(
                 "it may have been restored from a copy, so it waits for the chain to move on without it. If its folder \
                  was only moved, or it has never voted, you can stop it, run `troth disk vouch {folder}`, and start it again. \

@@ -8,13 +8,13 @@
 //! pid             its process id, while it runs
 //! voted/          the record of its last vote, by which it notices a restore
 //! data/network-ID an empty file that names the network, as another does in data/log/
-//! data/state/     the tries
+//! data/state/     the tries, and as damaged-N each state that a state sync found unreadable, which is never read
 //! data/log/       the engine's blocks, certificates and votes
 //! data/snapshot/  a state that is being fetched from peers
 //! data/shortcut/  the same, while replaying remains a choice
 //! data/damaged/   the last log that was found damaged, which is never read and may be deleted once writes commit again
 //!                 If data/log is a link or a mount point, that is data/log/damaged/
-//! rebuilding/     the work of `troth disk rebuild`, while that runs
+//! rebuilding/     the work of `troth disk rebuild`, while that runs. It is in data/ if that exists
 //! ```
 
 use serde::{Deserialize, Serialize};

@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{Error, Limits, server::check_network};
 
-const LABEL: &str = "network-";
+pub const LABEL: &str = "network-";
 
 /// Fails if anything in `dir` shows that its data is another network's. It changes nothing.
 ///

@@ -9,7 +9,7 @@ use std::{
     path::{Path, PathBuf},
     pin::{Pin, pin},
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 use troth_client::Servers;
 use troth_trie::DiskStore;
@@ -29,6 +29,9 @@ use crate::{Error, LogFailure, Server, Service, settings::millis};
 const STOP_WAIT: Duration = Duration::from_secs(2);
 /// A restored server whose peers are sound votes again sooner than this.
 const RESTORE_PATIENCE: Duration = Duration::from_secs(5);
+/// The last resort is suggested only to a server that has seen no progress for so long.
+const STUCK_AFTER: Duration = Duration::from_secs(20);
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// A block has too little work for more threads than this.
 const HASHERS_MAX: usize = 8;
 
@@ -45,7 +48,7 @@ pub fn run(dir: &Path, stop: impl Future<Output = ()>) -> Result<(), Error> {
     let servers = servers_here(&folder.settings.peers);
     let validators = folder.network.founding.committee.0.len();
     folder.settings.limits = memory::fit_to_memory(folder.settings.limits, servers, validators)?;
-    let (mut voted, mut acceptor) = (None, None);
+    let (mut voted, mut acceptor, mut interruptions) = (None, None, snapshot::Interruptions::default());
     keep_running(dir, folder.settings.limits.memory_bytes, servers, |phones, threads, trouble| {
         // Peers' URLs and roots may have changed since the start, and mending needs them.
         let is_usable = |now: &Folder| now.network.id == folder.network.id && Servers::new(&now.network).is_ok();
@@ -53,7 +56,7 @@ pub fn run(dir: &Path, stop: impl Future<Output = ()>) -> Result<(), Error> {
             folder.network = now.network;
         }
         let acceptor = tls::Acceptor::resume(&mut acceptor, dir, folder.settings.tls.as_ref(), phones.handle())?;
-        serve(dir, &folder, (&mut voted, acceptor), phones, threads, trouble, stop.as_mut())
+        serve(dir, &folder, (&mut voted, acceptor, &mut interruptions), phones, threads, trouble, stop.as_mut())
     })
 }
 
@@ -117,7 +120,7 @@ fn open_once(voted: &mut Option<Arc<Mutex<Voted>>>, dir: &Path, folder: &Folder)
 fn serve(
     dir: &Path,
     folder: &Folder,
-    (voted, acceptor): (&mut Option<Arc<Mutex<Voted>>>, tls::Acceptor),
+    (voted, acceptor, interruptions): (&mut Option<Arc<Mutex<Voted>>>, tls::Acceptor, &mut snapshot::Interruptions),
     phones: &tokio::runtime::Runtime,
     threads: &http::Threads,
     trouble: Option<&Error>,
@@ -140,7 +143,18 @@ fn serve(
         let fetch = pin!(async {
             match trouble {
                 Some(Error::LongReplay(replay)) => shortcut::take(dir, &peers, &limits, *replay).await,
-                _ => snapshot::fetch(dir, &peers, Some(&network.founding), &limits, trouble, is_second_history).await,
+                _ => {
+                    snapshot::fetch(
+                        dir,
+                        &peers,
+                        Some(&network.founding),
+                        &limits,
+                        trouble,
+                        is_second_history,
+                        interruptions,
+                    )
+                    .await
+                }
             }
         });
         match phones.block_on(future::select(fetch, &mut stop)) {
@@ -220,11 +234,22 @@ fn serve(
 }
 
 async fn advise_while_restored(service: Service, dir: PathBuf) {
+    let progress = || (service.executed_view(), service.certified_time());
+    let (mut seen, mut seen_at, mut advise_at) = (progress(), Instant::now(), Instant::now() + RESTORE_PATIENCE);
     loop {
-        tokio::time::sleep(RESTORE_PATIENCE).await;
-        if let Some(restore) = service.restore() {
-            tracing::warn!("{}", restore.advice(&dir.display().to_string()));
-            tokio::time::sleep(2 * RESTORE_PATIENCE).await;
+        tokio::time::sleep(LOOK_EVERY).await;
+        if progress() != seen {
+            (seen, seen_at) = (progress(), Instant::now());
+        }
+        let (was_stuck, is_stuck) = (service.is_stuck(), seen_at.elapsed() > STUCK_AFTER);
+        service.note_stuck(is_stuck);
+        match service.restore() {
+            None => advise_at = Instant::now() + RESTORE_PATIENCE,
+            Some(restore) if Instant::now() >= advise_at || is_stuck && !was_stuck => {
+                tracing::warn!("{}", restore.advice(&dir.display().to_string(), is_stuck));
+                advise_at = Instant::now() + 3 * RESTORE_PATIENCE;
+            }
+            Some(_) => {}
         }
     }
 }

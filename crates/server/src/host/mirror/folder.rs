@@ -4,6 +4,7 @@
 //! settings.toml   `[tls]`, `[timing]` and `[limits]`, as for a server; it need not exist
 //! pid             its process id, while it runs
 //! data/state/     the tries, which may be copied from any server or mirror that is stopped
+//!                 Each state that a state sync found unreadable stays there as damaged-N
 //! data/snapshot/  a state that is being fetched
 //! ```
 

@@ -10,6 +10,7 @@
 
 mod folder;
 mod follower;
+mod lag;
 mod puller;
 mod race;
 mod readings;
@@ -122,7 +123,7 @@ impl Mirror {
                     spool =
                         Some(Spool::start(dir, puller_after(&newest), last).map_err(cannot("keep blocks in", dir))?);
                 }
-                snapshot::fetch(dir, &upstreams.servers, None, &limits, trouble, false).await
+                snapshot::fetch(dir, &upstreams.servers, None, &limits, trouble, false, &mut Default::default()).await
             });
             match phones.block_on(future::select(fetch, &mut stop)) {
                 Either::Left((fetched, _)) => fetched?,
@@ -145,6 +146,7 @@ impl Mirror {
         }
         tracing::info!(height = %header.height, "started");
         phones.spawn(readings::relay(upstreams.clone(), service.clone(), wishes));
+        phones.spawn(lag::watch(upstreams.clone(), service.clone(), self.network.founding.committee.faults()));
         let sockets_max = memory::write_sockets_max(self.network.founding.committee.0.len());
         phones.spawn(writes::relay(upstreams.clone(), service.clone(), pending, news, sockets_max));
 

@@ -45,13 +45,20 @@ use repair::RepairError;
 const COMPLAIN_EVERY: Duration = Duration::from_secs(15);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
-/// The state that a snapshot is to replace. One that is missing, or too damaged to be opened, has the default.
+/// How often a validator has left its present snapshot unfinished, to try its own data. Each time doubles its wait for the
+/// rows, so that a slow peer's still all come in the end.
+#[derive(Default)]
+pub struct Interruptions(u32);
+
+/// The state that a snapshot is to replace. One that is missing has the default.
 #[derive(Default, PartialEq)]
 struct OwnState {
     /// A state is never replaced by an older one, since it may hold the last copy of a confirmed write.
     least: Height,
     /// Nor is it replaced by one of another history. It is `None` for the first state.
     header: Option<Header>,
+    /// Nothing then shows its height or its history, so it is set aside.
+    is_unreadable: bool,
 }
 
 /// Without its log, a server that had saved nothing yet would take itself for one that has never voted.
@@ -72,6 +79,7 @@ pub fn planned_network(dir: &Path) -> Option<Hash> {
 /// Returns once the server's state is repaired, or replaced by a recent one. A validator that still has its data also
 /// returns if no peer has anything to give, and so tries that data again: the trouble may have passed, and its peers may
 /// need it. So does one whose data comes into reach meanwhile. Any other waits for as long as no peer answers.
+/// A snapshot that it has begun then stays, for the next call or for [`drop_unfinished`].
 ///
 /// The old state stays until the new one is whole. `trouble` is what is wrong with the data, unless it is just missing.
 /// A validator passes its network's `founding`, and a mirror passes none: see [`Plan::make`].
@@ -82,6 +90,7 @@ pub async fn fetch(
     limits: &Limits,
     trouble: Option<&Error>,
     is_second_history: bool,
+    interruptions: &mut Interruptions,
 ) -> Result<(), Error> {
     let (began, work) = (Instant::now(), dir.join(SNAPSHOT));
     if matches!(trouble, Some(Error::Store(StoreError::Damaged(_)))) && !work.exists() {
@@ -94,12 +103,18 @@ pub async fn fetch(
 
     loop {
         let own = own_state(dir, limits, trouble).await?;
-        let Some(height) = prepare(dir, peers, founding, limits, trouble, is_second_history, &own).await? else {
+        let Some(height) =
+            prepare(dir, peers, founding, limits, trouble, is_second_history, (&own, interruptions)).await?
+        else {
             return try_own_data();
         };
         let now = own_state(dir, limits, trouble).await?;
-        if now == own || now == OwnState::default() {
-            return install(dir, height, began).await;
+        if now == own || now == OwnState::default() || now.is_unreadable {
+            match check_built(&work, own.header, limits).await {
+                Err(fork @ Error::Fork { .. }) => return discard_work(dir).and(Err(fork)),
+                checked => checked?,
+            }
+            return install(dir, height, now.is_unreadable, began).await;
         }
         tracing::warn!("this server's own state has come into reach, so the snapshot is planned again");
         repair::wait_until_released(&work.join("state")).await;
@@ -115,7 +130,7 @@ async fn prepare(
     limits: &Limits,
     trouble: Option<&Error>,
     is_second_history: bool,
-    own: &OwnState,
+    (own, interruptions): (&OwnState, &mut Interruptions),
 ) -> Result<Option<Height>, Error> {
     let work = dir.join(SNAPSHOT);
     let mut stored = Plan::load(&work);
@@ -129,6 +144,8 @@ async fn prepare(
     }
     let mut plan = match stored {
         Some(plan) => {
+            // The download that was interrupted may still be sorting its last rows.
+            repair::wait_until_released(&work.join("state")).await;
             // The plan may be from a time when the state was out of reach. A validator must be able to finish without peers.
             if founding.is_none() {
                 plan::check_history(&Phone::new(peers, troth_client::Limits::default()), own).await?;
@@ -170,28 +187,39 @@ async fn prepare(
                 Either::Right((founding, rows)) => return build_first(dir, founding, rows).await.map(Some),
             };
             plan.save(&work)?;
+            *interruptions = Interruptions::default();
             plan
         }
     };
     // The chain may be waiting for a validator, but never for a mirror.
     let asking = if founding.is_some() { part::of_any_age() } else { troth_client::Limits::default() };
-    let rows = loop {
-        let fetched = Arc::<AtomicU64>::default();
-        let lower = tokio::select! {
-            rows = plan.download(peers, &work, limits, fetched.clone(), asking) => break rows?,
-            lower = plan::lower_anchor(peers, founding, least, plan.header.height, &fetched) => lower,
-        };
-        plan = Plan::at_or_below(
-            peers,
-            founding.expect("only a validator has anchors"),
-            lower,
-            least,
-            own,
-            &AtomicU64::new(0),
-        )
-        .await?;
-        repair::wait_until_released(&work.join("state")).await;
-        plan.save(&work)?;
+    let withheld = withheld(dir, peers, founding, plan.header.height, interruptions.0);
+    let download = async {
+        loop {
+            let fetched = Arc::<AtomicU64>::default();
+            let lower = tokio::select! {
+                rows = plan.download(peers, &work, limits, fetched.clone(), asking) => break rows,
+                lower = plan::lower_anchor(peers, founding, least, plan.header.height, &fetched) => lower,
+            };
+            plan = Plan::at_or_below(
+                peers,
+                founding.expect("only a validator has anchors"),
+                lower,
+                least,
+                own,
+                &AtomicU64::new(0),
+            )
+            .await?;
+            repair::wait_until_released(&work.join("state")).await;
+            plan.save(&work)?;
+        }
+    };
+    let rows = tokio::select! {
+        rows = download => rows?,
+        () = withheld => {
+            interruptions.0 += 1;
+            return Ok(None);
+        }
     };
     let height = plan.header.height;
     plan.build(rows, work).await?;
@@ -210,6 +238,25 @@ async fn waited_in_vain(dir: &Path, peers: &Servers, founding: Option<&Founding>
             return;
         }
     }
+}
+
+/// Returns once the server has data of its own, and has waited too long for a state at `height` that only liars may have.
+/// The pace of the rows counts for nothing, since a liar would choose one that just passes.
+async fn withheld(dir: &Path, peers: &Servers, founding: Option<&Founding>, height: Height, doublings: u32) {
+    loop {
+        for _ in 0..2_u32.saturating_pow(doublings) {
+            plan::no_help(peers, founding, height).await;
+        }
+        let has_state = exists(&dir.join(STATE).join(DiskStore::FILE_NAME));
+        if matches!((has_state, volumes::has_log(dir)), (Ok(true), Ok(true))) {
+            return;
+        }
+    }
+}
+
+/// For a server that has caught up from its own data after all.
+fn drop_unfinished(dir: &Path) -> Result<(), Error> {
+    if exists(&dir.join(SNAPSHOT))? { discard_work(dir) } else { Ok(()) }
 }
 
 /// `rows` are for a state in `data/shortcut/`. Nothing of that outlasts an interruption.
@@ -244,20 +291,40 @@ async fn own_state(dir: &Path, limits: &Limits, trouble: Option<&Error>) -> Resu
             // The same snapshot again would lack the same blocks.
             let is_useless = lacks_blocks && database.anchor().is_some_and(|(at, _)| at.height == state.height());
             let least = if is_useless { state.height().next() } else { state.height() };
-            Ok(OwnState { least, header: database.header() })
+            Ok(OwnState { least, header: database.header(), is_unreadable: false })
         }
-        Err(StoreError::Damaged(_)) => Ok(OwnState::default()),
+        Err(StoreError::Damaged(_)) => Ok(OwnState { is_unreadable: true, ..OwnState::default() }),
         Err(failure) => Err(failure.into()),
     })
     .await
 }
 
-/// Puts the state that has been built in `data/snapshot/` in the place of the old one.
-async fn install(dir: &Path, height: Height, began: Instant) -> Result<(), Error> {
+/// Fails unless the state that has been built in `work` has the block of `own` in its history.
+///
+/// Peers are asked that before any row is fetched. But after a fork, the one that answers may have another history than the
+/// one that made the offer.
+async fn check_built(work: &Path, own: Option<Header>, limits: &Limits) -> Result<(), Error> {
+    let Some(own) = own else { return Ok(()) };
+    let (folder, budget) = (work.join("state"), limits.memory_budget());
+    repair::wait_until_released(&folder).await;
+    blocking(move || {
+        let (database, state) = Database::open(Arc::new(DiskStore::open(&folder)?), budget)?;
+        let found = if state.height() == own.height { database.header() } else { state.past_header(own.height)? };
+        let found = found.ok_or(Error::Failed("the snapshot is older than this server's state".into()))?;
+        Error::unless_same_block(&own, found.block)
+    })
+    .await
+}
+
+/// Puts the state that has been built in `data/snapshot/` in the place of the old one, which it deletes unless it `keeps_old`.
+async fn install(dir: &Path, height: Height, keeps_old: bool, began: Instant) -> Result<(), Error> {
     // The folder stays, and with it any lock that the threads of the last attempt still hold.
     repair::wait_until_released(&dir.join(STATE)).await;
     let dir = dir.to_owned();
     blocking(move || {
+        if keeps_old {
+            volumes::set_state_aside(&dir.join(STATE))?;
+        }
         volumes::replace_state(&dir.join(SNAPSHOT).join("state"), &dir.join(STATE))?;
         volumes::finish_setting_log_aside(&dir)?;
         discard_work(&dir)

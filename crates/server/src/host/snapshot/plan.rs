@@ -271,21 +271,27 @@ pub async fn new_block(phone: &Phone) -> Result<Header, Error> {
 /// above to give. Its peers may then be waiting for this one, as it is for them. Nobody waits for a mirror.
 pub async fn no_help(peers: &Servers, founding: Option<&Founding>, least: Height) {
     let Some(founding) = founding else { return std::future::pending().await };
-    loop {
-        let phone = Phone::new(peers, troth_client::Limits::default());
-        let (new, ()) = tokio::join!(tokio::time::timeout(HELP_WAIT, new_block(&phone)), tokio::time::sleep(HELP_WAIT));
-        if !matches!(new, Ok(Ok(_))) && !anchor::is_on_offer(peers, founding, least).await {
-            return;
-        }
-    }
+    while !stands_still(peers).await || anchor::is_on_offer(peers, founding, least).await {}
+}
+
+/// Takes [`HELP_WAIT`] to tell.
+async fn stands_still(peers: &Servers) -> bool {
+    let phone = Phone::new(peers, troth_client::Limits::default());
+    let (new, ()) = tokio::join!(tokio::time::timeout(HELP_WAIT, new_block(&phone)), tokio::time::sleep(HELP_WAIT));
+    !matches!(new, Ok(Ok(_)))
 }
 
 /// The same, but it waits on while the queries of a plan are `answered`. One peer on a slow link may be all that it needs.
+/// Offers only double the wait, since the plan may be for a higher one that a liar has made.
 pub async fn no_progress(peers: &Servers, founding: Option<&Founding>, least: Height, answered: &AtomicU64) {
+    let Some(founding) = founding else { return std::future::pending().await };
+    let mut was_idle = false;
     loop {
         let before = answered.load(Ordering::Relaxed);
-        no_help(peers, founding, least).await;
-        if answered.load(Ordering::Relaxed) == before {
+        let is_idle = stands_still(peers).await;
+        let is_last = is_idle && (was_idle || !anchor::is_on_offer(peers, founding, least).await);
+        was_idle = is_idle && answered.load(Ordering::Relaxed) == before;
+        if was_idle && is_last {
             return;
         }
     }

@@ -14,7 +14,7 @@ use troth_model::{Founding, Header, HeaderId, Height, Moment, Query, Reply, Requ
 use troth_trie::DiskStore;
 use troth_verify::Validators;
 
-use super::{first, remove, sync};
+use super::{exists, first, remove, sync, volumes};
 use crate::{
     Anchor, Error, Limits,
     consensus::{Block, Seat},
@@ -23,6 +23,7 @@ use crate::{
         diagnosis, fit_to_memory,
         folder::{Claim, DATA, Folder, LOG, REBUILDING, STATE, cannot},
         found::{copy_tree, sync_tree},
+        ownership,
     },
     server::check_network,
 };
@@ -38,19 +39,27 @@ pub struct Rebuilt {
     pub is_proven: bool,
 }
 
-/// Makes `data` for the stopped server in `dir`, which has none. `backup` is any server's `data`, and is left as it is.
+/// Makes `data` for the stopped server in `dir`, which has no state and no log. `backup` is any server's `data`, and is left as
+/// it is. Folders that exist are filled where they are, since they may be mount points.
 pub fn rebuild_from_backup(dir: &Path, backup: &Path) -> Result<Rebuilt, Error> {
     let Folder { settings, key, network } = Folder::read(dir)?;
     let _claim = Claim::take(dir)?;
-    let (data, work, founding) = (dir.join(DATA), dir.join(REBUILDING), &network.founding);
-    if data.exists() {
-        return Err(Error::DataInTheWay(data));
+    let (data, founding) = (dir.join(DATA), &network.founding);
+    if let Some(in_the_way) = volumes::any_data(dir)? {
+        return Err(Error::DataInTheWay(in_the_way));
     }
     let limits = fit_to_memory(settings.limits, 1, founding.committee.0.len())?;
+    ownership::check(dir, founding, &limits, false)?;
+    let has_folder = exists(&data)?;
+    // Only the volume for the data may have the room.
+    let work = if has_folder { &data } else { dir }.join(REBUILDING);
     let seat = Seat::new(founding, &key, settings.timing, limits)?;
     remove(&work)?;
     let rebuilt = rebuild(backup, &work, founding, &seat, &limits).and_then(|rebuilt| {
         sync_tree(&work.join(DATA)).map_err(cannot("sync", &work))?;
+        if has_folder {
+            return volumes::fill(&work, dir).map(|()| rebuilt);
+        }
         fs::rename(work.join(DATA), &data).map_err(cannot("create", &data))?;
         sync(dir).map(|()| rebuilt)
     });
@@ -60,7 +69,9 @@ pub fn rebuild_from_backup(dir: &Path, backup: &Path) -> Result<Rebuilt, Error> 
 fn rebuild(backup: &Path, work: &Path, founding: &Founding, seat: &Seat, limits: &Limits) -> Result<Rebuilt, Error> {
     // Opening a state or a log can change it, so both are copied.
     let (old_state, old_log) = (work.join("old-state"), work.join("old-log"));
-    copy_tree(&backup.join("state"), &old_state, true).map_err(cannot("copy the state in", backup))?;
+    fs::create_dir_all(&old_state).map_err(cannot("create", &old_state))?;
+    fs::copy(backup.join("state").join(DiskStore::FILE_NAME), old_state.join(DiskStore::FILE_NAME))
+        .map_err(cannot("copy the state in", backup))?;
     for folder in fs::read_dir(backup.join("log")).map_err(cannot("read the log in", backup))? {
         let folder = folder.map_err(cannot("read the log in", backup))?;
         if let Some(name) = Archives::folder_for(seat, &folder.file_name().to_string_lossy()) {

@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 use troth_client::{Phone, Servers};
 use troth_model::{Founding, Height};
 
-use super::{Plan, install, own_state, plan::check_history, remove};
+use super::{Plan, check_built, drop_unfinished, install, own_state, plan::check_history, remove};
 use crate::{
     Error, Limits, Position, Service,
     host::folder::{SHORTCUT, SNAPSHOT, cannot},
@@ -51,6 +51,9 @@ impl Lookout {
         // A large snapshot leaves a server far behind again, and one that was given up may fail again.
         if has_just_fetched {
             self.service.reached(Height(0)).await;
+            if let Err(failure) = drop_unfinished(&self.dir) {
+                tracing::warn!("{failure}");
+            }
         }
         loop {
             while self.service.far_behind().is_none() {
@@ -86,10 +89,10 @@ fn needless_replay(here: Position, there: Position, gain: Duration) -> Option<Du
 pub async fn take(dir: &Path, peers: &Servers, limits: &Limits, replay: Duration) -> Result<(), Error> {
     let (began, work) = (Instant::now(), dir.join(SHORTCUT));
     match prepare(dir, &work, peers, limits, replay).await {
-        Ok(height) => {
+        Ok((height, keeps_old)) => {
             // From here on, a server that is interrupted finishes the snapshot. It needs no peer for that.
             fs::rename(&work, dir.join(SNAPSHOT)).map_err(cannot("rename", &work))?;
-            install(dir, height, began).await
+            install(dir, height, keeps_old, began).await
         }
         Err(fork @ Error::Fork { .. }) => remove(&work).and(Err(fork)),
         Err(failure) => {
@@ -99,7 +102,14 @@ pub async fn take(dir: &Path, peers: &Servers, limits: &Limits, replay: Duration
     }
 }
 
-async fn prepare(dir: &Path, work: &Path, peers: &Servers, limits: &Limits, replay: Duration) -> Result<Height, Error> {
+/// Returns the new state's height, and whether the old state is unreadable.
+async fn prepare(
+    dir: &Path,
+    work: &Path,
+    peers: &Servers,
+    limits: &Limits,
+    replay: Duration,
+) -> Result<(Height, bool), Error> {
     let plan = Plan::load(work).ok_or(Error::Failed("the plan of a snapshot is gone".into()))?;
     let (own, phone) = (own_state(dir, limits, None).await?, Phone::new(peers, troth_client::Limits::default()));
     timeout(PATIENCE, check_history(&phone, own.header.as_ref())).await.map_err(|_| Error::SlowSnapshot)??;
@@ -113,7 +123,8 @@ async fn prepare(dir: &Path, work: &Path, peers: &Servers, limits: &Limits, repl
     };
     let height = plan.header.height;
     plan.build(rows, work.into()).await?;
-    Ok(height)
+    check_built(work, own.header, limits).await?;
+    Ok((height, own.is_unreadable))
 }
 
 async fn stalled(fetched: &AtomicU64) {

@@ -2,13 +2,22 @@
 //!
 //! Such a folder can be neither renamed nor removed, and nothing can be renamed into it from `data`. So only its entries change.
 
-use std::{fs, io::ErrorKind, path::Path};
+use std::{
+    ffi::OsString,
+    fs,
+    io::ErrorKind,
+    path::{Path, PathBuf},
+};
 use troth_trie::DiskStore;
 
 use super::{exists, remove, sync};
 use crate::{
     Error,
-    host::folder::{DAMAGED_LOG, LOG, cannot},
+    host::{
+        folder::{DAMAGED_LOG, LOG, SNAPSHOT, STATE, cannot},
+        found::{copy_tree, sync_tree},
+        ownership::LABEL,
+    },
 };
 
 /// Inside a log that cannot be renamed. For as long as this exists, the rest of the log counts as missing.
@@ -35,6 +44,30 @@ pub fn replace_state(new: &Path, state: &Path) -> Result<(), Error> {
     .map_err(cannot("replace", &to))?;
     sync(state)?;
     sync(state.parent().expect("the state is inside the data folder"))
+}
+
+/// Keeps the state in the folder `state` under a name of its own. An earlier one is never replaced, since either may be the
+/// one that has confirmed writes of a first history.
+pub fn set_state_aside(state: &Path) -> Result<(), Error> {
+    let file = state.join(DiskStore::FILE_NAME);
+    // Opening a state that is missing leaves an empty file.
+    if fs::metadata(&file).map_err(cannot("look for", &file))?.len() == 0 {
+        return Ok(());
+    }
+    let mut number = 1;
+    let aside = loop {
+        match state.join(format!("{SET_ASIDE}-{number}")) {
+            taken if exists(&taken)? => number += 1,
+            free => break free,
+        }
+    };
+    fs::rename(&file, &aside).map_err(cannot("set aside", &file))?;
+    tracing::warn!(
+        "the damaged state is now in {}. Delete it once writes commit again, unless the network has been started again from \
+         backups since it was saved: it may then hold the last copy of confirmed writes",
+        aside.display()
+    );
+    sync(state)
 }
 
 pub fn has_log(dir: &Path) -> Result<bool, Error> {
@@ -69,17 +102,51 @@ pub fn finish_setting_log_aside(dir: &Path) -> Result<(), Error> {
         return Ok(());
     }
     remove(&aside)?;
-    let names = fs::read_dir(&log).and_then(|entries| entries.map(|entry| Ok(entry?.file_name())).collect());
-    let names: Vec<_> = names.map_err(cannot("read", &log))?;
-    // What the file system keeps at the top of a volume is not the server's to move.
-    let is_of_log = |name: &str| !name.starts_with('.') && ![SETTING_ASIDE, "lost+found"].contains(&name);
-    for name in names.iter().filter(|name| name.to_str().is_some_and(is_of_log)) {
+    for name in entries_of_log(&log)?.iter().filter(|&name| name != SETTING_ASIDE) {
         fs::rename(log.join(name), work.join(name)).map_err(cannot("set aside", &log.join(name)))?;
     }
     sync(&work)?;
     sync(&log)?;
     fs::rename(&work, &aside).map_err(cannot("rename", &work))?;
     say_where(&aside);
+    sync(&log)
+}
+
+/// What the file system keeps at the top of a volume is not the server's.
+fn entries_of_log(log: &Path) -> Result<Vec<OsString>, Error> {
+    let names = fs::read_dir(log).and_then(|entries| entries.map(|entry| Ok(entry?.file_name())).collect());
+    let mut names: Vec<_> = names.map_err(cannot("read", log))?;
+    names.retain(|name| name.to_str().is_some_and(|name| !name.starts_with('.') && name != "lost+found"));
+    Ok(names)
+}
+
+/// A part of a log, a state or a snapshot, if the folder `dir` has any.
+pub fn any_data(dir: &Path) -> Result<Option<PathBuf>, Error> {
+    let log = dir.join(LOG);
+    let mut names = if exists(&log)? { entries_of_log(&log)? } else { Vec::new() };
+    names.retain(|name| name != SET_ASIDE && !name.to_string_lossy().starts_with(LABEL));
+    let others = [dir.join(STATE).join(DiskStore::FILE_NAME), dir.join(SNAPSHOT)];
+    for path in names.iter().map(|name| log.join(name)).chain(others) {
+        if exists(&path)? {
+            return Ok(Some(path));
+        }
+    }
+    Ok(None)
+}
+
+/// Gives `dir`, which has no data, the log and the state of the folder `new`. After a crash each is whole or counts as missing.
+pub fn fill(new: &Path, dir: &Path) -> Result<(), Error> {
+    let (new_log, log) = (new.join(LOG), dir.join(LOG));
+    let unfinished = log.join(SETTING_ASIDE);
+    fs::create_dir_all(&unfinished).map_err(cannot("create", &unfinished))?;
+    sync(&log)?;
+    for name in entries_of_log(&new_log)? {
+        let copy = log.join(&name);
+        copy_tree(&new_log.join(name), &copy, true).and_then(|()| sync_tree(&copy)).map_err(cannot("create", &copy))?;
+    }
+    sync(&log)?;
+    replace_state(&new.join(STATE), &dir.join(STATE))?;
+    remove(&unfinished)?;
     sync(&log)
 }
 
