@@ -16,7 +16,7 @@ Voters count what each leader orders once the lag has lasted 3 s, and give no fi
 Without that warning, a liar could claim to lag to the voters alone, and have honest leaders refused. None of this changes which blocks are valid, and a first vote may always be withheld, so safety is untouched.
 
 **Forwarding** (`host/http/forwarding.rs`). A validator that is over a second behind passes a client's repeated call on to one peer that is not. It verifies the reply, since the client would blame it for a lie,
-and adds its own time reading. The peer gets a first call, which it never passes on. At most 16 queries and 16 writes are under way, and a call is repeated only to fetch a reply of over 128 KiB.
+and adds its own time reading. The peer gets a first call, which it never passes on. At most 16 queries and 16 writes are under way, and only one at a time may read a reply of over 128 KiB.
 
 **Slow disks** need a third part, since an idle chain leaves such a server behind too. In a simulation with syncs of 300 ms, a crash after three minutes stopped writes for 93 s.
 The engine and the block log each synced for every round, and queued the rounds that they had not reached. The engine's mailbox now holds 8 messages and not 1,024, and beyond those the library keeps only the newest finalization.
@@ -83,3 +83,32 @@ and was killed before it had decided anything. The test now lets it catch up fir
 **Review.** An independent tester of the second opinions read them for a way to pass on a liar's cursor, or to make calls without end, and found none beyond what is said above. Without them the new test fails: 1,218 bytes were passed on, of 17,486.
 It then ran twelve real servers, of which one lagged and three delayed each forwarded call by 3.5 s. All eight answers of 2.4 MB came, in up to 21 s, with or without second opinions. Their mean rose from 6 s to 12 s.
 A large page costs two calls, so three slow liars in a row could hold one first page for over 20 s, which is the default timeout (*computed*). That did not happen in these runs.
+
+## Slow liars behind a lagging server
+
+That lead was right, and the fault was wider. We ran twelve real servers, of which one lagged and was the only one in the client's reach. The first three peers that it asked were the liars, and the timeout was the default of 20 s.
+
+| The liars | Before | After |
+|---|---|---|
+| stay silent for a small query | timed out | 12.1 s |
+| begin a large reply to a small query after 3.8 s, and never end it | timed out | 12.2 s |
+| drop a write's call after 3.9 s | `unknown` | a receipt after 12.0 s |
+| delay each call for an answer of several pages by 3.6 s | 16.9 s, three times in a row | 11.3 s, and then 0.5 s |
+
+**The cause** had three parts.
+- A reply of over 128 KiB was dropped and asked for again, once there was room for it. Any liar could claim such a reply, and so have its 4 s twice.
+- After a peer had failed, the server answered from its own old state, and the client paused for up to 2 s before it called again. For a write the server also waited out its 8 s for a receipt.
+- A peer that was slow but answered kept all its turns. While it trickled a large reply, all other clients' large replies waited.
+
+**The fix.** A large reply now waits unread for its turn, so a peer has one call and 4 s in all. After a failure that took a second or more, the server asks the next peer itself, up to f times.
+A quick failure still ends the call, so a query that every peer refuses is not multiplied. After a query a peer rests for eight times as long as it took, if others can be asked.
+Every reply is checked as before, so none of this can change an answer.
+
+**The tests,** in `behind`, are `a_peer_has_only_one_call_for_a_large_reply`, `a_silent_peer_costs_the_client_no_further_call` and `a_slow_peer_loses_its_next_turns`. Each failed before the fix.
+They count calls among four servers. The runs with twelve were not kept as tests, since a busy machine could use up the 8 s that they have to spare.
+
+**The cost.** An honest peer must now prove and send a large page within 4 s, where it had 4 s to begin and 4 s more to send it again. Quick peers get more of the queries.
+If all peers are silent, one call of a client leads to f + 1 calls in a row, but there are still at most 32 at a time.
+
+**What is not covered.** The 12 s need most of the default timeout, so a client that reaches this server only after many silent ones may lack them. That wait is among the costs of L1's fix.
+Liars can also still hold the one turn for large replies when their rests end. With four clients asking at once, 9 of 219 answers then took 4 to 11.4 s, and the rest under 1 s. Larger crowds were not tried.

@@ -49,7 +49,7 @@ pub use expected::Expected;
 pub use memory::Memory;
 #[cfg(feature = "native")]
 pub use native::{
-    HttpClient, Native, Phone, Restore, ServerStatus, Servers, SetupError, Sighting, Transacted, Transaction,
+    Arriving, HttpClient, Native, Phone, Restore, ServerStatus, Servers, SetupError, Sighting, Transacted, Transaction,
     tls_provider,
 };
 pub use phone::{PhoneOn, Selected};

@@ -9,7 +9,7 @@ use crate::{
 use serde_json::json;
 use std::{
     sync::{
-        Arc,
+        Arc, Mutex,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
     thread,
@@ -177,6 +177,81 @@ fn it_passes_on_no_page_that_a_liar_has_cut_short() {
         });
     }
     site.set_fault(0, Fault::SavesHang, 0);
+}
+
+/// A repeated call for 600 KB, which only a peer of server 0 can answer, and does so in one reply.
+struct LargeQuery {
+    site: Site,
+    exchange: Exchange,
+    /// The peers that server 0 has called.
+    called: Arc<Mutex<Vec<u16>>>,
+}
+
+impl LargeQuery {
+    /// `delay` is given a peer, and how many calls server 0 has made before this one for the same query.
+    fn new(delay: fn(u16, usize) -> Duration) -> Self {
+        let called = Arc::new(Mutex::new(Vec::new()));
+        let site = site_with(|site| {
+            let peer = |server| {
+                let (honest, called) = (url(site, server), called.clone());
+                relay(move |exchange| {
+                    let mut called = called.lock().unwrap();
+                    let delay = delay(server, called.len());
+                    called.push(server);
+                    drop(called);
+                    thread::sleep(delay);
+                    exchange.pass_to(&honest)
+                })
+            };
+            site.redirect_state_sync(0, (0..4).map(peer));
+        });
+        let memo = "a".repeat(30_000);
+        let rows = Vec::from_iter((10..30).map(|id| format!("({id}, 1, 7, 'donation', 5, 0, '{memo}')")));
+        for rows in rows.chunks(4) {
+            let columns = "id, charity, fund, kind, amount, at, memo";
+            site.sql(&format!("INSERT INTO entries ({columns}) VALUES {}", rows.join(", "))).expect("committed");
+        }
+        let rows = Some(Rows { order: Order(Vec::new()), limit: None });
+        let query = Query { as_of: Moment::Now, scans: vec![Scan { rows, ..Scan::new(TableId(4), Condition::TRUE) }] };
+        let floor = Height(site.sql(IDS).expect("verified")["height"].as_u64().unwrap());
+        let body = Request::new(floor, site.network().founding.catalogue, query).encode();
+        Self { site, exchange: Exchange { method: "POST".into(), target: "/v1/query?again".into(), body }, called }
+    }
+
+    /// Returns the peers that were called for it, if it was answered.
+    fn ask(&self) -> Option<Vec<u16>> {
+        self.called.lock().unwrap().clear();
+        let reply = self.exchange.pass_to(&url(&self.site, 0))?;
+        (reply.body.len() > 600_000).then(|| self.called.lock().unwrap().clone())
+    }
+}
+
+impl Drop for LargeQuery {
+    fn drop(&mut self) {
+        self.site.set_fault(0, Fault::SavesHang, 0);
+    }
+}
+
+/// With two calls of 4 s each, three slow liars would take more than a client's timeout.
+#[test]
+fn a_peer_has_only_one_call_for_a_large_reply() {
+    let query = LargeQuery::new(|_, _| Duration::ZERO);
+    until("one call was enough", || query.ask().is_some_and(|peers| peers.len() == 1));
+}
+
+/// So would three silent peers, if the client had to pause and call again after each.
+#[test]
+fn a_silent_peer_costs_the_client_no_further_call() {
+    let query = LargeQuery::new(|_, earlier| Duration::from_secs(if earlier == 0 { 6 } else { 0 }));
+    until("the next peer has answered", || query.ask().is_some());
+}
+
+#[test]
+fn a_slow_peer_loses_its_next_turns() {
+    let query = LargeQuery::new(|peer, _| Duration::from_secs(if peer == 1 { 3 } else { 0 }));
+    let is_slow_one_asked = || query.ask().map(|peers| peers.contains(&1));
+    until("the slow peer has had a turn", || is_slow_one_asked() == Some(true));
+    until("others have had six in a row", || (0..6).all(|_| is_slow_one_asked() == Some(false)));
 }
 
 /// It cannot pass requests on, since it reaches no peer's port for clients.

@@ -12,5 +12,5 @@ mod transaction;
 
 pub use http::{HttpClient, tls_provider};
 pub use phone::{Native, Phone};
-pub use servers::{Restore, ServerStatus, Servers, SetupError, Sighting};
+pub use servers::{Arriving, Restore, ServerStatus, Servers, SetupError, Sighting};
 pub use transaction::{Transacted, Transaction};

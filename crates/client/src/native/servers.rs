@@ -12,7 +12,7 @@ use hyper::{
 };
 use serde::Deserialize;
 use std::{
-    fmt,
+    fmt, mem,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
@@ -82,6 +82,16 @@ impl fmt::Debug for Credentials {
 struct Server {
     url: String,
     pool: HttpClient,
+}
+
+/// A reply whose body has yet to be read. While nobody reads it, its server cannot send much more.
+#[derive(Debug)]
+pub struct Arriving {
+    head: Parts,
+    body: Incoming,
+    received: crate::Body,
+    /// What has been taken from `body`, but did not fit.
+    piece: Bytes,
 }
 
 /// What a server says of itself. It is not proven.
@@ -249,14 +259,23 @@ impl Servers {
     pub async fn send_within(&self, time_max: Duration, call: Call, heard: &AtomicUsize) -> Result<Delivery, Fault> {
         self.watcher.tell(Sighting::Called { server: call.server, is_spare: call.target.ends_with("hedge") });
         let (server, called) = (&self.servers[call.server], Instant::now());
+        let (bytes_max, promised) = (call.bytes_max, call.promised.clone());
+        let ending = server.exchange(self.request(call), time_max, bytes_max, &promised, heard).await;
+        ending.inspect_err(|fault| self.watcher.tell(Sighting::Failed { fault, after: called.elapsed() }))
+    }
+
+    /// Makes one call, and waits only for the head of its reply. The caller must limit its time and its bytes.
+    pub async fn begin(&self, call: Call) -> Result<Arriving, Fault> {
+        self.servers[call.server].begin(self.request(call)).await
+    }
+
+    fn request(&self, call: Call) -> hyper::http::Result<Request<Full<Bytes>>> {
         let method = if call.body.is_empty() { Method::GET } else { Method::POST };
-        let mut request = Request::builder().method(method).uri(server.url.clone() + &call.target);
+        let mut request = Request::builder().method(method).uri(self.servers[call.server].url.clone() + &call.target);
         if let Some(credential) = self.credentials.as_ref().and_then(|credentials| credentials.0(call.server)) {
             request = request.header(AUTHORIZATION, credential);
         }
-        let request = request.body(call.body.into());
-        let ending = server.exchange(request, time_max, call.bytes_max, &call.promised, heard).await;
-        ending.inspect_err(|fault| self.watcher.tell(Sighting::Failed { fault, after: called.elapsed() }))
+        request.body(call.body.into())
     }
 }
 
@@ -280,32 +299,42 @@ impl Server {
         heard: &AtomicUsize,
     ) -> Result<Delivery, Fault> {
         let exchange = async {
-            let request = request.map_err(|error| unreachable(&error))?;
-            let (head, body) = self.pool.request(request).await?.into_parts();
-            promised.store(body.size_hint().lower().try_into().unwrap_or(usize::MAX), Ordering::Relaxed);
-            let body = receive(body, bytes_max, heard).await?;
-            match head.status {
-                StatusCode::OK => Ok(Delivery { wire_bytes: (head_bytes(&head) + body.len()) as u64, body }),
-                status => Err(refusal(status, &body)),
-            }
+            let mut reply = self.begin(request).await?;
+            promised.store(reply.body.size_hint().lower().try_into().unwrap_or(usize::MAX), Ordering::Relaxed);
+            reply.receive(bytes_max, heard).await
         };
         tokio::time::timeout(time_max, exchange).await.unwrap_or(Err(Fault::Silent))
     }
+
+    async fn begin(&self, request: hyper::http::Result<Request<Full<Bytes>>>) -> Result<Arriving, Fault> {
+        let (head, body) = self.pool.request(request.map_err(|error| unreachable(&error))?).await?.into_parts();
+        Ok(Arriving { head, body, received: crate::Body::default(), piece: Bytes::new() })
+    }
 }
 
-/// Pieces are copied as they come. Kept as they are, each byte of a trickle could pin a whole buffer.
-async fn receive(mut body: Incoming, bytes_max: usize, heard: &AtomicUsize) -> Result<Bytes, Fault> {
-    let mut bytes = crate::Body::default();
-    while let Some(frame) = body.frame().await {
-        let piece = frame.map_err(|error| unreachable(&error))?.into_data().unwrap_or_default();
-        let promised = body.size_hint().lower();
-        if promised.saturating_add((bytes.bytes() + piece.len()) as u64) > bytes_max as u64 {
-            return Err(Fault::Endless);
+impl Arriving {
+    /// Reads the rest, and adds to `heard` as it arrives. After [`Fault::Endless`] it can go on with a larger `bytes_max`.
+    ///
+    /// Pieces are copied as they come. Kept as they are, each byte of a trickle could pin a whole buffer.
+    pub async fn receive(&mut self, bytes_max: usize, heard: &AtomicUsize) -> Result<Delivery, Fault> {
+        loop {
+            if self.piece.is_empty() {
+                let Some(frame) = self.body.frame().await else { break };
+                self.piece = frame.map_err(|error| unreachable(&error))?.into_data().unwrap_or_default();
+            }
+            let promised = self.body.size_hint().lower();
+            if promised.saturating_add((self.received.bytes() + self.piece.len()) as u64) > bytes_max as u64 {
+                return Err(Fault::Endless);
+            }
+            heard.fetch_add(self.piece.len(), Ordering::Relaxed);
+            self.received.push(&mem::take(&mut self.piece));
         }
-        heard.fetch_add(piece.len(), Ordering::Relaxed);
-        bytes.push(&piece);
+        let body = mem::take(&mut self.received).finish();
+        match self.head.status {
+            StatusCode::OK => Ok(Delivery { wire_bytes: (head_bytes(&self.head) + body.len()) as u64, body }),
+            status => Err(refusal(status, &body)),
+        }
     }
-    Ok(bytes.finish())
 }
 
 fn refusal(status: StatusCode, body: &[u8]) -> Fault {

@@ -1,15 +1,16 @@
 //! A validator that lags passes a request on to a peer that does not, so that a client which reaches no other is answered.
 //!
 //! Only a client's repeated call is passed on, to one peer, and as a first call, which no peer passes on further. The peer
-//! does the work that this server would have done. Nothing is tried again here but for a larger reply, so forwarding
-//! cannot multiply a load. The reply is verified first, since a client would take this server for the liar.
+//! does the work that this server would have done. The reply is verified first, since a client would take this server for
+//! the liar. Another peer is tried only if the first has wasted so much time that the client could not afford f of those.
+//! Such calls are slow and follow one another, so forwarding cannot multiply a load.
 //!
 //! The exception is a page that is cut short. A true page with a bad cursor can turn the rest of an answer into a full scan,
 //! and the client, which sees only this server, can get no second opinion. So this server gets them: see [`Cut`].
 
 use axum::body::Bytes;
 use parking_lot::Mutex;
-use std::time::Duration;
+use std::{sync::atomic::AtomicUsize, time::Duration};
 use tokio::{
     sync::{Semaphore, SemaphorePermit},
     time::{Instant, timeout},
@@ -21,8 +22,12 @@ use troth_verify::{Findings, Rejection};
 use super::{EncodedRequest, lanes::Lanes, queue::Source, turns::Caller};
 use crate::{Refusal, Service, host::sockets, service::LAG_MAX};
 
-/// Several silent peers in a row must leave a client time for an honest one.
+/// All the time that one peer has. Three slow ones in a row must leave time for honest ones within [`Call::TIME_MAX`].
 const PEER_WAIT: Duration = Duration::from_secs(4);
+/// After a failure that took less, the client has time to call again.
+const SLOW_FAILURE: Duration = Duration::from_secs(1);
+/// After a query, a peer rests for this many times as long as it took, if others can be asked.
+const REST_FACTOR: u32 = 8;
 const TURN_WAIT: Duration = Duration::from_secs(1);
 /// A peer that has failed is asked only as a last resort for so long.
 const AVOIDED_FOR: Duration = Duration::from_secs(60);
@@ -40,8 +45,32 @@ pub struct Forwarder {
     queries: Calls,
     writes: Calls,
     large: Semaphore,
-    /// By peer, when it was last asked and when it last failed.
-    history: Mutex<Vec<(Option<Instant>, Option<Instant>)>>,
+    /// By peer.
+    history: Mutex<Vec<History>>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct History {
+    asked: Option<Instant>,
+    failed: Option<Instant>,
+    queries_under_way: usize,
+    rests_until: Option<Instant>,
+}
+
+/// A query to one peer. It is counted until it ends or is dropped, which happens if its client hangs up.
+struct UnderWay<'a> {
+    history: &'a Mutex<Vec<History>>,
+    peer: usize,
+    called: Instant,
+    took: Option<Duration>,
+}
+
+/// A peer's reply, which nothing has checked.
+struct Fetched<'a> {
+    body: Result<Bytes, Fault>,
+    /// Without the wait for `large_turn`, which is not the peer's fault.
+    took: Duration,
+    large_turn: Option<SemaphorePermit<'a>>,
 }
 
 /// Addresses take turns at these, so one that floods leaves each other address as many as it gets itself.
@@ -99,7 +128,7 @@ impl Forwarder {
             queries: Calls::new(calls),
             writes: Calls::new(calls),
             large: Semaphore::new(1),
-            history: vec![(None, None); count].into(),
+            history: vec![History::default(); count].into(),
         }
     }
 
@@ -120,9 +149,10 @@ impl Forwarder {
         let (mut asked, mut cuts) = (Vec::new(), Vec::<(usize, Cut)>::new());
         loop {
             let mut peers = service.peers_at(earliest());
-            peers.retain(|&peer| asked.is_empty() || !asked.contains(&peer) && !self.is_avoided(peer));
-            let Some(peer) = self.choose(&peers) else { break };
+            peers.retain(|&peer| !asked.contains(&peer) && (cuts.is_empty() || !self.is_avoided(peer)));
+            let Some(peer) = self.choose(&peers, transaction.is_none()) else { break };
             asked.push(peer);
+            let called = Instant::now();
             match ask(peer).await {
                 Some((reply, None)) => return Some(reply),
                 Some((reply, Some(cut))) => {
@@ -131,7 +161,7 @@ impl Forwarder {
                     }
                     cuts.push((peer, cut));
                 }
-                None if cuts.is_empty() => return None,
+                None if cuts.is_empty() && (called.elapsed() < SLOW_FAILURE || asked.len() > faults) => return None,
                 None => {}
             }
         }
@@ -150,13 +180,15 @@ impl Forwarder {
         transaction: Option<&[u8]>,
     ) -> Option<(Vec<u8>, Option<Cut>)> {
         let own = service.newest().ok()?.state.catalogue().hash();
-        let call = |bytes_max| Ok(Call { bytes_max, ..call_for(peer, request.decode()?, own, transaction) });
-
-        let mut large_turn = None;
-        let mut body = self.send(|| call(SMALL_REPLY_BYTES)).await;
-        if body == Err(Fault::Endless) && transaction.is_none() {
-            large_turn = Some(timeout(PEER_WAIT, self.large.acquire()).await.ok()?);
-            body = self.send(|| call(Reply::BYTES_MAX)).await;
+        let call = || Ok(call_for(peer, request.decode()?, own, transaction));
+        // A write's call is held until there is a receipt, so its time says nothing of the peer.
+        let query = transaction.is_none().then(|| UnderWay::new(&self.history, peer));
+        let Fetched { body, took, large_turn } = self.fetch(call, query.is_some()).await;
+        if let Some(mut query) = query {
+            query.took = Some(took);
+        }
+        if body == Err(Fault::OverShare) {
+            return None;
         }
         let mut reply = None;
         if let Ok(body) = body {
@@ -171,36 +203,77 @@ impl Forwarder {
             reply = checked.ok()?;
         }
         if reply.is_none() {
-            self.history.lock()[peer].1 = Some(Instant::now());
+            self.history.lock()[peer].failed = Some(Instant::now());
         }
         reply
     }
 
     fn is_avoided(&self, peer: usize) -> bool {
-        self.history.lock().get(peer).is_none_or(|(_, failed)| failed.is_some_and(|at| at.elapsed() < AVOIDED_FOR))
+        self.history.lock().get(peer).is_none_or(History::is_avoided)
     }
 
-    /// The peers take turns, so that none bears all the load, and no liar spoils every page of an answer.
-    fn choose(&self, current: &[usize]) -> Option<usize> {
-        let mut history = self.history.lock();
+    /// The peers take turns, so that none bears all the load, and no liar spoils every page of an answer. A slow one has
+    /// fewer turns at queries, or liars could keep all others' large replies waiting.
+    fn choose(&self, current: &[usize], is_query: bool) -> Option<usize> {
+        let (mut history, now) = (self.history.lock(), Instant::now());
         let order = |&peer: &usize| {
-            let (asked, failed) = history[peer];
-            (failed.is_some_and(|failed| failed.elapsed() < AVOIDED_FOR), asked)
+            let History { asked, queries_under_way, rests_until, .. } = history[peer];
+            // A query that is under way may yet take all its time.
+            let rests_until = rests_until.max((queries_under_way > 0).then(|| now + REST_FACTOR * PEER_WAIT));
+            (history[peer].is_avoided(), rests_until.filter(|&until| is_query && until > now), asked)
         };
         let peer = current.iter().copied().filter(|&peer| peer < history.len()).min_by_key(order)?;
-        history[peer].0 = Some(Instant::now());
+        history[peer].asked = Some(now);
         Some(peer)
     }
 
-    async fn send(&self, call: impl Fn() -> Result<Call, Malformed>) -> Result<Bytes, Fault> {
+    /// A large reply waits unread for its turn, and fails as [`Fault::OverShare`] if that does not come. If it were asked for
+    /// again, a liar would have its time twice.
+    async fn fetch(&self, call: impl Fn() -> Result<Call, Malformed>, may_be_large: bool) -> Fetched<'_> {
+        let (called, unread) = (Instant::now(), &AtomicUsize::new(0));
         let call = || call().map_err(Rejection::from);
-        let send = async {
-            match self.peers.send(call()?).await {
-                Err(Fault::WasIdle) => self.peers.send(call()?).await,
-                ended => ended,
-            }
+        let mut reply = None;
+        let small = async {
+            let begun = match self.peers.begin(call()?).await {
+                Err(Fault::WasIdle) => self.peers.begin(call()?).await,
+                begun => begun,
+            };
+            reply.insert(begun?).receive(SMALL_REPLY_BYTES, unread).await
         };
-        Ok(timeout(PEER_WAIT, send).await.map_err(|_| Fault::Silent)??.body)
+        let mut ending = timeout(PEER_WAIT, small).await.unwrap_or(Err(Fault::Silent));
+        let (mut took, mut large_turn) = (called.elapsed(), None);
+        if let (Err(Fault::Endless), Some(reply), true) = (&ending, &mut reply, may_be_large) {
+            large_turn = timeout(PEER_WAIT, self.large.acquire()).await.ok().and_then(Result::ok);
+            ending = Err(Fault::OverShare);
+            if large_turn.is_some() {
+                let (resumed, rest) = (Instant::now(), reply.receive(Reply::BYTES_MAX, unread));
+                ending = timeout(PEER_WAIT.saturating_sub(took), rest).await.unwrap_or(Err(Fault::Silent));
+                took += resumed.elapsed();
+            }
+        }
+        Fetched { body: ending.map(|delivery| delivery.body), took, large_turn }
+    }
+}
+
+impl<'a> UnderWay<'a> {
+    fn new(history: &'a Mutex<Vec<History>>, peer: usize) -> Self {
+        history.lock()[peer].queries_under_way += 1;
+        Self { history, peer, called: Instant::now(), took: None }
+    }
+}
+
+impl Drop for UnderWay<'_> {
+    fn drop(&mut self) {
+        let took = self.took.unwrap_or(self.called.elapsed()).min(PEER_WAIT);
+        let history = &mut self.history.lock()[self.peer];
+        history.queries_under_way -= 1;
+        history.rests_until = history.rests_until.max(Some(Instant::now() + REST_FACTOR * took));
+    }
+}
+
+impl History {
+    fn is_avoided(&self) -> bool {
+        self.failed.is_some_and(|at| at.elapsed() < AVOIDED_FOR)
     }
 }
 
