@@ -109,7 +109,7 @@ impl Client {
     /// Takes in what an earlier run stored, or another process with the same home. Nothing is forgotten by this.
     pub fn recall(&mut self, stored: Memory) {
         self.memory.fork = self.memory.fork.take().or(stored.fork);
-        self.memory.turns = stored.turns;
+        self.memory.turns.turn = stored.turns.turn;
         let Some(newest) = stored.newest else { return };
         if !self.finds_fork(&newest) && newest.header().height >= self.memory.floor() {
             (self.memory.newest, self.memory.catalogue) = (Some(newest), stored.catalogue);

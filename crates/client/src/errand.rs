@@ -52,6 +52,8 @@ pub struct Errand<Q> {
     began: Duration,
     /// By the wall clock.
     began_at: Timestamp,
+    /// How many of its calls have been overtaken.
+    overtaken: u32,
     bytes_heard: u64,
     tempo: Tempo,
     /// Whether the last call that ended proved that the member's writes are backed up.
@@ -197,6 +199,7 @@ impl<Q: Question> Errand<Q> {
             may_overlap: false,
             began: now.steady,
             began_at: now.wall,
+            overtaken: 0,
             bytes_heard: 0,
             tempo,
             is_backlogged: false,
@@ -256,9 +259,14 @@ impl<Q: Question> Errand<Q> {
     pub fn step(&mut self, client: &mut Client, now: Now, event: Event) -> Step<Q::Answer> {
         let step = self.advance(client, now, event);
         if let Step::Done(_) = step {
-            client.memory.turns.end(self.began_at);
+            client.memory.turns.end(self.began_at, !self.may_wait(now));
         }
         step
+    }
+
+    /// Whether it may still wait for another errand's turn. It keeps half of its timeout for itself.
+    fn may_wait(&self, now: Now) -> bool {
+        now.steady - self.began < (self.tempo.deadline - self.began) / 2
     }
 
     fn advance(&mut self, client: &mut Client, now: Now, event: Event) -> Step<Q::Answer> {
@@ -297,10 +305,7 @@ impl<Q: Question> Errand<Q> {
             Step::Done(Err(Error::Timeout(Failures(self.failures(client, now)))))
         } else if self.is_backlogged && !self.is_waiting() {
             Step::Done(Err(Error::Busy(Failures(self.failures(client, now)))))
-        } else if client.memory.turns.holds_back(self.began_at, now.wall)
-            // It keeps half of its timeout for itself.
-            && now.steady - self.began < (self.tempo.deadline - self.began) / 2
-        {
+        } else if client.memory.turns.holds_back(self.began_at, now) && self.may_wait(now) {
             Step::Wait { call: None, until: now.steady + crate::turns::GLANCE }
         } else {
             let is_due = self.tempo.is_due(&client.choice, now.steady);
@@ -507,11 +512,12 @@ impl<Q: Question> Errand<Q> {
     }
 
     fn fail(&mut self, client: &mut Client, now: Now, server: usize, fault: Fault) {
-        let (place, terms) = self.called(server);
+        let (place, &Terms { sent, freshness, .. }) = self.called(server);
         if matches!(fault, Fault::Overtaken | Fault::Unlinked(_)) {
-            client.memory.turns.claim(self.began_at, now.steady - terms.sent.steady, now.wall);
+            client.memory.turns.claim(self.began_at, self.overtaken, now.steady - sent.steady, now);
+            self.overtaken += 1;
         }
-        if let (Fault::Unlinked(height), Freshness::Strict(_)) = (&fault, terms.freshness) {
+        if let (Fault::Unlinked(height), Freshness::Strict(_)) = (&fault, freshness) {
             self.unlinked = Some(*height);
         }
         self.is_backlogged = match (&fault, self.question.writer()) {

@@ -63,7 +63,7 @@ impl Memory {
             catalogue: is_changed.then(|| self.catalogue.bytes().to_vec()),
             fork: self.fork.as_ref().map(Fork::encode),
         });
-        bytes.extend(self.turns.0.iter().flat_map(wire::encode));
+        bytes.extend(self.turns.turn.iter().flat_map(wire::encode));
         bytes
     }
 
@@ -79,8 +79,8 @@ impl Memory {
             return Err(Malformed("record of what was seen: it is in another format").into());
         }
         let certify = |(header, certificate): Signed| certifier.certify(header, &certificate);
-        let mut memory =
-            Self { newest: stored.newest.map(certify).transpose()?, turns: Turns(turn), ..Self::blank(certifier) };
+        let mut memory = Self { newest: stored.newest.map(certify).transpose()?, ..Self::blank(certifier) };
+        memory.turns.turn = turn;
         if let Some(catalogue) = stored.catalogue {
             memory.catalogue = Catalogue::decode(&catalogue)?.into();
         }
@@ -89,8 +89,8 @@ impl Memory {
     }
 
     /// The header's hash fixes the catalogue, and which servers signed it makes no difference.
-    fn essence(&self) -> (Option<Hash>, bool, Turns) {
-        (self.newest.as_ref().map(Certified::hash), self.fork.is_some(), self.turns)
+    fn essence(&self) -> (Option<Hash>, bool, Option<Turn>) {
+        (self.newest.as_ref().map(Certified::hash), self.fork.is_some(), self.turns.turn)
     }
 }
 

@@ -2,12 +2,12 @@
 
 use super::stage::*;
 use crate::{
-    Client, Errand, Event, Step,
+    Client, Errand, Event, Now, Step,
     errand::{Route, Turn},
 };
 use std::time::Duration;
 use troth_model::{
-    Cursor, Height, Order, Query, Reply, SecretKey, Sort,
+    Cursor, Height, Order, Query, Reply, SecretKey, Sort, Timestamp,
     proof::PieceHead,
     system::{keys, receipts},
     wire,
@@ -97,6 +97,85 @@ fn a_slow_request_is_not_starved_by_other_processes_with_the_same_home() {
     }
     assert!(ended.len() == 50 && ended.is_sorted_by_key(|(.., height)| *height));
     assert!(ended.iter().all(|(began, at, _)| *at - *began <= 4 * slow), "{ended:?}");
+}
+
+/// One process among several with the same home. Its wall clock is `skew_ms` ahead.
+struct Process {
+    client: Client,
+    running: Running,
+    skew_ms: i64,
+}
+
+impl Process {
+    fn now(skew_ms: i64, clock: Duration) -> Now {
+        let Now { wall, steady } = now(clock);
+        Now { wall: Timestamp(wall.0.saturating_add_signed(skew_ms)), steady }
+    }
+
+    fn new(stage: &Stage, clock: Duration, delay: Duration, skew_ms: i64) -> Self {
+        let client = stage.client(1, 0);
+        let errand = Errand::new(query(), &client, Self::now(skew_ms, clock));
+        Self { client, running: Running { errand, began: clock, delay, reply: None }, skew_ms }
+    }
+
+    /// Takes one step at the home, on a network that makes a block every 250 ms. Returns how it ended, if it has.
+    fn step(&mut self, stage: &Stage, home: &mut Vec<u8>, clock: Duration) -> Option<Ended> {
+        let Self { client, running: Running { errand, began, delay, reply }, skew_ms } = self;
+        let event = reply.take_if(|(at, _)| *at <= clock).map_or(Event::Wake, |(_, event)| event);
+        let certifier = client.certifier.clone();
+        client.recall(crate::Memory::decode(home, &certifier).unwrap());
+        let step = errand.step(client, Self::now(*skew_ms, clock), event);
+        *home = client.memory().encode(&certifier);
+        match step {
+            Step::Done(result) => return Some((*began, clock, result.unwrap().warrant.as_of)),
+            Step::Wait { call: None, .. } => {}
+            Step::Wait { call: Some(call), .. } => {
+                let height = 1 + clock.as_millis().min(6_000) as u64 / 250;
+                let bytes = stage.reply(Script { time: START, ..Script::at(height) });
+                *reply = Some((clock + *delay, returned(0, Ok(stage.date(&call.body, bytes, START)))));
+            }
+        }
+        None
+    }
+}
+
+/// C12 among machines that share a home. The slow request loses one more call than if their clocks agreed.
+#[test]
+fn nor_is_it_starved_if_their_wall_clocks_differ() {
+    let (stage, slow) = (Stage::new(), Duration::from_millis(600));
+    for skew_ms in [-86_400_000, -2_000, -400, 400, 2_000, 86_400_000] {
+        let (certifier, mut running, mut ended) = (stage.certifier(), Vec::new(), Vec::new());
+        let mut home = crate::Memory::blank(&certifier).encode(&certifier);
+        for clock in (0..1_000).map(|tick| TICK * tick) {
+            match clock.as_millis() {
+                100 => running.push(Process::new(&stage, clock, slow, 0)),
+                millis @ ..5_000 if millis % 100 == 0 => running.push(Process::new(&stage, clock, 5 * TICK, skew_ms)),
+                _ => {}
+            }
+            running.retain_mut(|process| process.step(&stage, &mut home, clock).map(|end| ended.push(end)).is_none());
+        }
+        assert!(ended.len() == 50 && ended.is_sorted_by_key(|(.., height)| *height));
+        let longest = ended.iter().map(|(began, at, _)| *at - *began).max().unwrap();
+        assert!(longest <= 4 * slow, "with a skew of {skew_ms} ms, a request took {longest:?}");
+    }
+}
+
+/// A process is killed while it has the turn. Hours later, three others ask one after another.
+#[test]
+fn a_turn_that_was_left_behind_holds_back_at_most_one_request() {
+    let (stage, hours) = (Stage::new(), 10_000_000);
+    for (repeats, took_s, first_waits_s) in [(0, 1, 0), (1, 1, 2), (1, 14, 10)] {
+        let certifier = stage.certifier();
+        let mut memory = crate::Memory::blank(&certifier);
+        memory.turns.claim(START, repeats, Duration::from_secs(took_s), now(Duration::ZERO));
+        let mut home = memory.encode(&certifier);
+        let waits = [0, 1, 2].map(|later| {
+            let mut process = Process::new(&stage, 600 * TICK, 5 * TICK, hours + later);
+            let (began, at, _) = (600..).find_map(|tick| process.step(&stage, &mut home, TICK * tick)).unwrap();
+            (at - began).as_secs()
+        });
+        assert_eq!(waits, [first_waits_s, 0, 0]);
+    }
 }
 
 /// Whether the client accepts a reply at height 7, or the first page of one, after it has accepted another at `newest`.
