@@ -60,7 +60,8 @@ At 256 kbit/s that write was proven to have expired after 16 s, since it needs n
   It lost the lead for good, and the liars' pages used up the time. A page that is cut off now counts as one ordinary failure, and no time is charged for it.
   With six such kinds of liar among 12 addresses, 31 of 180 runs timed out before, and 3 after. The test is `nor_can_they_by_making_the_honest_servers_page_too_large`. This was not repeated on real servers.
 - Two wrong guesses let a liar's failures add up from page to page. Counting its slow pages made far more runs fail, and counting its scant ones was defeated by a liar that slowed down later.
-- The two new tests had a bound of 180 s in a draft, and none when they were committed. One of their runs takes 201 s. No document promises a time, but they could no longer notice a slower client, so they now allow 240 s.
+- The two new tests had a bound of 180 s in a draft, and none when they were committed. One of their runs takes 201 s. No document promises a time, but they could no longer notice a slower client, so they were given 240 s.
+  A further review found that too loose. The simulation is deterministic, and apart from that one case the slowest runs take 82 to 132 s, so most could have doubled unnoticed. Each case now allows about a fifth over its own slowest run.
 - The new clock of `slow_link.rs` is as strict as the old one on what the test is for. With the import's window taken out, the test fails within 8 s under either clock.
   With only the extra time for an upload taken out it passes under both, since the window keeps uploads short.
 

@@ -21,3 +21,7 @@ but it then avoids those for the write. Three faulty leaders in a row add about 
 Since `8871726` the reading and the submission also share one deadline, so with the default timeout no single write can take 23 s.
 
 **The tests.** `troth-client: late_writes` has the three fixed servers, and the five that follow one another. Nothing was changed, so both pass.
+
+**Why no test is expected to fail.** Promise 10 says that a request finishes, and `guarantees.md` makes that "within the client's timeout". Nothing promises a shorter time, and this write committed. Even the check's 30 s would have allowed it.
+A wait of this kind could break the promise only if some server heard of the write too late. `every_server_hears_of_a_write_well_before_it_expires` shows that the twelfth has it over 1.5 s before it expires, with timeouts from 20 to 600 s.
+A test that demanded less would test a promise that nobody made. So the README lists the wait among the limits, and no longer as a bug. The run itself remains untraced.

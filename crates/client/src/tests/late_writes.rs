@@ -33,3 +33,12 @@ fn five_that_drop_it_one_after_another_cost_over_15_s_of_a_long_timeout_but_it_d
     println!("{times:?} {:?}", first_calls(20));
     assert!((15..28).contains(&times[5].as_secs()) && times[SERVERS - 1] < life, "{times:?}");
 }
+
+/// So the wait breaks no promise: however the faults move, the last server has the write in time for a block.
+#[test]
+fn every_server_hears_of_a_write_well_before_it_expires() {
+    for timeout_s in [20, 30, 60, 600] {
+        let (times, life) = first_calls(timeout_s);
+        assert!(times[SERVERS - 1] + Duration::from_millis(1500) < life, "{timeout_s} s: {times:?}");
+    }
+}
