@@ -34,8 +34,36 @@ Two lesser points in the same code were only *read*:
 
 Each test that the known issues name exists. Fifteen conditions with `CASE`, `coalesce` and `abs`, on rows with NULL, zero and extreme integers, behaved as `sql.md` says.
 
-## What was not read
+## What the first review did not read
 
 The proxy's interpreter for catalogues, its types and its settings; the SQL binder and grammar; the CSV reader; `troth verify` and the commands of `troth cluster`; the app, the rest of the TypeScript package and wasm;
 the patches to the Python and Kotlin bindings; the client's schedule of calls, shares and sockets; the admission of connections and TLS; the pace of gossip, the relay's assembly and the budgets for replies;
 the lab, the benchmark, the checker and nearly all tests; `performance.md` and `benchmark.md`.
+
+## A second review, of some of those parts
+
+Another independent reviewer read the changes from 663fb55 to 5f3c1ab in the parts below. It compiled nothing, and its trials ran the release build of af15947 with four servers and TLS.
+It found no lost data, no wrong answer, no panic on bytes from outside and no unbounded memory.
+
+**What it read:**
+
+- **Phones:** the app's sources; the TypeScript package, wasm and its glue; the patches to the Python and Kotlin bindings. It ran none of these.
+- **Servers:** the listener, newcomers, the throttle and its filter; the routes; the division of open files; the port for peers; the reloading of certificates; the pace, outbox and waste of gossip;
+  the relay's gathering and slow asks; the queues of the links, and the budgets for replies.
+- **The client's schedule:** errands, their tempo, the choice of a server, shares, the allowance of time, buffers and sockets.
+- **Documents:** `performance.md` and `benchmark.md`, against the commands' options, `scripts/reference-run` and the benchmark's limits. Their measured figures were not measured again.
+
+**What it ran** (*measured*):
+
+- The steps of the reference run, twice on one founding, at 200 queries and 20 rows a second with one server killed. Both passed. In the second, whose report was read, no request failed and none of 943 compared answers was wrong.
+- 3,000 requests with junk bodies, flags and credentials, to `/v1/query`, `/v1/submit`, `/v1/time`, `/v1/anchor` and `/v1/repair`. Each got an answer or a 4xx, and no server panicked.
+- 12 queries for 20,000 rows, with three of four addresses leading to a liar that promised a huge or negative length, or trickled. The honest server answered each, in 24 s at worst.
+- 24 queries with extreme values of `--timeout`, `--max-age` and `--max-answer-age`. None panicked.
+
+**What it found:**
+
+- The benchmark allows 100 ms and 1 KB more for a query with a nonce. Since J1 that is every query about the present, so `% of limit` had become more lenient, and nothing said so. `benchmark.md` now does.
+- `performance.md` gave the download as both 278 and 284 KB. It also called the figures of one database those of the present store, though they are from before the fixes. Both are corrected.
+- `Tempo::turn` multiplies half of the timeout by 8, which overflows for a long query if a Rust caller's timeout is near `Duration::MAX` (*read*, and left as it is). The command line and the bindings accept no such timeout.
+
+**What it did not read:** `troth verify` and the commands of `troth cluster`; the lease (K3) and the pause in dialling (K26); the unchanged parts of the files above, beyond what a change touched; the lab, the checker and nearly all tests.
