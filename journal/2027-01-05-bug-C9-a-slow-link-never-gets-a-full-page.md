@@ -67,3 +67,5 @@ At 256 kbit/s that write was proven to have expired after 16 s, since it needs n
 
 **Still open.** Those three runs timed out in their first 35 s. Until a page has been cut off, the client does not know that its link is slow. It asks for full pages, and the time that it spends on eight silent servers counts.
 `nor_can_they_before_the_client_knows_that_its_link_is_slow` shows it, and is expected to fail. Excusing that time on every link would let silent servers prolong any answer, so we did not try it.
+
+**A second review.** A page that is cut off no longer costs its server time, so another tester simulated liars that send every small page and stall every larger one. All 80 exports among 4 and 12 addresses were right, and the slowest took 167 s.

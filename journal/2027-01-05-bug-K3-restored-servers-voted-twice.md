@@ -284,3 +284,13 @@ The clock can only raise a number. It serves for a third history from the same b
 **Review.** An independent tester read every comparison of a takeover with a view, and ran the tests of restores and backups with real servers. It found no fault in safety.
 `no_takeover_of_the_first_history` is as strict as before: it still waits for the same height, stops at the first sign of silence, and asserts the same. Only the time that the 200 blocks may take is longer.
 One small cost is new (reasoned). After a second history, a folder that is vouched for without its record knows its history only once a peer has answered. If it is restarted before that, its own old takeover puts it in doubt, and it needs another vouching.
+
+## The lease on real servers
+
+**Review.** Another independent tester asked whether the lease halts or slows an honest network, with a build from before it as the control. It found no such halt, and no confirmed write was lost.
+Networks of 1, 2, 3, 4 and 12 went through restarts of all, healed partitions and pauses with f down, a vouching of all, and a second and a third history. Those of 4 and 12 also had moved folders and `--liars 0`.
+The scenarios `lost-folders` and `grey` held at a fifth of the usual load, and so did two with delayed links and with five lost folders.
+
+The pace was the same, within the noise of a crowded machine, with round trips of 0.1 to 1.6 s, 3% of packets lost, syncs of up to 300 ms, and downlinks of 1 Mbit/s. Among twelve distant servers the median write took 1.0 s, and 0.9 s before.
+A server that reached 6 of its 11 peers stopped following the chain, as is stated above, but its clients could still read and write through it. With f dead and further links cut both builds halted, the new one ten blocks sooner.
+The runs also showed [K24](2027-01-06-bug-K24-timeouts-swung-between-two-distant-sites.md), which is older than the lease.

@@ -190,6 +190,7 @@ In each collapse the links went from about 42% busy to full, and stayed so at 14
 *A new bug, fixed in 9bd4679.* Each of a host's addresses had 300 ms, and all of them 1.9 s, so the eighth was never tried. A client whose only server had seven silent addresses before a good one timed out, where it had been answered in 1.7 s.
 So did one with eight silent IPv6 addresses and one of IPv4. The turns now shrink with the number of addresses, to 100 ms at the least, and both are answered in 1.6 s or less. Addresses after the nineteenth still get no turn.
 The test is `eight_silent_addresses_leave_time_for_the_ninth`, which failed before.
+Another tester ran twelve lists of addresses again with real servers. The ten with a good address were answered within 1.7 s, and those of 4 and of 500 silent ones timed out on time.
 
 *A further cost.* A TLS proxy that does not take X25519 asks for a second hello, and the kernel keeps that for 200 ms. A query on a new connection through one took 0.23 s, not 0.02. Troth's own servers take X25519.
 

@@ -15,3 +15,5 @@ No library can know what an app does with a value later on. One that must be sur
 
 **Review.** An independent tester found that the outcome was still lost if the app had closed the object by then, as in `phone.begin().use { ... }`. The watch called a closed object, and ignored the error.
 It now has a handle of its own, so a closed phone lives on for up to 5 s after a write. `Calls.kt` has this case too. Each of the two cases loses its write without its fix.
+
+**A second review.** Another tester read the change, and ran nothing. The watch's handle is closed on every path, and a phone or transaction that lives on holds no lock on its home.

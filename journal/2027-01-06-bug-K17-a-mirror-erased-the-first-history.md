@@ -26,3 +26,5 @@ That is the new `Error::Fork`, which ends the process. It is checked in three pl
 At its next start it finished that stored plan unchecked, and replaced the state. A stored plan that was made without a state is now discarded if there is one, unless that is the plan's own result.
 `nor_by_a_snapshot_that_was_planned_without_that_state` fails without that. No false fork and no endless wait came from a mirror that was ahead of its only upstream, from six rounds of damage to a mirror's state,
 or from a damaged log while the chain stood still, with running or restarted peers. Lying upstreams were considered only by reading the code.
+
+**A second review.** Another tester read the discarding of a stored plan, and ran nothing of its own. It found no way for that to lose a state, or to keep a server from finishing its own snapshot.

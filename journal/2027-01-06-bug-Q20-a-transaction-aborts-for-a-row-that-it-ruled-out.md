@@ -37,3 +37,6 @@ The phone used to apply such a condition to groups, which summaries prove. Once 
 So in a query with totals or DISTINCT, a spelt-out condition with arithmetic, two columns or LIKE now stays on the phone, and only narrows the range that a transaction reports. The proof is 1.7 KiB again.
 The test is `a_total_under_a_choice_is_still_proven_by_summaries`, and `a_total_reads_only_the_rows_that_its_choice` checks the range. Another 21,000 such queries and 125 conflicts then held.
 The cost is that a table which is joined to such rows still counts as read at their keys.
+
+**A second review.** Another tester ran 3,600 transactions on a real server, whose totals or DISTINCT had such conditions in WHERE or in the ON of inner and left joins. Every answer agreed with SQLite.
+In 1,213 of them another write changed the answer before the commit, and all of those aborted.

@@ -13,3 +13,5 @@
 
 **Review.** An independent tester found that the fix had brought a fault. If a URL in `network.json` had been mistyped since the start, the server took that file, and exited instead of mending itself.
 It now keeps the file that it had, unless it can use the new one's URLs and roots. `tls::a_server_mends_itself_although_a_url` fails without that, and the first test fails without the first fix.
+
+**A second review.** Another tester damaged a real server's state after each of eight edits to its `network.json`: no servers, too few, too many, their order reversed, a URL without a scheme, a wrong port, bad roots, and a torn file. It mended itself each time.

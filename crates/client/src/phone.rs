@@ -2,7 +2,7 @@
 
 use crate::{
     Accepted, Backoff, Call, Certifier, Client, Delivery, Device, Errand, Error, Event, Fault, Limits, Now, Page,
-    PageRequest, Question, Reading, SharedClient, Step, Warrant, buffers::Buffers, clock::Fix,
+    PageRequest, Question, Reading, SharedClient, Step, Warrant, buffers::Buffers, clock::Fix, question::Reached,
 };
 use futures_util::future::{Either, select};
 use std::{
@@ -82,10 +82,6 @@ impl<D: Device> PhoneOn<D> {
     /// See [`Client::recall_experience`].
     pub fn recall_experience(&self, stored: &[u8]) {
         self.client().recall_experience(stored, self.now());
-    }
-
-    pub fn servers(&self) -> usize {
-        self.client().choice.servers()
     }
 
     /// Asks this server first, for as long as it serves well.
@@ -173,6 +169,11 @@ impl<D: Device> PhoneOn<D> {
     /// The header at `height`, or the proof that there is no such block yet.
     pub async fn header(&self, height: Height) -> Result<Accepted<Verified<Option<Header>>>, Error> {
         self.run(self.errand(height)).await
+    }
+
+    /// The same, but it is never `None`. It goes on asking until a server has that block, or the time is up.
+    pub async fn reached_header(&self, height: Height) -> Result<Accepted<Verified<Option<Header>>>, Error> {
+        self.run(self.errand(Reached(height))).await
     }
 
     /// The latest that the network's time can be. It takes a round trip unless this phone holds a reading.

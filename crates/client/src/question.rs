@@ -218,6 +218,41 @@ impl Question for Height {
     }
 }
 
+/// The same, but a server that has no such block yet has failed. So its reply cannot beat that of a slower one that has.
+pub(crate) struct Reached(pub Height);
+
+impl Question for Reached {
+    type Answer = Option<Header>;
+
+    const PATH: &str = Query::PATH;
+
+    fn query(&self) -> Query {
+        self.0.query()
+    }
+
+    fn expected(&self, catalogue: &Catalogue) -> Expected {
+        self.0.expected(catalogue)
+    }
+
+    fn check(
+        &self,
+        header: &Certified,
+        catalogue: &Catalogue,
+        proofs: &[u8],
+    ) -> Result<Verified<Self::Answer>, Rejection> {
+        let found = self.0.check(header, catalogue, proofs)?;
+        if found.is_some() { Ok(found) } else { Err(Rejection::NotYet(header.header().height)) }
+    }
+
+    fn settle(&self, found: &Verified<Self::Answer>) -> Result<Height, Fault> {
+        self.0.settle(found)
+    }
+
+    fn is_timeless(_: &Self::Answer) -> bool {
+        true
+    }
+}
+
 impl From<Result<Accepted<Verified<Option<Receipt>>>, Error>> for Outcome {
     fn from(ending: Result<Accepted<Verified<Option<Receipt>>>, Error>) -> Self {
         match ending {

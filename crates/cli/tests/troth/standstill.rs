@@ -227,6 +227,40 @@ fn a_liar_that_says_that_there_is_no_such_block_yet_is_passed_over() {
     assert!(liar.get().is_some());
 }
 
+/// The honest peers take over a turn to prove a header, so the liar is asked too, and answers first. It says of every height
+/// that there is no such block yet, both for their offers and for the history of server 0.
+#[test]
+fn nor_does_such_a_liar_win_by_being_quicker_than_the_honest_peers() {
+    let mut site = Site::openhand(4);
+    let (query, catalogue) = (Header::query(Height(1 << 40)), site.phone().catalogue().hash());
+    let freshness = Freshness::Known;
+    let body = Request { floor: Height(0), catching_up: false, freshness, catalogue, query, page_halvings: 0 }.encode();
+    let not_yet = Exchange { method: "POST".into(), target: "/v1/query".into(), body }.pass_to(&url(&site, 1)).unwrap();
+    wait_for_blocks(&site, 80);
+    site.kill([0]);
+    fs::remove_dir_all(site.path(DATA).join("log")).unwrap();
+    site.sql(&payment(1, 1, 7, 500)).expect("committed");
+    site.kill([3]);
+
+    let asks_for_header = |exchange: &Exchange| {
+        Request::decode(&exchange.body)
+            .is_ok_and(|Request { query, .. }| query.as_of == Moment::Now && query.scans[0].table == headers::TABLE)
+    };
+    let slow = |server| {
+        let url = url(&site, server);
+        relay(move |exchange| {
+            if asks_for_header(&exchange) {
+                thread::sleep(Duration::from_millis(2500));
+            }
+            exchange.pass_to(&url)
+        })
+    };
+    let liar = relay(move |exchange| asks_for_header(&exchange).then(|| not_yet.clone()));
+    site.redirect_state_sync(0, [liar.clone(), slow(1), slow(2), liar]);
+    site.serve_aloud(0);
+    until("server 0 has a state again", || site.read("said-0").contains("installed the snapshot"));
+}
+
 const RETRY: &str = "tries its own data again";
 
 /// The chain waits for server 0, whose log is older than its state. Its true log is in `new-log`. Server 1 offers the highest

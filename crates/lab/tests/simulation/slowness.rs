@@ -79,6 +79,32 @@ fn the_chain_moves_on_slow_links_and_regains_its_pace() {
     }
 }
 
+/// K24. For each server, rounds are then long and short in turn.
+fn write_between_two_sites(servers: usize) {
+    for latency in [500, 600, 800, 1200].map(Duration::from_millis) {
+        Simulation::run(86, servers, async |simulation| {
+            commit(simulation, 0, 1).await;
+            simulation.part_into_two_sites(latency).await;
+            for id in 2..22 {
+                let limit = 12 * latency + 2 * SECOND;
+                assert!(commits_within(limit, simulation, id).await, "write {id} is late at a distance of {latency:?}");
+            }
+        });
+    }
+}
+
+#[test]
+fn the_chain_moves_between_two_distant_servers() {
+    write_between_two_sites(2);
+}
+
+/// A known issue. The median of three rounds is still short whenever the next round is long.
+#[test]
+#[should_panic(expected = "is late at a distance of")]
+fn it_keeps_its_pace_between_two_distant_pairs() {
+    write_between_two_sites(4);
+}
+
 /// All that are left are needed, and each waits for a round trip to all the others before it sees a vote.
 #[test]
 fn renewals_of_the_lease_alone_bring_the_chain_through_a_power_loss_with_f_dead() {

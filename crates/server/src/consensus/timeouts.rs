@@ -3,7 +3,7 @@
 //! A round is allowed twice the median length of the last 2f + 1. Those had different leaders, so the median lies between
 //! the lengths of two honest leaders' rounds, and faulty leaders can neither raise it nor hold it down. A round that times
 //! out lasts as long as its timeout, so the timeouts keep growing while most rounds are lost.
-//! [`super::hedge`] keeps faulty leaders from drawing out the honest leaders' rounds.
+//! If f is 0, the longer of the last two counts. [`super::hedge`] keeps faulty leaders from drawing out the honest leaders' rounds.
 //!
 //! A timeout only decides when this server votes to give a round up, which is safe at any moment. So servers need not agree.
 
@@ -53,7 +53,9 @@ impl Timeouts {
 
 impl Rounds {
     fn new(timeout: Duration, faults: usize, now: SystemTime) -> Self {
-        Self { timeout, view: 0, ended: now, lengths: vec![Duration::ZERO; 2 * faults + 1].into() }
+        // Between two distant servers every second round seems to take no time, and must not set the next one's timeout.
+        let rounds = (2 * faults + 1).max(2);
+        Self { timeout, view: 0, ended: now, lengths: vec![Duration::ZERO; rounds].into() }
     }
 
     /// Returns the percentage by which to stretch the timeouts, which have been stretched by `percent` so far.

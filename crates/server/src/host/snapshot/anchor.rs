@@ -100,11 +100,11 @@ async fn ask(peers: &Servers, server: usize, founding: &Founding, least: Height)
     if anchor.header.height < least || !anchor.is_final(founding) {
         return None;
     }
-    // A liar can pair a true finalization with a false state root, so the header needs a proof. The same server is asked for
-    // that. Any other could say for ever, under headers that are a few seconds old, that the height has not been reached.
+    // A liar can pair a true finalization with a false state root, so the header needs a proof. The same server is asked first.
+    // Any other could say for ever, under an old header, that the height has not been reached, so that is no answer.
     let phone = Phone::new(peers, part::of_any_age());
     phone.prefer(server);
-    let proven = phone.header(anchor.header.height).await.ok()?;
+    let proven = phone.reached_header(anchor.header.height).await.ok()?;
     let certificate = proven.warrant.header.certificate().into();
     (proven.value.into_inner()? == anchor.header).then_some(Offer { anchor, certificate })
 }

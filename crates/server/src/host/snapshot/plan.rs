@@ -235,17 +235,15 @@ impl Plan {
 /// Waits until the peers prove their header at the height of `own`, and fails if that is of another block.
 pub async fn check_history(phone: &Phone, own: Option<&Header>) -> Result<(), Error> {
     let Some(own) = own else { return Ok(()) };
-    let mut servers = (0..phone.servers()).cycle();
     loop {
-        match phone.header(own.height).await.map(|accepted| accepted.value.into_inner()) {
-            Ok(Some(proven)) => return Error::unless_same_block(own, proven.block),
-            Ok(None) => {
-                // An old reply says so truly, and a liar that replays one would keep the phone.
-                servers.next().into_iter().for_each(|server| phone.prefer(server));
-                tracing::warn!("the state here is at height {}, which a peer has not reached", own.height);
-            }
+        // An old reply truly says that there is no such block yet, and a liar could replay one sooner than any peer answers.
+        match phone.reached_header(own.height).await.map(|accepted| accepted.value.into_inner()) {
+            Ok(proven) => return Error::unless_same_block(own, proven.expect("the height has been reached").block),
             Err(troth_client::Error::Fork(fork)) => return Err(Error::Failed(fork.to_string())),
-            Err(error) => tracing::warn!("the snapshot waits for peers: {error}"),
+            Err(error) => tracing::warn!(
+                "the state here is at height {}, for which peers have proven no header: {error}",
+                own.height
+            ),
         }
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
