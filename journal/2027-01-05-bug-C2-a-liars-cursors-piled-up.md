@@ -20,3 +20,6 @@ A second review took the limit out. `a_server_that_sends_many_odd_cursors` faile
 It now has 25,000 rows and checks that they fit. Without the limit it fails, with 0.06 s, 0.7 s and 5 s.
 
 A further independent review read the rewritten test, and found it as strict as before on what it is meant to show.
+
+A later tester saw the first script of this attack refused for its proof, before it reached the limit. So `a_server_that_sends_many_odd_cursors` now also checks that it is the limit which ends the answer:
+the server is dropped for making too little progress, at its 43rd page.
