@@ -24,7 +24,7 @@ The abort is visible and nothing is lost, but on a busy table such a transaction
    Whether a payment lifts its fund into `HAVING sum(amount) > 100` cannot be told from that payment. Each such row did go into the answer's computation. A check that looks at one row at a time must abort, or it would miss real conflicts.
    Only running the whole query again in the block could do better, and its cost has no bound.
 2. **Servers could tell from the row, but lack the means.** That is so for decimal division, `round`, a cast to `VARCHAR(n)`, a choice that tests more than one arithmetic operation, and a condition that is too large once spelt out.
-   A page is also too wide for rows that tie in the first sort key, and if it has totals, no ORDER BY after DISTINCT, or other arithmetic that could fail. These are not impossible, and were not tried. The first three need new expressions in the protocol.
+   A page is also too wide for rows that tie in the first two sort keys, and if it has totals, no ORDER BY after DISTINCT, or other arithmetic that could fail. These are not impossible. The first three need new expressions in the protocol.
 
 **Wrong guess.** The first version took `x IS NULL` to be unknown when `x` is NULL, and so lost rows. Both random comparisons caught it. `a_condition_that_is_spelt_out_has_the_same_truth` now compares 20,000 random conditions with their results.
 
@@ -40,3 +40,10 @@ The cost is that a table which is joined to such rows still counts as read at th
 
 **A second review.** Another tester ran 3,600 transactions on a real server, whose totals or DISTINCT had such conditions in WHERE or in the ON of inner and left joins. Every answer agreed with SQLite.
 In 1,213 of them another write changed the answer before the commit, and all of those aborted.
+
+**Ties.** A page that the phone sorted now also ends at its last row's second sort key. A row is left out only if it equals that row in the first key and sorts strictly after it in the second, so it cannot enter the page.
+The range stays as it was if the query has groups, if either key of the last row is NULL, or if the second key could fail or is of another table. The test is `the_second_key_ends_a_page`.
+By hand, in 120 random transactions another write changed such a page, and none of them committed. With [A19](2027-01-06-bug-A19-a-value-that-the-parser-passed-over.md), the browser's download is now 284.4 KB.
+
+**Decimals were considered, and not built.** Without new expressions in the protocol, the phone would have to turn `round(weight / 3.0) = 3` into bounds on `weight`. The scale of a quotient depends on its operands, so such bounds need a proof
+for each operator and each rounding, and a bound that is one too tight would miss a conflict. That is not a small change, and 0.6 KB of the download's limit is left.

@@ -102,6 +102,23 @@ fn a_page_that_the_phone_sorted_ends_at_its_last_key() {
     after(reader, "aborted by writer", &["INSERT INTO bins VALUES (9, 'zzz')"]);
 }
 
+#[test]
+fn the_second_key_ends_a_page_among_rows_that_tie() {
+    let reader = "SELECT id FROM parts ORDER BY bin + 1, weight LIMIT 2 => (1) (2)";
+    let entering = ["(6, 1, 19)", "(0, 1, 20)", "(6, 0, 99)", "(6, 0, NULL)", "(6, 9223372036854775807, 99)"];
+    for row in entering {
+        after(reader, "aborted by writer", &[&format!("INSERT INTO parts VALUES {row}")]);
+    }
+    after(reader, "aborted by writer", &["DELETE FROM parts WHERE id = 2", "UPDATE parts SET weight = 0 WHERE id = 3"]);
+    after(reader, "committed", &["INSERT INTO parts VALUES (6, 1, 21), (7, 1, NULL); DELETE FROM parts WHERE id = 3"]);
+
+    let reader = "SELECT id FROM parts ORDER BY bin + 1 NULLS FIRST, weight DESC LIMIT 2 => (3) (2)";
+    for row in ["(6, 1, 21)", "(6, 1, NULL)", "(6, NULL, 0)"] {
+        after(reader, "aborted by writer", &[&format!("INSERT INTO parts VALUES {row}")]);
+    }
+    after(reader, "committed", &["DELETE FROM parts WHERE id = 1"]);
+}
+
 /// Q20, a known issue. Servers cannot divide decimals, so the transaction reports the whole table as read.
 #[test]
 #[should_panic(expected = "reader: COMMIT")]

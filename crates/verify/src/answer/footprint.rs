@@ -5,7 +5,7 @@
 //! - A joined table is read only at the keys that reached it, whether or not they found a partner there.
 //! - Once LIMIT is reached, the table that decides the order is read only up to the answer's last row. So are the keys
 //!   that came from it, though more may have been fetched. If the phone sorted the rows, it is read up to that row's first
-//!   sort key, where [`Plan::rows_up_to`] can say so.
+//!   two sort keys, where [`Plan::rows_up_to`] can say so.
 //!
 //! Totals, groups and windows depend on every row that matches, so a limit does not narrow them.
 
@@ -69,9 +69,9 @@ impl Footprint {
         }
     }
 
-    /// `last` is the place of the answer's last row, and `last_key` its first sort key, if the limit was reached.
-    pub fn ranges(&self, plan: &Plan, last: Option<&Cursor>, last_key: Option<&Operand>) -> Vec<Range> {
-        let page = last_key.filter(|_| self.leader.is_none()).and_then(|key| plan.rows_up_to(key));
+    /// `last` is the place of the answer's last row, and `last_keys` its sort keys, if the limit was reached.
+    pub fn ranges(&self, plan: &Plan, last: Option<&Cursor>, last_keys: &[Operand]) -> Vec<Range> {
+        let page = if self.leader.is_none() { plan.rows_up_to(last_keys) } else { None };
         let range = |(n, (source, keys)): (usize, (&Source, &Keys))| {
             let at_keys = if n == 0 { Condition::TRUE } else { keys.condition(source, last)? };
             let mut conditions = vec![source.scan.condition.clone(), at_keys];

@@ -155,8 +155,9 @@ impl Answer {
     pub fn reads(&self) -> Option<Reads> {
         let footprint = self.footprint.as_ref().filter(|_| self.query.is_none())?;
         let is_full = self.output.lacking(&self.plan) == Some(0);
-        let (last, last_key) = if is_full { (self.output.last_place(), self.output.last_key()) } else { (None, None) };
-        let ranges = footprint.ranges(&self.plan, last, last_key).into_iter().chain(self.own.ranges());
+        let (last, last_keys) =
+            if is_full { (self.output.last_place(), self.output.last_keys()) } else { (None, &[][..]) };
+        let ranges = footprint.ranges(&self.plan, last, last_keys).into_iter().chain(self.own.ranges());
         Some(Reads { height: self.as_of?, ranges: ranges.filter(|_| self.plan.limit != Some(0)).collect() })
     }
 

@@ -26,7 +26,7 @@ pub struct Output {
     shown: u64,
     ready: Vec<Vec<Datum>>,
     last_place: Option<Cursor>,
-    last_key: Option<Operand>,
+    last_keys: Vec<Operand>,
 }
 
 #[derive(Clone, Debug)]
@@ -48,7 +48,7 @@ impl Output {
             shown: 0,
             ready: Vec::new(),
             last_place: None,
-            last_key: None,
+            last_keys: Vec::new(),
         }
     }
 
@@ -65,9 +65,9 @@ impl Output {
         self.last_place.as_ref()
     }
 
-    /// The first sort key of the last row released, if the phone sorts.
-    pub fn last_key(&self) -> Option<&Operand> {
-        self.last_key.as_ref()
+    /// The sort keys of the last row released, if the phone sorts.
+    pub fn last_keys(&self) -> &[Operand] {
+        &self.last_keys
     }
 
     /// How many more rows it takes to reach the limit.
@@ -136,7 +136,7 @@ impl Output {
         let totals: Vec<_> = totals.collect::<Result<_, _>>()?;
         for Held { mut row, place, sort_keys } in self.held.drain(..) {
             (self.released, self.last_place) = (self.released + 1, place);
-            self.last_key = sort_keys.into_iter().next();
+            self.last_keys = sort_keys;
             if self.released > plan.offset {
                 totals.iter().for_each(|(output, total)| row[*output] = total.clone());
                 self.ready.push(row);
