@@ -95,8 +95,10 @@ pub fn describe(text: &str, declared: &[Option<Kind>], catalogue: &Catalogue) ->
 /// script shares its values among its statements.
 pub fn unused_parameter(text: &str, count: usize) -> Option<usize> {
     let used = (count > 0 && text.len() <= TEXT_BYTES_MAX).then(|| grammar::parameters(text).ok())??;
-    let used = std::collections::BTreeSet::from_iter(used);
-    (1..=count).find(|number| !used.contains(number))
+    // A set would add 2 KB to what a browser downloads.
+    let mut is_used = vec![false; count + 1];
+    used.into_iter().filter(|&number| number <= count).for_each(|number| is_used[number] = true);
+    (1..=count).find(|&number| !is_used[number])
 }
 
 /// The statement without its comments and line breaks, for showing a stranger's SQL: those could disguise it as another.

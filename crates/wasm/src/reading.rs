@@ -24,7 +24,7 @@ impl Core {
     pub fn read(&self, sql: &str, parameters: Vec<JsValue>) -> Result<Reading, Thrown> {
         // A `Session` would do the same, but add its handling of transactions to what a browser downloads.
         let catalogue = self.phone.catalogue();
-        let reading = match troth_sql::parse(sql, &values::parameters(parameters)?, &catalogue).map_err(invalid)? {
+        let reading = match troth_sql::parse(sql, &values::parameters(sql, parameters)?, &catalogue).map_err(invalid)? {
             Command::Select(plan) => troth_client::Reading::new(plan),
             Command::Explain(plan) => troth_client::Reading::explaining(plan, &catalogue),
             _ => return Err(invalid("this is not a query; use `write` or `transact`")),

@@ -24,7 +24,11 @@ pub fn field(object: &JsValue, name: &str) -> JsValue {
 }
 
 /// Each is NULL, text, or a type's name and a value of it as text.
-pub fn parameters(values: Vec<JsValue>) -> Result<Vec<Datum>, Thrown> {
+pub fn parameters(sql: &str, values: Vec<JsValue>) -> Result<Vec<Datum>, Thrown> {
+    // The `sql` tag writes `$1` wherever a value stands, and only the parser knows for sure whether that is a parameter.
+    if troth_sql::unused_parameter(sql, values.len()).is_some() {
+        return Err(invalid("a value stands inside quotes, a comment or a name"));
+    }
     let datum = |value: &JsValue| match value.as_string() {
         Some(text) => Some(Datum::Text(text)),
         None if value.is_null() => Some(Datum::Null),

@@ -63,7 +63,7 @@ impl Draft {
     pub fn run(&self, sql: &str, parameters: Vec<JsValue>) -> Result<Option<Reading>, Thrown> {
         let (catalogue, mut draft) = (self.core.phone.catalogue(), self.draft.borrow_mut());
         let run = || {
-            let command = troth_sql::parse(sql, &values::parameters(parameters)?, &catalogue).map_err(invalid)?;
+            let command = troth_sql::parse(sql, &values::parameters(sql, parameters)?, &catalogue).map_err(invalid)?;
             draft.run(command, &catalogue).map_err(invalid)
         };
         Ok(run()

@@ -40,6 +40,16 @@ test("every type comes back exactly as it was written, and so do sums beyond 64 
   ]);
 });
 
+test.each([
+  sql`SELECT id FROM lines WHERE id = 1 /* /* */ AND id = ${2} */`,
+  sql`SELECT id FROM lines WHERE id = 1 ${sql.raw("--\u2028")} AND id = ${2}`,
+  sql`SELECT count(*) FROM lines LIMIT${0}`,
+])("a value that the parser would pass over is refused: %#", async (statement) => {
+  const mine = await phone();
+  await expect(mine.query(statement)).rejects.toThrow("a value stands inside");
+  await expect(mine.transact(await charity(), (tx) => tx.run(statement))).rejects.toThrow("a value stands inside");
+});
+
 test("two numbers compare as numbers", async () => {
   expect((await (await phone()).query(sql`SELECT id FROM lines WHERE id = 1 AND ${9} < ${10}`)).rows).toHaveLength(1);
 });
