@@ -100,6 +100,8 @@ impl Connection<'_> {
     }
 
     fn simple(&mut self, text: &str) -> Checked<()> {
+        // In PostgreSQL a simple query takes the place of the unnamed statement and portal.
+        let _ = (self.session.statements.remove(""), self.session.take_portal(""));
         let turn = Turn::to_read(text.len());
         let statements = statements(text);
         // The text is bounded by the length of a message, but a statement of two bytes takes far more than those.
@@ -140,6 +142,10 @@ impl Connection<'_> {
     fn extended(&mut self, request: Request) -> Checked<()> {
         match request {
             Request::Parse(parse) => {
+                // If this fails, a later Bind must not find the statement that it was meant to replace.
+                if parse.name.as_ref().is_none_or(String::is_empty) {
+                    let _ = self.session.statements.remove("");
+                }
                 let (before, sql) = match &mut statements(&parse.query)[..] {
                     [] => Default::default(),
                     [only] => std::mem::take(only),
@@ -175,7 +181,7 @@ impl Connection<'_> {
                 let mut portal = self.session.take_portal(&name)?;
                 self.session.start(&mut portal, self.wire.is_at_sync())?;
                 self.deliver(&mut portal, u64::try_from(execute.max_rows).ok().filter(|&n| n > 0).unwrap_or(u64::MAX))?;
-                self.session.keep_portal(name, portal)?;
+                self.session.return_portal(name, portal)?;
             }
             Request::Close(target) => {
                 let name = target.name.unwrap_or_default();
@@ -205,7 +211,7 @@ impl Connection<'_> {
         let portal =
             Portal::kept(statement.clone(), values).inspect_err(|_| self.session.abandon([&*statement.text]))?;
         let portal = Portal { formats: bind.result_column_format_codes, ..portal };
-        self.session.keep_portal(bind.portal_name.unwrap_or_default(), portal)
+        self.session.open_portal(bind.portal_name.unwrap_or_default(), portal)
     }
 
     fn describe(&mut self, fields: Option<&Vec<Field>>, formats: &[i16]) {

@@ -26,6 +26,9 @@ pub struct Session<'a> {
     pub ledger: Ledger<'a>,
     pub statements: Statements,
     portals: HashMap<String, Portal>,
+    /// How many portals have been opened: in all, and until the last commit.
+    portals_opened: u64,
+    portals_committed: u64,
     settings: Settings,
     transaction: Transaction,
 }
@@ -36,8 +39,10 @@ pub struct Portal {
     pub values: Vec<Datum>,
     pub formats: Vec<i16>,
     pub progress: Progress,
-    /// Whether it outlives its transaction.
+    /// Whether it outlives the commit of its transaction.
     pub is_held: bool,
+    /// How many were opened before it. A rollback closes those that were opened in what it undoes.
+    pub number: u64,
     /// How many of the transaction's statements its rows show. It closes if any of those is rolled back.
     pub writes: usize,
     pub _memory: Option<Kept>,
@@ -51,6 +56,7 @@ pub enum Progress {
 }
 
 impl Portal {
+    /// It shows all of the transaction's writes, unless it is [opened](Session::open_portal) before some.
     pub fn new(statement: Rc<Prepared>, values: Vec<Datum>) -> Self {
         Self {
             statement,
@@ -58,7 +64,8 @@ impl Portal {
             formats: Vec::new(),
             progress: Progress::Waiting,
             is_held: false,
-            writes: 0,
+            number: 0,
+            writes: usize::MAX,
             _memory: None,
         }
     }
@@ -68,13 +75,18 @@ impl Portal {
         let bytes = spool::MEMORY_BYTES_MAX + prepared::size("", &statement) + prepared::size_of_values(&values);
         Ok(Self { _memory: Some(Kept::new(bytes)?), ..Self::new(statement, values) })
     }
+
+    /// Whether it ends a transaction, or the part of one after a savepoint.
+    fn ends_transaction(&self) -> bool {
+        matches!(self.statement.body, Body::Control(Control::Commit | Control::Rollback | Control::RollbackTo(_)))
+    }
 }
 
 impl<'a> Session<'a> {
     pub fn new(mut ledger: Ledger<'a>, settings: Settings) -> Self {
         ledger.warrant = NO_WARRANT.into();
         let (statements, portals, transaction) = Default::default();
-        Self { ledger, statements, portals, settings, transaction }
+        Self { ledger, statements, portals, portals_opened: 0, portals_committed: 0, settings, transaction }
     }
 
     pub fn status(&self) -> TransactionStatus {
@@ -90,7 +102,7 @@ impl<'a> Session<'a> {
         self.ledger.begin_statement(self.settings.statement_timeout());
         if !self.transaction.is_block {
             self.end().commit(&mut self.ledger)?;
-            self.settings.commit();
+            self.note_commit();
         }
         Ok(())
     }
@@ -99,8 +111,7 @@ impl<'a> Session<'a> {
     pub fn fail(&mut self) {
         self.transaction.has_failed = true;
         if !self.transaction.is_block {
-            self.settings.roll_back_to(0);
-            self.end();
+            self.roll_back();
         }
     }
 
@@ -109,6 +120,18 @@ impl<'a> Session<'a> {
     pub fn abandon<'s>(&mut self, statements: impl IntoIterator<Item = &'s str>) {
         let last = statements.into_iter().filter_map(troth_sql::boundary).last();
         self.transaction.is_block |= matches!(last, Some(Boundary::Begin | Boundary::Savepoint));
+    }
+
+    /// From here on, no rollback undoes the settings and the held cursors of the transaction that has ended.
+    fn note_commit(&mut self) {
+        self.settings.commit();
+        self.portals_committed = self.portals_opened;
+    }
+
+    fn roll_back(&mut self) {
+        self.settings.roll_back_to(0);
+        self.portals.retain(|_, portal| portal.number < self.portals_committed);
+        self.end();
     }
 
     fn end(&mut self) -> Transaction {
@@ -125,7 +148,18 @@ impl<'a> Session<'a> {
         self.portals.remove(name).ok_or_else(|| no_portal(name))
     }
 
-    pub fn keep_portal(&mut self, name: String, portal: Portal) -> Checked<()> {
+    pub fn open_portal(&mut self, name: String, portal: Portal) -> Checked<()> {
+        let number = self.portals_opened;
+        self.portals_opened += 1;
+        self.keep_portal(name, Portal { number, writes: self.transaction.writes(), ..portal })
+    }
+
+    /// Puts back one that was taken to be run, unless it has ended the transaction or the savepoint that it belongs to.
+    pub fn return_portal(&mut self, name: String, portal: Portal) -> Checked<()> {
+        if portal.ends_transaction() { Ok(()) } else { self.keep_portal(name, portal) }
+    }
+
+    fn keep_portal(&mut self, name: String, portal: Portal) -> Checked<()> {
         if !name.is_empty() && self.portals.contains_key(&name) {
             return Err(Problem::new("42P03", format!("cursor \"{name:.63}\" already exists")));
         } else if !name.is_empty() && self.portals.len() >= PORTALS_MAX {
@@ -148,16 +182,23 @@ impl<'a> Session<'a> {
     /// hears of either.
     pub fn start(&mut self, portal: &mut Portal, is_last: bool) -> Checked<()> {
         self.ledger.begin_statement(self.settings.statement_timeout());
-        if !matches!(
-            portal.statement.body,
-            Body::Empty | Body::Control(Control::Commit | Control::Rollback | Control::RollbackTo(_))
-        ) {
+        if !matches!(portal.statement.body, Body::Empty) && !portal.ends_transaction() {
             self.check_not_failed()?;
+        }
+        // To repeat its tag would report a write that was not made.
+        if matches!(&portal.progress, Progress::Done(tag) if !tag.is_empty()) {
+            return Err(Problem::new("55000", "this portal has run, and cannot be run again").hint("bind it again"));
         }
         if let Progress::Waiting = portal.progress {
             let is_last = is_last && !self.transaction.is_block;
-            portal.writes = self.transaction.writes();
-            portal.progress = self.run(&portal.statement, &portal.values, is_last)?;
+            // As in PostgreSQL, a query does not show what the transaction has written since it was bound.
+            if !matches!(*portal.statement, Prepared { body: Body::Ledger { .. }, fields: Some(_), .. }) {
+                portal.writes = self.transaction.writes();
+            }
+            let later = self.transaction.take_writes_after(portal.writes);
+            let progress = self.run(&portal.statement, &portal.values, is_last);
+            self.transaction.put_back_writes(later);
+            portal.progress = progress?;
             if is_last && !self.transaction.is_block && self.transaction.has_written() {
                 self.end().commit(&mut self.ledger)?;
             }
@@ -204,16 +245,17 @@ impl<'a> Session<'a> {
                 self.run(&named, &self.arguments(&named, arguments)?, is_last)
             }
             Body::Declare { name, is_held, query } => {
-                let writes = self.transaction.writes();
-                if *is_held && writes > 0 {
+                if is_last && !is_held {
+                    return Err(Problem::new("25P01", "a cursor needs BEGIN, or WITH HOLD"));
+                } else if *is_held && self.transaction.has_written() {
                     return Err(
                         Problem::unsupported("WITH HOLD over writes that may never commit").hint("commit first")
                     );
                 }
                 let progress = self.run(query, values, false)?;
-                self.keep_portal(
+                self.open_portal(
                     name.clone(),
-                    Portal { progress, is_held: *is_held, writes, ..Portal::kept(query.clone(), Vec::new())? },
+                    Portal { progress, is_held: *is_held, ..Portal::kept(query.clone(), Vec::new())? },
                 )?;
                 Ok(done("DECLARE CURSOR"))
             }

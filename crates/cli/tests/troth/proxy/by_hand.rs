@@ -1,6 +1,6 @@
 //! The protocol byte by byte: what no driver sends on request, and garbage.
 
-use super::{KEY, Proxy, site};
+use super::{KEY, Proxy, site, site_on};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use std::{
     io::{Read, Write},
@@ -131,4 +131,60 @@ fn messages_are_answered_as_postgresql_would_and_garbage_harms_nothing() {
     }
     assert_eq!(reader.psql("SELECT name FROM funds WHERE id = 7").ok(), "Wells\n");
     assert!(!reader.stop().contains("panicked"));
+}
+
+const NUMBERS: &str = "CREATE TABLE t (id BIGINT PRIMARY KEY)";
+
+/// Each story is told to a new connection, and its replies must end as given. Those endings are PostgreSQL 15's.
+fn assert_endings(stories: &[(Vec<Vec<u8>>, &str)]) {
+    let site = site_on(NUMBERS);
+    let proxy = Proxy::start(&site, &KEY);
+    let told = stories.iter().map(|(messages, ending)| (story(&proxy, messages), *ending));
+    assert_eq!(Vec::from_iter(told.filter(|(told, ending)| !told.ends_with(ending))), []);
+}
+
+/// Q23.
+#[test]
+fn a_rollback_closes_the_cursors_that_were_opened_in_what_it_undoes() {
+    let (plain, held) = ("DECLARE c CURSOR FOR SELECT 1", "DECLARE c CURSOR WITH HOLD FOR SELECT 1");
+    let fetch_after = |steps: &[&str]| Vec::from_iter(steps.iter().chain(&["FETCH c"]).map(|sql| query(sql)));
+    let (insert, bound) = ("INSERT INTO t VALUES (1)", [parse("", "SELECT 1"), bind("c", ""), sync()].concat());
+    assert_endings(&[
+        (fetch_after(&["BEGIN", held, "ROLLBACK"]), "E(34000) Z(I)"),
+        (fetch_after(&["BEGIN", held, "SELECT 1 / 0", "COMMIT"]), "E(34000) Z(I)"),
+        (fetch_after(&["BEGIN", held, insert, insert, "COMMIT"]), "E(34000) Z(I)"),
+        (fetch_after(&[&format!("{held}; SELECT 1 / 0")]), "E(34000) Z(I)"),
+        (fetch_after(&["BEGIN", plain, "COMMIT"]), "E(34000) Z(I)"),
+        (fetch_after(&[plain]), "E(25P01) Z(I) E(34000) Z(I)"),
+        (fetch_after(&["BEGIN", "SAVEPOINT a", plain, "ROLLBACK TO a"]), "E(34000) Z(E)"),
+        (fetch_after(&["BEGIN", "SAVEPOINT a", "SAVEPOINT b", held, "RELEASE b", "ROLLBACK TO a"]), "E(34000) Z(E)"),
+        (vec![query("BEGIN; SAVEPOINT a"), bound, query("ROLLBACK TO a"), execute("c", 0), sync()], "E(34000) Z(E)"),
+        // These were opened before what is undone.
+        (fetch_after(&[held, "BEGIN", "ROLLBACK", "SELECT 1 / 0"]), "D C(FETCH 1) Z(I)"),
+        (fetch_after(&[&format!("BEGIN; {held}; COMMIT; SELECT 1 / 0")]), "D C(FETCH 1) Z(I)"),
+        (fetch_after(&["BEGIN; SAVEPOINT a", plain, "RELEASE a; SAVEPOINT b; ROLLBACK TO b"]), "D C(FETCH 1) Z(T)"),
+    ]);
+}
+
+/// Q24.
+#[test]
+fn a_portal_runs_once_and_as_it_was_bound() {
+    let insert = |id| format!("INSERT INTO t VALUES ({id})");
+    let open = |sql: &str| [parse("", sql), bind("p", "")].concat();
+    let (begin, run) = (|| query("BEGIN"), || [execute("p", 0), sync()].concat());
+    let run_unnamed = || [bind("", ""), execute("", 0), sync()].concat();
+    assert_endings(&[
+        (vec![begin(), open(&insert(1)), run(), run()], "C(INSERT 0 1) Z(T) E(55000) Z(E)"),
+        (
+            vec![begin(), open("COMMIT"), execute("p", 0), begin(), query(&insert(1)), run()],
+            "C(INSERT 0 1) Z(T) E(34000) Z(E)",
+        ),
+        (
+            vec![begin(), query(&insert(1)), open("SELECT id FROM t"), query(&insert(2)), run(), query("COMMIT")],
+            "Z(T) D C(SELECT 1) Z(T) C(COMMIT) Z(I)",
+        ),
+        (vec![query("SELECT id FROM t")], "T D D C(SELECT 2) Z(I)"),
+        (vec![parse("", &insert(3)), parse("", "SELECT 1; SELECT 2"), sync(), run_unnamed()], "E(26000) Z(I)"),
+        (vec![parse("", &insert(4)), sync(), query("SELECT 1"), run_unnamed()], "E(26000) Z(I)"),
+    ]);
 }
