@@ -35,13 +35,26 @@ A call or an operator is refused at once unless a signature fits, by PostgreSQL'
 The tests are `a_catalogue_query_with_a_wrong_type`, and 17 more fixed queries in `proxy::interpreter`. The cost is 52 KB in the binary.
 By hand, about 50 commands of psql, all of JDBC's `DatabaseMetaData`, and the reflection of SQLAlchemy through three drivers, of Django and of peewee printed the same before and after.
 
-**What is left.** A value of a type that the interpreter lacks, such as JSON or an interval, is taken to fit anywhere, and so is a result whose type depends on the signature. A subquery with a clause that it lacks is not checked beyond that clause,
-and a call that PostgreSQL finds ambiguous is not refused. No value in an answer depends on any of these, since a row that reaches one is refused. `a_catalogue_query_that_misuses_a_foreign_type` is expected to fail.
+**What the signatures left.** A value of a type that the interpreter lacks, such as JSON or an interval, is taken to fit anywhere, and so is a result whose type depends on the signature. A subquery with a clause that it lacks is not checked beyond that clause,
+and a call that PostgreSQL finds ambiguous is not refused. No value in an answer depends on any of these, since a row that reaches one is refused. The last section closes this.
 
 **A wrong code.** A check of the promises found that `RELEASE` and `ROLLBACK TO` outside a transaction gave 3B001. They now give 25P01, as PostgreSQL does. The story `undone` in `with_psycopg.py` tests both codes.
 
 **Wrong guesses.** Of 25,000 random calls on an empty catalogue, PostgreSQL rejects 17,000 that the proxy used to answer. It now refuses four in five of those. That comparison also showed that the first version refused `text(oid)`, which PostgreSQL takes for a cast,
-and that `'pg_catalog.array_in'::regproc` had never equalled `typinput`. Both are fixed, and `what_postgresql_takes_for_a_cast` tests them. A `regclass` joined to an array of integers by `||` is still refused wrongly.
+and that `'pg_catalog.array_in'::regproc` had never equalled `typinput`. Both are fixed, and `what_postgresql_takes_for_a_cast` tests them. A `regclass` joined to an array of integers by `||` was still refused wrongly.
 
 **Review of the signatures.** An independent tester ran about 800 requests before and after: psql's commands, SQLAlchemy through three drivers, pgcli, asyncpg, Django, peewee, and 26 queries in the style of other tools. The tools got the same results.
 One query had stopped working, because `timezone` was missing from the list, so that `AT TIME ZONE` was refused though no row reached it. It is now listed, and `at_time_zone_is_not_refused` tests that.
+
+**Refusing what cannot be checked.** The rule is now the other way round: a refusal is put off only if the whole expression has been checked and has its type.
+
+- A value of a type that the interpreter lacks fits only where every type does. It can be selected, tested for NULL and cast to text.
+- A call takes its type from the one signature that PostgreSQL would choose, and is refused if there is no such one. A clause or a form that cannot be checked is refused at once, also in a subquery.
+- The catalogues' columns have PostgreSQL's types, also `name`, `"char"`, `pg_node_tree` and each kin of `regclass`. As text, `relkind = 'rr'` had been false, where PostgreSQL cuts the constant. It is now refused.
+- A column outside `GROUP BY` needs its catalogue's key there, and a recursive query must read itself as PostgreSQL demands. Neither had been checked.
+
+`a_catalogue_query_that_misuses_a_foreign_type` now passes, and `proxy::interpreter` has 15 more fixed queries. `a_regclass_can_be_joined` tests that `regclass || int[]` is no longer refused.
+By hand, random expressions on the catalogues were described by both. Of those that PostgreSQL rejects, the proxy had accepted 44%. In the last run, after more fixes, it accepted about one in a thousand. Each of those had a constant that is no value of its type, which [the documents](../docs/proxy.md#answers) allow if the answer does not need it.
+About 700 statements that psql, JDBC, SQLAlchemy, Django, peewee, asyncpg, psycopg and pgcli send gave the same rows before and after.
+
+**Cost.** A tool that we have not run may now be refused for a part of its query that no row reaches, such as `DISTINCT ON`, `EXTRACT` or a comparison of decimals. Columns of the types `name` and `"char"` are reported as those, as in PostgreSQL, and no longer as text.

@@ -139,7 +139,10 @@ impl Query {
             _ if is_misread => None,
             sketch => Some(sketch.map(|Table { mut fields, .. }| {
                 let is_known = |oid| types::find(types::array::element(oid).unwrap_or(oid)).is_some();
-                fields.iter_mut().filter(|field| !is_known(field.oid)).for_each(|field| field.oid = types::TEXT);
+                for Field { oid, .. } in fields.iter_mut().filter(|field| !is_known(field.oid)) {
+                    let is_array = check::item_of(*oid).is_some() && *oid != check::OID_VECTOR;
+                    *oid = if is_array { types::array::of(types::TEXT) } else { types::TEXT };
+                }
                 Self { fields, ..query }
             })),
         }

@@ -25,12 +25,30 @@ use std::{
     ptr, slice,
 };
 
-/// Stands for each type that the interpreter lacks, such as JSON. It goes with any other.
-pub const ANY: Oid = types::UNSPECIFIED;
-/// `int2vector`, and `regclass` and its kin. Clients are told that these are text.
+/// Stands for each type that the interpreter lacks, such as JSON. So it fits only where every type does: it can be selected,
+/// tested for NULL or cast to text, but not even compared with itself.
+pub const FOREIGN: Oid = types::UNSPECIFIED;
+pub const FOREIGN_ARRAY: Oid = 2277;
+/// `int2vector`, `oidvector` and `pg_node_tree`. Clients are told that these are text.
 pub const VECTOR: Oid = 22;
+pub const OID_VECTOR: Oid = 30;
+pub const TREE: Oid = 194;
+/// `regclass` and its kin, each with the type of its arrays. These too are reported as text.
+const OBJECTS: [(&str, Oid, Oid); 6] = [
+    ("regclass", OBJECT, 2210),
+    ("regtype", 2206, 2211),
+    ("regnamespace", 4089, 4090),
+    ("regproc", 24, 1008),
+    ("regprocedure", 2202, 2207),
+    ("regrole", 4096, 4097),
+];
+/// `regclass`. In a list of types it stands for [all its kin](kin).
 pub const OBJECT: Oid = 2205;
-const CHAR: Oid = 18;
+/// What `_pg_expandarray` gives for the columns of a key.
+pub const PAIR: Oid = 2249;
+/// The foreign types that text can be cast to.
+const FOREIGN_TYPES: [&str; 7] = ["json", "jsonb", "xml", "uuid", "interval", "inet", "time"];
+pub const CHAR: Oid = 18;
 pub const NAME: Oid = 19;
 const INTEGERS: [Oid; 3] = [INT2, INT4, INT8];
 const TIMES: [Oid; 3] = [DATE, TIMESTAMP, TIMESTAMPTZ];
@@ -63,9 +81,8 @@ impl Notes {
         self.fates.borrow().get(&ptr::from_ref(expr)).cloned().unwrap_or(Ok(Vec::new()))
     }
 
-    pub fn put_off(&self, problem: Problem) -> Oid {
+    pub fn put_off(&self, problem: Problem) {
         self.put_off.borrow_mut().get_or_insert(problem);
-        ANY
     }
 
     fn note(&self, expr: &Expr, fate: Checked<Vec<Oid>>) {
@@ -78,10 +95,7 @@ impl Scope<'_> {
     pub fn check(&self, expr: &Expr) -> Checked<Oid> {
         self.local.charge(1 + self.uses.keys.len() / 8)?;
         let (columns, sets) = (self.uses.columns.borrow().len(), self.uses.sets.get());
-        let oid = match check_precedence(expr).and_then(|()| self.check_form(expr)) {
-            Err(problem) if problem.code == "0A000" => self.refuse_later(expr, problem)?,
-            checked => checked?,
-        };
+        let oid = check_precedence(expr).and_then(|()| self.check_form(expr))?;
         let passes_rows_on =
             matches!(expr, Expr::Function(_) | Expr::Nested(_) | Expr::Cast { .. } | Expr::CompoundFieldAccess { .. })
                 || matches!(expr, Expr::BinaryOp { op, .. } if !matches!(op, BinaryOperator::And | BinaryOperator::Or));
@@ -93,19 +107,15 @@ impl Scope<'_> {
         Ok(oid)
     }
 
-    /// Most of the odd things that tools write are about tables that are empty here, and are never worked out. That
-    /// does not hold for an aggregate, which makes a row of none.
-    fn refuse_later(&self, expr: &Expr, problem: Problem) -> Checked<Oid> {
-        let text = expr.to_string().to_ascii_lowercase();
+    /// Most of the odd things that tools write are about tables that are empty here, and are never worked out. All of
+    /// `expr` must have been checked, and `oid` must be the type that PostgreSQL gives it.
+    fn refuse_later(&self, expr: &Expr, oid: Oid) -> Checked<Oid> {
+        let text = expr.to_string();
         self.local.charge(text.len() / 16)?;
-        let mut calls =
-            text.split('(').filter_map(|before| before.rsplit(|c: char| !c.is_alphanumeric() && c != '_').next());
-        if calls.any(functions::is_aggregate) && !matches!(expr, Expr::Subquery(_) | Expr::Exists { .. }) {
-            return Err(problem);
-        }
-        functions::check_names(&text)?;
+        let problem = Problem::unsupported(text);
         self.local.notes.note(expr, Err(problem.clone()));
-        Ok(self.local.notes.put_off(problem))
+        self.local.notes.put_off(problem);
+        Ok(oid)
     }
 
     /// For a place that takes no aggregate and no function that gives rows, such as WHERE.
@@ -139,12 +149,12 @@ impl Scope<'_> {
                     (Expr::Array(ast::Array { elem, named: true }), Some(to)) => {
                         for item in elem {
                             let from = self.check(item)?;
-                            if !can_cast(from, to) || array::element(from).is_some() {
+                            if !can_cast(from, to) || item_of(from).is_some() {
                                 return Err(Problem::unsupported(format!("this item of {data_type}")));
                             }
                             self.convert(item, from, to)?;
                         }
-                        self.check_cast(ANY, data_type)
+                        self.check_cast(UNKNOWN, data_type)
                     }
                     _ => self.check_cast(self.check(expr)?, data_type),
                 }
@@ -197,47 +207,42 @@ impl Scope<'_> {
                 expr,
                 trim_characters: None,
             } => trim_what.iter().try_for_each(|letters| text(letters).map(drop)).and_then(|()| text(expr)),
-            _ => self.check_lacking(expr).and(Err(Problem::unsupported(expr))),
+            _ => self.check_lacking(expr).and_then(|oid| self.refuse_later(expr, oid)),
         }
     }
 
-    /// The interpreter lacks these forms, but must refuse their misuse even if no row reaches them.
-    fn check_lacking(&self, expr: &Expr) -> Checked<()> {
+    /// The interpreter lacks these forms, but can check them. Any other is refused even if no row reaches it.
+    fn check_lacking(&self, expr: &Expr) -> Checked<Oid> {
         let call = |name, first: &Expr, others: &[Option<&Expr>]| {
-            self.check_lacking_call(name, [first].into_iter().chain(others.iter().flatten().copied()))
+            self.check_signature(name, &Vec::from_iter([first].into_iter().chain(others.iter().flatten().copied())))
         };
+        let expect = |part: &Expr, wanted| self.expect(part, self.check(part)?, wanted);
         match expr {
             Expr::IsNotFalse(inner) | Expr::IsUnknown(inner) | Expr::IsNotUnknown(inner) => {
-                self.expect(inner, self.check(inner)?, BOOL)
+                expect(inner, BOOL).and(Ok(BOOL))
             }
             Expr::IsDistinctFrom(left, right) | Expr::IsNotDistinctFrom(left, right) => {
-                self.check_compared(left, [&**right]).map(drop)
+                self.check_compared(left, [&**right])
             }
-            Expr::SimilarTo { expr, pattern, .. } => {
-                [expr, pattern].into_iter().try_for_each(|part| self.expect(part, self.check(part)?, TEXT))
+            Expr::SimilarTo { expr, pattern, escape_char: None, .. } => {
+                expect(expr, TEXT).and_then(|()| expect(pattern, TEXT)).and(Ok(BOOL))
             }
-            Expr::UnaryOp { op, expr } => Err(no_operator(&op.to_string(), &[self.check(expr)?])),
+            Expr::UnaryOp { op, expr } => lacking_operator(&op.to_string(), &[self.check(expr)?]),
             Expr::AtTimeZone { timestamp, time_zone } => call("timezone", time_zone, &[Some(timestamp)]),
-            Expr::Extract { expr, .. }
-                if signatures::of_function("date_part", &[TEXT, self.check(expr)?]).is_empty() =>
-            {
-                Err(Problem::new("42883", "EXTRACT takes a time"))
-            }
-            Expr::Ceil { expr, .. } | Expr::Floor { expr, .. } => call("ceil", expr, &[]),
             Expr::Position { expr, r#in } => call("position", r#in, &[Some(expr)]),
-            Expr::Substring { expr, substring_from, substring_for, .. } => {
-                call("substring", expr, &[substring_from.as_deref(), substring_for.as_deref()])
+            Expr::Substring { expr, substring_from: None, substring_for: Some(count), .. } => {
+                expect(expr, TEXT).and_then(|()| expect(count, INT4)).and(Ok(TEXT))
             }
+            Expr::Substring { expr, substring_from, substring_for, shorthand, .. } => call(
+                if *shorthand { "substr" } else { "substring" },
+                expr,
+                &[substring_from.as_deref(), substring_for.as_deref()],
+            ),
             Expr::Overlay { expr, overlay_what, overlay_from, overlay_for } => {
                 call("overlay", expr, &[Some(overlay_what), Some(overlay_from), overlay_for.as_deref()])
             }
-            Expr::Trim { expr, trim_what, .. } => call("btrim", expr, &[trim_what.as_deref()]),
-            Expr::Collate { expr, .. } => self.expect(expr, self.check(expr)?, TEXT),
-            Expr::Tuple(items) => items.iter().try_for_each(|item| self.check(item).map(drop)),
-            Expr::Like { expr, pattern, .. } | Expr::ILike { expr, pattern, .. } => {
-                self.check(pattern).and_then(|_| self.expect(expr, self.check(expr)?, TEXT))
-            }
-            _ => Ok(()),
+            Expr::Trim { expr, trim_what, trim_characters: None, .. } => call("btrim", expr, &[trim_what.as_deref()]),
+            _ => Err(Problem::unsupported(expr)),
         }
     }
 
@@ -267,20 +272,34 @@ impl Scope<'_> {
                 self.expect(index, self.check(index)?, INT4)?;
                 element(oid)
             }
-            [AccessExpr::Dot(Expr::Identifier(field))] if oid == ANY => Ok(if name(field) == "n" { INT4 } else { ANY }),
+            [AccessExpr::Dot(Expr::Identifier(field))] if oid == PAIR && name(field) == "x" => Ok(INT2),
+            [AccessExpr::Dot(Expr::Identifier(field))] if oid == PAIR && name(field) == "n" => Ok(INT4),
             _ => Err(Problem::unsupported("this subscript or field")),
         }
     }
 
     fn check_cast(&self, from: Oid, to: &DataType) -> Checked<Oid> {
         let spelled = to.to_string().to_lowercase();
-        let to = match (spelled.trim_start_matches("pg_catalog."), super::expression::cast_type(&spelled)) {
-            ("regclass" | "regtype" | "regnamespace", _) => OBJECT,
-            // It is held as text, but may be compared with an OID.
-            ("regproc", _) if from == UNKNOWN || is_text(from) => return Ok(ANY),
-            (_, Ok(oid)) => oid,
+        let name = spelled.trim_start_matches("pg_catalog.");
+        let to = match super::expression::cast_type(&spelled) {
+            Ok(oid) => oid,
+            Err(_) if ["regclass", "regtype", "regnamespace", "regproc"].contains(&name) => named(name),
             // NULL can be cast to it all the same.
-            (_, Err(problem)) => return Ok(self.local.notes.put_off(problem)),
+            Err(problem) => {
+                let (oid, is_text) = (named(name), from == UNKNOWN || is_text(from));
+                let is_known = match item_of(oid).unwrap_or(oid) {
+                    FOREIGN => is_text && FOREIGN_TYPES.contains(&name),
+                    // Without quotes, CHAR is another type.
+                    TREE | VECTOR | CHAR => false,
+                    _ if oid == OID_VECTOR => false,
+                    item => item == VARCHAR || !name.contains('('),
+                };
+                if !is_known {
+                    return Err(problem);
+                }
+                self.local.notes.put_off(problem);
+                oid
+            }
         };
         if can_cast(from, to) {
             self.local.check_zone(from, to).and(Ok(to))
@@ -299,7 +318,7 @@ impl Scope<'_> {
                     INT8
                 }
             }
-            (oid @ (INT2 | INT4 | INT8 | ANY), _) => oid,
+            (oid @ (INT2 | INT4 | INT8), _) => oid,
             (oid, _) => return Err(no_operator("-", &[oid])),
         };
         self.convert(whole, INT8, oid).and(Ok(oid))
@@ -309,25 +328,24 @@ impl Scope<'_> {
         let (sign, oids) = (sign(operator), [self.check(left)?, self.check(right)?]);
         self.local.charge(signatures::STEPS)?;
         let convert = |to| self.convert(left, oids[0], to).and_then(|()| self.convert(right, oids[1], to)).and(Ok(to));
-        let typed = || oids.into_iter().filter(|oid| ![UNKNOWN, ANY].contains(oid));
+        let typed = || oids.into_iter().filter(|&oid| oid != UNKNOWN);
         match &*sign {
             "=" | "<>" | "!=" | "<" | "<=" | ">" | ">=" => {
                 self.compare((left, oids[0]), (right, oids[1])).and(Ok(BOOL))
             }
             "~" | "!~" | "~*" | "!~*" if typed().all(is_text) => Ok(BOOL),
             _ if signatures::of_operator(&sign, &oids).is_empty() => Err(no_operator(&sign, &oids)),
-            _ if oids.contains(&ANY) && (is_arithmetic(operator) || sign == "||") => Ok(ANY),
             _ if is_arithmetic(operator) && oids != [UNKNOWN; 2] && typed().all(|oid| INTEGERS.contains(&oid)) => {
                 let oid = convert(shared(&oids)?)?;
                 self.convert(whole, INT8, oid).and(Ok(oid))
             }
             "||" if typed().count() > 0 && typed().all(|oid| array::element(oid).is_some()) => convert(shared(&oids)?),
             "||" if oids.iter().any(|&oid| oid == UNKNOWN || is_text(oid))
-                && !typed().any(|oid| [BYTEA, VECTOR].contains(&oid) || array::element(oid).is_some()) =>
+                && !typed().any(|oid| [BYTEA, VECTOR, CHAR, TREE].contains(&oid) || item_of(oid).is_some()) =>
             {
                 convert(TEXT)
             }
-            _ => Err(no_operator(&sign, &oids)),
+            _ => self.refuse_later(whole, lacking_operator(&sign, &oids)?),
         }
     }
 
@@ -386,7 +404,7 @@ impl Scope<'_> {
 
     /// Readies `expr` for a comparison with a value of the type `other`.
     fn meet(&self, expr: &Expr, oid: Oid, other: Oid) -> Checked<()> {
-        match other {
+        match kin(other) {
             _ if oid == UNKNOWN => self.convert(expr, oid, literal_type(other)),
             // PostgreSQL would take a negative integer for a large OID, and this conversion refuses it.
             OID | OBJECT if INTEGERS.contains(&oid) => self.convert(expr, oid, OID),
@@ -415,17 +433,17 @@ impl Scope<'_> {
         let is_narrower = INTEGERS.iter().skip_while(|&&integer| integer != oid).any(|&integer| integer == wanted);
         match oid {
             UNKNOWN => self.convert(expr, oid, wanted),
-            _ if oid == ANY || oid == wanted || is_narrower || (is_text(oid) && is_text(wanted)) => Ok(()),
+            _ if oid == wanted || is_narrower || (is_text(oid) && is_text(wanted)) => Ok(()),
             _ => Err(Problem::new("42804", format!("{} stands where {} must", spell(oid), spell(wanted)))),
         }
     }
 
     pub fn convert(&self, expr: &Expr, from: Oid, to: Oid) -> Checked<()> {
-        if from == to || from == ANY || to == ANY {
+        if from == to {
             return Ok(());
         }
         self.local.check_zone(from, to)?;
-        let mut conversions = self.local.notes.fate(expr)?;
+        let Ok(mut conversions) = self.local.notes.fate(expr) else { return Ok(()) };
         conversions.extend((conversions.last() != Some(&to)).then_some(to));
         self.local.notes.note(expr, Ok(conversions));
         // Text that is not of its type is an error even if there are no rows.
@@ -435,17 +453,18 @@ impl Scope<'_> {
 
 /// The type to which PostgreSQL converts values that must share one.
 pub fn shared(oids: &[Oid]) -> Checked<Oid> {
-    let mut typed = oids.iter().copied().filter(|oid| ![UNKNOWN, ANY].contains(oid));
-    let Some(first) = typed.next() else { return Ok(if oids.contains(&ANY) { ANY } else { TEXT }) };
+    let mut typed = oids.iter().copied().filter(|&oid| oid != UNKNOWN);
+    let Some(first) = typed.next() else { return Ok(TEXT) };
     typed.try_fold(first, |so_far, next| {
         let is_either = |oid: &Oid| [so_far, next].contains(oid);
-        let widenings = [&[INT2, INT4, INT8, NUMERIC][..], &[INT2, INT4, INT8, OID], &[OBJECT, OID], &TIMES];
+        let widenings = [&[INT2, INT4, INT8, NUMERIC][..], &[INT2, INT4, INT8, OBJECT, OID], &TIMES];
         match widenings.iter().find(|list| list.contains(&so_far) && list.contains(&next)) {
+            _ if is_foreign(next) => Err(Problem::unsupported("a choice among values of this type")),
             _ if so_far == next => Ok(next),
             Some(list) => Ok(list.iter().copied().rfind(is_either).unwrap_or(next)),
+            None if is_either(&OID) && [kin(so_far), kin(next)].contains(&OBJECT) => Ok(OID),
             None if [so_far, next] == [VARCHAR, NAME] => Ok(NAME),
             None if is_text(so_far) && is_text(next) && so_far != CHAR && next != CHAR => Ok(so_far),
-            None if is_text(so_far) && is_text(next) && is_either(&TEXT) => Ok(TEXT),
             None => Err(Problem::new("42804", format!("{} and {} cannot be matched", spell(so_far), spell(next)))),
         }
     })
@@ -453,9 +472,10 @@ pub fn shared(oids: &[Oid]) -> Checked<Oid> {
 
 /// Whether values of these types are compared here as PostgreSQL compares them. Decimals are held as text, so are not.
 pub fn can_compare(left: Oid, right: Oid) -> bool {
-    let are_both = |family: &[Oid]| family.contains(&left) && family.contains(&right);
+    let are_both = |family: &[Oid]| family.contains(&kin(left)) && family.contains(&kin(right));
     match (left, right) {
-        (ANY, _) | (_, ANY) | (UNKNOWN, UNKNOWN) => true,
+        _ if is_foreign(left) || is_foreign(right) => false,
+        (UNKNOWN, UNKNOWN) => true,
         (UNKNOWN, oid) | (oid, UNKNOWN) => oid != VECTOR && can_compare(oid, oid),
         // The catalogues' few numbers of the type `real` are whole, and nothing else can be of that type.
         _ if are_both(&[INT2, INT4, INT8, FLOAT4]) || are_both(&[INT2, INT4, INT8, OID, OBJECT]) => true,
@@ -470,15 +490,15 @@ pub fn check_ordered(oid: Oid) -> Checked<()> {
 }
 
 pub fn can_cast(from: Oid, to: Oid) -> bool {
-    let are_both = |family: &[Oid]| family.contains(&from) && family.contains(&to);
-    match (array::element(from), array::element(to)) {
-        _ if from == to || [UNKNOWN, ANY].contains(&from) => true,
+    let are_both = |family: &[Oid]| family.contains(&kin(from)) && family.contains(&kin(to));
+    match (item_of(from), item_of(to)) {
+        _ if from == UNKNOWN || (from == to && !is_foreign(from)) => true,
         _ if to == CHAR || from == CHAR => is_text(from) && is_text(to),
         _ if is_text(from) || is_text(to) => true,
         (Some(from), Some(to)) => can_cast(from, to),
         (None, Some(to)) => from == VECTOR && INTEGERS.contains(&to),
         _ if from == FLOAT4 => INTEGERS.contains(&to),
-        _ if to == INT2 && [OID, OBJECT].contains(&from) => false,
+        _ if (to == INT2 && [OID, OBJECT].contains(&kin(from))) || are_both(&[OBJECT]) => false,
         _ => [&[INT2, INT4, INT8, NUMERIC][..], &[INT2, INT4, INT8, OID, OBJECT], &[INT4, BOOL], &TIMES]
             .into_iter()
             .any(are_both),
@@ -487,7 +507,7 @@ pub fn can_cast(from: Oid, to: Oid) -> bool {
 
 /// The type as which quoted text is read, to be compared with a value of the type `other`.
 fn literal_type(other: Oid) -> Oid {
-    match other {
+    match kin(other) {
         OBJECT => OID,
         FLOAT4 => INT8,
         UNKNOWN | VARCHAR => TEXT,
@@ -499,15 +519,47 @@ pub fn is_text(oid: Oid) -> bool {
     [TEXT, VARCHAR, NAME, CHAR].contains(&oid)
 }
 
+pub fn is_foreign(oid: Oid) -> bool {
+    [FOREIGN, FOREIGN_ARRAY, PAIR, TREE].contains(&oid)
+}
+
+/// [`OBJECT`] for `regclass` and its kin. Any other type stays as it is.
+pub fn kin(oid: Oid) -> Oid {
+    if OBJECTS.iter().any(|object| object.1 == oid) { OBJECT } else { oid }
+}
+
+/// The type that PostgreSQL's catalogues call so.
+pub fn named(name: &str) -> Oid {
+    match name {
+        _ if let Some(item) = name.strip_suffix("[]") => array_of(named(item)).unwrap_or(FOREIGN_ARRAY),
+        _ if let Some(object) = OBJECTS.iter().find(|object| object.0 == name) => object.1,
+        "int2vector" => VECTOR,
+        "oidvector" => OID_VECTOR,
+        "pg_node_tree" => TREE,
+        _ => types::named(name).unwrap_or(FOREIGN),
+    }
+}
+
+/// `None` unless it is an array.
+pub fn item_of(oid: Oid) -> Option<Oid> {
+    match oid {
+        _ if let Some(object) = OBJECTS.iter().find(|object| object.2 == oid) => Some(object.1),
+        OID_VECTOR => Some(OID),
+        FOREIGN_ARRAY => Some(FOREIGN),
+        _ => array::element(oid),
+    }
+}
+
 pub fn element(oid: Oid) -> Checked<Oid> {
-    let element = array::element(oid).or((oid == VECTOR).then_some(INT2)).or((oid == ANY).then_some(ANY));
+    let element = item_of(oid).or((oid == VECTOR).then_some(INT2));
     element.ok_or_else(|| Problem::new("42804", format!("{} stands where an array must", spell(oid))))
 }
 
 pub fn array_of(element: Oid) -> Checked<Oid> {
     match types::find(element) {
         Some(known) => Ok(known.array),
-        None if [ANY, OBJECT].contains(&element) => Ok(ANY),
+        None if let Some(object) = OBJECTS.iter().find(|object| object.1 == element) => Ok(object.2),
+        None if element == FOREIGN => Ok(FOREIGN_ARRAY),
         None => Err(Problem::new("54000", "an array here has one dimension, and items of a known type")),
     }
 }
@@ -530,7 +582,15 @@ pub fn misplaced(what: &str) -> Problem {
     Problem::new("42803", format!("{what} cannot be used here"))
 }
 
-/// The refusal can be put off only if PostgreSQL has the operator. One that is a word, such as OVERLAPS, is in no list.
+/// The type that an operator gives, if PostgreSQL has it.
+fn lacking_operator(sign: &str, oids: &[Oid]) -> Checked<Oid> {
+    let is_typed = oids.iter().any(|&oid| oid != UNKNOWN);
+    signatures::result(&signatures::of_operator(sign, oids), oids)
+        .filter(|_| is_typed)
+        .ok_or_else(|| no_operator(sign, oids))
+}
+
+/// An operator that is a word, such as OVERLAPS, is in no list.
 fn no_operator(sign: &str, oids: &[Oid]) -> Problem {
     let types = Vec::from_iter(oids.iter().copied().map(spell)).join(" and ");
     if signatures::of_operator(sign, oids).is_empty() && !sign.starts_with(char::is_alphabetic) {

@@ -143,6 +143,9 @@ impl Scope<'_> {
     /// A column, or a function that needs no brackets.
     fn named_value(&self, written: &[Ident]) -> Checked<Value> {
         match self.column(written) {
+            Ok(column) if column.is_lacking => {
+                Err(Problem::unsupported(format!("the column `{}`", written.last().map(name).unwrap_or_default())))
+            }
             Ok(column) => {
                 column.value.cloned().ok_or_else(|| Problem::new("42P10", "a table is used before it is joined"))
             }
@@ -200,7 +203,7 @@ impl Scope<'_> {
         match (to.trim_start_matches("pg_catalog."), cast_type(&to)) {
             _ if value == Value::Null => Ok(value),
             (_, Ok(oid)) => value.cast(oid),
-            ("regproc", _) => Ok(value.text().map(|name| name.trim_start_matches("pg_catalog.").to_owned()).into()),
+            ("regproc", _) if let Value::Text(name) = &value => Ok(name.trim_start_matches("pg_catalog.").into()),
             (class @ ("regclass" | "regtype" | "regnamespace"), _) => {
                 let missing =
                     || Problem::new("42P01", format!("there is no {class} `{:.63}`", value.text().unwrap_or_default()));

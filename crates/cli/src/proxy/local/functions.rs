@@ -2,7 +2,7 @@
 
 use super::{
     Scope,
-    check::{self, ANY, OBJECT},
+    check::{self, OBJECT},
     name,
     objects::quoted,
     qualified,
@@ -15,13 +15,9 @@ use crate::proxy::{
     settings::VERSION,
     types::{self, BOOL, INT2, INT4, INT8, NUMERIC, OID, Oid, TEXT, array},
 };
-use sqlparser::{
-    ast::{
-        self, DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause,
-        FunctionArguments, Ident,
-    },
-    dialect::PostgreSqlDialect,
-    tokenizer::{Token, Tokenizer, Word},
+use sqlparser::ast::{
+    self, DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments,
+    Ident,
 };
 use std::{collections::BTreeSet, time::SystemTime};
 use troth_model::Datum;
@@ -32,8 +28,18 @@ const AGGREGATES: [&str; 8] = ["count", "sum", "min", "max", "bool_and", "bool_o
 const OTHER_AGGREGATES: &str = "avg bit_and bit_or bit_xor corr covar_ every json_agg json_object_agg jsonb_agg \
     jsonb_object_agg mode percentile_ range_agg range_intersect_agg regr_ stddev var_ variance xmlagg";
 
-const SETS: [&str; 5] =
-    ["unnest", "generate_subscripts", "_pg_expandarray", "generate_series", "pg_partition_ancestors"];
+const SETS: [&str; 6] = [
+    "unnest",
+    "generate_subscripts",
+    "_pg_expandarray",
+    "generate_series",
+    "pg_partition_ancestors",
+    "regexp_split_to_table",
+];
+
+/// To PostgreSQL's grammar these do not begin an ordinary call, unless their schema is written.
+const KEYWORDS: [&str; 10] =
+    ["bit", "char", "extract", "interval", "normalize", "numeric", "position", "time", "timestamp", "varchar"];
 
 /// Nothing has a comment, and sizes are not known without asking a server.
 const UNKNOWN: [&str; 10] = [
@@ -228,7 +234,6 @@ impl Scope<'_> {
             || (!counts_rows && list.is_some_and(|list| list.args.len() != arguments.len()))
             || (has_options && !is_aggregate(&name));
         if is_odd {
-            arguments.iter().try_for_each(|argument| self.check(argument).map(drop))?;
             return Err(Problem::unsupported(call));
         } else if !is_aggregate(&name) {
             return self.check_function(&call.name, &arguments);
@@ -262,9 +267,8 @@ impl Scope<'_> {
             ("count", _) if counts_rows || oids.len() == 1 => Ok(INT8),
             ("sum", [INT2 | INT4]) => Ok(INT8),
             ("sum", [INT8]) => Ok(NUMERIC),
-            ("sum", [ANY]) => Ok(ANY),
             ("min" | "max", &[oid]) if oid == types::UNKNOWN || check::is_text(oid) => Ok(TEXT),
-            ("min" | "max", &[oid]) if ![BOOL, types::BYTEA, OBJECT].contains(&oid) => {
+            ("min" | "max", &[oid]) if ![BOOL, types::BYTEA, OBJECT].contains(&check::kin(oid)) => {
                 check::check_ordered(oid).and(Ok(oid))
             }
             ("bool_and" | "bool_or", [_]) => expect(BOOL),
@@ -277,8 +281,11 @@ impl Scope<'_> {
     /// The type of a function that is no aggregate, or of each row that it gives.
     pub fn check_function(&self, written: &ast::ObjectName, arguments: &[&Expr]) -> Checked<Oid> {
         let ((schema, name), sets) = (qualified(written), self.uses.sets.get());
-        if schema.is_some_and(|schema| !["pg_catalog", "information_schema"].contains(&&*schema)) || is_aggregate(&name)
-        {
+        let is_found = match schema {
+            Some(schema) => schema == if name.starts_with("_pg_") { "information_schema" } else { "pg_catalog" },
+            None => !name.starts_with("_pg_") && !KEYWORDS.contains(&&*name),
+        };
+        if !is_found || is_aggregate(&name) {
             return Err(no_function(&name));
         }
         let oid = if name == "coalesce" && !arguments.is_empty() {
@@ -294,13 +301,13 @@ impl Scope<'_> {
         Ok(oid)
     }
 
-    fn check_signature(&self, name: &str, arguments: &[&Expr]) -> Checked<Oid> {
+    pub fn check_signature(&self, name: &str, arguments: &[&Expr]) -> Checked<Oid> {
         let oids = arguments.iter().map(|argument| self.check(argument)).collect::<Checked<Vec<_>>>()?;
         self.local.charge(signatures::STEPS)?;
         let fitting = signatures::of_function(name, &oids);
         if fitting.is_empty() {
-            let is_cast = signatures::is_cast(name, &oids);
-            return if is_cast { Ok(self.local.notes.put_off(no_function(name))) } else { Err(no_function(name)) };
+            self.local.notes.put_off(no_function(name));
+            return signatures::is_cast(name, &oids).then(|| check::named(name)).ok_or_else(|| no_function(name));
         }
         let expect_from = |first: usize, wanted| {
             arguments.iter().zip(&oids).skip(first).try_for_each(|(expr, &oid)| self.expect(expr, oid, wanted))
@@ -313,8 +320,13 @@ impl Scope<'_> {
             }
             ("unnest", &[array]) => return check::element(array),
             ("set_config", [types::UNKNOWN, types::UNKNOWN, BOOL]) => return Ok(TEXT),
-            ("generate_series", [_, _]) if let oid @ (INT4 | INT8 | ANY) = check::shared(&oids)? => {
-                return expect_from(0, if oid == ANY { INT8 } else { oid }).and(Ok(oid));
+            ("generate_series", [_, _]) if let oid @ (INT4 | INT8) = check::shared(&oids)? => {
+                return expect_from(0, oid).and(Ok(oid));
+            }
+            ("_pg_expandarray", &[array]) if check::element(array)? == INT2 => return Ok(check::PAIR),
+            ("regexp_split_to_table", _) => {
+                self.local.notes.put_off(no_function(name));
+                return Ok(TEXT);
             }
             ("generate_subscripts" | "array_length" | "array_upper", &[array, _]) => {
                 check::element(array).and_then(|_| expect_from(1, INT4))?;
@@ -323,6 +335,8 @@ impl Scope<'_> {
             ("lower" | "upper" | "length" | "quote_ident", [_]) | ("replace", [_, _, _]) => expect_from(0, TEXT)?,
             ("current_schemas", [_]) => expect_from(0, BOOL)?,
             ("concat", [_, ..]) => {}
+            ("pg_size_pretty", [oid]) if ![INT8, NUMERIC].contains(oid) => return Err(no_function(name)),
+            ("pg_get_expr", &[tree, ..]) => self.convert(arguments[0], tree, check::TREE)?,
             _ if OF_VALUES.split(' ').any(|known| known == name) => return Err(no_function(name)),
             _ => {}
         }
@@ -331,12 +345,7 @@ impl Scope<'_> {
         }
         self.check_literals(arguments, &oids, &fitting)?;
         self.local.notes.put_off(no_function(name));
-        Ok(signatures::result(&fitting))
-    }
-
-    /// Refuses a call that the interpreter lacks, such as `substring(a FROM b)`, if PostgreSQL would refuse it too.
-    pub fn check_lacking_call<'q>(&self, name: &str, arguments: impl IntoIterator<Item = &'q Expr>) -> Checked<()> {
-        self.check_signature(name, &Vec::from_iter(arguments)).map(drop)
+        signatures::result(&fitting, &oids).ok_or_else(|| no_function(name))
     }
 
     /// Quoted text must be of the type that is wanted, if only one signature fits.
@@ -349,22 +358,6 @@ impl Scope<'_> {
             _ => Ok(()),
         })
     }
-}
-
-/// Refuses the text of an expression that cannot be checked in full, if it calls a function that PostgreSQL lacks.
-pub fn check_names(text: &str) -> Checked<()> {
-    let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize().unwrap_or_default();
-    tokens.windows(2).try_for_each(|pair| match pair {
-        [Token::Word(Word { value, .. }), Token::LParen]
-            if quoted(value) == *value
-                && value != "operator"
-                && !signatures::is_function(value)
-                && !is_aggregate(value) =>
-        {
-            Err(no_function(value))
-        }
-        _ => Ok(()),
-    })
 }
 
 /// The functions whose arguments are checked. Those of the others only name things in the catalogues.
@@ -381,8 +374,8 @@ fn result_of(name: &str) -> Option<Oid> {
         "generate_subscripts" | "array_length" | "array_upper" | "length" | "pg_backend_pid" => INT4,
         "pg_my_temp_schema" => OID,
         "now" | "current_timestamp" => types::TIMESTAMPTZ,
-        "to_regclass" | "to_regtype" | "to_regnamespace" | "pg_partition_ancestors" => OBJECT,
-        "_pg_expandarray" => ANY,
+        "to_regclass" | "to_regtype" | "to_regnamespace" => check::named(&name["to_".len()..]),
+        "pg_partition_ancestors" => OBJECT,
         "version"
         | "current_setting"
         | "set_config"

@@ -11,9 +11,9 @@ use crate::proxy::{
     types::{self, FIELDS_MAX, Field},
 };
 use sqlparser::ast::{
-    AccessExpr, Cte, DataType, Distinct, Expr, GroupByExpr, Ident, LimitClause, OrderByExpr, OrderByKind, OrderBySort,
-    Query, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr, SetOperator, SetQuantifier, TypedString,
-    Values, WildcardAdditionalOptions, WindowSpec, WindowType,
+    AccessExpr, Cte, DataType, Distinct, Expr, GroupByExpr, Ident, JoinOperator, LimitClause, OrderByExpr, OrderByKind,
+    OrderBySort, Query, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr, SetOperator, SetQuantifier,
+    TableFactor, TypedString, Values, WildcardAdditionalOptions, WindowSpec, WindowType,
 };
 use std::{
     borrow::Cow,
@@ -102,11 +102,12 @@ impl Scope<'_> {
         // The query has no other clause, and no name hides another.
         if !is_alone
             || (self.is_sketch && query.to_string() != query.body.to_string())
+            || (self.is_sketch && !reads_once(right, &name(&alias.name)))
             || self.named.iter().any(|(known, _)| *known == name(&alias.name))
         {
             return Err(refusal());
         }
-        // PostgreSQL's rules on where `next` may name the table are not checked, so this is for the catalogues only.
+        // Tools need it only for the catalogues.
         self.local.notes.put_off(refusal());
         let mut last = self.body(left, &[])?;
         let mut all = Table { fields: last.fields.clone(), ..Table::default() };
@@ -115,7 +116,9 @@ impl Scope<'_> {
             all.rows.extend_from_slice(&last.rows);
             let named = [self.named, &[(name(&alias.name), self.renamed(Rc::new(last), alias)?)]].concat();
             last = Scope { named: &named, ..*self }.body(right, &[])?;
-            if !last.fields.iter().map(|field| field.oid).eq(all.fields.iter().map(|field| field.oid)) {
+            if !last.fields.iter().map(|field| field.oid).eq(all.fields.iter().map(|field| field.oid))
+                || self.shape(right)?.1
+            {
                 return Err(refusal());
             } else if self.is_sketch || last.rows.is_empty() {
                 return Ok(all);
@@ -159,7 +162,7 @@ impl Scope<'_> {
         let mut table = Table { fields: sides[0].fields.clone(), ..Table::default() };
         for (field, other) in table.fields.iter_mut().zip(&sides[1].fields) {
             field.oid = check::shared(&[field.oid, other.oid])?;
-            if is_distinct {
+            if is_distinct || check::is_foreign(field.oid) {
                 check::check_ordered(field.oid)?;
             }
         }
@@ -167,9 +170,11 @@ impl Scope<'_> {
             self.local.charge(fields.len() * (1 + rows.len()))?;
             fields.iter().zip(&table.fields).try_for_each(|(from, to)| self.local.check_zone(from.oid, to.oid))?;
             for row in rows {
-                let values = row.into_iter().zip(&fields).zip(&table.fields).map(|((value, from), to)| {
-                    if from.oid == to.oid || to.oid == check::ANY { Ok(value) } else { value.cast(to.oid) }
-                });
+                let values = row
+                    .into_iter()
+                    .zip(&fields)
+                    .zip(&table.fields)
+                    .map(|((value, from), to)| if from.oid == to.oid { Ok(value) } else { value.cast(to.oid) });
                 table.rows.push(values.collect::<Checked<_>>()?);
             }
         }
@@ -224,7 +229,14 @@ impl Scope<'_> {
         let uses = &Uses::default();
         let scope = Scope { uses, ..*self };
         select.selection.iter().try_for_each(|filter| scope.expect(filter, scope.check_plain(filter)?, types::BOOL))?;
-        keys.iter().try_for_each(|key| check::check_ordered(scope.check_plain(key)?))?;
+        for key in keys {
+            // pgcli groups by this function's rows. The interpreter lacks it, so it never has to make those groups.
+            let is_split = matches!(key, Expr::Function(call) if qualified(&call.name).1 == "regexp_split_to_table");
+            check::check_ordered(if is_split { scope.check(key)? } else { scope.check_plain(key)? })?;
+        }
+        if uses.aggregates.get() > 0 {
+            return Err(check::misplaced("an aggregate"));
+        }
         let grouped = Vec::from_iter(keys.iter().filter_map(|key| self.own_column(key)));
 
         let uses = &Uses { keys, ..Uses::default() };
@@ -266,14 +278,16 @@ impl Scope<'_> {
             return Err(check::misplaced("a function that gives rows"));
         }
         let is_totalled = select.having.is_some() || uses.aggregates.get() > 0;
-        if uses.columns.borrow().iter().any(|column| !grouped.contains(column)) {
-            let loose = Problem::new("42803", "a column must be in GROUP BY, or inside an aggregate");
-            // PostgreSQL allows it if the key of the column's catalogue is grouped by.
-            if !keys.is_empty() {
-                self.local.notes.put_off(loose);
-            } else if is_totalled {
-                return Err(loose);
-            }
+        // PostgreSQL lets a catalogue's key stand for all its columns. A view has no key, and no `tableoid`.
+        let is_keyed = |&(source, place): &(usize, usize)| {
+            let Table { fields, lacking, .. } = &*self.sources[source].table;
+            fields.get(place).is_some_and(|field| field.name == "oid")
+                && lacking.iter().any(|field| field.name == "tableoid")
+        };
+        let is_loose =
+            |column: &(usize, usize)| !grouped.iter().any(|key| key == column || (key.0 == column.0 && is_keyed(key)));
+        if (is_totalled || !keys.is_empty()) && uses.columns.borrow().iter().any(is_loose) {
+            return Err(Problem::new("42803", "a column must be in GROUP BY, or inside an aggregate"));
         }
         Ok(is_totalled)
     }
@@ -388,7 +402,7 @@ impl Scope<'_> {
             }
         }
         self.local.charge(4 * outputs.len())?;
-        Ok(outputs.into_iter().map(|(name, expr)| (Field { name, oid: check::ANY }, expr)).unzip())
+        Ok(outputs.into_iter().map(|(name, expr)| (Field { name, oid: check::FOREIGN }, expr)).unzip())
     }
 
     /// Without keys or totals, each row is a group by itself.
@@ -420,6 +434,23 @@ impl Scope<'_> {
         }
         Ok(Some(numbers))
     }
+}
+
+/// PostgreSQL lets the recursive part of a query read its table once, but not in a subquery or on the right of a LEFT JOIN.
+fn reads_once(body: &SetExpr, table: &str) -> bool {
+    let SetExpr::Select(select) = body else { return false };
+    let mut inner = select.from.iter().flat_map(|from| {
+        let joined = from
+            .joins
+            .iter()
+            .filter(|join| matches!(join.join_operator, JoinOperator::Join(_) | JoinOperator::Inner(_)));
+        joined.map(|join| &join.relation).chain([&from.relation])
+    });
+    let text = select.to_string().to_lowercase();
+    let words = text.split(|letter: char| !letter.is_alphanumeric() && !"_.".contains(letter));
+    words.filter(|word| *word == table).count() == 1
+        && inner
+            .any(|factor| matches!(factor, TableFactor::Table { name, .. } if qualified(name) == (None, table.into())))
 }
 
 /// Each comes with the values of its keys.

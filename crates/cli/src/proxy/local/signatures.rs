@@ -1,19 +1,17 @@
 //! Whether PostgreSQL has a function or an operator that takes arguments of given types, whether or not the interpreter does.
 
 use super::{
-    check::{self, ANY, OBJECT, VECTOR},
+    check::{self, OBJECT},
     tables::layouts,
 };
-use crate::proxy::types::{
-    self, BOOL, DATE, FLOAT4, INT2, INT4, INT8, NUMERIC, OID, Oid, TEXT, TIMESTAMP, UNKNOWN, array,
-};
+use crate::proxy::types::{self, DATE, FLOAT4, INT2, INT4, INT8, NUMERIC, OID, Oid, TEXT, TIMESTAMP, UNKNOWN, VARCHAR};
 use std::{collections::HashMap, sync::LazyLock};
 
 /// About what it costs to look through the signatures of one name.
 pub const STEPS: usize = 32;
 
 /// PostgreSQL's grammar has a few functions that its catalogue lacks.
-const GRAMMAR: &str = "nullif (any,any)\ngreatest (anycompatible*)\nleast (anycompatible*)\nrow (any*?)\n\
+const GRAMMAR: &str = "nullif (any,any)\ngreatest (anycompatible*)anycompatible\nleast (anycompatible*)anycompatible\n\
     current_catalog ()\ncurrent_role ()\nuser ()\ncurrent_timestamp ()";
 
 static BY_NAME: LazyLock<HashMap<&str, Vec<Signature>>> = LazyLock::new(|| {
@@ -31,10 +29,6 @@ pub struct Signature {
     result: &'static str,
 }
 
-pub fn is_function(name: &str) -> bool {
-    BY_NAME.contains_key(name)
-}
-
 /// Those that could take these arguments. If there are none, PostgreSQL would reject the call.
 pub fn of_function(name: &str, arguments: &[Oid]) -> Vec<&'static Signature> {
     BY_NAME.get(name).into_iter().flatten().filter(|signature| signature.takes(arguments)).collect()
@@ -42,22 +36,51 @@ pub fn of_function(name: &str, arguments: &[Oid]) -> Vec<&'static Signature> {
 
 /// Whether PostgreSQL may take the call for a cast, as it does `text(1)`.
 pub fn is_cast(name: &str, arguments: &[Oid]) -> bool {
-    let to = if name == "regclass" { Some(OBJECT) } else { types::named(name) };
+    let to = types::named(name);
     let is_type = to.is_some() || BY_NAME.get(name).into_iter().flatten().any(|signature| signature.result == name);
     let converts =
-        |&from: &Oid| check::is_text(from) || name == "bpchar" || to.is_some_and(|to| check::can_cast(from, to));
-    is_type && is_function(name) && matches!(arguments, [only] if converts(only))
+        |&from: &Oid| (check::is_text(from) && from != check::CHAR) || to.is_some_and(|to| check::can_cast(from, to));
+    is_type && BY_NAME.contains_key(name) && matches!(arguments, [only] if converts(only))
 }
 
 pub fn of_operator(sign: &str, operands: &[Oid]) -> Vec<&'static Signature> {
     of_function(&format!(":{}", if sign == "!=" { "<>" } else { sign }), operands)
 }
 
-/// The type that all of `signatures` give, if the interpreter can check the uses of that type.
-pub fn result(signatures: &[&Signature]) -> Oid {
-    let first = signatures.first().filter(|first| signatures.iter().all(|other| other.result == first.result));
-    let known = first.and_then(|first| types::named(first.result));
-    known.filter(|oid| [BOOL, INT2, INT4, INT8, OID, TEXT, array::of(TEXT)].contains(oid)).unwrap_or(ANY)
+/// The type that a call gives. Of the signatures that fit, PostgreSQL takes the one with the most exact matches, then with the
+/// most conversions to a preferred type, and then that which takes quoted text for text. `None` if that leaves several, or if
+/// the function gives rows.
+pub fn result(fitting: &[&Signature], arguments: &[Oid]) -> Option<Oid> {
+    let score = |signature: &Signature| {
+        let mut score = [0; 3];
+        for (place, &oid) in arguments.iter().enumerate() {
+            match signature.parameter(place) {
+                wanted if oid == UNKNOWN => score[2] += usize::from(wanted == "text"),
+                wanted if check::named(wanted) == oid => score[0] += 1,
+                // It is in a category of its own, which has no preferred type.
+                _ if oid == check::CHAR => {}
+                wanted => score[1] += usize::from(["text", "float8", "oid", "timestamptz"].contains(&wanted)),
+            }
+        }
+        score
+    };
+    let best = fitting.iter().map(|signature| score(signature)).max()?;
+    let [chosen] = Vec::from_iter(fitting.iter().filter(|signature| score(signature) == best))[..] else { return None };
+    let alike = chosen.polymorphic_types(arguments)?;
+    if alike.is_empty()
+        && chosen
+            .parameters
+            .iter()
+            .any(|parameter| parameter.trim_end_matches(['*', '?']).len() > 3 && parameter.starts_with("any"))
+    {
+        return None;
+    }
+    match chosen.result {
+        "" => None,
+        "anyarray" | "anycompatiblearray" => check::shared(&alike).and_then(check::array_of).ok(),
+        "anyelement" | "anycompatible" => check::shared(&alike).ok(),
+        name => Some(check::named(name)),
+    }
 }
 
 impl Signature {
@@ -72,11 +95,26 @@ impl Signature {
         if arguments.len() < least || arguments.len() > self.parameters.len() && !repeats {
             return false;
         }
-        // The polymorphic parameters of one signature all stand for one type, or for arrays of it.
+        let arrays =
+            arguments.iter().enumerate().filter(|&(place, &oid)| self.parameter(place) == "anyarray" && oid != UNKNOWN);
+        if Vec::from_iter(arrays).windows(2).any(|pair| pair[0].1 != pair[1].1) {
+            return false;
+        }
+        self.polymorphic_types(arguments).is_some_and(|alike| {
+            let may_differ = self.parameters.iter().any(|parameter| parameter.starts_with("anycompatible"));
+            check::shared(&alike).is_ok() && (may_differ || alike.windows(2).all(|pair| pair[0] == pair[1]))
+        })
+    }
+
+    /// The polymorphic parameters of one signature all stand for one type, or for arrays of it. These are the types that the
+    /// arguments ask for, or `None` if one does not fit.
+    fn polymorphic_types(&self, arguments: &[Oid]) -> Option<Vec<Oid>> {
         let mut alike = Vec::new();
         let fit = arguments.iter().enumerate().all(|(place, &oid)| match self.parameter(place) {
-            _ if [ANY, UNKNOWN].contains(&oid) => true,
+            _ if oid == UNKNOWN => true,
             "any" => true,
+            wanted if oid == check::TREE => wanted == "pg_node_tree",
+            _ if oid == check::FOREIGN => false,
             "anyarray" | "anycompatiblearray" => check::element(oid).map(|element| alike.push(element)).is_ok(),
             "anynonarray" | "anycompatiblenonarray" if check::element(oid).is_ok() => false,
             "anyelement" | "anycompatible" | "anynonarray" | "anycompatiblenonarray" => {
@@ -85,26 +123,27 @@ impl Signature {
             }
             wanted => converts(oid, wanted),
         });
-        fit && check::shared(&alike).is_ok()
+        fit.then_some(alike)
     }
 }
 
 /// Whether PostgreSQL converts a value to the type `wanted` without being told to.
 fn converts(oid: Oid, wanted: &str) -> bool {
     if let Some((element, wanted)) = check::element(oid).ok().zip(wanted.strip_suffix("[]")) {
-        return converts(element, wanted) || (oid, wanted) == (array::of(TEXT), "aclitem");
+        return converts(element, wanted);
     }
     let is_oid = wanted == "oid" || wanted.starts_with("reg");
-    let others = match oid {
-        INT2 | INT4 | INT8 | OID | OBJECT if is_oid => return true,
+    let others = match check::kin(oid) {
+        INT2 | INT4 | INT8 | OID if is_oid => return true,
+        OBJECT => "oid",
         INT2 => "int4 int8 float4 float8 numeric",
         INT4 => "int8 float4 float8 numeric",
-        INT8 | NUMERIC | FLOAT4 => "float4 float8 numeric",
+        INT8 | NUMERIC => "float4 float8 numeric",
+        FLOAT4 => "float8",
         DATE | TIMESTAMP => "timestamp timestamptz",
-        VECTOR => "int2vector oidvector",
-        // The catalogues' columns of most of these types are text here.
-        _ if check::is_text(oid) => "text varchar bpchar name char regclass pg_node_tree aclitem",
+        TEXT | VARCHAR => "text varchar bpchar name regclass",
+        _ if check::is_text(oid) => "text",
         _ => "",
     };
-    types::named(wanted) == Some(oid) || others.split(' ').any(|other| other == wanted)
+    (check::named(wanted) == oid && !check::is_foreign(oid)) || others.split(' ').any(|other| other == wanted)
 }

@@ -1,7 +1,7 @@
 //! The rows of `pg_catalog` and `information_schema`. Their columns are in `tables.txt`.
 
 use super::{
-    Local,
+    Local, check,
     objects::{Constraint, Index, PG_CATALOG, PUBLIC, SCHEMAS, numbers},
     value::{Table, Value},
 };
@@ -63,28 +63,25 @@ impl Local<'_> {
         }
         let layout = LAYOUTS.iter().find(|layout| layout[0] == name).ok_or_else(|| Problem::unsupported(name))?;
         let (mut fields, mut constants) = (Vec::new(), Vec::new());
-        let named = |kind| match kind {
-            "int2vector" => Some(super::check::VECTOR),
-            "regproc" => Some(super::check::ANY),
-            _ => types::named(kind),
-        };
+        let all = in_postgres(name).iter().map(|column| {
+            let (name, kind) = column.split_once(':').unwrap_or((column, "text"));
+            Field { name: name.into(), oid: check::named(kind) }
+        });
         for column in &layout[1..] {
             let (column, constant) =
                 column.split_once('=').map_or((*column, None), |(column, text)| (column, Some(text)));
-            let (name, oid) = column.split_once(':').map_or((column, None), |(name, kind)| (name, named(kind)));
-            fields.push(Field { name: name.into(), oid: oid.unwrap_or(types::TEXT) });
-            constants.push(Value::from(constant.map(|text| text.replace('+', " "))).cast(oid.unwrap_or(types::TEXT))?);
+            let (name, kind) = column.split_once(':').map_or((column, None), |(name, kind)| (name, Some(kind)));
+            let in_postgres = || all.clone().find(|field| field.name == name).map(|field| field.oid);
+            let oid = kind.map(check::named).or_else(in_postgres).unwrap_or(types::TEXT);
+            fields.push(Field { name: name.into(), oid });
+            constants.push(Value::from(constant.map(|text| text.replace('+', " "))).cast(oid)?);
         }
         let mut rows = self.rows(name);
         rows.iter_mut().for_each(|row| row.extend_from_slice(&constants[row.len()..]));
-        let all = in_postgres(name).iter().map(|column| column.split_once(':').unwrap_or((column, "")));
         if fields.is_empty() {
-            let own = all.clone().filter(|(column, _)| !["xmin", "tableoid"].contains(column));
-            fields.extend(
-                own.map(|(column, kind)| Field { name: column.into(), oid: named(kind).unwrap_or(super::check::ANY) }),
-            );
+            fields.extend(all.clone().filter(|field| !["xmin", "tableoid"].contains(&&*field.name)));
         }
-        let lacking = all.map(|(column, _)| column).filter(|&column| fields.iter().all(|field| field.name != column));
+        let lacking = all.filter(|column| fields.iter().all(|field| field.name != column.name));
         let table = Rc::new(Table { lacking: lacking.collect(), fields, rows });
         self.tables.borrow_mut().insert(name.into(), table.clone());
         Ok(table)

@@ -1,5 +1,6 @@
 //! Values, and tables of them.
 
+use super::check::{self, OBJECT, VECTOR};
 use crate::proxy::{
     problem::{Checked, Problem},
     types::{self, Field, Oid, array},
@@ -28,7 +29,7 @@ pub struct Table {
     pub fields: Vec<Field>,
     pub rows: Vec<Vec<Value>>,
     /// The columns that this catalogue has in PostgreSQL, and not here.
-    pub lacking: Vec<&'static str>,
+    pub lacking: Vec<Field>,
 }
 
 impl Value {
@@ -76,8 +77,11 @@ impl Value {
     pub fn cast(self, oid: Oid) -> Checked<Self> {
         let value = match (self, types::kind_of(oid)) {
             (Self::Null, _) => Self::Null,
-            (object @ Self::Object(..), _) if oid == super::check::OBJECT => object,
-            (_, _) if [super::check::OBJECT, super::check::VECTOR].contains(&oid) => {
+            (object @ Self::Object(..), _) if check::kin(oid) == OBJECT => object,
+            (_, _)
+                if [OBJECT, VECTOR].contains(&check::kin(check::item_of(oid).unwrap_or(oid)))
+                    || check::is_foreign(oid) =>
+            {
                 return Err(Problem::unsupported("this conversion").hint("cast the value"));
             }
             (Self::Object(n, _), Some(Kind::Of(kind))) if kind.is_integer() => Self::Int(n).cast(oid)?,
