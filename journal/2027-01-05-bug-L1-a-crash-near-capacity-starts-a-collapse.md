@@ -200,3 +200,53 @@ The client also builds and answers with its Linux options compiled out. It was n
 
 *The tests.* The listener's assertion fails without the fix. But `a_visit_sends_only_its_hello` passed without the corking, since its relay can read two packets at once.
 `only_the_end_of_a_tls_handshake_is_kept_for_the_next_write` now pins that, and fails without it.
+
+## Tried, and not kept: a proof of the stall
+
+**None of this is in the code.** It recovered from most long stalls, but it collapsed in its one run with a pause of 15 s, and it was not finished in time for a review.
+
+**Where the packets go.** We counted them by kind, with four servers paused for 20 s. The twelve links carry 14,400 packets a second in all.
+
+| Seconds since the pause began | Attempts to connect, a second | What else happens |
+|---|--:|---|
+| 8 | 900 | Writes make over 600 calls a second, and each call that is held takes a connection |
+| 14 | 5,500 | All headers are too old, and the links are 97% busy |
+| 20 | 10,400 | The woken servers answer all that their kernels accepted meanwhile. Servers send 14,000 data packets a second, and peers' packets are dropped |
+| 30 and later | 31,000 | Nothing else matters. About one in eight of the peers' packets is dropped at a queue |
+
+An attempt that a server ignores has already used its link. So no throttle can end the collapse, and the crowd must not form at all.
+
+**The change** had three parts, each only at a validator that had lately accepted over ten connections a second. No format changed.
+1. Once its newest header was 9.5 s old, it sent 2f + 1 stamps with each time reading, if it got them within a second. If all said that the newest header was too old, the client ended the query as `busy`, and kept its connection.
+   Of those stamps f + 1 are honest, and the other servers cannot certify a header without them, so liars cannot forge that. Writes and later pages went on waiting.
+2. Once its header was 2.5 s old, it took a hedged write but replied 429 at once, unless it knew the outcome.
+3. After a pause of its own of over 8 s, it reset the connections that had waited for it.
+
+**The runs.** These are all of them, with release builds on a very busy machine, and the load of the runs above. No answer was wrong. Six more runs were void, since a load process failed to start. Among those were a second run of each of the pauses of 15 and 20 s with the whole change.
+
+| Build | Scenario | Result |
+|---|---|---|
+| Unchanged | Four paused for 20 s | **Collapse** in both runs |
+| The throttle closes in a stall, and queries are held | The same | **Collapse** |
+| Also part 3, and no repeated SYN | The same | **Collapse,** at 15,500 attempts a second |
+| Parts 1 and 2, but a client leaves the server that sent the proof | The same | **Collapse** |
+| All parts, but the stall counts from the arrival of the last header and not from its date | The same | **Collapse.** An old header that was certified after the pause ended the proofs too soon |
+| Parts 1 and 2 by date, with a gentler throttle | The same | **Collapse.** The load was up to 8 s late |
+| Parts 1 and 2, but a write's second call to a server is held | The same | **Collapse** |
+| Parts 1 and 2, in a draft | The same | Answers resumed 10 s after the pause |
+| All parts, in a draft | The same | Answers resumed 2 s after it |
+| The whole change | The same | Answers resumed within 10 s in both runs. In the second, 15,980 of 64,213 queries and 736 of 6,273 writes failed |
+| | Four paused for 15 s | **Collapse.** The load was 0.2 s late when the pause ended, and 1 s at the end |
+| | Four paused for 10 s | It recovered. 4,313 of 54,282 queries failed, and no write |
+| | Four paused for 6 s | None failed, and the p99 was 5.6 s |
+| | Three killed; 1,200 packets a second | None failed, and the p99 was 0.4 s |
+| | The same at 950 | None failed, and the p99 was 1.0 s |
+
+The existing tests of the client, of the server's HTTP and time readings, and of overload passed unchanged. The simulations were not run.
+
+**What it would cost.** A crowd's queries would fail from the tenth second of a stall, also on ample links, where many now wait and are answered. The proof needs 2f + 1 servers that answer truthfully, and a mirror sends none.
+
+**The lead that is left.** The eight servers that stayed up still had links 80 to 100% full, since writes rose to 1,600 calls a second. Then the throttle closes below the crowd's usual rate of connections, and starts the collapse itself.
+The same proof could make a write pause, as the proof of a backlog does. That was not tried.
+
+**Wrong guesses.** We expected that a change at the server alone would do, and then that halving the attempts to connect would.
