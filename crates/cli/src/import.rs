@@ -27,7 +27,7 @@ use std::{
     time::Instant,
 };
 use troth_client::{Limits, Outcome, Phone};
-use troth_model::{Ending, Hash, Reason, SecretKey, SignedTransaction, Statement, TableId};
+use troth_model::{Ending, Hash, Reason, RuleKind, SecretKey, SignedTransaction, Statement, TableId};
 use unchanged::Unchanged;
 use window::Window;
 
@@ -39,7 +39,8 @@ const IDLE_ROUNDS_MAX: u32 = 3;
     after_help = "Bad lines are listed on stdout and passed over, and make the exit code 1. Put the mended lines in a \
     new file.\nIf stray quotes hide where a record ends, the import names its line and stops there. Put that line and \
     all later ones in the new file.\nAfter an interruption, run the same command again: no row is lost or written twice.\n\
-    Lines may commit out of order, but one is called bad only once all those before it have been settled."
+    Lines may commit out of order, but one is called bad only once all those before it have been settled. \
+    They keep their order in a table with a FOR EACH rule."
 )]
 pub struct Args {
     table: String,
@@ -78,7 +79,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
             if error.kind() == io::ErrorKind::NotSeekable { " a second time; give a file, not a pipe" } else { "" };
         anyhow::Error::new(error).context(format!("cannot read {name}{mend}"))
     })?;
-    let (record, progress) = Record::open(&args.connect.home()?, &identity.finalize().to_hex())?;
+    let (record, mut progress) = Record::open(&args.connect.home()?, &identity.finalize().to_hex())?;
+    progress.keeps_order = table.rules.iter().any(|rule| matches!(rule.kind, RuleKind::Balance(_)));
     if progress.last_line > 0 {
         let (rows, record) = (show::count(progress.imported, "row"), record.path().display());
         show::note(&format!("Resuming after {rows}. To import this file afresh, delete {record}"));

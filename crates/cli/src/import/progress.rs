@@ -23,6 +23,10 @@ pub struct Progress {
     pub bad: u64,
     /// In the order of their lines.
     batches: Vec<Batch>,
+    /// Whether a round is a single batch. A rule on a group's totals needs that, since a later line that committed first could
+    /// get a sound one rejected, as a payment does that uses up the money.
+    #[borsh(skip)]
+    pub keeps_order: bool,
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -86,8 +90,8 @@ impl Progress {
 
     /// Returns how many batches fit in `bytes`, after splitting the first that does not. At least one row is taken.
     fn split_after(&mut self, bytes: usize) -> usize {
-        let mut used = 0usize;
-        for (place, batch) in self.batches.iter_mut().enumerate().take(ROUND_MAX) {
+        let (mut used, most) = (0usize, if self.keeps_order { 1 } else { ROUND_MAX });
+        for (place, batch) in self.batches.iter_mut().enumerate().take(most) {
             used += TRANSACTION_OVERHEAD + ENVELOPE_BYTES;
             let overflowing = batch.rows.iter().position(|row| {
                 used = used.saturating_add(borsh::object_length(row).unwrap_or(usize::MAX));
@@ -105,7 +109,7 @@ impl Progress {
                 }
             }
         }
-        self.batches.len().min(ROUND_MAX)
+        self.batches.len().min(most)
     }
 
     /// Takes the fate of each batch of the round.

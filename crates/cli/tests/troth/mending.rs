@@ -203,3 +203,41 @@ fn a_full_disk_stops_the_server_with_one_error_and_it_resumes() {
     assert_server_0_is_whole_and_votes(&site);
     assert!(!site.read("said-0").contains("snapshot"), "{}", site.read("said-0"));
 }
+
+/// P12. The engine panicked when it came to delete such a file itself.
+#[test]
+fn a_running_server_bears_the_loss_of_old_files_of_votes() {
+    let mut site = site();
+    site.kill([0]);
+    site.serve_aloud(0);
+    await_blocks(&site, 12);
+    let mut files = log_files(&site, "votes-epoch");
+    files.sort();
+    let newest = files.pop().unwrap();
+    assert!(files.iter().filter(|file| fs::remove_file(file).is_ok()).count() > 0);
+    until("it has deleted a later file", || !newest.exists() || site.read("said-0").contains("error:"));
+    assert!(!site.read("said-0").contains("error:"), "{}", site.read("said-0"));
+    assert_server_0_is_whole_and_votes(&site);
+}
+
+/// P13. After each state sync the log begins with an empty block, and those have one size, so the checksum holds.
+#[test]
+fn a_file_of_blocks_from_an_earlier_log_is_taken_for_damage() {
+    let mut site = site();
+    let sync_state = |site: &mut Site, blocks| {
+        site.kill([0]);
+        fs::remove_dir_all(site.path(DATA)).unwrap();
+        site.serve(0);
+        from_server_0(site, EVERYTHING);
+        await_blocks(site, blocks);
+        log_files(site, "0-blocks-values").into_iter().min().unwrap()
+    };
+    let earlier = fs::read(sync_state(&mut site, 20)).unwrap();
+    let file = sync_state(&mut site, 4);
+    site.kill([0]);
+    let length = earlier.len().min(file.metadata().unwrap().len() as usize);
+    File::options().write(true).open(file).unwrap().write_all_at(&earlier[..length], 0).unwrap();
+    site.serve_aloud(0);
+    until("it finds the damage", || site.read("said-0").contains(DAMAGED));
+    assert_server_0_is_whole_and_votes(&site);
+}

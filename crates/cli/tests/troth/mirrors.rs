@@ -390,3 +390,17 @@ fn a_mirror_that_is_fed_old_blocks_says_that_it_is_behind() {
     is_doling.store(false, Relaxed);
     assert_serves(&site, 4, 1);
 }
+
+/// Y13. It gave up on a reading after 2 s, so it was ready and answered no query.
+#[test]
+fn a_mirror_whose_readings_take_seconds_answers() {
+    let mut site = site();
+    kill(&site, 4);
+    let voter = url(&site, 0);
+    let distant = relay(move |request| {
+        request.target.starts_with("/v1/time").then(|| thread::sleep(Duration::from_millis(2200)));
+        request.pass_to(&voter)
+    });
+    site.mirror(4, &[distant]);
+    assert_serves(&site, 4, 1);
+}

@@ -15,11 +15,11 @@ use commonware_p2p::{Blocker, Provider, Receiver, Sender};
 use commonware_parallel::Sequential;
 use commonware_runtime::{Handle, Spawner, Supervisor};
 use commonware_storage::{
-    archive::{self, prunable},
+    archive::{self, Archive, Identifier, prunable},
     translator::EightCap,
 };
 use commonware_utils::{NZDuration, NZU64, NZUsize};
-use std::num::NonZeroUsize;
+use std::{num::NonZeroUsize, sync::Arc};
 use troth_model::{Height, Timestamp};
 
 use super::{
@@ -55,6 +55,14 @@ impl Log {
         let certificates = prunable::Archive::init(runtime.child("certificates"), config).await.map_err(unreadable)?;
         let config = archive(seat, "blocks", seat.chain.clone());
         let blocks = prunable::Archive::init(runtime.child("blocks"), config).await.map_err(unreadable)?;
+        // A file of blocks from another time can hold a whole block of another height. The log would loop for ever over a gap
+        // that ends in one.
+        for (first, _) in Vec::from_iter(blocks.ranges()) {
+            let block: Option<Arc<Block>> = blocks.get(Identifier::Index(first)).await.ok().flatten();
+            if let Some(found) = block.map(|block| block.head().height).filter(|&found| found != Height(first)) {
+                return Err(Error::DamagedLog(format!("it holds block {found} in the place of block {first}")));
+            }
+        }
         let config = marshal::Config {
             provider: ConstantProvider::<_, Epoch>::new(seat.scheme.clone()),
             epocher: seat.epochs.clone(),

@@ -107,6 +107,20 @@ pub(super) fn servers_here(peers: &[Address]) -> usize {
     peers.iter().filter(|peer| peer.listen().ip().is_loopback()).count().max(1)
 }
 
+/// `None` if `stop` comes first. The work is dropped inside the runtime, since dropping a request in flight can spawn a task.
+pub(super) fn until_stopped<T>(
+    runtime: &tokio::runtime::Runtime,
+    work: impl Future<Output = T>,
+    stop: impl Future<Output = ()> + Unpin,
+) -> Option<T> {
+    runtime.block_on(async {
+        match future::select(pin!(work), stop).await {
+            Either::Left((output, _)) => Some(output),
+            Either::Right(_) => None,
+        }
+    })
+}
+
 /// The first call uses up an operator's word, which then holds for as long as this process runs.
 fn open_once(voted: &mut Option<Arc<Mutex<Voted>>>, dir: &Path, folder: &Folder) -> Result<Arc<Mutex<Voted>>, Error> {
     let opened = match voted.take() {
@@ -140,7 +154,7 @@ fn serve(
             return Err(Error::NoPeers);
         }
         let is_second_history = open_once(voted, dir, folder)?.lock().allows_second_history();
-        let fetch = pin!(async {
+        let fetch = async {
             match trouble {
                 Some(Error::LongReplay(replay)) => shortcut::take(dir, &peers, &limits, *replay).await,
                 _ => {
@@ -156,11 +170,9 @@ fn serve(
                     .await
                 }
             }
-        });
-        match phones.block_on(future::select(fetch, &mut stop)) {
-            Either::Left((fetched, _)) => fetched?,
-            Either::Right(_) => return Ok(()),
-        }
+        };
+        let Some(fetched) = until_stopped(phones, fetch, &mut stop) else { return Ok(()) };
+        fetched?;
         // Data may have come into reach meanwhile.
         ownership::check(dir, &network.founding, &limits, false)?;
     }
@@ -256,4 +268,19 @@ async fn advise_while_restored(service: Service, dir: PathBuf) {
 
 fn taken(setting: &'static str, address: SocketAddr) -> impl FnOnce(io::Error) -> Error {
     move |cause| Error::Listen { setting, address, cause }
+}
+
+#[test]
+fn work_that_is_stopped_may_spawn_a_task_as_it_is_dropped() {
+    struct Request;
+    impl Drop for Request {
+        fn drop(&mut self) {
+            tokio::spawn(async {});
+        }
+    }
+    let work = async {
+        let _request = Request;
+        future::pending::<()>().await;
+    };
+    assert_eq!(until_stopped(&tokio::runtime::Runtime::new().unwrap(), work, future::ready(())), None);
 }

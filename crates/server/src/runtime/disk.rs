@@ -32,13 +32,10 @@ impl<E: Engine, M: Machine> Storage for Context<E, M> {
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
         let remove = || async {
             let removed = self.disk().remove(partition, name).await;
-            // The real runtime says "missing" of any file that it fails to remove, which would pass for damage.
-            if let Err(Error::BlobMissing(..)) = removed
-                && self.disk().scan(partition).await?.iter().any(|left| Some(left.as_slice()) == name)
-            {
-                return Err(Error::WriteFailed);
-            }
-            removed
+            let (Err(Error::BlobMissing(..)), Some(name)) = (&removed, name) else { return removed };
+            // The real runtime says "missing" of any file that it fails to remove. One that is really gone was not needed.
+            let is_left = self.disk().scan(partition).await?.iter().any(|left| left == name);
+            if is_left { Err(Error::WriteFailed) } else { Ok(()) }
         };
         guard(self.log_failure(), remove).await
     }

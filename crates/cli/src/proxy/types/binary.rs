@@ -68,8 +68,13 @@ fn write_numeric(text: &str) -> Option<Vec<u8>> {
     let padded = "0".repeat(4 * before - whole.len()) + whole + places + &"0".repeat(4 * after - places.len());
     let digits = padded.as_bytes().chunks(4).map(|digit| str::from_utf8(digit).ok()?.parse().ok());
     let digits: Vec<u16> = digits.collect::<Option<_>>()?;
-    let head = [digits.len() as u16, (before as u16).wrapping_sub(1), sign, places.len() as u16];
-    Some(head.into_iter().chain(digits).flat_map(u16::to_be_bytes).collect())
+    // PostgreSQL sends no zero at either end, and drivers rely on that.
+    let leading = digits.iter().take_while(|&&digit| digit == 0).count();
+    let digits = &digits[leading..digits.iter().rposition(|&digit| digit != 0).map_or(leading, |last| last + 1)];
+    let (weight, sign) =
+        if digits.is_empty() { (0, 0) } else { ((before as u16).wrapping_sub(1 + leading as u16), sign) };
+    let head = [digits.len() as u16, weight, sign, places.len() as u16];
+    Some(head.iter().chain(digits).copied().flat_map(u16::to_be_bytes).collect())
 }
 
 fn read_numeric(mut bytes: &[u8]) -> Option<String> {
@@ -123,6 +128,10 @@ mod tests {
     fn values_survive_both_ways() {
         let cases = [
             (NUMERIC, "-12345.678", "0003000140000003000109291a7c"),
+            (NUMERIC, "0", "0000000000000000"),
+            (NUMERIC, "0.0", "0000000000000001"),
+            (NUMERIC, "0.00005", "0001fffe000000051388"),
+            (NUMERIC, "10000.0000", "00010001000000040001"),
             (TIMESTAMPTZ, "1999-12-31 23:59:59+00", "fffffffffff0bdc0"),
             (1009, r#"{a,NULL,"b \"c"}"#, "00000001000000010000001900000003000000010000000161ffffffff0000000462202263"),
         ];

@@ -20,7 +20,6 @@ mod writes;
 
 pub(super) use folder::add_mirrors;
 
-use futures::future::{self, Either};
 use std::{
     net::SocketAddr,
     path::Path,
@@ -115,7 +114,7 @@ impl Mirror {
             |header: &_| Puller::new(upstreams.clone(), chain.clone(), header, millis(timing.catch_up_timeout_ms));
         let mut spool = None;
         if is_fetching {
-            let fetch = pin!(async {
+            let fetch = async {
                 // A repair needs no recent header, and leaves the state at its old height.
                 if !matches!(trouble, Some(Error::Store(StoreError::Damaged(_)))) {
                     let newest = upstreams.newest().await?;
@@ -124,22 +123,19 @@ impl Mirror {
                         Some(Spool::start(dir, puller_after(&newest), last).map_err(cannot("keep blocks in", dir))?);
                 }
                 snapshot::fetch(dir, &upstreams.servers, None, &limits, trouble, false, &mut Default::default()).await
-            });
-            match phones.block_on(future::select(fetch, &mut stop)) {
-                Either::Left((fetched, _)) => fetched?,
-                Either::Right(_) => return Ok(()),
-            }
+            };
+            let Some(fetched) = run::until_stopped(phones, fetch, &mut stop) else { return Ok(()) };
+            fetched?;
         }
         let store = DiskStore::open(&dir.join(STATE))?;
         let (database, saved) = Database::open(Arc::new(store), limits.memory_budget())?;
         check_network(&self.network.founding, &database, &saved)?;
         ownership::label(dir, &self.network.founding, &[DATA])?;
         super::capacity::warn(dir, &database, &saved, &limits)?;
-        let (header, started) = match phones.block_on(future::select(pin!(upstreams.header(saved.height())), &mut stop))
-        {
-            Either::Left((header, _)) => header?,
-            Either::Right(_) => return Ok(()),
+        let Some(header) = run::until_stopped(phones, upstreams.header(saved.height()), &mut stop) else {
+            return Ok(());
         };
+        let (header, started) = header?;
         database.header().map_or(Ok(()), |own| Error::unless_same_block(&own, header.block))?;
         if header.state != saved.root() {
             return Err(Error::Foreign(header.height));

@@ -21,12 +21,15 @@ use crate::{
 
 /// The pause after each batch. However many nonces come, upstreams get at most two roots in this time, one of them strict.
 const BEAT: Duration = Duration::from_millis(10);
+/// The pause grows by a beat for each so many batches that still wait, which keeps their number under 400.
+const WAITING_PER_BEAT: usize = 64;
 /// An upstream needs a round trip to its own peers. After this long another is asked as well.
 const PATIENCE: Duration = Duration::from_millis(250);
 /// So that one root never becomes many calls. Those that fail come last for the next batch.
 const ASKED_MAX: usize = 4;
-/// After this long the phones are told that there is no reading.
-const TIME_MAX: Duration = Duration::from_secs(2);
+/// After this long the phones are told that there is no reading. One takes the sum of the round trips through every mirror
+/// on the way, and from the voter to its peers.
+const TIME_MAX: Duration = Duration::from_secs(8);
 /// After this long they get a reading that does not cover the mirror's header, if there is one. It still tells the time.
 const NARROW_AFTER: Duration = Duration::from_millis(1500);
 /// How long an upstream that failed, or was overtaken, is asked last.
@@ -50,7 +53,7 @@ pub async fn relay(upstreams: Upstreams, service: Service, mut wishes: mpsc::Rec
                 tokio::spawn(timeout(TIME_MAX, relay.clone().grant(wishes, is_strict)));
             }
         }
-        sleep(BEAT).await;
+        sleep(BEAT * (1 + Arc::strong_count(&relay) / WAITING_PER_BEAT) as u32).await;
     }
 }
 
