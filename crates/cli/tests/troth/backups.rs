@@ -278,3 +278,23 @@ fn data_is_rebuilt_on_the_volumes_that_held_it() {
     assert!((0..4).all(|server| !said(&site, server).contains("snapshot")));
     site.kill(0..4);
 }
+
+/// K27. A server can be stopped after it has saved a finalization, and before that block has come. Here its journal is
+/// from later than the rest of its backup, which has the same effect.
+#[test]
+fn a_backup_that_knows_of_a_final_block_which_it_lacks_will_do() {
+    let mut site = with_rolling_backups();
+    shell(&site, "rm -r backup-3/data/log/*-votes-*; cp -a net/server-3/data/log/*-votes-* backup-3/data/log");
+    restore(&site, 0..4);
+    allow_second_history(&site, 0..4);
+    (0..4).for_each(|server| site.serve_aloud(server));
+    until("it has started", || said(&site, 3).contains("despite lost votes"));
+    thread::sleep(Duration::from_secs(30));
+    until("it says what it lacks", || said(&site, 3).contains("no peer has supplied the block"));
+    site.kill(0..4);
+
+    rebuild(&site, 0..4, "backup-3/data");
+    allow_second_history(&site, 0..4);
+    (0..4).for_each(|server| site.serve(server));
+    assert_goes_on_from_payment(&site, 0..4, 4);
+}

@@ -335,6 +335,12 @@ impl Inquiry {
             && (has_passed || stands_still || cannot_move)
     }
 
+    /// The view of the final block that it must still execute, if enough peers are in reach that one should supply it.
+    pub fn awaited_block(&self, now: SystemTime, executed: u64) -> Option<u64> {
+        let fresh = self.answers.values().filter(|answer| now < answer.time + ANSWER_LIFE).count();
+        (fresh >= self.answers_needed() && executed < self.first_final_view).then_some(self.first_final_view)
+    }
+
     /// A server without a record may be waiting only for the network's first start.
     pub fn explain_wait(&self) {
         if self.is_in_doubt() && (self.disk.record == VoteRecord::Doubtful || self.has_any_round_ended()) {

@@ -27,6 +27,8 @@ use crate::{Context, Engine, Machine, PeerKey, Runtime, Service, ordering::Order
 
 /// How long the block of one final certificate is awaited, before the log is given a newer one all the same.
 const FOLLOW_PATIENCE: Duration = Duration::from_secs(5);
+/// A wait for a final block is logged once it has lasted this long without progress.
+const BLOCK_PATIENCE: Duration = Duration::from_secs(30);
 const ASK_EVERY: Duration = Duration::from_millis(100);
 
 /// On the wire each is a number and a tag, and then the rest.
@@ -129,6 +131,7 @@ impl Rejoin {
         let (mut asking, mut next_question) = (Some((inquiry, decide)), runtime.current());
         let (mut this_start, mut next_explanation) = (runtime.random(), runtime.current() + EXPLAIN_EVERY);
         let (mut followed_view, mut follow_anyway_at) = (0, runtime.current());
+        let (mut last_executed, mut stuck_since) = (0, runtime.current());
         loop {
             let (peer, message) = tokio::select! {
                 biased;
@@ -152,6 +155,17 @@ impl Rejoin {
                     if let Some((inquiry, _)) = asking.as_ref().filter(|_| now >= next_explanation) {
                         inquiry.explain_wait();
                         next_explanation = now + EXPLAIN_EVERY;
+                    }
+                    let awaited = asking.as_ref().and_then(|(inquiry, _)| inquiry.awaited_block(now, executed));
+                    if awaited.is_none() || executed != last_executed {
+                        (last_executed, stuck_since) = (executed, now);
+                    } else if now >= stuck_since + BLOCK_PATIENCE {
+                        tracing::warn!(
+                            view = awaited,
+                            "no peer has supplied the block of a round that is final, or one before it. Start any server \
+                             that may have it. If none has, as after a start from backups, see docs/restoring.md"
+                        );
+                        stuck_since = now;
                     }
                     next_question = now + ASK_EVERY;
                     continue;
