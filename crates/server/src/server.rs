@@ -86,6 +86,7 @@ impl Server {
             SharedProofs::new(limits.shared_proof_bytes),
         );
         service.note_silent_through(u64::MAX);
+        service.note_yet_to_vote(true);
         match database.anchor() {
             Some((header, _)) if header.height == Height(0) => seat.has_fetched_first_state = true,
             Some((_, finalization)) => seat.anchor_at(finalization)?,

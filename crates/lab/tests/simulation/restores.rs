@@ -229,6 +229,44 @@ fn among_4_no_vouched_copy_votes_unknown_to_its_old_folder() {
     assert!(!old_folder_misses_a_vouched_copy(4, 2..3, 3..4), "both folders have voted");
 }
 
+/// An operator goes by `ready` before taking the next server down. A server whose journal is still empty would sit rounds
+/// out again after a crash, and the chain cannot pass those without it.
+fn crash_once_ready(has_voted_before: bool) {
+    Simulation::run_unstarted(72, 4, async |simulation| {
+        for server in 0..3 + usize::from(has_voted_before) {
+            simulation.start(server).await;
+        }
+        commit(simulation, 0, 1).await;
+        for id in 2..if has_voted_before { 10 } else { 3 } {
+            if has_voted_before {
+                simulation.kill(3).await;
+                simulation.replace_data(3, Disk::default());
+            }
+            simulation.take_snapshot(3, 0);
+            let recorded = simulation.recorded_view(3);
+            simulation.start(3).await;
+            until(simulation, || !simulation.service(3).is_sitting_out()).await;
+            assert!(simulation.recorded_view(3) > recorded, "it is ready before its first vote");
+
+            simulation.crash(&[1, 3], 0.0).await;
+            simulation.start(3).await;
+            commit(simulation, 0, id).await;
+            simulation.start(1).await;
+            until(simulation, || !simulation.service(1).is_sitting_out()).await;
+        }
+    });
+}
+
+#[test]
+fn a_server_whose_data_was_replaced_is_ready_only_once_it_has_voted() {
+    crash_once_ready(true);
+}
+
+#[test]
+fn a_server_that_joins_late_is_ready_only_once_it_has_voted() {
+    crash_once_ready(false);
+}
+
 /// Server 3 runs on while all its peers' messages go to a copy on another machine, until that has voted.
 async fn replace_a_running_server(simulation: &mut Simulation) {
     for server in 0..3 {

@@ -47,6 +47,7 @@ impl<E: Engine, M: Machine> Fence<E, M> {
         if is_recorded {
             self.service.note_restore(None);
             self.service.note_silent_through(silent_through);
+            self.service.note_yet_to_vote(false);
         }
         is_recorded
     }
