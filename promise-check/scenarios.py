@@ -1,12 +1,13 @@
 """What is done to the cluster. Each scenario starts it, harms it and heals it; run.py then audits and checks."""
 import contextlib, itertools, os, random, shutil, signal, threading, time
-import wire, workload
+import grants, wire, workload
 from clients import Client
 from cluster import MIRRORS, SERVERS, Disk, address, apart, sh, url
 from common import Flag, Halted, call, now
 from liar import Front
 
 VISITS_PER_S, BUSY = 40, 0.75  # of near-capacity
+BAN_S, LEASE_PEERS = 60, 7  # how long a server bans a peer that it has caught lying, and how many peers must grant it a round
 LIGHT = dict(long=0, rows_per_s=200, readers=4, writers=10)  # the load beside a scenario that brings requests of its own
 ALL, GROUPS, EVERYONE = {}, {"general": [], "known": [], "further": []}, SERVERS + MIRRORS
 
@@ -311,16 +312,21 @@ def twins(run):
             run.wait(0.5)
             [cluster[i].votes() for i in originals + copies]
 
+    def catch_up(side):
+        arrange(side)
+        if late := run.await_current(originals if side else copies, 60 + BAN_S):
+            raise RuntimeError(f"the twins did not catch up: {late}")
+
     arrange(honest)
     run.start()
     with run.fault("twins", originals):
+        catch_up([])  # only a server that has begun to vote takes grants
         for size in (5, 6, 4):
             left = run.rng.sample(honest, size)
             run.no_writes.set()  # a twin that meets no quorum gets no certificates, and so soon votes only for empty blocks
             for side in (honest, []):  # each copy in turn meets a quorum, and catches up
-                arrange(side)
-                if late := run.await_current(originals if side else copies, 60):
-                    raise RuntimeError(f"the twins did not catch up: {late}")
+                catch_up(side)
+                grants.grant_every_view(cluster, copies if side else originals, honest[:LEASE_PEERS])
             with run.fault(f"{size} honest servers meet one copy, and {9 - size} the other", originals, awaited=honest):
                 arrange(left)
                 hold(15)
@@ -333,9 +339,12 @@ def twins(run):
                 arrange(left)
         for original, copy in zip(originals, copies):
             cluster[original].signed |= cluster[copy].signed
-        run.say(f"the twins signed {(pairs := sum(len(cluster[i].double_votes()) for i in originals))} pairs of conflicting votes")
-        if not pairs or any("another copy" in cluster[i].log.read_text(errors="replace") for i in originals + copies):
-            raise RuntimeError("the twins did not lie: they noticed each other, or signed no conflicting votes")
+        pairs = [pair for i in originals for pair in cluster[i].double_votes()]
+        # A twin that is cut off gives up a round that the other finalises, even with a lease. That misleads nobody.
+        two_blocks = [(a, b) for a, b in pairs if a[1] == b[1]]
+        run.say(f"the twins signed {len(pairs)} pairs of conflicting votes, of which {len(two_blocks)} are for two blocks")
+        if not two_blocks or any("another copy" in cluster[i].log.read_text(errors="replace") for i in originals + copies):
+            raise RuntimeError("the twins did not lie: they noticed each other, or never voted for two blocks in one round")
         cluster.kill(copies)
         cluster.links()
 
