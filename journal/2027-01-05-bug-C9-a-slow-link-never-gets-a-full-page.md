@@ -66,6 +66,12 @@ At 256 kbit/s that write was proven to have expired after 16 s, since it needs n
   With only the extra time for an upload taken out it passes under both, since the window keeps uploads short.
 
 **Still open.** Those three runs timed out in their first 35 s. Until a page has been cut off, the client does not know that its link is slow. It asks for full pages, and the time that it spends on eight silent servers counts.
-`nor_can_they_before_the_client_knows_that_its_link_is_slow` shows it, and is expected to fail. Excusing that time on every link would let silent servers prolong any answer, so we did not try it.
+`nor_can_they_before_the_client_knows_that_its_link_is_slow` shows it, and is expected to fail.
+
+**A third fix, which is not in the code.** We later ran six kinds of liar with tiny pages, on 100 seeds each, and 17 of the 600 runs timed out. One did so after 91 s, long after the link was known to be slow.
+That showed a second cause. The server that at last sends a page is charged with the whole wait for it, so the honest one counts as stalling and loses the lead.
+We tried two changes in `reading/allowance.rs`. One excuses the time spent on servers that fail on every link, up to two turns for each. The other holds only its own call against a page's sender, if another server has failed.
+With only the first, 1 run timed out, and with only the second 14. With both none did, nor any of 600 on new seeds, and the other tests of `spoilers` passed, C4's among them.
+An answer whose pages get nowhere could then go on for 33 s longer among twelve servers. The change came too late to be reviewed or run on real servers, so we left it out.
 
 **A second review.** A page that is cut off no longer costs its server time, so another tester simulated liars that send every small page and stall every larger one. All 80 exports among 4 and 12 addresses were right, and the slowest took 167 s.
