@@ -92,3 +92,7 @@ The command refused any `data` that existed, since it put the new one in place b
 It now refuses only a state, a part of a log, an unfinished snapshot, or another network's label. If `data` exists, the command works inside it, and fills `data/log` and `data/state` where they are.
 The log counts as missing, by [K19's marker](2027-01-06-bug-K19-a-state-on-its-own-volume-was-deleted.md), until it and the state are whole and synced. So a crash leaves a server that has lost its log, and never a part of a log that passes for the whole.
 The cost is that the operator must then empty those folders again before a second try. `troth: backups::data_is_rebuilt_on_the_volumes_that_held_it` uses links, and fails without the fix. Four real servers also went on after a rebuild onto mount points.
+
+**Review.** An independent tester ran the command about 300 times on three layouts of real mount points, killed it each time at another step, and filled each volume in turn. The data that had been moved away never changed,
+and no part of a log was left without the marker. Each network then went on, one of its servers from a rebuild that had been killed half way. Such a server keeps `data/rebuilding`, which may be deleted.
+The recipe had a trap: to move a second state into the same `.kept` overwrites the first without a word. It now asks for a new folder each time.

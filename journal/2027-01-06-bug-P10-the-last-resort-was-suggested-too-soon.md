@@ -13,3 +13,5 @@ The status has the new field `restore_stuck`, from which `troth status` chooses 
 **Cost.** In a real halt the command appears 20 s later.
 
 **What is left.** A server that is cut off from its peers, or whose rounds take over 20 s, cannot tell that from a halt. So the advice still calls the command the last resort, and sends the operator to `docs/halts.md` first.
+
+**Review.** An independent tester twice halted a real chain that needed such a server. Its log said at first that no command was needed, and named the last resort after about 21 s. The tester found no fault.

@@ -34,3 +34,7 @@ If the trouble lasts for long, the next attempt may come as long again after it 
 
 - To give up only when the rows stop coming would let a liar send them just fast enough.
 - To discard the download at each attempt would keep a slow honest peer's from ever finishing, unless the waits grew, and would waste the link.
+
+**Review.** An independent tester gave a real server a lasting trouble and a link of 30 kB/s to honest peers, and halted the chain during its state sync, by killing two servers or all.
+In each of four runs it tried its own data once, resumed the download, and installed the state. In two it lacked blocks that no peer had, and the chain then went on with it. In the other two it had lost votes, and waited as it must.
+The attempt of a server that lacks blocks lasts until it misses them again, which takes `timing.catch_up_timeout_ms` with a quorum in reach. The tester ran no liar, and read those tests only.

@@ -16,3 +16,6 @@ Peers are still asked first, since that usually spares the download.
 **Cost.** The new state is opened once more.
 
 **A design that was dropped.** One query could prove both headers under one certificate. But a stored plan would still rest on a check from an earlier run.
+
+**Review.** An independent tester started a real validator and a mirror 83 times from the last state of a first history, which was cut short, overwritten in one sector, or damaged throughout.
+Each time the server either stopped at the fork or set the state aside, and the state was kept byte for byte. Those peers were honest, so the case of a peer with the first history was only read, as was its test.

@@ -7,7 +7,13 @@ use crate::{
     relay::{Exchange, relay},
     restores::{shell, until_ready},
 };
-use std::{fs, sync::Arc};
+use std::{
+    fs,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
+};
 use troth_model::{Header, Height, Request};
 
 /// Four servers, each of which has a backup from before the payment.
@@ -194,4 +200,40 @@ fn a_peer_with_the_first_history_does_not_vouch_for_a_snapshot_of_the_second() {
     until_stopped_at_fork(&site, 3, "net/server-3");
     assert!(said(&site, 3).contains("fetching a snapshot"), "no peer answered from the first history");
     assert!(state(&site) == kept && !site.path("net/server-3/data/snapshot").exists());
+}
+
+/// The first history was dated a day ahead, and the second has passed its height.
+#[test]
+fn a_certificate_of_the_first_history_does_not_make_a_mirror_seem_behind() {
+    let mut site = with_backups();
+    site.kill(0..4);
+    for server in 0..4 {
+        site.set(server, "clock_ahead_s", 86_400);
+        site.serve(server);
+    }
+    until_ready(&site, 0);
+    let body = Request::new(Height(0), site.phone().catalogue().hash(), Header::query(Height(0))).encode();
+    let question = Exchange { method: "POST".into(), target: "/v1/query?again".into(), body };
+    let old_reply = question.pass_to(&url(&site, 0)).unwrap();
+    let last = status(&site, 0)["height"].as_u64().unwrap();
+    site.kill(0..4);
+    begin_second_history(&mut site, 4);
+    until("the second history is the longer", || status(&site, 0)["height"].as_u64() > Some(last));
+
+    let (is_lying, lies) = (Arc::new(AtomicBool::new(false)), Arc::new(AtomicUsize::new(0)));
+    let (lying, told, voter) = (is_lying.clone(), lies.clone(), url(&site, 1));
+    let liar = relay(move |exchange| {
+        if !lying.load(Relaxed) || exchange.body != question.body {
+            return exchange.pass_to(&voter);
+        }
+        told.fetch_add(1, Relaxed);
+        Some(old_reply.clone())
+    });
+    site.mirror(4, &[url(&site, 0), liar]);
+    until_ready(&site, 4);
+    is_lying.store(true, Relaxed);
+    until("the mirror has read a lie, and asks again", || lies.load(Relaxed) >= 2);
+    let lag_ms = status(&site, 4)["lag_ms"].as_u64().unwrap();
+    assert!(lag_ms < 3_600_000, "it says that it is {lag_ms} ms behind");
+    assert_serves(&site, 4, 1);
 }

@@ -31,7 +31,10 @@ pub async fn watch(upstreams: Upstreams, service: Service, faults: usize) {
             let body = upstreams.servers.send(call).await.ok()?.body;
             let reply = Reply::decode(&body).ok()?;
             let certified = upstreams.servers.certifier().certify(reply.header, reply.certificate).ok()?;
-            service.note_certified(certified.header().time);
+            // One at a height that has been passed can be dated later only if it is of a history that was given up.
+            if certified.header().height > service.newest().ok()?.header.height {
+                service.note_certified(certified.header().time);
+            }
             Some(())
         };
         join_all(in_turn.by_ref().take(upstreams.count().min(faults + 1)).map(ask)).await;
