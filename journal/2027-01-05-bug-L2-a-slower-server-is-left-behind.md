@@ -112,3 +112,5 @@ If all peers are silent, one call of a client leads to f + 1 calls in a row, but
 
 **What is not covered.** The 12 s need most of the default timeout, so a client that reaches this server only after many silent ones may lack them. That wait is among the costs of L1's fix.
 Liars can also still hold the one turn for large replies when their rests end. With four clients asking at once, 9 of 219 answers then took 4 to 11.4 s, and the rest under 1 s. Larger crowds were not tried.
+
+**Review.** An independent tester read this change, and found no way to pass on an unchecked reply or to make calls without end. `slowest-server` held once among four real servers, of which three lagged. The slow liars were not run again.

@@ -25,3 +25,6 @@ The test is `nor_is_it_starved_if_their_wall_clocks_differ`, with six offsets fr
 That has two costs. Among such clocks the slow request loses one more call. And nobody can tell how old an insistent turn is, so if its process dies, the next request waits for it however much later it comes.
 That wait is at most twice the dead call and half of the request's timeout, and it removes the turn: see `a_turn_that_was_left_behind_holds_back_at_most_one_request`.
 Our first design timed every turn in this way. But a long answer that ends often drops a second opinion, which may have a first turn, and the next command would then have waited.
+
+**Review.** An independent tester of the second fix ran real processes on one home, with the quick ones' wall clocks 3 s or 30 s ahead or behind. A query of 0.8 s timed out in 8 runs of 8 before that fix.
+With it all 8 finished in about 2.5 s, and no quick query failed or took a second.

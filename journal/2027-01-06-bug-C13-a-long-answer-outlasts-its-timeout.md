@@ -20,3 +20,5 @@ That liars can imitate such an answer, if no honest server is in reach, is [C4](
 **The cost.** Neither the client nor the checker was changed, so `crashes --load 5` can break promise 11 again.
 
 **Ways that we rejected.** A fixed deadline for totals alone, which hand over no row on the way, would fail the totals of C9. One for quick links alone would have made these seven time out, though nothing had failed them.
+
+**Review.** An independent tester read the tests that changed with this entry. Each of C9's bounds is as tight as before or tighter, with the same seeds and assertions, and the other tests are new.

@@ -14,3 +14,5 @@ With real servers whose replies took 2 or 3 s, the chain stayed halted in three 
 
 Both questions now go through `Phone::reached_header`, for which "no such block yet" is a server's failure, as it is for a query as of a later height. So the call to the slow peer runs on. That replaces the asking in turn.
 `nor_does_such_a_liar_win_by_being_quicker` fails without it, and three of those runs, when repeated, recovered within a minute. An offer that nobody can prove now takes 6 s to reject, as long as a silent peer takes.
+
+**Review.** A second independent tester repeated the case on five real servers, with the honest peers' replies delayed by 2.5 s. The liar was asked in both runs, and the chain went on in both.

@@ -17,3 +17,6 @@ The short one put the timeout back to its least, just before each round that nee
 It was not tried: the timeouts would shrink one round later than `faulty_leaders_cannot_keep_the_timeouts_long` demands, and they would change in every network.
 
 **Wrong guess.** The lease was suspected first.
+
+**Review.** An independent tester looked for a way to keep the timeouts long. From four servers on the count of rounds is unchanged, and below that no server may be faulty.
+Two real servers regained their full pace within 20 s after each of three wrong clocks, a pause of 20 s, and syncs that had raised the timeout to 19 s.

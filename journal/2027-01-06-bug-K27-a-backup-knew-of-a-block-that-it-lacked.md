@@ -10,3 +10,6 @@ The log reports no height for a block that it lacks, so the line that sends the 
 **The test.** `backups::a_backup_that_knows_of_a_final_block_which_it_lacks_will_do` waits for that line, and then runs the commands.
 
 **What we did not do.** A server that starts a second history could forget such a finalization by itself, and spare the operator the rebuild. But the engine reads it from the same journal as the server's votes, and we judged cutting that journal too risky.
+
+**Review.** An independent tester reran the quicker form of the first case five times on real servers. Two runs stuck, and logged the line. The commands of `restoring.md` then gave all four servers the same header,
+and within 3 s of their start they were ready, and then took a write. The other three runs started by themselves, and never logged the line.

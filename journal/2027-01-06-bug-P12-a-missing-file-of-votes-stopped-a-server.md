@@ -9,3 +9,5 @@
 **The test.** `mending::a_running_server_bears_the_loss_of_old_files_of_votes`. The fix costs nothing.
 
 **What is unchanged.** A server still exits if the whole folder of that journal goes while it runs.
+
+**Review.** An independent tester reran the first case once on four real servers under load, with a file removed from a stopped server and from a running one. No server exited, and every promise held.

@@ -7,3 +7,5 @@
 **The fix.** `until_stopped` in `host/run.rs` drops the work inside the runtime, in all three places. It costs nothing.
 
 **The test.** `work_that_is_stopped_may_spawn_a_task_as_it_is_dropped`, in that file, tests the new function. The race itself is too rare for a test.
+
+**Review.** An independent tester reran the first case, and none of 150 stops failed. With 2 failures in 150 before, that alone is weak evidence. The mirror's two places were only read.

@@ -9,3 +9,5 @@
 **The test.** `mirrors::a_mirror_whose_readings_take_seconds_answers`.
 
 **The cost.** A mirror whose upstreams are all silent says so after 8 s, not 2. A client turns to another server by its own schedule meanwhile. A chain of mirrors whose round trips add up to more than the client's patience still cannot answer.
+
+**Review.** An independent tester reran the first case once, with four real servers, a mirror, and a mirror of that mirror. At round trips of 900 and 1,200 ms, none of the 767 requests of clients that reach only one machine failed.

@@ -102,3 +102,15 @@ fn a_call_that_ran_out_of_time_is_followed_by_a_pause() {
     assert!(begin(now).is_err());
     assert!(begin(Instant::now() + PAUSE_AFTER_SILENCE).is_ok());
 }
+
+/// K30, a known issue. The peer may be unable to call, and it takes calls only during its own short pauses.
+#[test]
+#[should_panic(expected = "it still waits to be called")]
+fn a_distant_server_that_was_refused_calls_again_by_the_peers_next_pause() {
+    let (dials, host) = (Dials::default(), IpAddr::from([10, 0, 0, 1]));
+    dials.among(vec![7000, 7001], 1);
+    let begin = |now| dials.begin((host, 7000).into(), &[vec![host], vec![host]], now);
+    let two_round_trips = Duration::from_millis(2400);
+    begin(Instant::now() - two_round_trips).unwrap().unwrap().fail();
+    assert!(begin(Instant::now() + CONNECT_TIME_MAX + PAUSE_AFTER_SILENCE).is_ok(), "it still waits to be called");
+}
