@@ -23,3 +23,5 @@ A further independent review read the rewritten test, and found it as strict as 
 
 A later tester saw the first script of this attack refused for its proof, before it reached the limit. So `a_server_that_sends_many_odd_cursors` now also checks that it is the limit which ends the answer:
 the server is dropped for making too little progress, at its 43rd page.
+
+**Review.** An independent tester read and ran the changed test. It keeps its earlier assertions and only adds to them.

@@ -58,3 +58,7 @@ By hand, random expressions on the catalogues were described by both. Of those t
 About 700 statements that psql, JDBC, SQLAlchemy, Django, peewee, asyncpg, psycopg and pgcli send gave the same rows before and after.
 
 **Cost.** A tool that we have not run may now be refused for a part of its query that no row reaches, such as `DISTINCT ON`, `EXTRACT` or a comparison of decimals. Columns of the types `name` and `"char"` are reported as those, as in PostgreSQL, and no longer as text.
+
+**Review of that.** An independent tester compared 24,000 random expressions on `pg_class` with PostgreSQL 15, and 36 commands of psql with the build from before, which printed the same. One kind of answer was wrong: a boolean that was cast to `name` gave `true`, not `t`.
+That is fixed, and `a_boolean_is_cast_to_a_name` tests it. About 80 expressions were answered that PostgreSQL rejects. Those that were looked at cast a constant that no row needed.
+SQLAlchemy's reflection fails as before through [asyncpg](2027-01-06-bug-Q29-a-cast-to-char-is-refused.md), and in part through [pg8000](2027-01-06-bug-Q30-an-int2vector-is-described-as-text.md).

@@ -10,3 +10,5 @@ Worse, ``sql`SELECT * FROM t LIMIT${5}` `` became `LIMIT$1`, which is an alias f
 **The test.** `a value that the parser would pass over` in `js/troth/test/reading.test.ts`.
 
 **The cost.** The browser's download grows by under 1 KB. The first version kept the numbers in a `BTreeSet`, whose code took the download over its limit.
+
+**Review.** An independent tester read the change, and did not run it. Both places in the wasm core that take values make the check, and the tag gives each value its own number and refuses any other `$`, so no use can hide another's absence. Nothing was found.

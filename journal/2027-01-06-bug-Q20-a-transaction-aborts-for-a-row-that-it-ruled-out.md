@@ -47,3 +47,6 @@ By hand, in 120 random transactions another write changed such a page, and none 
 
 **Decimals were considered, and not built.** Without new expressions in the protocol, the phone would have to turn `round(weight / 3.0) = 3` into bounds on `weight`. The scale of a quotient depends on its operands, so such bounds need a proof
 for each operator and each rounding, and a bound that is one too tight would miss a conflict. That is not a small change, and 0.6 KB of the download's limit is left.
+
+**Review of the ties.** An independent tester held transactions open on four real servers, each with a page sorted by two keys: columns and expressions, with NULLs, `DESC`, both places for NULLs, inner and left joins, `DISTINCT` and `OFFSET`.
+In 3,554 of them another write changed the page before the commit, and all of those aborted. Joins on many keys are a further cause of needless aborts: see [Q27](2027-01-06-bug-Q27-a-join-on-many-keys-reads-too-much.md).

@@ -13,3 +13,6 @@ It is still laxer in two ways. It refuses a statement in a failed transaction at
 **A changed test.** The story `undone` fetched from a cursor that was declared after the savepoint, which PostgreSQL refuses. It now declares that cursor before the savepoint.
 
 **The cost.** None.
+
+**Review.** An independent tester sent the cursors of both versions of `undone` to PostgreSQL 15. It refuses the old version's `FETCH ALL early` with 34000, so that test was wrong. It answers the new one, and refuses `late`, as the proxy does.
+The new version is as strict: it has the same assertions, so a cursor from before the undone write must survive and must not show it. The case that it gave up is now in `a_rollback_closes_the_cursors`, with PostgreSQL's ending.

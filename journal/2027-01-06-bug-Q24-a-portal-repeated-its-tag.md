@@ -12,3 +12,6 @@
 A query still takes its height at Execute, so under `READ COMMITTED` it can show what others have committed since its Bind.
 
 **The test.** `a_portal_runs_once_and_as_it_was_bound` in `proxy/by_hand.rs`. The fix cost nothing.
+
+**Review.** An independent tester sent 300 random sequences of Bind, Execute, cursors, savepoints and writes to the proxy and to PostgreSQL 15, each until they differed. No rows differed. In 127 the proxy refused a step, and those were not examined.
+In three it was laxer: a portal on which an Execute or a `FETCH` has failed can afterwards be replaced or run, where PostgreSQL refuses. It also sends the tag with a portal's last row, where PostgreSQL first suspends it.

@@ -7,3 +7,5 @@
 **The fix.** `write_numeric` leaves out the zeros at both ends. It costs nothing.
 
 **The test.** `values_survive_both_ways` in `proxy/types/binary.rs` now has the bytes of 0, 0.0, 0.00005 and 10000.0000. It had only checked that the proxy could read such values back itself.
+
+**Review.** An independent tester compared the binary form of 4,000 random decimals, many with zeros at either end, with PostgreSQL 15's. All were the same, byte for byte. pgx itself was not run again.

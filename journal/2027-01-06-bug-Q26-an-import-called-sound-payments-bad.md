@@ -12,3 +12,6 @@ Under a rule on a group's totals, a later payment that commits first can also ta
 **The cost.** Such a table takes at most 2,000 rows in each block. A lone bad line costs about 45 transactions in a row, which is over 10 s, and a file whose every line breaks a rule is named at a few lines a second.
 
 **What is unchanged.** In other tables, either of two lines with the same key may be the one that is stored. The other is named as bad.
+
+**Review.** An independent tester imported 12,000 entries under `solvency.sql`, with payments that often empty their fund and one that overdraws it. The import was killed and resumed nine times. Exactly the sound lines were stored, and the bad one was named.
+With a key that may not write those rows, the import went on at about four rejected transactions a second until it was stopped, which is the cost stated above.

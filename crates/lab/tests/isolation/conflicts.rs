@@ -127,6 +127,31 @@ fn a_row_that_only_decimals_rule_out_is_no_conflict() {
     after(reader, "committed", &["UPDATE parts SET bin = 3 WHERE id = 5"]);
 }
 
+/// The reader joins at the keys (1, 1) to (`keys`, `keys`), and the writer adds a row at (1, 2).
+fn join_at_keys_of_two_columns(keys: u32) {
+    let rows = Vec::from_iter((1..=keys).map(|n| format!("({n}, {n}, {n})"))).join(", ");
+    let story = format!(
+        "
+        writer: INSERT INTO parts VALUES {rows} => committed
+        reader: BEGIN; SELECT count(*) FROM parts a JOIN parts b ON b.bin = a.id AND b.weight = a.bin WHERE a.id > 0 => ({keys})
+        writer: INSERT INTO parts VALUES (0, 1, 2) => committed
+        reader: COMMIT => committed"
+    );
+    story::tell(SCHEMA, &story);
+}
+
+#[test]
+fn a_row_between_32_keys_of_two_columns_is_no_conflict() {
+    join_at_keys_of_two_columns(32);
+}
+
+/// Q27, a known issue. The transaction reports each column's values apart, and so every pair of them, as read.
+#[test]
+#[should_panic(expected = "reader: COMMIT")]
+fn a_row_between_33_keys_of_two_columns_is_no_conflict() {
+    join_at_keys_of_two_columns(33);
+}
+
 #[test]
 fn a_page_ends_at_its_last_row() {
     let reader = "SELECT id FROM parts ORDER BY weight DESC LIMIT 2 OFFSET 1 => (4) (3)";

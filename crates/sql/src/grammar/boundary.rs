@@ -44,6 +44,8 @@ fn guess(words: &[String]) -> Option<Boundary> {
 
 /// The words in lower case, without string literals and comments if the text can be split into tokens.
 fn words(text: &str) -> Vec<String> {
+    // Brackets are no tokens, but queries on PostgreSQL's catalogues have them.
+    let text = &*text.replace(['[', ']'], " ");
     let code = match token::tokens(text) {
         Ok(tokens) => tokens.iter().filter(|token| token.kind != Kind::Text).map(|token| token.text).collect(),
         Err(_) => vec![text],

@@ -91,7 +91,8 @@ impl Value {
             (Self::Int(n), Some(Kind::Of(Type::Integer))) => Self::Int(n),
             (Self::Bool(truth), Some(Kind::Of(Type::Integer32))) => Self::Int(truth.into()),
             (Self::Bool(truth), Some(Kind::Of(Type::Boolean))) => Self::Bool(truth),
-            (Self::Bool(truth), Some(Kind::TEXT) | None) => Self::Text(truth.to_string()),
+            // PostgreSQL has no cast of its own to `name`, so that takes the `t` or `f` that is shown.
+            (Self::Bool(truth), Some(Kind::TEXT) | None) if oid != check::NAME => Self::Text(truth.to_string()),
             (value, _) if let Some(element) = array::element(oid) => Self::Array(
                 value.items()?.into_iter().flatten().map(|item| item.cast(element)).collect::<Checked<_>>()?,
             ),

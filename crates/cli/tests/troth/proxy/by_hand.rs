@@ -188,3 +188,44 @@ fn a_portal_runs_once_and_as_it_was_bound() {
         (vec![parse("", &insert(4)), sync(), query("SELECT 1"), run_unnamed()], "E(26000) Z(I)"),
     ]);
 }
+
+/// Q28. JDBC's `getSQLKeywords` sends such a list.
+#[test]
+fn a_begin_inside_the_text_of_a_refused_query_opens_no_transaction() {
+    let refused = "SELECT nothing('{before,begin}'::text[])";
+    assert_endings(&[
+        (vec![query(refused), query("SELECT 1")], "D C(SELECT 1) Z(I)"),
+        (vec![parse("", refused), sync(), query("SELECT 1")], "D C(SELECT 1) Z(I)"),
+    ]);
+    // A missing `;` has swallowed a real one, so the write must still be held back.
+    let site = site_on(NUMBERS);
+    let messages = [query(&format!("{refused} BEGIN WORK")), query("INSERT INTO t VALUES (1)")];
+    assert!(story(&Proxy::start(&site, &KEY), &messages).ends_with("E(25P02) Z(E)"));
+}
+
+/// Q29, a known issue. SQLAlchemy's reflection through asyncpg casts its parameters so.
+#[test]
+#[should_panic(expected = "E(0A000")]
+fn a_catalogue_query_can_cast_to_char() {
+    let sql = "SELECT relname FROM pg_class WHERE relname = 't' AND relkind = 'r'::CHAR";
+    assert_endings(&[(vec![query(sql)], "D C(SELECT 1) Z(I)")]);
+}
+
+/// Q30, a known issue. A driver makes a list of the value only if it is told its type, which has the OID 22.
+#[test]
+#[should_panic(expected = "left: 25")]
+fn an_int2vector_is_described_as_one() {
+    let site = site_on(NUMBERS);
+    let reply = exchange(&Proxy::start(&site, &[]), &[STARTUP, &query("SELECT indoption FROM pg_index")].concat());
+    let name = b"indoption\0";
+    // The table and the number of the column come between its name and its type.
+    let at = reply.windows(name.len()).position(|bytes| bytes == name).unwrap() + name.len() + 6;
+    assert_eq!(u32::from_be_bytes(reply[at..at + 4].try_into().unwrap()), 22);
+}
+
+/// Q12.
+#[test]
+fn a_boolean_is_cast_to_a_name_as_it_is_shown() {
+    let sql = "SELECT relname FROM pg_class WHERE relname = 't' AND true::name = 't' AND true::text = 'true'";
+    assert_endings(&[(vec![query(sql)], "D C(SELECT 1) Z(I)")]);
+}
