@@ -20,6 +20,7 @@ A chain that turns slow loses at least f + 1 rounds before its timeouts grow. A 
 
 **Limits.** Only the chain's rounds set the engine's timeouts. A single server whose link is too slow to fetch a block in 2 s gained nothing while the others were quick, until [K22](2027-01-06-bug-K22-late-blocks-kept-a-validators-link-full.md).
 Clock probes must still come back within 10 s, and a client refuses a header that is older than its `--max-age`.
+Requests can still time out while the timeouts grow, which is [P15](2027-01-06-bug-P15-requests-time-out-when-four-disks-turn-slow.md).
 
 **A design that was dropped.** Doubling while no block becomes final lets faulty leaders end each doubling with an empty block, and loses f + 1 rounds before every block on disks that stay slow.
 

@@ -50,8 +50,11 @@ enum Change {
 /// What a sync runs on. It ends with the server, so a crash can come between a sync's start and its end.
 pub struct Drive {
     pub context: Context,
-    pub sync_time: Duration,
+    pub sync_time: SyncTime,
 }
+
+/// It can be changed while the server runs.
+pub type SyncTime = Arc<Mutex<Duration>>;
 
 #[derive(Clone)]
 pub struct OpenFile {
@@ -214,12 +217,13 @@ impl Blob for OpenFile {
     }
 
     async fn sync(&self) -> Result<(), Error> {
-        self.drive.context.sleep(self.drive.sync_time).await;
+        let time = *self.drive.sync_time.lock();
+        self.drive.context.sleep(time).await;
         self.finish_sync()
     }
 
     async fn start_sync(&self) -> Handle<()> {
-        let (file, done) = (self.clone(), self.drive.context.sleep(self.drive.sync_time));
+        let (file, done) = (self.clone(), self.drive.context.sleep(*self.drive.sync_time.lock()));
         let sync = self.drive.context.child("sync").spawn(async move |_| {
             done.await;
             file.finish_sync()

@@ -17,7 +17,7 @@ use troth_server::{Machine, Step, VoteRecord};
 use super::{
     START, Speed,
     disk::Voted,
-    files::{Drive, Files, OpenFile},
+    files::{Drive, Files, OpenFile, SyncTime},
 };
 
 pub struct Hardware {
@@ -57,7 +57,7 @@ impl Hardware {
         context: &mut Context,
         skew: Skew,
         (files, voted): (Arc<Files>, Arc<Mutex<Voted>>),
-        sync_time: Duration,
+        sync_time: SyncTime,
         speed: SharedSpeed,
     ) -> Self {
         let random = speed.lock().map(|_| StdRng::from_rng(context).into());

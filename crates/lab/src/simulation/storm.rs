@@ -166,7 +166,8 @@ impl Storm<'_> {
             self.costly = Some((self.simulation.founded.ballast.weight_of_rows(rows), 0));
         }
         for server in 0..self.servers.len() {
-            self.simulation.machines[server].sync_time = Duration::from_millis(self.draw(&[1, 2, 5, 20]));
+            let sync_time = Duration::from_millis(self.draw(&[1, 2, 5, 20]));
+            self.simulation.set_sync_time(server, sync_time);
             if self.age == Some(Age::Old) {
                 let blocks_per_file = 8.try_into().expect("it is not 0");
                 self.simulation.machines[server].limits =
@@ -221,7 +222,8 @@ impl Storm<'_> {
             }
         }
         for server in (0..self.servers.len()).filter(|_| self.age == Some(Age::Old)).collect::<Vec<_>>() {
-            self.simulation.machines[server].sync_time = Duration::from_millis(self.draw(&[2, 20, 100, 300]));
+            let sync_time = Duration::from_millis(self.draw(&[2, 20, 100, 300]));
+            self.simulation.set_sync_time(server, sync_time);
         }
     }
 

@@ -3,6 +3,7 @@
 use crate::{SECOND, commit, height};
 use std::time::Duration;
 use troth_lab::simulation::{Meddling, Simulation};
+use troth_model::Nonce;
 
 async fn commits_within(limit: Duration, simulation: &Simulation, id: i64) -> bool {
     tokio::select! {
@@ -230,4 +231,61 @@ fn three_leaders_of_ten_that_withhold_their_blocks_cannot_keep_the_timeouts_long
 #[test]
 fn three_leaders_of_twelve_that_withhold_their_blocks_cannot_keep_the_timeouts_long() {
     assert_timeouts_shrink_although_blocks_are_withheld(12, &[1, 5, 9]);
+}
+
+/// Among twelve servers, a write is sent every second for 20 s from the moment at which those disks turn slow.
+fn slowest_write_after_disks_turn_slow(slow: &[usize], sync_time: Duration) -> Duration {
+    Simulation::run(87, 12, async |simulation| {
+        commit(simulation, 0, 1).await;
+        simulation.wait(3 * SECOND).await;
+        slow.iter().for_each(|&server| simulation.change_sync_time(server, sync_time));
+        let write = async |second: u32| {
+            simulation.wait(second * SECOND).await;
+            let sent = simulation.now();
+            commit(simulation, 0, 2 + i64::from(second)).await;
+            simulation.now().since(sent)
+        };
+        futures_util::future::join_all((0..20).map(write)).await.into_iter().max().unwrap()
+    })
+}
+
+#[test]
+fn writes_finish_in_time_when_three_disks_of_twelve_turn_slow() {
+    assert!(slowest_write_after_disks_turn_slow(&[3, 7, 8], Duration::from_millis(1500)) < 30 * SECOND);
+}
+
+/// P15. Every quorum then has a slow disk. Real servers also sync their state and their record of votes, and fail at 500 ms.
+#[test]
+#[should_panic(expected = "which is over a client's timeout")]
+fn writes_finish_in_time_when_four_disks_of_twelve_turn_slow() {
+    let slowest = slowest_write_after_disks_turn_slow(&[3, 7, 8, 9], Duration::from_millis(1500));
+    assert!(slowest < 30 * SECOND, "a write took {slowest:?}, which is over a client's timeout");
+}
+
+/// Of 30 strict time readings, for which server 0 is asked a second apart.
+fn readings_refused_with_one_of_four_away(round_trip: Duration) -> usize {
+    Simulation::run(88, 4, async |simulation| {
+        commit(simulation, 0, 1).await;
+        simulation.delay_links(round_trip / 2).await;
+        simulation.wait(40 * SECOND).await;
+        simulation.kill(3).await;
+        let read = async |second: u8| {
+            simulation.wait(u32::from(second) * SECOND).await;
+            simulation.service(0).read_time_strictly(Nonce([second; 32])).await
+        };
+        futures_util::future::join_all((0..30).map(read)).await.iter().filter(|reading| reading.is_err()).count()
+    })
+}
+
+#[test]
+fn there_are_strict_readings_at_round_trips_of_under_two_seconds() {
+    assert_eq!(readings_refused_with_one_of_four_away(Duration::from_millis(1900)), 0);
+}
+
+/// K28. A server waits only 2 s for its peers' stamps, however slow the rounds are.
+#[test]
+#[should_panic(expected = "strict readings were refused")]
+fn there_are_strict_readings_at_round_trips_of_two_seconds() {
+    let refused = readings_refused_with_one_of_four_away(2 * SECOND);
+    assert!(refused == 0, "{refused} of 30 strict readings were refused");
 }

@@ -5,6 +5,9 @@
 //! in the committee, it stops dialling that one for long enough to be called several times.
 //! It also rests after a call that nobody answered, since a peer whose port drops packets may still be able to call.
 
+#[cfg(test)]
+mod tests;
+
 use commonware_runtime::Error;
 use parking_lot::Mutex;
 use std::{
