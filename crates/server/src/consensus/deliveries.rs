@@ -18,6 +18,11 @@ use super::{Block, UNSAVED_BLOCKS_MAX};
 /// So many are acknowledged together, which costs the log one sync.
 pub const UNACKNOWLEDGED_BLOCKS_MAX: NonZeroUsize = NZUsize!(4);
 
+/// Whether the log delivers another batch while so many blocks are `unsaved`.
+pub fn has_room_for_batch(unsaved: usize) -> bool {
+    unsaved + UNACKNOWLEDGED_BLOCKS_MAX.get() <= UNSAVED_BLOCKS_MAX.get()
+}
+
 /// Hands each block on with an acknowledgement of its own, and keeps the library's.
 #[derive(Clone)]
 pub struct Deliveries<R> {
@@ -37,7 +42,7 @@ impl<R> Deliveries<R> {
                     batch.push(acknowledgement);
                     unsaved.push_back(saved);
                 }
-                while unsaved.len() + UNACKNOWLEDGED_BLOCKS_MAX.get() > UNSAVED_BLOCKS_MAX.get() {
+                while !has_room_for_batch(unsaved.len()) {
                     unsaved.pop_front()?.await.ok()?;
                 }
                 batch.drain(..).for_each(Exact::acknowledge);

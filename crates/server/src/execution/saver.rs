@@ -15,7 +15,11 @@ use tokio::sync::{Notify, mpsc};
 use troth_database::{Checkpoint, Database};
 use troth_model::Height;
 
-use crate::{Error, Limits, consensus::UNSAVED_BLOCKS_MAX, host::make_headroom};
+use crate::{
+    Error, Limits,
+    consensus::{UNSAVED_BLOCKS_MAX, has_room_for_batch},
+    host::make_headroom,
+};
 
 pub struct Saver {
     database: Database,
@@ -85,9 +89,9 @@ impl Saving {
         self.savable.0.0.lock().saved
     }
 
-    /// Whether the log delivers no further block until a save has ended.
+    /// Whether the log delivers no further batch of blocks until a save has ended.
     pub fn holds_up_log(&self) -> bool {
-        self.savable.0.0.lock().unacknowledged >= UNSAVED_BLOCKS_MAX.get()
+        !has_room_for_batch(self.savable.0.0.lock().unacknowledged)
     }
 
     pub fn checkpoint(&self) -> Checkpoint {

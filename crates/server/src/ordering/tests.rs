@@ -267,3 +267,44 @@ fn a_throttled_lanes_small_writes_pass_its_large_one_which_goes_in_the_next_tria
     assert!(leader.lead(&[large.clone(), small.clone()]) == [small], "the small write waits");
     assert!(leader.lead(std::slice::from_ref(&later)) == [large, later]);
 }
+
+/// The log delivers in batches, so how many blocks await a save when it stops depends on where the last save ended.
+#[test]
+fn the_executor_knows_when_the_log_waits_for_a_save() {
+    use commonware_runtime::{Runner, deterministic};
+    use troth_database::{Database, Genesis, MemoryBudget};
+
+    for saved in 0..crate::consensus::UNACKNOWLEDGED_BLOCKS_MAX.get() as u64 {
+        let (store, folder) = (Arc::new(troth_trie::MemoryStore::default()), tempfile::tempdir().unwrap());
+        Genesis::new(store.clone(), troth_sql::Schema::new().finish(), folder.path()).unwrap().finish().unwrap();
+        let (database, _) = Database::open(store, MemoryBudget::of_cache(1 << 24)).unwrap();
+        let (saving, _, _saver) = crate::execution::saver(database, std::time::Duration::ZERO, Limits::default());
+        let (pending, back_pressure) = (Pending::new(1 << 26, usize::MAX), BackPressure::new(0, 4, 1));
+        let (orderer, mut queue) =
+            Orderer::new(0, &Limits::default(), pending, Watermark::default(), back_pressure, Height(0));
+        let (mut log, acknowledging) = crate::consensus::Deliveries::new(orderer);
+        let mut acknowledging = Box::pin(acknowledging);
+        deterministic::Runner::default().start(async |clock| {
+            for height in 1.. {
+                let (acknowledgement, acknowledged) = Exact::handle();
+                let block = block(Head { height: Height(height), ..Head::first(&founding()) }, &[]);
+                let _ = log.report(Update::Block(block, acknowledgement));
+                let Ok(Delivery::Block { acknowledgement, .. }) = queue.try_recv() else { panic!("no block") };
+                if height <= saved {
+                    acknowledgement.acknowledge();
+                } else {
+                    saving.then_acknowledge(acknowledgement, &clock).await;
+                }
+                assert!(acknowledging.as_mut().now_or_never().is_none());
+                let ends_batch = height.is_multiple_of(crate::consensus::UNACKNOWLEDGED_BLOCKS_MAX.get() as u64);
+                if ends_batch {
+                    let is_held_up = acknowledged.now_or_never().is_none();
+                    assert_eq!(saving.holds_up_log(), is_held_up, "at height {height}, with {saved} saved");
+                    if is_held_up {
+                        break;
+                    }
+                }
+            }
+        });
+    }
+}
