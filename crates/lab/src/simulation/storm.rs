@@ -76,6 +76,8 @@ enum Losses {
 struct Condition {
     backup: Option<(Disk, LastVote)>,
     needs_snapshot: bool,
+    /// Whether its disk has filled up since its last start.
+    was_full: bool,
     /// When its host began to wait for a peer's snapshot.
     fetching_since: Option<Timestamp>,
     /// Set from the loss of data until it answers again, and has cast a later vote than this.
@@ -252,6 +254,8 @@ impl Storm<'_> {
         let recovery_max = if self.age == Some(Age::Old) { OLD_RECOVERY_MAX } else { RECOVERY_MAX };
         let mut waiting =
             Vec::from_iter(honest.iter().map(|&server| (server, self.simulation.last_vote(server), None)));
+        // A server whose disk was full may still stop for that at its next save. Only what it does after a save or a start counts.
+        let saved = Vec::from_iter((0..self.servers.len()).map(|server| self.saved_height_if_it_was_full(server)));
         while !waiting.is_empty() {
             let waited = self.simulation.now().since(healed);
             if waited >= recovery_max && !must_go_on {
@@ -263,6 +267,10 @@ impl Storm<'_> {
             }
             self.tick().await;
             waiting.retain_mut(|(server, voted, write)| {
+                if saved[*server].is_some() && self.saved_height_if_it_was_full(*server) == saved[*server] {
+                    *voted = self.simulation.last_vote(*server);
+                    return true;
+                }
                 *write = write.or_else(|| self.record.write(self.simulation, *server));
                 let vote = self.simulation.last_vote(*server);
                 !(write.is_some_and(|id| self.record.is_confirmed(id)) && vote.view > voted.view && vote.is_final)
@@ -272,6 +280,12 @@ impl Storm<'_> {
         let seconds = self.simulation.now().since(healed).as_secs() / 5 * 5 + 5;
         self.count(format!("recovered within {seconds:2} s"));
         true
+    }
+
+    /// Returns `None` too for a server that is not running, since its next start opens the store afresh.
+    fn saved_height_if_it_was_full(&self, server: usize) -> Option<Height> {
+        let is_running = self.simulation.machines[server].running.is_some();
+        (self.servers[server].was_full && is_running).then(|| self.simulation.saved_height(server))
     }
 
     /// Does what docs/halts.md tells operators to, if it is needed. Returns whether enough disks are whole.
@@ -380,6 +394,7 @@ impl Storm<'_> {
         if self.servers[server].needs_snapshot {
             self.servers[server].fetching_since.get_or_insert(self.simulation.now());
         } else if self.simulation.machines[server].running.is_none() {
+            self.servers[server].was_full = false;
             self.record.note_start(self.simulation, server);
             self.simulation.start(server).await;
         }

@@ -3,7 +3,8 @@
 use crate::{SECOND, assert_kept, commit, committed, height};
 use troth_lab::simulation::{Meddling, Simulation};
 use troth_model::Height;
-use troth_server::{Limits, Refusal};
+use troth_server::{Error, Limits, Refusal};
+use troth_trie::StoreError;
 
 /// If a block divides the executors, operators start a mended binary, which must meet that block again.
 #[test]
@@ -50,6 +51,25 @@ fn a_state_that_is_older_than_its_log_is_brought_up_from_that_log() {
         simulation.start(2).await;
         commit(simulation, 0, 3).await;
         assert_kept(simulation, 0..3, &[confirmed]).await;
+    });
+}
+
+/// The save of a network's first certificate leaves its failure for the next save to report, even if there is room by then.
+#[test]
+fn a_disk_that_was_full_for_the_first_certificate_stops_its_server_at_the_next_save() {
+    Simulation::run(8, 4, async |simulation| {
+        simulation.set_disk_full(2, true);
+        let before = commit(simulation, 2, 1).await;
+        simulation.set_disk_full(2, false);
+        let after = commit(simulation, 2, 2).await;
+        let failure = simulation.failure(2).await;
+        assert!(matches!(failure, Error::Store(StoreError::Full(_))), "{failure}");
+
+        simulation.start(2).await;
+        assert_kept(simulation, 2..3, &[before, after.clone()]).await;
+        commit(simulation, 2, 3).await;
+        simulation.wait(5 * SECOND).await;
+        assert!(simulation.saved_height(2) >= after.version.height());
     });
 }
 

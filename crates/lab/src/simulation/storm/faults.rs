@@ -97,7 +97,10 @@ impl Storm<'_> {
             }
             Fault::ClockStep => self.step_clock(server),
             Fault::CorrectClocks => all.iter().for_each(|&server| self.set_clock_well(server)),
-            Fault::FullDisk => self.simulation.set_disk_full(server, true),
+            Fault::FullDisk => {
+                self.simulation.set_disk_full(server, true);
+                self.servers[server].was_full = true;
+            }
             Fault::LogDiskFails => {
                 let journal = self.draw(&["votes", "blocks", "marshal", ""]);
                 let fault = self.draw(&[LogFault::Full, LogFault::Sync, LogFault::Sync, LogFault::Read]);
