@@ -15,3 +15,8 @@ The only server of a network of one records its votes as any other does. No form
 
 **A wrong guess.** The first idea was to require only that the status shows no `restore`. That misses a server that first starts long after its network, and fetches a state.
 It shows no `restore`, but its journal is as empty.
+
+**Review.** An independent tester reran the case at 82a30c0. The server had voted by the time of `ready` in all 16 tries, and the chain never halted. The tester then looked for a working server that now stays not ready, and found none.
+Three of twelve servers with syncs of 15 to 50 ms, which no quorum waits for, were ready within 11 s of a restart. So was one of four that was 150 or 400 ms from the others each way, and with an empty disk it took 48 s, against 57 s before the fix.
+With syncs of 100 ms or more, or 800 ms each way, one of four was not ready within a minute. It was seconds behind or had no header, and the build before the fix did the same.
+A network of one was ready within a second. A second history was ready within 2 s, whether it began from whole folders, from `data` alone or from `troth disk rebuild`. The new tests were read, but not run without the fix.

@@ -24,3 +24,8 @@ Those counts are small, so a run may find no votes for two blocks. It then ends 
 With the twins counted as honest, the new probe fails on the logs of seed 45392, where the old one finds nothing.
 
 **An idea that was dropped.** One honest server could swing between the two copies, so that each has a lease by turns. But a grant lasts two rounds, which is no longer than the pause between two connections.
+
+**Review.** An independent tester compared the two stagings, and found the new one as strict. The partitions, their lengths, the load and every limit on honest servers are unchanged. The longer wait is only for the liars, and its end never gave a verdict.
+The demand for votes for two blocks implies the old demand, and the probe for bans is an addition. The grants go only to the twins, so the honest servers' leases are as in any other run.
+With a new seed, 514958, at 82a30c0, the twins signed 21 pairs of conflicting votes, of which 7 were for two blocks, and every promise held.
+Both stagings count those votes in the twins' own journals, so neither shows that honest servers received both. No log of that run shows a ban, so it did not exercise the new probe.
