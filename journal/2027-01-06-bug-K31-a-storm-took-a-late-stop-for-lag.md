@@ -20,3 +20,5 @@ It records what the server already did, so it passes with or without the change.
 **What it cost.** Storms that end with a full disk can take one save longer, which shifts the rest of their stories.
 
 **Wrong guesses.** We first suspected the lease of votes and the new check at the log's start, since both were recent. Neither has a part in it.
+
+**Review.** An independent review read the change to the storm. It only adds a condition for recovery, under the same time limit, so the storm is at least as strict.

@@ -13,3 +13,5 @@ So it stops at 61 to 64, depending on where the last save ended.
 **Test.** `ordering::tests::the_executor_knows_when_the_log_waits_for_a_save` tries each of the four positions, and fails without the fix.
 
 **Cost.** None is known.
+
+**Review.** An independent tester ran S6's test unchanged, with 12 to 16 copies crowded onto 2 to 4 cores. It failed in 20 of 99 runs without the fix, and in none of 116 with it.
