@@ -5,10 +5,15 @@ One of a new mirror's upstreams replayed a reply of the first history. The mirro
 
 **Cause.** The mirror keeps the latest date of any genuine certificate, and Y11's fix took one of any height.
 
-**The fix.** A certificate counts only if it is of a height that the mirror has not reached. Within one history no other can show a lag.
+**The first fix** counted a certificate only if it was of a height that the mirror had not reached. So until the second history had passed the height of the first, an upstream that had kept the first could still do this.
 
-**Test.** `troth: forks::a_certificate_of_the_first_history_does_not_make_a_mirror_seem_behind` fails without the fix.
+**The fix.** The mirror asks each upstream to prove the header at the mirror's own height. The certificate of the reply counts only if that header is the mirror's own, so only if it continues the mirror's history.
+The certificate that comes with a run of blocks was always tied to that history in this way.
 
-**Cost.** None.
+**Tests.** In `troth: forks`, `a_certificate_of_the_first_history_does_not_make_a_mirror_seem_behind` fails without either fix, and `nor_does_one_of_a_height_that_the_second_history_has_not_reached` fails with only the first.
+The liar of the older test now recognises the mirror's question by its path, since the question's body now changes with the height.
 
-**What is left.** Until the second history has passed the height of the first, an upstream that has kept the first can still do this. It could then also stop the mirror at the fork, by sending it a block of the first history.
+**Cost.** The mirror checks the proof of one header in each of its f + 1 replies in 5 s. It had received such a proof before, and ignored it.
+
+**What is inherent in a second history.** A mirror that has not passed the last common block cannot tell which history was given up, and believes the certificates of both until it is restarted.
+An upstream that has kept a longer first history can also stop a mirror, by sending it a block of that history. That is meant: the block proves a fork, and a mirror [stops at a fork](../docs/restoring.md#starting-a-network-again-from-backups) rather than choose a side.

@@ -8,6 +8,7 @@ use crate::{
     restores::{shell, until_ready},
 };
 use std::{
+    collections::HashMap,
     fs,
     sync::{
         Arc,
@@ -223,7 +224,7 @@ fn a_certificate_of_the_first_history_does_not_make_a_mirror_seem_behind() {
     let (is_lying, lies) = (Arc::new(AtomicBool::new(false)), Arc::new(AtomicUsize::new(0)));
     let (lying, told, voter) = (is_lying.clone(), lies.clone(), url(&site, 1));
     let liar = relay(move |exchange| {
-        if !lying.load(Relaxed) || exchange.body != question.body {
+        if !lying.load(Relaxed) || exchange.target != question.target {
             return exchange.pass_to(&voter);
         }
         told.fetch_add(1, Relaxed);
@@ -236,4 +237,44 @@ fn a_certificate_of_the_first_history_does_not_make_a_mirror_seem_behind() {
     let lag_ms = status(&site, 4)["lag_ms"].as_u64().unwrap();
     assert!(lag_ms < 3_600_000, "it says that it is {lag_ms} ms behind");
     assert_serves(&site, 4, 1);
+}
+
+/// The first history was dated a day ahead and is still the longer. The liar can prove each of its headers.
+#[test]
+fn nor_does_one_of_a_height_that_the_second_history_has_not_reached() {
+    let mut site = with_backups();
+    site.kill(0..4);
+    for server in 0..4 {
+        site.set(server, "clock_ahead_s", 86_400);
+        site.set(server, "block_interval_ms", 1);
+        site.serve(server);
+    }
+    (0..10).for_each(|_| wait_for_blocks(&site, 50));
+    let (catalogue, last) = (site.phone().catalogue().hash(), status(&site, 0)["height"].as_u64().unwrap());
+    let old_replies = HashMap::<_, _>::from_iter((0..=last).map(|height| {
+        let body = Request::new(Height(0), catalogue, Header::query(Height(height))).encode();
+        let question = Exchange { method: "POST".into(), target: "/v1/query?again".into(), body };
+        (question.body.clone(), question.pass_to(&url(&site, 0)).unwrap())
+    }));
+    site.kill(0..4);
+    begin_second_history(&mut site, 4);
+    until_ready(&site, 0);
+
+    let (is_lying, lies) = (Arc::new(AtomicBool::new(false)), Arc::new(AtomicUsize::new(0)));
+    let (lying, told, voter) = (is_lying.clone(), lies.clone(), url(&site, 1));
+    let liar = relay(move |exchange| {
+        if !lying.load(Relaxed) {
+            return exchange.pass_to(&voter);
+        }
+        old_replies.get(&exchange.body).cloned().inspect(|_| _ = told.fetch_add(1, Relaxed))
+    });
+    site.mirror(4, &[url(&site, 0), liar]);
+    until_ready(&site, 4);
+    // So the second history stays the shorter, however long the rest takes.
+    site.kill(0..4);
+    is_lying.store(true, Relaxed);
+    until("the mirror has read a lie, and asks again", || lies.load(Relaxed) >= 2);
+    assert!(status(&site, 4)["height"].as_u64().unwrap() < last);
+    let lag_ms = status(&site, 4)["lag_ms"].as_u64().unwrap();
+    assert!(lag_ms < 3_600_000, "it says that it is {lag_ms} ms behind");
 }

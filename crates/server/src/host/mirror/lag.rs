@@ -22,7 +22,8 @@ pub async fn watch(upstreams: Upstreams, service: Service, faults: usize) {
     loop {
         let catalogue = service.reached(Height(0)).await.state.catalogue().hash();
         sleep(ASK_EVERY).await;
-        let request = Request::new(Height(0), catalogue, Header::query(Height(0))).encode();
+        let Ok(own) = service.newest().map(|newest| newest.header.clone()) else { continue };
+        let request = Request::new(Height(0), catalogue, Header::query(own.height)).encode();
         let ask = async |upstream| {
             let call = Call {
                 bytes_max: REPLY_BYTES_MAX,
@@ -30,9 +31,11 @@ pub async fn watch(upstreams: Upstreams, service: Service, faults: usize) {
             };
             let body = upstreams.servers.send(call).await.ok()?.body;
             let reply = Reply::decode(&body).ok()?;
-            let certified = upstreams.servers.certifier().certify(reply.header, reply.certificate).ok()?;
-            // One at a height that has been passed can be dated later only if it is of a history that was given up.
-            if certified.header().height > service.newest().ok()?.header.height {
+            let certifier = upstreams.servers.certifier();
+            let certified = certifier.certify(reply.header, reply.certificate).ok()?;
+            // A history that was given up has genuine certificates too, which may be of any height and date.
+            let past = troth_verify::past_header(own.height, &certified, certifier.trust().catalogue(), reply.proofs);
+            if past.ok()?.into_inner()? == own {
                 service.note_certified(certified.header().time);
             }
             Some(())
