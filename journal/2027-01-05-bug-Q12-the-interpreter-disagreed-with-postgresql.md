@@ -61,4 +61,4 @@ About 700 statements that psql, JDBC, SQLAlchemy, Django, peewee, asyncpg, psyco
 
 **Review of that.** An independent tester compared 24,000 random expressions on `pg_class` with PostgreSQL 15, and 36 commands of psql with the build from before, which printed the same. One kind of answer was wrong: a boolean that was cast to `name` gave `true`, not `t`.
 That is fixed, and `a_boolean_is_cast_to_a_name` tests it. About 80 expressions were answered that PostgreSQL rejects. Those that were looked at cast a constant that no row needed.
-SQLAlchemy's reflection fails as before through [asyncpg](2027-01-06-bug-Q29-a-cast-to-char-is-refused.md), and in part through [pg8000](2027-01-06-bug-Q30-an-int2vector-is-described-as-text.md).
+SQLAlchemy's reflection failed as before through [asyncpg](2027-01-06-bug-Q29-a-cast-to-char-is-refused.md), and in part through [pg8000](2027-01-06-bug-Q30-an-int2vector-is-described-as-text.md). Both have since been fixed.

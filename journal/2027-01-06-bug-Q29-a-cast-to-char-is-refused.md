@@ -2,8 +2,12 @@
 
 **How it showed.** In an independent tester's run, the reflection of tables, columns and constraints was refused with 0A000: "the proxy does not support the type char here". It had failed at 21a762c too, with an error from the driver.
 
-**The cause.** With this driver, SQLAlchemy casts each parameter, as in `relkind = $3::CHAR`. That type cuts and pads its text, and ignores trailing spaces in comparisons. The proxy's interpreter lacks it, and refuses what it cannot check.
+**The cause.** With this driver, SQLAlchemy casts each parameter, as in `relkind = $3::CHAR`. That type cuts and pads its text, and ignores trailing spaces in comparisons. The proxy's interpreter lacked it, and refuses what it cannot check.
 
-**Not fixed, and not tried.** To take it for text would give wrong answers. With the type, the reflection of a table would still fail at [Q30](2027-01-06-bug-Q30-an-int2vector-is-described-as-text.md). Reflection through psycopg works.
+**The fix.** A constant or a parameter may be cast to `CHAR` where it is compared with a `"char"`. PostgreSQL then keeps the first character, drops it if it is a space, and compares both as text. The proxy does the same, and describes such a parameter as `bpchar`.
+Anywhere else the cast is still refused, and so is another use of that parameter. To take the type for text would give wrong answers there: `'a '::varchar = 'a'::CHAR` is true.
 
-**The test.** `a_catalogue_query_can_cast_to_char` in `proxy/by_hand.rs` is expected to fail.
+**The tests.** `a_catalogue_query_can_cast_to_char` and `so_can_it_cast_a_parameter` in `proxy/by_hand.rs`, and `letters_and_vectors_mean_what_they_mean_in_postgresql`, which compares with PostgreSQL. All fail without the fix.
+By hand, SQLAlchemy 2.1 made 57 calls of reflection through asyncpg 0.32, of which 39 had failed. With this fix and that of [Q30](2027-01-06-bug-Q30-an-int2vector-is-described-as-text.md), all give what they give through psycopg.
+
+**Cost.** None.

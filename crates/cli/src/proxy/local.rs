@@ -138,9 +138,12 @@ impl Query {
             Err(problem) if problem.code == tables::NOT_OURS => None,
             _ if is_misread => None,
             sketch => Some(sketch.map(|Table { mut fields, .. }| {
-                let is_known = |oid| types::find(types::array::element(oid).unwrap_or(oid)).is_some();
+                let is_known = |oid| {
+                    types::find(types::array::element(oid).unwrap_or(oid)).is_some()
+                        || types::item_of_vector(oid).is_some()
+                };
                 for Field { oid, .. } in fields.iter_mut().filter(|field| !is_known(field.oid)) {
-                    let is_array = check::item_of(*oid).is_some() && *oid != check::OID_VECTOR;
+                    let is_array = check::item_of(*oid).is_some();
                     *oid = if is_array { types::array::of(types::TEXT) } else { types::TEXT };
                 }
                 Self { fields, ..query }
@@ -159,7 +162,7 @@ impl Query {
         let parameters = self.parameters.iter().zip(&self.are_typed).enumerate().map(|(n, (&oid, &is_typed))| {
             let text = values.and_then(|values| types::text(values.get(n)?.clone()));
             let known = types::find(types::array::element(oid).unwrap_or(oid)).map(|known| known.spelling);
-            if known.is_none_or(|name| expression::cast_type(name).is_err()) {
+            if oid != types::BPCHAR && known.is_none_or(|name| expression::cast_type(name).is_err()) {
                 return Err(Problem::unsupported(format!("parameters of the type with OID {oid}")));
             }
             local.check_zone(types::TEXT, oid)?;
@@ -215,7 +218,11 @@ fn parameters(tokens: &[TokenWithSpan], declared: &[Oid]) -> Option<Vec<Option<O
         if tokens.get(place + 1).is_some_and(|next| next.token == Token::DoubleColon) {
             let after = tokens[place + 2..].iter().take(8).cloned().collect();
             let kind = Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(after).parse_data_type();
-            met[n] = met[n].or(kind.ok().and_then(|kind| types::named(&kind.to_string())));
+            met[n] = met[n].or(kind.ok().and_then(|kind| match kind {
+                // Without quotes, CHAR is not the type that the catalogues call so.
+                ast::DataType::Char(None) => Some(types::BPCHAR),
+                kind => types::named(&kind.to_string()),
+            }));
         }
     }
     Some(met.iter().enumerate().map(|(n, cast)| types::declared(declared, n).or(*cast)).collect())

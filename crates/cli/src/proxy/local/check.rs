@@ -12,8 +12,8 @@ use super::{
 use crate::proxy::{
     problem::{Checked, Problem},
     types::{
-        self, BOOL, BYTEA, DATE, FLOAT4, INT2, INT4, INT8, NUMERIC, OID, Oid, TEXT, TIMESTAMP, TIMESTAMPTZ, UNKNOWN,
-        VARCHAR, array,
+        self, BOOL, BPCHAR, BYTEA, DATE, FLOAT4, INT2, INT4, INT8, NUMERIC, OID, OID_VECTOR, Oid, TEXT, TIMESTAMP,
+        TIMESTAMPTZ, UNKNOWN, VARCHAR, VECTOR, array,
     },
 };
 use sqlparser::ast::{
@@ -29,9 +29,7 @@ use std::{
 /// tested for NULL or cast to text, but not even compared with itself.
 pub const FOREIGN: Oid = types::UNSPECIFIED;
 pub const FOREIGN_ARRAY: Oid = 2277;
-/// `int2vector`, `oidvector` and `pg_node_tree`. Clients are told that these are text.
-pub const VECTOR: Oid = 22;
-pub const OID_VECTOR: Oid = 30;
+/// `pg_node_tree`. Clients are told that it is text.
 pub const TREE: Oid = 194;
 /// `regclass` and its kin, each with the type of its arrays. These too are reported as text.
 const OBJECTS: [(&str, Oid, Oid); 6] = [
@@ -132,7 +130,10 @@ impl Scope<'_> {
             Expr::Identifier(ident) => self.check_name(slice::from_ref(ident)),
             Expr::CompoundIdentifier(parts) => self.check_name(parts),
             Expr::CompoundFieldAccess { root, access_chain } => self.check_part(root, access_chain),
-            Expr::Value(literal) => self.literal(&literal.value).map(|(oid, _)| oid),
+            Expr::Value(literal) => match self.literal(&literal.value)?.0 {
+                BPCHAR => Err(Problem::unsupported("a parameter of the type char here")),
+                oid => Ok(oid),
+            },
             Expr::TypedString(typed) => self
                 .cast(self.literal(&typed.value.value)?.1, &typed.data_type)
                 .and_then(|_| self.check_cast(UNKNOWN, &typed.data_type)),
@@ -325,7 +326,11 @@ impl Scope<'_> {
     }
 
     fn check_operator(&self, whole: &Expr, left: &Expr, operator: &BinaryOperator, right: &Expr) -> Checked<Oid> {
-        let (sign, oids) = (sign(operator), [self.check(left)?, self.check(right)?]);
+        let sign = sign(operator);
+        if let Some(checked) = self.check_letter(left, &sign, right).or_else(|| self.check_letter(right, &sign, left)) {
+            return checked;
+        }
+        let oids = [self.check(left)?, self.check(right)?];
         self.local.charge(signatures::STEPS)?;
         let convert = |to| self.convert(left, oids[0], to).and_then(|()| self.convert(right, oids[1], to)).and(Ok(to));
         let typed = || oids.into_iter().filter(|&oid| oid != UNKNOWN);
@@ -347,6 +352,28 @@ impl Scope<'_> {
             }
             _ => self.refuse_later(whole, lacking_operator(&sign, &oids)?),
         }
+    }
+
+    /// `None` unless `letter` is a constant or a parameter that is cast to CHAR, as in SQLAlchemy's `relkind = $1::CHAR`.
+    ///
+    /// PostgreSQL compares a CHAR with a `"char"` as text, without its padding. In other places the padding may count or be
+    /// ignored, so this is the only one in which the cast is allowed.
+    fn check_letter(&self, letter: &Expr, sign: &str, other: &Expr) -> Option<Checked<Oid>> {
+        let Expr::Cast {
+            kind: CastKind::Cast | CastKind::DoubleColon,
+            expr,
+            data_type: DataType::Char(None),
+            format: None,
+        } = without_brackets(letter)
+        else {
+            return None;
+        };
+        let Expr::Value(literal) = &**expr else { return None };
+        let is_comparison = matches!(sign, "=" | "<>" | "!=" | "<" | "<=" | ">" | ">=");
+        Some(self.literal(&literal.value).and_then(|(from, _)| match (from, self.check(other)?) {
+            (UNKNOWN | TEXT | VARCHAR | BPCHAR, CHAR) if is_comparison => Ok(BOOL),
+            _ => Err(Problem::unsupported("the type char here")),
+        }))
     }
 
     fn check_quantified(&self, left: &Expr, sign: &str, right: &Expr) -> Checked<Oid> {
@@ -476,7 +503,7 @@ pub fn can_compare(left: Oid, right: Oid) -> bool {
     match (left, right) {
         _ if is_foreign(left) || is_foreign(right) => false,
         (UNKNOWN, UNKNOWN) => true,
-        (UNKNOWN, oid) | (oid, UNKNOWN) => oid != VECTOR && can_compare(oid, oid),
+        (UNKNOWN, oid) | (oid, UNKNOWN) => types::item_of_vector(oid).is_none() && can_compare(oid, oid),
         // The catalogues' few numbers of the type `real` are whole, and nothing else can be of that type.
         _ if are_both(&[INT2, INT4, INT8, FLOAT4]) || are_both(&[INT2, INT4, INT8, OID, OBJECT]) => true,
         _ if is_text(left) && is_text(right) => true,

@@ -44,6 +44,11 @@ impl Scope<'_> {
             Expr::Value(literal) => self.literal(&literal.value)?.1,
             Expr::TypedString(typed) => self.cast(self.literal(&typed.value.value)?.1, &typed.data_type)?,
             Expr::Nested(inner) | Expr::Collate { expr: inner, .. } => self.value(inner)?,
+            // It is about to be compared as text, for which PostgreSQL drops the padding.
+            Expr::Cast { expr, data_type: DataType::Char(None), .. } => {
+                let first = |text: String| String::from_iter(text.chars().next().filter(|&letter| letter != ' '));
+                self.value(expr)?.text().map(first).into()
+            }
             Expr::Cast { expr, data_type, .. } => self.cast(self.value(expr)?, data_type)?,
             Expr::Array(array) => self.values(&array.elem)?.into(),
             Expr::Function(call) => self.call(call)?,
@@ -225,8 +230,11 @@ impl Scope<'_> {
             result.map(Value::Int).ok_or_else(|| Problem::new("22012", "division by zero, or a number out of range"))
         };
         Ok(match (sign, left, right) {
-            ("||", Value::Array(left), Value::Array(right)) => Value::Array([&left[..], right].concat()),
-            ("||", array @ Value::Array(_), Value::Null) | ("||", Value::Null, array @ Value::Array(_)) => {
+            ("||", Value::Array(left, _), Value::Array(..)) if left.is_empty() => right.clone(),
+            ("||", Value::Array(left, first), Value::Array(right, _)) => {
+                Value::Array([&left[..], right].concat(), *first)
+            }
+            ("||", array @ Value::Array(..), Value::Null) | ("||", Value::Null, array @ Value::Array(..)) => {
                 array.clone()
             }
             (_, Value::Null, _) | (_, _, Value::Null) => Value::Null,

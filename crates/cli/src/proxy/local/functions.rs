@@ -203,7 +203,7 @@ impl Scope<'_> {
             _ if rows.is_empty() => Value::Null,
             "min" | "bool_and" => values.min().into(),
             "max" | "bool_or" => values.max().into(),
-            "array_agg" => Value::Array(values.collect()),
+            "array_agg" => Value::Array(values.collect(), 1),
             // Each value but the first comes after the delimiter of its own row.
             "string_agg" => {
                 rows.iter().flat_map(|row| row.iter().rev()).skip(1).filter_map(Value::text).collect::<String>().into()

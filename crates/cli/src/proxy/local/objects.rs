@@ -180,9 +180,13 @@ impl<'a> Objects<'a> {
                 tables.chain(self.indexes.iter().map(|index| (index.oid, quoted(index.name)))).chain(own).collect()
             }
             "regtype" => {
-                let own = types::BUILT_IN.iter().flat_map(|known| {
-                    [(known.oid.into(), known.spelling.into()), (known.array.into(), format!("{}[]", known.spelling))]
-                });
+                let own =
+                    types::BUILT_IN.iter().chain(types::VECTORS.iter().map(|(known, _)| known)).flat_map(|known| {
+                        [
+                            (known.oid.into(), known.spelling.into()),
+                            (known.array.into(), format!("{}[]", known.spelling)),
+                        ]
+                    });
                 own.chain(self.enumerations.iter().map(|(oid, name, _)| (*oid, quoted(name)))).collect()
             }
             _ => SCHEMAS.map(|(oid, name)| (oid, name.into())).into(),

@@ -214,7 +214,9 @@ impl Local<'_> {
                 .collect()
             }
             "pg_type" => {
-                let own = types::BUILT_IN.iter().flat_map(|known| {
+                let vectors = types::VECTORS.iter().map(|(known, item)| (known, "A", *item));
+                let own = types::BUILT_IN.iter().map(|known| (known, "U", 0)).chain(vectors);
+                let own = own.flat_map(|(known, category, item)| {
                     let (oid, array) = (i64::from(known.oid), i64::from(known.array));
                     [
                         row![
@@ -223,8 +225,8 @@ impl Local<'_> {
                             PG_CATALOG,
                             i64::from(known.size),
                             "b",
-                            "U",
-                            0i64,
+                            category,
+                            i64::from(item),
                             array,
                             format!("{}in", known.name)
                         ],

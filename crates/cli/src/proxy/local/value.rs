@@ -1,9 +1,9 @@
 //! Values, and tables of them.
 
-use super::check::{self, OBJECT, VECTOR};
+use super::check::{self, OBJECT};
 use crate::proxy::{
     problem::{Checked, Problem},
-    types::{self, Field, Oid, array},
+    types::{self, Field, Oid, VECTOR, array},
 };
 use std::cmp::Ordering;
 use troth_model::Type;
@@ -18,7 +18,8 @@ pub enum Value {
     Text(String),
     /// An OID that shows as its object's name, as a `regclass` does.
     Object(i64, String),
-    Array(Vec<Value>),
+    /// With the subscript of its first item. That is 1, unless it was cast from a vector.
+    Array(Vec<Value>, i64),
     /// The numbers of an index's columns. They are counted from 0, and shown with spaces between.
     Vector(Vec<i64>),
     Null,
@@ -39,7 +40,10 @@ impl Value {
             Self::Bool(truth) => if *truth { "t" } else { "f" }.into(),
             Self::Int(n) => n.to_string(),
             Self::Text(text) | Self::Object(_, text) => text.clone(),
-            Self::Array(items) => array::write(items.iter().map(Self::text)),
+            Self::Array(items, 1) => array::write(items.iter().map(Self::text)),
+            Self::Array(items, first) => {
+                format!("[{first}:{}]={}", first + items.len() as i64 - 1, array::write(items.iter().map(Self::text)))
+            }
             Self::Vector(items) => items.iter().map(i64::to_string).collect::<Vec<_>>().join(" "),
         })
     }
@@ -55,7 +59,7 @@ impl Value {
     pub fn items(self) -> Checked<Option<Vec<Self>>> {
         match self {
             Self::Null => Ok(None),
-            Self::Array(items) => Ok(Some(items)),
+            Self::Array(items, _) => Ok(Some(items)),
             Self::Vector(items) => Self::from(items).items(),
             other => {
                 let items = other.text().as_deref().and_then(array::read);
@@ -71,7 +75,11 @@ impl Value {
     }
 
     pub fn first_subscript(&self) -> i64 {
-        (!matches!(self, Self::Vector(_))).into()
+        match self {
+            Self::Array(_, first) => *first,
+            Self::Vector(_) => 0,
+            _ => 1,
+        }
     }
 
     pub fn cast(self, oid: Oid) -> Checked<Self> {
@@ -80,22 +88,23 @@ impl Value {
             (object @ Self::Object(..), _) if check::kin(oid) == OBJECT => object,
             (_, _)
                 if [OBJECT, VECTOR].contains(&check::kin(check::item_of(oid).unwrap_or(oid)))
+                    || oid == types::OID_VECTOR
                     || check::is_foreign(oid) =>
             {
                 return Err(Problem::unsupported("this conversion").hint("cast the value"));
             }
             (Self::Object(n, _), Some(Kind::Of(kind))) if kind.is_integer() => Self::Int(n).cast(oid)?,
             (Self::Int(n), Some(Kind::Of(Type::Boolean))) => Self::Bool(n != 0),
-            // Its subscripts still count from 0.
-            (vector @ Self::Vector(_), _) if array::element(oid).is_some() => vector,
             (Self::Int(n), Some(Kind::Of(Type::Integer))) => Self::Int(n),
             (Self::Bool(truth), Some(Kind::Of(Type::Integer32))) => Self::Int(truth.into()),
             (Self::Bool(truth), Some(Kind::Of(Type::Boolean))) => Self::Bool(truth),
             // PostgreSQL has no cast of its own to `name`, so that takes the `t` or `f` that is shown.
             (Self::Bool(truth), Some(Kind::TEXT) | None) if oid != check::NAME => Self::Text(truth.to_string()),
-            (value, _) if let Some(element) = array::element(oid) => Self::Array(
-                value.items()?.into_iter().flatten().map(|item| item.cast(element)).collect::<Checked<_>>()?,
-            ),
+            (value, _) if let Some(element) = array::element(oid) => {
+                let first = value.first_subscript();
+                let items = value.items()?.into_iter().flatten().map(|item| item.cast(element));
+                Self::Array(items.collect::<Checked<_>>()?, first)
+            }
             (value, _) => match types::datum(oid, value.text())? {
                 troth_model::Datum::Boolean(truth) => Self::Bool(truth),
                 troth_model::Datum::Integer(n) if let Ok(n) = n.try_into() => Self::Int(n),
@@ -130,8 +139,8 @@ impl Value {
         match self {
             Self::Text(text) | Self::Object(_, text) => 1 + text.len() / size_of::<Self>(),
             // As text, each array around another doubles its backslashes.
-            Self::Array(items) => {
-                1 + items.iter().map(|item| item.size() << u8::from(matches!(item, Self::Array(_)))).sum::<usize>()
+            Self::Array(items, _) => {
+                1 + items.iter().map(|item| item.size() << u8::from(matches!(item, Self::Array(..)))).sum::<usize>()
             }
             _ => 1,
         }
@@ -170,7 +179,7 @@ impl From<String> for Value {
 
 impl<T: Into<Value>> From<Vec<T>> for Value {
     fn from(items: Vec<T>) -> Self {
-        Self::Array(items.into_iter().map(T::into).collect())
+        Self::Array(items.into_iter().map(T::into).collect(), 1)
     }
 }
 

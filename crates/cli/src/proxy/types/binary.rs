@@ -1,8 +1,8 @@
 //! The binary format, to and from text.
 
 use super::{
-    BOOL, BYTEA, DATE, FLOAT4, FLOAT8, INT2, INT4, INT8, NUMERIC, OID, Oid, TIMESTAMP, TIMESTAMPTZ, UNKNOWN, array,
-    find,
+    BOOL, BYTEA, DATE, FLOAT4, FLOAT8, INT2, INT4, INT8, NUMERIC, OID, Oid, Row, TIMESTAMP, TIMESTAMPTZ, UNKNOWN,
+    array, find, item_of_vector,
 };
 use bytes::Buf;
 use troth_model::time;
@@ -28,7 +28,13 @@ pub fn write(oid: Oid, text: &str) -> Option<Vec<u8>> {
         DATE => (((time::parse(text)? - EPOCH).div_euclid(86_400)) as i32).to_be_bytes().into(),
         TIMESTAMP | TIMESTAMPTZ => ((time::parse(text)? - EPOCH) * MICROS).to_be_bytes().into(),
         NUMERIC => write_numeric(text)?,
-        _ if let Some(element) = array::element(oid) => write_array(element, text)?,
+        _ if let Some(element) = array::element(oid) => match text.strip_prefix("[0:") {
+            Some(rest) => write_array(element, array::read(rest.split_once("]=")?.1)?, 0)?,
+            None => write_array(element, array::read(text)?, 1)?,
+        },
+        _ if let Some(element) = item_of_vector(oid) => {
+            write_array(element, text.split_whitespace().map(|item| Some(item.into())).collect(), 0)?
+        }
         _ => text.into(),
     })
 }
@@ -93,9 +99,8 @@ fn read_numeric(mut bytes: &[u8]) -> Option<String> {
     Some(format!("{}{}", if sign == 0 { "" } else { "-" }, size.trim_end_matches('.')))
 }
 
-fn write_array(element: Oid, text: &str) -> Option<Vec<u8>> {
-    let items = array::read(text)?;
-    let head = [1, items.contains(&None).into(), element, items.len() as u32, 1];
+fn write_array(element: Oid, items: Row, first_subscript: u32) -> Option<Vec<u8>> {
+    let head = [1, items.contains(&None).into(), element, items.len() as u32, first_subscript];
     let mut bytes: Vec<u8> = head.into_iter().flat_map(u32::to_be_bytes).collect();
     for item in items {
         let item = item.map_or(Some(None), |item| write(element, &item).map(Some))?;
@@ -138,6 +143,10 @@ mod tests {
         for (oid, text, bytes) in cases {
             assert_eq!(hex::encode(write(oid, text).unwrap()), bytes);
             assert_eq!(read(oid, &hex::decode(bytes).unwrap()).unwrap(), text);
+        }
+        for (oid, text) in [(super::super::VECTOR, "1 2"), (1005, "[0:1]={1,2}")] {
+            let bytes = "0000000100000000000000150000000200000000000000020001000000020002";
+            assert_eq!(hex::encode(write(oid, text).unwrap()), bytes);
         }
         for text in ["0", "0.00001", "1.500000", "100000000", "170141183460469231731687303715884105727"] {
             assert_eq!(read(NUMERIC, &write(NUMERIC, text).unwrap()).unwrap(), text);

@@ -203,17 +203,30 @@ fn a_begin_inside_the_text_of_a_refused_query_opens_no_transaction() {
     assert!(story(&Proxy::start(&site, &KEY), &messages).ends_with("E(25P02) Z(E)"));
 }
 
-/// Q29, a known issue. SQLAlchemy's reflection through asyncpg casts its parameters so.
+/// Q29.
 #[test]
-#[should_panic(expected = "E(0A000")]
 fn a_catalogue_query_can_cast_to_char() {
     let sql = "SELECT relname FROM pg_class WHERE relname = 't' AND relkind = 'r'::CHAR";
     assert_endings(&[(vec![query(sql)], "D C(SELECT 1) Z(I)")]);
 }
 
-/// Q30, a known issue. A driver makes a list of the value only if it is told its type, which has the OID 22.
+/// Q29. SQLAlchemy's reflection through asyncpg casts its parameters so. Their type has the OID 1042.
 #[test]
-#[should_panic(expected = "left: 25")]
+fn so_can_it_cast_a_parameter() {
+    let site = site_on(NUMBERS);
+    let proxy = Proxy::start(&site, &[]);
+    let sql = "SELECT relname FROM pg_class WHERE relname = 't' AND relkind = $1::CHAR";
+    let bound = message(b'B', &[b"\0\0\0\0\0\x01\0\0\0\x03", b"row", b"\0\0"]);
+    assert_eq!(story(&proxy, &[parse("", sql), bound, execute("", 0), sync()]), "1 2 D C(SELECT 1) Z(I)");
+    let reply = exchange(&proxy, &[STARTUP, &parse("", sql), &message(b'D', &[b"S\0"]), &sync()].concat());
+    let described = message(b't', &[&1u16.to_be_bytes(), &1042u32.to_be_bytes()]);
+    assert!(reply.windows(described.len()).any(|bytes| bytes == described));
+    // Here PostgreSQL would drop the parameter's trailing spaces.
+    assert_eq!(story(&proxy, &[parse("", &format!("{sql} AND relname = $1::text")), sync()]), "E(0A000) Z(I)");
+}
+
+/// Q30. A driver makes a list of the value only if it is told its type, which has the OID 22.
+#[test]
 fn an_int2vector_is_described_as_one() {
     let site = site_on(NUMBERS);
     let reply = exchange(&Proxy::start(&site, &[]), &[STARTUP, &query("SELECT indoption FROM pg_index")].concat());

@@ -4,6 +4,7 @@
 use super::{
     Proxy,
     against_postgres::oracle::{Answer, Connection, Dice, Engine, Server, oid},
+    site_on,
 };
 use crate::harness::Site;
 use std::net::TcpStream;
@@ -83,6 +84,9 @@ const KNOWN: &[&str] = &[
     "SELECT count(*) > 0 FROM pg_class WHERE relkind = 'rr'",
     "SELECT relname FROM pg_class GROUP BY relkind",
     "WITH RECURSIVE r AS (SELECT oid FROM pg_trigger UNION ALL SELECT a.oid FROM r a, r b) SELECT * FROM r",
+    "SELECT 'a '::varchar = 'a'::CHAR, length('a')",
+    "SELECT ''::CHAR, concat(''::CHAR, 'a'), length('a')",
+    "SELECT 'a'::\"char\" || ''::CHAR, length('a')",
     "SELECT has_nothing_privilege('a', 'b'), length('a')",
     "SELECT 1e3, 1.50, .5, -2147483648, length(E'a\\tb\\\\'), $$a$$",
 ];
@@ -122,6 +126,38 @@ fn the_interpreter_agrees_with_postgresql_or_refuses() {
     assert!(agreed > count / 3 && agreed > 2 * refused, "{agreed} agree, and only Troth refuses {refused}");
     assert!(spared < count / 100, "Troth answered {spared} in which PostgreSQL met a bad value");
     assert!(!proxy.stop().contains("panicked"));
+}
+
+/// Q29 and Q30. None of these may be refused.
+#[test]
+fn letters_and_vectors_mean_what_they_mean_in_postgresql() {
+    let schema = "CREATE TABLE t (a BIGINT, b BIGINT, PRIMARY KEY (b, a))";
+    let (server, site) = (Server::start(), site_on(schema));
+    let (mut postgres, proxy) = (server.new_database(), Proxy::start(&site, &[]));
+    let mut troth = Connection::open(TcpStream::connect(("127.0.0.1", proxy.port)).unwrap(), "troth").unwrap();
+    postgres.run(&schema.into()).unwrap();
+
+    let letters = ["'r'", "'rr'", "'R'", "''", "' '", "' r'", "'é'", "NULL"].map(|text| {
+        format!(
+            "SELECT c = {text}::CHAR, {text}::CHAR != c, c < CAST({text} AS CHAR), ({text}::CHAR) <= c \
+             FROM unnest(ARRAY['r', 's', '', ' ', NULL]::\"char\"[]) c"
+        )
+    });
+    let vectors = [
+        "indkey, indoption, indkey::text, indkey[0], indkey = indoption",
+        "indkey::int2[], indkey::int8[]::text, indkey::int2[]::text[], (indkey::int4[])[0]",
+        "indkey::int2[] = '{2,1}', indkey::int2[] < '{2,1}', indkey::int2[] = indkey::int2[], 2 = ANY (indkey::int2[])",
+        "indkey::int2[] || '{3}', '{3}' || indkey::int2[], '{}' || indkey::int2[], array_upper(indkey::int2[], 1)",
+        "(SELECT indclass WHERE false), (SELECT indclass[0] WHERE false)",
+    ];
+    let vectors = vectors.map(|list| format!("SELECT {list} FROM pg_index WHERE indrelid = 't'::regclass"));
+    let types = "SELECT oid, typname, typlen, typcategory, typelem, typarray, format_type(oid, NULL) FROM pg_type \
+                 WHERE oid IN (22, 30, 1006, 1013)";
+    for query in letters.into_iter().chain(vectors).chain([types.into()]) {
+        let [ours, theirs] = [&mut troth, &mut postgres]
+            .map(|engine| engine.run(&query.as_str().into()).map(|answer| comparable(answer, false)));
+        assert_eq!(ours.expect(&query), theirs.unwrap(), "{query}");
+    }
 }
 
 /// Clients may be told that VARCHAR is text.
