@@ -62,3 +62,6 @@ About 700 statements that psql, JDBC, SQLAlchemy, Django, peewee, asyncpg, psyco
 **Review of that.** An independent tester compared 24,000 random expressions on `pg_class` with PostgreSQL 15, and 36 commands of psql with the build from before, which printed the same. One kind of answer was wrong: a boolean that was cast to `name` gave `true`, not `t`.
 That is fixed, and `a_boolean_is_cast_to_a_name` tests it. About 80 expressions were answered that PostgreSQL rejects. Those that were looked at cast a constant that no row needed.
 SQLAlchemy's reflection failed as before through [asyncpg](2027-01-06-bug-Q29-a-cast-to-char-is-refused.md), and in part through [pg8000](2027-01-06-bug-Q30-an-int2vector-is-described-as-text.md). Both have since been fixed.
+
+**One more difference.** A new seed of 20,000 random queries found that `nullif(10::int2, 2::oid)` was a `smallint`, where PostgreSQL gives an `oid`. The result has the type to which `=` converts the first argument.
+The interpreter now follows that for OIDs, `regclass` and `"char"`, and refuses an integer beside a `real`. `proxy::interpreter` has three more fixed queries, which fail without the fix. Of 196 pairs of arguments that were compared by hand, 36 had differed, and none does now.

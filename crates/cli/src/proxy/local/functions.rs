@@ -316,7 +316,14 @@ impl Scope<'_> {
             ("nullif", &[left, right]) => {
                 self.compare((arguments[0], left), (arguments[1], right))?;
                 let oid = if left == types::UNKNOWN { right } else { left };
-                return Ok(if [types::UNKNOWN, types::VARCHAR].contains(&oid) { TEXT } else { oid });
+                // The result has the type to which `=` converts its left side.
+                return match (check::kin(oid), check::kin(right)) {
+                    (types::UNKNOWN | types::VARCHAR, _) => Ok(TEXT),
+                    (check::CHAR, TEXT | types::VARCHAR | check::NAME) => Ok(TEXT),
+                    (OBJECT, _) | (_, OID | OBJECT) => self.convert(arguments[0], left, OID).and(Ok(OID)),
+                    (INT2 | INT4 | INT8, types::FLOAT4) => Err(no_function(name)),
+                    _ => Ok(oid),
+                };
             }
             ("unnest", &[array]) => return check::element(array),
             ("set_config", [types::UNKNOWN, types::UNKNOWN, BOOL]) => return Ok(TEXT),

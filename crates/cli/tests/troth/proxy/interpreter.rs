@@ -87,6 +87,9 @@ const KNOWN: &[&str] = &[
     "SELECT 'a '::varchar = 'a'::CHAR, length('a')",
     "SELECT ''::CHAR, concat(''::CHAR, 'a'), length('a')",
     "SELECT 'a'::\"char\" || ''::CHAR, length('a')",
+    "SELECT nullif(10::int2, 2::oid), length('a')",
+    "SELECT nullif(0::regclass, 1), nullif('a'::\"char\", 'b'::text)",
+    "SELECT nullif(1, reltuples) FROM pg_class WHERE false",
     "SELECT has_nothing_privilege('a', 'b'), length('a')",
     "SELECT 1e3, 1.50, .5, -2147483648, length(E'a\\tb\\\\'), $$a$$",
 ];
