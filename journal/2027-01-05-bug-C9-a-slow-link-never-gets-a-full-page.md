@@ -75,3 +75,19 @@ With only the first, 1 run timed out, and with only the second 14. With both non
 An answer whose pages get nowhere could then go on for 33 s longer among twelve servers. The change came too late to be reviewed or run on real servers, so we left it out.
 
 **A second review.** A page that is cut off no longer costs its server time, so another tester simulated liars that send every small page and stall every larger one. All 80 exports among 4 and 12 addresses were right, and the slowest took 167 s.
+
+**The third fix failed its review, and stays out.** An independent review found that it lets a liar keep the lead, even on a quick link. The liar waits until the client has called another server too, and then refuses with 503.
+It is called again at once, and sends a true page that is padded and advances by one row. The other server now counts as having failed, so only the liar's last, quick call is held against it, and it never counts as stalling.
+
+- With 12 real servers, we counted 80,000 rows among three such liars, eight silent servers and one honest one that took 0.6 s. Without the fix all 16 runs were right, in 8 to 32 s and at most 47 calls.
+  With it, two runs of four timed out after 70 and 74 s and about 160 calls, and the other two were stopped at 100 s. A larger batch is not counted, since it overloaded the machine and timed out with either client.
+- In 1,056 simulated cases of liars that fail every second call, 7 timed out without the fix and 24 with it. In five of the new timeouts all nine other servers were honest and in reach.
+  One liar among eleven honest servers made a total take 41 s and 82 calls, in place of 7 s and 16.
+- We then held all of a sender's calls for a page against it, and not only its last. The tests of C9 passed, but 11 of those cases timed out, and 8 of them had finished without any fix. So that is no cure either.
+
+In the other respects that were checked the fix was sound. Its two tests fail without it, the rest of `spoilers` passed, and the time that it excuses is bounded.
+
+The review also showed that what is left of C9 is wider than its test, which is the only one for it.
+- On real servers at 256 kbit/s, with eleven silent and no liar, the first page can time out. The honest server's full page is cut off, and the time runs out before it has sent a small one.
+  That was 1 run of 3 without the fix, which does not touch a first page, and 7 of 12 with it on an overloaded machine.
+- The 7 simulated timeouts without the fix were on a quick link. They were not traced, or repeated on real servers.
