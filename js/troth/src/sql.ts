@@ -14,17 +14,24 @@ export class Sql {
   /** Text, and between each two pieces of it a value. */
   readonly #pieces = [""];
   readonly #parameters: Spelt[] = [];
+  /** Why a value was refused. It is thrown only when the statement is used, so that its transaction fails with it. */
+  readonly #refusal: unknown;
 
   constructor(strings: readonly string[], values: readonly Parameter[]) {
-    strings.forEach((text, n) => {
-      this.#write(text);
-      if (n < values.length) this.#add(values[n]);
-    });
+    try {
+      strings.forEach((text, n) => {
+        this.#write(text);
+        if (n < values.length) this.#add(values[n]);
+      });
+    } catch (error) {
+      this.#refusal = error;
+    }
   }
 
   /** A whole statement, with `$1` for its first parameter. Anything that only looks like an `Sql` is refused. */
   static spell(statement: Sql): { text: string; parameters: Spelt[] } {
     if (!(statement instanceof Sql)) throw new TrothError("invalid", "write a statement as sql`SELECT ...`");
+    if (statement.#refusal) throw statement.#refusal;
     // Without the space, a digit that follows would become part of the number.
     const after = (piece: string) => (/^\w/.test(piece) ? ` ${piece}` : piece);
     const text = statement.#pieces.reduce((text, piece, n) => `${text}$${n}${after(piece)}`);
@@ -45,6 +52,7 @@ export class Sql {
 
   #add(value: unknown) {
     const isPart = value instanceof Sql;
+    if (isPart && value.#refusal) throw value.#refusal;
     const [pieces, parameters] = isPart ? [value.#pieces, value.#parameters] : [["", ""], [spell(value)]];
     pieces.forEach((text, n) => {
       if (n > 0) this.#pieces.push("");
@@ -65,7 +73,8 @@ export function sql(strings: TemplateStringsArray, ...values: Parameter[]): Sql 
 
 /** The items, with commas between. A bare array is refused, since it may have come where one value was expected. */
 sql.list = (items: readonly Parameter[]): Sql => {
-  if (items.length === 0) throw new TrothError("invalid", "SQL has no empty list");
+  // SQL has no empty list. As a bare array it is refused in the same way as any other value.
+  if (!Array.isArray(items) || items.length === 0) return new Sql([""], [[] as never]);
   return new Sql(["", ...items.slice(1).map(() => ", "), ""], items);
 };
 
@@ -83,6 +92,6 @@ function spell(value: unknown): Spelt {
   let mend = "it has no type in SQL";
   if (typeof value === "number") mend = "a number must be whole and exact; use a bigint";
   if (value instanceof Date) mend = "a time must be a whole second; call setMilliseconds(0)";
-  if (Array.isArray(value)) mend = "for a list, use sql.list";
+  if (Array.isArray(value)) mend = "for a list, use sql.list with an array that is not empty";
   throw new TrothError("invalid", `${String(value)} cannot be a parameter: ${mend}`);
 }

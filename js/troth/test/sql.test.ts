@@ -33,7 +33,10 @@ test.each([sql`SELECT '${1}'`, sql`SELECT 1 --${1}`, sql`SELECT $1, ${1}`, { tex
 test.each([0.5, 2 ** 53, Number.NaN, new Date(1500), new Date(Number.NaN), undefined, {}, [[]], [[1, 2]], "\ud800"])(
   "%s is refused, and not rounded",
   (value) => {
-    expect(() => sql`SELECT ${value as number}`).toThrow("cannot be a parameter");
+    const part = sql`${value as number}`;
+    for (const statement of [part, sql`SELECT ${part}`, sql`SELECT ${sql.list([1, part, 2])}`]) {
+      expect(() => Sql.spell(statement)).toThrow("cannot be a parameter");
+    }
   },
 );
 
