@@ -15,6 +15,7 @@ use troth_client::{Action, Error, Intent, Invalid, Outcome, Phone, Reading, Sess
 use troth_model::{Catalogue, Datum, Hash, Height, SecretKey, TransactionId};
 
 const NO_ROOM: &str = "cannot hold the rows in a temporary file; set TMPDIR to a folder with room";
+const TAKEN_FOR_BEGIN: &str = "Taken for a BEGIN: nothing commits until this transaction is ended.";
 
 pub struct Runner {
     pub format: Format,
@@ -57,7 +58,7 @@ impl Runner {
         let was_in_transaction = self.is_in_transaction();
         let action = self.session.read(sql, &parameters, &self.phone.catalogue());
         match (was_in_transaction, &action, self.is_in_transaction()) {
-            (false, Err(_), true) => show::note("Taken for a BEGIN: nothing commits until this transaction is ended."),
+            (false, Err(_), true) => show::note(TAKEN_FOR_BEGIN),
             (false, Ok(Action::Nothing), false) => show::note("No transaction is open, so nothing was rolled back."),
             _ => {}
         }
@@ -84,7 +85,11 @@ impl Runner {
 
     /// Stands in for a statement that could not be read.
     pub fn refuse(&mut self, sql: &str, reason: &str) -> Report {
+        let was_in_transaction = self.is_in_transaction();
         self.session.refuse(sql);
+        if self.is_in_transaction() && !was_in_transaction {
+            show::note(TAKEN_FOR_BEGIN);
+        }
         Report::invalid(reason)
     }
 

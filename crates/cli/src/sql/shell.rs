@@ -52,7 +52,7 @@ pub fn run(runner: Runner, network: &Network, home: &Path) -> Result<ExitCode> {
 
     let mut shell = Shell { runner, style: Style { expanded: false, paged: true }, is_timing: false };
     let (mut splitter, mut entry) = (Splitter::new(), String::new());
-    loop {
+    'entries: loop {
         let line = match editor.readline(&shell.prompt(&splitter)) {
             Ok(line) => line,
             Err(ReadlineError::Interrupted) => {
@@ -62,12 +62,17 @@ pub fn run(runner: Runner, network: &Network, home: &Path) -> Result<ExitCode> {
             Err(ReadlineError::Eof) => break,
             Err(error) => return Err(error.into()),
         };
-        if is_command(&line, &splitter) {
-            remember(&mut editor, &line, &history)?;
-            match shell.obey(&line)? {
-                ControlFlow::Break(()) => break,
-                ControlFlow::Continue(()) => continue,
+        // A paste arrives as one entry of many lines, and a command takes only its own.
+        let mut line = line.as_str();
+        while let Some((command, rest)) = leading_command(line, &splitter) {
+            remember(&mut editor, command, &history)?;
+            if shell.obey(command)?.is_break() {
+                break 'entries;
             }
+            if rest.is_empty() {
+                continue 'entries;
+            }
+            line = rest;
         }
         splitter.push(&format!("{line}\n"));
         entry = format!("{entry}\n{line}");
@@ -82,6 +87,13 @@ pub fn run(runner: Runner, network: &Network, home: &Path) -> Result<ExitCode> {
         show::note("The open transaction was not sent.");
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// The first line that is not blank, if it is a command, and the lines after it.
+fn leading_command<'t>(text: &'t str, splitter: &Splitter) -> Option<(&'t str, &'t str)> {
+    let text = text.trim_start();
+    let (first, rest) = text.split_once(['\n', '\r']).unwrap_or((text, ""));
+    is_command(first, splitter).then_some((first, rest))
 }
 
 fn is_command(line: &str, splitter: &Splitter) -> bool {
@@ -125,21 +137,26 @@ impl Shell {
             [r"\?" | r"\h" | "help"] => writeln!(io::stdout(), "{HELP}")?,
             [r"\d" | r"\dt"] => describe::tables(&catalogue)?,
             [r"\di"] => describe::indexes(&catalogue)?,
-            [r"\d" | r"\d+", name] => describe::table(&catalogue, name)?,
+            [r"\d" | r"\d+", name] if !name.contains(';') => describe::table(&catalogue, name)?,
+            [r"\x" | r"\timing", ref setting @ ..] if !matches!(setting, [] | ["on" | "off"]) => {
+                self.refuse(line, "write on, off or nothing")?
+            }
             [r"\x", ref setting @ ..] => switch("Expanded display", &mut self.style.expanded, setting)?,
             [r"\timing", ref setting @ ..] => switch("Timing", &mut self.is_timing, setting)?,
-            _ => show::complain("invalid", &format!(r"there is no command {}; \? lists them", line.trim())),
+            _ => self.refuse(line, &format!(r"there is no command {}; \? lists them", line.trim()))?,
         }
         writeln!(io::stdout())?;
         Ok(ControlFlow::Continue(()))
     }
+
+    /// A refused command counts as a failed statement. Its line may hold SQL, or stand for some, as psql's `\i` does.
+    fn refuse(&mut self, line: &str, reason: &str) -> io::Result<()> {
+        let report = self.runner.refuse(line, reason);
+        self.runner.print(report, self.style)
+    }
 }
 
 fn switch(name: &str, is_on: &mut bool, setting: &[&str]) -> io::Result<()> {
-    match setting {
-        [] => *is_on = !*is_on,
-        [word @ ("on" | "off")] => *is_on = *word == "on",
-        _ => show::complain("invalid", "write on, off or nothing"),
-    }
+    *is_on = setting.first().map_or(!*is_on, |word| *word == "on");
     writeln!(io::stdout(), "{name} is {}.", if *is_on { "on" } else { "off" })
 }
