@@ -25,7 +25,7 @@ use troth_model::{Catalogue, Datum, Index, Statement, Table};
 pub use bind::constants::{Arguments, Constants};
 pub use error::{ErrorKind, SqlError};
 pub use formula::Formula;
-pub use grammar::{Boundary, boundary};
+pub use grammar::{Boundary, boundary, boundary_as_alias};
 pub use kind::Kind;
 pub use operand::Operand;
 pub use plan::{Aggregate, Aggregation, Function, Heading, Join, Plan, SortKey, Source, Window};

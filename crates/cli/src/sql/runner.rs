@@ -54,6 +54,10 @@ impl Runner {
 
     /// An error is this machine's, such as a full disk. All else is in the report.
     pub fn run(&mut self, sql: &str) -> Result<Report> {
+        if let Some(word) = troth_sql::boundary_as_alias(sql) {
+            let reason = format!("{word} would be the table's alias; write a ; before it, or AS if it is one");
+            return Ok(self.refuse(word, &reason));
+        }
         let parameters: Vec<_> = self.parameters.iter().cloned().map(Datum::Text).collect();
         let was_in_transaction = self.is_in_transaction();
         let action = self.session.read(sql, &parameters, &self.phone.catalogue());

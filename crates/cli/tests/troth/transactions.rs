@@ -86,6 +86,38 @@ fn a_transaction_that_only_reads_needs_no_key_and_its_answers_can_be_saved() {
     assert_eq!(site.sql(unforeseen).statuses(), ["ok", "ok", "invalid", "invalid"]);
 }
 
+/// Q34.
+#[test]
+fn a_query_that_lacks_its_semicolon_does_not_take_the_next_statement_for_an_alias() {
+    let site = Site::openhand(4);
+    let delete = "DELETE FROM funds WHERE id = 7;";
+    for query in [
+        "SELECT count(*) FROM funds",
+        "SELECT count(*) FROM funds FOR SYSTEM_TIME ALL -- as",
+        "EXPLAIN SELECT * FROM funds",
+        "SELECT * FROM funds f, entries",
+        "SELECT * FROM nowhere",
+        "SELECT * FROM funds WHERE id > 0",
+        "SELECT 1",
+    ] {
+        let output = site.sql(&format!("{query}\nBEGIN; {delete} ROLLBACK;"));
+        assert_eq!(site.rows("SELECT count(*) FROM funds"), json!([[2]]), "{query}");
+        assert_eq!(output.statuses()[0], "invalid", "{query}");
+    }
+    for end in ["COMMIT", "rollback", "ABORT"] {
+        let output = site.sql(&format!("BEGIN; {delete} SELECT * FROM funds\n{end}; COMMIT;"));
+        assert_eq!(output.statuses(), ["ok", "ok", "invalid", "invalid"], "{end}");
+    }
+    for meant in [
+        "SELECT id FROM funds AS begin",
+        "SELECT id FROM funds \"begin\"",
+        "SELECT begin.id FROM funds begin WHERE id = 7",
+        "SELECT id begin FROM funds f ORDER BY begin",
+    ] {
+        site.sql(meant).expect("verified");
+    }
+}
+
 #[tokio::test]
 async fn phones_that_read_and_then_write_one_row_all_get_through_by_trying_again() {
     let site = Site::openhand(4);

@@ -53,3 +53,19 @@ fn words(text: &str) -> Vec<String> {
     let words = code.into_iter().flat_map(|code| code.split(|letter: char| !letter.is_alphabetic() && letter != '_'));
     words.filter(|word| !word.is_empty()).map(str::to_ascii_lowercase).collect()
 }
+
+/// Returns the last word of a query, if the grammar takes it for a table's alias although it is a statement by itself.
+///
+/// `SELECT * FROM t BEGIN;` is valid, as in PostgreSQL, but in a script it is two statements that lack a `;` between
+/// them. A column's alias cannot end a statement, since `FROM` must follow.
+pub fn boundary_as_alias(text: &str) -> Option<&str> {
+    let tokens = token::tokens(text).ok()?;
+    let mut from_end = tokens.iter().rev().skip_while(|token| token.kind == Kind::End || **token == ";");
+    let (last, before) = (from_end.next()?, from_end.next()?);
+    if *before == "as" || super::statement(last.text).is_err() {
+        return None;
+    }
+    let (Statement::Select(select) | Statement::Explain(select)) = super::statement(text).ok()? else { return None };
+    let alias = select.joins.last().map_or(&select.from, |join| &join.source).alias.as_ref()?;
+    (alias.span == last.span).then_some(&text[last.span.start..last.span.end])
+}

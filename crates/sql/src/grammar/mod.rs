@@ -16,7 +16,7 @@ use winnow::error::ParserError;
 use winnow::stream::{Stateful, Stream, TokenSlice};
 use winnow::token::any;
 
-pub use self::boundary::{Boundary, boundary};
+pub use self::boundary::{Boundary, boundary, boundary_as_alias};
 pub use self::token::is_in_word;
 use self::token::{Kind, Token};
 use crate::TEXT_BYTES_MAX;
