@@ -14,7 +14,7 @@ With it, the tester's case held at round trips of 100, 300 and 600 ms, where the
 At 2,000 ms the server connected, but fetched no block, which had to come within `timing.fetch_timeout_ms`. That was [K22](2027-01-06-bug-K22-late-blocks-kept-a-validators-link-full.md), and with its fix the case held.
 
 **The cost.** None among close servers, where the pause is over before the next attempt is due. The engine also refuses a call for half a second after each attempt of its own, so about one in three succeeds.
-At round trips near 1.7 s that can cost minutes, which is [K28](2027-01-06-bug-K28-distant-servers-reconnect-slowly.md).
+At round trips near 1.7 s that could cost minutes, until the fix of [K28](2027-01-06-bug-K28-distant-servers-reconnect-slowly.md), which also shortened the pause.
 
 **Wrong guesses.** A longer pause between all attempts only moves the limit, and slows every restart. If only one end ever dialled, a stranger could keep a link down by filling that one port.
 The pause cannot be a wait inside the attempt, since the engine refuses calls for all that time.

@@ -17,4 +17,4 @@ We also started such a server four times in a row, and waited each time for all 
 
 **Review.** An independent tester had a firewall drop the packets for one real server's port, among four. With no delay it had all its peers after 1 to 21 s, in 24 starts.
 After six partitions into two pairs, all links were back in 5 to 6 s with no delay, 9 to 22 s at a round trip of 0.8 s, and 19 to 29 s at 1.6 s. Every promise held.
-The fault partly remains between distant servers, as [K30](2027-01-06-bug-K30-a-distant-server-that-cannot-be-called-links-slowly.md).
+The fault partly remained between distant servers, until the fix of [K30](2027-01-06-bug-K30-a-distant-server-that-cannot-be-called-links-slowly.md).

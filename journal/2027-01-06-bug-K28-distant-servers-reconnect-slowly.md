@@ -1,32 +1,59 @@
-# K28: distant servers reconnect slowly, and their strict reads time out
+# K28: distant servers reconnected slowly, and their strict reads time out
 
-This bug is open, and breaks promise 5 at round trips of under about two seconds, where it should hold. No answer was wrong, and no write was lost.
-An independent tester of the core found both parts, by delaying real packets between four servers. No fix was tried for either: they were found too late to test a change to the links or the timeouts well.
+An independent tester of the core found both parts, by delaying real packets between four servers. No answer was wrong, and no write was lost.
+Reconnecting is fixed. Two causes of failed strict reads are fixed too, but such reads still fail near two seconds, which breaks promise 5.
 
-## Reconnecting
+## Reconnecting (fixed)
 
 **How it showed.** At round trips of 1.7 s, a restarted server had all its peers after 14 to 73 s. At 300 ms that took 4 to 22 s. Once, at 0.9 to 1.8 s, a restored server lacked a peer that it needed for 116 s.
-This is what is left of [K16](2027-01-06-bug-K16-distant-servers-never-connected-again.md).
+This was what was left of [K16](2027-01-06-bug-K16-distant-servers-never-connected-again.md).
 
-**The cause.** A server gives way to a peer by failing each of its own dials at once (`host/peers/dials.rs`). But each such dial renews the engine's cooldown of 500 ms, in which it refuses the peer's call too.
-So about one call in three gets in. Each takes two round trips, and the pause ends after 30 s at most, after which both ends dial again.
+**The cause.** A server gave way to a peer by failing each of its own dials at once. But each such dial renewed the engine's cooldown of 500 ms, in which it refuses the peer's call too. So about one call in three got in.
 
-**The test.** `dials::tests::a_server_that_gives_way_accepts_every_call`, in the server's crate, is expected to fail. It runs the engine's own network in simulated time, where a server whose dials fail at once refuses 40 calls of 60.
-One that does not dial refuses none. That confirms the cause, but does not measure the minutes: that network has no delays, and a port where nobody listens stands for the pause.
+**The fix.** During a pause the peer is in the engine's *secondary* set, whose members it accepts but never dials (`host/peers/dials.rs`). Moving between the sets ends no link, and the rest of the server sees one fixed set.
+One call is now enough, so the pause is twice the refused attempt and a second, where it was eight times that attempt. No byte on the links changed.
 
-**What a fix would need.** During a pause the engine must not reserve the peer for a dial at all, or its cooldown must spare incoming calls. The test's stand-in for the pause would have to change with it.
+**The tests.** `dials::tests::a_server_that_gives_way_accepts_every_call` runs the engine's own network in simulated time. It checks that calls are refused beside dials that fail at once, and that none is with the sets of a pause.
+We also timed four real servers on a busy machine, with delayed packets, until all links were back. The figures include the fix of [K30](2027-01-06-bug-K30-a-distant-server-that-cannot-be-called-links-slowly.md).
 
-## Strict reads
+| Fault | Round trip | Before | Now |
+|---|---|---|---|
+| One server restarts | None | 0.3 to 3.7 s in 56 runs | 0.5 to 3.9 s in 42 |
+| | 0.3 s | 2.7 to 12 s in 33 | 1.5 to 3.4 s in 37 |
+| | 1.7 s | 11 to 52 s in 12 | 7.8 to 11 s in 21 |
+| All restart | None | 1.1 to 7.1 s in 55 | 1.1 to 4.1 s in 45 |
+| A partition ends | None | 1.6 to 9.1 s in 15 | 0.6 to 1.9 s in 12 |
+| | 1.6 s | 18 to 40 s in 8 | 11 to 13 s in 9 |
 
-**How it showed.** With one of four servers away at round trips of about 1.7 s, `--strict` reads timed out: 7 in one run, and 3 in another. Their headers were 11 s old, where the limit is 10 s. None failed at 1.2 s or less.
+**The cost.** A close server that is refused now waits a second before it dials again, where it waited half a second to one.
 
-**The cause is not confirmed.** The tester suspects that the absent leader's turn costs a lengthened timeout on top of slow rounds, which would make this a relative of [P15](2027-01-06-bug-P15-requests-time-out-when-four-disks-turn-slow.md).
-The simulation did not reproduce it. At 1.7 s, with one server dead, deaf, restarted or further away, a strict read took up to 10.5 s, but its header was under 5 s old.
-The simulation has no connections that come and go, so a server with only some of its peers, as in the first part, may be what it lacks.
+## Strict reads (partly fixed)
 
-It did show a second way for the same reads to fail. A server gives up a time reading after 2 s (`AGE_MAX` in `timekeeper.rs`), however slow the rounds are.
-At round trips of 2 s it refused about nine strict readings in ten, with or without a server away. At 1.9 s it refused none. Ordinary readings have the same limit (read, not run).
+**How it showed.** With one of four servers away at round trips of about 1.7 s, `--strict` reads timed out. Their answers were 11 s old, where the limit is 10 s. None failed at 1.2 s or less.
 
-**The test.** `simulation: slowness::there_are_strict_readings_at_round_trips_of_two_seconds` is expected to fail. It shows that second way. No test shows the old headers that the tester saw.
+**The first cause, fixed.** A server gave up a time reading after 2 s, so in a simulation at round trips of 2 s it refused nine strict readings in ten.
+It now waits a second longer than the longest round trip of its clock probes, but at least 2 s and at most 4 s (`timekeeper.rs`). One liar can make that 4 s, which delays only a reading that would have been refused.
+The wait cannot make an answer wrong. A client adds all the time since it sent its nonce to the age, and the bound of a strict read holds for stamps that were made at any time after the nonce.
+The tests are `there_are_strict_readings_at_round_trips_of_two_seconds` and `slow_peers_cannot_make_a_server_wait_long_for_a_reading`, in `simulation/slowness`.
 
-**What a fix would need.** The wait for stamps must grow with the round trips. The old headers must first be traced on real servers.
+**The second cause, fixed up to 1.8 s.** A stamp [covers new headers](../docs/protocol.md) only if its signer asked 2f + 1 servers for their counts of time within the last 2 s.
+Otherwise a client takes even a new header to be as old as that question, and so adds the read's whole wait. Servers asked once a second, which is too seldom at round trips of over a second.
+They now ask five times a second while any peer is over 0.8 s away. That costs four more small messages a second to each peer, and their replies. The test is `strict_answers_are_recent_at_round_trips_of_under_two_seconds`, in which an answer counts as 12.6 s old without this.
+
+**What is left.** Beyond 1.8 s no reply is recent when it comes. `strict_answers_are_recent_at_round_trips_of_two_seconds` shows that, and is expected to fail.
+TCP's BBR congestion control has the same effect on shorter links, it seems: we saw it cut a link's window to four packets while messages waited. With one of four real servers away, this many strict reads failed:
+
+| Round trip | Congestion control | Before | Now |
+|---|---|---|---|
+| 1.2 s | CUBIC | 0 of 126 | 0 of 120 |
+| 1.2 s | BBR | Not run | 0 of 103 |
+| 1.7 s | CUBIC | 1 of 88 | 0 of 93 |
+| 1.7 s | BBR | 36 of 80 | 18 of 42 |
+| 2.1 s | CUBIC, in two runs | 54 of 65 | 48 of 68 |
+| 2.1 s | BBR | 60 of 60 | 33 of 33 |
+
+So the two fixes gained little there. At 2.1 s with BBR, half or more of the ordinary reads failed too, before and after.
+The longer wait showed at 2.6 s with CUBIC and all four up: 1 ordinary read of 38 failed, against 7 of 16 before. Every strict read failed there.
+A strict answer can lack no write from before its nonce, so a client might count its age from then at most. That would change the client's rules, and was not tried.
+
+**Wrong guesses.** We first blamed the absent leader's turn, and saw no old headers in the simulation. That measured the headers' dates, and left out what the stamps cover.

@@ -26,7 +26,7 @@ Steady clocks stop in sleep. The wall clock is used only to notice that: a readi
 apart, after five minutes, or on `resume`, which an app should call when it wakes.
 
 ## What a reading costs
-A server closes a batch every 10 ms, or at once if it has lately been idle, and does this on a thread of its own. It gives up after 2 s.
+A server closes a batch every 10 ms, or at once if it has lately been idle, and does this on a thread of its own. It gives up after 2 s, or after up to 4 s if a peer is far away.
 These figures are from when it always asked the 2f peers after it; [whom it asks now](#whom-to-ask) is below.
 
 | *Measured* | |

@@ -31,6 +31,9 @@ use samples::{Now, Samples};
 const TICK: Duration = Duration::from_millis(200);
 /// While all is well, the peers are probed on only one tick in this many.
 const TICKS_PER_PROBE: u64 = 5;
+/// If a peer is further away, they are probed on every tick. Otherwise its count would cease to be recent before the next
+/// came, and stamps would cover no new header. A client would then take a strict read's whole wait for its answer's age.
+const NEAR_ROUND_TRIP_MAX: Duration = Duration::from_millis(800);
 /// A client's usual limit on age. A stamp that covers this much is as good as any to most of them.
 const USUAL_AGE_MAX: Duration = Duration::from_secs(10);
 /// How much earlier than its peers, or than its last block, an honest server may have last heard from the others.
@@ -116,6 +119,12 @@ impl ClockCheck {
         stamp.coverage.from > samples.counts.coverage(stamp.time, now).unwrap_or(Coverage::FULL).from
     }
 
+    /// The longest that a peer's latest reply took, of those that have replied lately. One liar can make it 10 s.
+    pub fn longest_round_trip(&self, clock: &impl WallClock) -> Duration {
+        let (samples, now) = self.read(clock);
+        samples.longest_round_trip(now)
+    }
+
     /// Call this before the block's header is signed.
     pub fn note_final_block(&self, date: Timestamp, clock: &impl WallClock) {
         let (mut samples, now) = self.read(clock);
@@ -151,7 +160,8 @@ impl ClockCheck {
                     service.note_stamping(self.time_to_sign(service.executed_view(), &clock).is_some());
                     service.note_clock_error(verdict.ahead_ms());
                     reporter.report(verdict, &clock);
-                    if verdict != Verdict::Right || !is_covered || ticks % TICKS_PER_PROBE == 0 {
+                    let is_far = self.longest_round_trip(&clock) > NEAR_ROUND_TRIP_MAX;
+                    if verdict != Verdict::Right || !is_covered || is_far || ticks % TICKS_PER_PROBE == 0 {
                         to_peers.send(Recipients::All, wire::encode(&Message::Probe { sent: now.monotonic }), true);
                     }
                     ticks += 1;

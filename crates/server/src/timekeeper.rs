@@ -42,8 +42,14 @@ const SPACING_LIFE: Duration = Duration::from_secs(10);
 pub const BATCH_MAX: usize = 4096;
 /// How many nonces may wait for a batch.
 pub const WISHES_MAX: usize = 2 * BATCH_MAX;
-/// At this age the phones are told that there is no reading.
-const AGE_MAX: Duration = Duration::from_secs(2);
+/// At this age the phones are told that there is no reading, unless some peer is far away.
+const USUAL_AGE_MAX: Duration = Duration::from_secs(2);
+/// A reading may take this much longer than the round trip to the furthest peer, which may be one that it needs.
+const ROUND_TRIP_MARGIN: Duration = Duration::from_secs(1);
+/// No peer can make it wait longer. Stamps from further away could not be in one strict reading with this server's.
+///
+/// The wait cannot make an answer look newer than it is, since a phone counts all the time since it sent its nonce.
+const AGE_MAX: Duration = Duration::from_secs(4);
 
 /// What servers say to each other about a batch of nonces.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -112,7 +118,7 @@ impl Timekeeper {
             let first = tokio::select! {
                 biased;
                 () = &mut pause => {
-                    self.age_rounds(beat, &mut to_peers);
+                    self.age_rounds(beat, &clock, &mut to_peers);
                     held_for = held_for.saturating_sub(beat);
                     if !held_for.is_zero() {
                         pause.set(clock.sleep(beat).fuse());
@@ -162,7 +168,7 @@ impl Timekeeper {
         self.rounds.push_back(round);
     }
 
-    fn age_rounds(&mut self, beat: Duration, to_peers: &mut impl Sender<PublicKey = PeerKey>) {
+    fn age_rounds(&mut self, beat: Duration, clock: &impl WallClock, to_peers: &mut impl Sender<PublicKey = PeerKey>) {
         for round in &mut self.rounds {
             round.age += beat;
             round.awaited().for_each(|(server, waited)| self.peers.still_silent(server, waited));
@@ -171,7 +177,11 @@ impl Timekeeper {
                 ask(to_peers, &self.servers, rest, round.root());
             }
         }
-        self.rounds.retain(|round| round.age < AGE_MAX && (round.is_open() || round.awaited().next().is_some()));
+        let age_max = || (self.clock_check.longest_round_trip(clock) + ROUND_TRIP_MARGIN).min(AGE_MAX);
+        self.rounds.retain(|round| match round.is_open() {
+            true => round.age < USUAL_AGE_MAX || round.age < age_max(),
+            false => round.age < USUAL_AGE_MAX && round.awaited().next().is_some(),
+        });
         self.peers.age(beat);
         let queueing = self.peers.queueing();
         self.spacing_left =

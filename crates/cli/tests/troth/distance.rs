@@ -65,7 +65,7 @@ fn servers_that_are_over_a_second_apart_all_connect() {
     }
     (0..4).for_each(|server| site.serve(server));
 
-    // An attempt succeeds about once in three, so this allows for the worst luck.
+    // It takes seconds, so this allows for the busiest machine.
     let deadline = Instant::now() + Duration::from_secs(180);
     while links.lock().unwrap().len() < 6 {
         assert!(Instant::now() < deadline, "only these have connected: {links:?}");
@@ -109,7 +109,7 @@ fn reach_the_peers_without_being_called(site: &mut Site, backlog: i32) -> TcpLis
         address
     });
     site.serve(3);
-    // About one call in eight succeeds, and one is made each second, so this allows for the worst luck.
+    // Some calls are refused, and one is made every second or two, so this allows for the worst luck.
     let deadline = Instant::now() + Duration::from_secs(180);
     while links.lock().unwrap().len() < 3 {
         assert!(Instant::now() < deadline, "only these have connected: {links:?}");

@@ -282,10 +282,66 @@ fn there_are_strict_readings_at_round_trips_of_under_two_seconds() {
     assert_eq!(readings_refused_with_one_of_four_away(Duration::from_millis(1900)), 0);
 }
 
-/// K28. A server waits only 2 s for its peers' stamps, however slow the rounds are.
+/// K28. A server waited only 2 s for its peers' stamps, however far away they were.
 #[test]
-#[should_panic(expected = "strict readings were refused")]
 fn there_are_strict_readings_at_round_trips_of_two_seconds() {
     let refused = readings_refused_with_one_of_four_away(2 * SECOND);
     assert!(refused == 0, "{refused} of 30 strict readings were refused");
+}
+
+#[test]
+fn there_are_strict_readings_at_round_trips_of_three_seconds() {
+    assert_eq!(readings_refused_with_one_of_four_away(3 * SECOND), 0);
+}
+
+/// A liar can make its round trip seem long. Here one really is, while too few servers are up for a strict reading.
+#[test]
+fn slow_peers_cannot_make_a_server_wait_long_for_a_reading() {
+    for (round_trip, wait) in [(SECOND / 10, 2 * SECOND), (8 * SECOND, 4 * SECOND)] {
+        Simulation::run(88, 4, async |simulation| {
+            commit(simulation, 0, 1).await;
+            simulation.delay_links(round_trip / 2).await;
+            simulation.wait(40 * SECOND).await;
+            simulation.kill(2).await;
+            simulation.kill(3).await;
+            let asked = simulation.now();
+            assert!(simulation.service(0).read_time_strictly(Nonce([0; 32])).await.is_err());
+            let waited = simulation.now().since(asked);
+            assert!((wait..wait + SECOND / 2).contains(&waited), "it waited for {waited:?}");
+        });
+    }
+}
+
+/// The greatest age that a client beside server 0 would work out for the answers to 30 strict reads, with one of four away.
+fn age_of_strict_answers(round_trip: Duration) -> Duration {
+    Simulation::run(88, 4, async |simulation| {
+        commit(simulation, 0, 1).await;
+        simulation.delay_links(round_trip / 2).await;
+        simulation.wait(40 * SECOND).await;
+        simulation.kill(3).await;
+        let read = async |number: u8| {
+            simulation.wait(u32::from(number) * Duration::from_millis(1130)).await;
+            let (service, sent) = (simulation.service(0), simulation.now());
+            let reading = service.read_time_strictly(Nonce([number; 32])).await.unwrap();
+            service.passed(reading.strict_bound()).await;
+            let time = reading.latest().after(simulation.now().since(sent));
+            reading.coverage().age(service.newest().unwrap().header.time, time).unwrap()
+        };
+        futures_util::future::join_all((0..30).map(read)).await.into_iter().max().unwrap()
+    })
+}
+
+/// K28. Peers were probed too seldom for stamps to cover the header that a strict read waits for.
+#[test]
+fn strict_answers_are_recent_at_round_trips_of_under_two_seconds() {
+    let age = age_of_strict_answers(Duration::from_millis(1700));
+    assert!(age <= 10 * SECOND, "an answer counted as {age:?} old");
+}
+
+/// K28, a known issue. No reply to a probe is recent by the time that it comes, so no stamp covers that header.
+#[test]
+#[should_panic(expected = "an answer counted as")]
+fn strict_answers_are_recent_at_round_trips_of_two_seconds() {
+    let age = age_of_strict_answers(2 * SECOND);
+    assert!(age <= 10 * SECOND, "an answer counted as {age:?} old");
 }

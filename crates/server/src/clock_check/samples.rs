@@ -150,6 +150,10 @@ impl Samples {
         }
     }
 
+    pub fn longest_round_trip(&self, now: Now) -> Duration {
+        self.fresh(now).map(|sample| sample.received.since(sample.sent)).max().unwrap_or_default()
+    }
+
     /// The latest time that `count` clocks may have reached, if a quorum's clocks are known.
     fn reached_by(&self, count: usize, now: Now) -> Option<Timestamp> {
         let clocks = self.clocks(now);
@@ -161,9 +165,12 @@ impl Samples {
         self.peers_clocks(now).chain([Interval { earliest: now.wall, latest: now.wall }]).collect()
     }
 
+    fn fresh(&self, now: Now) -> impl Iterator<Item = &Sample> {
+        self.by_peer.values().filter(move |sample| now.monotonic.since(sample.sent) <= SAMPLE_LIFE)
+    }
+
     fn peers_clocks(&self, now: Now) -> impl Iterator<Item = Interval> {
-        let fresh = self.by_peer.values().filter(move |sample| now.monotonic.since(sample.sent) <= SAMPLE_LIFE);
-        fresh.map(move |sample| Interval {
+        self.fresh(now).map(move |sample| Interval {
             earliest: sample.wall_time.after(now.monotonic.since(sample.received)),
             latest: sample.wall_time.after(now.monotonic.since(sample.sent)),
         })

@@ -7,11 +7,11 @@ pub(super) use dials::Dials;
 pub(super) use port::PeerAddresses;
 
 use commonware_cryptography::ChaCha20Poly1305;
-use commonware_p2p::{AddressableManager, authenticated::lookup};
-use commonware_runtime::{Handle, Quota, Supervisor};
+use commonware_p2p::{AddressableManager, authenticated::lookup, utils::StaticProvider};
+use commonware_runtime::{Handle, Quota, Spawner, Supervisor};
 use commonware_stream::{cups, sake};
-use commonware_utils::{NZU32, NZUsize, ordered::Map};
-use std::time::Duration;
+use commonware_utils::{NZU32, NZUsize};
+use std::{collections::BTreeSet, time::Duration};
 
 use super::{address::Address, folder::Folder, machine::RealContext, sockets};
 use crate::{CHANNELS, Error, Links, PeerKey, consensus, message_bytes_max, peer_keys};
@@ -24,7 +24,7 @@ pub const SILENCE_MAX: Duration = Duration::from_secs(10);
 const ANY_TIME: Duration = Duration::from_millis(u64::MAX);
 
 type Oracle = lookup::Oracle<PeerKey>;
-type TcpLinks = Links<lookup::Sender<PeerKey, RealContext>, lookup::Receiver<PeerKey>, Oracle, Oracle>;
+type TcpLinks = Links<lookup::Sender<PeerKey, RealContext>, lookup::Receiver<PeerKey>, StaticProvider<PeerKey>, Oracle>;
 
 pub fn connect(runtime: &RealContext, folder: &Folder) -> Result<(TcpLinks, Handle<()>), Error> {
     let Folder { settings, key, network } = folder;
@@ -61,9 +61,19 @@ pub fn connect(runtime: &RealContext, folder: &Folder) -> Result<(TcpLinks, Hand
     };
     PeerAddresses::keep_resolving(runtime, &settings.peers);
     let own = network.founding.committee.0.iter().position(|server| *server == key.public()).unwrap_or(0);
-    runtime.machine().dials.among(settings.peers.iter().map(Address::port).collect(), own);
+    let dials = runtime.machine().dials.clone();
+    dials.among(settings.peers.iter().map(Address::port).collect(), own);
     let (mut connections, mut oracle) = lookup::Network::new(runtime.child("network"), config);
-    oracle.track(0, Map::from_iter_dedup(servers.into_iter().zip(settings.peers.iter().map(Address::for_engine))));
+    // Pauses change only whom the engine dials, so the rest of the server is not told of them.
+    let (peers, blocker) = (StaticProvider::new(0, servers.clone()), oracle.clone());
+    let addressed = Vec::from_iter(servers.into_iter().zip(settings.peers.iter().map(Address::for_engine)));
+    let mut index = 0;
+    let mut track = move |paused: &BTreeSet<usize>| {
+        oracle.track(index, dials::peer_sets(&addressed, paused));
+        index += 1;
+    };
+    track(&BTreeSet::new());
+    runtime.child("dials").spawn(|_| dials.watch(track));
     let channels = CHANNELS.map(|(channel, quota)| connections.register(channel, quota));
-    Ok((Links { channels, peers: oracle.clone(), blocker: oracle }, connections.start()))
+    Ok((Links { channels, peers, blocker }, connections.start()))
 }

@@ -26,7 +26,7 @@ const RESOLVE_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The IP addresses of each server's host, as they were last resolved.
 #[derive(Clone, Default)]
-pub struct PeerAddresses(Arc<Mutex<Vec<Vec<IpAddr>>>>);
+pub struct PeerAddresses(pub(super) Arc<Mutex<Vec<Vec<IpAddr>>>>);
 
 pub struct Port {
     listener: ListenerOf<engine::Context>,
@@ -51,6 +51,10 @@ struct Pool {
 }
 
 impl PeerAddresses {
+    pub(super) fn of(&self, server: usize) -> Vec<IpAddr> {
+        self.0.lock().get(server).cloned().unwrap_or_default()
+    }
+
     /// Call it before the port is opened.
     pub fn keep_resolving(runtime: &RealContext, peers: &[Address]) {
         let addresses = &runtime.machine().peer_addresses;
@@ -81,8 +85,13 @@ impl Network for RealContext {
     async fn dial(&self, socket: SocketAddr) -> Result<(SinkOf<Self>, PlacedStream), Error> {
         let machine = self.machine();
         let attempt = machine.dials.begin(socket, &machine.peer_addresses.0.lock(), Instant::now())?;
-        let connected = tokio::time::timeout(CONNECT_TIME_MAX, self.engine().dial(socket)).await;
-        let (sink, stream) = connected.map_err(|_| Error::Timeout)??;
+        let Ok(connected) = tokio::time::timeout(CONNECT_TIME_MAX, self.engine().dial(socket)).await else {
+            if let Some(attempt) = attempt {
+                attempt.wait_for_port(machine.peer_addresses.clone());
+            }
+            return Err(Error::Timeout);
+        };
+        let (sink, stream) = connected?;
         Ok((sink, PlacedStream { stream, _place: None, attempt }))
     }
 }
