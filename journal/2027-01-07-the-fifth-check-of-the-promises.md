@@ -66,7 +66,7 @@ They broke no promise: all 264,800 answers were right, and all 50,412 confirmed 
 
 | Runs | Servers | Harm |
 |--:|---|---|
-| 11 | 2, 4, 5, 6, 7, 12 | 133 storms, with each server's folder and home on the disk whose power is cut. Up to f servers lost or restored `data`, its log, its state or `voted`, and others were moved and vouched for. Most ended with some servers left dead. Five runs added full disks, and two a block every 15 ms |
+| 11 | 2, 4, 5, 6, 7, 12 | 133 storms, with each server's folder and home on the disk whose power is cut. Up to f servers lost or restored `data`, its log, its state or `voted`, and others were moved and vouched for. After 59 of them, the rest had to go on while some servers stayed dead. Five runs added full disks, and two a block every 15 ms |
 | 2 | 4, 7 | 27 times, a copy of a running server started on another machine, unvouched, among changing links, pauses and power cuts. The two journals never held conflicting votes |
 | 1 | 4 | Restores and power cuts while all clocks were set back, so that no block was made |
 
