@@ -27,7 +27,7 @@ use std::{
     time::Instant,
 };
 use troth_client::{Limits, Outcome, Phone};
-use troth_model::{Ending, Hash, Reason, RuleKind, SecretKey, SignedTransaction, Statement, TableId};
+use troth_model::{Ending, Hash, Height, Reason, RuleKind, SecretKey, SignedTransaction, Statement, TableId};
 use unchanged::Unchanged;
 use window::Window;
 
@@ -81,7 +81,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
     })?;
     let (record, mut progress) = Record::open(&args.connect.home()?, &identity.finalize().to_hex())?;
     progress.keeps_order = table.rules.iter().any(|rule| matches!(rule.kind, RuleKind::Balance(_)));
+    let runtime = tokio::runtime::Runtime::new()?;
     if progress.last_line > 0 {
+        // The record counts rows of the history that this home has seen. Only a current header shows that it still stands.
+        runtime.block_on(phone.header(Height(0))).context("cannot confirm what an earlier run imported")?;
         let (rows, record) = (show::count(progress.imported, "row"), record.path().display());
         show::note(&format!("Resuming after {rows}. To import this file afresh, delete {record}"));
     }
@@ -91,7 +94,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let mut rows = Rows::new(bar.wrap_read(file), table);
     let mut import =
         Import { phone, network: network.id, key, table: id, record, progress, bar, window: Window::default() };
-    let ended = tokio::runtime::Runtime::new()?.block_on(import.all(&mut rows));
+    let ended = runtime.block_on(import.all(&mut rows));
     import.bar.finish_and_clear();
 
     let Progress { imported, bad, .. } = import.progress;

@@ -278,3 +278,22 @@ fn nor_does_one_of_a_height_that_the_second_history_has_not_reached() {
     let lag_ms = status(&site, 4)["lag_ms"].as_u64().unwrap();
     assert!(lag_ms < 3_600_000, "it says that it is {lag_ms} ms behind");
 }
+
+/// Q33. The first repetition finds the fork, and the second finds its evidence in the home.
+#[test]
+fn an_import_whose_rows_were_lost_with_their_history_stops_at_the_fork() {
+    let mut site = with_backups();
+    site.write("gifts.csv", "id,charity,fund,kind,amount,at\n2,1,7,donation,5,2026-03-14\n");
+    let import = crate::import::args("gifts.csv");
+    assert_eq!(site.run(&import).code, 0);
+    let seen = (0..4).map(|server| status(&site, server)["height"].as_u64()).max().unwrap();
+    site.kill(0..4);
+    begin_second_history(&mut site, 4);
+    (0..4).for_each(|server| until_ready(&site, server));
+    until("the second history is the longer", || status(&site, 0)["height"].as_u64() > seen);
+    for _ in 0..2 {
+        let output = site.run(&import);
+        output.expect_complaint(&[".fork"]);
+        assert!(!output.stderr.contains("row imported"), "{}", output.stderr);
+    }
+}
