@@ -5,6 +5,7 @@
 //! A [`Window`] keeps what is sent at once within what the link has shown that it can carry.
 
 mod progress;
+mod recheck;
 mod record;
 mod unchanged;
 mod window;
@@ -39,6 +40,7 @@ const IDLE_ROUNDS_MAX: u32 = 3;
     after_help = "Bad lines are listed on stdout and passed over, and make the exit code 1. Put the mended lines in a \
     new file.\nIf stray quotes hide where a record ends, the import names its line and stops there. Put that line and \
     all later ones in the new file.\nAfter an interruption, run the same command again: no row is lost or written twice.\n\
+    A finished import sends nothing when it is run again, and fails if its rows have since been deleted or changed.\n\
     Lines may commit out of order, but one is called bad only once all those before it have been settled. \
     They keep their order in a table with a FOR EACH rule."
 )]
@@ -92,13 +94,27 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let style = ProgressStyle::with_template("{msg} {wide_bar} {percent}%, {eta} left").expect("the template is sound");
     let bar = ProgressBar::new(length).with_style(style).with_finish(ProgressFinish::AndClear);
     let mut rows = Rows::new(bar.wrap_read(file), table);
+    let (had_ended, last_line) = (progress.has_ended(), progress.last_line);
+    // The record does not say which lines were bad. If any was, the exit code is 1 whatever the table holds.
+    if had_ended && progress.bad == 0 {
+        let missing = runtime.block_on(recheck::first_missing_line(&phone, table, &mut rows, last_line));
+        if let Some(line) = missing.with_context(|| name.to_string())? {
+            bail!(
+                "{name}: an earlier run imported this file, but the row of line {line} has since been deleted or changed. \
+                 Nothing was imported now. To import the file afresh, delete {}",
+                record.path().display()
+            );
+        }
+    }
     let mut import =
         Import { phone, network: network.id, key, table: id, record, progress, bar, window: Window::default() };
     let ended = runtime.block_on(import.all(&mut rows));
     import.bar.finish_and_clear();
 
     let Progress { imported, bad, .. } = import.progress;
-    show::note(&format!("{} imported; {}", show::count(imported, "row"), show::count(bad, "bad line")));
+    let is_repeat = had_ended && import.progress.last_line == last_line;
+    let when = if is_repeat { " by an earlier run, and none by this one" } else { "" };
+    show::note(&format!("{} imported{when}; {}", show::count(imported, "row"), show::count(bad, "bad line")));
     ended.with_context(|| name.to_string())?;
     Ok(if bad == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

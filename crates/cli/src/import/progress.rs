@@ -59,6 +59,11 @@ impl Batch {
 }
 
 impl Progress {
+    /// Whether lines were read and all of them are settled. A run stores that only when it can read no further.
+    pub fn has_ended(&self) -> bool {
+        self.last_line > 0 && self.batches.is_empty()
+    }
+
     pub fn wants_more(&self) -> bool {
         self.batches.len() < BATCHES_AHEAD || self.batches.last().is_some_and(Batch::is_open)
     }

@@ -1,0 +1,51 @@
+//! Whether the table still holds a file that an earlier run imported.
+//!
+//! The record of a finished import is kept, since its run may have been killed before it could report. So the record
+//! cannot tell such a rerun from a wish to load the file again after its rows were deleted. Only the table can.
+
+use crate::csv::Rows;
+use anyhow::{Context, Result, bail};
+use std::io::Read;
+use troth_client::Phone;
+use troth_model::{ColumnId, Condition, Datum, Scan, Table, Value};
+use troth_sql::Command;
+
+/// So many of the longest keys fill half of a request.
+const KEYS_MAX: usize = 256;
+
+/// Reads the file up to `last_line`, and returns the first line whose row is not in the table, or differs there.
+pub async fn first_missing_line(
+    phone: &Phone,
+    table: &Table,
+    rows: &mut Rows<'_, impl Read>,
+    last_line: u64,
+) -> Result<Option<u64>> {
+    let sql = format!("SELECT * FROM \"{}\"", table.name.replace('"', "\"\""));
+    let Command::Select(mut plan) = troth_sql::parse(&sql, &[], &phone.catalogue())? else {
+        bail!("{sql} is not a query");
+    };
+    let keys_max = KEYS_MAX.min(Scan::SIZE_MAX / 2 / (1 + table.primary_key.len()));
+    loop {
+        let mut wanted = Vec::new();
+        while wanted.len() < keys_max && rows.line() < last_line && rows.advance()? {
+            wanted.push((rows.line(), rows.row()?.to_vec()));
+        }
+        if wanted.is_empty() {
+            return Ok(None);
+        }
+        plan.sources[0].scan.condition = Condition::Or(wanted.iter().map(|(_, row)| has_key_of(table, row)).collect());
+        let stored = phone.select(plan.clone()).await.context("cannot look up what an earlier run imported")?.rows;
+        if let Some((line, _)) = wanted.iter().find(|(_, row)| !stored.contains(&shown(table, row))) {
+            return Ok(Some(*line));
+        }
+    }
+}
+
+fn has_key_of(table: &Table, row: &[Value]) -> Condition {
+    let equal = |column: &ColumnId| Condition::equal(*column, row[column.index() - ColumnId::HIDDEN].clone());
+    Condition::And(table.primary_key.iter().map(equal).collect())
+}
+
+fn shown(table: &Table, row: &[Value]) -> Vec<Datum> {
+    table.declared().iter().zip(row).map(|(column, value)| Datum::new(&column.kind, value.cell())).collect()
+}
