@@ -4,6 +4,7 @@
 //! that finds a stored round sends the very same transactions again, so each applies once and tells how it ended.
 //! A [`Window`] keeps what is sent at once within what the link has shown that it can carry.
 
+mod groups;
 mod progress;
 mod recheck;
 mod record;
@@ -17,6 +18,7 @@ use crate::{
 };
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future;
+use groups::Groups;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use progress::{BadLine, Batch, Fate, Progress};
 use record::Record;
@@ -28,7 +30,7 @@ use std::{
     time::Instant,
 };
 use troth_client::{Limits, Outcome, Phone};
-use troth_model::{Ending, Hash, Height, Reason, RuleKind, SecretKey, SignedTransaction, Statement, TableId};
+use troth_model::{Ending, Hash, Height, Reason, SecretKey, SignedTransaction, Statement, TableId};
 use unchanged::Unchanged;
 use window::Window;
 
@@ -42,7 +44,7 @@ const IDLE_ROUNDS_MAX: u32 = 3;
     all later ones in the new file.\nAfter an interruption, run the same command again: no row is lost or written twice.\n\
     A finished import sends nothing when it is run again, and fails if its rows have since been deleted or changed.\n\
     Lines may commit out of order, but one is called bad only once all those before it have been settled. \
-    They keep their order in a table with a FOR EACH rule."
+    They keep their order in a table with a FOR EACH rule. Lines that satisfy it only together must be adjacent."
 )]
 pub struct Args {
     table: String,
@@ -82,7 +84,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         anyhow::Error::new(error).context(format!("cannot read {name}{mend}"))
     })?;
     let (record, mut progress) = Record::open(&args.connect.home()?, &identity.finalize().to_hex())?;
-    progress.keeps_order = table.rules.iter().any(|rule| matches!(rule.kind, RuleKind::Balance(_)));
+    progress.groups = Groups::of(table);
     let runtime = tokio::runtime::Runtime::new()?;
     if progress.last_line > 0 {
         // The record counts rows of the history that this home has seen. Only a current header shows that it still stands.

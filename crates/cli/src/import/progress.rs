@@ -2,7 +2,10 @@
 //!
 //! A receipt names the rule that was broken but not the line, so a rejected batch is split until a line stands alone.
 
-use super::window::{ENVELOPE_BYTES, TRANSACTION_OVERHEAD};
+use super::{
+    groups::Groups,
+    window::{ENVELOPE_BYTES, TRANSACTION_OVERHEAD},
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use troth_model::{Value, Version};
 
@@ -23,10 +26,10 @@ pub struct Progress {
     pub bad: u64,
     /// In the order of their lines.
     batches: Vec<Batch>,
-    /// Whether a round is a single batch. A rule on a group's totals needs that, since a later line that committed first could
+    /// If the table has a rule on a group's totals, a round is a single batch, since a later line that committed first could
     /// get a sound one rejected, as a payment does that uses up the money.
     #[borsh(skip)]
-    pub keeps_order: bool,
+    pub groups: Groups,
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -75,13 +78,28 @@ impl Progress {
             Ok(row) => row,
             Err(why) => return Some(self.give_up(line, why)),
         };
-        let mut batch =
-            self.batches.pop_if(|last| last.is_open()).unwrap_or(Batch { room: BATCH_BYTES, ..Batch::default() });
+        let mut batch = self.batches.pop_if(|last| last.is_open()).unwrap_or_else(|| self.open_batch_for(&row));
         batch.room = batch.room.saturating_sub(borsh::object_length(&row).unwrap_or(usize::MAX));
         batch.lines.push(line);
         batch.rows.push(row);
         self.batches.push(batch);
         None
+    }
+
+    /// The new batch takes over the rows at the end of the last one that belong with `row`.
+    fn open_batch_for(&mut self, row: &[Value]) -> Batch {
+        let mut batch = Batch { room: BATCH_BYTES, ..Batch::default() };
+        if let Some(last) = self.batches.last_mut().filter(|last| last.signed.is_none()) {
+            last.rows.push(row.to_vec());
+            let cut = self.groups.last_cut(&last.rows, last.lines.len());
+            last.rows.pop();
+            let bytes = borsh::object_length(&last.rows[cut..]).unwrap_or(usize::MAX);
+            if cut < last.rows.len() && bytes < BATCH_BYTES {
+                (batch.lines, batch.rows) = (last.lines.split_off(cut), last.rows.split_off(cut));
+                (batch.room, last.room) = (BATCH_BYTES - bytes, 0);
+            }
+        }
+        batch
     }
 
     /// The batches to send next: those that an earlier run signed, or else as many rows as `window_bytes` allow.
@@ -95,7 +113,7 @@ impl Progress {
 
     /// Returns how many batches fit in `bytes`, after splitting the first that does not. At least one row is taken.
     fn split_after(&mut self, bytes: usize) -> usize {
-        let (mut used, most) = (0usize, if self.keeps_order { 1 } else { ROUND_MAX });
+        let (mut used, most) = (0usize, if self.groups.has_rules() { 1 } else { ROUND_MAX });
         for (place, batch) in self.batches.iter_mut().enumerate().take(most) {
             used += TRANSACTION_OVERHEAD + ENVELOPE_BYTES;
             let overflowing = batch.rows.iter().position(|row| {
@@ -107,6 +125,7 @@ impl Progress {
                 Some(0) => return place,
                 Some(rows) if rows == batch.rows.len() => return place + 1,
                 Some(rows) => {
+                    let rows = self.groups.last_cut(&batch.rows, rows);
                     let (lines, rows) = (batch.lines.split_off(rows), batch.rows.split_off(rows));
                     let rest = Batch { lines, rows, signed: None, room: std::mem::take(&mut batch.room) };
                     self.batches.insert(place + 1, rest);
@@ -124,7 +143,7 @@ impl Progress {
     pub fn settle(&mut self, fates: Vec<Fate>) -> Vec<BadLine> {
         let (mut batches, mut bad, mut last_commit) = (std::mem::take(&mut self.batches).into_iter(), Vec::new(), None);
         for (fate, Batch { lines, rows, .. }) in fates.into_iter().zip(&mut batches) {
-            let part_rows = match fate {
+            let mut ends = match fate {
                 Fate::Committed(version) => {
                     self.imported += rows.len() as u64;
                     last_commit = last_commit.max(Some(version));
@@ -134,18 +153,33 @@ impl Progress {
                     bad.push(self.give_up(lines[0], why));
                     continue;
                 }
-                Fate::Rejected(..) => rows.len().div_ceil(PARTS),
-                Fate::Expired => rows.len(),
+                Fate::Rejected(..) => self.cuts_of_rejected(&rows),
+                Fate::Expired => Vec::new(),
             };
-            let parts = lines.chunks(part_rows).zip(rows.chunks(part_rows));
-            self.batches.extend(parts.map(|(lines, rows)| Batch {
-                lines: lines.into(),
-                rows: rows.into(),
-                ..Batch::default()
-            }));
+            ends.push(rows.len());
+            let mut start = 0;
+            for end in ends {
+                let (lines, rows) = (lines[start..end].into(), rows[start..end].into());
+                self.batches.push(Batch { lines, rows, ..Batch::default() });
+                start = end;
+            }
         }
         self.batches.extend(batches);
         bad
+    }
+
+    /// There is at least one cut, unless there is only one row. So a group is split once it has been rejected alone.
+    fn cuts_of_rejected(&self, rows: &[Vec<Value>]) -> Vec<usize> {
+        let (best, mut cuts) = (self.groups.best_cuts(rows, 1..=rows.len().saturating_sub(1)), Vec::new());
+        for &cut in &best {
+            if cut - cuts.last().unwrap_or(&0) >= rows.len().div_ceil(PARTS) {
+                cuts.push(cut);
+            }
+        }
+        if cuts.is_empty() {
+            cuts.extend(best.last());
+        }
+        cuts
     }
 
     fn give_up(&mut self, line: u64, why: String) -> BadLine {
@@ -188,4 +222,59 @@ fn rounds_of_any_size_take_each_line_once_and_in_order() {
         }
         assert!(sent.into_iter().eq(0..4500));
     }
+}
+
+/// Imports rows of an entry, an amount and any more columns, where each entry must sum to 0. Returns the bad lines.
+#[cfg(test)]
+fn import_double_entries(rows: &[Vec<Value>], groups: Groups, window_bytes: usize) -> Vec<u64> {
+    let (mut progress, mut unread, mut bad) =
+        (Progress { groups, ..Progress::default() }, rows.iter().zip(0..), Vec::new());
+    let mut stored = Vec::new();
+    for version in (1..).map(Version) {
+        while progress.wants_more()
+            && let Some((row, line)) = unread.next()
+        {
+            assert_eq!(progress.take(line, Ok(row.clone())), None);
+        }
+        let Some(batch) = progress.round(window_bytes).next() else { break };
+        let bytes = borsh::object_length(&batch.rows).unwrap();
+        assert!(batch.rows.len() <= BATCH_ROWS && bytes <= window_bytes.min(BATCH_BYTES + 1000));
+        let mut sums = std::collections::BTreeMap::<_, i64>::new();
+        batch.rows.iter().for_each(|row| *sums.entry(&row[0]).or_default() += row[1].cell().int().unwrap());
+        let mut fate = Fate::Rejected(version, "unbalanced".into());
+        if sums.values().all(|sum| *sum == 0) {
+            assert!(batch.lines.iter().map(|&line| &rows[line as usize]).eq(&batch.rows));
+            stored.extend(batch.lines.clone());
+            fate = Fate::Committed(version);
+        }
+        bad.extend(progress.settle(vec![fate]).iter().map(|bad| bad.line));
+    }
+    assert!(stored.into_iter().eq((0..rows.len() as u64).filter(|line| bad.binary_search(line).is_err())));
+    bad
+}
+
+/// Q35. The second rule groups by a fund, which changes within entries and not between them.
+#[test]
+fn only_the_lines_of_an_unbalanced_entry_are_bad_wherever_batches_end() {
+    for (legs, padding) in [(3, 0), (7, 300), (150, 0)] {
+        let row = |line: i64| {
+            let amount = if line % legs == 0 { legs - 1 } else { -1 } + i64::from(line == 2100);
+            vec![(line / legs).into(), amount.into(), ((line + 1) / legs).into(), Value::Bytes(vec![0; padding])]
+        };
+        let rows = Vec::from_iter((0..21_000).map(row));
+        for window_bytes in [64 << 10, 1 << 20] {
+            for groups in [Groups::by(&[&[0]]), Groups::by(&[&[0], &[2]])] {
+                let bad = import_double_entries(&rows, groups, window_bytes);
+                assert_eq!(bad, Vec::from_iter(2100..2100 + legs as u64));
+            }
+        }
+    }
+}
+
+/// What is left of Q35. All the debits come first, and then all the credits.
+#[test]
+#[should_panic(expected = "sound lines were called bad")]
+fn the_lines_of_an_entry_may_lie_far_apart() {
+    let rows = Vec::from_iter((0..2400).map(|line: i64| vec![(line % 1200).into(), (line / 1200 * 2 - 1).into()]));
+    assert!(import_double_entries(&rows, Groups::by(&[&[0]]), 1 << 20).is_empty(), "sound lines were called bad");
 }
