@@ -21,6 +21,7 @@ That is the new `Error::Fork`, which ends the process. It is checked in three pl
 **Cost.** One more query in a state sync, and a snapshot in place of a replay first opens the old state. After a second history has begun, a server with newer data no longer mends itself. Its operator must move `data` away, as the recipe always said.
 
 **What is not covered.** A state whose journal is too damaged to be opened names no block, so it is set aside ([Y8](2027-01-06-bug-Y8-an-unreadable-state-was-deleted.md)). No command reads rows from a mirror's state alone, which is the known issue K11.
+A validator's blocks after its saved state were not checked, which is [Y15](2027-01-07-bug-Y15-a-fork-above-the-saved-state-went-unnoticed.md).
 
 **Review.** An independent tester found one more way to the loss. A validator that started while the volume with its state was missing planned a snapshot of the second history, and exited.
 At its next start it finished that stored plan unchecked, and replaced the state. A stored plan that was made without a state is now discarded if there is one, unless that is the plan's own result.

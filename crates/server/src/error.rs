@@ -5,7 +5,7 @@ use troth_database::GenesisError;
 use troth_model::{Hash, Header, Height, PublicKey};
 use troth_trie::StoreError;
 
-use crate::{BadSetting, DiskError};
+use crate::{BadSetting, DiskError, execution::FinalBlock};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -98,8 +98,8 @@ pub enum Error {
     Diverged { height: Height, own: Hash, certified: Hash },
     #[error(
         "the chain has forked: a quorum made the block {own} final at height {height}, and a quorum now certifies {certified} \
-         there. The folder `data` may hold the last copy of confirmed writes, and has been left as it is. To follow the other \
-         history, move it away and keep it"
+         there. The folder `data` may hold the last copy of confirmed writes, and all of those have been kept. To follow the \
+         other history, move it away and keep it"
     )]
     Fork { height: Height, own: Hash, certified: Hash },
     #[error("the server stopped because a part of it failed: {0}")]
@@ -110,9 +110,11 @@ impl Error {
     /// Only final blocks are executed. So if a header that was computed here names another block than a `certified` one of
     /// the same height, that is no damage, and the peers cannot give back what a state sync would remove.
     pub(crate) fn unless_same_block(own: &Header, certified: Hash) -> Result<(), Self> {
-        // The first header names no block.
-        let is_same = own.height == Height(0) || own.block == certified;
-        if is_same { Ok(()) } else { Err(Self::Fork { height: own.height, own: own.block, certified }) }
+        FinalBlock::of(own).map_or(Ok(()), |own| Self::unless_same_hash(own, certified))
+    }
+
+    pub(crate) fn unless_same_hash(own: FinalBlock, certified: Hash) -> Result<(), Self> {
+        if own.hash == certified { Ok(()) } else { Err(Self::Fork { height: own.height, own: own.hash, certified }) }
     }
 
     /// Whether the trouble lies in this server's data alone, which its peers can replace.

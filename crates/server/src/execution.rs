@@ -2,10 +2,12 @@
 //!
 //! Consensus never waits for this. Nothing is executed before it is final, so there is only ever one newest state.
 
+mod history;
 mod priority;
 mod replica;
 mod saver;
 
+pub use history::{ExecutedBlocks, FinalBlock};
 pub use priority::Priority;
 pub use replica::{Outcome, Replica};
 pub use saver::{Savable, Saving, saver};

@@ -1,7 +1,7 @@
 //! A state of the first history may be the last copy of confirmed writes, so no state of a second history replaces it.
 
 use crate::{
-    harness::{Site, payment, until},
+    harness::{Output, Site, payment, until},
     mirrors::{assert_serves, said, status, url, wait_for_blocks},
     rejoining::files_in,
     relay::{Exchange, relay},
@@ -15,7 +15,9 @@ use std::{
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
 };
-use troth_model::{Header, Height, Request};
+use troth_database::{Database, MemoryBudget};
+use troth_model::{Hash, Header, HeaderDomain, Height, Request, SecretKey, Timestamp};
+use troth_trie::DiskStore;
 
 /// Four servers, each of which has a backup from before the payment.
 fn with_backups() -> Site {
@@ -122,6 +124,84 @@ fn nor_does_it_in_place_of_a_long_replay() {
     site.set(3, "shortcut_gain_ms", 0);
     site.serve_aloud(3);
     until_stopped_at_fork(&site, 3, "net/server-3");
+}
+
+/// All servers are down. Server 3 has a payment in its log, and a state from before it. Returns a header from after it.
+fn with_a_payment_only_in_the_log() -> (Site, Header) {
+    let site = with_backups();
+    site.sql(&payment(1, 1, 7, 500)).expect("committed");
+    wait_for_blocks(&site, 2);
+    let height = status(&site, 0)["height"].as_u64().unwrap();
+    let proven =
+        tokio::runtime::Runtime::new().unwrap().block_on(async { site.phone().reached_header(Height(height)).await });
+    until("server 3 has later blocks", || status(&site, 3)["height"].as_u64() > Some(height + 2));
+    site.kill(0..4);
+    shell(&site, "cp backup-3/data/state/segments net/server-3/data/state");
+    (site, proven.unwrap().value.into_inner().unwrap())
+}
+
+/// The same, but the others have begun a second history. Returns the height that the first is known to have reached.
+fn with_an_absent_log() -> (Site, u64) {
+    let (mut site, header) = with_a_payment_only_in_the_log();
+    begin_second_history(&mut site, 3);
+    until_ready(&site, 0);
+    until("the second history is the longer", || status(&site, 0)["height"].as_u64() > Some(header.height.0 + 20));
+    site.set(3, "save_interval_ms", 60_000);
+    (site, header.height.0)
+}
+
+/// Server 0 must be down.
+fn rebuild_from_server_3(site: &Site) -> Output {
+    shell(site, "rm -rf net/server-0/data");
+    site.run(&["disk", "rebuild", "--from", "net/server-3/data", "net/server-0"])
+}
+
+fn rebuilt_height(output: &Output) -> u64 {
+    assert_eq!(output.code, 0, "{}", output.stderr);
+    let after = output.stdout.split("height ").nth(1).unwrap();
+    after.split(|c: char| !c.is_ascii_digit()).next().unwrap().parse().unwrap()
+}
+
+/// Y15 and Y16.
+#[test]
+fn a_server_whose_last_writes_are_only_in_its_log_stops_and_they_can_be_rebuilt() {
+    let (mut site, paid) = with_an_absent_log();
+    for _ in 0..2 {
+        site.serve_aloud(3);
+        until_stopped_at_fork(&site, 3, "net/server-3");
+    }
+    site.kill(0..3);
+    assert!(rebuilt_height(&rebuild_from_server_3(&site)) >= paid);
+}
+
+/// What is left of Y15. The folder stands for any reason to fetch a snapshot before the log has been replayed.
+#[test]
+#[should_panic(expected = "it has replaced its state")]
+fn so_does_one_that_fetches_before_it_has_replayed_its_log() {
+    let (mut site, _) = with_an_absent_log();
+    shell(&site, "mkdir net/server-3/data/snapshot");
+    site.serve_aloud(3);
+    until("it has chosen", || ["installed the snapshot", "has forked"].iter().any(|end| said(&site, 3).contains(end)));
+    assert!(!said(&site, 3).contains("installed the snapshot"), "it has replaced its state");
+}
+
+/// Y16. A server that replays saves its state with the newest certificate that it has heard of.
+#[test]
+fn a_certificate_of_another_history_does_not_stop_a_rebuild_but_one_of_another_state_does() {
+    let (site, header) = with_a_payment_only_in_the_log();
+    let save_certificate = |header: Header| {
+        let (id, domain) = (header.id(), HeaderDomain::new(&site.network().founding));
+        let key = |server| SecretKey::from_hex(&site.read(&format!("net/server-{server}/key"))).unwrap();
+        let signatures = (0..4).map(|server| (server, key(server).sign(&domain.message(&id)))).collect();
+        let store = Arc::new(DiskStore::open(&site.path("net/server-3/data/state")).unwrap());
+        let (database, _) = Database::open(store, MemoryBudget::of_cache(1 << 20)).unwrap();
+        database.save_checkpoint(database.checkpoint(), &id.certificate(4, &signatures)).unwrap();
+    };
+    save_certificate(Header { state: Hash::default(), ..header.clone() });
+    rebuild_from_server_3(&site).expect_complaint(&["is not this network's"]);
+
+    save_certificate(Header { block: Hash::default(), time: Timestamp(header.time.0 + 60_000), ..header.clone() });
+    assert!(rebuilt_height(&rebuild_from_server_3(&site)) >= header.height.0);
 }
 
 /// The snapshot is planned while the volume with the state is out of reach, and so cannot be checked against that state.

@@ -48,7 +48,7 @@ pub fn run(dir: &Path, stop: impl Future<Output = ()>) -> Result<(), Error> {
     let servers = servers_here(&folder.settings.peers);
     let validators = folder.network.founding.committee.0.len();
     folder.settings.limits = memory::fit_to_memory(folder.settings.limits, servers, validators)?;
-    let (mut voted, mut acceptor, mut interruptions) = (None, None, snapshot::Interruptions::default());
+    let (mut voted, mut acceptor, mut attempts) = (None, None, snapshot::Attempts::default());
     keep_running(dir, folder.settings.limits.memory_bytes, servers, |phones, threads, trouble| {
         // Peers' URLs and roots may have changed since the start, and mending needs them.
         let is_usable = |now: &Folder| now.network.id == folder.network.id && Servers::new(&now.network).is_ok();
@@ -56,7 +56,7 @@ pub fn run(dir: &Path, stop: impl Future<Output = ()>) -> Result<(), Error> {
             folder.network = now.network;
         }
         let acceptor = tls::Acceptor::resume(&mut acceptor, dir, folder.settings.tls.as_ref(), phones.handle())?;
-        serve(dir, &folder, (&mut voted, acceptor, &mut interruptions), phones, threads, trouble, stop.as_mut())
+        serve(dir, &folder, (&mut voted, acceptor, &mut attempts), phones, threads, trouble, stop.as_mut())
     })
 }
 
@@ -134,7 +134,7 @@ fn open_once(voted: &mut Option<Arc<Mutex<Voted>>>, dir: &Path, folder: &Folder)
 fn serve(
     dir: &Path,
     folder: &Folder,
-    (voted, acceptor, interruptions): (&mut Option<Arc<Mutex<Voted>>>, tls::Acceptor, &mut snapshot::Interruptions),
+    (voted, acceptor, attempts): (&mut Option<Arc<Mutex<Voted>>>, tls::Acceptor, &mut snapshot::Attempts),
     phones: &tokio::runtime::Runtime,
     threads: &http::Threads,
     trouble: Option<&Error>,
@@ -156,18 +156,10 @@ fn serve(
         let is_second_history = open_once(voted, dir, folder)?.lock().allows_second_history();
         let fetch = async {
             match trouble {
-                Some(Error::LongReplay(replay)) => shortcut::take(dir, &peers, &limits, *replay).await,
+                Some(Error::LongReplay(replay)) => shortcut::take(dir, &peers, &limits, *replay, attempts).await,
                 _ => {
-                    snapshot::fetch(
-                        dir,
-                        &peers,
-                        Some(&network.founding),
-                        &limits,
-                        trouble,
-                        is_second_history,
-                        interruptions,
-                    )
-                    .await
+                    snapshot::fetch(dir, &peers, Some(&network.founding), &limits, trouble, is_second_history, attempts)
+                        .await
                 }
             }
         };
@@ -184,6 +176,7 @@ fn serve(
 
     let store = Arc::new(DiskStore::open(&dir.join(folder::STATE))?);
     let server = Server::open(&network.founding, key, store, settings.timing, limits)?;
+    attempts.executed = server.service().executed_blocks();
     ownership::label(dir, &network.founding, &[folder::DATA, folder::LOG])?;
     let (database, saved) = server.saved();
     capacity::warn(dir, database, saved, &limits)?;

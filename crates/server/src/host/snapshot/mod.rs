@@ -38,17 +38,44 @@ use troth_model::{Founding, Hash, Header, Height};
 use troth_trie::DiskStore;
 
 use super::folder::{DATA, SHORTCUT, SNAPSHOT, STATE, cannot};
-use crate::{Anchor, Error, Limits};
+use crate::{
+    Anchor, Error, Limits,
+    execution::{ExecutedBlocks, FinalBlock},
+};
 use plan::Plan;
 use repair::RepairError;
 
 const COMPLAIN_EVERY: Duration = Duration::from_secs(15);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
-/// How often a validator has left its present snapshot unfinished, to try its own data. Each time doubles its wait for the
-/// rows, so that a slow peer's still all come in the end.
+/// What a validator remembers of its earlier attempts to run, for as long as its process does.
 #[derive(Default)]
-pub struct Interruptions(u32);
+pub struct Attempts {
+    /// How often it has left its present snapshot unfinished, to try its own data. Each time doubles its wait for the rows,
+    /// so that a slow peer's still all come in the end.
+    interruptions: u32,
+    pub executed: ExecutedBlocks,
+}
+
+/// What the history of a snapshot must contain.
+#[derive(Default)]
+struct OwnHistory {
+    /// The block of the state that is to be replaced.
+    saved: Option<FinalBlock>,
+    executed: ExecutedBlocks,
+}
+
+impl OwnHistory {
+    fn new(state: &OwnState, attempts: &Attempts) -> Self {
+        Self { saved: state.header.as_ref().and_then(FinalBlock::of), executed: attempts.executed.clone() }
+    }
+
+    /// The blocks to look for in a snapshot at `height`.
+    fn blocks_for(&self, height: Height) -> Vec<FinalBlock> {
+        let executed = self.executed.newest_up_to(height).filter(|&block| Some(block) != self.saved);
+        self.saved.into_iter().chain(executed).collect()
+    }
+}
 
 /// The state that a snapshot is to replace. One that is missing has the default.
 #[derive(Default, PartialEq)]
@@ -90,7 +117,7 @@ pub async fn fetch(
     limits: &Limits,
     trouble: Option<&Error>,
     is_second_history: bool,
-    interruptions: &mut Interruptions,
+    attempts: &mut Attempts,
 ) -> Result<(), Error> {
     let (began, work) = (Instant::now(), dir.join(SNAPSHOT));
     if matches!(trouble, Some(Error::Store(StoreError::Damaged(_)))) && !work.exists() {
@@ -103,14 +130,13 @@ pub async fn fetch(
 
     loop {
         let own = own_state(dir, limits, trouble).await?;
-        let Some(height) =
-            prepare(dir, peers, founding, limits, trouble, is_second_history, (&own, interruptions)).await?
+        let Some(height) = prepare(dir, peers, founding, limits, trouble, is_second_history, (&own, attempts)).await?
         else {
             return try_own_data();
         };
         let now = own_state(dir, limits, trouble).await?;
         if now == own || now == OwnState::default() || now.is_unreadable {
-            match check_built(&work, own.header, limits).await {
+            match check_built(&work, OwnHistory::new(&own, attempts), limits).await {
                 Err(fork @ Error::Fork { .. }) => return discard_work(dir).and(Err(fork)),
                 checked => checked?,
             }
@@ -130,14 +156,14 @@ async fn prepare(
     limits: &Limits,
     trouble: Option<&Error>,
     is_second_history: bool,
-    (own, interruptions): (&OwnState, &mut Interruptions),
+    (own, attempts): (&OwnState, &mut Attempts),
 ) -> Result<Option<Height>, Error> {
     let work = dir.join(SNAPSHOT);
     let mut stored = Plan::load(&work);
     let least = stored.as_ref().map_or(own.least, |plan| plan.least.max(own.least));
-    let own = own.header.as_ref();
+    let (saved, own) = (own.header.as_ref(), &OwnHistory::new(own, attempts));
     // A plan without a least height was made while no state could be read, so this one may be of another history.
-    let is_unchecked = |plan: &Plan| plan.least == Height(0) && own.is_some_and(|own| *own != plan.header);
+    let is_unchecked = |plan: &Plan| plan.least == Height(0) && saved.is_some_and(|saved| *saved != plan.header);
     // One that is too low would keep the server from trying its own state, which is newer.
     if stored.take_if(|plan| plan.header.height < least || is_unchecked(plan)).is_some() {
         discard_work(dir)?;
@@ -148,7 +174,8 @@ async fn prepare(
             repair::wait_until_released(&work.join("state")).await;
             // The plan may be from a time when the state was out of reach. A validator must be able to finish without peers.
             if founding.is_none() {
-                plan::check_history(&Phone::new(peers, troth_client::Limits::default()), own).await?;
+                plan::check_history(&Phone::new(peers, troth_client::Limits::default()), own, plan.header.height)
+                    .await?;
             }
             plan
         }
@@ -187,13 +214,13 @@ async fn prepare(
                 Either::Right((founding, rows)) => return build_first(dir, founding, rows).await.map(Some),
             };
             plan.save(&work)?;
-            *interruptions = Interruptions::default();
+            attempts.interruptions = 0;
             plan
         }
     };
     // The chain may be waiting for a validator, but never for a mirror.
     let asking = if founding.is_some() { part::of_any_age() } else { troth_client::Limits::default() };
-    let withheld = withheld(dir, peers, founding, plan.header.height, interruptions.0);
+    let withheld = withheld(dir, peers, founding, plan.header.height, attempts.interruptions);
     let download = async {
         loop {
             let fetched = Arc::<AtomicU64>::default();
@@ -217,7 +244,7 @@ async fn prepare(
     let rows = tokio::select! {
         rows = download => rows?,
         () = withheld => {
-            interruptions.0 += 1;
+            attempts.interruptions += 1;
             return Ok(None);
         }
     };
@@ -299,19 +326,23 @@ async fn own_state(dir: &Path, limits: &Limits, trouble: Option<&Error>) -> Resu
     .await
 }
 
-/// Fails unless the state that has been built in `work` has the block of `own` in its history.
+/// Fails unless the state that has been built in `work` has the blocks of `own` in its history.
 ///
 /// Peers are asked that before any row is fetched. But after a fork, the one that answers may have another history than the
 /// one that made the offer.
-async fn check_built(work: &Path, own: Option<Header>, limits: &Limits) -> Result<(), Error> {
-    let Some(own) = own else { return Ok(()) };
+async fn check_built(work: &Path, own: OwnHistory, limits: &Limits) -> Result<(), Error> {
+    if own.blocks_for(Height(u64::MAX)).is_empty() {
+        return Ok(());
+    }
     let (folder, budget) = (work.join("state"), limits.memory_budget());
     repair::wait_until_released(&folder).await;
     blocking(move || {
         let (database, state) = Database::open(Arc::new(DiskStore::open(&folder)?), budget)?;
-        let found = if state.height() == own.height { database.header() } else { state.past_header(own.height)? };
-        let found = found.ok_or(Error::Failed("the snapshot is older than this server's state".into()))?;
-        Error::unless_same_block(&own, found.block)
+        own.blocks_for(state.height()).into_iter().try_for_each(|own| {
+            let found = if state.height() == own.height { database.header() } else { state.past_header(own.height)? };
+            let found = found.ok_or(Error::Failed("the snapshot is older than this server's state".into()))?;
+            Error::unless_same_hash(own, found.block)
+        })
     })
     .await
 }

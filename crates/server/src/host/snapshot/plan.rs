@@ -21,13 +21,14 @@ use troth_trie::DiskStore;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
+    OwnHistory,
     anchor::{self, Offer},
     blocking,
     frames::FrameFile,
     part::{self, Part, Sink, Sources},
     remove, sync,
 };
-use crate::{Anchor, Error, Limits, host::folder::cannot};
+use crate::{Anchor, Error, Limits, execution::FinalBlock, host::folder::cannot};
 
 /// How many parts are fetched at once, if memory allows. [`Sources`] chooses the peer for each piece.
 const PARTS_AT_ONCE: u64 = 8;
@@ -60,12 +61,12 @@ pub struct Plan {
 
 impl Plan {
     /// With a `founding` to check it by, the plan is for a height at which a validator can begin, and not below `least`.
-    /// It fails if the peers' history lacks `own`, which is the header of the state that is to be replaced.
+    /// It fails if the peers' history lacks a block of `own`.
     pub async fn make(
         peers: &Servers,
         founding: Option<&Founding>,
         least: Height,
-        own: Option<&Header>,
+        own: &OwnHistory,
     ) -> Result<Self, Error> {
         let phone = Phone::new(peers, troth_client::Limits::default());
         let mut newest = new_block(&phone).await?;
@@ -85,7 +86,7 @@ impl Plan {
         peers: &Servers,
         founding: Option<&Founding>,
         least: Height,
-        own: Option<&Header>,
+        own: &OwnHistory,
         is_second_history: bool,
         answered: &AtomicU64,
     ) -> Result<Self, Error> {
@@ -101,7 +102,7 @@ impl Plan {
         founding: &Founding,
         mut offer: Offer,
         least: Height,
-        own: Option<&Header>,
+        own: &OwnHistory,
         answered: &AtomicU64,
     ) -> Result<Self, Error> {
         let (phone, no_rows) = (Phone::new(peers, part::of_any_age()), AtomicU64::new(0));
@@ -118,13 +119,13 @@ impl Plan {
         phone: &Phone,
         offer: Offer,
         least: Height,
-        own: Option<&Header>,
+        own: &OwnHistory,
         answered: &AtomicU64,
     ) -> Result<Self, Error> {
         let Offer { anchor: Anchor { header, finalization }, certificate } = offer;
         let catalogue = phone.catalogue();
         let (parts, rows) = Part::all(phone, &catalogue, header.height, answered).await?;
-        check_history(phone, own).await?;
+        check_history(phone, own, header.height).await?;
         Ok(Self { header, finalization, catalogue: catalogue.bytes().into(), parts, rows, least, certificate })
     }
 
@@ -232,16 +233,23 @@ impl Plan {
     }
 }
 
+/// Fails if the peers that offer a snapshot at `height` have another history.
+pub async fn check_history(phone: &Phone, own: &OwnHistory, height: Height) -> Result<(), Error> {
+    for block in own.blocks_for(height) {
+        check_block(phone, block).await?;
+    }
+    Ok(())
+}
+
 /// Waits until the peers prove their header at the height of `own`, and fails if that is of another block.
-pub async fn check_history(phone: &Phone, own: Option<&Header>) -> Result<(), Error> {
-    let Some(own) = own else { return Ok(()) };
+async fn check_block(phone: &Phone, own: FinalBlock) -> Result<(), Error> {
     loop {
         // An old reply truly says that there is no such block yet, and a liar could replay one sooner than any peer answers.
         match phone.reached_header(own.height).await.map(|accepted| accepted.value.into_inner()) {
-            Ok(proven) => return Error::unless_same_block(own, proven.expect("the height has been reached").block),
+            Ok(proven) => return Error::unless_same_hash(own, proven.expect("the height has been reached").block),
             Err(troth_client::Error::Fork(fork)) => return Err(Error::Failed(fork.to_string())),
             Err(error) => tracing::warn!(
-                "the state here is at height {}, for which peers have proven no header: {error}",
+                "this server has executed block {}, for which peers have proven no header: {error}",
                 own.height
             ),
         }

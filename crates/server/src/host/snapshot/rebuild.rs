@@ -91,7 +91,7 @@ fn rebuild(backup: &Path, work: &Path, founding: &Founding, seat: &Seat, limits:
         last.or_else(|| (backup_height == Height(0)).then(|| (Anchor::first(founding), None)))
             .ok_or(Error::NoBlockForState(backup_height))
     })?;
-    let certified = certified_height(&replica, database.certificate(), founding)?;
+    let certified = certified_height(&replica, backup_height, database.certificate(), founding)?;
     // The backup's header has a root over all earlier ones, and a later header follows from it by execution.
     let is_proven = certified >= backup_height;
 
@@ -125,7 +125,11 @@ async fn last_anchor(
     limits: &Limits,
 ) -> Result<Option<(Anchor, Option<Block>)>, Error> {
     while let Some(block) = log.block(replica.header().height.next()).await {
-        replica.execute(&block)?;
+        match replica.execute(&block) {
+            // A server that stopped at a fork may first have stored blocks of the other history after its own.
+            Err(Error::Mismatched(_)) => break,
+            executed => drop(executed?),
+        }
         replica.finalize();
         if database.unsaved_bytes() >= limits.unsaved_bytes {
             database.save()?;
@@ -152,12 +156,21 @@ fn header_at(replica: &Replica, height: Height) -> Result<Option<Header>, StoreE
     if height == newest.height { Ok(Some(newest.clone())) } else { replica.state().past_header(height) }
 }
 
-/// The height of the backup's `certificate`, if that has been reached, and otherwise 0. It fails if that is of another header.
-fn certified_height(replica: &Replica, certificate: &[u8], founding: &Founding) -> Result<Height, Error> {
+/// The height of the backup's `certificate`, if that has been reached, and otherwise 0. It fails if that is of another header,
+/// unless it is plainly of another history.
+fn certified_height(
+    replica: &Replica,
+    backup_height: Height,
+    certificate: &[u8],
+    founding: &Founding,
+) -> Result<Height, Error> {
     let Ok(id) = Reader(certificate).get::<HeaderId>("certificate") else { return Ok(Height(0)) };
     let is_genuine = Validators::first(founding).check_certificate(&id, certificate).is_ok();
     match header_at(replica, id.height)? {
         Some(own) if own.id() == id && is_genuine => Ok(id.height),
+        // A server that replays saves its state with the newest certificate, which after a fork is of the other history.
+        // A header takes its date from its block, so neither a wrong state nor a wrong execution can change that.
+        Some(own) if is_genuine && id.height > backup_height && own.time != id.time => Ok(Height(0)),
         Some(_) => Err(Error::Foreign(id.height)),
         None => Ok(Height(0)),
     }

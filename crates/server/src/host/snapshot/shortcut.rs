@@ -17,7 +17,9 @@ use tokio::time::{sleep, timeout};
 use troth_client::{Phone, Servers};
 use troth_model::{Founding, Height};
 
-use super::{Plan, check_built, drop_unfinished, install, own_state, plan::check_history, remove};
+use super::{
+    Attempts, OwnHistory, Plan, check_built, drop_unfinished, install, own_state, plan::check_history, remove,
+};
 use crate::{
     Error, Limits, Position, Service,
     host::folder::{SHORTCUT, SNAPSHOT, cannot},
@@ -70,7 +72,7 @@ impl Lookout {
 
     async fn plan(&self) -> Result<Option<Duration>, Error> {
         let least = self.service.far_behind().map_or(Height(0), |here| here.height);
-        let plan = Plan::make(&self.peers, Some(&self.founding), least, None).await?;
+        let plan = Plan::make(&self.peers, Some(&self.founding), least, &OwnHistory::default()).await?;
         let there = Position { height: plan.header.height, versions: plan.rows };
         let replay = self.service.far_behind().and_then(|here| needless_replay(here, there, self.gain));
         replay.map(|replay| plan.save(&self.dir.join(SHORTCUT)).map(|()| replay)).transpose()
@@ -86,9 +88,15 @@ fn needless_replay(here: Position, there: Position, gain: Duration) -> Option<Du
 }
 
 /// Carries out the plan, or else leaves the server as it was. It fails if the peers have another history.
-pub async fn take(dir: &Path, peers: &Servers, limits: &Limits, replay: Duration) -> Result<(), Error> {
+pub async fn take(
+    dir: &Path,
+    peers: &Servers,
+    limits: &Limits,
+    replay: Duration,
+    attempts: &Attempts,
+) -> Result<(), Error> {
     let (began, work) = (Instant::now(), dir.join(SHORTCUT));
-    match prepare(dir, &work, peers, limits, replay).await {
+    match prepare(dir, &work, peers, limits, replay, attempts).await {
         Ok((height, keeps_old)) => {
             // From here on, a server that is interrupted finishes the snapshot. It needs no peer for that.
             fs::rename(&work, dir.join(SNAPSHOT)).map_err(cannot("rename", &work))?;
@@ -109,10 +117,12 @@ async fn prepare(
     peers: &Servers,
     limits: &Limits,
     replay: Duration,
+    attempts: &Attempts,
 ) -> Result<(Height, bool), Error> {
     let plan = Plan::load(work).ok_or(Error::Failed("the plan of a snapshot is gone".into()))?;
     let (own, phone) = (own_state(dir, limits, None).await?, Phone::new(peers, troth_client::Limits::default()));
-    timeout(PATIENCE, check_history(&phone, own.header.as_ref())).await.map_err(|_| Error::SlowSnapshot)??;
+    let (height, history) = (plan.header.height, OwnHistory::new(&own, attempts));
+    timeout(PATIENCE, check_history(&phone, &history, height)).await.map_err(|_| Error::SlowSnapshot)??;
     let fetched = Arc::<AtomicU64>::default();
     let rows = tokio::select! {
         done = plan.download(peers, work, limits, fetched.clone(), troth_client::Limits::default()) => done?,
@@ -121,9 +131,8 @@ async fn prepare(
         // Liars can keep it going with tiny pieces.
         () = sleep(replay + PATIENCE) => return Err(Error::SlowSnapshot),
     };
-    let height = plan.header.height;
     plan.build(rows, work.into()).await?;
-    check_built(work, own.header, limits).await?;
+    check_built(work, history, limits).await?;
     Ok((height, own.is_unreadable))
 }
 
