@@ -365,6 +365,33 @@ fn new_folders_start_no_second_chain_beside_a_server_that_has_followed_the_first
     }
 }
 
+/// Server 0 starts before its data is mounted, and so has only its record. Every other disk is as it was before the first start.
+#[test]
+fn new_folders_start_no_second_chain_beside_a_server_that_knows_that_it_has_voted() {
+    Simulation::run_unstarted(78, 4, async |simulation| {
+        let unused = Vec::from_iter((0..4).map(|server| simulation.backup(server)));
+        for server in 0..4 {
+            simulation.start(server).await;
+        }
+        commit(simulation, 0, 1).await;
+        simulation.wait(5 * SECOND).await;
+        simulation.crash(&[0, 1, 2, 3], 0.0).await;
+        // No certificate is still on its way.
+        simulation.wait(5 * SECOND).await;
+
+        let sent = [0, 1, 2, 3].map(|server| simulation.votes_sent(server));
+        for (server, data) in unused.into_iter().enumerate() {
+            if server > 0 {
+                simulation.replace_disk(server, Disk::default());
+            }
+            simulation.replace_data(server, data);
+            simulation.start(server).await;
+        }
+        simulation.wait(20 * SECOND).await;
+        assert_eq!([0, 1, 2, 3].map(|server| simulation.votes_sent(server)), sent, "a second chain has begun");
+    });
+}
+
 /// The logs of servers 0 and 1 begin at their snapshots, and server 2 is dead.
 fn lack_a_few_blocks(restarts: bool, seconds: u32) {
     Simulation::run(77, 4, async |simulation| {

@@ -189,6 +189,11 @@ impl Inquiry {
         }
     }
 
+    /// Whether its record shows a round that can have had a block.
+    pub fn knows_of_a_chain(&self) -> bool {
+        matches!(self.disk.record, VoteRecord::Last(vote) if vote.view > EMPTY_VIEWS)
+    }
+
     /// The newest block known to be final.
     pub fn finalized(&self) -> Option<&Finalization> {
         self.finalized.as_ref()

@@ -127,7 +127,7 @@ impl Rejoin {
         decide: oneshot::Sender<Decision>,
         fence: Arc<Fence<impl Engine, impl Machine>>,
     ) {
-        let mut recalled = inquiry.finalized().cloned();
+        let (mut recalled, knows_of_a_chain) = (inquiry.finalized().cloned(), inquiry.knows_of_a_chain());
         let (mut asking, mut next_question) = (Some((inquiry, decide)), runtime.current());
         let (mut this_start, mut next_explanation) = (runtime.random(), runtime.current() + EXPLAIN_EVERY);
         let (mut followed_view, mut follow_anyway_at) = (0, runtime.current());
@@ -186,6 +186,10 @@ impl Rejoin {
                     // The witness knows only what the engine has seen, and a peer must not take the network for a new one.
                     let known = [&recalled, &testimony.1].into_iter().flatten();
                     testimony.1 = known.max_by_key(|finalization| finalization.view()).cloned();
+                    if knows_of_a_chain && testimony.0.is_none() && testimony.1.is_none() {
+                        // It has lost its certificates, and to show none would say that the network is new.
+                        continue;
+                    }
                     // An answer also serves as a grant, for which the order is the opposite. The peer will ask again.
                     if held == self.takeovers.saved(number) {
                         let answer = Message::Answer(start, testimony, is_voting, held);

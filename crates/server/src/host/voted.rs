@@ -77,11 +77,7 @@ pub fn bound_liars(dir: &Path, liars: usize) -> Result<(), Error> {
 /// `despite_lost_votes`. That holds until its next vote, and lets it take part in a second history.
 pub fn vouch(dir: &Path, despite_lost_votes: bool) -> Result<(), Error> {
     let _claim = claim(dir)?;
-    give_word(dir, |voted| {
-        let last = voted.entries.iter().filter_map(|entry| Some(entry.mark?.vote)).max();
-        voted.write(last.filter(|_| !despite_lost_votes).unwrap_or_default(), true)?;
-        if despite_lost_votes { voted.begin_second_history() } else { Ok(()) }
-    })
+    give_word(dir, |voted| voted.vouch(despite_lost_votes))
 }
 
 fn give_word(dir: &Path, write: impl FnOnce(&mut Voted) -> io::Result<()>) -> Result<(), Error> {
@@ -336,7 +332,23 @@ impl Voted {
         Ok(())
     }
 
+    fn vouch(&mut self, despite_lost_votes: bool) -> io::Result<()> {
+        if self.allows_second_history() && !despite_lost_votes {
+            return Err(io::Error::other(
+                "`--despite-lost-votes` has erased the record of this server's votes. To take that back, run `troth disk \
+                 restored` first",
+            ));
+        }
+        let last = self.entries.iter().filter_map(|entry| Some(entry.mark?.vote)).max();
+        self.write(last.filter(|_| !despite_lost_votes).unwrap_or_default(), true)?;
+        if despite_lost_votes { self.begin_second_history() } else { Ok(()) }
+    }
+
     fn bound_liars(&mut self, liars: usize) -> io::Result<()> {
+        if self.allows_second_history() {
+            // That word has erased the record, so without a doubt the disk would pass for whole.
+            self.doubt()?;
+        }
         self.write_bound(&format!("{LIARS}{liars}-"))
     }
 

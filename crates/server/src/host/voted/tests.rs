@@ -193,6 +193,34 @@ fn so_does_the_word_for_a_second_history() {
     assert!(!allows_second_history(&dir));
 }
 
+/// That word erases the record, so a server that lost it and nothing else would pass for whole.
+#[test]
+fn taking_back_the_word_for_a_second_history_leaves_a_doubt() {
+    for starts_between in [false, true] {
+        let root = founded();
+        let read = || Voted::read(&root.path().join("net/server")).unwrap();
+        start(&root, &[1, 2]);
+        read().vouch(true).unwrap();
+        if starts_between {
+            start(&root, &[]);
+        }
+        read().bound_liars(0).unwrap();
+        assert_eq!((start(&root, &[]), read().liars_max()), (VoteRecord::Doubtful, Some(0)));
+        assert!(!read().allows_second_history());
+    }
+}
+
+#[test]
+fn a_plain_vouching_does_not_replace_the_word_for_a_second_history() {
+    let root = founded();
+    let read = || Voted::read(&root.path().join("net/server")).unwrap();
+    start(&root, &[1, 2]);
+    read().vouch(true).unwrap();
+    assert!(read().vouch(false).unwrap_err().to_string().contains("troth disk restored"));
+    read().vouch(true).unwrap();
+    assert!(read().allows_second_history());
+}
+
 #[test]
 fn nor_does_a_folder_that_is_moved_aside_and_put_back() {
     let root = founded();

@@ -1,0 +1,18 @@
+# K33: a server that knew that it had voted said that no round had ended
+
+**How it showed.** An independent tester of the operator's tools let three servers of four lose their disks and run `troth cluster join` again. The fourth was whole, but started before its `data` was mounted.
+The three took the network for new, and confirmed a write on a chain without the earlier rows, in 4 runs of 4. Nobody lied, and no `troth disk` command was run.
+
+**Cause.** A server without a record takes itself for new once every peer has answered, and none has shown a certificate. The fourth had none to show, although its record said that it had voted.
+It is a relative of [K13](2027-01-06-bug-K13-a-follower-denied-the-chain.md).
+
+**The fix.** A server whose record shows a round that can have had a block does not answer while it has no certificate (`consensus/rejoin.rs`). It gets one from the first peer that has any.
+This is safe because it only withholds an answer, as a server that is down does.
+
+**Test.** `simulation: lost_disks::new_folders_start_no_second_chain_beside_a_server_that_knows_that_it_has_voted` fails without the fix.
+
+**Cost.** Such a server answers one round trip later. To start again from nothing beside it, its operator must give `--despite-lost-votes`, as for any second history. No format changed.
+
+**What it does not cover.** A server whose record is lost or in doubt, and that has no data, knows of no chain. If every server is like that or new, nothing is left to say that one has run.
+
+**A wrong guess.** The test's first form restarted the servers at once. It failed without the fix too, but only because the fourth server voted, apparently on a message that was still on its way. No second chain had begun.
