@@ -1,6 +1,6 @@
 # P15: requests time out when four disks of twelve turn slow
 
-This bug is open, and breaks promise 5. It is what is left of [P8](2027-01-06-bug-P8-slow-disks-stopped-the-chain.md). No answer was wrong, and no write was lost.
+This bug is narrowed but still open, and breaks promise 5. It is what is left of [P8](2027-01-06-bug-P8-slow-disks-stopped-the-chain.md). No answer was wrong, and no write was lost.
 
 **How it showed.** An independent tester of the core made syncs take about 500 ms on four of twelve real servers, twice for 60 s, under a light load. No server was faulty.
 No new header came for up to 41 s. In three runs of three, 31 to 77 reads and writes failed at their timeout of 30 s. One of those runs was of 21a762c, so the lease is not the cause.
@@ -15,8 +15,36 @@ With 300 ms on four servers, requests failed at one onset of 13: five writes end
 The simulation confirms the gap at the onset. With 500 ms on four servers no header came for 9 to 18 s, and then one came every 2 to 3 s. With 500 ms on three, no write took over 3 s.
 We did not measure how much each of the three causes adds.
 
-**The test.** `simulation: slowness::writes_finish_in_time_when_four_disks_of_twelve_turn_slow` is expected to fail. With syncs of 1.5 s, a write takes 50 s. The same test with three slow disks passes.
-It needs slower disks than real servers do: up to 1 s, no simulated write took over 25 s. The likely reason is that the simulation charges only for syncs of the block log and the engine's journal, and a fixed time for each.
+**A partial fix.** Traces of real servers showed that the first cause matters most. Four rounds of about 4 s each passed under a timeout of 1 s, and none of them became final.
+Now, while each of the last two rounds took twice as long as the median allows, the next is allowed twice the shorter of them. That is at most six times what the median allows (`consensus/timeouts.rs`).
+With fewer than seven servers the median moves as soon, so nothing changes.
 
-**What a fix would need.** The timeouts must grow sooner without letting f faulty leaders lengthen them, and the leader's wait must grow with them. The lasting cure is fewer syncs in a row in each round.
-No fix was tried. These are changes to voting and saving, and the bug was found too late to test one well.
+**Why it is safe.** Only a timeout changed, and a server may give a round up at any moment. A quick quorum gives a faulty leader's round up on time, and a withheld block adds only a quarter of a timeout.
+So faulty leaders cannot start the shortcut while the servers' timeouts are alike (reasoned). One quick round ends it, and its bound comes from the median, so it cannot feed on itself.
+
+**The tests.** In `simulation: slowness::writes_finish_in_time_when_four_disks_of_twelve_turn_slow`, with syncs of 1.5 s, the slowest write took 50 s and now takes 22 s.
+Two unit tests in `consensus/timeouts.rs` check how soon the timeouts grow, and what faulty leaders can make of that.
+
+**Runs on real servers.** Syncs took about 500 ms on four of twelve, for 60 s, six times with each build and with the same seeds. The machine was busy, and the build with the fix was a debug build.
+
+| | Before | After |
+|---|--:|--:|
+| Writes that reached their timeout of 30 s | 123 of 1,303 | 1 of 1,552 |
+| Reads that did | 62 of 10,964 | 35 of 11,975 |
+| The first gap between headers | 23 to 28 s | 12 to 19 s |
+| The longest gap | 28 s | 23 s |
+
+Reads vary too much between runs for that to show a gain. An earlier set of runs with the fix was worse than either column, with 64 writes and 121 reads timed out.
+Its machine was so overloaded that the chain made only 1 to 5 blocks in the 6 s before any disk was slowed. `slow-disks` also had a read time out then. On the less busy machine it holds, as it did before.
+
+**What it cost.** After two very slow rounds, each faulty leader that follows at once can waste 6 s, where it could waste 1 to 3 s. Those rounds then count in the median.
+In a model of the timeouts with the faulty leaders placed at random, the peak among 12 servers rose from 2 s to 6 s, and it was over two rounds later. Among 31 it rose to 12 s, and was over 11 rounds later.
+
+**What is left.** Reads still time out, and now and then a write does. A round takes about 5 s. A slow server's own round takes up to 10 s, so it is either lost or its header is too old for a client.
+`writes_finish_in_time_when_four_disks_of_twelve_turn_slower_still` is expected to fail: with syncs of 2 s, a write takes 54 s. No test shows the reads.
+The simulation needs slower disks than real servers do, probably because it charges only for syncs of the block log and the engine's journal. The lasting cure is fewer syncs in a row in each round.
+
+**Wrong guesses.** Each of these had one run on real servers. Letting `window_wait` grow to a fifth of the timeout showed no gain: in a trace, the window stayed shut for over 4 s.
+Raising the timeouts to 16 s after a single slow round left 24 reads timed out, since slow leaders' headers came 13 to 17 s after their dates. It would also let any outage lengthen the timeouts.
+
+Nobody else has reviewed this change.

@@ -16,7 +16,7 @@ A round that spans an outage is one sample, and counts as three timeouts at most
 **Tests.** The three of `simulation: slowness` fail without the fix. The unit tests in `consensus/timeouts.rs` give faulty leaders the rounds that suit them best.
 
 **Cost.** While honest rounds are slow, a faulty leader's turn can cost twice as long as one of them. When they become quick again, up to f more turns can cost that much.
-A chain that turns slow loses at least f + 1 rounds before its timeouts grow. A restarted server begins with the shortest ones.
+A chain that turns slow loses at least f + 1 rounds before its timeouts grow, or since P15 two if they are very slow. A restarted server begins with the shortest ones.
 
 **Limits.** Only the chain's rounds set the engine's timeouts. A single server whose link is too slow to fetch a block in 2 s gained nothing while the others were quick, until [K22](2027-01-06-bug-K22-late-blocks-kept-a-validators-link-full.md).
 Clock probes must still come back within 10 s, and a client refuses a header that is older than its `--max-age`.

@@ -254,11 +254,18 @@ fn writes_finish_in_time_when_three_disks_of_twelve_turn_slow() {
     assert!(slowest_write_after_disks_turn_slow(&[3, 7, 8], Duration::from_millis(1500)) < 30 * SECOND);
 }
 
-/// P15. Every quorum then has a slow disk. Real servers also sync their state and their record of votes, and fail at 500 ms.
+/// P15. Every quorum then has a slow disk. A write took 50 s while only the median lengthened the timeouts.
 #[test]
-#[should_panic(expected = "which is over a client's timeout")]
 fn writes_finish_in_time_when_four_disks_of_twelve_turn_slow() {
     let slowest = slowest_write_after_disks_turn_slow(&[3, 7, 8, 9], Duration::from_millis(1500));
+    assert!(slowest < 30 * SECOND, "a write took {slowest:?}, which is over a client's timeout");
+}
+
+/// What is left of P15. Real servers also sync their state and their record of votes, and fail at 500 ms.
+#[test]
+#[should_panic(expected = "which is over a client's timeout")]
+fn writes_finish_in_time_when_four_disks_of_twelve_turn_slower_still() {
+    let slowest = slowest_write_after_disks_turn_slow(&[3, 7, 8, 9], 2 * SECOND);
     assert!(slowest < 30 * SECOND, "a write took {slowest:?}, which is over a client's timeout");
 }
 

@@ -5,6 +5,10 @@
 //! out lasts as long as its timeout, so the timeouts keep growing while most rounds are lost.
 //! If f is 0, the longer of the last two counts. [`super::hedge`] keeps faulty leaders from drawing out the honest leaders' rounds.
 //!
+//! The median takes f + 1 rounds to move, and on slow disks each of those is lost. So there is a shortcut while the last two
+//! rounds each took twice as long as the median allows. A faulty leader cannot start it, since a quorum that is quick gives
+//! its round up on time. One quick round ends it.
+//!
 //! A timeout only decides when this server votes to give a round up, which is safe at any moment. So servers need not agree.
 
 use commonware_actor::Feedback;
@@ -24,6 +28,8 @@ use crate::{Timing, runtime::Stretch, settings::millis};
 const MEDIANS_PER_TIMEOUT: u32 = 2;
 /// A round that spans an outage counts as only this many timeouts.
 const TIMEOUTS_PER_ROUND_MAX: u32 = 3;
+/// A leader that proposes late and withholds its block can draw its round out to a timeout and a quarter, but not to this many.
+const TIMEOUTS_PER_OVERRUN: u32 = 2;
 /// With the default settings a round may then take ten minutes.
 pub(super) const PERCENT_MAX: u32 = 60_000;
 
@@ -70,7 +76,15 @@ impl Rounds {
 
         let mut lengths = Vec::from(self.lengths.clone());
         lengths.sort_unstable();
-        let wanted = lengths[lengths.len() / 2] * MEDIANS_PER_TIMEOUT * Stretch::NONE;
+        let by_median = (lengths[lengths.len() / 2] * MEDIANS_PER_TIMEOUT).max(self.timeout);
+        let recent = self.lengths.iter().rev().take(2).min().copied().unwrap_or_default();
+        let timeout = if recent >= by_median * TIMEOUTS_PER_OVERRUN {
+            // The bound comes from the median, or faulty leaders in a row could each double what the last was allowed.
+            recent.min(by_median * TIMEOUTS_PER_ROUND_MAX) * MEDIANS_PER_TIMEOUT
+        } else {
+            by_median
+        };
+        let wanted = timeout * Stretch::NONE;
         (wanted.div_duration_f64(self.timeout) as u32).clamp(Stretch::NONE, PERCENT_MAX)
     }
 }
@@ -133,6 +147,26 @@ mod tests {
     fn faulty_leaders_cannot_keep_the_timeouts_long() {
         let percentages = percentages(|view, percent| if view <= 24 || view % 12 < 3 { percent * 10 } else { 250 });
         assert!(percentages[23] > 1000);
+        assert_eq!(percentages[29..], [100; 19]);
+    }
+
+    /// P15. The median alone would leave them at 100 for two more rounds.
+    #[test]
+    fn two_rounds_that_far_outlast_their_timeouts_lengthen_the_next() {
+        let percentages = percentages(|view, _| if view > 10 { 4000 } else { 250 });
+        assert_eq!(percentages[10..14], [100, 600, 600, 600]);
+    }
+
+    /// Three leaders in a row draw each of their rounds out to a timeout and a half. Once, two slow rounds come before them.
+    #[test]
+    fn faulty_leaders_can_neither_start_the_shortcut_nor_build_on_it() {
+        let percentages = percentages(|view, percent| match view {
+            22 | 23 => 4000,
+            _ if view % 12 < 3 => percent * 15,
+            _ => 250,
+        });
+        assert_eq!(percentages[..22], [100; 22]);
+        assert_eq!(percentages[22..29], [600; 7]);
         assert_eq!(percentages[29..], [100; 19]);
     }
 
