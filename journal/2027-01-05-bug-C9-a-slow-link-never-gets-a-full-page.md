@@ -90,4 +90,5 @@ In the other respects that were checked the fix was sound. Its two tests fail wi
 The review also showed that what is left of C9 is wider than its test, which is the only one for it.
 - On real servers at 256 kbit/s, with eleven silent and no liar, the first page can time out. The honest server's full page is cut off, and the time runs out before it has sent a small one.
   That was 1 run of 3 without the fix, which does not touch a first page, and 7 of 12 with it on an overloaded machine.
+  We tried to show it in the simulation, with the honest server at each of the twelve places, and on 100 seeds at one of them. Every answer came.
 - The 7 simulated timeouts without the fix were on a quick link, with three liars, eight silent servers and pages reduced to 4,000 nodes. They were not traced, or repeated on real servers.
