@@ -65,3 +65,5 @@ SQLAlchemy's reflection failed as before through [asyncpg](2027-01-06-bug-Q29-a-
 
 **One more difference.** A new seed of 20,000 random queries found that `nullif(10::int2, 2::oid)` was a `smallint`, where PostgreSQL gives an `oid`. The result has the type to which `=` converts the first argument.
 The interpreter now follows that for OIDs, `regclass` and `"char"`, and refuses an integer beside a `real`. `proxy::interpreter` has three more fixed queries, which fail without the fix. Of 196 pairs of arguments that were compared by hand, 36 had differed, and none does now.
+
+**Review of NULLIF.** An independent tester compared 650 pairs of arguments with PostgreSQL 15, in the text and the binary format. The proxy gave the same value or refused, and refused none that the earlier build had answered exactly as PostgreSQL does.

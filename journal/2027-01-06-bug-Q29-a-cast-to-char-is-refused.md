@@ -11,3 +11,6 @@ Anywhere else the cast is still refused, and so is another use of that parameter
 By hand, SQLAlchemy 2.1 made 57 calls of reflection through asyncpg 0.32, of which 39 had failed. With this fix and that of [Q30](2027-01-06-bug-Q30-an-int2vector-is-described-as-text.md), all give what they give through psycopg.
 
 **Cost.** None.
+
+**Review.** An independent tester compared about 1,200 uses of a cast to `CHAR` with PostgreSQL 15, in the text and the binary format. The proxy gave the same values or refused.
+SQLAlchemy reflected the same columns, keys and indexes through asyncpg, pg8000 and psycopg, and six values of a `CHAR` parameter gave what they give in PostgreSQL.

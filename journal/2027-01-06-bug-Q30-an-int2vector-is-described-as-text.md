@@ -13,3 +13,6 @@
 By hand, SQLAlchemy 2.1 made 57 calls of reflection through pg8000 1.31, of which 8 had failed. All now give what they give through psycopg, where nothing changed.
 
 **Cost.** A driver that knows these types now gives a list where it gave text. Quoted text can no longer stand for an `oidvector`, as in `proargtypes = '25'`, even if no row reaches it.
+
+**Review.** An independent tester compared about 2,300 expressions on vectors and arrays with PostgreSQL 15, in the text and the binary format. Most were refused, and no value differed. None that the earlier build had answered rightly was refused, apart from the case under "Cost".
+As before, an empty array in the binary format has one dimension of no items, where PostgreSQL sends no dimension. Of 13 commands of psql, only two forms of `\dT` changed: they list the new types.

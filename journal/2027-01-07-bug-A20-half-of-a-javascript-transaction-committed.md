@@ -14,3 +14,6 @@ The test of refused values in `sql.test.ts` expected the tag itself to throw. It
 **The cost.** The error comes from `query`, `write` or `run`, and no longer from the tag. The browser's download grew by 29 bytes, to 284,630.
 
 **What is unchanged.** The package cannot see an error that the program's own code throws and catches before it calls `run`.
+
+**Review.** An independent tester reran the first case, and gave 24 unusable values and lists to `transact`, `write`, `sign`, `query` and `pages`. Every call failed, nothing was written, and no rejection went unhandled.
+The changed test in `sql.test.ts` is as strict as before: it has the same values and the same message, and adds two places for each value.

@@ -13,3 +13,7 @@ A command that is refused now counts as a failed statement: it spoils the open t
 **The cost.** A mistyped command spoils the open transaction, which it does not in psql. `\d` of a table that does not exist spoils nothing.
 
 **What is unchanged.** A command that follows SQL or a comment within one paste is read as SQL, as in a script. It is refused together with the statement after it, and that spoils the transaction.
+
+**Review.** An independent tester reran the first case, and gave 34 sequences of pastes to the builds from before and after the fix. None committed half of a transaction with the fix.
+One thing is new: SQL that is pasted after a refused command now runs, as it always did when typed. So outside a transaction, a paste of psql's `\set AUTOCOMMIT off`, an `UPDATE` and `ROLLBACK;` commits the `UPDATE`, where it had run nothing. So does one that begins with `\if false`.
+As before, `\d BEGIN;` on one line asks for a table of that name, and opens no transaction.

@@ -18,3 +18,6 @@ It fails if anyone has changed one of them, even if the first run was killed jus
 
 **What is unchanged.** An unfinished import goes on from where it was, and does not look for its earlier rows: they were stored once, and others may change them while it runs.
 A finished import that had bad lines is not looked up either, since the record does not say which they were. It exits with 1, as before.
+
+**Review.** An independent tester reran the first case, and repeated imports of 30 KB rows, keys of 254 bytes, a key of five types, a quoted table name, defaults and records of several lines.
+Each repetition succeeded, and named the right line once a row had been changed or deleted. The lookup is much slower than the import: in a release build, 100,000 scattered keys took 2 s to import and 35 s to look up.

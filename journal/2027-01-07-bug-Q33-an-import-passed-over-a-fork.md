@@ -11,3 +11,6 @@ The record lies in the home, so the new home that [a second history](../docs/res
 **The test.** `forks::an_import_whose_rows_were_lost_with_their_history_stops_at_the_fork`.
 
 **The cost.** A resumed import makes one more request, and a finished one can no longer be repeated while the network is out of reach.
+
+**Review.** An independent tester reran the first case on real servers. The import stopped with exit code 1, both when it found the fork and when its home already held the evidence.
+Another import was killed 15 times and resumed, and stored each of its 26,927 rows once. A second history that is shorter than the first was not tried.

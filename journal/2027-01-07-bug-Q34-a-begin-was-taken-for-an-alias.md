@@ -14,3 +14,6 @@ The first two then open a transaction that cannot commit, and the others spoil t
 
 **What is unchanged.** The grammar is as it was. The libraries take one statement at a time, and the proxy reads this text as PostgreSQL does: it is a valid query, and opens no transaction.
 Demanding `AS` in the grammar would have refused valid SQL in all of them, and added to the browser's download.
+
+**Review.** An independent tester reran the first case, and put each of 19 statements without its `;` before four spellings of `BEGIN`. No later write committed. Aliases with `AS` or quotes were still accepted.
+As before, a statement that is cut off just before a name takes `BEGIN` for that name, and opens no transaction. That was seen with `SELECT * FROM`, `SELECT * FROM t ORDER BY` and `SELECT * FROM t AS`. The first two fail, so the exit code is 1, but the later writes commit.
