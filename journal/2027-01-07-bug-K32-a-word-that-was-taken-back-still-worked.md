@@ -16,3 +16,7 @@ That command, a copy and a rename already left a doubt, or no record.
 **What no command takes back.** The word ends with the server's first vote. By then the second history has begun for that server, and its record is a true one of that history. Only its operator knows better, and says so with `troth disk restored`.
 
 **A way not taken.** The word could leave the record alone, and only hide it. But every reader of the record would then have to know of the word.
+
+**Review.** An independent reviewer reran four of the tester's losing cases on four real servers, and in each the restored servers waited. Where enough whole disks were then started, every server had every row.
+The same held with a rename or a copy between the two commands. The word still works if it is given after `recover`, and a plain vouching after the word is refused. Twelve servers were not tried again.
+`troth disk restored` ends the word but cannot bring the erased record back. A plain vouching after that is accepted, and if it is false it loses rows, as a false vouching for the same backups does without the word.

@@ -13,6 +13,9 @@ This is safe because it only withholds an answer, as a server that is down does.
 
 **Cost.** Such a server answers one round trip later. To start again from nothing beside it, its operator must give `--despite-lost-votes`, as for any second history. No format changed.
 
-**What it does not cover.** A server whose record is lost or in doubt, and that has no data, knows of no chain. If every server is like that or new, nothing is left to say that one has run.
+**What it does not cover.** A server whose record is lost or in doubt, and that has no data, still answers as if no chain had run. If every server is like that or new, a second chain begins.
 
 **A wrong guess.** The test's first form restarted the servers at once. It failed without the fix too, but only because the fourth server voted, apparently on a message that was still on its way. No second chain had begun.
+
+**Review.** An independent reviewer reran both of the tester's cases on real servers, and no second chain began in 80 s. But one did begin, without the confirmed rows, when the fourth server had `every_start_is_a_restore` set, and when the mode of its folder had been changed.
+Its record is then in doubt, although its folder `voted` still names its last vote.

@@ -24,3 +24,7 @@ an earlier state sync was interrupted, or a snapshot is chosen in the middle of 
 
 - To ask the peers about the newest executed block could halt the chain. A server executes ahead of the certificates, and a chain that waits for that server never certifies its newest block.
 - To read the log during the state sync would cover most of what is left. But opening a log cuts off what is torn, and only a running server notices when that meets damage or a failing disk. A copy of the log may not fit. This was not tried.
+
+**Review.** An independent reviewer reran the tester's case four times, once with the long interval, and the server stopped at the fork each time. The reviewer then looked for a stop at a fork that is none, or a state sync that does not finish.
+Four honest servers under load went through 45 faults: pauses, kills, damaged logs, and states that were damaged while the server ran or was down, sometimes with a second server down. They installed 24 snapshots, three of them in place of a long replay.
+None reported a fork, each became ready again, and no confirmed row was missing. Liars, and a server that has diverged, were judged only by reading.

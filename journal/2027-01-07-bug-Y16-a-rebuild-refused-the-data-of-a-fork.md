@@ -16,3 +16,5 @@ Whoever could plant such a certificate could as well remove the true one, with t
 In two reruns of the tester's case, the rebuild gave the same header after the stop as before it.
 
 **Cost.** A state and a log of different histories now give the last block that both share, where they could give an error. The command prints that height.
+
+**Review.** In an independent reviewer's four runs of the tester's case, the rebuild gave the same height and header after the stop as before it, with its rows proven. So none of them met a saved certificate of the other history, which only the test covers.
