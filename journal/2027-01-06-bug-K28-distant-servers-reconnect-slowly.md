@@ -57,3 +57,8 @@ The longer wait showed at 2.6 s with CUBIC and all four up: 1 ordinary read of 3
 A strict answer can lack no write from before its nonce, so a client might count its age from then at most. That would change the client's rules, and was not tried.
 
 **Wrong guesses.** We first blamed the absent leader's turn, and saw no old headers in the simulation. That measured the headers' dates, and left out what the stamps cover.
+
+**Review.** An independent tester found no new bug in these changes but the narrow one in [K30's entry](2027-01-06-bug-K30-a-distant-server-that-cannot-be-called-links-slowly.md). On a busy machine, four real servers had ten spells of one-way filters, suspensions, restarts and changing delays.
+At a round trip of 0.6 s, all links were back within 9 s of each. In another run the round trips reached 3 s, and one server at a time heard nothing. Of 227 answers in both runs, no strict one lacked a confirmed write, and no ordinary one lacked a write that was 10 s old. No server lied.
+When each host name also had an address that dropped packets, a restarted server had its peers after 10 to 39 s, against 9 s to over 120 s before. When names were mended after a wrong address, it took 4 to 9 s.
+The tests that lost their marks assert what they did before, and the new expected failure fails for its reason, with an age of 14.3 s.

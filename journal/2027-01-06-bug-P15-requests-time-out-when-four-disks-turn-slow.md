@@ -47,4 +47,9 @@ The simulation needs slower disks than real servers do, probably because it char
 **Wrong guesses.** Each of these had one run on real servers. Letting `window_wait` grow to a fifth of the timeout showed no gain: in a trace, the window stayed shut for over 4 s.
 Raising the timeouts to 16 s after a single slow round left 24 reads timed out, since slow leaders' headers came 13 to 17 s after their dates. It would also let any outage lengthen the timeouts.
 
-Nobody else has reviewed this change.
+**Review.** An independent tester found no new bug, and compared real servers before and after this fix and K28's, on a busy machine. The figures are the slowest write after each fault.
+With three neighbours of twelve killed it took up to 2.6 s, against 2.8 s before, in 19 runs each. After all twelve were killed and nine started again it took 7 to 11 s, against 11 to 21 s. The new build's timeouts never doubled in either case.
+With two of seven killed at a round trip of 1.2 s it took 6 to 13 s, against 9 to 30 s.
+Faulty leaders were tried only in a model of the timeouts, with 4 to 31 servers. They never started the shortcut, and the timeouts always came down again after two slow rounds.
+The peak that they could make of those was higher than stated above: 15 s among 31, and 16 s among 12 whose honest rounds take 0.9 s, where it was 3 s and 7 s before the fix.
+The test that lost its mark is otherwise unchanged, and the new expected failure fails for its reason, with a write of 54 s.
