@@ -13,9 +13,13 @@ This is safe because it only withholds an answer, as a server that is down does.
 
 **Cost.** Such a server answers one round trip later. To start again from nothing beside it, its operator must give `--despite-lost-votes`, as for any second history. No format changed.
 
-**What it does not cover.** A server whose record is lost or in doubt, and that has no data, still answers as if no chain had run. If every server is like that or new, a second chain begins.
+**What it does not cover.** A server whose record is lost or erased, and that has no data, still answers as if no chain had run. If every server is like that or new, a second chain begins.
 
 **A wrong guess.** The test's first form restarted the servers at once. It failed without the fix too, but only because the fourth server voted, apparently on a message that was still on its way. No second chain had begun.
 
 **Review.** An independent reviewer reran both of the tester's cases on real servers, and no second chain began in 80 s. But one did begin, without the confirmed rows, when the fourth server had `every_start_is_a_restore` set, and when the mode of its folder had been changed.
 Its record is then in doubt, although its folder `voted` still names its last vote.
+
+**The second fix.** A record that is in doubt counts too, by the last vote that it names. A doubt means that there may be later votes, and never that this one was not cast.
+`troth: restores::nor_do_they_start_beside_a_doubtful_record_of_a_vote` fails without it. The reviewer's two cases then waited on real servers, as did one with `troth disk restored`.
+The simulation's doubtful records name no vote, so it does not cover this. The reviewer wrote this fix, and nobody else has tried to break it.

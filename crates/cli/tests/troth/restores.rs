@@ -290,6 +290,32 @@ fn copies_of_new_folders_start_by_themselves_only_while_the_chain_has_not_begun(
     assert!((1..4).all(|server| status(&site, server)["height"].is_null()), "they have made a block");
 }
 
+/// K33. Server 0 has nothing left of the chain but its record, and that is in doubt.
+#[test]
+fn nor_do_they_start_beside_a_doubtful_record_of_a_vote() {
+    let mut site = Site::new();
+    let servers = cluster::loopback(site.ports.first(), 4).unwrap();
+    let plan =
+        Plan { catalogue: troth_sql::Schema::new().finish(), members: 1, member_name: "charity".into(), servers };
+    troth_server::found(&site.path("net"), plan, |_| Ok::<_, troth_server::Error>(())).unwrap();
+    shell(&site, "mv net founded; cp -a founded net");
+    (0..4).for_each(|server| site.serve(server));
+    (0..4).for_each(|server| until_ready(&site, server));
+    // Every block needs its vote from now on.
+    site.kill([3]);
+    wait_for_blocks(&site, 8);
+    site.kill(0..3);
+
+    shell(&site, "for n in 1 2 3; do rm -r net/server-$n; cp -a founded/server-$n net; done");
+    shell(&site, "rm -r net/server-0/data; cp -a founded/server-0/data net/server-0");
+    take_every_start_for_a_restore(&site, 0);
+    (0..4).for_each(|server| site.serve_aloud(server));
+    until("they wait, and say so", || {
+        assert!((0..4).all(|server| status(&site, server)["height"].is_null()), "a second chain has begun");
+        (0..4).all(|server| said(&site, server).contains("`troth disk vouch net/server-"))
+    });
+}
+
 /// These are the steps of `scripts/reference-run`.
 #[test]
 fn copied_folders_that_build_their_own_genesis_start_while_one_is_absent() {

@@ -190,8 +190,10 @@ impl Inquiry {
     }
 
     /// Whether its record shows a round that can have had a block.
-    pub fn knows_of_a_chain(&self) -> bool {
-        matches!(self.disk.record, VoteRecord::Last(vote) if vote.view > EMPTY_VIEWS)
+    /// One that is in doubt shows that too, by the vote that it has `named`.
+    pub fn knows_of_a_chain(&self, named: Option<Step>) -> bool {
+        let last = if let VoteRecord::Last(vote) = self.disk.record { Some(vote) } else { named };
+        last.is_some_and(|vote| vote.view > EMPTY_VIEWS)
     }
 
     /// The newest block known to be final.

@@ -127,7 +127,8 @@ impl Rejoin {
         decide: oneshot::Sender<Decision>,
         fence: Arc<Fence<impl Engine, impl Machine>>,
     ) {
-        let (mut recalled, knows_of_a_chain) = (inquiry.finalized().cloned(), inquiry.knows_of_a_chain());
+        let mut recalled = inquiry.finalized().cloned();
+        let knows_of_a_chain = inquiry.knows_of_a_chain(runtime.named_vote());
         let (mut asking, mut next_question) = (Some((inquiry, decide)), runtime.current());
         let (mut this_start, mut next_explanation) = (runtime.random(), runtime.current() + EXPLAIN_EVERY);
         let (mut followed_view, mut follow_anyway_at) = (0, runtime.current());

@@ -88,6 +88,10 @@ impl Machine for RealMachine {
         self.record
     }
 
+    fn named_vote(&self) -> Option<Step> {
+        self.voted.lock().named_vote()
+    }
+
     fn liars_max(&self) -> Option<usize> {
         self.voted.lock().liars_max()
     }

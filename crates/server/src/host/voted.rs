@@ -240,6 +240,11 @@ impl Voted {
         }
     }
 
+    /// The last vote in any mark, be that genuine or not.
+    pub fn named_vote(&self) -> Option<Step> {
+        self.entries.iter().filter_map(|entry| Some(entry.mark?.vote)).max()
+    }
+
     /// Stops any other copy that runs on this machine from signing. Call it before the server asks its peers how far it may
     /// have voted, since their answers then cover all that the other has signed.
     pub fn note_start(&mut self) -> io::Result<()> {
@@ -339,8 +344,7 @@ impl Voted {
                  restored` first",
             ));
         }
-        let last = self.entries.iter().filter_map(|entry| Some(entry.mark?.vote)).max();
-        self.write(last.filter(|_| !despite_lost_votes).unwrap_or_default(), true)?;
+        self.write(self.named_vote().filter(|_| !despite_lost_votes).unwrap_or_default(), true)?;
         if despite_lost_votes { self.begin_second_history() } else { Ok(()) }
     }
 

@@ -46,6 +46,11 @@ pub trait Machine: Send + Sync + 'static {
     /// What it knew, as this server started, of the votes that have left it.
     fn vote_record(&self) -> VoteRecord;
 
+    /// The last vote that its record names, even if that record is in doubt. It may have cast later ones.
+    fn named_vote(&self) -> Option<Step> {
+        None
+    }
+
     /// How many servers may lie, if its operator has said so since its last vote.
     fn liars_max(&self) -> Option<usize>;
 
@@ -120,6 +125,10 @@ impl<E: Engine, M: Machine> Context<E, M> {
 
     pub(crate) fn vote_record(&self) -> VoteRecord {
         self.machine.vote_record()
+    }
+
+    pub(crate) fn named_vote(&self) -> Option<Step> {
+        self.machine.named_vote()
     }
 
     pub(crate) fn liars_max(&self) -> Option<usize> {
