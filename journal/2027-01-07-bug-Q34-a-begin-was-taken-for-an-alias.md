@@ -17,3 +17,4 @@ Demanding `AS` in the grammar would have refused valid SQL in all of them, and a
 
 **Review.** An independent tester reran the first case, and put each of 19 statements without its `;` before four spellings of `BEGIN`. No later write committed. Aliases with `AS` or quotes were still accepted.
 As before, a statement that is cut off just before a name takes `BEGIN` for that name, and opens no transaction. That was seen with `SELECT * FROM`, `SELECT * FROM t ORDER BY` and `SELECT * FROM t AS`. The first two fail, so the exit code is 1, but the later writes commit.
+No fix of that was tried. `transactions::nor_does_a_query_that_is_cut_off_take_it_for_a_name` shows it, and is expected to fail.

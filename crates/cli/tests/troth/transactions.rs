@@ -118,6 +118,15 @@ fn a_query_that_lacks_its_semicolon_does_not_take_the_next_statement_for_an_alia
     }
 }
 
+/// What is left of Q34.
+#[test]
+#[should_panic(expected = "the DELETE has committed")]
+fn nor_does_a_query_that_is_cut_off_take_it_for_a_name() {
+    let site = Site::openhand(4);
+    site.sql("SELECT * FROM\nBEGIN; DELETE FROM funds WHERE id = 7; ROLLBACK;");
+    assert_eq!(site.rows("SELECT count(*) FROM funds"), json!([[2]]), "the DELETE has committed");
+}
+
 #[tokio::test]
 async fn phones_that_read_and_then_write_one_row_all_get_through_by_trying_again() {
     let site = Site::openhand(4);
