@@ -37,3 +37,4 @@ With no delay all links were back within 7 s, in 16 runs. At a round trip of 1.2
 So behind a silent relay a distant server may never link, and near 1.2 s the fix seems to have made that worse. The first server of the committee, which never gives way, needed 9 s there.
 By reading, a peer takes calls for 3 s in every 9, and the refused server now also calls about every 9 s, so the two can stay out of step. After a reset the peer does not pause at all.
 Random pauses, or a longer one after a silent handshake, might cure it. Neither was tried. The fix stays, since ports that drop packets and plain restarts are far more common.
+`the_pause_after_a_silent_relay_spans_a_distant_peers_next_call` is expected to fail. It shows the short pause, and not the real links.

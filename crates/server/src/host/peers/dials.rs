@@ -191,3 +191,16 @@ fn a_distant_server_that_was_refused_calls_again_by_the_peers_next_pause() {
     begin(Instant::now() - two_round_trips).unwrap().unwrap().fail();
     assert!(begin(Instant::now() + CONNECT_TIME_MAX + PAUSE_AFTER_SILENCE).is_ok(), "it still waits to be called");
 }
+
+/// K30, a known issue. A relay accepts the connection and then says nothing, so only the peer's own calls can make the link.
+#[test]
+#[should_panic(expected = "the pause can fall between two calls")]
+fn the_pause_after_a_silent_relay_spans_a_distant_peers_next_call() {
+    let (dials, host) = (Dials::default(), IpAddr::from([10, 0, 0, 1]));
+    dials.among(vec![7000, 7001], 0);
+    let begin = |now| dials.begin((host, 7001).into(), &[vec![host], vec![host]], now);
+    drop(begin(Instant::now() - super::port::HANDSHAKE_TIME_MAX));
+    let refused_call = Duration::from_millis(2400);
+    let between_calls = refused_call + PAUSE_IN_ATTEMPTS * refused_call + REDIAL_TIME_MAX;
+    assert!(begin(Instant::now() + between_calls).is_err(), "the pause can fall between two calls");
+}
