@@ -4,7 +4,8 @@ Why Troth is as it is. Each entry records one decision as it stood when it was m
 numbers, what failed, and the limits of what was measured.
 
 Each bug has an entry too, named `DATE-bug-ID-what-happened.md`. [docs/bugs.md](../docs/bugs.md) is their index, and
-[2027-01-06-check-of-the-promises.md](2027-01-06-check-of-the-promises.md) and [the third check](2027-01-06-the-third-check-of-the-promises.md) record the checks from outside after their fixes. [A fresh review](2027-01-06-a-fresh-review-of-the-fixes.md) read the fixes together.
+[the earliest](2027-01-06-check-of-the-promises.md), [the third](2027-01-06-the-third-check-of-the-promises.md), [the fourth](2027-01-06-the-fourth-check-of-the-promises.md), [the fifth](2027-01-07-the-fifth-check-of-the-promises.md)
+and [the last check of the promises](2027-01-07-the-last-check-of-the-promises.md) record the runs from outside after their fixes. [A fresh review](2027-01-06-a-fresh-review-of-the-fixes.md) read the fixes together.
 
 | Entry | Decision |
 |---|---|
