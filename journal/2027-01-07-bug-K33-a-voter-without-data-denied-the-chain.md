@@ -22,4 +22,12 @@ Its record is then in doubt, although its folder `voted` still names its last vo
 
 **The second fix.** A record that is in doubt counts too, by the last vote that it names. A doubt means that there may be later votes, and never that this one was not cast.
 `troth: restores::nor_do_they_start_beside_a_doubtful_record_of_a_vote` fails without it. The reviewer's two cases then waited on real servers, as did one with `troth disk restored`.
-The simulation's doubtful records name no vote, so it does not cover this. The reviewer wrote this fix, and nobody else has tried to break it.
+The simulation's doubtful records name no vote, so it does not cover this. The reviewer wrote this fix.
+
+**Review of the second fix.** An independent tester ran it on four real servers, and the three cases above began no second chain in 55 s. A first start with one server absent went on, as did six documented recoveries with doubtful records:
+moved folders, one lost `data`, two with `troth disk recover` (in two ways), and a second history from one backup or from the first state.
+
+**Both fixes make one recovery wait for good, and that is open and has no test.** Kill all four servers in round 3, before the network's first block is final. Give two that voted in it their first `data` again, and run `troth disk recover --liars 0` on those.
+A server without certificates passes on only a finalization from its peers, and there is none yet. So those two never answer, and the two whole ones never get the two answers that they need.
+It waited in all 9 runs, for up to 70 s, and went on within 6 s in all 5 runs from before the fix that applies. Kills in rounds 4, 5 and 12 did no harm.
+No write can have been confirmed by then, so `troth disk vouch --despite-lost-votes` on the two loses nothing, and it ended the wait within 4 s. A plain vouching did not. To pass on any certificate might mend it, but nobody has tried that.
