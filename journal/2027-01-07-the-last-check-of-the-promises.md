@@ -1,8 +1,8 @@
 # The last check of the promises
 
-An independent tester, who wrote none of the fixes, ran [the check](../promise-check/README.md) at 22e797d: 31 scenarios once each, on new seeds, and `crashes --load 5`. No run was repeated or left out, and the checker was not changed.
+An independent tester, who wrote none of the fixes, ran [the check](../promise-check/README.md) at 22e797d: every scenario once, on new seeds, and `crashes --load 5`. No run was repeated or left out, and the checker was not changed.
 They ran up to four at a time on twelve cores, which were nearly always busy.
-All 861,302 answers were right, and all 186,560 confirmed writes were kept. **Every promise that the checker judges held in all 32 runs.**
+All 1,039,067 answers were right, and all 225,391 confirmed writes were kept. **Every promise that the checker judges held in all 39 runs.**
 
 | Scenario | Seed | Answers verified | Queries timed out or refused | Writes committed | Writes unknown | Broken promises |
 |---|--:|--:|--:|--:|--:|---|
@@ -38,7 +38,14 @@ All 861,302 answers were right, and all 186,560 confirmed writes were kept. **Ev
 | slow-import | 148397 | 9384 | 0 | 2241 | 0 | none |
 | near-capacity | 905292 | 36395 | 0 | 0 | 0 | none |
 | strict-after-clocks | 394300 | 4999 | 12 | 1493 | 0 | none |
-| **32 runs** | | 861302 | 1533 | 186560 | 1163 | |
+| slowest-server | 971624 | 12844 | 0 | 2973 | 0 | none |
+| absence | 914448 | 55533 | 100 | 11071 | 68 | none |
+| hidden-writes | 543131 | 4632 | 0 | 1088 | 0 | none |
+| greedy-member | 766392 | 10867 | 0 | 2542 | 0 | none |
+| quick | 15673 | 38753 | 57 | 8828 | 42 | none |
+| bare-quorum | 912726 | 36358 | 15 | 7875 | 15 | none |
+| capped-memory | 362131 | 18778 | 2 | 4454 | 2 | none |
+| **39 runs** | | 1039067 | 1707 | 225391 | 1290 | |
 
 - A timeout, a refusal or an `unknown` breaks no promise if it overlaps a fault of more than f servers, or one of the only server that its client can reach.
 - `selftest` caught all 22 doctored records. In `twins`, the twins voted for two blocks in one round 8 times.
@@ -56,7 +63,6 @@ The slowest return was in `grey`: all machines were current 63 s after three ser
 
 ## What was not run
 
-These scenarios have no result: `quick`, `bare-quorum`, `absence`, `capped-memory`, `slowest-server`, `hidden-writes`, `greedy-member`.
 One fix came after 22e797d, and so no run had it: 0063156, a further fix of [K33](2027-01-07-bug-K33-a-voter-without-data-denied-the-chain.md).
 No run had links with a delay, TLS or a large table, so the fixes for distant servers (K28, K30) were only shown to do no harm on quick links.
 The scenarios are older than the other fixes since dd70ae1, and none was written to show those bugs. [What the checker cannot see](../promise-check/README.md#what-it-cannot-see) is left to the tests.
