@@ -27,7 +27,8 @@ The simulation's doubtful records name no vote, so it does not cover this. The r
 **Review of the second fix.** An independent tester ran it on four real servers, and the three cases above began no second chain in 55 s. A first start with one server absent went on, as did six documented recoveries with doubtful records:
 moved folders, one lost `data`, two with `troth disk recover` (in two ways), and a second history from one backup or from the first state.
 
-**Both fixes make one recovery wait for good, and that is open and has no test.** Kill all four servers in round 3, before the network's first block is final. Give two that voted in it their first `data` again, and run `troth disk recover --liars 0` on those.
+**Both fixes make one recovery wait for good, and that is open.** Kill all four servers in round 3, before the network's first block is final. Give two that voted in it their first `data` again, and run `troth disk recover --liars 0` on those.
 A server without certificates passes on only a finalization from its peers, and there is none yet. So those two never answer, and the two whole ones never get the two answers that they need.
 It waited in all 9 runs, for up to 70 s, and went on within 6 s in all 5 runs from before the fix that applies. Kills in rounds 4, 5 and 12 did no harm.
 No write can have been confirmed by then, so `troth disk vouch --despite-lost-votes` on the two loses nothing, and it ended the wait within 4 s. A plain vouching did not. To pass on any certificate might mend it, but nobody has tried that.
+We keep the fixes, since the old bug lost confirmed writes. `simulation: lost_disks::two_servers_without_data_recover_before_the_first_block` shows the wait, and is expected to fail. The same test with a later stop passes.

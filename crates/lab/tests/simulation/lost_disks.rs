@@ -392,6 +392,41 @@ fn new_folders_start_no_second_chain_beside_a_server_that_knows_that_it_has_vote
     });
 }
 
+/// All four stop once servers 0 and 1 have voted in `view`, and those two lose their data.
+fn recover_from_a_stop_in(view: u64) {
+    Simulation::run_unstarted(79, 4, async |simulation| {
+        let unused = [0, 1].map(|server| simulation.backup(server));
+        for server in 0..4 {
+            simulation.start(server).await;
+        }
+        while (0..2).any(|server| simulation.last_vote(server).view < view) {
+            simulation.wait(SECOND / 1000).await;
+        }
+        simulation.crash(&[0, 1, 2, 3], 0.0).await;
+        simulation.wait(5 * SECOND).await;
+        for (server, data) in unused.into_iter().enumerate() {
+            simulation.replace_data(server, data);
+            simulation.bound_liars(server, 0);
+        }
+        for server in 0..4 {
+            simulation.start(server).await;
+        }
+        assert!(crate::known_issues::commits_within(60 * SECOND, simulation, 1).await, "the chain still waits");
+    });
+}
+
+#[test]
+fn two_servers_without_data_recover_soon_after_the_first_block() {
+    recover_from_a_stop_in(12);
+}
+
+/// A cost of K33's fix. No peer has a finalization to give those two, so they never answer.
+#[test]
+#[should_panic(expected = "the chain still waits")]
+fn two_servers_without_data_recover_before_the_first_block() {
+    recover_from_a_stop_in(3);
+}
+
 /// The logs of servers 0 and 1 begin at their snapshots, and server 2 is dead.
 fn lack_a_few_blocks(restarts: bool, seconds: u32) {
     Simulation::run(77, 4, async |simulation| {
