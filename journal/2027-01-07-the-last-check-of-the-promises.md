@@ -63,7 +63,7 @@ The slowest return was in `grey`: all machines were current 63 s after three ser
 
 ## What was not run
 
-One fix came after 22e797d, and so no run had it: 0063156, a further fix of [K33](2027-01-07-bug-K33-a-voter-without-data-denied-the-chain.md).
+One fix came after 22e797d, and so no run above had it: 0063156, a further fix of [K33](2027-01-07-bug-K33-a-voter-without-data-denied-the-chain.md). [Eight further runs](#eight-runs-after-the-last-fix) did.
 No run had links with a delay, TLS or a large table, so the fixes for distant servers (K28, K30) were only shown to do no harm on quick links.
 The scenarios are older than the other fixes since dd70ae1, and none was written to show those bugs. [What the checker cannot see](../promise-check/README.md#what-it-cannot-see) is left to the tests.
 
@@ -71,3 +71,22 @@ The scenarios are older than the other fixes since dd70ae1, and none was written
 
 On 2027-01-06, at af15947, an independent tester made 38 runs, in which 1,096,307 answers were right and 201,610 confirmed writes were kept.
 `slow-disks` broke promises 10 and 42 once (P15), `near-capacity` broke promise 10 once ([L1](2027-01-05-bug-L1-a-crash-near-capacity-starts-a-collapse.md)), and `twins` could not run until it was [restaged](2027-01-06-the-lease-kept-the-twins-from-lying.md).
+
+## Eight runs after the last fix
+
+Another independent tester then ran `quick` and seven scenarios of lost and restored disks on a binary that has 0063156. Each ran once, on a new seed, and up to four at a time on the same twelve cores.
+All 174,588 answers were right, and all 40,446 confirmed writes were kept. **Every promise that the checker judges held in all 8 runs.** The totals at the top do not include these.
+
+| Scenario | Seed | Answers verified | Queries timed out or refused | Writes committed | Writes unknown | Broken promises |
+|---|--:|--:|--:|--:|--:|---|
+| empty-folders | 221905 | 6867 | 37 | 1558 | 74 | none |
+| quick | 646440 | 40100 | 70 | 9245 | 54 | none |
+| restored-folder | 676243 | 10657 | 3 | 2757 | 3 | none |
+| power-folders | 278675 | 31772 | 67 | 7431 | 37 | none |
+| two-histories | 62312 | 0 | 0 | 0 | 0 | none |
+| lost-folders | 728359 | 61975 | 90 | 13360 | 53 | none |
+| old-disks | 669802 | 12875 | 0 | 3566 | 0 | none |
+| empty-disks | 558677 | 10342 | 37 | 2529 | 74 | none |
+| **8 runs** | | 174588 | 304 | 40446 | 295 | |
+
+No scenario stops the servers before the first block is final, so none meets [the wait that K33's fixes cause](2027-01-07-bug-K33-a-voter-without-data-denied-the-chain.md). The same tester found that by hand.
