@@ -90,3 +90,8 @@ All 174,588 answers were right, and all 40,446 confirmed writes were kept. **Eve
 | **8 runs** | | 174588 | 304 | 40446 | 295 | |
 
 No scenario stops the servers before the first block is final, so none meets [the wait that K33's fixes cause](2027-01-07-bug-K33-a-voter-without-data-denied-the-chain.md). The same tester found that by hand.
+
+## Ten runs of the tests
+
+At 22e797d we ran the 328 tests of real processes ten times, and the tests in Node and Chromium ten times. None failed.
+They shared 20 cores with each other and with `./check`, at a load average that was mostly between 100 and 300. The last run of the process tests had a nearly quiet machine.
