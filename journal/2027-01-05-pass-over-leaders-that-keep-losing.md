@@ -31,7 +31,7 @@ An elector that goes by reputation was not tried. The engine requires a pure fun
 
 ## The design
 
-A server [declines to verify](../crates/server/src/consensus/passing_over.rs) the proposal of a leader that has lost two turns in a row. The engine treats that as a timeout, so the round ends in one round trip.
+A server [declines to verify](../crates/node/src/consensus/pacemaker/leader_skip.rs) the proposal of a leader that has lost two turns in a row. The engine treats that as a timeout, so the round ends in one round trip.
 The leader's votes and signatures still count. It gets a trial in one turn of four, and one final block clears its record. If more than f leaders keep losing, the network is at fault, and none is passed over.
 
 The engine's documentation keeps that answer for cases such as a shutdown. We read its source, at the pinned version: the answer only fires the round's timeout, which is safe at any moment.

@@ -21,7 +21,7 @@ These were weighed by argument. Only the last was built.
 ## The design
 
 [Junk](../crates/database/src/execute/junk.rs) is a transaction that has expired or expires too late, has a receipt already, comes twice in a block, is signed by a key
-that has not been a member's within the hour, or would be beyond the block's allowance even if all before it cost their least. A leader owes 1 ms for each byte. While it owes over 64 s it is [suspended](../crates/server/src/ordering/suspensions.rs):
+that has not been a member's within the hour, or would be beyond the block's allowance even if all before it cost their least. A leader owes 1 ms for each byte. While it owes over 64 s it is [suspended](../crates/node/src/ordering/suspensions.rs):
 its blocks get a first vote only if they are empty. This is each server's own policy, and no rule of validity, so a restart or a lag cannot make servers disagree about a block.
 
 Two changes keep honest leaders from ordering junk. A leader leaves out what expires before its block's date. A mempool remembers every final block that it has yet to

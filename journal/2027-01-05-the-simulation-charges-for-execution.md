@@ -9,7 +9,7 @@ compared only on separate machines, where two runs differ by more than most desi
 
 ## The model
 
-A simulated machine may have a `Speed` ([speed.rs](../crates/lab/src/simulation/speed.rs)). A block then takes
+A simulated machine may have a `Speed` ([speed.rs](../crates/sim/src/speed.rs)). A block then takes
 
     2 ms + rows x row time x (rows / 1,250)^-0.27 x spell x noise
 

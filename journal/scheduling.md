@@ -33,7 +33,7 @@ had a query p99 of 107 to 121 ms on the one load machine that was read.
 
 ## What was chosen
 
-[The server asks for short slices](../crates/server/src/scheduling.rs) for all its threads, and those that read ahead give way. No library makes
+[The server asks for short slices](../crates/node/src/scheduling.rs) for all its threads, and those that read ahead give way. No library makes
 that call for ordinary threads, so it is the project's one line of `unsafe`. Linux heeds the slice from 6.12 on. The compactor was in the background
 in the trials, but keeps its priority: a writer must wait once it falls behind.
 

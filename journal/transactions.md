@@ -21,7 +21,7 @@ cheats only itself: the schema's rules do not rest on reads.
 
 The first idea was to report the scans that were asked. That is too wide: a page asks for spare rows, a join fetches
 partners for rows past the limit, and how far each goes depends on where a server cut its pieces. So the ranges come from
-the plan and the answer's last row instead ([footprint.rs](../crates/verify/src/answer/footprint.rs)).
+the plan and the answer's last row instead ([footprint.rs](../crates/verify/src/answer/read_set.rs)).
 
 They are still wider than they need be in these cases:
 - A conflict is a change to a row, also to a column that was not selected.
@@ -38,7 +38,7 @@ totals and joins needed no second implementation. It costs one more round trip, 
 A row has no version before it commits. A query that would read one is `invalid`; so is one after more changes than a
 request can list. The schema's rules are checked only at the commit, so until then a doomed row is shown like any other.
 
-Random queries test both halves ([transaction.rs](../crates/lab/tests/agreement/case/transaction.rs)): what a transaction
+Random queries test both halves ([transaction.rs](../crates/testkit/tests/agreement/case/transaction.rs)): what a transaction
 sees must equal the answer after its commit, and an answer that others changed must not commit. In 1,000 rounds of each,
 62 and 122 answers did change (*measured*).
 
@@ -57,7 +57,7 @@ received nothing could pay out anything.
 ## Trying again
 Only an abort is tried again, after a random part of a window that doubles from 0.5 s to 32 s. In a model where one of 100
 phones wins each half second, all are through after 761 tries and 100 s. Coming straight back takes 5,050 tries and 50 s,
-if the load slows nothing (*computed*, by the test in [backoff.rs](../crates/client/src/backoff.rs)).
+if the load slows nothing (*computed*, by the test in [backoff.rs](../crates/client/src/write/backoff.rs)).
 
 `troth sql` has no `--retry`. A script cannot compute from what it read, so its numbers come from an earlier look. To send
 them again under fresh reads would be the very lost update that the abort prevented.

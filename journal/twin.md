@@ -9,7 +9,7 @@ It must give the native verdict on every case that the forgery tests make. All f
 | Write the cases to a file | there are 670,000, and a phone's nonces cannot be recorded beforehand |
 | **Hand each case to Node as the test makes it** | the tests run twice, which adds 165 s on 2 busy cores |
 
-With `TROTH_TWIN` set, [`twin`](../crates/lab/src/twin.rs) does the last. Nothing is sampled, and a refusal must have the same words.
+With `TROTH_TWIN` set, [`twin`](../crates/testkit/src/wasm_twin.rs) does the last. Nothing is sampled, and a refusal must have the same words.
 
 - **Replies, certificates, receipts, readings, forks and networks** go to `Core.verdict`. Decoding a query and showing findings would add
   5 KB (gzip) to the download, so `troth-glue` cuts that export out after linking. These cases run on the uncut module, which has the
@@ -21,7 +21,7 @@ Node gets half its usual stack. A refused reply may not take the module past 64 
 
 ## What it found
 
-Nothing false was ever believed. But three pieces of SQL trapped, and two refusals differed. [Their tests](../crates/lab/tests/forgeries/narrow.rs) stay.
+Nothing false was ever believed. But three pieces of SQL trapped, and two refusals differed. [Their tests](../crates/testkit/tests/forgeries/narrow.rs) stay.
 
 | Case | Before | Now |
 |---|---|---|

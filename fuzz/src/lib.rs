@@ -1,11 +1,11 @@
 //! What the fuzzers share: one small database, and a way to start from honest inputs.
 
 use std::{fs, path::Path, sync::LazyLock};
-use troth_lab::{
+use troth_model::{Height, Query, Range, Reads, SignedTransaction, Statement, Transaction};
+use troth_testkit::{
     Solo,
     forgery::{Insider, specimen},
 };
-use troth_model::{Height, Query, Range, Reads, SignedTransaction, Statement, Transaction};
 
 pub static SOLO: LazyLock<Solo> = LazyLock::new(specimen::database);
 pub static INSIDER: LazyLock<Insider> = LazyLock::new(|| Insider::new(&SOLO));

@@ -3,7 +3,7 @@
 #![no_main]
 
 #[allow(dead_code)]
-#[path = "../../crates/server/src/consensus/block.rs"]
+#[path = "../../crates/node/src/block.rs"]
 mod block;
 
 use block::{Block, Chain, Head};
@@ -11,7 +11,7 @@ use commonware_codec::{Decode, Encode};
 use std::sync::LazyLock;
 use troth_fuzz::{SOLO, WRITES, seed, signed};
 use troth_model::SignedTransaction;
-use troth_server::{Error, PeerKey, peer_keys};
+use troth_node::{Error, PeerKey, peer_keys};
 
 static CHAIN: LazyLock<Chain> = LazyLock::new(|| Chain::new(&SOLO.network.founding).unwrap());
 

@@ -3,9 +3,9 @@
 #![no_main]
 
 use troth_fuzz::{QUERIES, SOLO, WRITES, seed};
-use troth_lab::forgery::specimen::QUESTIONS;
 use troth_model::{Catalogue, Reply};
 use troth_sql::Command;
+use troth_testkit::forgery::specimen::QUESTIONS;
 use troth_verify::{Answer, AnswerBudget};
 
 static REPLIES: std::sync::LazyLock<Vec<Vec<u8>>> =

@@ -8,6 +8,6 @@ use troth_model::Reply;
 libfuzzer_sys::fuzz_target!(init: seed("certificate", SOLO.reply(&QUERIES[3])), |bytes: &[u8]| {
     let Ok(reply) = Reply::decode(bytes) else { return };
     if let Ok(certified) = SOLO.trust.certify(reply.header, reply.certificate) {
-        assert_eq!((certified.header(), certified.signers()), (SOLO.header(), &troth_lab::Solo::QUORUM[..]));
+        assert_eq!((certified.header(), certified.signers()), (SOLO.header(), &troth_testkit::Solo::QUORUM[..]));
     }
 });

@@ -17,9 +17,9 @@ use std::{
     sync::{Arc, LazyLock},
 };
 use tempfile::TempDir;
+use troth_cli::Interrupt;
 use troth_database::Genesis;
 use troth_fuzz::{SOLO, seed};
-use troth_lab::Interrupt;
 use troth_trie::MemoryStore;
 
 const SEEDS: [&str; 2] = [

@@ -3,7 +3,7 @@
 #![no_main]
 
 use troth_fuzz::{INSIDER, choices, seed};
-use troth_lab::forgery::Whim;
+use troth_testkit::forgery::Whim;
 
 libfuzzer_sys::fuzz_target!(init: seed("forgery", choices()), |bytes: &[u8]| {
     Whim::new(&INSIDER, bytes).try_a_reply();

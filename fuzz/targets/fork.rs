@@ -4,8 +4,8 @@
 
 use std::sync::LazyLock;
 use troth_fuzz::{SOLO, seed, vectors};
-use troth_lab::forgery::specimen;
 use troth_model::Header;
+use troth_testkit::forgery::specimen;
 use troth_verify::Fork;
 
 /// The history that the test vectors call their own.

@@ -3,8 +3,8 @@
 #![no_main]
 
 use troth_fuzz::{SOLO, seed, vectors};
-use troth_lab::Solo;
 use troth_model::{Nonce, TimeReading, wire};
+use troth_testkit::Solo;
 
 libfuzzer_sys::fuzz_target!(init: seed("reading", vectors("readings", "reading")), |bytes: &[u8]| {
     let Ok(reading) = wire::decode::<TimeReading>(bytes, bytes.len(), "reading") else { return };

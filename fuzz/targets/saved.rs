@@ -16,8 +16,8 @@ use cli::{connect, files, show, verify};
 use std::{fs, sync::LazyLock};
 use tempfile::TempDir;
 use troth_fuzz::{QUERIES, SOLO, seed};
-use troth_lab::forgery::specimen::{QUESTIONS, spelt_out};
 use troth_model::Reply;
+use troth_testkit::forgery::specimen::{QUESTIONS, spelt_out};
 
 #[derive(Parser)]
 struct Command {

@@ -3,9 +3,9 @@
 #![no_main]
 
 use troth_fuzz::{INSIDER, SOLO, WRITES, execute, seed, signed};
-use troth_lab::forgery::specimen::QUESTIONS;
 use troth_model::{Datum, SignedTransaction};
 use troth_sql::{Command, Splitter};
+use troth_testkit::forgery::specimen::QUESTIONS;
 use troth_verify::{Answer, AnswerBudget};
 
 const MORE: [&str; 3] = [

@@ -1,17 +1,17 @@
 //! `troth cluster`: founding a network, and running one on this machine.
 
 mod exposure;
-mod liars;
 mod load;
+pub mod local;
 mod parties;
 mod quotas;
 
-pub use liars::help as liar_help;
+pub use troth_lab::commands::cluster_liars::help as liar_help;
 
-use crate::{files, show};
+use crate::{Interrupt, files, show};
 use anyhow::{Context, Result, anyhow, ensure};
-use liars::Troupe;
 use load::Load;
+use local::{self, Cluster, PEER_PORT_OFFSET};
 use std::{
     io::{self, Write},
     path::{Path, PathBuf},
@@ -20,12 +20,7 @@ use std::{
     time::Duration,
 };
 use troth_database::Genesis;
-use troth_lab::{
-    Interrupt,
-    cluster::{self, Cluster, PEER_PORT_OFFSET},
-    liar::Role,
-    openhand,
-};
+use troth_lab::{commands::cluster_liars::Troupe, liar::Role, openhand};
 use troth_model::{Catalogue, Network};
 use troth_server::{Addresses, Extras, Plan};
 use troth_sql::Schema;
@@ -70,7 +65,7 @@ struct Up {
     /// Serve over TLS, with certificates from a private authority that network.json names
     #[arg(long)]
     tls: bool,
-    #[arg(long = "liar", value_name = "SERVER=KIND", value_delimiter = ',', help = liars::help() + ". Phones meet the liars by using DIR/liars.json in place of network.json")]
+    #[arg(long = "liar", value_name = "SERVER=KIND", value_delimiter = ',', help = troth_lab::commands::cluster_liars::help() + ". Phones meet the liars by using DIR/liars.json in place of network.json")]
     liars: Vec<Role>,
     #[command(flatten)]
     contents: Contents,
@@ -126,7 +121,7 @@ fn up(Up { dir, servers, mirrors, port, tls, liars, contents }: &Up, interrupt: 
     let network_file = dir.join("network.json");
     if !network_file.exists() {
         let (voters, mirrors) =
-            cluster::loopback_with_mirrors(port.unwrap_or(PORT), servers.unwrap_or(SERVERS), mirrors.unwrap_or(0))?;
+            local::loopback_with_mirrors(port.unwrap_or(PORT), servers.unwrap_or(SERVERS), mirrors.unwrap_or(0))?;
         found(dir, voters, &Extras { mirrors, tls: *tls }, contents, interrupt)?;
     } else if servers.or(*mirrors).is_some()
         || port.is_some()
@@ -177,7 +172,7 @@ pub fn describe(dir: &Path, network: &Network) -> Result<()> {
     let mut out = io::stdout();
     writeln!(out, "founded network {}", network.id)?;
     for (n, server) in network.servers.iter().enumerate() {
-        writeln!(out, "{} serves {}", cluster::folder(dir, network, n).display(), server.url)?;
+        writeln!(out, "{} serves {}", local::folder(dir, network, n).display(), server.url)?;
     }
     show::note(
         "You hold every secret key, so this is for a trial. Found a real network with `cluster init --parties`.",

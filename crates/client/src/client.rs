@@ -1,6 +1,6 @@
 //! All that one phone knows. `current` says which replies it accepts.
 
-use crate::{Certifier, Intent, Memory, Now, TooLarge, choice::Choice, clock::Clock};
+use crate::{Certifier, Intent, Memory, Now, TooLarge, request::selector::Choice, trust::clock::Clock};
 use std::{sync::Arc, time::Duration};
 use troth_model::{PublicKey, SecretKey, Signature, SignedTransaction, Timestamp, Transaction, wire};
 

@@ -9,51 +9,40 @@
 //! A [`PhoneOn`] some [`Device`] drives that core. The default feature, `native`, is the device of tokio, HTTP and
 //! files: start from its `Phone`.
 
-mod backlog;
-mod backoff;
-mod buffers;
-mod certifier;
-mod choice;
 mod client;
-mod clock;
-mod current;
-mod device;
-mod draft;
-mod errand;
 mod error;
-mod expected;
-mod lag;
-mod memory;
+mod light_client;
 #[cfg(feature = "native")]
 mod native;
-mod phone;
+mod paging;
+mod platform;
 mod question;
-mod reading;
-mod session;
+mod request;
 #[cfg(test)]
 mod tests;
-mod turns;
-mod warrant;
-mod writing;
+mod trust;
+mod write;
 
-pub use backoff::Backoff;
-pub use buffers::Body;
-pub use certifier::Certifier;
 pub use client::{Client, Limits};
-pub use clock::Now;
-pub use device::{Device, SharedClient};
-pub use draft::{Draft, Intent};
-pub use errand::{Call, Delivery, Errand, Event, Step};
 pub use error::{Error, Failure, Failures, Fault, TooLarge, Unsent};
-pub use expected::Expected;
-pub use memory::Memory;
+pub use light_client::{PhoneOn, Selected};
 #[cfg(feature = "native")]
 pub use native::{
     Arriving, HttpClient, Native, Phone, Restore, ServerStatus, Servers, SetupError, Sighting, Transacted, Transaction,
     tls_provider,
 };
-pub use phone::{PhoneOn, Selected};
+pub use paging::{KeptReply, Page, PageRequest, Reading};
+pub use platform::{Device, SharedClient};
 pub use question::{Outcome, Question};
-pub use reading::{KeptReply, Page, PageRequest, Reading};
-pub use session::{Action, Invalid, Session};
-pub use warrant::{Accepted, Warrant, WinningCall};
+pub use request::{Call, Delivery, Errand, Event, Step, buffers::Body, expected::Expected};
+pub use trust::{
+    certifier::Certifier,
+    clock::Now,
+    state::Memory,
+    warrant::{Accepted, Warrant, WinningCall},
+};
+pub use write::{
+    backoff::Backoff,
+    builder::{Draft, Intent},
+    session::{Action, Invalid, Session},
+};

@@ -10,6 +10,7 @@ mod alone;
 mod company;
 mod figures;
 mod flood;
+mod histogram;
 mod hot;
 mod load;
 mod machine;
@@ -23,7 +24,6 @@ mod run;
 mod schedule;
 mod servers;
 mod sockets;
-mod spread;
 mod tally;
 mod visitors;
 mod watch;
@@ -32,6 +32,7 @@ pub use alone::{Alone, AloneError, Costs, Deepened, Lap, LargeBlocks, Loaded, So
 pub use company::Stress;
 pub use figures::{CallReport, ClassReport, Figures, LoadSockets, Requests, VisitReport, Waits};
 pub use flood::{FloodReport, Harm};
+pub use histogram::Percentiles;
 pub use hot::{HotReport, Way};
 pub use phones::PhoneReport;
 pub use reply_sizes::ReplySizeReport;
@@ -39,15 +40,14 @@ pub use report::{Report, SecondReport, StageReport, WarmUp};
 pub use run::{MergeError, Run};
 pub use schedule::{Schedule, Stage};
 pub use servers::{ServerReport, ServerSecond};
-pub use spread::Percentiles;
 pub use visitors::Visits;
 pub use watch::{Progress, RowCosts, ServerCosts};
 
 use crate::{
-    Interrupt, Sandbox,
+    Sandbox,
     liar::{LiarError, Liars, Role},
-    openhand::{self, Keys, OpenhandError},
-    workload::{Class, Ledger, Question},
+    openhand,
+    openhand::{Keys, OpenhandError},
 };
 use company::Company;
 use load::Crowd;
@@ -63,8 +63,10 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 use tokio::runtime::Runtime;
+use troth_cli::Interrupt;
 use troth_client::{Limits, Outcome, Phone, Servers, SetupError};
 use troth_model::{Datum, Ending, Network, Receipt, SecretKey};
+use troth_testkit::workload::{Class, Ledger, Question};
 use watch::Watcher;
 
 /// The load to offer.

@@ -14,11 +14,7 @@ mod work;
 
 pub use check::{Promise, Stall, Verdict, Waits, check};
 
-use crate::{
-    Interrupt,
-    cluster::ClusterError,
-    openhand::{Keys, OpenhandError},
-};
+use crate::openhand::{Keys, OpenhandError};
 use client::Crowd;
 use record::Recorder;
 use site::Site;
@@ -30,6 +26,7 @@ use std::{
     time::{Duration, Instant},
 };
 use tokio::runtime::Runtime;
+use troth_cli::{Interrupt, cluster::local::ClusterError};
 use troth_client::SetupError;
 use troth_model::Network;
 

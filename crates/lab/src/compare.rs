@@ -12,11 +12,7 @@ pub use work::{Shape, Work};
 
 pub use postgres::command as postgres_command;
 
-use crate::{
-    Interrupt,
-    cluster::{ClusterError, Ports},
-    openhand::OpenhandError,
-};
+use crate::openhand::OpenhandError;
 use cores::{Cores, cpu_seconds};
 use futures_util::future::try_join_all;
 use postgres::Postgres;
@@ -31,6 +27,10 @@ use std::{
 };
 use tokio::{runtime::Runtime, task::JoinSet};
 use troth::Troth;
+use troth_cli::{
+    Interrupt,
+    cluster::local::{ClusterError, Ports},
+};
 use work::{Answer, Case, Query};
 
 /// Each server is tried with few and with many, and keeps its better rate.

@@ -15,20 +15,13 @@
 
 pub mod bench;
 pub mod chaos;
-pub mod cluster;
+mod commands;
 pub mod compare;
-pub mod forgery;
-pub mod hostile_keys;
-mod interrupt;
 pub mod liar;
 pub mod openhand;
 mod sandbox;
-pub mod simulation;
-mod solo;
 pub mod throttle;
-pub mod twin;
-pub mod workload;
 
-pub use interrupt::Interrupt;
 pub use sandbox::{Layout, Sandbox};
-pub use solo::{Handset, Ran, Selected, Solo};
+pub use troth_cli::interrupt::Interrupt;
+pub use troth_testkit::test_chain::{Handset, Ran, Selected, Solo};

@@ -1,17 +1,18 @@
 //! Openhand, the example: its tables and members, founded from a [`Ledger`], and asked and written to in SQL.
 
-use crate::{Interrupt, cluster::ClusterError, workload::Ledger};
 use rayon::prelude::*;
 use std::{
     fs, io,
     path::{Path, PathBuf},
     sync::Arc,
 };
+use troth_cli::{Interrupt, cluster::local::ClusterError};
 use troth_client::{Outcome, Phone, Selected, Unsent};
 use troth_database::{Genesis, GenesisError, Quota};
 use troth_model::{Catalogue, Height, Network, SecretKey, Version};
 use troth_server::{Addresses, Extras, Plan};
 use troth_sql::{Command, Schema, SqlError};
+use troth_testkit::workload::Ledger;
 
 pub const SCHEMA: &str = include_str!("../../../examples/openhand/schema.sql");
 pub const SOLVENCY: &str = include_str!("../../../examples/openhand/solvency.sql");
@@ -39,7 +40,7 @@ pub enum Rules {
 #[derive(Debug, thiserror::Error)]
 pub enum OpenhandError {
     #[error(transparent)]
-    Server(#[from] troth_server::Error),
+    Server(#[from] troth_node::Error),
     #[error(transparent)]
     Database(#[from] GenesisError),
     #[error(transparent)]

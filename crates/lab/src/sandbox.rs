@@ -1,15 +1,21 @@
 //! Openhand on this machine, for as long as one demo, benchmark or test needs it.
 
 use crate::{
-    Interrupt,
-    cluster::{self, Cluster, Ports},
-    openhand::{self, Keys, OpenhandError, Rules},
-    workload::Ledger,
+    openhand,
+    openhand::{Keys, OpenhandError, Rules},
 };
 use std::path::Path;
 use tempfile::TempDir;
+use troth_cli::{
+    Interrupt,
+    cluster::{
+        local,
+        local::{Cluster, Ports},
+    },
+};
 use troth_model::Network;
 use troth_server::Extras;
+use troth_testkit::workload::Ledger;
 
 /// A local cluster on free ports and in a temporary folder. Dropping it leaves no process and no file.
 pub struct Sandbox {
@@ -48,7 +54,7 @@ impl Sandbox {
         interrupt: &Interrupt,
     ) -> Result<Self, OpenhandError> {
         let (dir, ports) = (TempDir::with_prefix("troth-").map_err(OpenhandError::Scratch)?, Ports::reserve()?);
-        let (voters, mirrors) = cluster::loopback_with_mirrors(ports.first(), servers, mirrors)?;
+        let (voters, mirrors) = local::loopback_with_mirrors(ports.first(), servers, mirrors)?;
         openhand::found(dir.path(), ledger, rules, voters, &Extras { mirrors, tls }, interrupt)?;
         let keys = Keys::read(&dir.path().join("keys"))?;
         let mut cluster = Cluster::start(binary, dir.path())?;

@@ -4,15 +4,19 @@
 //! bits. A byte holds the kinds of four nodes, lowest bits first, and is followed by what those nodes carry: a row's
 //! bytes, or a hash and a summary coded against the one before.
 
+pub(crate) mod requirement;
+pub mod seal;
+pub mod state;
+pub(crate) mod summary;
+pub(crate) mod tree;
+pub(crate) mod truth_set;
+
 use crate::{
-    ColumnId, Cursor, Layout, Malformed, Summary, Table, Value,
-    row::{self, Cells},
-    seal::HASH_BYTES,
-    summary::Coding,
-    wire::Reader,
+    ColumnId, Cursor, Layout, Malformed, Summary, Table, Value, row, row::Cells, seal::HASH_BYTES, wire::Reader,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::{SmallVec, smallvec};
+use summary::Coding;
 
 /// The most nodes in all the proofs of one reply, each counted by its [`weight`].
 pub const NODES_MAX: usize = 1 << 17;

@@ -4,6 +4,12 @@
 //! that cursor to the scan's `after` and asks again, as of the same height. Each server cuts pieces along whichever
 //! order its index suits, so pieces from different servers still fit together without gap or overlap.
 
+pub(crate) mod totals;
+pub(crate) mod strict;
+pub(crate) mod order;
+pub(crate) mod expression;
+pub(crate) mod condition;
+
 use crate::{
     Catalogue, ColumnId, Comparison, Condition, Cursor, Height, Order, Sort, Table, TableId, Timestamp, Totals, Value,
     system,

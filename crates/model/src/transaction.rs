@@ -1,5 +1,14 @@
 //! What a member signs to change the tables.
 
+pub(crate) mod id;
+pub(crate) mod signer;
+pub(crate) mod receipt;
+pub mod reason;
+pub(crate) mod read_set;
+pub(crate) mod possession;
+pub(crate) mod consent;
+pub(crate) mod claim;
+
 use crate::{
     ColumnId, Condition, Consent, Domain, Expression, Guard, Hash, Malformed, PublicKey, Reads, SecretKey, Signature,
     TableId, Timestamp, TransactionId, Value, digest,

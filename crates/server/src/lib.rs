@@ -1,55 +1,31 @@
-//! A server: agrees on blocks with its peers, takes transactions, and answers queries with proofs.
-//!
-//! ```text
-//! phones ─▶ Service ─▶ gossip ─▶ pending ─▶ ordering ◀─▶ consensus ─▶ block log
-//!              ▲                               ▲                          │
-//!              │                        window │                          ▼
-//!              └─── certified state ─── certification ◀── headers ── execution ─▶ store
-//! ```
-//!
-//! Beside these a relay carries blocks, and a timekeeper has the peers stamp phones' nonces with the time.
-//! A clock check compares the wall clock with the peers' clocks.
-//!
-//! The core, [`Server`], has no threads, files, sockets or clocks of its own. It takes them from a [`Runtime`], its
-//! [`Links`] and a store, so the same code runs in a deterministic simulation. The host gives it real ones: [`found`]
-//! writes the folders of a new network, and [`run`] runs the server of one folder. A [`Mirror`] offers the same
-//! [`Service`] without a vote.
+//! The edge of the server: its folder, its sockets, its threads and its signals.
 
-mod backlog_notes;
-mod certification;
-mod clock_check;
-mod consensus;
-mod error;
-mod execution;
-mod feed;
-mod gossip;
-mod host;
-mod links;
-mod ordering;
-mod pending;
-mod relay;
-mod runtime;
-mod scheduling;
-mod server;
-mod service;
-mod settings;
-mod settling;
-mod shared_proofs;
-mod signatures;
-mod timekeeper;
+mod address;
+mod capacity;
+#[cfg(test)]
+mod cost_search;
+mod diagnosis;
+mod folder;
+mod genesis;
+mod http;
+mod machine;
+mod memory;
+mod mirror;
+mod ownership;
+mod peers;
+mod run;
+mod sockets;
+mod state_sync;
+pub mod tls;
+mod usage;
+mod vote_record;
 
-pub use certification::HeaderMessage;
-pub use consensus::{Anchor, Head, Step, VoteRecord, write_transactions};
-pub use error::Error;
-pub use host::{
-    Addresses, Agreement, Extras, Mirror, Parties, Plan, Rebuilt, Status, TimeShares, Turn, Usage, Validator,
-    bound_liars, cors, cpu_time, declare_restored, disk_bytes, fit_to_memory, found, found_with, make_room_for_sockets,
-    rebuild_from_backup, rebuild_genesis, run, tls, vouch,
-};
-pub use links::{CHANNELS, Links, PeerKey, message_bytes_max, peer_keys};
-pub use relay::whole_proposal;
-pub use runtime::{Context, DiskError, Engine, LogFailure, Machine, Runtime, now};
-pub use server::Server;
-pub use service::{Newest, Position, Refusal, Service};
-pub use settings::{BadSetting, CacheBytes, Limits, Timing};
-pub use timekeeper::TimeMessage;
+pub use genesis::{Addresses, Agreement, Extras, Parties, Plan, Validator, found, found_with, rebuild_genesis};
+pub use http::{Status, cors};
+pub use memory::{fit_to_memory, make_headroom};
+pub use mirror::Mirror;
+pub use run::run;
+pub use sockets::make_room_for_sockets;
+pub use state_sync::{Rebuilt, TimeShares, Turn, rebuild_from_backup};
+pub use usage::{Usage, cpu_time, disk_bytes};
+pub use vote_record::{bound_liars, declare_restored, vouch};

@@ -6,7 +6,7 @@
 
 mod space;
 
-use crate::{Store, StoreError, lock, ration};
+use crate::{Store, StoreError, lock, read_budget};
 use borsh::{BorshDeserialize, BorshSerialize};
 use space::FreeSpace;
 use std::{
@@ -100,7 +100,7 @@ impl File {
             true => self.store.read(location.offset(), &mut bytes).map(|()| true),
             false => self.store.read_cached(location.offset(), &mut bytes),
         };
-        ration::read(|may_wait| read(may_wait).map_err(StoreError::of_read))?;
+        read_budget::read(|may_wait| read(may_wait).map_err(StoreError::of_read))?;
         if xxh3_64(&bytes) != location.checksum {
             let offset = location.offset();
             return Err(StoreError::Damaged(format!("the bytes at offset {offset} do not match their checksum")));

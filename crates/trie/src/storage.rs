@@ -9,7 +9,7 @@ use crate::{
     expanded::Expanded,
     file::File,
     journal::Recovered,
-    lock, ration,
+    lock, read_budget,
     segment::{Loaded, Segment, Tail},
     unsaved::Unsaved,
 };
@@ -183,7 +183,7 @@ impl Access<'_> {
         seal: &[u8],
         expand: impl FnOnce() -> Result<Expanded, StoreError>,
     ) -> Result<Arc<Expanded>, StoreError> {
-        ration::enter_page()?;
+        read_budget::enter_page()?;
         let key = (self.shape.id, part, seal::hash(seal));
         if let Some(Cached::Part(expanded)) = self.storage.cache.get(&key) {
             return Ok(expanded);

@@ -5,7 +5,7 @@ use crate::{
     comb::{Comb, OpenComb},
     crown::Tree,
     expanded::{Expanded, Kind},
-    ration,
+    read_budget,
     run::BASE_PAGE_ROWS,
     segment::Segment,
     storage::Access,
@@ -145,7 +145,7 @@ impl<'a> Walk<'a> {
             match node.0 {
                 Place::Crown(Tree::Branch(branch)) => {
                     if self.branches_opened.replace(self.branches_opened.get() + 1).is_multiple_of(BRANCHES_PER_PAGE) {
-                        ration::enter_page()?;
+                        read_budget::enter_page()?;
                     }
                     let [left, right] = branch.each_ref().map(|child| Node(Place::Crown(child)));
                     return Ok(Opened::Branch { left, right });
@@ -184,7 +184,7 @@ impl<'a> Walk<'a> {
                 && let Place::InSegment { part, node, .. } = node.0
                 && let Some(rows) = part.pre_order(node)
             {
-                (0..rows.len() / BASE_PAGE_ROWS).try_for_each(|_| ration::enter_page())?;
+                (0..rows.len() / BASE_PAGE_ROWS).try_for_each(|_| read_budget::enter_page())?;
                 for (branches, row) in rows {
                     (0..branches).try_for_each(|_| visit(1, None))?;
                     visit(1, Some(row))?;
@@ -204,7 +204,7 @@ impl<'a> Walk<'a> {
 
     fn open_comb<'n>(&'n self, comb: &'n Comb) -> Result<Node<'n>, StoreError> {
         (0..usize::from(comb.spine().facts.links).div_ceil(BRANCHES_PER_PAGE))
-            .try_for_each(|_| ration::enter_page())?;
+            .try_for_each(|_| read_budget::enter_page())?;
         let open = self.arenas_of_combs().0.alloc(comb.open(self.access)?);
         self.count_opened(open.links.memory_bytes())?;
         Ok(Node(Place::Link { comb, open, link: open.links.top() }))
@@ -224,7 +224,7 @@ impl<'a> Walk<'a> {
 
     fn count_opened(&self, bytes: usize) -> Result<(), StoreError> {
         self.opened_bytes.set(self.opened_bytes.get() + bytes);
-        ration::hold(bytes)
+        read_budget::hold(bytes)
     }
 
     fn keep<'n>(&'n self, segment: &'n Segment, part: Arc<Expanded>) -> Result<Node<'n>, StoreError> {

@@ -15,19 +15,19 @@
 mod answer;
 mod catalogue;
 mod certificate;
-mod findings;
 mod fork;
 mod piece;
 mod rejection;
+mod scan_results;
 mod time;
 mod verified;
 
 pub use answer::{Answer, AnswerBudget, AnswerError, Handover, Unforeseen};
 pub use catalogue::catalogue;
 pub use certificate::{Certified, Trust, Validators};
-pub use findings::{Findings, past_header, receipt, signer, unproven_piece, verify};
 pub use fork::Fork;
 pub use piece::{Cost, Piece};
 pub use rejection::Rejection;
+pub use scan_results::{Findings, past_header, receipt, signer, unproven_piece, verify};
 pub use time::Stamped;
 pub use verified::Verified;

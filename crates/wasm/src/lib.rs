@@ -2,17 +2,17 @@
 //!
 //! The package in `js/troth` gives it a `Host`, and wraps it in an API that is pleasant to use.
 
-mod device;
 mod network;
+mod platform;
 mod reading;
 mod rows;
 mod values;
 mod verdict;
 mod writing;
 
-use device::{Host, Script};
 use futures_util::future::{Either, select};
 use js_sys::Promise;
+use platform::{Host, Script};
 use std::{pin::pin, rc::Rc, sync::Arc, time::Duration};
 use troth_client::{Certifier, Limits, PhoneOn};
 use troth_model::Hash;

@@ -2,10 +2,10 @@
 
 use crate::{
     Core,
-    device::Script,
+    platform::Script,
     reading::Reading,
-    unless,
-    values::{self, Thrown, invalid, object},
+    unless, values,
+    values::{Thrown, invalid, object},
 };
 use js_sys::{Function, Promise, Uint8Array};
 use std::{cell::RefCell, rc::Rc, time::Duration};

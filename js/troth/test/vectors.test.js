@@ -1,4 +1,4 @@
-// docs/vectors.json, on the wasm build. crates/lab/tests/vectors.rs holds the native one to the same file.
+// docs/vectors.json, on the wasm build. crates/testkit/tests/vectors.rs holds the native one to the same file.
 
 import { readFileSync } from "node:fs";
 import { expect, test } from "vitest";

@@ -1,6 +1,7 @@
 //! `--load`: CSV files, streamed into the state at height 0.
 
 use crate::{
+    Interrupt,
     csv::{self, Rows},
     files,
 };
@@ -8,7 +9,6 @@ use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use std::{fs::File, io::Read, path::PathBuf, str::FromStr, time::Duration};
 use troth_database::Genesis;
-use troth_lab::Interrupt;
 use troth_model::{Catalogue, Table, TableId};
 
 #[derive(Clone)]

@@ -1,7 +1,7 @@
 //! Founding from public keys: `troth cluster init --parties`, `troth cluster join` and `troth cluster check`.
 
 use super::{Contents, addresses};
-use crate::{files, show};
+use crate::{Interrupt, files, show};
 use anyhow::{Context, Result, bail, ensure};
 use std::{
     fs::File,
@@ -9,7 +9,6 @@ use std::{
     path::{Path, PathBuf},
 };
 use troth_database::Genesis;
-use troth_lab::Interrupt;
 use troth_model::{Network, PublicKey};
 use troth_server::{Agreement, Parties, Validator};
 

@@ -3,7 +3,7 @@
 //! Every line must be empty, part of a row, or named as bad. COPY must read the same rows from the lines of the good
 //! records, and from the whole file if both accept it.
 
-#[path = "../../../lab/tests/agreement/postgres/oracle.rs"]
+#[path = "../../../testkit/tests/agreement/postgres/oracle.rs"]
 #[allow(dead_code, unused_imports, clippy::duplicate_mod, reason = "only its server is used here")]
 mod oracle;
 

@@ -3,7 +3,7 @@
 use super::stage::*;
 use crate::{
     Client, Errand, Event, Now, Step,
-    errand::{Route, Turn},
+    request::{Route, Turn},
 };
 use std::time::Duration;
 use troth_model::{

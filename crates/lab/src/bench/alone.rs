@@ -17,9 +17,8 @@ pub use soak::Soak;
 pub use writes::LargeBlocks;
 
 use crate::{
-    Interrupt, Solo,
-    openhand::{self, OpenhandError, PEAK_BLOCK_ROWS},
-    workload::Ledger,
+    openhand,
+    openhand::{OpenhandError, PEAK_BLOCK_ROWS},
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -27,9 +26,11 @@ use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
+use troth_cli::Interrupt;
 use troth_database::{Genesis, StoreError};
 use troth_model::{Catalogue, Datum};
-use troth_server::{CacheBytes, Limits};
+use troth_node::{CacheBytes, Limits};
+use troth_testkit::{Solo, workload::Ledger};
 use troth_trie::DiskStore;
 use usage::Memory;
 
@@ -51,7 +52,7 @@ pub enum AloneError {
     #[error(transparent)]
     Store(#[from] StoreError),
     #[error(transparent)]
-    Server(#[from] troth_server::Error),
+    Server(#[from] troth_node::Error),
     #[error("the database did not take the workload's writes, so the figures mean nothing: {0}")]
     NotWritten(String),
     #[error("interrupted")]

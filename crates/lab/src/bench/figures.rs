@@ -2,13 +2,13 @@
 
 use super::{
     ReplySizeReport, RowCosts, Run, ServerCosts, ServerReport,
+    histogram::{Percentiles, Spread},
     record::Failure,
-    spread::{Percentiles, Spread},
     tally::{Calls, ClassTally, Tally},
 };
-use crate::workload::Class;
 use serde::Serialize;
 use std::{collections::BTreeMap, ops::Range};
+use troth_testkit::workload::Class;
 
 /// Beyond any of these, the load machine's own delay is a real part of the waits.
 const LATENESS_P99_MAX_MS: f64 = 20.0;

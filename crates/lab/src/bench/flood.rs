@@ -9,8 +9,8 @@ use super::{
     pacer::{Pacer, Turn},
 };
 use crate::{
-    openhand::{self, Keys, MEMBERS, OpenhandError},
-    workload::Stream,
+    openhand,
+    openhand::{Keys, MEMBERS, OpenhandError},
 };
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -25,6 +25,7 @@ use troth_model::{
     Datum, Ending, Height, Network, Receipt, Request, SignedTransaction, Statement, Submission, Timestamp, Transaction,
 };
 use troth_sql::Command;
+use troth_testkit::workload::Stream;
 
 /// The charity that floods. It makes no ordinary writes meanwhile.
 pub const FLOODER: i64 = MEMBERS as i64 - 1;

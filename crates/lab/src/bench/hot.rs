@@ -6,18 +6,16 @@
 use super::{
     BenchError, Load, Percentiles,
     company::IN_FLIGHT_MAX,
+    histogram::Spread,
     pacer::{OVERFLOW, Pacer, Turn},
-    spread::Spread,
 };
-use crate::{
-    openhand::{self, Keys},
-    workload::Stream,
-};
+use crate::{openhand, openhand::Keys};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc, time::Instant};
 use troth_client::{Limits, Outcome, Phone, Servers, Transacted, Transaction, Unsent};
 use troth_model::{Datum, Ending, Reason, SecretKey};
+use troth_testkit::workload::Stream;
 
 const OWNER: i64 = 0;
 const FUND: u64 = 1 << 40;

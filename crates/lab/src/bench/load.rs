@@ -11,10 +11,7 @@ use super::{
     tally::Work,
     visitors::Visitors,
 };
-use crate::{
-    openhand::{self, Keys},
-    workload::{Dice, Ledger, Question, Stream},
-};
+use crate::{openhand, openhand::Keys};
 use parking_lot::Mutex;
 use std::{
     sync::{
@@ -25,6 +22,7 @@ use std::{
     time::{Duration, Instant},
 };
 use troth_client::{Limits, Phone, Selected, Servers, Sighting};
+use troth_testkit::workload::{Dice, Ledger, Question, Stream};
 
 /// Over all load machines. At peak a donor then asks every 4 s, and one of the charities' staff writes every 10 s.
 const DONORS: u64 = 200_000;

@@ -1,13 +1,14 @@
 //! Sends requests when they are due. The loop is open: nothing here waits for a reply, so a slow server gets no mercy.
 
 use super::schedule::Rates;
-use crate::{Interrupt, workload::Stream};
 use std::{
     sync::Arc,
     thread,
     time::{Duration, Instant},
 };
 use tokio::runtime::Handle;
+use troth_cli::Interrupt;
+use troth_testkit::workload::Stream;
 
 pub const OVERFLOW: &str = "too many requests were waiting already";
 

@@ -3,11 +3,8 @@
 //! A phone starts, asks a few questions, and is killed. Every other time it also loses its home. A wait runs from
 //! typing the query to reading the verified answer, so it leaves out the start of the process.
 
-use super::{Load, Requests, Setting, pacer::Pacer, schedule::Rates, spread::Spread};
-use crate::{
-    throttle::{Link, Throttle, Throttled},
-    workload::{Class, Dice, Ledger, Question, Stream, result_bytes},
-};
+use super::{Load, Requests, Setting, histogram::Spread, pacer::Pacer, schedule::Rates};
+use crate::throttle::{Link, Throttle, Throttled};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{
@@ -20,6 +17,7 @@ use std::{
 use tempfile::TempDir;
 use tokio::runtime::{Builder, Runtime};
 use troth_model::{Datum, Network};
+use troth_testkit::workload::{Class, Dice, Ledger, Question, Stream, result_bytes};
 
 const ARGS: [&str; 7] = ["sql", "--network", "network.json", "--home", "home", "--format", "json"];
 const QUESTIONS_EACH_START: u64 = 5;

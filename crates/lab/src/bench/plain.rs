@@ -2,8 +2,7 @@
 //!
 //! It shares no code with Troth's SQL, indexes or verifier, so a mistake that prover and verifier both make shows here.
 
-use super::spread::{differences, running_sums};
-use crate::workload::{Entry, Kind, Ledger, PAGE_ROWS, Question};
+use super::histogram::{differences, running_sums};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use std::{
@@ -12,6 +11,7 @@ use std::{
     ops::Range,
 };
 use troth_model::{Datum, Height, Version};
+use troth_testkit::workload::{Entry, Kind, Ledger, PAGE_ROWS, Question};
 
 /// An answer that a phone accepted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -184,7 +184,7 @@ fn answer<'a>(question: &Question, rows: impl Iterator<Item = &'a Entry>) -> Vec
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::workload::{Scale, Write};
+    use troth_testkit::workload::{Scale, Write};
 
     fn ledger() -> Ledger {
         Ledger::new(1, Scale::thin(2, 10_000, 1_800_000_000))

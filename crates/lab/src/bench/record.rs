@@ -2,19 +2,17 @@
 
 use super::{
     Schedule,
+    histogram::RoughSpread,
     pacer::OVERFLOW,
     plain::{History, Sample},
-    spread::RoughSpread,
     tally::{Tally, Work},
 };
-use crate::{
-    openhand::OpenhandError,
-    workload::{Class, Ids},
-};
+use crate::openhand::OpenhandError;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use troth_client::{Error, Outcome, Selected, Sighting, Unsent, Warrant};
 use troth_model::Ending;
+use troth_testkit::workload::{Class, Ids};
 
 /// When a request was due, sent and finished, as times since the run began.
 #[derive(Clone, Copy)]

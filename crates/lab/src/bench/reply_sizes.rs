@@ -1,9 +1,9 @@
 //! The sizes of one class's replies, against the class's limits.
 
-use super::{Percentiles, spread::Spread};
-use crate::workload::{Class, Ids};
+use super::{Percentiles, histogram::Spread};
 use serde::{Deserialize, Serialize};
 use std::ops::AddAssign;
+use troth_testkit::workload::{Class, Ids};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct ReplySizes {

@@ -2,12 +2,10 @@
 
 use super::{
     Figures, FloodReport, HotReport, Load, Percentiles, PhoneReport, Requests, Run, ServerSecond, Stage, Waits,
-    plain::{self, Verdict},
-    spread::RoughSpread,
-    tally::Tally,
+    histogram::RoughSpread, plain, plain::Verdict, tally::Tally,
 };
-use crate::workload::{Ids, Ledger};
 use serde::Serialize;
+use troth_testkit::workload::{Ids, Ledger};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {

@@ -1,10 +1,10 @@
 //! All that is known of one run. Each load machine saves its share, and the shares are merged.
 
 use super::{FloodReport, HotReport, Load, phones::PhoneTally, record::Record, watch::Watch};
-use crate::workload::Scale;
 use flate2::{Compression, read::GzDecoder, write::GzEncoder};
 use serde::{Deserialize, Serialize};
 use std::io::{self, BufReader, BufWriter, Read, Write};
+use troth_testkit::workload::Scale;
 
 #[derive(Serialize, Deserialize)]
 pub struct Run {
@@ -74,11 +74,9 @@ impl Run {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{
-        bench::{Schedule, Setting},
-        workload::{Class, Dice},
-    };
+    use crate::bench::{Schedule, Setting};
     use troth_model::{Height, Version};
+    use troth_testkit::workload::{Class, Dice};
 
     /// What grows with the length of a run, for an eighth of the peak and with waits that vary widely.
     #[test]

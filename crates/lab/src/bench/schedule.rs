@@ -1,8 +1,8 @@
 //! How much load is due when: a warm-up, and then stages, each steady or a ramp.
 
-use crate::workload::{Dice, Stream};
 use serde::{Deserialize, Serialize};
 use std::{fmt, iter, ops::Range, str::FromStr, time::Duration};
+use troth_testkit::workload::{Dice, Stream};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Schedule {

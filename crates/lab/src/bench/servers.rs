@@ -5,7 +5,7 @@
 
 use super::{
     Percentiles, Run,
-    spread::Spread,
+    histogram::Spread,
     tally::Tally,
     watch::{Status, growth},
 };

@@ -1,11 +1,11 @@
 //! What the phones saw in one part of a run. The tallies of several machines, or of several stages, add up.
 
-use super::{record::Asker, reply_sizes::ReplySizes, spread::Spread};
-use crate::workload::{Class, Ids, READING_BYTES_ALLOWED, result_bytes};
+use super::{histogram::Spread, record::Asker, reply_sizes::ReplySizes};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, ops::AddAssign, time::Duration};
 use troth_client::{Fault, Selected, Sighting};
 use troth_model::{Height, Timestamp};
+use troth_testkit::workload::{Class, Ids, READING_BYTES_ALLOWED, result_bytes};
 
 /// What the targets allow a phone that must first connect with TLS, beyond the wait on an open connection.
 const CONNECTING_ALLOWED: Duration = Duration::from_millis(150);

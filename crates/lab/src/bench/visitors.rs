@@ -5,10 +5,10 @@
 //! makes the think time come out as asked under a steady load. So the share of new connections stays a fifth when the
 //! load changes, and the think time gives way for a few seconds.
 
-use crate::workload::Dice;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{collections::VecDeque, time::Duration};
+use troth_testkit::workload::Dice;
 
 /// A visitor that gets no query for this many think times goes on to linger, as when the load has stopped.
 const THINK_TIMES_MAX: u32 = 4;

@@ -5,10 +5,7 @@ use super::{
     record::{Answer, Ending, Event, Read, Receipt, Recorder, Rows, Signed, Submitted},
     work::{self, Script, Table},
 };
-use crate::{
-    openhand::Keys,
-    workload::{Dice, Stream},
-};
+use crate::openhand::Keys;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use std::{
@@ -26,6 +23,7 @@ use tempfile::TempDir;
 use tokio::{task::JoinSet, time::sleep};
 use troth_client::{Action, Limits, Outcome, Phone, Servers, Session};
 use troth_model::{Datum, Network, SignedTransaction, TransactionId};
+use troth_testkit::workload::{Dice, Stream};
 
 const PAUSE_MS_MAX: u64 = 200;
 /// A strict read waits for a new block, so more of them would thin out the load.

@@ -10,13 +10,11 @@ use super::{
     record::{Event, Fault, Recorder},
     site::Site,
 };
-use crate::{
-    Interrupt,
-    liar::{Lie, Role},
-    workload::{Dice, Stream},
-};
+use crate::liar::{Lie, Role};
 use rustix::process::Signal;
 use std::{fmt, thread, time::Duration};
+use troth_cli::Interrupt;
+use troth_testkit::workload::{Dice, Stream};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Harm {

@@ -2,10 +2,9 @@
 
 use super::{ChaosError, RETURN_TIME_MAX, Storm, relay::Relay};
 use crate::{
-    Interrupt,
-    cluster::{self, Cluster, Ports},
     liar::{Liar, Role},
-    openhand::{self, OpenhandError, Rules},
+    openhand,
+    openhand::{OpenhandError, Rules},
 };
 use rustix::process::{Pid, Signal, kill_process};
 use std::{
@@ -15,6 +14,13 @@ use std::{
     time::{Duration, Instant},
 };
 use tokio::{runtime::Handle, time::timeout};
+use troth_cli::{
+    Interrupt,
+    cluster::{
+        local,
+        local::{Cluster, Ports},
+    },
+};
 use troth_client::Servers;
 use troth_model::{Network, ServerAddress};
 use troth_server::{Extras, Plan};
@@ -48,7 +54,7 @@ impl Site {
         interrupt: &Interrupt,
     ) -> Result<Self, ChaosError> {
         let ports = Ports::reserve()?;
-        let (addresses, mirrors) = cluster::loopback_with_mirrors(ports.first(), servers, mirrors)?;
+        let (addresses, mirrors) = local::loopback_with_mirrors(ports.first(), servers, mirrors)?;
         let plan = Plan {
             catalogue: openhand::catalogue(Rules::Plain),
             members: openhand::MEMBERS,
@@ -67,7 +73,7 @@ impl Site {
                 links.push(Link { ends: [from, to], target, relay });
                 io::Result::Ok(address)
             };
-            let folder = cluster::folder(dir, &network, from);
+            let folder = local::folder(dir, &network, from);
             if from < servers {
                 let peers = (0..servers).map(|to| link(to, addresses[to].peer.clone()));
                 set_peers(&folder, peers.collect::<Result<_, _>>()?)?;

@@ -3,7 +3,7 @@
 //! It all stays within 16 funds that no ledger has, so other rows and other load do not disturb the check.
 
 use super::record::Range;
-use crate::workload::Dice;
+use troth_testkit::workload::Dice;
 
 const FIRST_FUND: u64 = 1_000_000_000;
 const FUNDS: u64 = 16;

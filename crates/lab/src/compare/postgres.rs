@@ -7,7 +7,6 @@ use super::{
     CACHE_MIB, Client, CompareError, Cores, Server,
     work::{Answer, Query, Row, Work, month_of},
 };
-use crate::Interrupt;
 use futures_util::SinkExt;
 use rustix::process::{Pid, Signal, geteuid, kill_process};
 use std::{
@@ -22,6 +21,7 @@ use std::{
 };
 use tempfile::TempDir;
 use tokio_postgres::{NoTls, Statement};
+use troth_cli::Interrupt;
 
 const SETTINGS: &str = "listen_addresses=127.0.0.1 unix_socket_directories= maintenance_work_mem=1GB \
     wal_level=minimal max_wal_senders=0 autovacuum=off max_parallel_workers=0 max_parallel_workers_per_gather=0 \

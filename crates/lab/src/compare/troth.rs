@@ -5,17 +5,23 @@ use super::{
     work::{Answer, FUNDS, Query, Row, Work},
 };
 use crate::{
-    Interrupt,
-    cluster::{self, Cluster, ClusterError},
-    openhand::{self, MEMBER_NAME, MEMBERS, OpenhandError, Rules},
-    workload::Fund,
+    openhand,
+    openhand::{MEMBER_NAME, MEMBERS, OpenhandError, Rules},
 };
 use std::{fs, io, path::Path};
 use tempfile::TempDir;
+use troth_cli::{
+    Interrupt,
+    cluster::{
+        local,
+        local::{Cluster, ClusterError},
+    },
+};
 use troth_client::{Limits, Phone, Servers};
 use troth_database::Genesis;
 use troth_model::{Datum, Value};
 use troth_server::Plan;
+use troth_testkit::workload::Fund;
 
 pub struct Troth {
     // Fields drop in this order, so the server stops before its folder goes.
@@ -32,7 +38,7 @@ impl Troth {
         interrupt: &Interrupt,
     ) -> Result<Self, CompareError> {
         let dir = TempDir::with_prefix("troth-").map_err(OpenhandError::Scratch)?;
-        let (catalogue, servers) = (openhand::catalogue(Rules::Plain), cluster::loopback(port, 1)?);
+        let (catalogue, servers) = (openhand::catalogue(Rules::Plain), local::loopback(port, 1)?);
         let plan = Plan { catalogue, members: MEMBERS, member_name: MEMBER_NAME.into(), servers };
         troth_server::found(dir.path(), plan, |genesis| fill(genesis, work, interrupt))?;
         set_cache(&dir.path().join("server-0/settings.toml"))?;

@@ -1,9 +1,8 @@
 //! The rows and queries of the comparison, and their answers by a plain scan.
 //!
-//! They are tidier than the [workload](crate::workload): 40 funds, five whole years, and rows in the order of time.
+//! They are tidier than the [workload](troth_testkit::workload): 40 funds, five whole years, and rows in the order of time.
 //! Other systems were measured on exactly these (journal/prior-art.md), so a test pins them.
 
-use crate::workload::{Dice, Question, Zipf};
 use rayon::prelude::*;
 use std::{
     f64::consts::TAU,
@@ -13,6 +12,7 @@ use std::{
     sync::{Arc, LazyLock},
 };
 use troth_model::{Period, time};
+use troth_testkit::workload::{Dice, Question, Zipf};
 
 pub(super) const FUNDS: u64 = 40;
 const MONTHS: usize = 60;

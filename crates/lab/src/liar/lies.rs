@@ -1,10 +1,10 @@
 //! Well-formed lies. Each decodes as well as the truth, so only the verifier's reasoning can catch it.
 
-use crate::forgery::{Forgery, Node, Pruned};
 use troth_model::{
     Catalogue, Cell, Comparison, Condition, Cursor, Ending, Moment, Query, Receipt, Reply, Request, SignedTransaction,
     Value, Version, row,
 };
+use troth_testkit::forgery::{Forgery, Node, Pruned};
 
 /// Does something to the row at this place in a proof.
 pub type Edit = fn(&mut Pruned, usize);

@@ -17,7 +17,8 @@ use troth_model::{
     Catalogue, Condition, Height, Network, Receipt, Reply, Request, SecretKey, SignedTransaction, Statement,
     Submission, Timestamp, Transaction, system,
 };
-use troth_server::{Addresses, Error, Plan, Status, found, run};
+use troth_node::Error;
+use troth_server::{Addresses, Plan, Status, found, run};
 use troth_verify::Trust;
 
 /// A network of one server and one member, with the server's ports held.

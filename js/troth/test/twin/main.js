@@ -1,4 +1,4 @@
-// Runs the wasm build for crates/lab/src/twin.rs, which sends one line of JSON and then waits for one.
+// Runs the wasm build for crates/testkit/src/wasm_twin.rs, which sends one line of JSON and then waits for one.
 // A trap ends this process, and so fails the test.
 
 import { readSync, writeFileSync } from "node:fs";

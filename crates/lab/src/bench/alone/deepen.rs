@@ -1,12 +1,12 @@
 //! What a hostile writer can add to a reply, by making the paths to one row as deep as possible.
 
 use super::{Alone, replies::ask};
-use crate::{
+use serde::Serialize;
+use troth_model::{Ending, Period, Statement, Value, time};
+use troth_testkit::{
     Solo,
     workload::{Class, Entry, Fund, Kind, Question},
 };
-use serde::Serialize;
-use troth_model::{Ending, Period, Statement, Value, time};
 
 /// A reply's bytes beyond its result.
 #[derive(Serialize)]

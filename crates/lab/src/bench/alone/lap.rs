@@ -1,7 +1,7 @@
 //! The figures of one stretch of a soak.
 
 use super::usage::{Memory, Usage};
-use crate::bench::{Percentiles, spread::Spread};
+use crate::bench::{Percentiles, histogram::Spread};
 use serde::Serialize;
 use std::{ops::AddAssign, path::Path, time::Duration};
 

@@ -2,14 +2,16 @@
 
 use super::{Alone, AloneError, timed, usage::thread_cpu_time};
 use crate::{
-    Solo,
-    bench::{Percentiles, ReplySizeReport, reply_sizes::ReplySizes, spread::Spread},
+    bench::{Percentiles, ReplySizeReport, histogram::Spread, reply_sizes::ReplySizes},
     openhand::OpenhandError,
-    workload::{Class, result_bytes},
 };
 use serde::Serialize;
 use std::time::Duration;
 use troth_sql::Command;
+use troth_testkit::{
+    Solo,
+    workload::{Class, result_bytes},
+};
 use troth_verify::{AnswerBudget, AnswerError};
 
 /// The status line and headers that a server puts before a reply, rounded up.

@@ -7,10 +7,6 @@
 use super::{
     Alone, AloneError, Lap, PEAK_BLOCK_ROWS, lap::Counts, replies::ask, timed, usage::Usage, writes::transactions,
 };
-use crate::{
-    Interrupt, Solo,
-    workload::{Class, Ledger},
-};
 use parking_lot::Mutex;
 use std::{
     mem,
@@ -23,8 +19,13 @@ use std::{
     thread,
     time::{Duration, Instant},
 };
+use troth_cli::Interrupt;
 use troth_model::SignedTransaction;
-use troth_server::Timing;
+use troth_node::Timing;
+use troth_testkit::{
+    Solo,
+    workload::{Class, Ledger},
+};
 
 /// Enough that some can wait for the disk while others keep the cores busy.
 const ASKERS: usize = 32;

@@ -2,15 +2,18 @@
 
 use super::{Alone, AloneError, count, timed};
 use crate::{
-    Interrupt, Solo,
-    bench::{Percentiles, spread::Spread},
+    bench::{Percentiles, histogram::Spread},
     openhand::MEMBERS,
-    workload::{Ledger, Write},
 };
 use serde::Serialize;
 use std::{ops::Range, sync::LazyLock, time::Duration};
+use troth_cli::Interrupt;
 use troth_database::Inadmissible;
 use troth_model::{Ending, PublicKey, Signature, SignedTransaction, Statement, Timestamp, Transaction};
+use troth_testkit::{
+    Solo,
+    workload::{Ledger, Write},
+};
 
 /// Milliseconds for a block of [`Self::ROWS`] rows, with no queries beside it.
 #[derive(Serialize)]

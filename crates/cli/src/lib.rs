@@ -1,0 +1,106 @@
+//! `troth`. Data goes to stdout; notes, progress and errors go to stderr.
+
+pub(crate) mod interrupt;
+mod cluster;
+mod connect;
+mod csv;
+mod disk;
+mod files;
+mod header;
+mod import;
+mod key;
+mod mirror;
+mod outcome;
+mod proxy;
+mod serve;
+mod show;
+mod sql;
+mod status;
+mod verify;
+
+use clap::Parser;
+use std::{io, process::ExitCode};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// What a shell reports for a process that SIGPIPE ended.
+const BROKEN_PIPE: u8 = 141;
+
+/// A SQL database shared by parties who distrust each other, where the client checks every answer.
+#[derive(Parser)]
+#[command(name = "troth", version)]
+enum Command {
+    /// Start 12 servers with sample data, and watch a phone prove an answer and catch liars
+    Demo(troth_lab::commands::demo::Args),
+    /// Ask and write in SQL, believing only what is proven
+    Sql(sql::Args),
+    /// Let psql and PostgreSQL's drivers ask, and pass on only what is proven
+    Proxy(proxy::Args),
+    /// Find out how a write ended, if that was unknown or its client died
+    Outcome(outcome::Args),
+    /// Make or show a key to sign writes with
+    Key(key::Args),
+    /// Send a CSV file to a running network. It can be interrupted, and run again
+    Import(import::Args),
+    /// Fetch and check the header of any block
+    Header(header::Args),
+    /// Check a saved answer or the evidence of a fork, without asking any server
+    Verify(verify::Args),
+    /// Show what each server says of itself
+    Status(status::Args),
+    /// Found a network, or run one on this machine
+    Cluster(cluster::Args),
+    /// Run one server
+    Serve(serve::Args),
+    /// Say that a stopped server's disk was restored, vouch that it was not, or recover from many lost disks
+    Disk(disk::Args),
+    /// Run a mirror: a server without a vote, which needs nobody's permission
+    Mirror(mirror::Args),
+    /// Offer Openhand's work to a cluster, check the answers and measure the waits
+    Bench(Box<troth_lab::commands::bench::Args>),
+    /// Make one server seem slow or lying, by a proxy in front of it
+    Liar(troth_lab::commands::liar::Args),
+    /// Harm a cluster under load, and hold what its clients were told to the five promises
+    Chaos(troth_lab::commands::chaos::Args),
+    /// Measure one server's database alone: its load, disk, blocks and replies
+    Measure(troth_lab::commands::measure::Args),
+    /// Measure the queries that one core answers, beside PostgreSQL on the same rows
+    Compare(troth_lab::commands::compare::Args),
+}
+
+fn main() -> ExitCode {
+    let result = match Command::parse() {
+        Command::Demo(args) => troth_lab::commands::demo::run(args),
+        Command::Sql(args) => sql::run(args),
+        Command::Proxy(args) => proxy::run(args),
+        Command::Outcome(args) => outcome::run(args),
+        Command::Key(args) => key::run(args),
+        Command::Header(args) => header::run(args),
+        Command::Import(args) => import::run(args),
+        Command::Verify(args) => verify::run(args),
+        Command::Status(args) => status::run(args),
+        Command::Cluster(args) => cluster::run(args),
+        Command::Serve(args) => serve::run(args),
+        Command::Disk(args) => disk::run(args),
+        Command::Mirror(args) => mirror::run(args),
+        Command::Bench(args) => troth_lab::commands::bench::run(*args),
+        Command::Liar(args) => troth_lab::commands::liar::run(args),
+        Command::Chaos(args) => troth_lab::commands::chaos::run(args),
+        Command::Measure(args) => troth_lab::commands::measure::run(args),
+        Command::Compare(args) => troth_lab::commands::compare::run(args),
+    };
+    result.unwrap_or_else(|error| {
+        if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
+            return BROKEN_PIPE.into();
+        }
+        show::complain("error", &with_causes(&error));
+        ExitCode::FAILURE
+    })
+}
+
+/// Some errors already tell their cause, which is then not told again.
+fn with_causes(error: &anyhow::Error) -> String {
+    let causes = error.chain().skip(1).map(ToString::to_string);
+    causes.fold(error.to_string(), |told, cause| if told.contains(&cause) { told } else { format!("{told}: {cause}") })
+}

@@ -1,0 +1,379 @@
+//! A client at work on a [`Device`]: the loop that carries errands, and the pages of an answer.
+
+use crate::{
+    Accepted, Backoff, Call, Certifier, Client, Delivery, Device, Errand, Error, Event, Fault, Limits, Now, Page,
+    PageRequest, Question, Reading, SharedClient, Step, Warrant, question::Reached, request::buffers::Buffers,
+    trust::clock::Fix,
+};
+use futures_util::future::{Either, select};
+use std::{
+    future::poll_fn,
+    mem,
+    pin::{Pin, pin},
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicBool, AtomicUsize, Ordering},
+    },
+    task::Poll,
+    time::Duration,
+};
+use troth_model::{Catalogue, Datum, Hash, Header, Height, Query, Timestamp};
+use troth_sql::{Heading, Plan};
+use troth_verify::{Findings, Verified};
+
+/// So that two phones do not pass one reading back and forth, and round its time down at each turn.
+const SHARING_GAIN_MIN: Duration = Duration::from_secs(1);
+
+const HOME_WAIT_MIN: Duration = Duration::from_secs(1);
+
+/// One light client. It is cheap to make, and its requests may overlap.
+#[derive(Debug)]
+pub struct PhoneOn<D> {
+    pub(crate) device: Arc<D>,
+    client: Arc<SharedClient>,
+    backoff: Arc<Mutex<Backoff>>,
+    /// When the write began, if this is [`Self::for_one_write`].
+    write_began: Option<Duration>,
+}
+
+/// A whole answer.
+#[derive(Debug)]
+pub struct Selected {
+    pub columns: Vec<Heading>,
+    pub rows: Vec<Vec<Datum>>,
+    pub warrant: Warrant,
+}
+
+impl<D: Device> PhoneOn<D> {
+    /// A phone that has seen nothing, and can ask `servers` servers.
+    pub fn on(device: D, certifier: Arc<Certifier>, servers: usize, limits: Limits) -> Self {
+        let client = SharedClient(Client::new(certifier, servers, limits, device.random()).into());
+        let [a, b, c, d, e, f, g, h, ..] = device.random();
+        let backoff = Mutex::new(Backoff::new(u64::from_le_bytes([a, b, c, d, e, f, g, h])));
+        Self { client: client.into(), backoff: backoff.into(), device: device.into(), write_began: None }
+    }
+
+    /// The same phone, except that all its requests share one timeout, which starts now unless it has started already.
+    /// A write may take a time reading, a submission and a lookup, and a liar could stretch each to a timeout of its own.
+    #[must_use]
+    pub fn for_one_write(&self) -> Self {
+        self.for_write_since(self.write_began.unwrap_or(self.now().steady))
+    }
+
+    /// The same, for a write that `began` then by the device's steady clock.
+    #[must_use]
+    pub fn for_write_since(&self, began: Duration) -> Self {
+        let Self { device, client, backoff, .. } = self;
+        Self { device: device.clone(), client: client.clone(), backoff: backoff.clone(), write_began: Some(began) }
+    }
+
+    /// The client's limits, with as much of the timeout as is left.
+    pub(crate) fn limits(&self) -> Limits {
+        let limits = self.client().limits;
+        let used = self.write_began.map_or(Duration::ZERO, |began| self.now().steady.saturating_sub(began));
+        Limits { timeout: limits.timeout.saturating_sub(used), ..limits }
+    }
+
+    /// Takes in what its home holds, as it will again at each step.
+    pub async fn recall(&self) -> Result<(), Error> {
+        let timeout = self.limits().timeout;
+        self.at_home(self.now().steady.saturating_add(timeout), |_| ()).await
+    }
+
+    /// See [`Client::recall_experience`].
+    pub fn recall_experience(&self, stored: &[u8]) {
+        self.client().recall_experience(stored, self.now());
+    }
+
+    /// Asks this server first, for as long as it serves well.
+    pub fn prefer(&self, server: usize) {
+        self.client().prefer(server);
+    }
+
+    /// Asks this server first, unless it has lied, failed or hung an earlier run.
+    pub fn suggest(&self, server: usize) {
+        self.client().choice.suggest(server);
+    }
+
+    /// See [`Client::resume`].
+    pub fn resume(&self) {
+        self.client().resume();
+    }
+
+    /// Takes another phone's time reading, if it will last longer than its own. That saves this one a nonce.
+    pub fn share_time(&self, other: &Self) {
+        // Read first, so that the time between the two readings of the clocks is counted twice and not lost.
+        let now = self.now();
+        let Some(theirs) = other.client().clock.fix.and_then(|fix| fix.advanced(other.now())) else { return };
+        let ours = &mut self.client().clock.fix;
+        if ours.and_then(|fix| fix.advanced(now)).is_none_or(|ours| ours.life + SHARING_GAIN_MIN < theirs.life) {
+            *ours = Some(Fix { at: now, ..theirs });
+        }
+    }
+
+    /// The newest catalogue that was proven to this phone. SQL is read against it.
+    pub fn catalogue(&self) -> Arc<Catalogue> {
+        self.client().memory().catalogue().clone()
+    }
+
+    /// Holds every row in memory. For an answer of any size, use a [`Reading`] and [`Self::next_page`].
+    pub async fn select(&self, plan: Plan) -> Result<Selected, Error> {
+        let mut reading = Reading::new(plan);
+        let (rows, columns) = (self.complete(&mut reading).await?, reading.columns().to_vec());
+        Ok(Selected { columns, rows, warrant: reading.finish() })
+    }
+
+    /// Asks for all the pages that `reading` still needs, and returns their rows.
+    pub async fn complete(&self, reading: &mut Reading) -> Result<Vec<Vec<Datum>>, Error> {
+        let mut rows = Vec::new();
+        while !reading.is_complete() {
+            rows.append(&mut self.next_page(reading).await?.rows);
+        }
+        Ok(rows)
+    }
+
+    /// Asks for at least one more reply towards `reading`, which must not be complete.
+    pub async fn next_page(&self, reading: &mut Reading) -> Result<Page, Error> {
+        reading.forget_errands();
+        let buffers = &Buffers::default();
+        let mut errands = Vec::new();
+        loop {
+            while let Some((request, errand)) = self.next_errand(reading)? {
+                errands.push(Box::pin(async move {
+                    let mut called = Called { phone: self, servers: Vec::new() };
+                    let result = self.carry(errand, &mut called, &request.heard, buffers).await;
+                    (request, result, called)
+                }));
+            }
+            // The server stays on record while the query is evaluated on its reply, too.
+            let (request, result, _called) = first_to_finish(&mut errands).await;
+            if let Some(page) = reading.end_errand(request, result, &self.catalogue(), self.now().steady)? {
+                return Ok(page);
+            }
+        }
+    }
+
+    fn next_errand(&self, reading: &mut Reading) -> Result<Option<(PageRequest, Errand<Query>)>, Error> {
+        let timeout = self.limits().timeout;
+        reading.next_errand(timeout, &mut self.client(), self.now())
+    }
+
+    /// For saved evidence: a reply that proves the date of the state that an answer shows. None is needed if that is the
+    /// state of the answer's own header.
+    pub async fn prove_date(&self, answer: &Warrant, first_catalogue: Hash) -> Result<Option<Vec<u8>>, Error> {
+        if answer.as_of == answer.header.header().height {
+            return Ok(None);
+        }
+        Ok(Some(self.header(answer.as_of).await?.to_reply(&self.catalogue(), first_catalogue)))
+    }
+
+    /// The header at `height`, or the proof that there is no such block yet.
+    pub async fn header(&self, height: Height) -> Result<Accepted<Verified<Option<Header>>>, Error> {
+        self.run(self.errand(height)).await
+    }
+
+    /// The same, but it is never `None`. It goes on asking until a server has that block, or the time is up.
+    pub async fn reached_header(&self, height: Height) -> Result<Accepted<Verified<Option<Header>>>, Error> {
+        self.run(self.errand(Reached(height))).await
+    }
+
+    /// The latest that the network's time can be. It takes a round trip unless this phone holds a reading.
+    pub async fn time(&self) -> Result<Timestamp, Error> {
+        if let Some(time) = self.client().time(self.now()) {
+            return Ok(time);
+        }
+        let Warrant { header, age, .. } = self.header(Height(0)).await?.warrant;
+        Ok(header.header().time.after(age))
+    }
+
+    /// The most that the age of a header with this `date` can be, unless the servers cannot tell.
+    pub async fn age_of(&self, date: Timestamp) -> Result<Option<Duration>, Error> {
+        let time = self.time().await?;
+        Ok(self.client().clock.fix.and_then(|fix| fix.coverage.age(date, time)))
+    }
+
+    /// One reply's worth of `query`.
+    pub async fn ask(&self, query: &Query) -> Result<Accepted<Verified<Findings>>, Error> {
+        self.run(self.errand(query.clone())).await
+    }
+
+    /// The same, but the reply is to be smaller than usual. See [`troth_model::Request::page_halvings`].
+    pub async fn ask_halved(&self, query: &Query, page_halvings: u8) -> Result<Accepted<Verified<Findings>>, Error> {
+        let mut errand = self.errand(query.clone());
+        errand.page_halvings = page_halvings;
+        self.run(errand).await
+    }
+
+    pub(crate) fn errand<Q: Question>(&self, question: Q) -> Errand<Q> {
+        let timeout = self.limits().timeout;
+        Errand::within(timeout, question, &self.client(), self.now())
+    }
+
+    pub(crate) async fn run<Q: Question>(&self, errand: Errand<Q>) -> Result<Accepted<Verified<Q::Answer>>, Error> {
+        self.carry(errand, &mut Called { phone: self, servers: Vec::new() }, &AtomicUsize::new(0), &Buffers::default())
+            .await
+    }
+
+    async fn carry<Q: Question>(
+        &self,
+        mut errand: Errand<Q>,
+        called: &mut Called<'_, D>,
+        heard: &AtomicUsize,
+        buffers: &Buffers,
+    ) -> Result<Accepted<Verified<Q::Answer>>, Error> {
+        let mut heard_before = 0;
+        let mut calls = Vec::new();
+        let mut event = Event::Wake;
+        loop {
+            let heard_now = heard.load(Ordering::Relaxed);
+            errand.hear(heard_now - mem::replace(&mut heard_before, heard_now));
+            let deadline = errand.deadline();
+            let step = |client: &mut Client| {
+                let now = self.now();
+                client.clock.reseed(self.device.random());
+                (errand.step(client, now, event), now)
+            };
+            let (call, until) = match self.at_home(deadline, step).await? {
+                (Step::Done(mut result), then) => {
+                    // Storing the header took time, and the device may have slept in it.
+                    result.iter_mut().for_each(|accepted| accepted.warrant.age += self.now().since(then));
+                    return result;
+                }
+                (Step::Wait { call, until }, _) => (call, until),
+            };
+            if let Some(call) = call {
+                called.add(call.server);
+                calls.push(Box::pin(async {
+                    Event::Returned { server: call.server, result: self.call(call, heard, buffers).await }
+                }));
+            }
+            let sleep = pin!(self.device.sleep_until(until));
+            event = match select(first_to_finish(&mut calls), sleep).await {
+                Either::Left((returned, _)) => returned,
+                Either::Right(_) => Event::Wake,
+            };
+        }
+    }
+
+    /// Makes a call, and ends it early if it is a probe, or its reply is too slow or must make room for others.
+    async fn call(&self, call: Call, heard: &AtomicUsize, buffers: &Buffers) -> Result<Delivery, Fault> {
+        let (buffer, arrived) = (buffers.open(call.server), AtomicUsize::new(0));
+        let mut cut_off = pin!(call.until.map(|until| self.device.sleep_until(until)));
+        let (is_probe, arrival_max, promised) = (call.until.is_some(), call.arrival_max, call.promised.clone());
+        let mut progress = None;
+        let mut reply = pin!(self.device.call(call, &arrived));
+        poll_fn(|context| {
+            if buffer.is_evicted() {
+                return Poll::Ready(Err(Fault::OverShare));
+            }
+            let polled = reply.as_mut().poll(context);
+            let bytes = arrived.swap(0, Ordering::Relaxed);
+            heard.fetch_add(bytes, Ordering::Relaxed);
+            if polled.is_ready() {
+                return polled;
+            }
+            // All calls of a request are in one task, so this also wakes the one that was evicted.
+            if buffer.grow(bytes) {
+                context.waker().wake_by_ref();
+            }
+            if bytes > 0 && (is_probe || arrival_max.is_some()) {
+                let now = self.now().steady;
+                let (since, so_far) = progress.get_or_insert((now, 0));
+                *so_far += bytes;
+                let (promised, arriving_for) = (promised.load(Ordering::Relaxed), now.saturating_sub(*since));
+                if is_probe && Call::is_hopeless(promised, *so_far, arriving_for) {
+                    return Poll::Ready(Err(Fault::Silent));
+                }
+                if arrival_max.is_some_and(|most| Call::is_too_slow(promised, *so_far, arriving_for, most)) {
+                    return Poll::Ready(Err(Fault::TooSlow));
+                }
+            }
+            cut_off
+                .as_mut()
+                .as_pin_mut()
+                .map_or(Poll::Pending, |cut_off| cut_off.poll(context))
+                .map(|()| Err(Fault::Silent))
+        })
+        .await
+    }
+
+    /// Gives up at `deadline`, since another process or tab may keep the home locked for good.
+    async fn at_home<T>(&self, deadline: Duration, act: impl FnOnce(&mut Client) -> T) -> Result<T, Error> {
+        let has_acted = AtomicBool::new(false);
+        let visit = self.device.at_home(&self.client, |client| {
+            has_acted.store(true, Ordering::Relaxed);
+            act(client)
+        });
+        match select(pin!(visit), pin!(self.wait_for_home(deadline, &has_acted))).await {
+            Either::Left((visited, _)) => visited,
+            Either::Right(_) => Err(Error::Home(
+                "cannot keep what this client has seen: another process or tab keeps its home locked, or it is too slow"
+                    .into(),
+            )),
+        }
+    }
+
+    async fn wait_for_home(&self, deadline: Duration, has_acted: &AtomicBool) {
+        // The step that ends a request at its deadline needs the home too, and a busy device is slow to give it.
+        let least = HOME_WAIT_MIN.max(self.client().limits.timeout / 4);
+        self.device.sleep_until(deadline.max(self.now().steady + least)).await;
+        // The time went on checking a reply, and what was learnt has yet to be stored.
+        if has_acted.load(Ordering::Relaxed) {
+            self.device.sleep_until(self.now().steady + least).await;
+        }
+    }
+
+    pub(crate) fn client(&self) -> MutexGuard<'_, Client> {
+        self.client.lock()
+    }
+
+    pub(crate) fn backoff(&self) -> MutexGuard<'_, Backoff> {
+        self.backoff.lock().expect("the client panicked")
+    }
+
+    fn keep_experience(&self) {
+        self.device.keep_experience(|| self.client().experience(self.now()));
+    }
+
+    fn now(&self) -> Now {
+        self.device.now()
+    }
+}
+
+/// Removes the first of `futures` to finish, and gives its output. With none, it never finishes.
+/// There are only a few at a time, and `FuturesUnordered` would add kilobytes to the wasm build.
+fn first_to_finish<F: Future>(futures: &mut Vec<Pin<Box<F>>>) -> impl Future<Output = F::Output> + Unpin {
+    poll_fn(|context| {
+        for place in 0..futures.len() {
+            if let Poll::Ready(output) = futures[place].as_mut().poll(context) {
+                futures.remove(place);
+                return Poll::Ready(output);
+            }
+        }
+        Poll::Pending
+    })
+}
+
+/// The servers that one errand has called. They are on record from before any reply is checked until the errand ends or
+/// is dropped. So if a reply hangs or crashes this client, the next run starts with another server.
+struct Called<'a, D: Device> {
+    phone: &'a PhoneOn<D>,
+    servers: Vec<usize>,
+}
+
+impl<D: Device> Called<'_, D> {
+    fn add(&mut self, server: usize) {
+        self.servers.push(server);
+        self.phone.client().choice.errand_called(server);
+        self.phone.keep_experience();
+    }
+}
+
+impl<D: Device> Drop for Called<'_, D> {
+    fn drop(&mut self) {
+        if !self.phone.client.0.is_poisoned() {
+            self.servers.iter().for_each(|&server| self.phone.client().choice.errand_ended(server));
+            self.phone.keep_experience();
+        }
+    }
+}

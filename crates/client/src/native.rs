@@ -1,0 +1,16 @@
+//! The core, driven by tokio, HTTP and files. Every future here needs a tokio runtime.
+
+mod home;
+mod http;
+mod latency_cache;
+mod light_client;
+mod outbox;
+mod sending;
+mod servers;
+mod sockets;
+mod transaction;
+
+pub use http::{HttpClient, tls_provider};
+pub use light_client::{Native, Phone};
+pub use servers::{Arriving, Restore, ServerStatus, Servers, SetupError, Sighting};
+pub use transaction::{Transacted, Transaction};

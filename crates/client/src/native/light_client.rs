@@ -1,0 +1,76 @@
+//! A phone with the system's clocks, tokio's sockets and a folder for its home.
+
+use super::{Servers, home::Home, latency_cache::Diary};
+use crate::{Call, Client, Delivery, Device, Error, Fault, Limits, Now, PhoneOn, SharedClient};
+use std::{
+    path::Path,
+    sync::{Arc, atomic::AtomicUsize},
+    time::{Duration, SystemTime},
+};
+use tokio::time::Instant;
+use troth_model::Timestamp;
+
+/// One light client. It is cheap to make, and its requests may overlap.
+pub type Phone = PhoneOn<Native>;
+
+#[derive(Debug)]
+pub struct Native {
+    servers: Servers,
+    pub(super) home: Option<Home>,
+    diary: Option<Diary>,
+    started: Instant,
+}
+
+impl Phone {
+    /// A phone that has seen nothing, and keeps what it sees only in memory.
+    pub fn new(servers: &Servers, limits: Limits) -> Self {
+        let device = Native { servers: servers.clone(), home: None, diary: None, started: Instant::now() };
+        Self::on(device, servers.certifier.clone(), servers.urls().len(), limits)
+    }
+
+    /// Keeps what it sees in `dir`, and knows what was seen there before.
+    /// Each new header then blocks the thread for one small synchronous write.
+    pub fn with_home(mut self, dir: &Path) -> Result<Self, Error> {
+        let home = Home::open(dir, self.device.servers.certifier.clone())?;
+        home.recall(&mut self.client())?;
+        let diary = Diary::new(dir, &self.device.servers);
+        self.recall_experience(&diary.read());
+        let device = Arc::get_mut(&mut self.device).expect("a phone is given its home before it begins a write");
+        (device.home, device.diary) = (Some(home), Some(diary));
+        Ok(self)
+    }
+}
+
+impl Device for Native {
+    fn now(&self) -> Now {
+        let wall = Timestamp(0).after(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
+        Now { wall, steady: self.started.elapsed() }
+    }
+
+    fn random(&self) -> [u8; 32] {
+        let mut bytes = [0; 32];
+        getrandom::fill(&mut bytes).expect("the operating system has no randomness");
+        bytes
+    }
+
+    async fn sleep_until(&self, steady: Duration) {
+        tokio::time::sleep_until(self.started + steady).await;
+    }
+
+    async fn call(&self, call: Call, heard: &AtomicUsize) -> Result<Delivery, Fault> {
+        self.servers.call(call, heard).await
+    }
+
+    async fn at_home<T>(&self, client: &SharedClient, act: impl FnOnce(&mut Client) -> T) -> Result<T, Error> {
+        match &self.home {
+            Some(home) => home.with(client, act).await,
+            None => Ok(act(&mut client.lock())),
+        }
+    }
+
+    fn keep_experience(&self, experience: impl FnOnce() -> Vec<u8>) {
+        if let Some(diary) = &self.diary {
+            diary.write(&experience());
+        }
+    }
+}

@@ -1,0 +1,363 @@
+//! An answer on its way, page by page.
+//!
+//! A server can make an answer dear without lying: one true, empty page with a bad cursor would turn the rest into a
+//! full scan. So only [`Handover::Harmless`] cursors pass from server to server. After any other, the server goes on
+//! alone, in an *attempt* of its own, and the others are still asked to go on from the last *shared* state. The first
+//! attempt to get past its cursors becomes the shared state. Rows are handed over only from that state, so an answer is
+//! never taken back.
+//!
+//! The other attempts are then *outdated*. They can add no row any more, but they are kept for second opinions: a server
+//! that had to start again would repeat its earlier work before it showed anything new, and the answer would wait for that.
+//!
+//! All attempts share one budget of memory. Past it, the largest are dropped, except for the leading one.
+//!
+//! [`shares`] decides whose turn it is, [`requests`] keeps track of the pages that are on their way, and [`allowance`]
+//! says how long the whole answer may take.
+
+mod byte_budget;
+mod requests;
+mod time_budget;
+
+use crate::{Accepted, Failure, Fault, Warrant};
+use byte_budget::Shares;
+pub use requests::PageRequest;
+use std::{fmt, mem, ops::Range, sync::Arc, time::Duration};
+use time_budget::TimeAllowance;
+use troth_model::{Catalogue, Datum, Hash, Height, Query, Reads, Statement, Timestamp};
+use troth_sql::{Heading, Plan};
+use troth_verify::{Answer, AnswerBudget, AnswerError, Findings, Handover, Verified};
+
+/// The memory for the shared state and all attempts together. The leading attempt alone may take [`AnswerBudget`]'s.
+const ATTEMPTS_BYTES_MAX: usize = 20 << 20;
+/// An attempt that is no larger than this is never dropped. That of a total is far smaller.
+const SMALL_ATTEMPT_BYTES: usize = 256 << 10;
+/// Every leaf of a page is compared with all earlier cursors. So a server that cuts pages as no honest one does is dropped once
+/// its cursors have this many sorts, counting one more for each cursor.
+const CURSOR_SORTS_MAX: usize = 128;
+
+/// A `SELECT` in progress. Give it to [`crate::PhoneOn::next_page`] until it is complete.
+#[derive(Debug)]
+pub struct Reading {
+    shared: Arc<Attempt>,
+    /// Each server's own, if it has gone beyond the shared state or an earlier one.
+    attempts: Vec<(usize, Arc<Attempt>)>,
+    shares: Shares,
+    time: TimeAllowance,
+    /// Those that are under way.
+    requests: Vec<PageRequest>,
+    /// What has yet to be handed over.
+    page: Page,
+    /// Roughly the memory of its rows.
+    page_bytes: usize,
+    /// Covers every page, also those of attempts that came to nothing.
+    warrant: Option<Warrant>,
+    /// Whether a page has been asked for again, after every server had refused it.
+    has_retried: bool,
+    /// If replies are kept, the hash of the catalogue that they need not carry.
+    first_catalogue: Option<Hash>,
+    spool: Option<Spool>,
+    /// [`crate::Limits::max_answer_age`], if the answer is about the present.
+    age_max: Option<Duration>,
+    /// Whether the shared state has passed that age.
+    is_too_old: bool,
+}
+
+/// See [`Reading::spool_replies`].
+struct Spool(Box<dyn Fn(Vec<u8>) -> Vec<u8> + Send + Sync>);
+
+impl fmt::Debug for Spool {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("Spool")
+    }
+}
+
+#[derive(Clone, Debug)]
+struct Attempt {
+    answer: Answer,
+    /// The date of the first page's header. Later pages show the same height, however new their own.
+    dated: Option<Timestamp>,
+    /// Those since the shared state.
+    replies: Vec<KeptReply>,
+    /// Roughly the memory that it takes.
+    bytes: usize,
+}
+
+impl Attempt {
+    fn measured(mut self) -> Arc<Self> {
+        self.bytes = self.answer.held_bytes() + self.evidence_bytes();
+        Arc::new(self)
+    }
+
+    fn evidence_bytes(&self) -> usize {
+        self.replies.iter().map(|reply| reply.bytes.capacity()).sum()
+    }
+}
+
+/// What one or more replies have added to an answer, which may be nothing.
+#[derive(Debug, Default)]
+pub struct Page {
+    /// The rows that have become final. They are not the whole answer until that is complete.
+    pub rows: Vec<Vec<Datum>>,
+    /// The replies that have become part of the answer, if it is keeping them. See [`Reading::keep_replies`].
+    pub replies: Vec<KeptReply>,
+    /// The servers that lied or failed on the way to this page.
+    pub failures: Vec<Failure>,
+}
+
+#[derive(Clone, Debug)]
+pub struct KeptReply {
+    pub warrant: Warrant,
+    /// See [`Accepted::to_reply`] and [`Reading::spool_replies`].
+    pub bytes: Vec<u8>,
+}
+
+impl Reading {
+    pub fn new(plan: Plan) -> Self {
+        // DISTINCT hands rows over as it goes, so those that it has met are in the shared state and in each copy of that.
+        let memory_bytes = AnswerBudget::default().memory_bytes / if plan.distinct { 2 } else { 1 };
+        Self::of(Answer::new(plan, AnswerBudget { memory_bytes, ..AnswerBudget::default() }))
+    }
+
+    /// Its rows say how the plan's were proven, and what that cost.
+    pub fn explaining(plan: Plan, catalogue: &Catalogue) -> Self {
+        Self::of(Answer::explaining(plan, AnswerBudget::default(), catalogue))
+    }
+
+    fn of(answer: Answer) -> Self {
+        Self {
+            shared: Attempt { answer, dated: None, replies: Vec::new(), bytes: 0 }.into(),
+            attempts: Vec::new(),
+            shares: Shares::default(),
+            time: TimeAllowance::default(),
+            requests: Vec::new(),
+            page: Page::default(),
+            page_bytes: 0,
+            warrant: None,
+            has_retried: false,
+            first_catalogue: None,
+            spool: None,
+            age_max: None,
+            is_too_old: false,
+        }
+    }
+
+    /// Makes it one of a transaction's, which reads `height` if it has read before.
+    pub(crate) fn in_transaction(
+        self,
+        height: Option<Height>,
+        writes: &[Statement],
+        catalogue: &Catalogue,
+    ) -> Result<Self, AnswerError> {
+        let reading = Self::of(Arc::unwrap_or_clone(self.shared).answer.in_transaction(writes, catalogue)?);
+        Ok(height.into_iter().fold(reading, Self::pinned_at))
+    }
+
+    /// Reads at `height`, unless the query names a moment itself.
+    #[must_use]
+    pub fn pinned_at(mut self, height: Height) -> Self {
+        let shared = Arc::unwrap_or_clone(self.shared);
+        self.shared = Attempt { answer: shared.answer.pinned_at(height), ..shared }.into();
+        self
+    }
+
+    /// From now on its pages come with their replies, as evidence for anyone who has the network's file.
+    ///
+    /// A reply waits in memory until its attempt is shared, which for a total is at the end. An answer whose replies do
+    /// not fit there is refused, unless they are spooled.
+    pub fn keep_replies(&mut self, first_catalogue: Hash) {
+        self.first_catalogue = Some(first_catalogue);
+    }
+
+    /// Gives each kept reply to `store` as it comes. What that returns, such as a place in a file, stands for the reply in
+    /// [`KeptReply::bytes`].
+    pub fn spool_replies(&mut self, store: impl Fn(Vec<u8>) -> Vec<u8> + Send + Sync + 'static) {
+        self.spool = Some(Spool(Box::new(store)));
+    }
+
+    pub(crate) fn reads(&self) -> Option<Reads> {
+        self.shared.answer.reads()
+    }
+
+    /// Whether its rows may differ from the committed ones, because of its transaction's writes.
+    pub fn shows_own_writes(&self) -> bool {
+        self.shared.answer.shows_own_writes()
+    }
+
+    pub fn columns(&self) -> &[Heading] {
+        self.shared.answer.columns()
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.shared.answer.next_query().is_none()
+    }
+
+    /// What `server` must be asked next, or why its attempt has failed. The answer must not be complete.
+    pub fn next_query(&self, server: usize) -> Result<&Query, AnswerError> {
+        self.shares.check_not_given_up(server)?;
+        Ok(self.attempt_of(server).unwrap_or(&self.shared).answer.next_query().expect("the answer is not complete"))
+    }
+
+    /// Takes a reply to [`Self::next_query`] for its server that came by no errand of this reading, such as a saved one.
+    pub fn accept(&mut self, reply: Accepted<Verified<Findings>>, catalogue: &Catalogue) -> Result<Page, AnswerError> {
+        if self.is_complete() || *self.next_query(reply.warrant.server)? != reply.value.asked {
+            return Err(AnswerError::NotAsked);
+        }
+        self.add(reply, catalogue, Duration::ZERO..Duration::ZERO)?;
+        Ok(self.take_page())
+    }
+
+    /// Adds a reply that was awaited `during` that time.
+    fn add(
+        &mut self,
+        mut reply: Accepted<Verified<Findings>>,
+        catalogue: &Catalogue,
+        during: Range<Duration>,
+    ) -> Result<(), AnswerError> {
+        let server = reply.warrant.server;
+        let timing = self.time.end_page(&reply, during);
+        self.shares.record(&reply, timing);
+
+        let own = self.attempts.iter().position(|(owner, _)| *owner == server);
+        // Even a reply with no cursor needs an attempt. It may be too large only because its server did not cut it.
+        let attempt = own.map_or_else(|| self.shared.clone(), |place| self.attempts.swap_remove(place).1);
+        let mut attempt = Arc::unwrap_or_clone(attempt);
+        let time = reply.warrant.header.header().time;
+        reply.warrant.age += time.since(*attempt.dated.get_or_insert(time));
+        let (height, age) = (reply.value.as_of, reply.warrant.age);
+        let too_old =
+            self.age_max.filter(|&max_age| age > max_age).map(|max_age| Fault::TooOld { height, age, max_age });
+        if let Some(first) = self.first_catalogue {
+            let bytes = reply.to_reply(catalogue, first);
+            let bytes = if let Some(Spool(store)) = &self.spool { store(bytes) } else { bytes };
+            attempt.replies.push(KeptReply { warrant: reply.warrant.clone(), bytes });
+        }
+        let ending = attempt.answer.accept(reply.value);
+
+        self.page.failures.append(&mut reply.warrant.failures.clone());
+        self.warrant = Some(match self.warrant.take() {
+            Some(earlier) => earlier.followed_by(reply.warrant),
+            None => reply.warrant,
+        });
+        match ending {
+            Ok(()) => {}
+            Err(_) if attempt.answer.needs_smaller_pages() && self.shares.shrink_pages(server) => {
+                self.shares.evict(server);
+                return Ok(());
+            }
+            // This server's cursors may be to blame.
+            Err(error @ (AnswerError::TooCostly(_) | AnswerError::TooLarge(_)))
+                if !attempt.answer.is_too_large_however_cut() =>
+            {
+                self.shares.give_up(server, error);
+                return Ok(());
+            }
+            Err(error) => return Err(error),
+        }
+        let handover = attempt.answer.next_query().map(|_| attempt.answer.handover(catalogue));
+        let sorts = attempt
+            .answer
+            .next_query()
+            .iter()
+            .flat_map(|query| &query.scans)
+            .flat_map(|scan| &scan.after)
+            .map(|cursor| 1 + cursor.order.0.len())
+            .sum::<usize>();
+        match too_old {
+            _ if handover == Some(Handover::Unusable) && sorts > CURSOR_SORTS_MAX => {
+                self.dismiss(server, Fault::Stalled)
+            }
+            _ if self.shares.is_outdated(server) => self.keep_outdated(server, attempt),
+            Some(fault) => {
+                // Until a page is shared, another server can still begin at a newer height.
+                self.is_too_old |= self.shared.dated.is_some();
+                self.dismiss(server, fault);
+            }
+            None => self.place(server, attempt, handover),
+        }
+        while let Some(place) = self.attempt_to_evict() {
+            self.shares.evict(self.attempts.swap_remove(place).0);
+        }
+        Ok(())
+    }
+
+    fn attempt_to_evict(&self) -> Option<usize> {
+        let (mut bytes, mut largest, leader) = (self.shared.bytes, None, self.shares.leader());
+        for (place, (owner, attempt)) in self.attempts.iter().enumerate() {
+            if !Arc::ptr_eq(attempt, &self.shared) {
+                bytes += attempt.bytes;
+                largest = largest.max((leader != Some(*owner)).then_some((attempt.bytes, place)));
+            }
+        }
+        largest.filter(|&(size, _)| bytes > ATTEMPTS_BYTES_MAX && size > SMALL_ATTEMPT_BYTES).map(|(_, place)| place)
+    }
+
+    fn dismiss(&mut self, server: usize, fault: Fault) {
+        self.shares.dismiss(server);
+        self.page.failures.push(Failure { server, fault });
+        if let Some(warrant) = &mut self.warrant {
+            warrant.failures.retain(|failure| failure.server != server);
+            warrant.failures.extend(self.page.failures.last().cloned());
+        }
+    }
+
+    fn take_page(&mut self) -> Page {
+        self.page_bytes = 0;
+        mem::take(&mut self.page)
+    }
+
+    /// Makes `attempt` the shared state, or leaves it to `server`, or gives it up. It has no `handover` if it is complete.
+    fn place(&mut self, server: usize, attempt: Attempt, handover: Option<Handover>) {
+        let AnswerBudget { memory_bytes, proof_bytes } = AnswerBudget::default();
+        let (yield_bytes, evidence_bytes) = (attempt.answer.final_bytes(), attempt.evidence_bytes());
+        let is_shared = handover.is_none_or(|handover| match handover {
+            // Otherwise liars could spend the budget on padding, and leave honest servers none.
+            Handover::Harmless if attempt.answer.fruitless_bytes() > proof_bytes / 4 => false,
+            // Each page goes into a copy of the shared state, so a large one would take its memory twice.
+            Handover::Harmless if yield_bytes == 0 && attempt.answer.held_bytes() > memory_bytes / 8 => false,
+            Handover::Harmless => yield_bytes >= self.shares.yield_needed(server),
+            // Its rows cannot wait any longer. An honest export can get here, by changing its order halfway.
+            Handover::Costly => yield_bytes > memory_bytes,
+            Handover::Unusable => false,
+        });
+        if is_shared {
+            self.share(server, attempt);
+        } else if yield_bytes > memory_bytes {
+            self.shares.give_up(server, AnswerError::TooLarge(memory_bytes));
+        } else if evidence_bytes > memory_bytes / 8 && evidence_bytes + attempt.answer.held_bytes() > memory_bytes {
+            self.shares.give_up(server, AnswerError::TooMuchEvidence(memory_bytes));
+        } else if self.shares.may_go_on(server) {
+            self.attempts.push((server, attempt.measured()));
+        }
+    }
+
+    /// Makes the attempt of `server` the shared state, and collects what it adds.
+    fn share(&mut self, server: usize, mut attempt: Attempt) {
+        self.page_bytes += attempt.answer.final_bytes();
+        self.page.rows.append(&mut attempt.answer.take_rows());
+        self.page.replies.append(&mut attempt.replies);
+        self.shared = attempt.measured();
+        self.shares.share(server);
+        self.attempts.retain(|(owner, _)| self.shares.is_outdated(*owner));
+    }
+
+    /// Keeps only what says where `attempt` goes on. If it is complete, its server starts again from the shared state.
+    fn keep_outdated(&mut self, server: usize, mut attempt: Attempt) {
+        attempt.answer.take_rows();
+        attempt.replies.clear();
+        if attempt.answer.next_query().is_none() {
+            self.shares.restart(server);
+        } else if self.shares.may_go_on(server) {
+            self.attempts.push((server, attempt.measured()));
+        }
+    }
+
+    fn attempt_of(&self, server: usize) -> Option<&Arc<Attempt>> {
+        self.attempts.iter().find(|(owner, _)| *owner == server).map(|(_, attempt)| attempt)
+    }
+
+    /// Only a complete answer has a warrant, so this panics otherwise.
+    pub fn finish(self) -> Warrant {
+        assert!(self.is_complete(), "the answer is not complete");
+        self.warrant.expect("even an empty answer takes a reply")
+    }
+}

@@ -1,0 +1,193 @@
+//! The requests that a [`Reading`] has under way: one for the leading attempt's next page, and any second opinions.
+//!
+//! Each is an ordinary errand, which goes on to other servers if its own fails or is late.
+
+use super::{Page, Reading};
+use crate::{
+    Accepted, Client, Errand, Error, Failure, Failures, Fault, Now,
+    request::{Route, Turn},
+};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
+use troth_model::{Catalogue, Moment, Query};
+use troth_verify::{AnswerBudget, Findings, Verified};
+
+/// Identifies an errand from [`Reading::next_errand`].
+#[derive(Clone, Debug)]
+pub struct PageRequest {
+    /// The server that it asks first, if other errands may overlap it.
+    server: Option<usize>,
+    began: Duration,
+    /// How many replies the answer had taken by then.
+    replies_before: u32,
+    /// How many bytes its calls have received.
+    pub(crate) heard: Arc<AtomicUsize>,
+}
+
+impl Reading {
+    /// An errand to start now, alongside those that are under way. Call this until it gives `None`, and again after each
+    /// [`Self::end_errand`]. The answer must not be complete.
+    pub fn next_errand(
+        &mut self,
+        timeout: Duration,
+        client: &mut Client,
+        now: Now,
+    ) -> Result<Option<(PageRequest, Errand<Query>)>, Error> {
+        if self.is_too_old {
+            return Err(Error::Timeout(self.failures()));
+        }
+        self.shares.compare_speeds();
+        if let Some(server) = self.shares.restart_outdated_leader() {
+            self.attempts.retain(|(owner, _)| *owner != server);
+        }
+        // Without an attempt every server would be asked the same, and any server's page counts.
+        let may_overlap = !self.attempts.is_empty();
+        if (!may_overlap || self.shares.is_slow()) && !self.requests.is_empty() {
+            return Ok(None);
+        }
+        let timeout = self.time.begin_page(timeout, client.choice.servers())?;
+        let faults = client.certifier.trust().committee().faults();
+        let usual_turns = self.shares.turns(client.choice.servers(), faults)?;
+        let place = |server| self.shares.is_untried(server).then_some((0, 0));
+        let untried = self.shares.is_overdue().then(|| client.choice.pick(now.steady, &place)).flatten();
+        let Some(turns) = untried.map(|server| self.shares.turns_after(server)).or(usual_turns) else {
+            return Ok(None);
+        };
+        // Errands that overlap can each catch the server that the other relied on.
+        if turns.iter().all(|turn| matches!(turn, Turn::Never)) {
+            return if self.requests.is_empty() { Err(Error::Refused(self.failures())) } else { Ok(None) };
+        }
+
+        // Its first server is chosen here, so that the next errand does not choose the same.
+        let place = |server: usize| Some((0, turns[server].rank(false)?));
+        let first = may_overlap.then(|| client.choice.pick(now.steady, &place)).flatten();
+        // Each further errand takes a server of its own, so the caller's loop ends whatever the turns are.
+        if self.requests.iter().any(|request| request.server == first) {
+            return Ok(None);
+        }
+        if let Some(server) = first {
+            self.shares.reserve(server, turns[server].bytes_max());
+            // The shared state may have moved on by the time that the reply comes.
+            if self.attempt_of(server).is_none() {
+                self.attempts.push((server, self.shared.clone()));
+            }
+        }
+        let route = |(server, turn)| {
+            let question = self.attempt_of(server).and_then(|attempt| attempt.answer.next_query().cloned());
+            let turn = match turn {
+                Turn::First { bytes_max } if first.is_some_and(|first| first != server) => Turn::Next { bytes_max },
+                turn => turn,
+            };
+            Route {
+                question,
+                turn,
+                may_probe: self.shares.is_untried(server),
+                sent_last_page: self.shares.last_sender == Some(server),
+                page_halvings: self.shares.page_halvings(server),
+            }
+        };
+        let routes = turns.into_iter().enumerate().map(route).collect();
+        let query = self.shared.answer.next_query().expect("the answer is not complete").clone();
+        if query.as_of == Moment::Now {
+            self.age_max = client.limits.max_answer_age;
+        }
+        let mut errand = Errand::within(timeout, query, client, now).routed(routes, may_overlap);
+        if self.replies() > 0 {
+            errand.expect_later_page();
+        }
+        if self.shares.has_met_slow_link() {
+            errand.expect_slow_link(client, now);
+        }
+
+        let request =
+            PageRequest { server: first, began: now.steady, replies_before: self.replies(), heard: Arc::default() };
+        self.requests.push(request.clone());
+        Ok(Some((request, errand)))
+    }
+
+    /// Takes the result of an errand. `now` is by the steady clock. It gives a page once no other errand is worth waiting
+    /// for. Drop those that remain then, and call [`Self::forget_errands`].
+    pub fn end_errand(
+        &mut self,
+        request: PageRequest,
+        result: Result<Accepted<Verified<Findings>>, Error>,
+        catalogue: &Catalogue,
+        now: Duration,
+    ) -> Result<Option<Page>, Error> {
+        let place = self.requests.iter().position(|other| other.server == request.server);
+        self.requests.swap_remove(place.expect("the errand is under way"));
+        request.server.into_iter().for_each(|server| self.shares.release(server));
+        let took = now.saturating_sub(request.began);
+        match result {
+            Ok(reply) if self.next_query(reply.warrant.server).is_ok_and(|query| *query == reply.value.asked) => {
+                self.add(reply, catalogue, request.began..now)?;
+            }
+            // Another errand has had this page from the same server meanwhile.
+            Ok(reply) => self.go_on(reply.wasted_bytes + reply.warrant.wire_bytes, reply.warrant.failures, took),
+            Err(error) => {
+                let failures = self.recover(&request, error)?;
+                self.go_on(request.bytes_heard(), failures, took);
+            }
+        }
+        // Handing over a page drops the second opinions that are on their way, so rows wait for those while they fit.
+        let is_due =
+            self.requests.is_empty() || self.is_complete() || self.page_bytes > AnswerBudget::default().memory_bytes;
+        Ok(is_due.then(|| self.take_page()))
+    }
+
+    /// Says that the errands under way have been dropped. What they received still counts, or a liar could send most of a
+    /// reply each time, free of charge.
+    pub fn forget_errands(&mut self) {
+        while let Some(request) = self.requests.pop() {
+            request.server.into_iter().for_each(|server| self.shares.release(server));
+            self.shares.waste(request.bytes_heard(), &[], Duration::ZERO);
+        }
+    }
+
+    /// Returns the failures in `error`, if the answer can go on in spite of it.
+    fn recover(&mut self, request: &PageRequest, error: Error) -> Result<Vec<Failure>, Error> {
+        let is_refusal = |failure: &Failure| matches!(failure.fault, Fault::Refused { .. });
+        match error {
+            // The answer has moved on meanwhile, so it did not depend on this errand.
+            Error::Refused(Failures(failures)) | Error::Timeout(Failures(failures))
+                if self.replies() > request.replies_before =>
+            {
+                Ok(failures)
+            }
+            // Servers that took a query's first page have no reason to refuse a later one, so the first time that happens
+            // the answer does not lose all its pages.
+            Error::Refused(Failures(failures))
+                if self.replies() > 0 && !self.has_retried && failures.iter().any(is_refusal) =>
+            {
+                self.has_retried = true;
+                Ok(failures)
+            }
+            error => Err(error),
+        }
+    }
+
+    fn go_on(&mut self, wasted_bytes: u64, mut failures: Vec<Failure>, took: Duration) {
+        self.shares.waste(wasted_bytes, &failures, took);
+        self.warrant.iter_mut().for_each(|warrant| warrant.recall(failures.clone()));
+        self.page.failures.append(&mut failures);
+    }
+
+    fn failures(&self) -> Failures {
+        Failures(self.warrant.as_ref().map_or(Vec::new(), |warrant| warrant.failures.clone()))
+    }
+
+    fn replies(&self) -> u32 {
+        self.warrant.as_ref().map_or(0, |warrant| warrant.replies)
+    }
+}
+
+impl PageRequest {
+    fn bytes_heard(&self) -> u64 {
+        self.heard.load(Ordering::Relaxed) as u64
+    }
+}

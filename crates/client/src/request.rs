@@ -1,0 +1,622 @@
+//! One question, taken from server to server until a reply is accepted or time runs out.
+//!
+//! A server that is late is not given up on, since the fault may lie in the phone's own link, but another is asked as
+//! well. The first acceptable reply wins. [`Tempo`] says when to call, and [`selector`] whom.
+//!
+//! A long reply is not late while it keeps arriving, since a second one would only halve a slow link. But a liar could
+//! hold a small answer that way. So another server is *probed* in each turn: it is asked too, and cut off after that turn,
+//! or as soon as its own reply is plainly too long to arrive in it.
+//!
+//! A page that arrives too slowly to be of use is cut off, and the errand then asks for small pages.
+
+pub(crate) mod buffers;
+pub(crate) mod expected;
+pub(crate) mod lag;
+mod route;
+mod schedule;
+pub(crate) mod selector;
+pub(crate) mod turns;
+
+use crate::{
+    Accepted, Client, Error, Expected, Failure, Failures, Fault, Limits, Now, Question, Warrant, WinningCall,
+    trust::accept::Terms,
+};
+use bytes::Bytes;
+pub(crate) use route::{Route, SMALL_PAGE_HALVINGS, Turn};
+pub(crate) use schedule::TURN;
+use schedule::{BACKOFF_MIN, Tempo};
+use std::{
+    sync::{Arc, atomic::AtomicUsize},
+    time::Duration,
+};
+use troth_model::{Freshness, Height, Reply, Request, Timestamp};
+use troth_verify::{Rejection, Verified};
+
+/// A write that is proven to stand in its member's backlog goes to no further server for this long.
+const BACKLOG_PAUSE: Duration = Duration::from_secs(7);
+/// The speed of a probe is judged once its reply has been arriving for this long.
+const PROBE_MILLIS_MIN: u64 = 100;
+/// A page is cut off if it would take longer than this to arrive, unless it is as small as a slow link asks for.
+const PAGE_TIME_MAX: Duration = Duration::from_secs(4);
+/// A reply of this size is never cut off as too slow. Even a copy from every server soon arrives.
+const SMALL_REPLY_BYTES: usize = 16 << 10;
+/// The slowest upload that is not yet late. It is what 256 kbit/s leave after the headers of the packets.
+const UPLOAD_BYTES_PER_SECOND: u64 = 28_000;
+/// An upload of this size is covered by the usual patience.
+const SMALL_UPLOAD_BYTES: usize = 16 << 10;
+/// Calls that start this close together were made at the same moment.
+const TOGETHER: Duration = Duration::from_millis(10);
+
+#[derive(Debug)]
+pub struct Errand<Q> {
+    question: Q,
+    /// One for each server, or none if all are alike.
+    routes: Vec<Route<Q>>,
+    /// Whether other errands for the same answer may run alongside it.
+    may_overlap: bool,
+    began: Duration,
+    /// By the wall clock.
+    began_at: Timestamp,
+    /// How many of its calls have been overtaken.
+    overtaken: u32,
+    bytes_heard: u64,
+    tempo: Tempo,
+    /// Whether the last call that ended proved that the member's writes are backed up.
+    is_backlogged: bool,
+    /// Whether a reply has shown that the client's time reading will not do.
+    needs_reading: bool,
+    /// The height of a strict reply that failed only as [`Fault::Unlinked`]. Any header from there on is as current.
+    unlinked: Option<Height>,
+    /// The servers that were passed over for an old header.
+    lagging: Vec<usize>,
+    /// One for each server asked so far, in the order of their latest calls.
+    attempts: Vec<Attempt>,
+    /// It ends once this many servers have lied, or refused for good.
+    refusals_max: usize,
+    failed_probes: usize,
+    /// Whether a page of this answer has been cut off as too slow.
+    is_link_slow: bool,
+    /// What it asks of a server that has no route. See [`Request::page_halvings`].
+    pub(crate) page_halvings: u8,
+}
+
+#[derive(Debug)]
+pub enum Event {
+    /// The errand is new, or the time that it was waiting for has come.
+    Wake,
+    /// A call has ended. Report each exactly once.
+    Returned { server: usize, result: Result<Delivery, Fault> },
+}
+
+/// An HTTP reply with status 200.
+#[derive(Debug)]
+pub struct Delivery {
+    pub body: Bytes,
+    pub wire_bytes: u64,
+}
+
+#[derive(Debug)]
+#[must_use]
+pub enum Step<T> {
+    /// Start the call, if there is one. Step again when any call ends, or else at `until`, which may be at once.
+    Wait { call: Option<Call>, until: Duration },
+    /// Drop the calls that remain, and store the client's [`crate::Memory`] before handing this over.
+    Done(Result<Accepted<Verified<T>>, Error>),
+}
+
+/// An HTTP POST, or a GET if it has no body. End it with [`Fault::Silent`] after [`Self::time_max`], and with [`Fault::Endless`] after
+/// `bytes_max`.
+#[derive(Debug)]
+pub struct Call {
+    pub server: usize,
+    /// What follows the server's URL.
+    pub target: String,
+    pub body: Vec<u8>,
+    pub bytes_max: usize,
+    /// When to end it as silent, if it is a probe. [`crate::PhoneOn`] does that, so a device need not.
+    pub until: Option<Duration>,
+    /// The longest that its reply may take to arrive, if a smaller one could be asked for. That is not for the device either.
+    pub arrival_max: Option<Duration>,
+    /// The device stores the length of the reply here, if the server gives it in advance.
+    pub promised: Arc<AtomicUsize>,
+}
+
+#[derive(Debug)]
+struct Attempt {
+    server: usize,
+    /// A server has none if it was passed over as behind, or if its first call must be repeated on a new connection or
+    /// with a nonce. It is still owed its turn.
+    tries: u32,
+    is_spare: bool,
+    is_probe: bool,
+    is_first: bool,
+    page_halvings: u8,
+    /// This and all other times are by the steady clock.
+    called_at: Duration,
+    state: State,
+    /// How its last call ended, if one has.
+    fault: Option<Fault>,
+}
+
+#[derive(Debug)]
+enum State {
+    Called(Terms),
+    Paused { until: Duration },
+    GivenUp,
+}
+
+impl Call {
+    pub const TIME_MAX: Duration = Duration::from_secs(15);
+    /// For TCP's own handshake, where the device can limit that. It allows for one lost packet. An overloaded server
+    /// drops attempts to connect, and the client's kernel would otherwise go on repeating each of them.
+    pub const CONNECT_TIME_MAX: Duration = Duration::from_millis(1900);
+
+    /// [`Self::TIME_MAX`], and the time that a large body takes to send on a slow link.
+    pub fn time_max(&self) -> Duration {
+        Self::TIME_MAX + upload_time(&self.body)
+    }
+
+    /// Whether a probe's reply, at its speed since its first byte, would take over two turns. Such a probe cannot win,
+    /// and on a slow link it could make the long reply too old.
+    pub(crate) fn is_hopeless(promised: usize, arrived: usize, arriving_for: Duration) -> bool {
+        let [arriving_for, two_turns] = [arriving_for, 2 * TURN].map(|time| time.as_millis() as u64);
+        arriving_for >= PROBE_MILLIS_MIN && (promised as u64).saturating_mul(arriving_for) > arrived as u64 * two_turns
+    }
+
+    /// Whether a reply, at its speed since its first byte, would take over `arrival_max`. TCP starts slowly, so that is not
+    /// judged at once.
+    pub(crate) fn is_too_slow(promised: usize, arrived: usize, arriving_for: Duration, arrival_max: Duration) -> bool {
+        let [arriving_for, arrival_max] = [arriving_for, arrival_max].map(|time| time.as_millis() as u64);
+        let length = promised.max(arrived);
+        length > SMALL_REPLY_BYTES
+            && arriving_for >= arrival_max * 3 / 8
+            && (length as u64).saturating_mul(arriving_for) > arrived as u64 * arrival_max
+    }
+
+    /// A call whose reply may be as large as any.
+    pub fn new(server: usize, target: String, body: Vec<u8>) -> Self {
+        Self {
+            server,
+            target,
+            body,
+            bytes_max: Reply::BYTES_MAX,
+            until: None,
+            arrival_max: None,
+            promised: Arc::default(),
+        }
+    }
+}
+
+impl<Q: Question> Errand<Q> {
+    pub fn new(question: Q, client: &Client, now: Now) -> Self {
+        Self::within(client.limits.timeout, question, client, now)
+    }
+
+    /// An errand that has only `timeout` left of the time for a whole answer or a whole write.
+    pub(crate) fn within(timeout: Duration, question: Q, client: &Client, now: Now) -> Self {
+        let limits = Limits { timeout, ..client.limits };
+        let is_strict = client.is_strict_about(&question);
+        let expected = if is_strict { Expected::Held } else { question.expected(client.memory().catalogue()) };
+        let tempo = Tempo::new(expected, &client.choice, &limits, now.steady);
+        Self {
+            question,
+            routes: Vec::new(),
+            may_overlap: false,
+            began: now.steady,
+            began_at: now.wall,
+            overtaken: 0,
+            bytes_heard: 0,
+            tempo,
+            is_backlogged: false,
+            needs_reading: false,
+            unlinked: None,
+            lagging: Vec::new(),
+            attempts: Vec::new(),
+            refusals_max: client.choice.servers(),
+            failed_probes: 0,
+            is_link_slow: false,
+            page_halvings: 0,
+        }
+    }
+
+    pub(crate) fn routed(self, routes: Vec<Route<Q>>, may_overlap: bool) -> Self {
+        let refusals_max = routes.iter().filter(|route| !matches!(route.turn, Turn::Never)).count();
+        Self { routes, may_overlap, refusals_max, ..self }
+    }
+
+    /// From now on a reply is not late while it keeps arriving, whatever the question, and each call has a whole turn.
+    pub(crate) fn expect_slow_link(&mut self, client: &Client, now: Now) {
+        let limits = Limits { timeout: self.tempo.deadline.saturating_sub(now.steady), ..client.limits };
+        self.tempo = Tempo::new(Expected::Long, &client.choice, &limits, now.steady);
+        self.is_link_slow = true;
+        self.expect_later_page();
+    }
+
+    pub(crate) fn expect_later_page(&mut self) {
+        self.tempo.is_bulk = true;
+    }
+
+    fn question_for(&self, server: usize) -> &Q {
+        self.routes.get(server).and_then(|route| route.question.as_ref()).unwrap_or(&self.question)
+    }
+
+    fn turn_of(&self, server: usize) -> Turn {
+        self.routes.get(server).map_or(Turn::USUAL, |route| route.turn)
+    }
+
+    /// When it times out, by the steady clock.
+    pub(crate) fn deadline(&self) -> Duration {
+        self.tempo.deadline
+    }
+
+    /// Before each step, say how many bytes of replies have arrived since the last, whole or not.
+    pub fn hear(&mut self, bytes: usize) {
+        self.bytes_heard += bytes as u64;
+        self.tempo.hear(bytes);
+    }
+
+    /// Ends it with [`Error::Refused`] once so many servers have refused, though one of the others might not.
+    #[must_use]
+    pub fn until_refused_by(self, servers: usize) -> Self {
+        Self { refusals_max: self.refusals_max.min(servers), ..self }
+    }
+
+    pub fn step(&mut self, client: &mut Client, now: Now, event: Event) -> Step<Q::Answer> {
+        let step = self.advance(client, now, event);
+        if let Step::Done(_) = step {
+            client.memory.turns.end(self.began_at, !self.may_wait(now));
+        }
+        step
+    }
+
+    /// Whether it may still wait for another errand's turn. It keeps half of its timeout for itself.
+    fn may_wait(&self, now: Now) -> bool {
+        now.steady - self.began < (self.tempo.deadline - self.began) / 2
+    }
+
+    fn advance(&mut self, client: &mut Client, now: Now, event: Event) -> Step<Q::Answer> {
+        if let Event::Returned { server, result } = event {
+            match result.and_then(|delivery| self.accept(client, now, server, delivery)) {
+                Ok(accepted) => return Step::Done(Ok(accepted)),
+                // This is proven, so no other server could say anything else.
+                Err(fault @ Fault::Rejected(Rejection::BeforeFounding)) => {
+                    return Step::Done(Err(Error::Refused(Failures(vec![Failure { server, fault }]))));
+                }
+                Err(Fault::Endless) if self.turn_of(server).bytes_max() < Reply::BYTES_MAX => {
+                    self.fail(client, now, server, Fault::OverShare)
+                }
+                // Its reply had to make room for others, which a small page never must. So it is still owed its turn.
+                Err(Fault::OverShare) => {
+                    self.routes.get_mut(server).into_iter().for_each(Route::ask_for_small_pages);
+                    let place = self.called(server).0;
+                    if self.attempts[place].is_first {
+                        self.attempts[place].tries = 0;
+                    }
+                    self.fail(client, now, server, Fault::OverShare)
+                }
+                Err(Fault::Dropped) if self.was_idle(client, now, server) => {
+                    self.fail(client, now, server, Fault::WasIdle)
+                }
+                Err(fault) => self.fail(client, now, server, fault),
+            }
+        }
+
+        let given_up = self.attempts.iter().filter(|attempt| matches!(attempt.state, State::GivenUp)).count();
+        if let Some(fork) = &client.memory().fork {
+            Step::Done(Err(Error::Fork(fork.clone())))
+        } else if given_up >= self.refusals_max {
+            Step::Done(Err(Error::Refused(Failures(self.failures(client, now)))))
+        } else if now.steady >= self.tempo.deadline {
+            Step::Done(Err(Error::Timeout(Failures(self.failures(client, now)))))
+        } else if self.is_backlogged && !self.is_waiting() {
+            Step::Done(Err(Error::Busy(Failures(self.failures(client, now)))))
+        } else if client.memory.turns.holds_back(self.began_at, now) && self.may_wait(now) {
+            Step::Wait { call: None, until: now.steady + turns::GLANCE }
+        } else {
+            let is_due = self.tempo.is_due(&client.choice, now.steady);
+            let call = if is_due { self.call(client, now) } else { self.probe(client, now) };
+            Step::Wait { call, until: self.tempo.next() }
+        }
+    }
+
+    /// How many servers are still owed their first turn.
+    fn unasked(&self, client: &Client) -> usize {
+        let is_asked = |server| self.attempts.iter().any(|attempt| attempt.server == server && attempt.tries > 0);
+        let is_unasked = |&server: &usize| self.turn_of(server).rank(false).is_some() && !is_asked(server);
+        (0..client.choice.servers()).filter(is_unasked).count()
+    }
+
+    fn is_waiting(&self) -> bool {
+        self.attempts.iter().any(|attempt| matches!(attempt.state, State::Called(_)))
+    }
+
+    /// How often `server` has been tried, if it can be called now.
+    fn tries(&self, server: usize, now: Now) -> Option<u32> {
+        match self.attempts.iter().find(|attempt| attempt.server == server) {
+            None => Some(0),
+            Some(&Attempt { tries, state: State::Paused { until }, .. }) if until <= now.steady => Some(tries),
+            Some(_) => None,
+        }
+    }
+
+    fn probe(&mut self, client: &mut Client, now: Now) -> Option<Call> {
+        let has_turn = |attempt: &Attempt| {
+            matches!(attempt.state, State::Called(_)) && (attempt.is_probe || now.steady < attempt.called_at + TURN)
+        };
+        // Once f + 1 servers have been slow, an honest one has, and so the link is.
+        if !self.tempo.is_arriving || self.failed_probes >= faults(client).max(1) || self.attempts.iter().any(has_turn)
+        {
+            return None;
+        }
+        let place = |server| {
+            Some((self.tries(server, now)?, 0)).filter(|_| self.routes.get(server).is_some_and(|route| route.may_probe))
+        };
+        let server = client.choice.pick(now.steady, &place)?;
+        self.routes[server].may_probe = false;
+        Some(self.call_server(client, now, server, true))
+    }
+
+    fn call(&mut self, client: &mut Client, now: Now) -> Option<Call> {
+        let tries = |server| self.tries(server, now);
+        let is_spare = self.tempo.is_spare(now.steady);
+        // A server that was busy is known to be in reach, so it gets its second call before those that were silent.
+        let was_busy = |server| {
+            let is_busy = |attempt: &Attempt| attempt.fault.as_ref().is_some_and(Fault::is_busy);
+            self.attempts.iter().any(|attempt| attempt.server == server && is_busy(attempt))
+        };
+        // One that was cut off may be a liar, so all others have their turns before its next. But if it sent the last page,
+        // pages have only grown too large.
+        let was_slow = |server: usize| {
+            let sent_last_page = self.routes.get(server).is_some_and(|route| route.sent_last_page);
+            let is_slow = |attempt: &Attempt| attempt.was_cut_off() && !(sent_last_page && attempt.page_halvings > 0);
+            self.attempts.iter().any(|attempt| attempt.server == server && is_slow(attempt))
+        };
+        let place = |server| {
+            let round = 2 * tries(server)? + u32::from(was_slow(server));
+            Some((round, 2 * self.turn_of(server).rank(is_spare)? + u32::from(!was_busy(server))))
+        };
+        let Some(server) = client.choice.pick(now.steady, &place) else {
+            let awaits_owed_call = |server| tries(server).and(self.turn_of(server).rank(false)).is_some();
+            let owed_at = (0..self.routes.len()).any(awaits_owed_call).then_some(self.tempo.owed_at);
+            let pauses = self.attempts.iter().filter_map(Attempt::paused_until);
+            self.tempo.rest(owed_at.or_else(|| pauses.min()));
+            return None;
+        };
+        Some(self.call_server(client, now, server, false))
+    }
+
+    fn call_server(&mut self, client: &mut Client, now: Now, server: usize, is_probe: bool) -> Call {
+        let is_spare = !is_probe && self.tempo.is_spare(now.steady);
+        let (request, mut terms) =
+            client.request(self.question_for(server), self.may_overlap, self.needs_reading, self.unlinked, now);
+        // A liar's stamp can make every server seem to lag, so at most f are passed over.
+        let passes_max = faults(client).min(client.choice.servers() - 1);
+        terms.may_lag = self.lagging.contains(&server) || self.lagging.len() >= passes_max;
+        // A cache gets one chance, since it would only give the same reply again.
+        let may_share = self.attempts.is_empty() && self.question_for(server).is_about_now();
+        let is_hedge = self.is_waiting();
+        let earlier = self.attempts.extract_if(.., |attempt| attempt.server == server).next();
+        let is_first = earlier.is_none();
+        let (tries, fault) = earlier.map_or((0, None), |earlier| (earlier.tries, earlier.fault));
+        // An honest page can exceed its server's share. Once all others have had their turns, only that server is left.
+        let has_had_its_turn = |other: &Attempt| other.fault.is_some() || other.called_at + TURN <= now.steady;
+        let is_last_left = fault == Some(Fault::OverShare) && !is_spare && self.attempts.iter().all(has_had_its_turn);
+        let bytes_max = if is_last_left { Reply::BYTES_MAX } else { self.turn_of(server).bytes_max() };
+        let page_halvings = self.routes.get(server).map_or(self.page_halvings, |route| route.page_halvings);
+        // The replies that it overlaps may be liars', and leave it a fraction of the link.
+        let page_halvings =
+            if self.is_link_slow && is_hedge && !is_probe { Request::PAGE_HALVINGS_MAX } else { page_halvings };
+        let request = Request { page_halvings, ..request };
+        let shared = may_share.then(|| client.shared_target(&request, &terms)).flatten();
+        let detour = terms.detour();
+        let state = State::Called(terms);
+        self.attempts.push(Attempt {
+            server,
+            tries: tries + 1,
+            is_spare,
+            is_probe,
+            is_first,
+            page_halvings,
+            called_at: now.steady,
+            state,
+            fault,
+        });
+
+        let body = if shared.is_some() { Vec::new() } else { self.question_for(server).encode(request) };
+        let least_patience = client.limits.patience.max(if self.is_link_slow { TURN } else { Duration::ZERO });
+        let patience = match self.tempo.expected {
+            Expected::Short | Expected::Long => {
+                client.choice.patience(Some(server), least_patience, now.steady) + detour
+            }
+            Expected::Held if body.len() > SMALL_UPLOAD_BYTES => {
+                self.tempo.expect_upload(upload_time(&body));
+                client.limits.write_patience.saturating_add(upload_time(&body))
+            }
+            Expected::Held => client.limits.write_patience,
+        };
+        let unasked = self.unasked(client);
+        // A server that is behind refuses every first call, so that it is used only when no other will do.
+        let mark = match (!is_first, is_hedge) {
+            (false, false) => "",
+            (false, true) => "?hedge",
+            (true, false) => "?again",
+            (true, true) => "?again&hedge",
+        };
+        if !is_probe {
+            self.tempo.called(&mut client.choice, patience, unasked, now.steady);
+        }
+        let target = shared.unwrap_or_else(|| [Q::PATH, mark].concat());
+        // Only the errands of an answer have routes, and go on after a small page.
+        let may_shrink = !self.routes.is_empty() && page_halvings < SMALL_PAGE_HALVINGS;
+        let arrival_max = may_shrink.then(|| PAGE_TIME_MAX.min(client.limits.max_age / 2));
+        Call { bytes_max, until: is_probe.then(|| now.steady + TURN), arrival_max, ..Call::new(server, target, body) }
+    }
+
+    fn accept(
+        &mut self,
+        client: &mut Client,
+        now: Now,
+        server: usize,
+        Delivery { body, wire_bytes }: Delivery,
+    ) -> Result<Accepted<Verified<Q::Answer>>, Fault> {
+        let (place, terms) = self.called(server);
+        let reply = Reply::decode(&body).map_err(Rejection::from)?;
+        let proofs = body.slice_ref(reply.proofs);
+        let (with_reading, lineage_bytes) = (terms.freshness.nonce().is_some(), reply.lineage.len() as u64);
+        let detour = terms.detour();
+        let (value, age) = client.accept(self.question_for(server), reply, terms, now)?;
+        let as_of = self.question_for(server).settle(&value)?;
+
+        // A server that was called with the winner, or after it, has not had its chance to be late.
+        let Attempt { called_at, page_halvings, .. } = self.attempts[place];
+        if self.attempts.iter().any(|attempt| attempt.is_spare) && self.tempo.is_late(now.steady - called_at) {
+            client.choice.spared_in_vain(now.steady);
+        }
+        // The winner is named too if it failed before. It may have swallowed the very write whose receipt it now shows.
+        self.attempts[place].fault.take_if(|fault| fault.is_blameless());
+        self.attempts.retain(|attempt| attempt.fault.is_some() || attempt.called_at + TOGETHER < called_at);
+        let failures = self.failures(client, now);
+        if self.tempo.expected == Expected::Short {
+            client.choice.timed(
+                server,
+                called_at,
+                (now.steady - called_at).saturating_sub(detour),
+                self.tempo.is_trial,
+            );
+        }
+        client.choice.answered(server, now.steady);
+        if Q::is_cut_short(&value) {
+            // The smallest page is all that was asked of it, and must not put it behind the liars.
+            let bytes = if page_halvings == Request::PAGE_HALVINGS_MAX { usize::MAX } else { proofs.len() };
+            client.choice.cut_short(server, bytes, now.steady);
+        }
+
+        let header = value.header().clone();
+        Ok(Accepted {
+            value,
+            warrant: Warrant {
+                as_of,
+                header,
+                age,
+                wire_bytes,
+                replies: 1,
+                with_reading,
+                lineage_bytes,
+                server,
+                failures,
+            },
+            proofs,
+            wasted_bytes: self.bytes_heard.saturating_sub(body.len() as u64),
+            call: WinningCall { took: now.steady - called_at, page_halvings },
+        })
+    }
+
+    fn was_idle(&self, client: &mut Client, now: Now, server: usize) -> bool {
+        let Attempt { is_first, called_at, .. } = self.attempts[self.called(server).0];
+        is_first && client.choice.was_idle(server, now.steady - called_at, client.limits.patience, now.steady)
+    }
+
+    fn fail(&mut self, client: &mut Client, now: Now, server: usize, fault: Fault) {
+        let (place, &Terms { sent, freshness, .. }) = self.called(server);
+        if matches!(fault, Fault::Overtaken | Fault::Unlinked(_)) {
+            client.memory.turns.claim(self.began_at, self.overtaken, now.steady - sent.steady, now);
+            self.overtaken += 1;
+        }
+        if let (Fault::Unlinked(height), Freshness::Strict(_)) = (&fault, freshness) {
+            self.unlinked = Some(*height);
+        }
+        self.is_backlogged = match (&fault, self.question.writer()) {
+            (Fault::Refused { backlog_proof, .. }, Some(key)) => {
+                client.check_backlog(key, backlog_proof, now).is_some()
+            }
+            _ => false,
+        };
+        self.needs_reading |= fault == Fault::Lapsed;
+        let is_lagging = matches!(fault, Fault::Lagging { .. });
+        self.lagging.extend(is_lagging.then_some(server));
+        let attempt = &mut self.attempts[place];
+        // It may only be behind, and then serves a second call. Those that have not been asked still come before it.
+        let is_passed_over = is_lagging || attempt.is_first && matches!(fault, Fault::Refused { status: 503, .. });
+        attempt.fault = Some(fault.clone());
+        // One that was cut off has yet to be asked for a page that it has time to send.
+        let was_cut_off = attempt.was_cut_off();
+        if is_passed_over || attempt.is_first && (was_cut_off || matches!(fault, Fault::WasIdle | Fault::Lapsed)) {
+            attempt.tries = 0;
+        }
+        attempt.state = if fault.is_blameless() || self.is_backlogged {
+            State::Paused { until: now.steady }
+        } else {
+            client.choice.failed(server, &fault, now.steady);
+            let pause = if is_passed_over || attempt.is_first && was_cut_off { Duration::ZERO } else { BACKOFF_MIN };
+            if fault.may_pass() { State::Paused { until: now.steady + pause } } else { State::GivenUp }
+        };
+        // The long reply is still arriving, so no other call is owed.
+        if attempt.is_probe {
+            self.routes[server].may_probe = fault.is_blameless() || is_passed_over;
+            self.failed_probes += usize::from(!self.routes[server].may_probe);
+            return;
+        }
+
+        if fault == Fault::TooSlow {
+            self.routes.iter_mut().for_each(Route::ask_for_small_pages);
+            if !self.is_link_slow {
+                self.expect_slow_link(client, now);
+                return;
+            }
+            // Hedges that were cut off with the first call are replaced by one call in all.
+            let is_small = |attempt: &Attempt| attempt.page_halvings >= SMALL_PAGE_HALVINGS && !attempt.is_probe;
+            if self.attempts.iter().any(|attempt| is_small(attempt) && matches!(attempt.state, State::Called(_))) {
+                return;
+            }
+        }
+        // An earlier call that runs out of time must not cut short the turn of a later upload.
+        let is_superseded = place + 1 < self.attempts.len() && self.unasked(client) > 0;
+        if fault == Fault::Silent && is_superseded && !self.tempo.upload.is_zero() {
+            return;
+        }
+        self.tempo.failed(&fault, self.unasked(client), now.steady);
+        if self.is_backlogged {
+            self.tempo.rest(Some(now.steady + BACKLOG_PAUSE));
+        }
+    }
+
+    /// Ends every attempt. A server that has yet to say anything was too slow.
+    fn failures(&mut self, client: &mut Client, now: Now) -> Vec<Failure> {
+        let end = |Attempt { server, fault, .. }| {
+            let fault = fault.unwrap_or_else(|| {
+                client.choice.failed(server, &Fault::Silent, now.steady);
+                Fault::Silent
+            });
+            Failure { server, fault }
+        };
+        self.attempts.drain(..).map(end).collect()
+    }
+
+    /// Where the server stands among the attempts, and what its call asked.
+    fn called(&self, server: usize) -> (usize, &Terms) {
+        let mut calls = self.attempts.iter().enumerate().filter_map(|(place, attempt)| match &attempt.state {
+            State::Called(terms) if attempt.server == server => Some((place, terms)),
+            _ => None,
+        });
+        calls.next().expect("the transport returned a call that was not made")
+    }
+}
+
+fn upload_time(body: &[u8]) -> Duration {
+    let bytes = if body.len() > SMALL_UPLOAD_BYTES { body.len() as u64 } else { 0 };
+    Duration::from_millis(bytes * 1000 / UPLOAD_BYTES_PER_SECOND)
+}
+
+fn faults(client: &Client) -> usize {
+    client.certifier.trust().committee().faults()
+}
+
+impl Attempt {
+    fn was_cut_off(&self) -> bool {
+        matches!((&self.fault, self.is_probe), (Some(Fault::TooSlow), _) | (Some(Fault::Silent), true))
+    }
+
+    fn paused_until(&self) -> Option<Duration> {
+        if let State::Paused { until } = self.state { Some(until) } else { None }
+    }
+}

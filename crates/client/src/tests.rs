@@ -1,0 +1,15 @@
+//! The client against scripted servers. Their signatures and proofs are real; their time is not.
+
+mod platform;
+mod accepting;
+mod asking;
+mod backlog;
+mod crowd;
+mod history;
+mod known_issues;
+mod late_writes;
+#[cfg(feature = "native")]
+mod native;
+mod overlapping;
+pub(crate) mod stage;
+mod waits;

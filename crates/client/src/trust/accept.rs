@@ -1,0 +1,222 @@
+//! Which replies are acceptable: those that are certified, proven, recent, no older than any accepted before, and in
+//! the same history. `journal/current.md` has the reasons.
+
+use super::clock::Fix;
+use crate::{Client, Fault, Now, Question};
+use std::time::Duration;
+use troth_model::{Catalogue, Freshness, Height, Moment, Query, Reply, Request, TimeReading};
+use troth_verify::{Certified, Fork, Rejection, Verified};
+
+const DETOUR: Duration = Duration::from_millis(100);
+/// Written out, it fits in the URLs that caches allow.
+const SHARED_BYTES_MAX: usize = 2000;
+/// Longer than any age, but time can still be added to it.
+const UNKNOWN_AGE: Duration = Duration::from_secs(u32::MAX as u64);
+
+/// What one call asked, which its reply is held to.
+#[derive(Clone, Debug)]
+pub(crate) struct Terms {
+    pub sent: Now,
+    pub freshness: Freshness,
+    floor: Height,
+    /// The newest header when the request was made. The reply must show that it descends from it.
+    left_at: Option<Certified>,
+    wakings: u32,
+    /// Whether only a time reading can show that the answer is not out of date.
+    may_go_stale: bool,
+    /// Whether other servers may be sending pages of the same answer meanwhile.
+    pub may_overlap: bool,
+    /// Whether the reply will do even if other servers are well ahead of it.
+    pub may_lag: bool,
+}
+
+impl Terms {
+    /// How much longer the call may take because its server must ask the others for the time.
+    pub fn detour(&self) -> Duration {
+        if self.freshness == Freshness::Known { Duration::ZERO } else { DETOUR }
+    }
+}
+
+impl Client {
+    pub(crate) fn is_strict_about(&self, question: &impl Question) -> bool {
+        self.limits.strict && question.is_about_now()
+    }
+
+    /// Each call has a nonce of its own, since a reading is the looser the longer ago its nonce was drawn.
+    ///
+    /// A request that `may_overlap` follows an earlier page of its answer. If that page was strict, it has raised the floor
+    /// past every write that the answer must show, so this one need not wait for another block. Nor need one that follows a
+    /// reply which failed only as [`Fault::Unlinked`], if it is held to the height at which that was `unlinked`.
+    pub(crate) fn request(
+        &mut self,
+        question: &impl Question,
+        may_overlap: bool,
+        needs_reading: bool,
+        unlinked: Option<Height>,
+        now: Now,
+    ) -> (Request, Terms) {
+        let held_for = self.clock.held_for(now);
+        let may_go_stale = !may_overlap && question.may_go_stale(self.memory.floor());
+        // The answer will count as no newer than the reading, and must still be within the caller's limit when it ends.
+        let held_max = self.limits.max_age.min(self.limits.max_answer_age.map_or(Duration::MAX, |most| most / 2));
+        // Both of the phone's clocks may have stood still, and nothing on the phone would show it. Only a new nonce rules
+        // out a replay of what was current then. A cache does nothing but replay, so whoever uses one trusts those clocks.
+        let needs_reading = needs_reading || may_go_stale && (!self.limits.cached || held_for > Some(held_max));
+        let freshness = match held_for {
+            _ if self.is_strict_about(question) && !may_overlap && unlinked.is_none() => {
+                Freshness::Strict(self.clock.draw())
+            }
+            _ if self.limits.undated => Freshness::Known,
+            Some(_) if !needs_reading => Freshness::Known,
+            _ => Freshness::Nonce(self.clock.draw()),
+        };
+        let (floor, left_at) = (self.memory.floor(), self.memory.newest.clone());
+        let (catching_up, catalogue) = (left_at.is_some(), self.memory.catalogue.hash());
+        let request = Request { floor, catching_up, freshness, catalogue, query: question.query(), page_halvings: 0 };
+        let floor = unlinked.map_or(floor, |height| height.max(floor));
+        let wakings = self.clock.wakings;
+        (request, Terms { sent: now, freshness, floor, left_at, wakings, may_go_stale, may_overlap, may_lag: true })
+    }
+
+    /// The target of a GET that every phone with this question and floor would make, if there is one and it is wanted.
+    pub(crate) fn shared_target(&self, request: &Request, terms: &Terms) -> Option<String> {
+        if !self.limits.cached || terms.may_overlap || request.freshness != Freshness::Known {
+            return None;
+        }
+        let bytes = request.encode();
+        (bytes.len() <= SHARED_BYTES_MAX).then(|| format!("{}?request={}", Query::PATH, hex::encode(bytes)))
+    }
+
+    /// Judges a reply by what is known at this moment. Returns its answer, and the most that its age can be.
+    pub(crate) fn accept<Q: Question>(
+        &mut self,
+        question: &Q,
+        reply: Reply,
+        terms: &Terms,
+        now: Now,
+    ) -> Result<(Verified<Q::Answer>, Duration), Fault> {
+        let header = self.certifier.certify(reply.header, reply.certificate)?;
+        let catalogue = match reply.catalogue {
+            [] => self.memory.catalogue.clone(),
+            bytes => troth_verify::catalogue(&header, bytes)?.into(),
+        };
+        self.check_history(&header, terms, &catalogue, reply.lineage)?;
+        let answer = question.check(&header, &catalogue, reply.proofs)?;
+        // An answer of many pages shows the height of its first, so it may end after a newer header anyway. If its pages
+        // could overtake each other, every second opinion might cost the leading attempt a round trip.
+        let is_overtaken = header.header().height < self.memory.floor();
+        if is_overtaken && question.is_about_now() && !Q::is_cut_short(&answer) {
+            return Err(Fault::Overtaken);
+        }
+        let (fix, age) = if self.limits.undated && terms.freshness == Freshness::Known {
+            (None, UNKNOWN_AGE)
+        } else {
+            let is_timeless = Q::is_timeless(&answer);
+            let reading = reply.reading.as_ref().filter(|_| terms.freshness != Freshness::Known);
+            let (fix, mut age) = self.check_age(&header, terms, reading, is_timeless, now)?;
+            if question.is_about_now() {
+                self.check_lag(header.header(), age, reading, terms.may_lag, now)?;
+            }
+            // Clocks that were fast after a reading may have dated this header, and been put right since. Only a later
+            // reading would show that. So the answer may lack any write since the reading, whatever its header's date.
+            if terms.may_go_stale && terms.freshness == Freshness::Known && !is_timeless {
+                age =
+                    age.max(self.clock.held_for(now).filter(|&held| held <= self.limits.max_age).ok_or(Fault::Lapsed)?);
+            }
+            (Some(fix), age)
+        };
+
+        // The lineage leads to the header that was the newest when this request was made. If another has come since, the
+        // two may be in different histories, and replacing that one would forget the only sign of it.
+        let (height, seen) = (header.header().height, self.memory.floor());
+        let linked_to = terms.left_at.as_ref().map_or(Height(0), |left_at| left_at.header().height);
+        // An overtaken page is as unlinked, unless it names a height that is in both histories.
+        let is_shared_past = || matches!(question.query().as_of, Moment::Height(as_of) if as_of <= linked_to);
+        let is_far_below = seen.0.saturating_sub(height.0) > 1 && height > linked_to && !is_shared_past();
+        if is_far_below || linked_to != seen && header.header().needs_lineage_to(seen) {
+            // Other requests wait for one that is unlinked, so it must be one that a second call would end.
+            question.settle(&answer)?;
+            return Err(Fault::Unlinked(height));
+        }
+
+        // Only now, or a liar could hand out the newest header with a bad proof, and so shut out every honest
+        // server that is one block behind.
+        if !is_overtaken {
+            (self.memory.newest, self.memory.catalogue) = ((!self.limits.undated).then_some(header), catalogue);
+        }
+        self.clock.fix = fix;
+        Ok((answer, age))
+    }
+
+    fn check_history(
+        &mut self,
+        header: &Certified,
+        terms: &Terms,
+        catalogue: &Catalogue,
+        lineage: &[u8],
+    ) -> Result<(), Fault> {
+        let (got, seen) = (header.header().height, self.memory.floor().max(terms.floor));
+        if self.finds_fork(header) {
+            return Err(Fault::Forked);
+        }
+        if got < terms.floor {
+            return Err(Fault::Stale { got, seen });
+        }
+        if let Some(left_at) = &terms.left_at {
+            self.memory.fork = Fork::by_lineage(left_at, header, catalogue, lineage)?;
+        }
+        match self.memory.fork {
+            Some(_) => Err(Fault::Forked),
+            None if got < seen && !terms.may_overlap => Err(Fault::Overtaken),
+            None => Ok(()),
+        }
+    }
+
+    fn check_age(
+        &mut self,
+        header: &Certified,
+        terms: &Terms,
+        reading: Option<&TimeReading>,
+        is_timeless: bool,
+        now: Now,
+    ) -> Result<(Fix, Duration), Fault> {
+        let (height, dated) = (header.header().height, header.header().time);
+        let fix = match terms.freshness.nonce() {
+            None => self.clock.fix,
+            Some(nonce) => {
+                let reading = reading.ok_or(Rejection::NoReading)?;
+                let time = self.certifier.time(nonce, reading)?;
+                let is_strict = self.certifier.trust().is_strict(reading) && dated > reading.strict_bound();
+                if terms.freshness == Freshness::Strict(nonce) && !is_strict {
+                    return Err(Rejection::NotStrict.into());
+                }
+                (terms.wakings == self.clock.wakings).then_some(Fix::new(terms.sent, time, reading.coverage()))
+            }
+        };
+        let (fix, time) = fix.and_then(|fix| Some((fix, fix.advanced(now)?.time))).ok_or(Fault::Lapsed)?;
+        // Callers work out the network's time from the age of a timeless answer.
+        let (age, max_age) = match is_timeless {
+            true => (time.since(dated), Duration::MAX),
+            false => (fix.coverage.age(dated, time).unwrap_or(UNKNOWN_AGE), self.limits.max_age),
+        };
+        let fault = match (age, dated.since(time)) {
+            (age, _) if age > max_age => Fault::TooOld { height, age, max_age },
+            // It would pass for fresh until that date came.
+            (_, lead) if lead > TimeReading::LEAD_MAX => Fault::Postdated { height, lead },
+            (age, _) => return Ok((fix, age)),
+        };
+        if terms.freshness != Freshness::Known {
+            return Err(fault);
+        }
+        // The reading that is held may be at fault: a liar sat on its nonce, or both of the phone's clocks stood still.
+        self.clock.fix = None;
+        Err(Fault::Lapsed)
+    }
+
+    /// Whether this client must stop, because of `header` or from before.
+    pub(crate) fn finds_fork(&mut self, header: &Certified) -> bool {
+        let mut seen = self.memory.newest.clone().into_iter().chain(self.certifier.known_at(header.header().height));
+        self.memory.fork = self.memory.fork.take().or_else(|| seen.find_map(|seen| Fork::between(&seen, header)));
+        self.memory.fork.is_some()
+    }
+}

@@ -1,0 +1,101 @@
+//! What a client must not forget.
+
+use crate::{
+    Certifier,
+    request::turns::{Turn, Turns},
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::sync::Arc;
+use troth_model::{Catalogue, FORMAT, Hash, Header, Height, Malformed, wire};
+use troth_verify::{Certified, Fork, Rejection};
+
+/// Store this whenever it changes, and before handing over the answer that changed it. Otherwise a crash would let a
+/// server show this client an older state than it has already seen.
+#[derive(Clone, Debug)]
+pub struct Memory {
+    pub(crate) newest: Option<Certified>,
+    pub(crate) catalogue: Arc<Catalogue>,
+    pub(crate) fork: Option<Fork>,
+    /// Losing this costs only time. It is stored after the rest, if any request has the turn.
+    pub(crate) turns: Turns,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Stored {
+    format: u8,
+    newest: Option<Signed>,
+    /// Absent while it is the network's first.
+    catalogue: Option<Vec<u8>>,
+    fork: Option<Vec<u8>>,
+}
+
+type Signed = (Header, Vec<u8>);
+
+impl Memory {
+    pub const BYTES_MAX: usize = Catalogue::BYTES_MAX + Fork::BYTES_MAX + (64 << 10);
+
+    /// Of a client that has seen nothing.
+    pub fn blank(certifier: &Certifier) -> Self {
+        Self { newest: None, catalogue: certifier.trust().catalogue().clone(), fork: None, turns: Turns::default() }
+    }
+
+    /// No answer from below this height is accepted.
+    pub fn floor(&self) -> Height {
+        self.newest.as_ref().map_or(Height(0), |newest| newest.header().height)
+    }
+
+    /// What stopped this client, if anything has.
+    pub fn fork(&self) -> Option<&Fork> {
+        self.fork.as_ref()
+    }
+
+    /// The catalogue under the newest header.
+    pub fn catalogue(&self) -> &Arc<Catalogue> {
+        &self.catalogue
+    }
+
+    pub fn encode(&self, certifier: &Certifier) -> Vec<u8> {
+        let signed = |header: &Certified| (header.header().clone(), header.certificate().to_vec());
+        let is_changed = self.catalogue.hash() != certifier.trust().catalogue().hash();
+        let mut bytes = wire::encode(&Stored {
+            format: FORMAT,
+            newest: self.newest.as_ref().map(signed),
+            catalogue: is_changed.then(|| self.catalogue.bytes().to_vec()),
+            fork: self.fork.as_ref().map(Fork::encode),
+        });
+        bytes.extend(self.turns.turn.iter().flat_map(wire::encode));
+        bytes
+    }
+
+    /// Headers are certified again, which refuses those that are damaged or of another network.
+    pub fn decode(bytes: &[u8], certifier: &Certifier) -> Result<Self, Rejection> {
+        let what = "record of what was seen";
+        let (stored, turn) = match wire::decode::<Stored>(bytes, Self::BYTES_MAX, what) {
+            Ok(stored) => (stored, None),
+            Err(_) => wire::decode::<(Stored, Turn)>(bytes, Self::BYTES_MAX, what)
+                .map(|(stored, turn)| (stored, Some(turn)))?,
+        };
+        if stored.format != FORMAT {
+            return Err(Malformed("record of what was seen: it is in another format").into());
+        }
+        let certify = |(header, certificate): Signed| certifier.certify(header, &certificate);
+        let mut memory = Self { newest: stored.newest.map(certify).transpose()?, ..Self::blank(certifier) };
+        memory.turns.turn = turn;
+        if let Some(catalogue) = stored.catalogue {
+            memory.catalogue = Catalogue::decode(&catalogue)?.into();
+        }
+        memory.fork = stored.fork.map(|fork| Fork::decode(&fork, certifier.trust())).transpose()?;
+        Ok(memory)
+    }
+
+    /// The header's hash fixes the catalogue, and which servers signed it makes no difference.
+    fn essence(&self) -> (Option<Hash>, bool, Option<Turn>) {
+        (self.newest.as_ref().map(Certified::hash), self.fork.is_some(), self.turns.turn)
+    }
+}
+
+impl PartialEq for Memory {
+    fn eq(&self, other: &Self) -> bool {
+        self.essence() == other.essence()
+    }
+}

@@ -1,0 +1,184 @@
+//! A table: its columns, its indexes and the rules for writing to it.
+
+use crate::{Balance, Condition, Era, Key, KeyPart, Layout, Slot, TableId, Type, Value, sorting, wire};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// A column's place in a row. Every row starts with the two hidden columns that hold its version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct ColumnId(pub u8);
+
+impl ColumnId {
+    /// The version that wrote the row.
+    pub const SINCE: Self = Self(0);
+    /// The version that replaced or deleted it. NULL while it is live.
+    pub const UNTIL: Self = Self(1);
+    pub const HIDDEN: usize = 2;
+
+    #[inline]
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Table {
+    pub name: String,
+    /// The hidden columns, then the declared ones.
+    pub columns: Vec<Column>,
+    /// Its columns are never NULL.
+    pub primary_key: Vec<ColumnId>,
+    /// The first is in the order of the primary key.
+    pub indexes: Vec<Index>,
+    pub rules: Vec<Rule>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Column {
+    pub name: String,
+    pub kind: Type,
+    pub nullable: bool,
+    pub default: Value,
+}
+
+/// Two tries that hold whole rows in one order: one for the live rows, one for their old versions.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Index {
+    pub name: String,
+    /// The encoded [`KeyPart`]s, without the primary key that follows them. A client need not understand them to
+    /// verify a proof, so a new kind of index needs no new clients.
+    key: Vec<u8>,
+    live: Layout,
+    history: Layout,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Rule {
+    /// What a rejected transaction's receipt calls it.
+    pub name: String,
+    pub kind: RuleKind,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum RuleKind {
+    /// Only the network itself writes to the table.
+    System,
+    /// A member may write only rows that hold its number here, both before and after the write.
+    OwnedBy(ColumnId),
+    /// No row may make this false, or make its arithmetic undefined.
+    Check(Condition),
+    /// No two rows agree in all these columns, unless one is NULL. An index should start with them.
+    Unique(Vec<ColumnId>),
+    /// Unless one is NULL, some row of `parent` holds the same in `parent_columns`, which should include a key of it.
+    References { columns: Vec<ColumnId>, parent: TableId, parent_columns: Vec<ColumnId> },
+    /// An index should start with the columns that it groups by, and summarise those that its figures use.
+    Balance(Balance),
+}
+
+impl Column {
+    pub fn required(name: &str, kind: Type) -> Self {
+        Self { name: name.into(), kind, nullable: false, default: Value::Null }
+    }
+
+    pub fn optional(name: &str, kind: Type) -> Self {
+        Self { nullable: true, ..Self::required(name, kind) }
+    }
+}
+
+impl Table {
+    /// The most columns that may be declared.
+    pub const COLUMNS_MAX: usize = 128 - ColumnId::HIDDEN;
+
+    /// A table with only its hidden columns. Add the others, then set the primary key, then add indexes.
+    pub fn new(name: &str) -> Self {
+        let columns = vec![Column::required("_since", Type::Integer), Column::optional("_until", Type::Integer)];
+        Self { name: name.into(), columns, primary_key: Vec::new(), indexes: Vec::new(), rules: Vec::new() }
+    }
+
+    pub fn add_column(&mut self, column: Column) -> ColumnId {
+        assert!(self.declared().len() < Self::COLUMNS_MAX, "the caller counts columns");
+        self.columns.push(column);
+        ColumnId(self.columns.len() as u8 - 1)
+    }
+
+    /// Also makes the first index, whose summaries cover `included` as well.
+    pub fn set_primary_key(&mut self, columns: &[ColumnId], included: &[ColumnId]) {
+        assert!(self.indexes.is_empty(), "the primary key comes before other indexes");
+        self.primary_key = columns.to_vec();
+        columns.iter().for_each(|column| self.columns[column.index()].nullable = false);
+        self.add_index(&format!("{}_pkey", self.name), &[], included);
+    }
+
+    /// `summarised` lists the columns that `key` mentions, and any others to keep bounds and sums of.
+    pub fn add_index(&mut self, name: &str, key: &[KeyPart], summarised: &[ColumnId]) {
+        let layout = |era| {
+            let mut columns = [summarised, &self.primary_key, &[ColumnId::SINCE]].concat();
+            columns.retain(|&column| column != ColumnId::UNTIL);
+            columns.extend((era == Era::History).then_some(ColumnId::UNTIL));
+            sorting::sort(&mut columns);
+            columns.dedup();
+            Layout { slots: columns.into_iter().map(|column| self.slot(column)).collect() }
+        };
+        let (live, history) = (layout(Era::Live), layout(Era::History));
+        self.indexes.push(Index { name: name.into(), key: wire::encode(&key), live, history });
+    }
+
+    fn slot(&self, id: ColumnId) -> Slot {
+        let (column, in_primary_key) = (&self.columns[id.index()], self.primary_key.contains(&id));
+        let bytes_kept = match column.kind {
+            // Pages are cut by the primary key, so its bounds must tell any two rows apart. A receipt's id is a hash,
+            // whose first 8 bytes nobody can choose, and keeping all 32 would lengthen the proof of every write.
+            _ if in_primary_key && self.name != crate::system::receipts::NAME => Some(u16::MAX),
+            // Bytes are mostly hashes and keys, which differ early.
+            Type::Bytes => Some(8),
+            _ => Some(super::key::TEXT_BYTES_KEPT as u16),
+        };
+        Slot {
+            column: id,
+            nullable: column.nullable && id != ColumnId::UNTIL,
+            bytes_kept: bytes_kept.filter(|_| column.kind.holds_bytes()),
+            summed: column.kind.is_integer() && !in_primary_key && id.index() >= ColumnId::HIDDEN,
+        }
+    }
+
+    /// What may be assumed even of a stranger's table. With no column summarised twice, a row is cheap to check.
+    pub(crate) fn is_within_bounds(&self) -> bool {
+        let has = |column: &ColumnId| column.index() < self.columns.len();
+        let is_sound = |Layout { slots }: &Layout| {
+            slots.is_sorted_by(|a, b| a.column < b.column) && slots.iter().all(|slot| has(&slot.column))
+        };
+        (ColumnId::HIDDEN..=ColumnId::HIDDEN + Self::COLUMNS_MAX).contains(&self.columns.len())
+            && (1..=crate::Catalogue::INDEXES_MAX).contains(&self.indexes.len())
+            && self.primary_key.iter().all(has)
+            && self.indexes.iter().all(|index| is_sound(&index.live) && is_sound(&index.history))
+    }
+
+    pub fn column(&self, name: &str) -> Option<ColumnId> {
+        self.columns.iter().position(|column| column.name == name).map(|n| ColumnId(n as u8))
+    }
+
+    /// The columns that `SELECT *` shows and an INSERT fills.
+    pub fn declared(&self) -> &[Column] {
+        self.columns.get(ColumnId::HIDDEN..).unwrap_or_default()
+    }
+}
+
+impl Index {
+    /// The declared parts of the key. `None` if this build does not understand them.
+    pub fn parts(&self, table: &Table) -> Option<Vec<KeyPart>> {
+        let parts: Vec<KeyPart> = wire::decode(&self.key, self.key.len(), "index key").ok()?;
+        let mut terms = parts.iter().flat_map(|part| part.terms());
+        terms.all(|term| term.column().index() < table.columns.len()).then_some(parts)
+    }
+
+    /// The order of the index's tries.
+    pub fn key(&self, table: &Table) -> Option<Key> {
+        Some(Key::new(table, self.parts(table)?))
+    }
+
+    pub fn layout(&self, era: Era) -> &Layout {
+        match era {
+            Era::Live => &self.live,
+            Era::History => &self.history,
+        }
+    }
+}

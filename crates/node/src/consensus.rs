@@ -1,0 +1,345 @@
+//! The engine's wiring. `simplex` agrees on blocks; `marshal` logs them, fetches the missing ones, and
+//! delivers the final ones in order.
+
+mod anchor;
+mod application;
+mod double_sign;
+mod log;
+mod pacemaker;
+
+pub use crate::block::{
+    ALLOWANCE_MEMBERS_MAX, BODY_BYTES_MAX, Block, Chain, Head, Slot, encoded_len, read_transactions, write_transactions,
+};
+pub use anchor::Anchor;
+pub use double_sign::{
+    takeovers::takeover_at,
+    vote_record::VoteRecord,
+    vote_tracker::{Step, Witness},
+};
+#[cfg(test)]
+pub use log::deliveries::Deliveries;
+#[cfg(test)]
+pub use log::deliveries::UNACKNOWLEDGED_BLOCKS_MAX;
+pub use log::{Log, UNSAVED_BLOCKS_MAX, archives::Archives, deliveries::has_room_for_batch};
+
+use double_sign::vote_tracker::Signed;
+
+use commonware_codec::{Decode, DecodeExt};
+use commonware_consensus::{
+    Reporters,
+    marshal::standard::Deferred,
+    simplex::{self, elector::RoundRobin},
+    types::{Epoch, FixedEpocher, ViewDelta},
+};
+use commonware_cryptography::{Blake3, Digested, Digestible, certificate::Verifier, ed25519::PrivateKey};
+use commonware_p2p::{Blocker, Receiver, Sender};
+use commonware_parallel::Sequential;
+use commonware_runtime::{
+    Clock, Handle, Spawner, Supervisor,
+    buffer::paged::{CacheRef, page_size},
+};
+use commonware_utils::{NZDuration, NZU64, NZUsize, Participant};
+use std::{
+    num::{NonZeroU64, NonZeroUsize},
+    sync::Arc,
+    time::Duration,
+};
+use tokio::sync::oneshot;
+use troth_model::{Founding, Malformed, SecretKey};
+use troth_trie::StoreError;
+
+use crate::{
+    Context, Engine, Error, Limits, Machine, PeerKey, Service, Timing,
+    clock_check::ClockCheck,
+    ordering::Orderer,
+    runtime::{Stretch, WallClock},
+    settings::millis,
+};
+use application::Application;
+use double_sign::{
+    fence::Fence,
+    lease::{Carrying, Lease, Leased},
+    rejoin::Rejoin,
+    rejoin_check::{Decision, Inquiry, view_of},
+    seconding::{Seconding, Seconds, WholePeers},
+    takeovers::{TakeoverKey, Takeovers},
+    vote_record::RecordingSender,
+    vote_store::Notebook,
+    vote_tracker::Finalization,
+};
+use pacemaker::{leader_reputation::LeaderWatch, leader_skip::PassingOver, pause::PausingSender, timeouts::Timeouts};
+
+pub type Scheme = double_sign::guard::Gated;
+
+const JOURNAL: &str = "votes-epoch-0";
+const MAILBOX_SIZE: NonZeroUsize = NZUsize!(1024);
+/// The engine syncs its journal for each certificate, and skips to the newest finalization only once its mailbox is full.
+/// With a long one, a server whose disk is slow would stay hundreds of rounds behind.
+const ENGINE_MAILBOX_SIZE: NonZeroUsize = NZUsize!(8);
+const SMALL_BUFFER_BYTES: NonZeroUsize = NZUsize!(64 << 10);
+const LARGE_BUFFER_BYTES: NonZeroUsize = NZUsize!(1 << 20);
+const FETCH_RETRY: Duration = Duration::from_millis(100);
+/// How long votes and abandoned blocks are kept for peers that lag.
+const VIEWS_KEPT: ViewDelta = ViewDelta::new(16);
+/// The rounds up to this one have no block, so the only vote in them is to give them up. Until a round has ended, a server
+/// that has lost its record cannot tell that it is not new. It may then vote in these again, and will say the same.
+const EMPTY_VIEWS: u64 = 2;
+
+/// One server's seat in one committee: all that the engine's parts are told.
+#[derive(Clone)]
+pub struct Seat {
+    pub number: u16,
+    pub key: PeerKey,
+    pub chain: Chain,
+    pub witness: Witness,
+    pub clock_check: ClockCheck,
+    scheme: Scheme,
+    pub faults: usize,
+    takeover_key: TakeoverKey,
+    first_block: Digested<Block>,
+    /// Where the log or the engine starts, if not at the first block.
+    anchor: Option<Finalization>,
+    /// Whether its first state replaced data that was lost.
+    pub has_fetched_first_state: bool,
+    epochs: FixedEpocher,
+    pages: CacheRef,
+    timing: Timing,
+    /// Of the clock by which the engine times its rounds and its fetches.
+    pub stretch: Stretch,
+    blocks_per_file: NonZeroU64,
+}
+
+/// The same key, as the engine holds it.
+pub fn signer(key: &SecretKey) -> PrivateKey {
+    PrivateKey::decode(key.seed().to_vec()).expect("any 32 bytes are a key")
+}
+
+impl Seat {
+    pub fn new(founding: &Founding, key: &SecretKey, timing: Timing, limits: Limits) -> Result<Self, Error> {
+        let chain = Chain::new(founding)?;
+        let outsider = || Error::Outsider(key.public());
+        let number = founding.committee.0.iter().position(|&member| member == key.public()).ok_or_else(outsider)?;
+        let keys =
+            simplex::scheme::ed25519::Scheme::signer(&founding.namespace(), (*chain.servers).clone(), signer(key));
+        Ok(Self {
+            number: number as u16,
+            key: chain.servers[number].clone(),
+            scheme: Scheme::new(keys.ok_or_else(outsider)?),
+            faults: founding.committee.faults(),
+            takeover_key: TakeoverKey::new(founding, key),
+            anchor: None,
+            has_fetched_first_state: false,
+            witness: Witness::default(),
+            clock_check: ClockCheck::new(&founding.committee),
+            first_block: Block::new(Head::first(founding), Vec::new(), chain.servers[0].clone()),
+            // The committee cannot change yet, so the first epoch never ends.
+            epochs: FixedEpocher::new(NZU64!(1 << 62)),
+            pages: CacheRef::new(page_size(4096), NZUsize!(2048)),
+            chain,
+            timing,
+            stretch: Stretch::default(),
+            blocks_per_file: limits.blocks_per_file,
+        })
+    }
+
+    /// Starts the log from the block that `finalization` finalises, unless it is past that already.
+    pub fn anchor_at(&mut self, finalization: Vec<u8>) -> Result<(), StoreError> {
+        let anchor = Finalization::decode_cfg(finalization, &self.scheme.certificate_codec_config());
+        self.anchor = Some(anchor.map_err(|_| Malformed("finalization of a snapshot"))?);
+        Ok(())
+    }
+
+    /// Catches up, finds out in which rounds it may have voted already, and then takes part in the rest.
+    pub async fn vote(
+        &self,
+        runtime: &Context<impl Engine, impl Machine>,
+        log: &Log,
+        orderer: Orderer,
+        service: Service,
+        blocker: impl Blocker<PublicKey = PeerKey>,
+        [votes, certificates, missing, inquiries]: [(impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>);
+            4],
+    ) -> Result<[Handle<()>; 3], Error> {
+        let witness = self.witness.clone();
+        witness.read_journal(runtime, &self.partition(JOURNAL), &self.scheme, self.pages.clone()).await?;
+        let record = match runtime.vote_record() {
+            // It would otherwise pass for a server that has never run.
+            VoteRecord::Missing if self.has_fetched_first_state => VoteRecord::Doubtful,
+            record => record,
+        };
+        let whole_peers = WholePeers::new(self.faults, runtime.liars_max());
+        let (servers, log_failure) = (self.chain.servers.len(), runtime.log_failure().clone());
+        let (seat, machine, mut to_peers) = (self.clone(), runtime.child("reminders"), inquiries.0.clone());
+        let remind =
+            move |held: &Takeovers| double_sign::rejoin::remind(&seat, machine.known_takeover(), held, &mut to_peers);
+        let (takeovers, saving) =
+            Takeovers::open(runtime.child("takeovers"), self.partition("takeovers"), servers, log_failure, remind)
+                .await?;
+        let is_second_history = runtime.allows_second_history();
+        // An operator's word covers the journal, which may be newer than the record. A takeover from before its last vote is
+        // then this folder's own past. A failure to record that stops the server.
+        let is_vouched_for = runtime.take_vouching() && !is_second_history;
+        let vouched_vote = witness.testify(Participant::new(self.number.into())).3.filter(|_| is_vouched_for);
+        if let Some(vote) = &vouched_vote {
+            runtime.record_takeover(takeover_at(vote.step().view, runtime.known_takeover()));
+        }
+        let mut inquiry =
+            Inquiry::new(self, &witness, record, runtime.known_takeover(), whole_peers, runtime.current());
+        if let Some(vote) = vouched_vote {
+            inquiry.note_vouching(vote.step().view);
+        }
+        if is_second_history {
+            inquiry.allow_second_history(runtime.current(), runtime.wall_time());
+        }
+        if service.executed_view().max(orderer.logged_view()) > view_of(inquiry.finalized()) {
+            inquiry.recall(log.newest_finalization().await);
+        }
+        service.note_restore(inquiry.restore());
+        let notebook = Notebook::open(runtime.child("notebook"), self.partition("seen"), witness.clone()).await?;
+        let (seconds, to_seconders) = (Seconds::default(), inquiries.0.clone());
+        let lease = Arc::new(Lease::new(inquiry.answers_needed()));
+        let votes = (votes.0, Leased::new(votes.1, Carrying::Votes, lease.clone()));
+        let certificates =
+            (certificates.0, Leased::new(certificates.1, Carrying::Certificates(servers), lease.clone()));
+        let missing = (missing.0, Leased::new(missing.1, Carrying::Fetches(servers), lease.clone()));
+        let (for_grants, to_grantors) = ((self.clone(), takeovers.clone(), lease.clone()), inquiries.0.clone());
+        let rejoin = Rejoin {
+            lease: lease.clone(),
+            seconds: seconds.clone(),
+            takeovers,
+            takeover_key: self.takeover_key,
+            scheme: self.scheme.clone(),
+            witness: witness.clone(),
+            log: log.clone(),
+            orderer: orderer.clone(),
+            service: service.clone(),
+        };
+
+        let fence = Arc::new(Fence::new(runtime.child("recorder"), service.clone(), self.clock_check.clone()));
+        let for_rejoin = fence.clone();
+        let ((decide, decision), mut seat, log) = (oneshot::channel(), self.clone(), log.clone());
+        let voting = runtime.child("voting").spawn(async move |runtime| {
+            let Ok(Decision { highest_view, silent_through, unsure_through, floor }) = decision.await else { return };
+            // The engine begins in the round after its floor, and that may have come from a liar.
+            lease.wait_for(view_of(floor.as_ref())).await;
+            seat.anchor = floor;
+            let silent_through = match double_sign::rejoin::keep_decision(
+                runtime.child("gate"),
+                seat.partition("gate"),
+                silent_through,
+                is_second_history,
+            )
+            .await
+            {
+                Ok(silent_through) => silent_through.max(unsure_through),
+                Err(cause) => {
+                    return runtime.log_failure().note_damage(format!("the gate cannot be read: {cause}"));
+                }
+            };
+            let clock_check = seat.clock_check.clone();
+            fence.while_open(|| {
+                // Without a record it would be in doubt again after a restart, so it counts as voting only once it has one.
+                if let VoteRecord::Last(_) = record {
+                    service.note_silent_through(silent_through);
+                }
+                clock_check.note_rejoined_at(silent_through);
+            });
+            let recorder = fence.clone();
+            let record_vote = move |vote| recorder.record_vote(vote, silent_through);
+            seat.scheme = seat.scheme.fenced(move || fence.is_open());
+            let votes =
+                (RecordingSender::new(PausingSender::new(votes.0, orderer.clone()), record, record_vote), votes.1);
+            let application = Application { orderer, clock_check, timing: seat.timing, silent_through };
+            let repeating = pacemaker::rebroadcast::repeat_while_stalled(
+                runtime.child("finality"),
+                log.clone(),
+                certificates.0.clone(),
+            );
+            let seconding = Seconding::new(&seat, whole_peers, silent_through, seconds);
+            let seconding = seconding.run(runtime.child("seconding"), to_seconders, certificates.0.clone());
+            let engine =
+                seat.start_engine(&runtime, &log, application, witness, blocker, votes, [certificates, missing]);
+            tokio::select! {
+                biased;
+                _ = engine => {}
+                () = repeating => {}
+                () = seconding, if silent_through >= highest_view.max(1) => {}
+            }
+        });
+        let rejoining =
+            runtime.child("rejoin").spawn(|runtime| rejoin.run(runtime, inquiries, inquiry, decide, for_rejoin));
+        let log_failure = runtime.log_failure().clone();
+        let noting = runtime.child("noting").spawn(async move |runtime| {
+            let (seat, takeovers, lease) = for_grants;
+            tokio::select! {
+                biased;
+                () = double_sign::lease::keep_granting(&seat, &takeovers, to_grantors.clone()) => {}
+                () = lease.renew(runtime.child("lease"), to_grantors) => {}
+                () = notebook.keep(runtime, log_failure) => {}
+                () = saving => {}
+            }
+        });
+        Ok([voting, rejoining, noting])
+    }
+
+    #[expect(clippy::too_many_arguments)]
+    fn start_engine(
+        &self,
+        runtime: &Context<impl Engine, impl Machine>,
+        log: &Log,
+        application: Application,
+        witness: Witness,
+        blocker: impl Blocker<PublicKey = PeerKey>,
+        votes: (impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>),
+        [certificates, missing]: [(impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>); 2],
+    ) -> Handle<()> {
+        let (timing, scheme) = (self.timing, self.scheme.clone().open_above(application.silent_through));
+        // Deferred checks a block while its first votes gather, and withholds the final vote until that is done.
+        let deferred = Deferred::new(runtime.child("application"), application, log.mailbox(), self.epochs.clone());
+        let leaders = LeaderWatch::new(self.chain.clone(), self.faults);
+        let timeouts = Timeouts::new(runtime.child("timeouts"), self.stretch.clone(), timing, self.faults);
+        let (to_log, watch) = log::finalizations::Finalizations::new(deferred.clone(), log.clone());
+        runtime.child("finalizations").spawn(|_| watch);
+        let config = simplex::Config {
+            scheme,
+            elector: RoundRobin::<Blake3>::default(),
+            blocker,
+            automaton: PassingOver { automaton: deferred.clone(), leaders: leaders.clone() },
+            relay: deferred,
+            reporter: Reporters::from((
+                Reporters::from((to_log, witness)),
+                Reporters::from((Reporters::from((leaders, timeouts)), log.hedge_watch())),
+            )),
+            track_historical_votes: false,
+            strategy: Sequential,
+            partition: self.partition(JOURNAL),
+            mailbox_size: ENGINE_MAILBOX_SIZE,
+            epoch: Epoch::zero(),
+            floor: self
+                .anchor
+                .clone()
+                .map_or(simplex::Floor::Genesis(self.first_block.digest()), simplex::Floor::Finalized),
+            replay_buffer: LARGE_BUFFER_BYTES,
+            write_buffer: SMALL_BUFFER_BYTES,
+            page_cache: self.pages.clone(),
+            leader_timeout: millis(timing.leader_timeout_ms),
+            certification_timeout: millis(timing.round_timeout_ms),
+            timeout_retry: millis(timing.leader_timeout_ms),
+            view_retention: VIEWS_KEPT,
+            skip: simplex::SkipPolicy::Enabled {
+                timeout: millis(timing.silence_timeout_ms),
+                budget: Default::default(),
+            },
+            fetch_timeout: NZDuration!(millis(timing.fetch_timeout_ms)),
+            fetch_retry_delay: FETCH_RETRY,
+            forward: simplex::ForwardPolicy::Disabled,
+        };
+        let runtime = runtime.child("simplex").stretched(self.stretch.clone());
+        simplex::Engine::new(runtime, config).start(votes, certificates, missing)
+    }
+
+    /// Names a set of the engine's files.
+    fn partition(&self, name: &str) -> String {
+        format!("server-{}-{name}", self.number)
+    }
+}

@@ -1,0 +1,76 @@
+//! Stops a running server from voting, once it learns that a copy of its folder has started in its place.
+//!
+//! It learns that from its machine, before each signature, or from a peer that shows it a [takeover](super::takeovers).
+//! The fence then stays shut until the next start, which finds the record in doubt. The server still follows the chain.
+//! It does not take over again by itself, or two copies that both run would never stop displacing each other.
+
+use parking_lot::Mutex;
+use troth_client::Restore;
+
+use super::vote_tracker::Step;
+use crate::{Context, Engine, Machine, Service, clock_check::ClockCheck};
+
+pub struct Fence<E, M> {
+    runtime: Context<E, M>,
+    service: Service,
+    clock_check: ClockCheck,
+    /// Held while a vote is recorded, since that would end the doubt.
+    is_shut: Mutex<bool>,
+}
+
+impl<E: Engine, M: Machine> Fence<E, M> {
+    pub fn new(runtime: Context<E, M>, service: Service, clock_check: ClockCheck) -> Self {
+        Self { runtime, service, clock_check, is_shut: false.into() }
+    }
+
+    /// Call this before each signature. Once it has returned false, it always does.
+    pub fn is_open(&self) -> bool {
+        if self.runtime.has_later_start() {
+            self.shut();
+        }
+        !*self.is_shut.lock()
+    }
+
+    /// Takes in a genuine takeover that a peer has shown.
+    pub fn hear_takeover(&self, view: u64) {
+        // It is saved as known only after the doubt, so that no crash loses the doubt.
+        if self.runtime.known_takeover() < Some(view) {
+            self.shut();
+            self.runtime.record_takeover(view);
+        }
+    }
+
+    /// Returns whether the vote may leave. One that was signed just before the fence shut is covered by the doubt.
+    pub fn record_vote(&self, vote: Step, silent_through: u64) -> bool {
+        let is_shut = self.is_shut.lock();
+        let is_recorded = !*is_shut && self.runtime.record_vote(vote);
+        if is_recorded {
+            self.service.note_restore(None);
+            self.service.note_silent_through(silent_through);
+            self.service.note_yet_to_vote(false);
+        }
+        is_recorded
+    }
+
+    pub fn while_open(&self, act: impl FnOnce()) {
+        let is_shut = self.is_shut.lock();
+        if !*is_shut {
+            act();
+        }
+    }
+
+    /// It no longer knows what its key has signed, so it neither stamps the time nor tells its peers that it votes.
+    fn shut(&self) {
+        let mut is_shut = self.is_shut.lock();
+        if !std::mem::replace(&mut *is_shut, true) {
+            tracing::error!(
+                "another copy of this server's folder has started in its place, so this one no longer votes. Stop one \
+                 of the two for good. If you keep this one, start it again, and do not vouch for it"
+            );
+            self.service.note_silent_through(u64::MAX);
+            self.service.note_restore(Some(Restore::Suspected));
+            self.clock_check.note_rejoined_at(u64::MAX);
+            self.runtime.record_doubt();
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! The engine's signing scheme, behind a gate that keeps it from voting in rounds where it may have voted already.
+//!
+//! The engine's only memory of its votes is its journal. With an old or empty one it would sign a second, different
+//! vote for a round, and so count as a liar. [`super::rejoin_check`] decides how far the gate stays shut. A server behind it
+//! still follows the chain.
+//!
+//! A gate never opens further while the engine runs. The engine takes a refused vote for one that it has journalled, and
+//! would send its next try without journalling it. But the [fence](super::fence) can shut it for good.
+
+use commonware_codec::Read;
+use commonware_consensus::{
+    Viewable,
+    simplex::{scheme::ed25519::Scheme as Keys, types::Subject},
+};
+use commonware_cryptography::{
+    Digest,
+    certificate::{AssemblyError, Attestation, Membership, Scheme, Verification, Verifier},
+};
+use commonware_parallel::Strategy;
+use commonware_utils::{N3f1, iter::NonEmpty, ordered::Set};
+use rand::CryptoRng;
+use std::{fmt, sync::Arc};
+
+#[derive(Clone)]
+pub struct Gated {
+    keys: Keys,
+    silent_through: u64,
+    may_sign: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
+}
+
+impl Gated {
+    /// It is shut, and only verifies.
+    pub fn new(keys: Keys) -> Self {
+        Self { keys, silent_through: u64::MAX, may_sign: None }
+    }
+
+    pub fn open_above(self, view: u64) -> Self {
+        Self { silent_through: view, ..self }
+    }
+
+    /// `may_sign` is asked before each signature. It must never allow one after it has refused one.
+    pub fn fenced(self, may_sign: impl Fn() -> bool + Send + Sync + 'static) -> Self {
+        Self { may_sign: Some(Arc::new(may_sign)), ..self }
+    }
+}
+
+impl fmt::Debug for Gated {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.debug_struct("Gated").field("silent_through", &self.silent_through).finish_non_exhaustive()
+    }
+}
+
+impl Scheme for Gated {
+    type Signature = <Keys as Scheme>::Signature;
+
+    fn sign<D: Digest>(&self, subject: Subject<'_, D>) -> Option<Attestation<Self>> {
+        let is_open =
+            self.may_sign.as_ref().is_none_or(|may_sign| may_sign()) && subject.view().get() > self.silent_through;
+        is_open.then(|| self.keys.sign(subject)).flatten().map(retag)
+    }
+
+    // All else is the keys' own.
+
+    fn me(&self) -> Option<Membership> {
+        self.keys.me()
+    }
+
+    fn participants(&self) -> &Set<Self::PublicKey> {
+        self.keys.participants()
+    }
+
+    fn is_attributable() -> bool {
+        Keys::is_attributable()
+    }
+
+    fn verify_attestation<R: CryptoRng, D: Digest>(
+        &self,
+        random: &mut R,
+        subject: Subject<'_, D>,
+        attestation: &Attestation<Self>,
+        strategy: &impl Strategy,
+    ) -> bool {
+        self.keys.verify_attestation(random, subject, &retag(attestation.clone()), strategy)
+    }
+
+    fn verify_attestations<R: CryptoRng, D: Digest, I>(
+        &self,
+        random: &mut R,
+        subject: Subject<'_, D>,
+        attestations: I,
+        strategy: &impl Strategy,
+    ) -> Verification<Self>
+    where
+        I: IntoIterator<Item = Attestation<Self>, IntoIter: Send>,
+    {
+        retag_all(self.keys.verify_attestations(random, subject, attestations.into_iter().map(retag), strategy))
+    }
+
+    fn optimistic_assemble<'a, R: CryptoRng, D: Digest, I, J>(
+        &self,
+        random: &mut R,
+        subject: Subject<'_, D>,
+        pending: I,
+        verified: J,
+        strategy: &impl Strategy,
+    ) -> Result<Self::Certificate, Verification<Self>>
+    where
+        I: IntoIterator<Item = Attestation<Self>, IntoIter: ExactSizeIterator + Send>,
+        J: IntoIterator<Item = &'a Attestation<Self>, IntoIter: Send>,
+    {
+        let verified: Vec<Attestation<Keys>> = verified.into_iter().cloned().map(retag).collect();
+        self.keys
+            .optimistic_assemble(random, subject, pending.into_iter().map(retag), &verified, strategy)
+            .map_err(retag_all)
+    }
+
+    fn assemble<I>(
+        &self,
+        attestations: NonEmpty<I>,
+        strategy: &impl Strategy,
+    ) -> Result<Self::Certificate, AssemblyError>
+    where
+        I: Iterator<Item = Attestation<Self>> + Send,
+    {
+        let attestations = NonEmpty::try_new(attestations.into_iter().map(retag)).expect("there were some before");
+        self.keys.assemble(attestations, strategy)
+    }
+}
+
+impl Verifier for Gated {
+    type Subject<'a, D: Digest> = Subject<'a, D>;
+    type Faults = N3f1;
+    type PublicKey = <Keys as Verifier>::PublicKey;
+    type Certificate = <Keys as Verifier>::Certificate;
+
+    fn verify_certificate<R: CryptoRng, D: Digest>(
+        &self,
+        random: &mut R,
+        subject: Subject<'_, D>,
+        certificate: &Self::Certificate,
+        strategy: &impl Strategy,
+    ) -> bool {
+        self.keys.verify_certificate(random, subject, certificate, strategy)
+    }
+
+    fn is_batchable() -> bool {
+        Keys::is_batchable()
+    }
+
+    fn max_certificate_size(participants: u32) -> usize {
+        Keys::max_certificate_size(participants)
+    }
+
+    fn certificate_codec_config(&self) -> <Self::Certificate as Read>::Cfg {
+        self.keys.certificate_codec_config()
+    }
+
+    fn certificate_codec_config_unbounded() -> <Self::Certificate as Read>::Cfg {
+        Keys::certificate_codec_config_unbounded()
+    }
+}
+
+fn retag<A: Scheme, B: Scheme<Signature = A::Signature>>(attestation: Attestation<A>) -> Attestation<B> {
+    Attestation { signer: attestation.signer, signature: attestation.signature }
+}
+
+fn retag_all(verification: Verification<Keys>) -> Verification<Gated> {
+    Verification::new(verification.verified.into_iter().map(retag).collect(), verification.invalid)
+}

@@ -1,0 +1,363 @@
+//! Keeps a server whose copy has taken over out of the copy's rounds, even if no honest peer can reach it to say so.
+//!
+//! The engine enters a round only on a certificate for the one before. So it is shown a vote or a certificate for view v
+//! only once enough peers have *granted* that. A grant shows the [takeover](super::takeovers) that the peer holds for this
+//! server, and the [fence](super::fence) sees that first. There are two kinds:
+//!
+//! - Each peer sends one unasked whenever it gets a newer certificate. If that is for view c, the grant covers views up to
+//!   c + 1. It travels beside the peer's own votes in that view, so a healthy chain seldom waits for it.
+//! - If a message is still held back after a moment, this server asks for a renewal, with a nonce. The answers cover every
+//!   message that came before the question. A peer answers however far behind it is, and whether or not it votes.
+//!
+//! Either way the original cannot vote after M + 2, which is as far as its copy [stays silent](super::rejoin_check).
+//! `journal/2027-01-05-bug-K3-restored-servers-voted-twice.md` has the argument.
+
+use commonware_codec::{Decode, DecodeExt, RangeCfg};
+use commonware_consensus::Viewable;
+use commonware_p2p::{Message as Received, Receiver, Recipients, Sender};
+use commonware_runtime::IoBuf;
+use commonware_utils::Participant;
+use parking_lot::Mutex;
+use rand::RngExt;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    num::NonZeroUsize,
+    sync::Arc,
+    time::Duration,
+};
+use tokio::sync::Notify;
+
+use super::{
+    rejoin::Message,
+    takeovers::Takeovers,
+    vote_tracker::{Certificate, Vote},
+};
+use crate::{PeerKey, Runtime, consensus::Seat};
+
+/// How long a message waits for the grants that come unasked.
+const ASK_AFTER: Duration = Duration::from_millis(100);
+const ASK_AGAIN_EVERY: Duration = Duration::from_millis(250);
+/// For each peer and channel. The oldest is dropped, as a network might have.
+const HELD_MESSAGES_MAX: usize = 64;
+
+#[derive(Debug)]
+pub struct Lease {
+    /// How many peers must grant. An honest one among them is then among those that saved any takeover.
+    needed: usize,
+    grants: Mutex<Grants>,
+    has_grown: Notify,
+    is_wanted: Notify,
+}
+
+#[derive(Debug, Default)]
+struct Grants {
+    /// The highest certified view that each peer has named, and the highest that enough of them have reached.
+    views: BTreeMap<Participant, u64>,
+    granted_view: u64,
+    /// How many renewals have been asked for, and how many of those were answered by enough peers.
+    renewals_asked: u64,
+    renewals_granted: u64,
+    /// The nonce of the last renewal, and who has answered it.
+    nonce: Option<u64>,
+    answered: BTreeSet<Participant>,
+    /// The highest view of a message that has been held back since that was asked for.
+    wanted_view: u64,
+}
+
+/// What a message waits for: a grant of its view, or else this renewal.
+#[derive(Clone, Copy, Debug)]
+struct Ticket {
+    view: u64,
+    renewal: u64,
+}
+
+impl Grants {
+    /// Begins a renewal. Once its ticket is covered, so is every message that is held back now.
+    fn ask(&mut self, nonce: u64) -> Ticket {
+        (self.renewals_asked, self.nonce, self.answered) = (self.renewals_asked + 1, Some(nonce), BTreeSet::new());
+        Ticket { view: std::mem::take(&mut self.wanted_view), renewal: self.renewals_asked }
+    }
+
+    fn cover(&self, ticket: Ticket) -> bool {
+        ticket.view <= self.granted_view.saturating_add(1) || ticket.renewal <= self.renewals_granted
+    }
+}
+
+impl Lease {
+    pub fn new(needed: usize) -> Self {
+        let grants = Grants { granted_view: if needed == 0 { u64::MAX } else { 0 }, ..Grants::default() };
+        Self { needed, grants: grants.into(), has_grown: Notify::new(), is_wanted: Notify::new() }
+    }
+
+    /// Takes in a grant. The caller must already have acted on the takeover that came with it.
+    pub fn hear(&self, peer: Participant, certified_view: u64, nonce: Option<u64>) {
+        let grants = &mut *self.grants.lock();
+        let before = (grants.granted_view, grants.renewals_granted);
+        let view = grants.views.entry(peer).or_default();
+        *view = certified_view.max(*view);
+        let mut views = Vec::from_iter(grants.views.values().copied());
+        views.sort_unstable();
+        if let Some(&view) = views.len().checked_sub(self.needed).and_then(|at| views.get(at)) {
+            grants.granted_view = view;
+        }
+        if nonce.is_some() && nonce == grants.nonce {
+            grants.answered.insert(peer);
+            if grants.answered.len() >= self.needed {
+                grants.renewals_granted = grants.renewals_asked;
+            }
+        }
+        if before != (grants.granted_view, grants.renewals_granted) {
+            self.has_grown.notify_waiters();
+        }
+    }
+
+    /// Returns once the engine may be shown a certificate for `view` that this server has already.
+    pub async fn wait_for(&self, view: u64) {
+        if let Some(ticket) = self.ticket(view) {
+            self.until_covered(ticket).await;
+        }
+    }
+
+    /// Asks for a renewal whenever a message has been held back for a moment. It never returns.
+    pub async fn renew(&self, mut runtime: impl Runtime, mut to_peers: impl Sender<PublicKey = PeerKey>) {
+        loop {
+            self.is_wanted.notified().await;
+            let view = self.grants.lock().wanted_view;
+            runtime.sleep(ASK_AFTER).await;
+            let (nonce, ticket) = {
+                let grants = &mut *self.grants.lock();
+                if grants.cover(Ticket { view, renewal: grants.renewals_asked + 1 }) {
+                    continue;
+                }
+                let nonce = runtime.random();
+                (nonce, grants.ask(nonce))
+            };
+            loop {
+                to_peers.send(Recipients::All, Message::Renewal(nonce).encode(), true);
+                tokio::select! {
+                    biased;
+                    () = self.until_covered(ticket) => break,
+                    () = runtime.sleep(ASK_AGAIN_EVERY) => {}
+                }
+            }
+        }
+    }
+
+    /// Returns `None` if a message for `view` may pass at once.
+    fn ticket(&self, view: u64) -> Option<Ticket> {
+        let grants = &mut *self.grants.lock();
+        let ticket = Ticket { view, renewal: grants.renewals_asked + 1 };
+        if grants.cover(ticket) {
+            return None;
+        }
+        grants.wanted_view = view.max(grants.wanted_view);
+        self.is_wanted.notify_one();
+        Some(ticket)
+    }
+
+    async fn until_covered(&self, ticket: Ticket) {
+        loop {
+            let has_grown = self.has_grown.notified();
+            if self.grants.lock().cover(ticket) {
+                return;
+            }
+            has_grown.await;
+        }
+    }
+}
+
+/// A grant for `peer`. The view is read first, so a grant that lacks a takeover names a view from before that was saved.
+pub fn grant(certified_view: u64, takeovers: &Takeovers, peer: Participant, nonce: Option<u64>) -> IoBuf {
+    Message::Grant(certified_view, nonce, takeovers.saved(peer)).encode()
+}
+
+/// Sends every peer a grant whenever this server has a newer certificate. It never returns.
+pub async fn keep_granting(seat: &Seat, takeovers: &Takeovers, mut to_peers: impl Sender<PublicKey = PeerKey>) {
+    let mut view = seat.witness.certified_view();
+    loop {
+        view = seat.witness.until_certified_after(view).await;
+        for (number, peer) in (0..).zip(seat.chain.servers.iter()).filter(|&(_, peer)| *peer != seat.key) {
+            to_peers.send(Recipients::One(peer.clone()), grant(view, takeovers, Participant::new(number), None), true);
+        }
+    }
+}
+
+/// The engine's channels. Those with certificates have the number of servers, which bounds their decoding.
+#[derive(Clone, Copy, Debug)]
+pub enum Carrying {
+    Votes,
+    Certificates(usize),
+    /// A peer may answer a request for an old certificate with a much newer one.
+    Fetches(usize),
+}
+
+impl Carrying {
+    /// Returns `None` if the engine will find no vote or certificate in the message, since it decodes in the same way.
+    fn view_of(self, bytes: IoBuf) -> Option<u64> {
+        const RESPONSE_TAG: u8 = 1;
+        match self {
+            Self::Votes => Some(Vote::decode(bytes).ok()?.view().get()),
+            Self::Certificates(servers) => Some(Certificate::decode_cfg(bytes, &servers).ok()?.view().get()),
+            Self::Fetches(servers) => {
+                let config = ((), (), (RangeCfg::from(..=bytes.len()), ()));
+                let (_id, tag, response) = <(u64, u8, Vec<u8>)>::decode_cfg(bytes, &config).ok()?;
+                Self::Certificates(servers).view_of(response.into()).filter(|_| tag == RESPONSE_TAG)
+            }
+        }
+    }
+}
+
+/// One of the engine's channels, which holds back what the lease does not cover.
+#[derive(Debug)]
+pub struct Leased<R> {
+    network: R,
+    carrying: Carrying,
+    lease: Arc<Lease>,
+    held: Vec<(Ticket, Received<PeerKey>)>,
+}
+
+impl<R> Leased<R> {
+    pub fn new(network: R, carrying: Carrying, lease: Arc<Lease>) -> Self {
+        Self { network, carrying, lease, held: Vec::new() }
+    }
+}
+
+impl<R: Receiver<PublicKey = PeerKey>> Receiver for Leased<R> {
+    type Error = R::Error;
+    type PublicKey = PeerKey;
+
+    async fn recv(&mut self) -> Result<Received<PeerKey>, R::Error> {
+        loop {
+            let has_grown = self.lease.has_grown.notified();
+            let covered = {
+                let grants = self.lease.grants.lock();
+                self.held.iter().position(|&(ticket, _)| grants.cover(ticket))
+            };
+            if let Some(at) = covered {
+                return Ok(self.held.remove(at).1);
+            }
+            let message = tokio::select! {
+                biased;
+                () = has_grown, if !self.held.is_empty() => continue,
+                message = self.network.recv() => message?,
+            };
+            let Some(ticket) = self.carrying.view_of(message.1.clone()).and_then(|view| self.lease.ticket(view)) else {
+                return Ok(message);
+            };
+            let from_sender = Vec::from_iter((0..self.held.len()).filter(|&at| self.held[at].1.0 == message.0));
+            if from_sender.len() >= HELD_MESSAGES_MAX {
+                self.held.remove(from_sender[0]);
+            }
+            self.held.push((ticket, message));
+        }
+    }
+
+    fn capacity(&self) -> NonZeroUsize {
+        self.network.capacity()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Limits, Timing, fixtures::founding};
+    use commonware_codec::Encode;
+    use commonware_consensus::{
+        simplex::types::{Nullification, Nullify},
+        types::{Epoch, Round, View},
+    };
+    use commonware_cryptography::blake3::Digest;
+    use commonware_parallel::Sequential;
+    use commonware_utils::iter::NonEmpty;
+    use futures::FutureExt;
+    use std::{collections::VecDeque, future, io};
+    use troth_model::SecretKey;
+
+    #[derive(Debug)]
+    struct Arrivals(VecDeque<Received<PeerKey>>);
+
+    impl Receiver for Arrivals {
+        type Error = io::Error;
+        type PublicKey = PeerKey;
+
+        async fn recv(&mut self) -> io::Result<Received<PeerKey>> {
+            let Some(message) = self.0.pop_front() else { return future::pending().await };
+            Ok(message)
+        }
+
+        fn capacity(&self) -> NonZeroUsize {
+            NonZeroUsize::MIN
+        }
+    }
+
+    fn seat(seed: u8) -> Seat {
+        Seat::new(&founding(), &SecretKey::from_seed([seed; 32]), Timing::default(), Limits::default()).unwrap()
+    }
+
+    fn message(carrying: Carrying, view: u64) -> Received<PeerKey> {
+        let schemes = [1, 2, 3].map(|seed| seat(seed).scheme.open_above(0));
+        let round = Round::new(Epoch::zero(), View::new(view));
+        let votes = schemes.each_ref().map(|scheme| Nullify::sign::<Digest>(scheme, round).unwrap());
+        let whole = Nullification::from_nullifies(&schemes[0], NonEmpty::try_new(votes.iter()).unwrap(), &Sequential);
+        let certificate = Certificate::Nullification(whole.unwrap()).encode();
+        let bytes = match carrying {
+            Carrying::Votes => Vote::Nullify(votes[0].clone()).encode(),
+            Carrying::Certificates(_) => certificate,
+            Carrying::Fetches(_) => (7u64, 1u8, certificate).encode(),
+        };
+        (seat(1).key, bytes.into())
+    }
+
+    fn channel(carrying: Carrying, views: impl IntoIterator<Item = u64>, needed: usize) -> Leased<Arrivals> {
+        let arrivals = Arrivals(views.into_iter().map(|view| message(carrying, view)).collect());
+        Leased::new(arrivals, carrying, Arc::new(Lease::new(needed)))
+    }
+
+    /// The views of the messages that the engine gets now.
+    fn passed(channel: &mut Leased<Arrivals>) -> Vec<u64> {
+        let carrying = channel.carrying;
+        Vec::from_iter(std::iter::from_fn(|| carrying.view_of(channel.recv().now_or_never()?.unwrap().1)))
+    }
+
+    #[test]
+    fn no_channel_passes_more_than_one_view_beyond_what_enough_peers_have_granted() {
+        for carrying in [Carrying::Votes, Carrying::Certificates(4), Carrying::Fetches(4)] {
+            let mut channel = channel(carrying, [12, 11, 1], 2);
+            channel.lease.hear(Participant::new(0), u64::MAX, None);
+            channel.lease.hear(Participant::new(0), u64::MAX, None);
+            assert_eq!(passed(&mut channel), [1]);
+            channel.lease.hear(Participant::new(1), 10, None);
+            assert_eq!(passed(&mut channel), [11]);
+            channel.lease.hear(Participant::new(2), 11, None);
+            assert_eq!(passed(&mut channel), [12]);
+        }
+    }
+
+    #[test]
+    fn a_renewal_covers_only_what_came_before_its_question() {
+        let mut channel = channel(Carrying::Votes, [50], 2);
+        assert_eq!(passed(&mut channel), [0; 0]);
+        let lease = channel.lease.clone();
+        lease.grants.lock().ask(9);
+        channel.network.0.push_back(message(Carrying::Votes, 40));
+        for (peer, nonce) in [(0, Some(9)), (0, Some(9)), (1, Some(8)), (2, None)] {
+            lease.hear(Participant::new(peer), 0, nonce);
+        }
+        assert_eq!(passed(&mut channel), [0; 0]);
+        lease.hear(Participant::new(1), 0, Some(9));
+        assert_eq!(passed(&mut channel), [50]);
+    }
+
+    #[test]
+    fn only_the_newest_messages_of_a_peer_are_held() {
+        let mut channel = channel(Carrying::Votes, 2..100, 1);
+        assert_eq!(passed(&mut channel), [0; 0]);
+        channel.lease.hear(Participant::new(0), 100, None);
+        assert_eq!(passed(&mut channel), Vec::from_iter(100 - HELD_MESSAGES_MAX as u64..100));
+    }
+
+    #[test]
+    fn a_server_without_peers_needs_no_grant() {
+        assert_eq!(passed(&mut channel(Carrying::Votes, [50], 0)), [50]);
+    }
+}

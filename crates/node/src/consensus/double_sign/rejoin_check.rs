@@ -1,0 +1,426 @@
+//! When a server that has just started may vote, and in which rounds.
+//!
+//! Let M be the highest view certified in its peers' first answers. It has never voted after M + 2: to vote in view v it
+//! needed a certificate for v - 1, some honest signer of that is among those who answer, and that one holds a certificate
+//! for v - 2 at least. So it waits for the chain to pass M + 2 without it, and then whatever it forgot does not matter.
+//!
+//! If the chain stands still it may be waiting for this very server, as when all have restarted. Then evidence decides.
+//! A vote is journalled before it is sent, so a server with a sound journal is never shown a newer one, and votes at once.
+//! One that is shown a newer vote, or that has a snapshot and no journal, stays silent through M + 2 all the same.
+//!
+//! That is the last defence, for a whole disk that was rolled back unnoticed. Any other loss shows in the [`VoteRecord`]:
+//!
+//! - A server whose record is ahead of its journal knows the last round in which it voted, and is silent through that.
+//! - A server with no record to trust is silent through M + 2 whatever it is shown. Others may have forgotten too, so it
+//!   waits until 2f + 1 peers *that vote* have answered. f + 1 of those are honest, and so one is in every quorum.
+//!   If its operator has said that only k servers may lie, f + 1 + k will do.
+//! - A server without any record may instead be new. It is taken for that if every peer answers, and no round has ended.
+//! - A server that is shown a higher [takeover](super::takeovers) than it knows of has no record to trust.
+//! - One that has announced a takeover finds M again once its peers have saved that, since its original may still run.
+//!
+//! An operator who has lost the newest data can allow a second history. What peers show then silences nobody.
+//!
+//! In every case it first executes all that its peers showed to be final.
+//! `journal/2027-01-05-bug-K3-restored-servers-voted-twice.md` has the argument, and says what is not covered.
+
+use commonware_consensus::Viewable;
+use commonware_cryptography::{blake3::Digest, certificate::Scheme as _};
+use commonware_parallel::Sequential;
+use commonware_utils::Participant;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::{Duration, SystemTime},
+};
+use troth_client::Restore;
+
+use super::{
+    seconding::WholePeers,
+    takeovers::{Takeover, TakeoverKey, in_later_history, takeover_at, view_of_takeover},
+    vote_record::VoteRecord,
+    vote_tracker::{Finalization, Signed, Step, Testimony, Vote, Witness},
+};
+use crate::{
+    Runtime,
+    consensus::{EMPTY_VIEWS, Scheme, Seat, VIEWS_KEPT},
+    settings::millis,
+};
+
+/// An older answer says nothing of the present. A server that has been cut off must not think that the chain has stopped.
+const ANSWER_LIFE: Duration = Duration::from_secs(1);
+/// A busy chain is always a little ahead of one who follows it.
+const LAG_VIEWS_MAX: u64 = 4;
+/// How long a second history waits for a peer that has not answered, whose backup may be the newest.
+const LATE_PEER_WAIT: Duration = Duration::from_secs(30);
+
+pub struct Inquiry {
+    scheme: Scheme,
+    me: Participant,
+    faults: usize,
+    whole_peers: WholePeers,
+    /// Longer than a round can last while a quorum is at work.
+    patience: Duration,
+    disk: Remembered,
+    /// Set if its operator allows a second history. Until then that needs an answer from every peer.
+    second_history: Option<SystemTime>,
+    /// The wall clock's time when that began.
+    second_history_date: Option<SystemTime>,
+    /// The view of the last vote in its journal, if this start has used up an operator's word for that.
+    vouched_view: Option<u64>,
+    answers: BTreeMap<Participant, Answer>,
+    /// The peers that have said that they vote.
+    voters: BTreeSet<Participant>,
+    /// M, and the newest final view in those same answers.
+    first_highest_view: u64,
+    first_final_view: u64,
+    highest_view: u64,
+    /// When a peer last showed a higher view, or answered for the first time.
+    last_news: SystemTime,
+    finalized: Option<Finalization>,
+    /// The newest signature of its own that it has been shown.
+    own: Step,
+    takeover_key: TakeoverKey,
+    /// The view of the highest takeover of its own that each peer has shown.
+    shown: BTreeMap<Participant, u64>,
+    /// The view of the one that it must announce before it votes, once it knows that.
+    announced: Option<u64>,
+    /// The takeover that enough peers had saved when it last began to count those that vote.
+    counted_after: Option<u64>,
+}
+
+pub struct Decision {
+    /// No earlier round is still open.
+    pub highest_view: u64,
+    /// This is to outlast restarts, after which its grounds may be out of reach.
+    pub silent_through: u64,
+    /// What the [`VoteRecord`] calls for. The next start finds that again, unless an operator has vouched for the disk.
+    pub unsure_through: u64,
+    /// Where the engine begins, if not at the first block.
+    pub floor: Option<Finalization>,
+}
+
+/// What this server's own disk says.
+struct Remembered {
+    record: VoteRecord,
+    /// The view of the highest takeover that this folder has announced, or has doubted its record for.
+    takeover: Option<u64>,
+    vote: Option<Step>,
+    highest_view: u64,
+    /// The view of the snapshot that the state began from, or 0.
+    snapshot_view: u64,
+}
+
+struct Answer {
+    time: SystemTime,
+    is_voting: bool,
+}
+
+impl Inquiry {
+    /// `journal` has read this server's journal, and nothing else.
+    pub fn new(
+        seat: &Seat,
+        journal: &Witness,
+        record: VoteRecord,
+        takeover: Option<u64>,
+        whole_peers: WholePeers,
+        now: SystemTime,
+    ) -> Self {
+        let me = Participant::new(seat.number.into());
+        let (highest, finalized, _, vote) = journal.testify(me);
+        let disk = Remembered {
+            record,
+            takeover,
+            vote: vote.map(|vote| vote.step()),
+            highest_view: highest.map_or(0, |certificate| certificate.step().view),
+            snapshot_view: view_of(seat.anchor.as_ref()),
+        };
+        Self {
+            scheme: seat.scheme.clone(),
+            me,
+            faults: seat.faults,
+            whole_peers,
+            patience: millis(seat.timing.silence_timeout_ms),
+            disk,
+            second_history: None,
+            second_history_date: None,
+            vouched_view: None,
+            answers: BTreeMap::new(),
+            voters: BTreeSet::new(),
+            first_highest_view: 0,
+            first_final_view: 0,
+            highest_view: 0,
+            last_news: now,
+            finalized: finalized.into_iter().chain(seat.anchor.clone()).max_by_key(Viewable::view),
+            own: Step::default(),
+            takeover_key: seat.takeover_key,
+            shown: BTreeMap::new(),
+            announced: None,
+            counted_after: None,
+        }
+    }
+
+    /// Lets it vote in any round that is still open, whatever it has signed there before.
+    pub fn allow_second_history(&mut self, now: SystemTime, date: SystemTime) {
+        tracing::warn!(
+            "this server was vouched for despite lost votes, so it will go on from the newest data among its peers. It waits \
+             {} s for those that do not answer",
+            LATE_PEER_WAIT.as_secs()
+        );
+        (self.second_history, self.second_history_date) = (Some(now + LATE_PEER_WAIT), Some(date));
+    }
+
+    /// An operator has vouched for a journal whose last vote is in `view`. No takeover up to that view is another folder's.
+    pub fn note_vouching(&mut self, view: u64) {
+        self.vouched_view = Some(view);
+    }
+
+    /// Takes in the newest finalization in the block log. The journal lacks those that were only followed.
+    pub fn recall(&mut self, logged: Option<Finalization>) {
+        self.finalized = logged.into_iter().chain(self.finalized.take()).max_by_key(Viewable::view);
+    }
+
+    /// What the disk alone shows of a restore.
+    pub fn restore(&self) -> Option<Restore> {
+        match self.disk.record {
+            // The engine prunes the votes of rounds that are long over.
+            VoteRecord::Last(vote)
+                if self.disk.lacks(vote) && vote.view + VIEWS_KEPT.get() > self.disk.highest_view =>
+            {
+                Some(Restore::Certain)
+            }
+            VoteRecord::Last(_) => None,
+            VoteRecord::Missing | VoteRecord::Doubtful => Some(Restore::Suspected),
+        }
+    }
+
+    /// Whether its record shows a round that can have had a block.
+    /// One that is in doubt shows that too, by the vote that it has `named`.
+    pub fn knows_of_a_chain(&self, named: Option<Step>) -> bool {
+        let last = if let VoteRecord::Last(vote) = self.disk.record { Some(vote) } else { named };
+        last.is_some_and(|vote| vote.view > EMPTY_VIEWS)
+    }
+
+    /// The newest block known to be final.
+    pub fn finalized(&self) -> Option<&Finalization> {
+        self.finalized.as_ref()
+    }
+
+    pub fn hear(&mut self, peer: Participant, testimony: Testimony, is_voting: bool, runtime: &mut impl Runtime) {
+        let (before, time) = (self.highest_view, runtime.current());
+        self.weigh(testimony, runtime);
+        let is_first = self.answers.insert(peer, Answer { time, is_voting }).is_none();
+        let is_new_voter = is_voting && self.voters.insert(peer);
+        if is_first || is_new_voter && self.is_in_doubt() {
+            (self.first_highest_view, self.first_final_view) = (self.highest_view, view_of(self.finalized()));
+        }
+        if self.highest_view > before || is_first && self.answers.len() <= self.answers_needed() {
+            self.last_news = time;
+        }
+    }
+
+    /// Takes in the takeover that a peer holds for this server, before the rest of its answer. Returns whether that has
+    /// just put the record in doubt, which the caller must make durable.
+    pub fn hear_takeover(&mut self, peer: Participant, takeover: Option<Takeover>) -> bool {
+        let Some(view) = self.takeover_key.check(takeover) else { return false };
+        let shown = self.shown.entry(peer).or_default();
+        *shown = view.max(*shown);
+        if self.second_history.is_some() {
+            // A backup may be older than any takeover. This one is saved as known, so that it causes no doubt later.
+            return false;
+        }
+        // A folder that has lost its record has to learn from its peers which history this is.
+        if let Some(vouched_view) = self.vouched_view.filter(|&vouched_view| view_of_takeover(view) <= vouched_view) {
+            self.disk.takeover = self.disk.takeover.max(Some(takeover_at(vouched_view, Some(view))));
+        }
+        // One that this folder knows of has put it in doubt before, so an operator has vouched for it since.
+        let is_known = self.disk.takeover.max(self.announced) >= Some(view);
+        let is_replaced = !is_known && matches!(self.disk.record, VoteRecord::Last(_));
+        if is_replaced {
+            tracing::warn!(
+                view,
+                "another copy of this server's folder has run in its place. Make sure that it has stopped"
+            );
+            // The peers that vote are counted again, so that M is from their answers.
+            (self.disk.record, self.voters, self.announced) = (VoteRecord::Doubtful, BTreeSet::new(), None);
+        }
+        is_replaced
+    }
+
+    /// The highest takeover that it knows of. The caller must make its view durable, before it tells any peer and before it votes.
+    pub fn takeover(&mut self) -> Option<Takeover> {
+        let has_record = matches!(self.disk.record, VoteRecord::Last(_));
+        let known = self.shown.values().copied().max().max(self.disk.takeover);
+        // Another folder may have been vouched for with the same record, so it first hears whether that has taken over.
+        let follows_a_word = self.disk.may_follow_a_word() && self.answers.len() >= self.answers_needed();
+        let must_announce =
+            if has_record { self.second_history.is_some() || follows_a_word } else { self.knows_its_past() };
+        // It never shares a takeover with another folder, since each would then take it for its own.
+        if must_announce && (self.announced.is_none() || self.announced < known) {
+            let bound = if self.is_in_doubt() { self.lost_votes_bound() } else { EMPTY_VIEWS };
+            let next = takeover_at(bound, known).max(known.map_or(0, |number| number.saturating_add(1)));
+            self.announced = Some(self.second_history_date.map_or(next, |date| in_later_history(next, date)));
+        }
+        Some(self.takeover_key.announce(self.announced.max(known)?))
+    }
+
+    /// Whether, if it must announce a takeover, so many peers have saved it that every start will hear an honest one.
+    ///
+    /// A server that was vouched for must go on while f peers are down, so it waits only for the rest of a quorum. That
+    /// is one too few if there are exactly 3f + 1 servers.
+    fn has_announced(&self) -> bool {
+        let has_record = matches!(self.disk.record, VoteRecord::Last(_));
+        let whole_peers = if has_record { 0 } else { self.whole_peers.needed.min(self.peers()) };
+        let is_held = |view: u64| {
+            let holders = self.shown.values().filter(|&&shown| shown >= view).count();
+            holders >= whole_peers.max(self.peers() - self.faults)
+        };
+        self.announced.map_or(has_record && !self.disk.may_follow_a_word(), is_held)
+    }
+
+    /// Returns true once for each takeover, when enough peers have saved it. The caller must then ignore all answers to
+    /// earlier questions. An original that still runs had its [lease](super::lease) until now, so M must be found again.
+    pub fn begins_again(&mut self) -> bool {
+        let begins = self.is_in_doubt() && self.has_announced() && self.counted_after != self.announced;
+        if begins {
+            (self.counted_after, self.voters) = (self.announced, BTreeSet::new());
+            self.first_highest_view = self.highest_view;
+        }
+        begins
+    }
+
+    /// Whether its peers must still be told.
+    pub fn is_announcing(&self) -> bool {
+        self.announced.is_some() && !self.has_announced()
+    }
+
+    fn knows_its_past(&self) -> bool {
+        !self.is_in_doubt() || self.voters.len() >= self.whole_peers.needed
+    }
+
+    /// If it is in doubt and knows its past, it has cast no vote after this view.
+    fn lost_votes_bound(&self) -> u64 {
+        self.own.view.max(self.first_highest_view + 2)
+    }
+
+    /// Only signatures count, so a liar can keep nobody waiting for longer than the truth would.
+    fn weigh(&mut self, (highest, finalized, signed, vote): Testimony, random: &mut impl Runtime) {
+        let scheme = &self.scheme;
+        let is_newer = |newest: &Finalization| newest.view().get() > view_of(self.finalized.as_ref());
+        if let Some(newest) = finalized.filter(is_newer).filter(|newest| newest.verify(random, scheme, &Sequential)) {
+            self.finalized = Some(newest);
+        }
+        for certificate in highest.iter().chain(&signed) {
+            let step = certificate.step();
+            let own = if certificate.signers().contains(&self.me) { step.max(self.own) } else { self.own };
+            if (step.view > self.highest_view || own > self.own) && certificate.verify(random, scheme, &Sequential) {
+                (self.highest_view, self.own) = (self.highest_view.max(step.view), own);
+            }
+        }
+        let is_genuine = |vote: &Vote| match vote {
+            Vote::Notarize(vote) => vote.verify(random, scheme, &Sequential),
+            Vote::Nullify(vote) => vote.verify::<_, Digest>(random, scheme, &Sequential),
+            Vote::Finalize(vote) => vote.verify(random, scheme, &Sequential),
+        };
+        if let Some(vote) = vote.filter(|vote| vote.signers() == [self.me] && vote.step() > self.own).filter(is_genuine)
+        {
+            self.own = vote.step();
+        }
+    }
+
+    /// Whether the engine may start, now that the log has the blocks up to the view `logged`, and those up to `executed`
+    /// have been executed. Only the log need keep pace, or a slow machine would never vote again while the load lasts.
+    pub fn is_over(&self, now: SystemTime, logged: u64, executed: u64) -> bool {
+        let fresh = Vec::from_iter(self.answers.values().filter(|answer| now < answer.time + ANSWER_LIFE));
+        let is_caught_up =
+            executed >= self.first_final_view && logged.max(executed) + LAG_VIEWS_MAX >= view_of(self.finalized());
+        let has_passed = self.highest_view > self.first_highest_view + 2;
+        let stands_still = now >= self.last_news + self.patience;
+        // Nobody is left to hear, and too few vote. Liars who claim this falsely could as well stop voting.
+        let cannot_move =
+            fresh.len() == self.peers() && fresh.iter().filter(|answer| !answer.is_voting).count() >= self.faults;
+        fresh.len() >= self.answers_needed()
+            && self.knows_its_past()
+            && self.has_announced()
+            && is_caught_up
+            && self.second_history.is_none_or(|due| now >= due || self.answers.len() == self.peers())
+            && (has_passed || stands_still || cannot_move)
+    }
+
+    /// The view of the final block that it must still execute, if enough peers are in reach that one should supply it.
+    pub fn awaited_block(&self, now: SystemTime, executed: u64) -> Option<u64> {
+        let fresh = self.answers.values().filter(|answer| now < answer.time + ANSWER_LIFE).count();
+        (fresh >= self.answers_needed() && executed < self.first_final_view).then_some(self.first_final_view)
+    }
+
+    /// A server without a record may be waiting only for the network's first start.
+    pub fn explain_wait(&self) {
+        if self.is_in_doubt() && (self.disk.record == VoteRecord::Doubtful || self.has_any_round_ended()) {
+            self.whole_peers.explain_wait(self.voters.len());
+        }
+    }
+
+    pub fn decide(self) -> Decision {
+        // Nobody needs a vote in an earlier round.
+        let mut silent_through = self.highest_view.saturating_sub(1);
+        if self.has_forgotten() && self.second_history.is_none() {
+            silent_through = silent_through.max(self.own.view).max(self.first_highest_view + 2);
+            tracing::info!(own = ?self.own, silent_through, "this server may have forgotten votes, so it sits some out");
+        }
+        let unsure_through = match self.disk.record {
+            VoteRecord::Last(vote) if self.disk.lacks(vote) => vote.view,
+            // It has left every earlier round, and the journal may have lost its votes in those.
+            VoteRecord::Last(_) => self.disk.vote.unwrap_or_default().view.saturating_sub(1),
+            _ if self.is_in_doubt() => self.lost_votes_bound(),
+            _ => 0,
+        };
+        Decision { highest_view: self.highest_view, silent_through, unsure_through, floor: self.finalized }
+    }
+
+    /// Whether only its peers can tell it how far it may have voted.
+    fn is_in_doubt(&self) -> bool {
+        match self.disk.record {
+            VoteRecord::Last(_) => false,
+            VoteRecord::Missing => self.has_any_round_ended() || self.answers.len() < self.peers(),
+            VoteRecord::Doubtful => true,
+        }
+    }
+
+    fn has_any_round_ended(&self) -> bool {
+        self.highest_view.max(self.disk.highest_view).max(view_of(self.finalized())) > 0
+    }
+
+    fn has_forgotten(&self) -> bool {
+        match self.disk.vote {
+            Some(journalled) => self.own > journalled,
+            // A sound journal has no vote either, if the server has never voted or the engine has pruned its old votes.
+            // Silencing that server too could stop the chain for good.
+            None => {
+                let last_view = self.own.view.max(self.disk.snapshot_view);
+                last_view > 0 && last_view + VIEWS_KEPT.get() >= self.disk.highest_view
+            }
+        }
+    }
+
+    /// Up to f peers were outside any one quorum and up to f lie. But up to f may never answer.
+    pub fn answers_needed(&self) -> usize {
+        (2 * self.faults + 1).min(self.peers() - self.faults)
+    }
+
+    fn peers(&self) -> usize {
+        self.scheme.participants().len() - 1
+    }
+}
+
+impl Remembered {
+    /// A start on an operator's word raises the known takeover to the last vote's view, so this holds until a later vote.
+    fn may_follow_a_word(&self) -> bool {
+        matches!(self.record, VoteRecord::Last(vote) if self.takeover.map(view_of_takeover) >= Some(vote.view))
+    }
+
+    fn lacks(&self, vote: Step) -> bool {
+        self.vote.unwrap_or_default() < vote
+    }
+}
+
+pub fn view_of(finalization: Option<&Finalization>) -> u64 {
+    finalization.map_or(0, |finalization| finalization.view().get())
+}

@@ -1,0 +1,181 @@
+//! The block log. A block is on disk here before this server's final vote, so it is also the state's write-ahead log.
+
+pub(crate) mod archives;
+pub(crate) mod deliveries;
+pub(crate) mod fetch_timeout;
+pub(crate) mod finalizations;
+pub(crate) mod hedged_fetch;
+
+use commonware_codec::Encode;
+use commonware_consensus::{
+    Reporter,
+    marshal::{self, resolver, standard::Standard},
+    simplex::types::Activity,
+    types::{self, Epoch},
+};
+use commonware_cryptography::{
+    Digested,
+    certificate::{ConstantProvider, Verifier},
+};
+use commonware_p2p::{Blocker, Provider, Receiver, Sender};
+use commonware_parallel::Sequential;
+use commonware_runtime::{Handle, Spawner, Supervisor};
+use commonware_storage::{
+    archive::{self, Archive, Identifier, prunable},
+    translator::EightCap,
+};
+use commonware_utils::{NZDuration, NZU64, NZUsize};
+use std::{num::NonZeroUsize, sync::Arc};
+use troth_model::{Height, Timestamp};
+
+use super::{
+    FETCH_RETRY, LARGE_BUFFER_BYTES, MAILBOX_SIZE, SMALL_BUFFER_BYTES, Scheme, Seat, VIEWS_KEPT,
+    double_sign::vote_tracker::Finalization,
+};
+use crate::{
+    Context, Engine, Error, Machine, PeerKey, block::Block, ordering::Orderer, relay::Shelf, settings::millis,
+};
+use deliveries::{Deliveries, UNACKNOWLEDGED_BLOCKS_MAX};
+use fetch_timeout::time_fetches;
+use hedged_fetch::{HedgeWatch, hedge};
+
+/// The log delivers no further block while this many wait for the saver, which acknowledges them after each save.
+pub const UNSAVED_BLOCKS_MAX: NonZeroUsize = NZUsize!(64);
+
+pub(super) type Mailbox = marshal::core::Mailbox<Scheme, Standard<Block>>;
+
+#[derive(Clone)]
+pub struct Log(Mailbox, HedgeWatch);
+
+impl Log {
+    /// Opens the log, and starts to deliver final blocks to `follower`, from about where it last saved.
+    pub async fn start(
+        runtime: &Context<impl Engine, impl Machine>,
+        seat: &Seat,
+        follower: Orderer,
+        peers: impl Provider<PublicKey = PeerKey>,
+        blocker: impl Blocker<PublicKey = PeerKey>,
+        proposed: Shelf,
+        missing: (impl Sender<PublicKey = PeerKey>, impl Receiver<PublicKey = PeerKey>),
+    ) -> Result<(Self, Handle<()>), Error> {
+        let unreadable = |cause: archive::Error| Error::DamagedLog(format!("the block log cannot be opened: {cause}"));
+        let config = archive(seat, "certificates", Scheme::certificate_codec_config_unbounded());
+        let certificates = prunable::Archive::init(runtime.child("certificates"), config).await.map_err(unreadable)?;
+        let config = archive(seat, "blocks", seat.chain.clone());
+        let blocks = prunable::Archive::init(runtime.child("blocks"), config).await.map_err(unreadable)?;
+        // A file of blocks from another time can hold a whole block of another height. The log would loop for ever over a gap
+        // that ends in one.
+        for (first, _) in Vec::from_iter(blocks.ranges()) {
+            let block: Option<Arc<Block>> = blocks.get(Identifier::Index(first)).await.ok().flatten();
+            if let Some(found) = block.map(|block| block.head().height).filter(|&found| found != Height(first)) {
+                return Err(Error::DamagedLog(format!("it holds block {found} in the place of block {first}")));
+            }
+        }
+        let config = marshal::Config {
+            provider: ConstantProvider::<_, Epoch>::new(seat.scheme.clone()),
+            epocher: seat.epochs.clone(),
+            start: seat.anchor.clone().map_or(marshal::Start::Genesis(seat.first_block.clone()), marshal::Start::Floor),
+            partition_prefix: seat.partition("marshal"),
+            mailbox_size: MAILBOX_SIZE,
+            view_retention: VIEWS_KEPT,
+            prunable_items_per_section: NZU64!(64),
+            page_cache: seat.pages.clone(),
+            replay_buffer: LARGE_BUFFER_BYTES,
+            key_write_buffer: SMALL_BUFFER_BYTES,
+            value_write_buffer: LARGE_BUFFER_BYTES,
+            block_codec_config: seat.chain.clone(),
+            max_repair: NZUsize!(32),
+            max_pending_acks: UNACKNOWLEDGED_BLOCKS_MAX,
+            strategy: Sequential,
+        };
+        let init = marshal::core::Actor::init(runtime.child("marshal").reading_log(), certificates, blocks, config);
+        let (marshal, mailbox, _) = runtime.log_failure().catch_damage(Box::pin(init)).await;
+
+        let config = resolver::p2p::Config {
+            public_key: seat.key.clone(),
+            peer_provider: peers,
+            blocker,
+            mailbox_size: MAILBOX_SIZE,
+            fetch_timeout: NZDuration!(millis(seat.timing.fetch_timeout_ms)),
+            fetch_retry_delay: FETCH_RETRY,
+            priority_requests: false,
+            priority_responses: false,
+        };
+        let (to_peers, from_peers) = crate::p2p::limit_replies(runtime.child("reply_budget"), missing);
+        let clock = runtime.child("hedge").stretched(seat.stretch.clone());
+        let (watch, hedge, from_peers) = hedge(clock, seat, proposed.clone(), from_peers);
+        let hedging = hedge.run(mailbox.clone(), to_peers.clone());
+        runtime.child("hedging").spawn(|_| hedging);
+        let (stretch, timeout) = (seat.stretch.follower(), millis(seat.timing.fetch_timeout_ms));
+        let clock = runtime.child("fetch_times");
+        let missing = time_fetches(clock, stretch.clone(), timeout, seat.faults, (to_peers, from_peers));
+        let backfill = resolver::p2p::init(runtime.child("backfill").stretched(stretch), config, missing);
+
+        let (follower, acknowledge) = Deliveries::new(follower);
+        runtime.child("deliveries").spawn(|_| acknowledge);
+        Ok((Self(mailbox, watch), marshal.start(follower, proposed, backfill)))
+    }
+
+    pub async fn block(&self, height: Height) -> Option<Digested<Block>> {
+        self.0.get_block(types::Height::new(height.0)).await
+    }
+
+    /// The log delivers no block up to this one again.
+    pub async fn acknowledged(&self) -> Height {
+        Height(self.0.get_processed().await.map_or(0, |processed| processed.height().get()))
+    }
+
+    /// A block that became final through a descendant has none of its own.
+    pub async fn finalization(&self, height: Height) -> Option<Vec<u8>> {
+        Some(self.0.get_finalization(types::Height::new(height.0)).await?.encode().into())
+    }
+
+    pub(super) async fn newest_finalization(&self) -> Option<Finalization> {
+        let (height, _) = self.0.get_info(marshal::Identifier::Latest).await?;
+        self.0.get_finalization(height).await
+    }
+
+    /// The date of the newest final block that it holds.
+    pub async fn newest_date(&self) -> Option<Timestamp> {
+        let (height, _) = self.0.get_info(marshal::Identifier::Latest).await?;
+        Some(self.block(Height(height.get())).await?.inner().head().time)
+    }
+
+    /// Takes a certificate that has been verified, and fetches and delivers all blocks up to the one that it makes final.
+    pub(super) fn follow(&self, finalization: Finalization) {
+        self.mailbox().report(Activity::Finalization(finalization));
+    }
+
+    /// Lets all but the `kept` blocks before `saved` go, in whole files.
+    pub fn trim(&self, saved: Height, kept: u64) {
+        // The engine ignores the whole request if it reaches a block that is not yet acknowledged.
+        let kept = kept.max(UNSAVED_BLOCKS_MAX.get() as u64);
+        self.0.prune(types::Height::new(saved.0.saturating_sub(kept)));
+    }
+
+    /// It must be told what the engine does.
+    pub(super) fn hedge_watch(&self) -> HedgeWatch {
+        self.1.clone()
+    }
+
+    pub(super) fn mailbox(&self) -> Mailbox {
+        self.0.clone()
+    }
+}
+
+pub(super) fn archive<C>(seat: &Seat, name: &str, codec_config: C) -> prunable::Config<EightCap, C> {
+    let name = seat.partition(name);
+    prunable::Config {
+        translator: EightCap,
+        metadata_partition: format!("{name}-metadata"),
+        key_partition: format!("{name}-keys"),
+        key_page_cache: seat.pages.clone(),
+        value_partition: format!("{name}-values"),
+        compression: None,
+        codec_config,
+        items_per_section: seat.blocks_per_file,
+        key_write_buffer: SMALL_BUFFER_BYTES,
+        value_write_buffer: LARGE_BUFFER_BYTES,
+        replay_buffer: LARGE_BUFFER_BYTES,
+    }
+}

@@ -1,0 +1,197 @@
+//! Lengthens the engine's timeouts while rounds are slow, and shortens them again afterwards.
+//!
+//! A round is allowed twice the median length of the last 2f + 1. Those had different leaders, so the median lies between
+//! the lengths of two honest leaders' rounds, and faulty leaders can neither raise it nor hold it down. A round that times
+//! out lasts as long as its timeout, so the timeouts keep growing while most rounds are lost.
+//! If f is 0, the longer of the last two counts. [`crate::consensus::log::hedged_fetch`] keeps faulty leaders from drawing out the honest leaders' rounds.
+//!
+//! The median takes f + 1 rounds to move, and on slow disks each of those is lost. So there is a shortcut while the last two
+//! rounds each took twice as long as the median allows. A faulty leader cannot start it, since a quorum that is quick gives
+//! its round up on time. One quick round ends it.
+//!
+//! A timeout only decides when this server votes to give a round up, which is safe at any moment. So servers need not agree.
+
+use commonware_actor::Feedback;
+use commonware_consensus::{Reporter, Viewable, simplex::types::Activity};
+use commonware_cryptography::blake3::Digest;
+use commonware_runtime::Clock;
+use parking_lot::Mutex;
+use std::{
+    collections::VecDeque,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use crate::{Timing, consensus::Scheme, runtime::Stretch, settings::millis};
+
+const MEDIANS_PER_TIMEOUT: u32 = 2;
+/// A round that spans an outage counts as only this many timeouts.
+const TIMEOUTS_PER_ROUND_MAX: u32 = 3;
+/// A leader that proposes late and withholds its block can draw its round out to a timeout and a quarter, but not to this many.
+const TIMEOUTS_PER_OVERRUN: u32 = 2;
+/// With the default settings a round may then take ten minutes.
+pub(super) const PERCENT_MAX: u32 = 60_000;
+
+#[derive(Clone)]
+pub struct Timeouts {
+    clock: Arc<dyn Fn() -> SystemTime + Send + Sync>,
+    stretch: Stretch,
+    rounds: Arc<Mutex<Rounds>>,
+}
+
+struct Rounds {
+    /// The shortest that a round's timeout gets.
+    timeout: Duration,
+    /// The newest round that has ended, and when it did.
+    view: u64,
+    ended: SystemTime,
+    lengths: VecDeque<Duration>,
+}
+
+impl Timeouts {
+    /// `clock` must not be stretched.
+    pub fn new(clock: impl Clock, stretch: Stretch, timing: Timing, faults: usize) -> Self {
+        let rounds = Rounds::new(millis(timing.round_timeout_ms), faults, clock.current());
+        Self { clock: Arc::new(move || clock.current()), stretch, rounds: Arc::new(rounds.into()) }
+    }
+}
+
+impl Rounds {
+    fn new(timeout: Duration, faults: usize, now: SystemTime) -> Self {
+        // Between two distant servers every second round seems to take no time, and must not set the next one's timeout.
+        let rounds = (2 * faults + 1).max(2);
+        Self { timeout, view: 0, ended: now, lengths: vec![Duration::ZERO; rounds].into() }
+    }
+
+    /// Returns the percentage by which to stretch the timeouts, which have been stretched by `percent` so far.
+    fn note_end(&mut self, view: u64, now: SystemTime, percent: u32) -> u32 {
+        if view <= self.view {
+            return percent;
+        }
+        let length_max = self.timeout * percent / Stretch::NONE * TIMEOUTS_PER_ROUND_MAX;
+        self.lengths.pop_front();
+        self.lengths.push_back(now.duration_since(self.ended).unwrap_or_default().min(length_max));
+        (self.view, self.ended) = (view, now);
+
+        let mut lengths = Vec::from(self.lengths.clone());
+        lengths.sort_unstable();
+        let by_median = (lengths[lengths.len() / 2] * MEDIANS_PER_TIMEOUT).max(self.timeout);
+        let recent = self.lengths.iter().rev().take(2).min().copied().unwrap_or_default();
+        let timeout = if recent >= by_median * TIMEOUTS_PER_OVERRUN {
+            // The bound comes from the median, or faulty leaders in a row could each double what the last was allowed.
+            recent.min(by_median * TIMEOUTS_PER_ROUND_MAX) * MEDIANS_PER_TIMEOUT
+        } else {
+            by_median
+        };
+        let wanted = timeout * Stretch::NONE;
+        (wanted.div_duration_f64(self.timeout) as u32).clamp(Stretch::NONE, PERCENT_MAX)
+    }
+}
+
+impl Reporter for Timeouts {
+    type Activity = Activity<Scheme, Digest>;
+
+    fn report(&mut self, activity: Self::Activity) -> Feedback {
+        // The engine leaves a round on these. A notarised block may still keep it waiting, for as long as its leader chooses.
+        if let Activity::Certification(_) | Activity::Nullification(_) | Activity::Finalization(_) = activity {
+            let (mut rounds, old) = (self.rounds.lock(), self.stretch.percent());
+            let new = rounds.note_end(activity.view().get(), (self.clock)(), old);
+            self.stretch.set(new, &*self.clock);
+            let [old, new] = [old, new].map(|percent| (percent / Stretch::NONE).ilog2());
+            if new > old {
+                let timeout = self.stretch.lengthen(rounds.timeout);
+                tracing::warn!(?timeout, "rounds are slow, so timeouts grow: check the disks, links and processors");
+            }
+        }
+        Feedback::Ok
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Limits, consensus::Seat, fixtures::founding};
+    use commonware_consensus::{
+        simplex::types::{Notarization, Notarize, Proposal},
+        types::{Epoch, Round, View},
+    };
+    use commonware_parallel::Sequential;
+    use commonware_utils::iter::NonEmpty;
+    use troth_model::SecretKey;
+
+    /// The percentage after each of 48 rounds among 12 servers. `length_ms` is given the view and the percentage.
+    fn percentages(length_ms: impl Fn(u64, u32) -> u32) -> Vec<u32> {
+        let (mut now, mut percent) = (SystemTime::UNIX_EPOCH, Stretch::NONE);
+        let mut rounds = Rounds::new(millis(1000), 3, now);
+        Vec::from_iter((1..=48).map(|view| {
+            now += millis(length_ms(view, percent));
+            percent = rounds.note_end(view, now, percent);
+            percent
+        }))
+    }
+
+    #[test]
+    fn faulty_leaders_and_an_outage_lengthen_nothing() {
+        assert_eq!(percentages(|view, _| if view % 12 < 3 { 1000 } else { 250 }), [100; 48]);
+        assert_eq!(percentages(|view, _| if view == 20 { 3_600_000 } else { 250 }), [100; 48]);
+    }
+
+    #[test]
+    fn timeouts_grow_while_honest_leaders_lose_however_quick_the_faulty_ones_are() {
+        let percentages = percentages(|view, percent| if view % 12 < 3 { 0 } else { percent * 15 / 2 });
+        assert!(percentages[47] > 1000, "{percentages:?}");
+    }
+
+    #[test]
+    fn faulty_leaders_cannot_keep_the_timeouts_long() {
+        let percentages = percentages(|view, percent| if view <= 24 || view % 12 < 3 { percent * 10 } else { 250 });
+        assert!(percentages[23] > 1000);
+        assert_eq!(percentages[29..], [100; 19]);
+    }
+
+    /// P15. The median alone would leave them at 100 for two more rounds.
+    #[test]
+    fn two_rounds_that_far_outlast_their_timeouts_lengthen_the_next() {
+        let percentages = percentages(|view, _| if view > 10 { 4000 } else { 250 });
+        assert_eq!(percentages[10..14], [100, 600, 600, 600]);
+    }
+
+    /// Three leaders in a row draw each of their rounds out to a timeout and a half. Once, two slow rounds come before them.
+    #[test]
+    fn faulty_leaders_can_neither_start_the_shortcut_nor_build_on_it() {
+        let percentages = percentages(|view, percent| match view {
+            22 | 23 => 4000,
+            _ if view % 12 < 3 => percent * 15,
+            _ => 250,
+        });
+        assert_eq!(percentages[..22], [100; 22]);
+        assert_eq!(percentages[22..29], [600; 7]);
+        assert_eq!(percentages[29..], [100; 19]);
+    }
+
+    fn notarization(view: u64) -> Notarization<Scheme, Digest> {
+        let seat =
+            |seed| Seat::new(&founding(), &SecretKey::from_seed([seed; 32]), Timing::default(), Limits::default());
+        let schemes = [1, 2, 3].map(|seed| seat(seed).unwrap().scheme.open_above(0));
+        let proposal = Proposal::new(Round::new(Epoch::zero(), View::new(view)), View::zero(), Digest([0; 32]));
+        let votes = schemes.each_ref().map(|scheme| Notarize::sign(scheme, proposal.clone()).unwrap());
+        Notarization::from_notarizes(&schemes[0], NonEmpty::try_new(votes.iter()).unwrap(), &Sequential).unwrap()
+    }
+
+    /// Three leaders of ten propose when half of their time is up, and date their blocks so that voters wait out the rest.
+    #[test]
+    fn a_faulty_leader_cannot_pass_a_part_of_its_round_off_as_the_next_leaders() {
+        let now = Arc::new(Mutex::new(SystemTime::UNIX_EPOCH));
+        let (clock, stretch) = (now.clone(), Stretch::default());
+        let rounds = Arc::new(Rounds::new(millis(1000), 3, *now.lock()).into());
+        let mut timeouts = Timeouts { clock: Arc::new(move || *clock.lock()), stretch: stretch.clone(), rounds };
+        for view in 1..=100 {
+            let half_ms = if [0, 3, 6].contains(&(view % 10)) { stretch.percent() * 5 - 10 } else { 125 };
+            for activity in [Activity::Notarization, Activity::Certification] {
+                *now.lock() += millis(half_ms);
+                timeouts.report(activity(notarization(view)));
+            }
+        }
+        assert_eq!(stretch.percent(), Stretch::NONE);
+    }
+}

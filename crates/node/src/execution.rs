@@ -1,0 +1,259 @@
+//! Executes final blocks, one after another, and hands each header to be signed.
+//!
+//! Consensus never waits for this. Nothing is executed before it is final, so there is only ever one newest state.
+
+mod checkpointer;
+mod history;
+mod priority;
+mod replica;
+
+pub use checkpointer::{Savable, Saving, saver};
+pub use history::{ExecutedBlocks, FinalBlock};
+pub use priority::Priority;
+pub use replica::{Outcome, Replica};
+
+use commonware_utils::{Acknowledgement, acknowledgement::Exact};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, SystemTime},
+};
+use tokio::sync::mpsc;
+use troth_database::{Executed, Inadmissible};
+use troth_model::{Height, PublicKey, Timestamp, TransactionId};
+
+use crate::{
+    Error, Position, Runtime, Service,
+    block::Block,
+    certification::Uncertified,
+    clock_check::ClockCheck,
+    consensus::{Log, Witness},
+    mempool::{Pending, SCREENING_BLOCKS_MAX},
+    ordering::{Delivery, Orderer},
+    runtime::{Stretch, elapsed},
+};
+
+/// Up to here a server is only lagging, and a peer that trims its log has the blocks anyway.
+const BLOCKS_BEHIND_MAX: u64 = 256;
+/// A transaction whose signature was being checked as its key was revoked joins the mempool within so many blocks.
+const REVOKED_BLOCKS: u64 = 2 * SCREENING_BLOCKS_MAX;
+const BLOCKS_BETWEEN_TRIMS: u64 = 64;
+/// After a longer silence between two new final blocks, this server was cut off or the chain stood still.
+const TIP_GAP_MAX: Duration = Duration::from_secs(2);
+/// How often a server that is far behind looks whether it is stuck, if no new final block comes.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+pub struct Executor {
+    pub server: u16,
+    pub replica: Replica,
+    pub orderer: Orderer,
+    pub pending: Pending,
+    pub log: Log,
+    pub witness: Witness,
+    pub service: Service,
+    pub saving: Saving,
+    pub certifier: mpsc::Sender<Uncertified>,
+    pub clock_check: ClockCheck,
+    pub blocks_kept: Option<u64>,
+    /// How long to wait for the next block while far behind.
+    pub patience: Duration,
+    /// Time enough to ask every faulty peer for a block in vain, and then an honest one. It grows with `stretch`.
+    pub fetch_time: Duration,
+    pub stretch: Stretch,
+    /// Of the newest block known to be final, which may be far ahead of the last one executed.
+    pub final_height: Height,
+    /// See [`Log::acknowledged`]. It is as of the start.
+    pub acknowledged: Height,
+    /// How long it has waited for blocks, less what they have earned back, and when that was last counted by the monotonic clock.
+    pub stuck: Option<(Duration, SystemTime)>,
+    /// Whether it started from a snapshot, and has not caught up since.
+    pub is_after_snapshot: bool,
+    pub priority: Priority,
+    /// The keys that were revoked lately, and when.
+    pub revoked: BTreeMap<PublicKey, Height>,
+}
+
+impl Executor {
+    /// Blocks its thread while it executes.
+    pub async fn run(mut self, runtime: impl Runtime, mut log: mpsc::UnboundedReceiver<Delivery>) -> Result<(), Error> {
+        // If all servers have restarted, no other signature may open the window.
+        self.hand_over(Vec::new()).await;
+        self.replay_acknowledged(&runtime).await?;
+        loop {
+            let update = tokio::select! {
+                biased;
+                update = log.recv() => update,
+                () = async { runtime.sleep(LOOK_EVERY).await }, if self.may_be_stuck() || self.may_have_gap() => {
+                    if self.clock_check.agreed_time(&runtime).is_some() {
+                        self.check_not_stuck(&runtime).await?;
+                    }
+                    continue;
+                }
+            };
+            let Some(update) = update else { return Ok(()) };
+            match update {
+                Delivery::Tip(height) => {
+                    self.final_height = self.final_height.max(height);
+                    self.check_not_stuck(&runtime).await?;
+                }
+                Delivery::Block { height, held, acknowledgement } => {
+                    let (waited, last_time) = (self.waited(&runtime), self.replica.header().time);
+                    let lost = || Error::Failed(format!("the block log no longer gives block {height}"));
+                    let block = match held {
+                        Some((block, _room)) => Some(block),
+                        None if height <= self.replica.header().height => None,
+                        None => Some(self.log.block(height).await.ok_or_else(lost)?),
+                    };
+                    if let Some(block) = block {
+                        self.apply(block.inner(), !log.is_empty(), &runtime).await?;
+                    }
+                    self.saving.then_acknowledge(acknowledgement, &runtime).await;
+                    self.is_after_snapshot &= self.is_far_behind() || self.service.newest().is_err();
+                    let earned = self.earned(self.replica.header().time.since(last_time));
+                    self.stuck = self.is_far_behind().then(|| (waited.saturating_sub(earned), runtime.current()));
+                    self.check_not_stuck(&runtime).await?;
+                }
+            }
+            self.report_lag()?;
+        }
+    }
+
+    /// Brings the saved state up to the first block that the log will deliver.
+    async fn replay_acknowledged(&mut self, runtime: &impl Runtime) -> Result<(), Error> {
+        while self.replica.header().height < self.acknowledged {
+            let height = self.replica.header().height;
+            let block = self.log.block(height.next()).await.ok_or(Error::Mismatched(height))?;
+            self.apply(block.inner(), true, runtime).await?;
+            // Nobody waits for this acknowledgement, but the saver counts it.
+            self.saving.then_acknowledge(Exact::handle().0, runtime).await;
+        }
+        Ok(())
+    }
+
+    async fn apply(&mut self, block: &Block, is_next_waiting: bool, runtime: &impl Runtime) -> Result<(), Error> {
+        let height = block.head().height;
+        if let Some(kept) = self.blocks_kept.filter(|_| height.0.is_multiple_of(BLOCKS_BETWEEN_TRIMS)) {
+            self.log.trim(self.saving.saved(), kept);
+        }
+        if height <= self.replica.header().height {
+            return Ok(()); // It was saved, but the server stopped before the log had noted that.
+        }
+        self.clock_check.note_final_block(block.head().time, runtime);
+
+        let began = runtime.current();
+        let Outcome { executed, included } =
+            self.priority.run(block, is_next_waiting, || self.replica.execute(block))?;
+        let work = executed.total_work();
+        let delay = runtime.execution_delay(work);
+        if !delay.is_zero() {
+            runtime.sleep(delay).await;
+        }
+        let left_out = executed.left_out.len();
+        tracing::debug!(%height, transactions = included.len(), left_out, work, took = ?elapsed(runtime, began), "executed");
+        self.replica.finalize();
+
+        self.orderer.observe(block, &executed);
+        // The mempool has heard only of the blocks that the log delivered.
+        let left_out = if height > self.acknowledged { &executed.left_out[..] } else { &[] };
+        for &(place, why) in left_out.iter().filter(|(_, why)| *why != Inadmissible::AlreadyIncluded) {
+            let transaction = &block.transactions()[place];
+            let signer = match why {
+                Inadmissible::BlockFull => executed.state.admits(transaction, block.head().time)?.ok(),
+                _ => None,
+            };
+            self.pending.note_left_out(height, transaction, signer);
+            if matches!(why, Inadmissible::OverQuota { .. }) {
+                self.service.turn_away(transaction.id());
+            }
+        }
+        self.service.note_executed(self.replica.header(), self.replica.state());
+        self.pending.note_executed(height);
+        self.evict(&executed, block.head().time)?;
+        self.service.feed().push(block);
+        self.hand_over(included).await;
+        Ok(())
+    }
+
+    /// Empties the mempool of what a revoked key or a member without quota has signed, which would be logged in vain.
+    fn evict(&mut self, Executed { state, revoked, .. }: &Executed, time: Timestamp) -> Result<(), Error> {
+        self.revoked.retain(|_, height| height.0 + REVOKED_BLOCKS > state.height().0);
+        self.revoked.extend(revoked.iter().map(|&key| (key, state.height())));
+        for signer in self.pending.signers() {
+            let is_shut_out = state.is_shut_out(signer.member, time)?;
+            if !is_shut_out && self.revoked.is_empty() {
+                continue;
+            }
+            for transaction in self.pending.held_for(signer) {
+                if self.revoked.contains_key(&transaction.signer())
+                    || is_shut_out && matches!(state.admits(&transaction, time)?, Err(Inadmissible::OverQuota { .. }))
+                {
+                    self.pending.evict(transaction.id());
+                    // Its client then asks again at once, and is told why.
+                    self.service.turn_away(transaction.id());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn hand_over(&self, included: Vec<TransactionId>) {
+        let header = self.replica.header().clone();
+        let finalization = self.log.finalization(header.height).await;
+        let (state, checkpoint) = (self.replica.state().clone(), self.saving.checkpoint());
+        let uncertified = Uncertified { header, state, checkpoint, included, finalization };
+        let _ = self.certifier.send(uncertified).await; // A certifier that has failed is already stopping the server.
+    }
+
+    /// Only time in which new final blocks keep coming, or a quorum is in reach, counts. Peers that are out of reach may well
+    /// have the next block.
+    async fn check_not_stuck(&mut self, runtime: &impl Runtime) -> Result<(), Error> {
+        let (height, waited) = (self.replica.header().height, self.waited(runtime));
+        let is_stuck = if self.may_be_stuck() {
+            waited > self.patience
+        } else if self.may_have_gap() && self.service.certified_time() > self.replica.header().time {
+            // This server answers and votes, so neither faulty peers nor slow links may stop it, and nor may its own disk.
+            waited > self.patience.max(self.stretch.lengthen(self.fetch_time))
+                && self.log.block(height.next()).await.is_none()
+        } else {
+            return Ok(());
+        };
+        self.stuck = Some((waited, runtime.current()));
+        if is_stuck { Err(Error::FarBehind(height)) } else { Ok(()) }
+    }
+
+    /// A peer must supply blocks at twice the chain's pace, or it could dole them out for ever. But after a snapshot, another
+    /// would leave the server as far behind again, so a slow disk or link need only gain on the chain.
+    fn earned(&self, span: Duration) -> Duration {
+        if self.is_after_snapshot { span - span / 10 } else { span / 2 }
+    }
+
+    /// A wait for its own save is no wait for peers.
+    fn waited(&self, runtime: &impl Runtime) -> Duration {
+        let counted_max = if self.saving.holds_up_log() { Duration::ZERO } else { TIP_GAP_MAX };
+        self.stuck.map_or(Duration::ZERO, |(waited, counted_at)| waited + elapsed(runtime, counted_at).min(counted_max))
+    }
+
+    /// With a snapshot and no vote in its journal, a server takes itself for one that has lost its log. It would sit
+    /// out rounds that may need it, so it had better replay.
+    fn report_lag(&self) -> Result<(), Error> {
+        let may_skip = self.is_far_behind() && self.witness.has_recent_vote(self.server);
+        let state = self.replica.state();
+        let position = || state.versions().map(|versions| Position { height: state.height(), versions });
+        self.service.note_far_behind(may_skip.then(position).transpose()?);
+        Ok(())
+    }
+
+    /// Peers that have taken snapshots lack even recent blocks. If the chain waits for this server, it never gets far behind.
+    /// Such a server starts its wait afresh with each block.
+    fn may_be_stuck(&self) -> bool {
+        self.is_far_behind() || self.final_height > self.replica.header().height && self.service.newest().is_err()
+    }
+
+    /// The log holds the newest final block that it has reported, so it can lack only those below.
+    fn may_have_gap(&self) -> bool {
+        self.final_height > self.replica.header().height.next()
+    }
+
+    fn is_far_behind(&self) -> bool {
+        self.final_height.0 > self.replica.header().height.0 + BLOCKS_BEHIND_MAX
+    }
+}

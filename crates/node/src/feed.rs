@@ -1,0 +1,154 @@
+//! Final blocks for whoever follows this server: what is kept for them, and the message that carries it.
+//!
+//! Not every header has a certificate of its own, but every state holds all earlier headers. So a *run* of blocks comes
+//! with the proof of its last block's header under the newest certified one. That header names the block, and each block
+//! names the one before.
+
+use bytes::Bytes;
+use commonware_codec::{Decode, Encode};
+use parking_lot::RwLock;
+use std::{collections::VecDeque, sync::OnceLock};
+use troth_client::Certifier;
+use troth_model::{
+    Header, Height, Malformed, Reply, Request,
+    wire::{self, Reader},
+};
+use troth_verify::{Certified, Rejection};
+
+use crate::{
+    Refusal, Service,
+    block::{Block, Chain},
+    consensus::Log,
+};
+
+/// A run is closed once it reaches either of these.
+const RUN_BYTES: usize = 2 << 20;
+const RUN_BLOCKS: usize = 256;
+/// A header and the proof of an earlier one, and what each validator may add to the certificate.
+const PROOF_BYTES_MAX: usize = Reply::LINEAGE_BYTES_MAX + 1024;
+const SIGNER_BYTES_MAX: usize = 128;
+
+/// The latest blocks, encoded once, so that a follower who keeps up costs consensus nothing.
+pub struct Feed {
+    recent: RwLock<Recent>,
+    bytes_max: usize,
+    /// Where a voter has the older ones.
+    pub log: OnceLock<Log>,
+}
+
+#[derive(Default)]
+struct Recent {
+    blocks: VecDeque<(Height, Bytes)>,
+    bytes: usize,
+}
+
+/// Encoded blocks, each the parent of the next.
+#[derive(Default)]
+pub struct Excerpt {
+    blocks: Vec<Bytes>,
+    bytes: usize,
+}
+
+/// Blocks that are proven final, each the parent of the next. There may be none.
+pub struct Run {
+    pub blocks: Vec<Block>,
+    /// The header that executing the last block must give.
+    pub last_header: Option<Header>,
+    /// The sender's newest header: the last block's, or a later one.
+    pub newest: Certified,
+}
+
+impl Feed {
+    pub fn new(bytes_max: usize) -> Self {
+        Self { recent: RwLock::default(), bytes_max, log: OnceLock::new() }
+    }
+
+    /// Takes the next final block. The newest is kept whatever its size.
+    pub fn push(&self, block: &Block) {
+        let (bytes, recent) = (block.encode(), &mut *self.recent.write());
+        recent.bytes += bytes.len();
+        while recent.bytes > self.bytes_max
+            && let Some((_, oldest)) = recent.blocks.pop_front()
+        {
+            recent.bytes -= oldest.len();
+        }
+        recent.blocks.push_back((block.head().height, bytes));
+    }
+
+    /// Empty unless the block at `from` is still in memory.
+    pub fn recent(&self, from: Height, through: Height) -> Excerpt {
+        let (mut excerpt, blocks) = (Excerpt::default(), &self.recent.read().blocks);
+        let start = blocks.binary_search_by_key(&from, |(height, _)| *height).unwrap_or(blocks.len());
+        for (height, block) in blocks.range(start..) {
+            if *height > through || excerpt.is_full() {
+                break;
+            }
+            excerpt.push(block.clone());
+        }
+        excerpt
+    }
+}
+
+impl Excerpt {
+    pub fn is_empty(&self) -> bool {
+        self.blocks.is_empty()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.bytes >= RUN_BYTES || self.blocks.len() >= RUN_BLOCKS
+    }
+
+    pub fn push(&mut self, block: Bytes) {
+        self.bytes += block.len();
+        self.blocks.push(block);
+    }
+
+    /// The bytes of a [`Run`], given the height of the first block.
+    pub fn prove(&self, from: Height, service: &Service) -> Result<Vec<u8>, Refusal> {
+        let last = Height(from.0.saturating_add(self.blocks.len() as u64).saturating_sub(1));
+        let catalogue = service.newest()?.state.catalogue().hash();
+        let proof = service.answer(&Request::new(Height(0), catalogue, Header::query(last)))?;
+        let mut message = Vec::with_capacity(proof.len() + self.bytes + 4 * (1 + self.blocks.len()));
+        wire::put_bytes(&mut message, &proof);
+        self.blocks.iter().for_each(|block| wire::put_bytes(&mut message, block));
+        Ok(message)
+    }
+}
+
+impl Run {
+    /// Checks a stranger's reply to our request for the blocks `from` this height on.
+    pub fn check(from: Height, message: &[u8], chain: &Chain, certifier: &Certifier) -> Result<Self, Rejection> {
+        let mut reader = Reader(message);
+        let proof = reader.bytes()?;
+        // Parts of a reply are never read, and a mirror keeps whole runs on its disk during a snapshot.
+        if proof.len() > PROOF_BYTES_MAX + chain.servers.len() * SIGNER_BYTES_MAX {
+            return Err(Malformed("run of blocks: its proof is padded").into());
+        }
+        let proof = Reply::decode(proof)?;
+        let newest = certifier.certify(proof.header, proof.certificate)?;
+
+        let mut blocks = Vec::<Block>::new();
+        while !reader.0.is_empty() {
+            // Decoding holds the transactions to the head's `body`.
+            let block = Block::decode_cfg(Bytes::copy_from_slice(reader.bytes()?), chain);
+            let block = block.map_err(|_| Malformed("block"))?;
+            let follows = match blocks.last() {
+                Some(parent) => block.head().parent == parent.head().hash(),
+                None => block.head().height == from,
+            };
+            if !follows || blocks.len() == RUN_BLOCKS {
+                return Err(Malformed("run of blocks: they are not those that were asked for").into());
+            }
+            blocks.push(block);
+        }
+        let mut last_header = None;
+        if let Some(last) = blocks.last().map(Block::head) {
+            let catalogue = certifier.trust().catalogue();
+            last_header = troth_verify::past_header(last.height, &newest, catalogue, proof.proofs)?.into_inner();
+            if last_header.as_ref().is_none_or(|header| header.block != last.hash()) {
+                return Err(Malformed("run of blocks: they are not final").into());
+            }
+        }
+        Ok(Self { blocks, last_header, newest })
+    }
+}

@@ -1,0 +1,149 @@
+//! How transactions become pending on every server.
+//!
+//! The server that a phone chose sends its transaction to all the others, once, and nobody passes it further. Gossip
+//! may be lost: that server still holds the transaction, and leads in its turn. Each server checks the signature as it
+//! arrives, so that there is little left to check when a block must be voted on. See `journal/pending-transactions.md`.
+//!
+//! It is sent no faster than the links carry it, so that no member can make votes wait behind it: see [`pace`].
+
+mod frames;
+mod outbox;
+mod pace;
+mod unchecked;
+mod waste;
+
+pub use frames::Batches;
+pub use pace::Pace;
+pub use unchecked::{MESSAGE_BYTES_MAX, Unchecked};
+
+use commonware_p2p::{Recipients, Sender};
+use commonware_runtime::Clock;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+use tokio::sync::mpsc;
+use troth_model::SignedTransaction;
+
+use crate::{
+    PeerKey, Refusal, Runtime, Service,
+    mempool::{Added, Pending, TICK},
+    signatures,
+};
+use frames::HEAD_BYTES_MAX;
+use outbox::Outbox;
+use unchecked::Batch;
+use waste::Waste;
+
+/// A batch is closed once it reaches this size.
+const BATCH_BYTES: usize = 1 << 20;
+/// The channel carries 128 messages a second to each peer, and half of those may be acknowledgements.
+const PAUSE_MIN: Duration = Duration::from_millis(16);
+
+#[derive(Clone)]
+pub struct Gossip {
+    pub service: Service,
+    pub pending: Pending,
+    /// The pause after each batch. A lone transaction goes at once, and under load batches form by themselves.
+    pub interval: Duration,
+}
+
+impl Gossip {
+    /// Sends what the mempool has from phones. `news` only says that there is some, since gossip may have to wait for long.
+    pub async fn tell(
+        self,
+        clock: impl Clock,
+        pace: Pace,
+        mut news: mpsc::Receiver<SignedTransaction>,
+        mut peers: impl Sender<PublicKey = PeerKey>,
+    ) {
+        let (mut outbox, bytes_per_s) = (Outbox::default(), waste::honest_bytes_per_s(self.pending.lane_bytes_per_s()));
+        loop {
+            self.pending.limit_untold(pace.window());
+            while news.try_recv().is_ok() {}
+            if !self.pending.has_untold() && news.recv().await.is_none() {
+                return;
+            }
+            let mut pause = self.interval.max(PAUSE_MIN);
+            if let room @ 1.. = pace.room().min(BATCH_BYTES - HEAD_BYTES_MAX)
+                && let Some(message) = outbox.next(&self.pending, &pace, room)
+            {
+                pause = pause.max(Duration::from_secs_f64(message.len() as f64 / bytes_per_s as f64));
+                peers.send(Recipients::All, message, false);
+            }
+            clock.sleep(pause).await;
+        }
+    }
+
+    /// Blocks its thread while it checks signatures. They are checked together, which a forgery makes slow. But peers
+    /// are known by their keys, so each can do that only once in a while.
+    pub async fn listen(
+        self,
+        mut runtime: impl Runtime,
+        unchecked: Unchecked,
+        mut heard: mpsc::UnboundedReceiver<Arc<Batch>>,
+    ) {
+        let mut accounts = BTreeMap::new();
+        while let Some(first) = heard.recv().await {
+            let (now, next, mut new) = (runtime.current(), runtime.current() + self.interval, Vec::new());
+            let messages = Vec::from_iter(batch(first, || heard.try_recv().ok(), |message| message.bytes()));
+            // A server that is catching up can use no gossip, and holds that against nobody.
+            let (is_ready, mut seen) = (self.service.newest().is_ok(), BTreeSet::new());
+            for message in messages.iter().filter(|message| is_ready && !unchecked.is_disgraced(&message.peer, now)) {
+                let mut wasted = Vec::new();
+                for one in &message.transactions {
+                    // No signature is checked again for a copy, which costs its sender nothing.
+                    let is_new = seen.insert((one.id(), one.signature().0)) && !self.pending.is_ordered(one.id());
+                    match is_new.then(|| self.service.screen(one)) {
+                        Some(Ok(Some(screened))) => new.push((&message.peer, screened, one)),
+                        Some(Err(Refusal::Busy)) => {
+                            self.pending.keep_overflow(&message.peer, one);
+                            wasted.push(one);
+                        }
+                        _ => wasted.push(one),
+                    }
+                }
+                let account = accounts.entry(message.peer.clone());
+                let waste = account.or_insert_with(|| Waste::new(self.pending.lane_bytes_per_s()));
+                // A server that lags may have yet to execute the grant of a key.
+                let may_be_members = |key: &_| self.service.may_lack_grants() || self.service.has_granted(key);
+                if !waste.charge(&wasted, now, &mut runtime, may_be_members) {
+                    unchecked.disgrace(&message.peer, now, "too many transactions that cannot be included");
+                }
+            }
+            let transactions = Vec::from_iter(new.iter().map(|&(.., one)| one));
+            let signed = signatures::check_new(&transactions, &self.pending, &mut runtime);
+            for ((peer, screened, transaction), is_signed) in new.into_iter().zip(signed) {
+                if !is_signed {
+                    unchecked.disgrace(peer, now, "a forged or malformed transaction");
+                } else if self.service.hold(screened, transaction).is_ok_and(|added| added != Added::New)
+                    && !self.pending.holds(transaction)
+                {
+                    self.pending.keep_overflow(peer, transaction);
+                }
+            }
+            drop(messages);
+            runtime.sleep_until(next).await;
+        }
+    }
+
+    pub async fn keep_time(self, clock: impl Clock) {
+        loop {
+            clock.sleep(TICK).await;
+            self.pending.tick();
+        }
+    }
+}
+
+/// `first`, and what else is waiting, until the batch is full.
+fn batch<T>(first: T, mut waiting: impl FnMut() -> Option<T>, len: impl Fn(&T) -> usize) -> impl Iterator<Item = T> {
+    let mut bytes = 0;
+    std::iter::successors(Some(first), move |last| {
+        bytes += len(last);
+        (bytes < BATCH_BYTES).then(&mut waiting)?
+    })
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,182 @@
+use commonware_actor::{Feedback, Unreliable};
+use commonware_cryptography::{Signer, ed25519::PrivateKey};
+use commonware_p2p::{CheckedSender, LimitedSender, Receiver};
+use commonware_runtime::{IoBufs, Runner, Supervisor, deterministic};
+use futures::executor::block_on;
+use parking_lot::Mutex;
+use std::time::SystemTime;
+use troth_model::Hash;
+
+use super::*;
+use crate::{
+    block::{read_transactions, write_transactions},
+    feed::Feed,
+    fixtures::{Waiting, transaction},
+    mempool::tests::member,
+    relay::tests::large,
+    service::proof_cache::SharedProofs,
+};
+
+fn message(transactions: &[SignedTransaction]) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    write_transactions(transactions, &mut bytes);
+    bytes
+}
+
+/// A liar sends its `lies`, and then an honest peer a message. Returns how many of the liar's reach a checker that is stuck.
+fn heard_of(lies: Vec<Vec<u8>>) -> usize {
+    let [liar, honest] = [1, 2].map(|seed| PrivateKey::from_seed(seed).public_key());
+    let lies = lies.into_iter().map(|lie| (liar.clone(), lie));
+    let peers = Waiting(lies.chain([(honest.clone(), message(&vec![large(0); 3]))]).collect());
+    let (checker, mut heard) = mpsc::unbounded_channel();
+    deterministic::Runner::default().start(|clock| Unchecked::default().hear(clock, Hash::default(), peers, checker));
+    let mut senders = Vec::from_iter(std::iter::from_fn(|| Some(heard.try_recv().ok()?.peer.clone())));
+    assert_eq!(senders.pop(), Some(honest));
+    senders.len()
+}
+
+#[test]
+fn a_peer_goes_unheard_after_a_malformed_or_overlong_batch() {
+    let good = message(&[transaction(1)]);
+    assert_eq!(heard_of(vec![good.clone(); 3]), 3);
+    for bad in [[&good[..], &[1]].concat(), Vec::new(), message(&vec![large(0); 4])] {
+        assert_eq!(heard_of(vec![good.clone(), bad, good.clone()]), 1);
+    }
+}
+
+#[test]
+fn one_peer_cannot_fill_the_room_for_unchecked_gossip() {
+    assert_eq!(heard_of(vec![message(&[large(0)]); 20]), 4);
+}
+
+/// A network that keeps what it is sent.
+#[derive(Clone, Debug, Default)]
+struct Recorder(Arc<Mutex<Vec<Vec<u8>>>>);
+
+impl LimitedSender for Recorder {
+    type PublicKey = PeerKey;
+    type Checked<'a> = Self;
+
+    fn check(&mut self, _: Recipients<PeerKey>) -> Result<Self, SystemTime> {
+        Ok(self.clone())
+    }
+}
+
+impl CheckedSender for Recorder {
+    type PublicKey = PeerKey;
+
+    fn recipients(&self) -> Vec<PeerKey> {
+        Vec::new()
+    }
+
+    fn send(self, message: impl Into<IoBufs> + Send, _: bool) -> Unreliable<Feedback> {
+        self.0.lock().push(message.into().coalesce().as_ref().to_vec());
+        Unreliable::new(Feedback::Ok)
+    }
+}
+
+/// A mempool that has taken these from phones, each for the member with that number.
+fn mempool(transactions: impl IntoIterator<Item = (i64, SignedTransaction)>) -> Pending {
+    let pending = Pending::new(1 << 30, 4 << 20);
+    for (number, one) in transactions {
+        pending.add(member(number), &one);
+        pending.note_untold(one.id());
+    }
+    pending
+}
+
+fn unlimited_pace() -> Pace {
+    Pace::new(|| SystemTime::UNIX_EPOCH, [], 0)
+}
+
+/// All the messages that gossip a mempool, if there is the same `room` for each.
+fn gossip_of(pending: &Pending, room: usize) -> Vec<Vec<u8>> {
+    let (mut outbox, pace) = (Outbox::default(), unlimited_pace());
+    let messages = Vec::from_iter(std::iter::from_fn(|| outbox.next(pending, &pace, room)));
+    assert!(!pending.has_untold() && messages.iter().all(|message| message.len() <= room + HEAD_BYTES_MAX));
+    messages
+}
+
+/// The expiries of the transactions that a peer makes of them, or `None` if it finds a batch malformed.
+fn received(messages: impl IntoIterator<Item = Vec<u8>>) -> Option<Vec<u64>> {
+    let peer = PrivateKey::from_seed(1).public_key();
+    let peers = Waiting(messages.into_iter().map(|message| (peer.clone(), message)).collect());
+    let (mut batches, mut all) = (Batches::new(Recorder::default(), peers, unlimited_pace()), Vec::new());
+    while let Ok((_, batch)) = block_on(batches.recv()) {
+        all.extend(read_transactions(Hash::default(), batch.as_ref())?);
+    }
+    assert!(all.iter().all(|one| *one == large(one.id().expiry.0) || *one == transaction(one.id().expiry.0)));
+    Some(all.iter().map(|one| one.id().expiry.0).collect())
+}
+
+#[test]
+fn lanes_keep_their_order_and_take_turns_and_small_writes_pass_another_lanes_large_ones() {
+    let all = [(1, large(11)), (1, transaction(12)), (1, large(13)), (2, large(21)), (3, transaction(31))];
+    for room in [8 << 10, 100_000] {
+        assert_eq!(received(gossip_of(&mempool(all.clone()), room)).unwrap(), [31, 11, 12, 21, 13]);
+    }
+}
+
+#[test]
+fn a_transaction_that_has_lost_pieces_is_lost_and_spoils_no_other() {
+    let messages = gossip_of(&mempool([1, 2, 3].map(|expiry| (1, large(expiry)))), 100_000);
+    assert_eq!(messages.len(), 18);
+    // The first piece of one would fit the second of the next.
+    for (lost, expected) in [(0..1, &[2, 3][..]), (5..6, &[2, 3]), (1..7, &[3])] {
+        let mut rest = messages.clone();
+        rest.drain(lost);
+        assert_eq!(received(rest).unwrap(), expected);
+    }
+}
+
+#[test]
+fn a_transaction_that_leaves_the_mempool_is_sent_no_further() {
+    let pending = mempool([(1, large(1)), (1, large(2))]);
+    let (mut outbox, pace) = (Outbox::default(), unlimited_pace());
+    let first = outbox.next(&pending, &pace, 100_000).unwrap();
+    pending.evict(large(1).id());
+    let rest = std::iter::from_fn(|| outbox.next(&pending, &pace, 100_000));
+    assert_eq!(received([first].into_iter().chain(rest)).unwrap(), [2]);
+}
+
+/// Peers may have no room for the lane, and keep only so much of this server's gossip besides.
+#[test]
+fn on_a_slow_link_a_lane_is_gossiped_no_further_ahead_of_its_blocks_than_peers_keep() {
+    let pending = mempool([(1, large(1)), (1, large(2)), (1, large(3)), (2, large(4))]);
+    pending.limit_untold(32 << 10);
+    let (mut outbox, pace) = (Outbox::default(), unlimited_pace());
+    let mut gossip = || received(std::iter::from_fn(|| outbox.next(&pending, &pace, 100_000))).unwrap();
+    assert_eq!(gossip(), [1, 4, 2]);
+    pending.note_final(troth_model::Height(1), &[large(1)]);
+    assert_eq!(gossip(), [3]);
+}
+
+#[test]
+fn a_frame_that_is_cut_short_or_claims_too_long_a_transaction_is_malformed() {
+    let good = gossip_of(&mempool([(1, large(1))]), 100).swap_remove(0);
+    assert!((1..good.len()).all(|len| received([good[..len].to_vec()]).is_none()));
+    // The length of the whole, and then where the piece starts.
+    for place in [45, 49] {
+        let mut bad = good.clone();
+        bad[place..place + 4].fill(u8::MAX);
+        assert_eq!(received([bad]), None);
+    }
+    assert_eq!(received([good]), Some(Vec::new()));
+}
+
+/// Y5 in `docs/bugs.md`. A peer's budget for useless gossip rests on this.
+#[test]
+fn however_many_members_flood_a_server_it_gossips_no_faster_than_its_peers_allow() {
+    let pending = mempool((0..80).map(|number| (number, large(number as u64))));
+    let (service, inbox) = Service::new(Hash::default(), pending.clone(), Feed::new(0), SharedProofs::new(0));
+    let (gossip, peers) = (Gossip { service, pending, interval: Duration::from_millis(20) }, Recorder::default());
+    deterministic::Runner::default().start(async |clock| {
+        tokio::select! {
+            biased;
+            () = gossip.tell(clock.child("telling"), unlimited_pace(), inbox.news, peers.clone()) => {}
+            () = clock.sleep(Duration::from_secs(2)) => {}
+        }
+    });
+    let sent: usize = peers.0.lock().iter().map(Vec::len).sum();
+    assert!((30 << 20..=33 << 20).contains(&sent), "{sent} bytes in 2 s");
+}

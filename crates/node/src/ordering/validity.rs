@@ -1,0 +1,46 @@
+//! What makes a block valid. Every honest server reaches the same verdict, whenever it looks.
+//!
+//! The engine has checked the block's round, leader, parent and height. A valid block may still hold transactions that
+//! execution leaves out, since only the state can tell which those are.
+
+use rand::CryptoRng;
+use troth_database::work;
+use troth_model::SignedTransaction;
+
+use crate::{block::Block, mempool::Pending, signatures};
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Flaw {
+    #[error("it is not dated after its parent")]
+    Time,
+    #[error("it names the wrong heights as those of the last blocks with transactions")]
+    LastFilled,
+    #[error("its transactions cost more than a block may, before any of them has run")]
+    TooMuchWork,
+    #[error("a transaction's signature is bad, or it does not decode")]
+    Signature,
+}
+
+pub fn check(block: &Block, parent: &Block, pending: &Pending, random: &mut impl CryptoRng) -> Result<(), Flaw> {
+    if block.head().time <= parent.head().time {
+        return Err(Flaw::Time);
+    }
+    if block.head().last_filled != parent.last_filled_for_child() {
+        return Err(Flaw::LastFilled);
+    }
+    if block.transactions().iter().map(work::least).sum::<u64>() > work::BLOCK_MAX {
+        return Err(Flaw::TooMuchWork);
+    }
+    if are_signed(block.transactions(), pending, random) { Ok(()) } else { Err(Flaw::Signature) }
+}
+
+/// Checks each signature at most once, whether it comes first by gossip or in a block.
+fn are_signed(transactions: &[SignedTransaction], pending: &Pending, random: &mut impl CryptoRng) -> bool {
+    let is_new = |one: &&SignedTransaction| !pending.holds(one) && !pending.is_vouched(one);
+    let new: Vec<_> = transactions.iter().filter(is_new).cloned().collect();
+    let are_signed = signatures::all_good(&new, random);
+    if are_signed && !new.is_empty() {
+        pending.vouch(new);
+    }
+    are_signed
+}

@@ -1,0 +1,123 @@
+//! Finding the transactions that a list names.
+
+use std::cell::Cell;
+use troth_model::SignedTransaction;
+
+use super::messages::{List, Name, Salt};
+use crate::{
+    block::{BODY_BYTES_MAX, Head, encoded_len},
+    gossip::Unchecked,
+    mempool::Pending,
+};
+
+/// Of the transactions whose ids begin alike, so many are tried for a name. Any other is asked for.
+const TRIES_MAX: usize = 4;
+/// In one search, so many of the transactions that the mempool could not take are tried for all names together.
+const OVERFLOW_TRIES_MAX: usize = 1 << 15;
+
+/// Where a server has the transactions that gossip brought.
+pub struct Stock {
+    pub pending: Pending,
+    pub unchecked: Unchecked,
+}
+
+pub struct Gathering {
+    /// What it carried has been taken out.
+    list: List,
+    /// One for each name. No signature here counts as checked.
+    found: Vec<Option<SignedTransaction>>,
+    /// What those would take in a block.
+    bytes: usize,
+}
+
+/// A list that comes to more than a block may hold is a lie, and its gathering is dropped at once.
+impl Gathering {
+    /// What an `earlier` copy of the list has found is kept.
+    pub fn new(mut list: List, earlier: Option<Self>) -> Option<Self> {
+        let carried = std::mem::take(&mut list.carried);
+        let earlier = earlier.filter(|earlier| earlier.is_of(&list));
+        let (found, bytes) =
+            earlier.map_or_else(|| (vec![None; list.names.len()], 0), |earlier| (earlier.found, earlier.bytes));
+        Self { list, found, bytes }.take_carried(carried)
+    }
+
+    /// Adds to `work` one for each name that it looks for, and for each further transaction that it tries or sorts.
+    pub fn search(mut self, stock: &Stock, work: &mut usize) -> Option<Self> {
+        // Taken first, or one that is being checked could slip from here to there unseen.
+        let unchecked = stock.unchecked.batches();
+        self = self.fill(work, |name, salt| pick(stock.pending.among(name.ids(), TRIES_MAX).iter(), name, salt))?;
+        if self.is_whole() {
+            return Some(self);
+        }
+        self.search_overflow(stock, work)?
+            .search_among(unchecked.iter().flat_map(|batch| batch.transactions.iter().cloned()).collect(), work)
+    }
+
+    pub fn is_of(&self, list: &List) -> bool {
+        self.list.head == list.head && self.list.salt == list.salt && self.list.names == list.names
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.found.iter().all(Option::is_some)
+    }
+
+    pub fn lacking(&self) -> Vec<bool> {
+        self.found.iter().map(Option::is_none).collect()
+    }
+
+    /// `None` while any transaction is lacking.
+    pub fn parts(&self) -> Option<(Head, Vec<SignedTransaction>)> {
+        Some((self.list.head.clone(), self.found.iter().cloned().collect::<Option<_>>()?))
+    }
+
+    /// They come in the order of their names, so none is missed however many ids begin alike.
+    fn take_carried(mut self, carried: Vec<SignedTransaction>) -> Option<Self> {
+        let mut places = self.found.iter_mut().zip(&self.list.names);
+        for one in carried {
+            let name = Name::of(&one, &self.list.salt);
+            let Some((found, _)) = places.find(|(_, other)| **other == name) else { break };
+            self.bytes += encoded_len(&one);
+            self.bytes -= found.replace(one).as_ref().map_or(0, encoded_len);
+        }
+        (self.bytes <= BODY_BYTES_MAX).then_some(self)
+    }
+
+    fn search_overflow(self, stock: &Stock, work: &mut usize) -> Option<Self> {
+        let tries = Cell::new(0);
+        let filled = self.fill(&mut 0, |name, salt| {
+            let alike =
+                (tries.get() < OVERFLOW_TRIES_MAX).then(|| stock.pending.overflow_among(name.ids(), TRIES_MAX))?;
+            tries.update(|tries| tries + alike.len().max(1));
+            pick(alike.iter(), name, salt)
+        });
+        *work += tries.get();
+        filled
+    }
+
+    fn search_among(self, mut some: Vec<SignedTransaction>, work: &mut usize) -> Option<Self> {
+        *work += some.len();
+        some.sort_by_key(SignedTransaction::id);
+        self.fill(work, |name, salt| {
+            let ids = name.ids();
+            let from_first = some[some.partition_point(|one| one.id() < *ids.start())..].iter();
+            pick(from_first.take_while(|one| ids.contains(&one.id())).take(TRIES_MAX), name, salt)
+        })
+    }
+
+    fn fill(mut self, work: &mut usize, find: impl Fn(&Name, &Salt) -> Option<SignedTransaction>) -> Option<Self> {
+        for (found, name) in self.found.iter_mut().zip(&self.list.names).filter(|(found, _)| found.is_none()) {
+            *found = find(name, &self.list.salt);
+            *work += 1;
+            self.bytes += found.as_ref().map_or(0, encoded_len);
+        }
+        (self.bytes <= BODY_BYTES_MAX).then_some(self)
+    }
+}
+
+fn pick<'a>(
+    mut alike: impl Iterator<Item = &'a SignedTransaction>,
+    name: &Name,
+    salt: &Salt,
+) -> Option<SignedTransaction> {
+    alike.find(|one| Name::of(one, salt) == *name).cloned()
+}

@@ -1,0 +1,337 @@
+//! The parts of a server, started together and stopped together.
+
+use commonware_p2p::{Blocker, Provider, Receiver, Sender};
+use commonware_runtime::{Clock, Spawner, Supervisor};
+use futures::future;
+use std::{convert::Infallible, sync::Arc, time::Duration};
+use tokio::sync::mpsc;
+use troth_database::{Database, State};
+use troth_model::{Founding, Header, Height, SecretKey};
+use troth_trie::Store;
+
+use crate::{
+    Context, Engine, Error, Limits, Links, Machine, PeerKey, Service, Timing,
+    certification::Certifier,
+    consensus::{Anchor, Log, Seat},
+    execution,
+    execution::{Executor, Priority, Replica},
+    feed::Feed,
+    gossip::{Batches, Gossip, Pace, Unchecked},
+    mempool::{Pending, backlog_notes::NoteExchange},
+    ordering::{BackPressure, Orderer},
+    p2p,
+    relay::{Assembly, Relay, Shelf, SlowAsks, Stock},
+    service::{Inbox, proof_cache::SharedProofs},
+    settings::millis,
+    timekeeper::Timekeeper,
+};
+
+const PARTS: [&str; 12] = [
+    "voting",
+    "rejoining",
+    "the saving of peers' votes",
+    "the block log",
+    "gossip out",
+    "gossip in",
+    "the checking of gossip",
+    "the intake's clock",
+    "the timekeeper",
+    "the relay",
+    "backlog notes",
+    "the clock check",
+];
+
+/// How long a part that has ended without a reason waits for another to give one.
+const REASON_WAIT: Duration = Duration::from_secs(5);
+
+/// How far below its saved state a server looks for a block with a finalization of its own. Nearly every block has one.
+const ANCHOR_DEPTH_MAX: usize = 256;
+
+pub struct Server {
+    seat: Seat,
+    /// The header of `saved`.
+    header: Header,
+    timing: Timing,
+    limits: Limits,
+    database: Database,
+    saved: State,
+    pending: Pending,
+    service: Service,
+    inbox: Inbox,
+    timekeeper: Timekeeper,
+    note_exchange: NoteExchange,
+    certifier: Certifier,
+}
+
+impl Server {
+    /// `store` holds the network's first state, or whatever this server last saved.
+    pub fn open(
+        founding: &Founding,
+        key: &SecretKey,
+        store: Arc<dyn Store>,
+        timing: Timing,
+        limits: Limits,
+    ) -> Result<Self, Error> {
+        timing.check()?;
+        limits.check()?;
+        let mut seat = Seat::new(founding, key, timing, limits)?;
+        let (database, saved) = Database::open(store, limits.memory_budget())?;
+        check_network(founding, &database, &saved)?;
+        let pending = Pending::new(limits.pending_bytes, limits.member_bytes_per_s);
+        let (service, inbox) = Service::new(
+            founding.id(),
+            pending.clone(),
+            Feed::new(limits.feed_bytes),
+            SharedProofs::new(limits.shared_proof_bytes),
+        );
+        service.note_silent_through(u64::MAX);
+        service.note_yet_to_vote(true);
+        match database.anchor() {
+            Some((header, _)) if header.height == Height(0) => seat.has_fetched_first_state = true,
+            Some((_, finalization)) => seat.anchor_at(finalization)?,
+            None => {}
+        }
+        let header = database.header().unwrap_or_else(|| founding.header());
+        if header.height == Height(0) && database.certificate().is_empty() {
+            service.offer_first(Anchor::first(founding), saved.clone());
+        }
+        let timekeeper = Timekeeper::new(founding, seat.number, key, seat.clock_check.clone(), service.clone())?;
+        let note_exchange =
+            NoteExchange::new(founding, seat.number, key, pending.clone(), service.backlog_notes().clone());
+        let certifier = Certifier::new(founding, seat.number, key, service.clone(), seat.clock_check.clone())?;
+        Ok(Self {
+            seat,
+            header,
+            timing,
+            limits,
+            database,
+            saved,
+            pending,
+            service,
+            inbox,
+            timekeeper,
+            note_exchange,
+            certifier,
+        })
+    }
+
+    pub fn number(&self) -> u16 {
+        self.seat.number
+    }
+
+    /// The state that it starts from.
+    pub(crate) fn saved(&self) -> (&Database, &State) {
+        (&self.database, &self.saved)
+    }
+
+    /// It refuses everything until the server is running and has caught up.
+    pub fn service(&self) -> Service {
+        self.service.clone()
+    }
+
+    /// Runs until some part fails, and says why. Ending the task that runs this is as safe as a crash.
+    pub async fn run(
+        self,
+        runtime: Context<impl Engine, impl Machine>,
+        links: Links<
+            impl Sender<PublicKey = PeerKey>,
+            impl Receiver<PublicKey = PeerKey>,
+            impl Provider<PublicKey = PeerKey>,
+            impl Blocker<PublicKey = PeerKey>,
+        >,
+    ) -> Result<Infallible, Error> {
+        let log_failure = runtime.log_failure().clone();
+        tokio::select! {
+            biased;
+            failure = log_failure.wait() => Err(failure),
+            ended = self.run_parts(runtime, links) => ended,
+        }
+    }
+
+    async fn run_parts(
+        self,
+        runtime: Context<impl Engine, impl Machine>,
+        links: Links<
+            impl Sender<PublicKey = PeerKey>,
+            impl Receiver<PublicKey = PeerKey>,
+            impl Provider<PublicKey = PeerKey>,
+            impl Blocker<PublicKey = PeerKey>,
+        >,
+    ) -> Result<Infallible, Error> {
+        let Self {
+            seat,
+            header,
+            timing,
+            limits,
+            database,
+            saved,
+            pending,
+            service,
+            inbox,
+            timekeeper,
+            note_exchange,
+            mut certifier,
+        } = self;
+        let Inbox { news, wishes, mut failures } = inbox;
+        let Links { channels, peers, blocker } = links;
+        let (channels, drain) = p2p::bounded(channels, &seat.chain, &seat.key, limits.peer_queue_bytes);
+        // Its end closes the receivers, and so ends the parts that read them.
+        runtime.child("inbound").spawn(|_| drain);
+        let [
+            votes,
+            certificates,
+            missing_certificates,
+            proposals,
+            missing_blocks,
+            (gossip_out, gossip_in),
+            inquiries,
+            stamps,
+            header_signatures,
+            backlog_notes,
+            asks,
+            clock_probes,
+        ] = channels;
+        let started = runtime.current();
+        let clock_check = seat.clock_check.clone();
+
+        let back_pressure = BackPressure::new(seat.number, seat.chain.servers.len(), limits.work_per_s);
+        let (orderer, final_blocks) = Orderer::new(
+            seat.number,
+            &limits,
+            pending.clone(),
+            certifier.watermark(),
+            back_pressure.clone(),
+            header.height,
+        );
+        let (shelf, own) = Shelf::new(seat.key.clone());
+        let (log, marshal) =
+            Log::start(&runtime, &seat, orderer.clone(), peers, blocker.clone(), shelf.clone(), missing_blocks).await?;
+        if header.state != saved.root() || !log_has(&log, &header, &database).await {
+            return Err(Error::Mismatched(saved.height()));
+        }
+        // The log has nothing at the height of a snapshot until it has fetched that block, but may have older ones.
+        let snapshot = database.anchor().map(|(header, finalization)| Anchor { header, finalization });
+        let snapshot = snapshot.filter(|anchor| anchor.header.height > Height(0));
+        let anchors = snapshot.into_iter().chain(last_anchor(&log, &header, &saved).await);
+        certifier.recall(database.certificate(), anchors.max_by_key(|anchor| anchor.header.height));
+        let acknowledged = log.acknowledged().await;
+        tracing::info!(server = seat.number, height = %header.height, "started");
+        service.note_executed(&header, &saved);
+        // It may have signed the headers of blocks whose states it had not saved.
+        clock_check.note_final_block(header.time.max(log.newest_date().await.unwrap_or(header.time)), &runtime);
+        let check = clock_check.clone().run(runtime.child("clock"), service.clone(), clock_probes);
+        let checking = runtime.child("clock_check").spawn(|_| check);
+        service.feed().log.get_or_init(|| log.clone());
+        let channels = [votes, certificates, missing_certificates, inquiries];
+        let [simplex, rejoin, noting] =
+            seat.vote(&runtime, &log, orderer.clone(), service.clone(), blocker, channels).await?;
+
+        let (saving, savable, saver) =
+            execution::checkpointer(database.clone(), millis(timing.save_interval_ms), limits);
+        let gossip =
+            Gossip { service: service.clone(), pending: pending.clone(), interval: millis(timing.gossip_interval_ms) };
+        let (unchecked, (checker, heard)) = (Unchecked::default(), mpsc::unbounded_channel());
+        let relay = Relay {
+            assembly: Assembly::new(
+                seat.chain.clone(),
+                Stock { pending: pending.clone(), unchecked: unchecked.clone() },
+            ),
+            slow_asks: SlowAsks::new(seat.chain.servers.len(), seat.faults, millis(timing.round_timeout_ms) / 2),
+            service: service.clone(),
+            pending: pending.clone(),
+            orderer: orderer.clone(),
+            witness: seat.witness.clone(),
+            shelf,
+            own,
+        };
+        let relaying = runtime.child("relay").spawn(|runtime| relay.run(runtime, [proposals, asks]));
+        let others = seat.chain.servers.iter().filter(|&peer| *peer != seat.key).cloned();
+        let clock = runtime.child("pace");
+        let pace = Pace::new(move || clock.current(), others, seat.faults);
+        let gossip_in = Batches::new(gossip_out.clone(), gossip_in, pace.clone());
+        let (network, hearer) = (seat.chain.network, unchecked.clone());
+        let hearing = runtime.child("hearing").spawn(move |runtime| hearer.hear(runtime, network, gossip_in, checker));
+        let (to_certifier, executed) = mpsc::channel(1);
+        let executor = Executor {
+            server: seat.number,
+            final_height: header.height,
+            acknowledged,
+            is_after_snapshot: database.anchor().is_some_and(|(anchor, _)| anchor == header),
+            replica: Replica::new(database, header, saved),
+            orderer,
+            pending,
+            log,
+            witness: seat.witness.clone(),
+            service,
+            saving,
+            certifier: to_certifier,
+            clock_check,
+            blocks_kept: limits.blocks_kept,
+            patience: millis(timing.catch_up_timeout_ms),
+            fetch_time: millis(timing.fetch_timeout_ms) * 2 * (seat.faults as u32 + 1),
+            stretch: seat.stretch.clone(),
+            stuck: None,
+            priority: Priority::default(),
+            revoked: Default::default(),
+        };
+
+        let (teller, timer) = (gossip.clone(), gossip.clone());
+        let telling = runtime.child("telling").spawn(|runtime| teller.tell(runtime, pace, news, gossip_out));
+        let intake = runtime.child("intake").spawn(|runtime| timer.keep_time(runtime));
+        let signing = runtime.child("backlog_notes").spawn(|runtime| note_exchange.run(runtime, backlog_notes));
+        // These five block, so each has a thread to itself and none holds up the engine.
+        let thread = |name| runtime.child(name).dedicated();
+        let executor = thread("executor").spawn(|runtime| executor.run(runtime, final_blocks));
+        let certifier = thread("certifier")
+            .spawn(move |runtime| certifier.run(runtime, started, executed, savable, back_pressure, header_signatures));
+        let saver = thread("saver").spawn(|runtime| saver.run(runtime));
+        let listening = thread("peers").spawn(|runtime| gossip.listen(runtime, unchecked, heard));
+        let stamping = thread("timekeeper").spawn(|runtime| timekeeper.run(runtime, wishes, stamps));
+
+        // A failing executor or saver drops its blocks' acknowledgements, which ends the log before it can say why.
+        let ended = async {
+            let (_, part, _) = future::select_all([
+                simplex, rejoin, noting, marshal, telling, hearing, listening, intake, stamping, relaying, signing,
+                checking,
+            ])
+            .await;
+            runtime.sleep(REASON_WAIT).await;
+            Error::Failed(format!("{} ended", PARTS[part]))
+        };
+        tokio::select! {
+            biased;
+            Some(failure) = failures.recv() => Err(failure.into()),
+            Ok(Err(failure)) = saver => Err(failure),
+            Ok(Err(failure)) = executor => Err(failure),
+            Ok(Err(failure)) = certifier => Err(failure),
+            failure = ended => Err(failure),
+        }
+    }
+}
+
+/// Fails if the saved state is another network's. A first state has no header, but the founding names its root.
+pub(crate) fn check_network(founding: &Founding, database: &Database, saved: &State) -> Result<(), Error> {
+    let first = founding.header();
+    let is_own = database.header().map_or(saved.root() == first.state, |header| header.network == first.network);
+    if is_own { Ok(()) } else { Err(Error::OtherNetwork) }
+}
+
+/// Whether the saved state, whose header this is, belongs with the block log.
+async fn log_has(log: &Log, header: &Header, database: &Database) -> bool {
+    // The first header names no block, and the log may not have fetched that of a snapshot yet.
+    let is_starting_point =
+        header.height == Height(0) || database.anchor().is_some_and(|(anchor, _)| anchor == *header);
+    is_starting_point || log.block(header.height).await.is_some_and(|block| block.inner().head().hash() == header.block)
+}
+
+/// The newest anchor at or below the saved state, whose header this is.
+async fn last_anchor(log: &Log, header: &Header, saved: &State) -> Option<Anchor> {
+    for height in (1..=header.height.0).rev().take(ANCHOR_DEPTH_MAX).map(Height) {
+        if let Some(finalization) = log.finalization(height).await {
+            // Damage to the state is dealt with when execution or a query meets it.
+            let header = if height == header.height { header.clone() } else { saved.past_header(height).ok()?? };
+            return Some(Anchor { header, finalization });
+        }
+    }
+    None
+}

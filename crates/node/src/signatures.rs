@@ -1,0 +1,92 @@
+//! Checking many transactions' signatures at once.
+//!
+//! A transaction counts as good only if its statements also decode. That is checked second, so a forger cannot make a
+//! server decode anything.
+
+use parking_lot::Mutex;
+use rand::{CryptoRng, SeedableRng, rngs::StdRng};
+use rayon::prelude::*;
+use troth_model::{Malformed, SignedTransaction};
+
+use crate::mempool::Pending;
+
+/// Larger batches save little more, and one forgery in a batch means checking all of it singly.
+const BATCH: usize = 128;
+
+/// Whether each transaction's signature is good. None is checked that a block has had checked already.
+pub fn check_new(transactions: &[&SignedTransaction], pending: &Pending, random: &mut impl CryptoRng) -> Vec<bool> {
+    let mut verdicts = Vec::from_iter(transactions.iter().map(|one| pending.is_vouched(one)));
+    let new = Vec::from_iter(transactions.iter().zip(&verdicts).filter(|&(_, &known)| !known).map(|(&one, _)| one));
+    let unknown = verdicts.iter_mut().filter(|known| !**known);
+    unknown.zip(check_each(&new, random)).for_each(|(verdict, is_good)| *verdict = is_good);
+    verdicts
+}
+
+/// Whether every transaction is good. It stops at the first batch with a forgery, so forgeries cost no more than good ones.
+pub fn all_good(transactions: &[SignedTransaction], random: &mut impl CryptoRng) -> bool {
+    let batches: Vec<_> = transactions.chunks(BATCH).map(|batch| (batch, StdRng::from_rng(random))).collect();
+    batches.into_par_iter().all(|(batch, random)| SignedTransaction::all_signed(batch, random))
+        && transactions.par_iter().with_min_len(16).all(|transaction| check_well_formed(transaction).is_ok())
+}
+
+/// A decoded transaction can be 72 times larger than its bytes, so only one thread at a time decodes a large one.
+pub fn check_well_formed(transaction: &SignedTransaction) -> Result<(), Malformed> {
+    const SMALL_BYTES_MAX: usize = 32 << 10;
+    static TURN: Mutex<()> = Mutex::new(());
+    let _turn = (transaction.bytes().len() > SMALL_BYTES_MAX).then(|| TURN.lock());
+    transaction.check_well_formed()
+}
+
+fn check_each(transactions: &[&SignedTransaction], random: &mut impl CryptoRng) -> Vec<bool> {
+    let batches: Vec<_> = transactions.chunks(BATCH).map(|batch| (batch, StdRng::from_rng(random))).collect();
+    let check = |(batch, random): (&[&SignedTransaction], StdRng)| {
+        let all_good = batch.len() > 1 && SignedTransaction::all_signed(batch.iter().copied(), random);
+        let is_good = |one: &&SignedTransaction| (all_good || one.is_signed()) && check_well_formed(one).is_ok();
+        batch.iter().map(is_good).collect::<Vec<_>>()
+    };
+    match batches.len() {
+        // The usual gossip need not queue behind a block's execution in the thread pool.
+        1 => batches.into_iter().flat_map(check).collect(),
+        _ => batches.into_par_iter().flat_map_iter(check).collect(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        fixtures::transaction,
+        mempool::tests::{forged, malformed},
+    };
+
+    #[test]
+    fn a_signature_that_was_vouched_for_is_not_checked_again_and_excuses_no_other() {
+        let (pending, [one, two, three]) = (Pending::new(0, 0), [1, 2, 3].map(transaction));
+        // Only a forgery can show that nobody looked.
+        pending.vouch(vec![two.clone(), forged(&one)]);
+        let verdicts = check_new(&[&forged(&two), &forged(&one), &three, &two], &pending, &mut rand::rng());
+        assert_eq!(verdicts, [false, true, true, true]);
+    }
+
+    #[test]
+    fn a_well_signed_transaction_that_does_not_decode_is_not_good() {
+        let sent = [malformed(), transaction(1)];
+        let mut message = Vec::new();
+        crate::write_transactions(&sent, &mut message);
+        let arrived = crate::block::read_transactions(Default::default(), &message).unwrap();
+        assert!(arrived == sent && arrived[0].is_signed());
+        assert_eq!(check_each(&[&arrived[0], &arrived[1]], &mut rand::rng()), [false, true]);
+        assert!(!all_good(&arrived, &mut rand::rng()));
+    }
+
+    #[test]
+    fn finds_exactly_the_forgeries_in_any_batch() {
+        let is_good = |n: u64| ![5, 127, 256].contains(&n);
+        let all: Vec<_> = (0..257).map(|n| if is_good(n) { transaction(n) } else { forged(&transaction(n)) }).collect();
+        let verdicts = check_each(&all.iter().collect::<Vec<_>>(), &mut rand::rng());
+        assert_eq!(verdicts, (0..257).map(is_good).collect::<Vec<_>>());
+        for (range, expected) in [(0..0, true), (128..256, true), (128..257, false), (6..200, false)] {
+            assert_eq!(all_good(&all[range], &mut rand::rng()), expected);
+        }
+    }
+}

@@ -1,0 +1,306 @@
+//! Founding a network: its keys, its first state, and a folder for each server.
+
+mod parties;
+
+pub use parties::{Agreement, Parties, Validator};
+
+use rand::RngExt;
+use rayon::prelude::*;
+use std::{
+    fs::{self, File},
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::UNIX_EPOCH,
+};
+use troth_database::Genesis;
+use troth_model::{Catalogue, Committee, Founding, Hash, Network, PublicKey, SecretKey, ServerAddress, Timestamp};
+use troth_trie::DiskStore;
+
+use super::{
+    address::Address,
+    folder,
+    folder::{Folder, Settings, cannot},
+    mirror::add_mirrors,
+    tls::enable_tls,
+};
+use crate::vote_record;
+use troth_node::{Error, Limits, Timing, peer_keys};
+
+const DRAFT_PREFIX: &str = ".troth-founding-";
+/// The folder within a draft that becomes the network's.
+const DRAFT_NETWORK: &str = "network";
+
+pub struct Plan {
+    pub catalogue: Catalogue,
+    /// How many members there are. They are numbered from 0, and each gets a key.
+    pub members: u16,
+    /// What a member is called: with `school`, the keys are `keys/school-N.key`.
+    pub member_name: String,
+    pub servers: Vec<Addresses>,
+}
+
+/// What a founding makes beside the servers' folders and the members' keys.
+#[derive(Default)]
+pub struct Extras {
+    /// Where phones reach each mirror, as `HOST:PORT`. Each gets a folder.
+    pub mirrors: Vec<String>,
+    /// A private certificate authority, and a certificate for each server and mirror.
+    pub tls: bool,
+}
+
+/// Where others reach one server. Each is `HOST:PORT`, and the host may be a name.
+#[derive(Clone, Debug)]
+pub struct Addresses {
+    pub peer: String,
+    pub http: String,
+}
+
+/// Writes `network.json`, `keys/` and each `server-N/` into `dir`, which must be absent or empty.
+/// It makes every secret key. [`Parties`] founds a network without seeing any.
+///
+/// All of it is made in a folder beside `dir` and then renamed, so a failure leaves nothing behind.
+pub fn found<E: From<Error>>(
+    dir: &Path,
+    plan: Plan,
+    first_rows: impl FnOnce(&mut Genesis) -> Result<(), E>,
+) -> Result<Network, E> {
+    found_with(dir, plan, &Extras::default(), first_rows)
+}
+
+/// Like [`found`]. The extras are made before the rename too, so no crash leaves a network that lacks them.
+pub fn found_with<E: From<Error>>(
+    dir: &Path,
+    plan: Plan,
+    extras: &Extras,
+    first_rows: impl FnOnce(&mut Genesis) -> Result<(), E>,
+) -> Result<Network, E> {
+    let (peers, https) = parse_addresses(&plan.servers)?;
+    let mut keys: Vec<_> = plan.servers.iter().map(|_| new_key()).collect();
+    keys.sort_by_key(SecretKey::public);
+    let committee = Committee(keys.iter().map(SecretKey::public).collect());
+    peer_keys(&committee)?;
+
+    let draft = Draft::beside(dir)?;
+    let tries = first_state(&draft, &plan, first_rows)?;
+    let time = Timestamp(0).after(UNIX_EPOCH.elapsed().unwrap_or_default());
+    let founding = Founding { time, committee, catalogue: plan.catalogue.hash(), tries };
+    let network = Network {
+        id: founding.id(),
+        servers: https.iter().map(|address| ServerAddress { url: format!("http://{address}") }).collect(),
+        tls_roots: Vec::new(),
+        founding,
+        catalogue: plan.catalogue.bytes().to_vec(),
+    };
+
+    for (number, key) in keys.into_iter().enumerate() {
+        let settings = settings(number, &peers, &https);
+        Folder { settings, key, network: network.clone() }.write(&draft.server(number))?;
+    }
+    let state = |number| draft.server(number).join(folder::STATE);
+    let is_local = peers.iter().any(|peer| peer.listen().ip().is_loopback());
+    let copy = |number| copy_tree(&state(0), &state(number), is_local);
+    let copied = (1..peers.len()).into_par_iter().try_for_each(copy);
+    copied.map_err(cannot("copy the first state within", dir))?;
+    folder::write_network(&draft.network(), &network)?;
+    let network = add_mirrors(&draft.network(), &extras.mirrors)?;
+    let network = if extras.tls { enable_tls(&draft.network())? } else { network };
+    draft.publish()?;
+    // A record from before the rename would be void. A server does without one if all its peers are up at its first start.
+    (0..peers.len()).try_for_each(|number| vote_record::begin(&dir.join(format!("server-{number}"))))?;
+    Ok(network)
+}
+
+/// Builds a network's genesis state in the folder of one of its servers, which has no data. For generated rows that is
+/// quicker than copying the state to each machine.
+///
+/// The server will take itself for one that has never voted. So this is only for a network that starts afresh.
+pub fn rebuild_genesis<E: From<Error>>(
+    dir: &Path,
+    members: &[PublicKey],
+    first_rows: impl FnOnce(&mut Genesis) -> Result<(), E>,
+) -> Result<(), E> {
+    let network = Folder::read(dir)?.network;
+    let data = dir.join(folder::DATA);
+    if data.exists() {
+        return Err(Error::HasData(data).into());
+    }
+    let catalogue = Catalogue::decode(&network.catalogue).map_err(folder::bad_file(&dir.join(folder::NETWORK)))?;
+    let draft = tempfile::tempdir_in(dir).map_err(cannot("write in", dir))?;
+    if build_state(&draft.path().join(folder::STATE), draft.path(), catalogue, members, first_rows)?
+        != network.founding.tries
+    {
+        return Err(Error::OtherGenesis.into());
+    }
+    let publish = || {
+        fs::create_dir(draft.path().join(folder::LOG))?;
+        sync_tree(draft.path())?;
+        if dir.join(folder::VOTED).exists() {
+            fs::remove_dir_all(dir.join(folder::VOTED))?;
+        }
+        fs::rename(draft.path().join(folder::DATA), &data)?;
+        File::open(dir)?.sync_all()
+    };
+    publish().map_err(cannot("create", &data))?;
+    Ok(vote_record::begin(dir)?)
+}
+
+fn settings(number: usize, peers: &[Address], https: &[Address]) -> Settings {
+    Settings {
+        http_listen: https[number].listen(),
+        peer_listen: peers[number].listen(),
+        peers: peers.to_vec(),
+        every_start_is_a_restore: false,
+        tls: None,
+        timing: Timing::default(),
+        limits: Limits::default(),
+    }
+}
+
+/// The servers' addresses for peers, and those for HTTP.
+fn parse_addresses(servers: &[Addresses]) -> Result<(Vec<Address>, Vec<Address>), Error> {
+    let texts = servers.iter().map(|server| &server.peer).chain(servers.iter().map(|server| &server.http));
+    let mut all: Vec<Address> = Vec::new();
+    for text in texts {
+        let address = text.parse()?;
+        if all.contains(&address) {
+            return Err(Error::RepeatedAddress(text.clone()));
+        }
+        all.push(address);
+    }
+    let https = all.split_off(servers.len());
+    Ok((all, https))
+}
+
+/// Writes the members' keys, and builds the first state as server 0's. Returns the hash of its tries.
+fn first_state<E: From<Error>>(
+    draft: &Draft,
+    plan: &Plan,
+    first_rows: impl FnOnce(&mut Genesis) -> Result<(), E>,
+) -> Result<Hash, E> {
+    let keys = draft.network().join("keys");
+    fs::create_dir_all(&keys).map_err(cannot("create", &keys))?;
+    let write_key = |member| {
+        let key = new_key();
+        folder::write_key(&keys.join(format!("{}-{member}.key", plan.member_name)), &key).map(|()| key.public())
+    };
+    let members = (0..plan.members).map(write_key).collect::<Result<Vec<_>, _>>()?;
+    let state = draft.server(0).join(folder::STATE);
+    build_state(&state, draft.temporary.path(), plan.catalogue.clone(), &members, first_rows)
+}
+
+/// Returns the hash of the state's tries.
+fn build_state<E: From<Error>>(
+    state: &Path,
+    scratch: &Path,
+    catalogue: Catalogue,
+    members: &[PublicKey],
+    first_rows: impl FnOnce(&mut Genesis) -> Result<(), E>,
+) -> Result<Hash, E> {
+    fs::create_dir_all(state).map_err(cannot("create", state))?;
+    let store = Arc::new(DiskStore::open(state).map_err(Error::from)?);
+    let mut genesis = Genesis::new(store, catalogue, scratch).map_err(Error::from)?;
+    genesis.limit_memory(super::fit_to_memory(Limits::default(), 1, 1)?.memory_bytes);
+    for (member, &key) in (0..).zip(members) {
+        genesis.add_key(member, key).map_err(Error::from)?;
+    }
+    first_rows(&mut genesis)?;
+    Ok(genesis.finish().map_err(Error::from)?.tries())
+}
+
+fn new_key() -> SecretKey {
+    SecretKey::from_seed(rand::rng().random())
+}
+
+/// A network's folder in the making. It is removed unless it is published.
+struct Draft<'a> {
+    temporary: tempfile::TempDir,
+    /// Tells other foundings that this one is alive.
+    _lock: File,
+    destination: &'a Path,
+}
+
+impl<'a> Draft<'a> {
+    fn beside(destination: &'a Path) -> Result<Self, Error> {
+        match fs::read_dir(destination).map(|mut entries| entries.next()) {
+            Ok(Some(_)) => return Err(Error::NotEmpty(destination.into())),
+            Err(cause) if cause.kind() != io::ErrorKind::NotFound => return Err(cannot("use", destination)(cause)),
+            _ => {}
+        }
+        let create = || {
+            let destination = std::path::absolute(destination)?;
+            let parent = destination.parent().unwrap_or(&destination);
+            create_synced(parent)?;
+            remove_dead_drafts(parent);
+            let temporary = tempfile::Builder::new().prefix(DRAFT_PREFIX).tempdir_in(parent)?;
+            let lock = File::open(&temporary)?;
+            lock.lock()?;
+            fs::create_dir(temporary.path().join(DRAFT_NETWORK))?;
+            Ok((temporary, lock))
+        };
+        let (temporary, _lock) = create().map_err(cannot("create", destination))?;
+        Ok(Self { temporary, _lock, destination })
+    }
+
+    fn network(&self) -> PathBuf {
+        self.temporary.path().join(DRAFT_NETWORK)
+    }
+
+    fn server(&self, number: usize) -> PathBuf {
+        self.network().join(format!("server-{number}"))
+    }
+
+    /// Keys and the first state cannot be made again, so they are on disk before anyone is told of them.
+    fn publish(self) -> Result<(), Error> {
+        let publish = || {
+            sync_tree(&self.network())?;
+            fs::rename(self.network(), self.destination)?;
+            File::open(self.destination.join(".."))?.sync_all()
+        };
+        publish().map_err(cannot("create", self.destination))
+    }
+}
+
+/// Creates the missing folders of an absolute path, and syncs the name of each.
+fn create_synced(path: &Path) -> io::Result<()> {
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
+    create_synced(parent)?;
+    fs::create_dir_all(path)?;
+    File::open(parent)?.sync_all()
+}
+
+/// A founding that was killed leaves its draft, which may be large. One that cannot be removed hinders no other founding.
+fn remove_dead_drafts(parent: &Path) {
+    for entry in fs::read_dir(parent).into_iter().flatten().flatten() {
+        // A draft is locked before anything is put into it.
+        let is_draft = entry.file_name().to_string_lossy().starts_with(DRAFT_PREFIX);
+        if is_draft
+            && entry.path().join(DRAFT_NETWORK).is_dir()
+            && File::open(entry.path()).is_ok_and(|draft| draft.try_lock().is_ok())
+        {
+            drop(fs::remove_dir_all(entry.path()));
+        }
+    }
+}
+
+/// Folders that are bound for other machines share the store's file by hard links, so that genesis needs room for one
+/// state and not for twelve. A store makes its own copy of a shared file when it is opened.
+pub fn copy_tree(from: &Path, to: &Path, is_local: bool) -> io::Result<()> {
+    if !from.is_dir() {
+        let may_share = !is_local && from.ends_with(DiskStore::FILE_NAME);
+        return if may_share && fs::hard_link(from, to).is_ok() { Ok(()) } else { fs::copy(from, to).map(drop) };
+    }
+    fs::create_dir_all(to)?;
+    for entry in fs::read_dir(from)? {
+        let name = entry?.file_name();
+        copy_tree(&from.join(&name), &to.join(&name), is_local)?;
+    }
+    Ok(())
+}
+
+pub fn sync_tree(path: &Path) -> io::Result<()> {
+    if path.is_dir() {
+        fs::read_dir(path)?.par_bridge().try_for_each(|entry| sync_tree(&entry?.path()))?;
+    }
+    File::open(path)?.sync_all()
+}

@@ -1,0 +1,422 @@
+//! The [`Service`] over HTTP.
+
+mod admission;
+mod bodies;
+mod cached;
+mod connections;
+pub mod cors;
+mod encoded;
+mod followers;
+mod forwarding;
+mod idle;
+mod openapi;
+mod problem;
+mod threads;
+mod validators;
+mod worker_pools;
+
+use axum::{
+    Extension, Json,
+    body::{Body, Bytes},
+    extract::{RawQuery, State},
+};
+use serde::{Deserialize, Serialize};
+use std::{sync::Arc, time::Duration};
+use tokio::{
+    sync::Mutex,
+    time::{Instant, sleep, timeout, timeout_at},
+};
+use troth_client::Restore;
+use troth_model::{
+    Freshness, Hash, Height, Malformed, Receipt, Reply, Request, SignedTransaction, Submission, Timestamp,
+};
+use utoipa::ToSchema;
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use super::{
+    tls::Acceptor,
+    usage::{Meter, Usage},
+};
+use admission::{
+    fair_queue::{Class, Source},
+    syn_throttle::Throttle,
+};
+use connections::Admission;
+use encoded::EncodedRequest;
+use openapi::{BINARY, Binary, Busy, Flags};
+use threads::Handles;
+use troth_node::{Limits, Refusal, Service, Timing, service::LAG_MAX, settings::millis};
+use worker_pools::{Lane, Lanes};
+
+pub use admission::{listener::Listener, policy::CHEAP_PAGES};
+pub use forwarding::Forwarder;
+pub use threads::{COLD_THREADS, Threads};
+pub use validators::Validators;
+
+/// A server that has had no new header for longer is cut off from its peers, or else the chain has stopped.
+const STALL_MAX: Duration = Duration::from_secs(5);
+/// How often a strict read that is to be forwarded looks for a new certificate.
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+/// What `GET /v1/status` says. It is a server's own word, for operators and scripts: nothing proves it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    /// Its number in the committee. A mirror has none.
+    #[schema(required)]
+    pub server: Option<u16>,
+    /// Whether it has caught up since it started, is not behind by over a second, has had a new header in the last five,
+    /// its clock is not known to be wrong, and it votes if it is a validator.
+    pub ready: bool,
+    /// How much older its newest header is than the newest that it knows a quorum to have signed.
+    #[schema(required)]
+    pub lag_ms: Option<u64>,
+    /// How long it has had no new header. A server that is cut off knows of no lag, and this shows how far behind it may be.
+    #[schema(required)]
+    pub stalled_ms: Option<u64>,
+    /// How far its clock is ahead of its peers' clocks or of the chain, if by over a second either way. A slow clock's
+    /// error is negative.
+    #[schema(required)]
+    pub clock_error_ms: Option<i64>,
+    /// Set while a validator does not vote because its disk may have been restored. It is `certain` if the server knows
+    /// that votes are lost, and otherwise `suspected`.
+    #[schema(required, value_type = Option<String>, pattern = "^(certain|suspected)$")]
+    pub restore: Option<Restore>,
+    /// Whether it waits so, and neither it nor the chain has advanced for 20 seconds.
+    pub restore_stuck: bool,
+    /// What it then waits for, and the command by which its operator can end the wait.
+    #[schema(required)]
+    pub advice: Option<String>,
+    /// Whole days until its TLS certificate expires, or -1 once it has. It is null without TLS.
+    #[schema(required)]
+    pub certificate_days_left: Option<i64>,
+    /// Of its newest header. It has none until it has caught up.
+    #[schema(required, value_type = Option<u64>)]
+    pub height: Option<Height>,
+    /// That header's time, since 1970.
+    #[schema(required, value_type = Option<u64>)]
+    pub time_ms: Option<Timestamp>,
+    /// That header's hash.
+    #[schema(required, value_type = Option<String>, pattern = "^[0-9a-f]{64}$")]
+    pub header: Option<Hash>,
+    /// How many transactions wait for a block.
+    pub pending: usize,
+    #[serde(flatten)]
+    pub usage: Usage,
+}
+
+struct Api {
+    service: Service,
+    meter: Meter,
+    acceptor: Acceptor,
+    lanes: Arc<Lanes>,
+    /// Validators have it to themselves, and share it as addresses share the others.
+    state_sync: Arc<Lane>,
+    /// Whose turn it is, of the followers, to read the log.
+    log_turn: Arc<Mutex<()>>,
+    /// A mirror has none.
+    forwarder: Option<Forwarder>,
+    server: Option<u16>,
+    floor_wait: Duration,
+    receipt_wait: Duration,
+}
+
+pub async fn serve(
+    listener: Listener,
+    threads: Handles,
+    service: Service,
+    meter: Meter,
+    validator: Option<(Validators, Forwarder)>,
+    timing: Timing,
+    limits: Limits,
+) {
+    let (floor_wait, receipt_wait) = (millis(timing.floor_wait_ms), millis(timing.receipt_wait_ms));
+    let lanes = Lanes::new(&threads);
+    let (validators, forwarder) = validator.unzip();
+    let server = validators.as_ref().map(|validators| validators.own);
+    let state_sync = Lane::new(&threads.state_sync, threads.desks.len());
+    let acceptor = listener.acceptor();
+    let watched = service.clone();
+    let listener = listener.with_throttle(Throttle::new(move || watched.take_full_link()));
+    let api = Api {
+        service,
+        meter,
+        acceptor,
+        lanes,
+        state_sync,
+        log_turn: Arc::default(),
+        forwarder,
+        server,
+        floor_wait,
+        receipt_wait,
+    };
+    let routes = axum::Router::from(routes())
+        .fallback(problem::no_such_path)
+        .method_not_allowed_fallback(problem::wrong_method)
+        .with_state(Arc::new(api));
+    connections::serve(listener, threads.desks, routes, validators, limits).await;
+}
+
+fn routes() -> OpenApiRouter<Arc<Api>> {
+    OpenApiRouter::default()
+        .routes(routes!(query, cached::cacheable_query))
+        .routes(routes!(submit))
+        .routes(routes!(status))
+        .routes(routes!(followers::blocks))
+        .routes(routes!(followers::time))
+        .routes(routes!(followers::anchor))
+        .routes(routes!(repair))
+        .routes(routes!(openapi::description))
+}
+
+/// Answer a query, with proof
+#[utoipa::path(
+    post,
+    path = "/v1/query",
+    params(Flags),
+    request_body(description = "A `Request`: section 5 of docs/protocol.md", content = Binary, content_type = BINARY),
+    responses(
+        (status = OK, description = "A `Reply`: section 7 of docs/protocol.md", body = Binary, content_type = BINARY),
+        Refusal
+    )
+)]
+async fn query(
+    State(api): State<Arc<Api>>,
+    admission: Extension<Admission>,
+    RawQuery(flags): RawQuery,
+    body: Body,
+) -> Result<Vec<u8>, Refusal> {
+    api.refuse_if_behind(flags.as_deref())?;
+    let request = EncodedRequest::check(read(body, Request::BYTES_MAX).await?)?;
+    if let Some(reply) = api.forward(flags.as_deref(), &admission, &request, None).await {
+        return Ok(reply);
+    }
+    api.dated(request.freshness, api.answer(request, &admission)).await
+}
+
+/// Take a signed transaction
+///
+/// The submission's request must ask for the transaction's receipt, and nothing else.
+/// It is answered once the transaction has settled, or after a few seconds in any case.
+/// Only a proven receipt in that answer is an outcome. Submitting a transaction again is harmless.
+#[utoipa::path(
+    post,
+    path = "/v1/submit",
+    params(Flags),
+    request_body(description = "A `Submission`: section 9 of docs/protocol.md", content = Binary, content_type = BINARY),
+    responses(
+        (status = OK, description = "A `Reply`: section 7 of docs/protocol.md", body = Binary, content_type = BINARY),
+        Refusal
+    )
+)]
+async fn submit(
+    State(api): State<Arc<Api>>,
+    admission: Extension<Admission>,
+    RawQuery(flags): RawQuery,
+    body: Body,
+) -> Result<Vec<u8>, Refusal> {
+    let body = read(body, Submission::BYTES_MAX).await?;
+    let (transaction, request) = decode_submission(api.service.network(), &body)?;
+    let freshness = request.freshness;
+    let service = api.service.clone();
+    let settled = api.service.settled(transaction.id());
+    let is_hedge = has_flag(flags.as_deref(), "hedge");
+    let forwarded = api.forwarder(flags.as_deref(), &admission).map(|_| transaction.clone());
+    let offer = move || {
+        if is_hedge {
+            service.refuse_if_in_backlog(&transaction)?;
+        }
+        let was_pending = service.is_pending(&transaction);
+        service.offer(transaction.clone())?;
+        Ok(!was_pending && service.is_pending(&transaction))
+    };
+    // Only a member can send a new transaction, and the mempool limits each member. Were its writes counted against its
+    // address, a crowd would leave a charity the share of one phone. Anyone can replay an old transaction.
+    let is_new = api.lanes.run(&admission.caller, CHEAP_PAGES, offer).await;
+    admission.caller.set_exempt(matches!(is_new, Ok(true)));
+    let began = Instant::now();
+    // A server that lags judges keys, quotas and backlogs by an old state, so its peer may take what it has refused.
+    if let Some(transaction) = forwarded.filter(|one| is_new.is_ok() || one.is_signed())
+        && let Some(reply) = api.forward(flags.as_deref(), &admission, &request, Some(transaction.bytes())).await
+    {
+        return Ok(reply);
+    }
+    is_new?;
+    drop(body); // Until now its lease stood for the transaction, which the mempool counts from here on.
+    // The transaction is on its way to the others, which will have its receipt first.
+    api.refuse_if_behind(flags.as_deref())?;
+    let answer = async {
+        timeout_at(began + api.receipt_wait, settled).await.unwrap_or(Ok(()))?;
+        api.answer(request, &admission).await
+    };
+    api.dated(freshness, answer).await
+}
+
+fn decode_submission(network: Hash, body: &[u8]) -> Result<(SignedTransaction, EncodedRequest), Refusal> {
+    let Submission { transaction, request } = Submission::decode(body)?;
+    let transaction = SignedTransaction::decode_envelope(network, &transaction)?;
+    // Otherwise any query could pass for a write, and so escape load shedding.
+    if request.query != Receipt::query(transaction.id()) {
+        return Err(Malformed("submission: its request must ask for the transaction's receipt").into());
+    }
+    Ok((transaction, EncodedRequest::check(request.encode().into())?))
+}
+
+/// Give a validator the rows of a damaged segment
+///
+/// The reply is under the newest header that this server has computed, and its certificate is empty, so it proves nothing.
+/// A request without a validator's credential is refused.
+#[utoipa::path(
+    post,
+    path = "/v1/repair",
+    request_body(description = "A `Request`: section 5 of docs/protocol.md", content = Binary, content_type = BINARY),
+    responses(
+        (status = OK, description = "A `Reply`: section 7 of docs/protocol.md", body = Binary, content_type = BINARY),
+        Refusal
+    )
+)]
+async fn repair(State(api): State<Arc<Api>>, admission: Extension<Admission>, body: Body) -> Result<Vec<u8>, Refusal> {
+    let validator = admission.validator.ok_or(Malformed("request: it needs a validator's credential"))?;
+    let (request, service) = (EncodedRequest::check(read(body, Request::BYTES_MAX).await?)?, api.service.clone());
+    let work = move || service.answer_uncertified(&request.decode()?);
+    api.state_sync.run(Source::numbered(validator), Class::Query, work).await?
+}
+
+/// Say how this server is doing
+#[utoipa::path(get, path = "/v1/status", responses((status = OK, description = "Its own word", body = Status), Busy))]
+async fn status(State(api): State<Arc<Api>>) -> Json<Status> {
+    let newest = api.service.newest().ok();
+    let header = newest.as_ref().map(|newest| &newest.header);
+    let stall = newest.as_ref().map(|newest| newest.published.elapsed());
+    let clock_error_ms = api.service.clock_error_ms();
+    let restore = api.service.restore();
+    let restore_stuck = restore.is_some() && api.service.is_stuck();
+    Json(Status {
+        server: api.server,
+        ready: stall.is_some_and(|stall| stall <= STALL_MAX)
+            && !api.service.is_behind()
+            && !api.service.is_sitting_out()
+            && !api.service.cannot_stamp()
+            && clock_error_ms.is_none(),
+        lag_ms: api.service.lag().map(|lag| lag.as_millis() as u64),
+        stalled_ms: stall.map(|stall| stall.as_millis() as u64),
+        clock_error_ms,
+        restore,
+        restore_stuck,
+        advice: restore.map(|restore| restore.advice("FOLDER", restore_stuck)),
+        certificate_days_left: api.acceptor.certificate_days_left(),
+        height: header.map(|header| header.height),
+        time_ms: header.map(|header| header.time),
+        header: header.map(|header| header.hash()),
+        pending: api.service.pending(),
+        usage: api.meter.read(),
+    })
+}
+
+impl Api {
+    /// Sends a client on at once to the servers that are ahead. One that comes back has found no better, so it is served,
+    /// and judges the answer by its own floor and limit on age.
+    fn refuse_if_behind(&self, flags: Option<&str>) -> Result<(), Refusal> {
+        match self.service.lag() {
+            Some(lag) if self.service.is_behind() && !has_flag(flags, "again") => Err(Refusal::Lagging(lag)),
+            _ => Ok(()),
+        }
+    }
+
+    fn forwarder(&self, flags: Option<&str>, admission: &Admission) -> Option<&Forwarder> {
+        let is_needed = self.service.is_behind() && has_flag(flags, "again") && admission.validator.is_none();
+        self.forwarder.as_ref().filter(|_| is_needed)
+    }
+
+    /// The whole reply, if this server lags and a peer has answered for it. Otherwise it must answer as well as it can.
+    async fn forward(
+        &self,
+        flags: Option<&str>,
+        admission: &Admission,
+        request: &EncodedRequest,
+        transaction: Option<&[u8]>,
+    ) -> Option<Vec<u8>> {
+        let forwarder = self.forwarder(flags, admission)?;
+        let ask = forwarder.ask(&self.service, (&self.lanes, &admission.caller), request, transaction);
+        let (mut reply, reading) = match request.freshness {
+            Freshness::Known => return ask.await,
+            Freshness::Nonce(nonce) => {
+                let reading = self.service.read_time(nonce);
+                (ask.await?, reading.await.ok()?)
+            }
+            Freshness::Strict(nonce) => {
+                let reading = self.service.read_time_strictly(nonce).await.ok()?;
+                // From then on, any reply that the forwarder takes is late enough.
+                let passed = async {
+                    while self.service.certified_time() <= reading.strict_bound().after(LAG_MAX) {
+                        sleep(LOOK_EVERY).await;
+                    }
+                };
+                timeout(self.receipt_wait, passed).await.ok()?;
+                (ask.await?, reading)
+            }
+        };
+        Reply::add_reading(&mut reply, &reading);
+        Some(reply)
+    }
+
+    /// Gives `answer` the reading that the phone asked for.
+    async fn dated(
+        &self,
+        freshness: Freshness,
+        answer: impl Future<Output = Result<Vec<u8>, Refusal>>,
+    ) -> Result<Vec<u8>, Refusal> {
+        let (mut reply, reading) = match freshness {
+            Freshness::Known => return answer.await,
+            Freshness::Nonce(nonce) => {
+                let reading = self.service.read_time(nonce);
+                (answer.await?, reading.await?)
+            }
+            Freshness::Strict(nonce) => {
+                let height = self.service.newest()?.header.height;
+                let reading = self.service.read_time_strictly(nonce).await?;
+                let passed = timeout(self.receipt_wait, self.service.passed(reading.strict_bound())).await;
+                passed.map_err(|_| Refusal::Behind(height))?;
+                (answer.await?, reading)
+            }
+        };
+        Reply::add_reading(&mut reply, &reading);
+        Ok(reply)
+    }
+
+    /// Servers learn of a block at slightly different times, so a phone is often just ahead of an honest one.
+    async fn answer(&self, request: EncodedRequest, admission: &Admission) -> Result<Vec<u8>, Refusal> {
+        let (mut answer, mut deadline) = (self.prove(request.clone(), admission).await, None);
+        while let Err(Refusal::Behind(height)) = answer {
+            let deadline = *deadline.get_or_insert_with(|| Instant::now() + self.floor_wait);
+            if timeout_at(deadline, self.service.reached(height.next())).await.is_err() {
+                break;
+            }
+            answer = self.prove(request.clone(), admission).await;
+        }
+        answer
+    }
+
+    async fn prove(&self, request: EncodedRequest, admission: &Admission) -> Result<Vec<u8>, Refusal> {
+        let service = self.service.clone();
+        let pages = request.cheap_pages;
+        let answer = if admission.validator.is_some() { Service::answer_validator } else { Service::answer };
+        let work = move || answer(&service, &request.decode()?);
+        match admission.validator {
+            Some(validator) => self.state_sync.run(Source::numbered(validator), Class::Query, work).await?,
+            None => self.lanes.run(&admission.caller, pages, work).await,
+        }
+    }
+}
+
+fn has_flag(query: Option<&str>, flag: &str) -> bool {
+    // A client made from the OpenAPI description writes `flag=`.
+    query.is_some_and(|query| query.split('&').any(|part| part.strip_suffix('=').unwrap_or(part) == flag))
+}
+
+async fn read(body: Body, bytes_max: usize) -> Result<Bytes, Refusal> {
+    // The body is in memory already, so nothing else can fail.
+    axum::body::to_bytes(body, bytes_max).await.map_err(|_| Refusal::TooLarge(bytes_max))
+}
+
+#[cfg(test)]
+mod tests;

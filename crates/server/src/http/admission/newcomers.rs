@@ -1,0 +1,134 @@
+//! Counts the new connections that wait for their first turn, so that the [listener](super::listener) knows when it has
+//! accepted enough, and from whom.
+
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, mem, time::Instant};
+
+use super::{
+    address_prefix::Subscriber,
+    policy::{FLOODERS_MAX, NEWCOMERS_PER_THREAD, REMEMBERED_PER_NEWCOMER, VISITOR_CONNECTIONS, VISITOR_INTERVAL},
+};
+
+pub struct Newcomers {
+    enough: usize,
+    counts: Mutex<Counts>,
+}
+
+#[derive(Default)]
+struct Counts {
+    total: usize,
+    by_subscriber: BTreeMap<Subscriber, Waiting>,
+    /// How many of them came from an address that was frequent at the time.
+    frequent: usize,
+    /// When each address will have regained its allowance of connections. Once the first map is full it replaces the second.
+    rested_at: [BTreeMap<Subscriber, Instant>; 2],
+}
+
+#[derive(Default)]
+struct Waiting {
+    total: usize,
+    frequent: usize,
+}
+
+/// A connection counts until this is dropped.
+pub struct Counted<'a> {
+    newcomers: &'a Newcomers,
+    subscriber: Subscriber,
+    frequent: usize,
+}
+
+impl Newcomers {
+    pub fn new(enough: usize) -> Self {
+        Self { enough, counts: Mutex::default() }
+    }
+
+    pub fn count(&self, subscriber: Subscriber) -> Counted<'_> {
+        let mut counts = self.counts.lock();
+        let frequent = usize::from(counts.is_frequent(subscriber));
+        // Below capacity nothing is held against an address.
+        if counts.total >= self.enough / 2 {
+            self.charge(&mut counts, subscriber);
+        }
+        counts.total += 1;
+        counts.frequent += frequent;
+        let waiting = counts.by_subscriber.entry(subscriber).or_default();
+        waiting.total += 1;
+        waiting.frequent += frequent;
+        Counted { newcomers: self, subscriber, frequent }
+    }
+
+    /// Whether an address has lately connected more often in an overload than a visitor does. A flood from many addresses
+    /// shows only in this way, since none of them has many connections waiting at any one time.
+    pub fn is_frequent(&self, subscriber: Subscriber) -> bool {
+        self.counts.lock().is_frequent(subscriber)
+    }
+
+    /// Whether a connection that was just accepted must be closed, since its address is frequent and enough are waiting.
+    pub fn turns_away(&self, subscriber: Subscriber) -> bool {
+        let mut counts = self.counts.lock();
+        let is_turned_away = counts.total >= self.enough && counts.is_frequent(subscriber);
+        if is_turned_away {
+            self.charge(&mut counts, subscriber);
+        }
+        is_turned_away
+    }
+
+    pub fn are_enough(&self) -> bool {
+        self.counts.lock().total >= self.enough
+    }
+
+    /// The same, apart from those of the `ignored` and of frequent addresses.
+    pub fn are_enough_visitors(&self, ignored: &[Subscriber]) -> bool {
+        let counts = self.counts.lock();
+        let ignored = ignored.iter().filter_map(|subscriber| counts.by_subscriber.get(subscriber));
+        let of_ignored: usize = ignored.map(|waiting| waiting.total - waiting.frequent).sum();
+        counts.total - counts.frequent - of_ignored >= self.enough
+    }
+
+    /// Returns who has far more than its share of a full queue, or `None` if the last verdict should stand. It stands
+    /// until the queue has shrunk by a quarter, so that it does not change with every connection.
+    pub fn flooders(&self) -> Option<Vec<Subscriber>> {
+        let counts = self.counts.lock();
+        if counts.total < self.enough {
+            return (counts.total < self.enough - self.enough / 4).then(Vec::new);
+        }
+        let flooders = counts.by_subscriber.iter().filter(|(_, waiting)| waiting.total > counts.total / FLOODERS_MAX);
+        Some(flooders.map(|(&subscriber, _)| subscriber).collect())
+    }
+
+    fn charge(&self, counts: &mut Counts, subscriber: Subscriber) {
+        let now = Instant::now();
+        // The debt is bounded, so that an address is soon a visitor again once it has stopped.
+        let debt =
+            counts.rested_at(subscriber).map_or(VISITOR_INTERVAL, |at| at.duration_since(now) + VISITOR_INTERVAL);
+        let [newer, older] = &mut counts.rested_at;
+        if newer.len() >= REMEMBERED_PER_NEWCOMER * self.enough.max(NEWCOMERS_PER_THREAD) {
+            *older = mem::take(newer);
+        }
+        newer.insert(subscriber, now + debt.min((VISITOR_CONNECTIONS + 2) * VISITOR_INTERVAL));
+    }
+}
+
+impl Counts {
+    fn rested_at(&self, subscriber: Subscriber) -> Option<Instant> {
+        self.rested_at.iter().find_map(|map| map.get(&subscriber)).copied()
+    }
+
+    fn is_frequent(&self, subscriber: Subscriber) -> bool {
+        self.rested_at(subscriber).is_some_and(|at| at > Instant::now() + VISITOR_CONNECTIONS * VISITOR_INTERVAL)
+    }
+}
+
+impl Drop for Counted<'_> {
+    fn drop(&mut self) {
+        let mut counts = self.newcomers.counts.lock();
+        counts.total -= 1;
+        counts.frequent -= self.frequent;
+        let waiting = counts.by_subscriber.get_mut(&self.subscriber).expect("it was counted");
+        waiting.total -= 1;
+        waiting.frequent -= self.frequent;
+        if waiting.total == 0 {
+            counts.by_subscriber.remove(&self.subscriber);
+        }
+    }
+}

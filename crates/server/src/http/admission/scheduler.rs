@@ -1,0 +1,173 @@
+//! How the connections of one serving thread take turns at it.
+//!
+//! A request is read as soon as it arrives, which costs little. That tells a write from a query, and lets the thread
+//! notice a client that hangs up. Everything that costs more waits for a turn in the thread's [`Queue`].
+
+use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
+use std::{
+    future::poll_fn,
+    iter, mem,
+    pin::Pin,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use tokio::{
+    runtime::Handle,
+    sync::{Notify, oneshot},
+    task::yield_now,
+};
+
+use super::{
+    fair_queue::{Class, Queue, Source},
+    policy::{ALLOWANCE, CONNECTIONS, READING_PER_TURN_MAX},
+};
+
+pub struct Turns {
+    queue: Queue<oneshot::Sender<()>>,
+    arrived: Notify,
+    /// What the thread has spent outside turns since it last gave any, in an overload.
+    reading: Mutex<Duration>,
+}
+
+/// One connection, as the queues see it.
+pub struct Caller {
+    pub source: Source,
+    turns: Arc<Turns>,
+    state: Mutex<State>,
+}
+
+struct State {
+    /// The class of its current request.
+    class: Class,
+    /// A turn lasts until the connection next has to wait for anything.
+    has_turn: bool,
+    /// Whether the current poll has had one, even if it has ended.
+    had_turn: bool,
+    is_exempt: bool,
+    /// When it will have regained its whole allowance.
+    rested_at: Instant,
+}
+
+impl Turns {
+    /// Gives turns on `thread` for as long as that runs.
+    pub fn start(thread: &Handle) -> Arc<Self> {
+        let turns = Arc::new(Self { queue: Queue::new(), arrived: Notify::new(), reading: Mutex::default() });
+        thread.spawn(turns.clone().give());
+        turns
+    }
+
+    async fn give(self: Arc<Self>) {
+        loop {
+            if self.queue.is_empty() {
+                self.arrived.notified().await;
+            }
+            let now = Instant::now();
+            // A flood of bytes that never become requests makes each round of reading long. With one turn for each round,
+            // it would starve everyone. The further turns go only to addresses that are within their share.
+            let owed = mem::take(&mut *self.reading.lock()).div_duration_f32(READING_PER_TURN_MAX) as usize;
+            let mut turns = Vec::from_iter(iter::from_fn(|| self.queue.pop_within_share(now)).take(owed));
+            if turns.is_empty() {
+                turns.extend(self.queue.pop(now));
+            }
+            turns.into_iter().for_each(|turn| _ = turn.send(()));
+            // The runtime first runs the turns that were given, and then reads whatever has arrived.
+            yield_now().await;
+        }
+    }
+}
+
+impl Caller {
+    pub fn new(turns: &Arc<Turns>, source: Source) -> Arc<Self> {
+        let state = State {
+            class: Class::NewConnection,
+            has_turn: false,
+            had_turn: false,
+            is_exempt: false,
+            rested_at: Instant::now(),
+        };
+        Arc::new(Self { source, turns: turns.clone(), state: state.into() })
+    }
+
+    /// It never waits for a turn, so it needs no thread to give them.
+    #[cfg(test)]
+    pub fn exempt() -> Arc<Self> {
+        let turns = Arc::new(Turns { queue: Queue::new(), arrived: Notify::new(), reading: Mutex::default() });
+        let caller = Self::new(&turns, Source::numbered(0));
+        caller.set_exempt(true);
+        caller
+    }
+
+    /// Runs `connection`, and charges it for the time that it takes in an overload.
+    pub async fn meter<F: Future>(&self, mut connection: Pin<&mut F>) -> F::Output {
+        poll_fn(|task| {
+            let began = self.turns.queue.is_overloaded(Instant::now()).then(thread_time);
+            let polled = connection.as_mut().poll(task);
+            let mut state = self.state.lock();
+            state.has_turn = false;
+            let had_turn = mem::take(&mut state.had_turn);
+            if let Some(began) = began.filter(|_| !state.is_exempt) {
+                let time = thread_time().saturating_sub(began);
+                state.charge(time);
+                self.turns.queue.charge(self.source, time);
+                if !had_turn {
+                    *self.turns.reading.lock() += time;
+                }
+            }
+            polled
+        })
+        .await
+    }
+
+    /// Starts a new request, which needs a turn of its own.
+    pub fn begin(&self, class: Class) {
+        let mut state = self.state.lock();
+        state.class = class;
+        state.has_turn = false;
+    }
+
+    /// An exempt connection neither waits nor is charged. It is for callers that have proven who they are, and whose
+    /// work has limits of its own.
+    pub fn set_exempt(&self, is_exempt: bool) {
+        self.state.lock().is_exempt = is_exempt;
+    }
+
+    /// Waits until this connection may use its thread.
+    pub async fn turn(&self) {
+        if matches!(*self.state.lock(), State { has_turn: true, .. } | State { is_exempt: true, .. }) {
+            return;
+        }
+        let (give, given) = oneshot::channel();
+        let _place = self.turns.queue.push(self.source, self.class(), give, Instant::now());
+        self.turns.arrived.notify_one();
+        let _ = given.await;
+        let mut state = self.state.lock();
+        state.has_turn = true;
+        state.had_turn = true;
+    }
+
+    #[cfg(test)]
+    pub fn is_exempt(&self) -> bool {
+        self.state.lock().is_exempt
+    }
+
+    pub fn class(&self) -> Class {
+        let state = self.state.lock();
+        let is_busy = state.rested_at > Instant::now() + ALLOWANCE * CONNECTIONS;
+        if is_busy && !state.is_exempt { Class::BusyConnection } else { state.class }
+    }
+}
+
+impl State {
+    fn charge(&mut self, time: Duration) {
+        let now = Instant::now();
+        // The debt is bounded, so that one slow request does not mark a connection for minutes.
+        let debt = self.rested_at.duration_since(now) + time * CONNECTIONS;
+        self.rested_at = now + debt.min(2 * ALLOWANCE * CONNECTIONS);
+    }
+}
+
+/// The thread's own time, so that nobody is charged for a core that the thread lost.
+pub fn thread_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
+}

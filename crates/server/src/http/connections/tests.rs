@@ -1,0 +1,234 @@
+//! Real connections to a server of one thread. The tests hold that thread while requests arrive, so that the order in
+//! which it serves them does not depend on the machine's speed.
+
+use super::{
+    super::{Threads, validators::tests::seen_by},
+    *,
+};
+use crate::http::admission::{policy::*, scheduler::thread_time};
+use axum::{body::Bytes, http::Uri};
+use parking_lot::Mutex;
+use socket2::{Domain, Socket, Type};
+use std::{
+    io::{BufRead, BufReader, Read, Write},
+    net::{Shutdown, SocketAddr},
+    sync::mpsc,
+    thread,
+    time::Duration,
+};
+use tokio::runtime::{Builder, Runtime};
+
+const LARGE_REPLY: usize = 8 << 20;
+
+struct Server {
+    address: SocketAddr,
+    desk: Handle,
+    /// The query string of each request that had one, in the order in which they were served.
+    served: Arc<Mutex<Vec<String>>>,
+    _threads: (Runtime, Threads),
+}
+
+impl Server {
+    /// A request whose query string starts with `slow` takes more than an allowance, and than a burst. One for `/large`
+    /// gets a large reply, and one for `/N` a reply of N bytes.
+    fn start(limits: Limits) -> Self {
+        let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let listener = runtime.block_on(async { Listener::bind(([127, 0, 0, 1], 0).into()) }).unwrap();
+        let address = listener.address();
+        let threads = Threads::start(1, 1).unwrap();
+        let desk = threads.handles().desks.remove(0);
+        let served = Arc::new(Mutex::new(Vec::new()));
+        let log = served.clone();
+        let routes = Router::new().fallback(async move |uri: Uri, _: Bytes| {
+            log.lock().extend(uri.query().map(String::from));
+            if uri.query().is_some_and(|name| name.starts_with("slow")) {
+                let began = thread_time();
+                while thread_time() - began < BURST + 2 * ALLOWANCE {}
+            }
+            vec![0; if uri.path() == "/large" { LARGE_REPLY } else { uri.path()[1..].parse().unwrap_or(2) }]
+        });
+        runtime.spawn(serve(listener, vec![desk.clone()], routes, Some(seen_by(0)), limits));
+        Self { address, desk, served, _threads: (runtime, threads) }
+    }
+
+    /// Only Linux has more than one address on its loopback.
+    fn connect_from(&self, last_byte: u8) -> TcpStream {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        socket.bind(&SocketAddr::from(([127, 0, 0, last_byte], 0)).into()).unwrap();
+        socket.connect(&self.address.into()).unwrap();
+        socket.into()
+    }
+
+    /// Returns a connection that has been used before.
+    fn open_from(&self, last_byte: u8) -> TcpStream {
+        let client = self.connect_from(last_byte);
+        send(&client, "/");
+        assert!(gets_reply(&client));
+        client
+    }
+
+    /// Keeps the serving thread busy while `arrive` runs. Every connection that was made before has reached it by then.
+    fn hold(&self, arrive: impl FnOnce()) {
+        drop(self.open_from(1));
+        let (began, has_begun) = mpsc::channel();
+        let (release, released) = mpsc::channel::<()>();
+        self.desk.spawn(async move { (began.send(()), released.recv()) });
+        has_begun.recv().unwrap();
+        arrive();
+        // On a busy machine the kernel may deliver a packet after the call that sent it has returned.
+        thread::sleep(Duration::from_millis(50));
+        drop(release);
+    }
+
+    /// Sends each target on its connection, all at once, and returns the order in which they were served.
+    fn order_of(&self, requests: &[(&TcpStream, &str)]) -> Vec<String> {
+        self.hold(|| requests.iter().for_each(|(client, target)| send(client, target)));
+        assert!(requests.iter().all(|(client, _)| gets_reply(client)));
+        std::mem::take(&mut self.served.lock())
+    }
+}
+
+/// A target that ends in `#validator` is sent with a validator's credential.
+fn request(target: &str) -> Vec<u8> {
+    let (target, header) = match target.strip_suffix("#validator") {
+        Some(target) => (target, format!("authorization: {}\r\n", seen_by(1).credential(0).unwrap())),
+        None => (target, String::new()),
+    };
+    format!("POST {target} HTTP/1.1\r\n{header}content-length: 2\r\n\r\nhi").into()
+}
+
+fn send(mut client: &TcpStream, target: &str) {
+    let _ = client.write_all(&request(target)); // A closed connection shows when its reply is read.
+}
+
+/// Reads one whole reply and nothing more.
+fn gets_reply(client: &TcpStream) -> bool {
+    let mut reply = BufReader::with_capacity(1, client);
+    let head = Vec::from_iter(reply.by_ref().lines().map_while(Result::ok).take_while(|line| !line.is_empty()));
+    let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+    length.is_some_and(|length| reply.read_exact(&mut vec![0; length]).is_ok())
+}
+
+#[test]
+fn validators_and_writes_come_before_queries_and_new_connections_last() {
+    let server = Server::start(Limits::default());
+    let new = server.connect_from(1);
+    let [query, write, validator] = [1; 3].map(|address| server.open_from(address));
+    let order = server.order_of(&[
+        (&new, "/v1/submit?new"),
+        (&query, "/v1/query?query"),
+        (&write, "/v1/submit?write"),
+        (&validator, "/v1/query?validator#validator"),
+    ]);
+    assert_eq!(order, ["validator", "write", "query", "new"]);
+}
+
+#[test]
+fn a_client_that_hangs_up_while_it_waits_is_not_served() {
+    let server = Server::start(Limits::default());
+    let gone = [server.connect_from(1), server.open_from(1)];
+    let patient = server.connect_from(1);
+    server.hold(|| {
+        for client in &gone {
+            send(client, "/v1/query?gone");
+            client.shutdown(Shutdown::Write).unwrap();
+        }
+        send(&patient, "/v1/query?patient");
+    });
+    assert!(gets_reply(&patient) && !gone.iter().any(gets_reply));
+    assert_eq!(*server.served.lock(), ["patient"]);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_flood_from_one_address_waits_behind_hundreds_of_new_connections_from_others() {
+    let server = Server::start(Limits::default());
+    let flood = [1; 30].map(|address| server.open_from(address));
+    let visitors = Vec::from_iter((2..=250).map(|address| server.connect_from(address)));
+    let mut requests = Vec::from_iter(flood.iter().map(|client| (client, "/v1/query?slow")));
+    requests.extend(visitors.iter().map(|client| (client, "/v1/query?visitor")));
+    let order = server.order_of(&requests);
+    assert_eq!(order.last().unwrap(), "slow");
+}
+
+#[test]
+fn a_connection_that_has_used_much_in_an_overload_waits_behind_a_new_one_from_its_own_address() {
+    let server = Server::start(Limits::default());
+    let flood = [1; 3].map(|address| server.open_from(address));
+    // The first is served before the queue has stood for long, and nobody waits behind the last.
+    let order = server.order_of(&[(&flood[0], "/?slow0"), (&flood[1], "/?slow1"), (&flood[2], "/?slow2")]);
+    let busy = &flood[order[1].strip_prefix("slow").unwrap().parse::<usize>().unwrap()];
+    let new = server.connect_from(1);
+    assert_eq!(server.order_of(&[(busy, "/v1/submit?busy"), (&new, "/v1/query?new")]), ["new", "busy"]);
+}
+
+#[test]
+fn idle_connections_take_a_quarter_of_the_room() {
+    let server = Server::start(Limits { connection_bytes: 40 * IDLE_BYTES + ACTIVE_BYTES, ..Limits::default() });
+    let clients = [1; 50].map(|address| server.open_from(address));
+    let is_open = |client: &TcpStream| {
+        send(client, "/");
+        gets_reply(client)
+    };
+    assert_eq!(clients.each_ref().map(is_open), [[false; 9].as_slice(), &[true; 41]].concat()[..]);
+}
+
+#[test]
+fn no_byte_is_lost_when_a_connection_frees_its_buffers() {
+    let server = Server::start(Limits::default());
+    let two = [request("/?first"), request("/large?second")].concat();
+    for cut in [0, 1, 30, two.len() - request("/?first").len() - 6].map(|more| request("/?first").len() + more) {
+        let mut client = server.open_from(1);
+        client.write_all(&two[..cut]).unwrap();
+        assert!(gets_reply(&client));
+        client.write_all(&[&two[cut..], &request("/large?third")].concat()).unwrap();
+        assert!(gets_reply(&client) && gets_reply(&client));
+        send(&client, "/?fourth");
+        assert!(gets_reply(&client));
+        assert_eq!(std::mem::take(&mut *server.served.lock()), ["first", "second", "third", "fourth"]);
+    }
+}
+
+#[test]
+fn a_connection_keeps_its_buffers_until_a_slow_reader_has_the_whole_reply() {
+    let server = Server::start(Limits::default());
+    // For some of these sizes, it is the reply's last step that finds the socket full.
+    let clients = Vec::from_iter((1..=64).map(|steps| {
+        let client = server.open_from(1);
+        send(&client, &format!("/{}", steps << 14));
+        client.set_read_timeout(Some(STALL_TIME_MAX)).unwrap();
+        client.peek(&mut [0]).unwrap();
+        client
+    }));
+    assert!(clients.iter().all(gets_reply));
+}
+
+/// It has room for four connections and two large replies, and answers everything with one.
+fn small_server() -> impl Fn(&str) -> TcpStream {
+    let server = Server::start(Limits { connections: 4, large_message_bytes: 2 * LARGE_REPLY, ..Limits::default() });
+    move |mark| {
+        let mut client = server.connect_from(1);
+        send(&client, &format!("/large{mark}"));
+        client.read_exact(&mut [0]).unwrap();
+        client
+    }
+}
+
+fn gets_the_rest(client: &TcpStream) -> bool {
+    (&*client).read_exact(&mut vec![0; LARGE_REPLY]).is_ok()
+}
+
+#[test]
+fn readers_that_do_not_read_lose_their_room_to_newcomers() {
+    let ask_and_stop_reading = small_server();
+    let clients = [""; 4].map(&ask_and_stop_reading);
+    assert_eq!(clients.each_ref().map(gets_the_rest), [false, false, true, true]);
+}
+
+#[test]
+fn strangers_evict_neither_a_validators_connection_nor_its_reply() {
+    let ask_and_stop_reading = small_server();
+    let [validator, stranger] = ["#validator", ""].map(&ask_and_stop_reading);
+    let _flood = [""; 20].map(&ask_and_stop_reading);
+    assert_eq!([&validator, &stranger].map(gets_the_rest), [true, false]);
+}

@@ -1,0 +1,135 @@
+//! What mirrors ask of whomever they follow: blocks, and stamps on their batches of nonces. Anyone may ask.
+
+use axum::{
+    Extension,
+    body::Body,
+    extract::{RawQuery, State},
+    http::header::CACHE_CONTROL,
+    response::IntoResponse,
+};
+use commonware_codec::Encode;
+use std::{sync::Arc, time::Duration};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep, timeout},
+};
+use troth_model::{Hash, Height, Malformed, wire};
+use utoipa::ToSchema;
+
+use super::{
+    Admission, Api,
+    admission::policy::CHEAP_PAGES,
+    has_flag,
+    openapi::{BINARY, Binary},
+};
+use troth_node::{Refusal, consensus::Log, feed::Excerpt};
+
+/// How long a request waits for its first block, for its turn at the log, or for a thread.
+const WAIT_MAX: Duration = Duration::from_secs(2);
+/// The log also serves consensus. So all followers take turns at it, and it rests this many times as long as each took.
+const LOG_REST: u32 = 4;
+const CLOSE_BEHIND: u64 = 2;
+const LOG_TURN: Duration = Duration::from_millis(20);
+
+/// The 32 bytes of a `Hash`.
+#[derive(ToSchema)]
+#[schema(value_type = String, format = Binary, min_length = 32, max_length = 32)]
+struct Root(());
+
+/// Give a mirror a run of final blocks
+///
+/// Replies once there is a block at that height, or 2 s have passed.
+#[utoipa::path(
+    get,
+    path = "/v1/blocks",
+    params(("from" = u64, Query, description = "The height of the first block", format = "uint64")),
+    responses(
+        (status = OK, description = "A `Run`: section 10 of docs/protocol.md", body = Binary, content_type = BINARY),
+        Refusal
+    )
+)]
+pub async fn blocks(
+    State(api): State<Arc<Api>>,
+    admission: Extension<Admission>,
+    RawQuery(query): RawQuery,
+) -> Result<impl IntoResponse, Refusal> {
+    let from = query.and_then(|query| query.strip_prefix("from=")?.parse().ok());
+    let from = Height(from.ok_or(Malformed("request: write /v1/blocks?from=HEIGHT"))?);
+    let (known, feed) = (api.service.newest()?.header.height, api.service.feed());
+    let through = timeout(WAIT_MAX, api.service.reached(from)).await.map_or(known, |newest| newest.header.height);
+
+    let mut excerpt = feed.recent(from, through);
+    if let Some(log) = feed.log.get().filter(|_| excerpt.is_empty() && from <= through) {
+        excerpt = api.read_log(log.clone(), from, through).await?;
+    }
+    // Anyone can ask for megabytes of old blocks. One who follows closely asks for a block or two.
+    let pages = if from.0.saturating_add(CLOSE_BEHIND) > through.0 { CHEAP_PAGES } else { 0 };
+    let service = api.service.clone();
+    let reply = api.lanes.run(&admission.caller, pages, move || excerpt.prove(from, &service));
+    // No limit counts the blocks that were read from the log, so they must not pile up in a queue.
+    let reply = timeout(WAIT_MAX, reply).await.map_err(|_| Refusal::Busy)??;
+    Ok(([(CACHE_CONTROL, "no-store")], reply))
+}
+
+/// Have voters stamp a mirror's batch of nonces with the time
+///
+/// A whole batch of a mirror's is one leaf in this server's, so it costs the voters what one phone's nonce does.
+#[utoipa::path(
+    post,
+    path = "/v1/time",
+    params(("strict" = Option<String>, Query, description = "Asks for the 2f + 1 stamps that a strict read needs. It takes no value")),
+    request_body(description = "The root of the batch", content = Root, content_type = BINARY),
+    responses(
+        (status = OK, description = "A `TimeReading`: section 8 of docs/protocol.md", body = Binary, content_type = BINARY),
+        Refusal
+    )
+)]
+pub async fn time(State(api): State<Arc<Api>>, RawQuery(flags): RawQuery, body: Body) -> Result<Vec<u8>, Refusal> {
+    let bytes_max = size_of::<Hash>();
+    let body = axum::body::to_bytes(body, bytes_max).await.map_err(|_| Refusal::TooLarge(bytes_max))?;
+    api.service.newest()?;
+    let leaf = wire::decode(&body, bytes_max, "root of a batch")?;
+    Ok(wire::encode(&api.service.stamp(leaf, has_flag(flags.as_deref(), "strict")).await?))
+}
+
+/// Name a height at which a validator can begin after a state sync
+///
+/// A mirror has none to offer.
+#[utoipa::path(
+    get,
+    path = "/v1/anchor",
+    responses(
+        (status = OK, description = "An `Anchor`: section 10 of docs/protocol.md", body = Binary, content_type = BINARY),
+        Refusal
+    )
+)]
+pub async fn anchor(
+    State(api): State<Arc<Api>>,
+    admission: Extension<Admission>,
+) -> Result<impl IntoResponse, Refusal> {
+    let anchor = if admission.validator.is_some() { api.service.anchor_for_validator() } else { api.service.anchor() };
+    Ok(([(CACHE_CONTROL, "no-store")], wire::encode(&*anchor?)))
+}
+
+impl Api {
+    async fn read_log(&self, log: Log, from: Height, through: Height) -> Result<Excerpt, Refusal> {
+        let turn = timeout(WAIT_MAX, self.log_turn.clone().lock_owned()).await.map_err(|_| Refusal::Busy)?;
+        let (reply, read) = oneshot::channel();
+        // A task of its own, so that a follower cannot cut the log's rest short by hanging up.
+        tokio::spawn(async move {
+            let (began, mut excerpt) = (Instant::now(), Excerpt::default());
+            for height in (from.0..=through.0).map(Height) {
+                let Some(block) = log.block(height).await else { break };
+                excerpt.push(block.inner().encode());
+                if excerpt.is_full() || began.elapsed() > LOG_TURN {
+                    break;
+                }
+            }
+            let took = began.elapsed();
+            drop(reply.send(excerpt));
+            sleep(took * LOG_REST).await;
+            drop(turn);
+        });
+        read.await.map_err(|_| Refusal::Stopping)
+    }
+}

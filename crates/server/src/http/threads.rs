@@ -1,0 +1,86 @@
+//! The threads that serve phones. However many queries come, they take no more than these threads' share of the cores.
+
+use std::{io, thread, time::Duration};
+use tokio::{
+    runtime::{Builder, Handle, Runtime},
+    sync::oneshot,
+};
+
+use super::admission::policy::COSTLY_NICENESS;
+use troth_node::scheduling;
+
+/// They mostly sleep, and a disk serves many reads at once about as fast as one.
+pub const COLD_THREADS: usize = 32;
+
+pub struct Threads {
+    desks: Vec<Desk>,
+    cold: Runtime,
+    cold_threads: usize,
+    costly: Runtime,
+    state_sync: Runtime,
+}
+
+/// A connection stays with one thread. Threads that share work wake each other for every request.
+struct Desk {
+    handle: Handle,
+    /// Dropping it ends the thread.
+    stop: oneshot::Sender<()>,
+    thread: thread::JoinHandle<()>,
+}
+
+/// Where to send work. Once the [`Threads`] are gone, it is dropped.
+pub struct Handles {
+    pub desks: Vec<Handle>,
+    pub cold: Handle,
+    pub cold_threads: usize,
+    /// It has as many threads as there are desks.
+    pub costly: Handle,
+    /// As many again, for validators alone.
+    pub state_sync: Handle,
+}
+
+impl Threads {
+    pub fn start(cores: usize, cold_threads_max: usize) -> io::Result<Self> {
+        let cores = cores.min(thread::available_parallelism().map_or(1, usize::from));
+        let pool = |name, threads, begin: fn()| {
+            Builder::new_current_thread().max_blocking_threads(threads).thread_name(name).on_thread_start(begin).build()
+        };
+        let cold_threads = COLD_THREADS.min(cold_threads_max);
+        Ok(Self {
+            desks: (0..cores).map(|_| Desk::start()).collect::<Result<_, _>>()?,
+            cold: pool("cold", cold_threads, || ())?,
+            cold_threads,
+            costly: pool("costly", cores, || scheduling::give_way(COSTLY_NICENESS))?,
+            state_sync: pool("state-sync", cores, || scheduling::give_way(COSTLY_NICENESS))?,
+        })
+    }
+
+    pub fn handles(&self) -> Handles {
+        Handles {
+            desks: self.desks.iter().map(|desk| desk.handle.clone()).collect(),
+            cold: self.cold.handle().clone(),
+            cold_threads: self.cold_threads,
+            costly: self.costly.handle().clone(),
+            state_sync: self.state_sync.handle().clone(),
+        }
+    }
+
+    /// Like dropping them, but it waits for the desks, and only so long for the lanes.
+    pub fn stop(self, wait: Duration) {
+        for Desk { stop, thread, .. } in self.desks {
+            drop(stop);
+            let _ = thread.join(); // It cannot have panicked: the runtime catches what its tasks do.
+        }
+        [self.cold, self.costly, self.state_sync].into_iter().for_each(|runtime| runtime.shutdown_timeout(wait));
+    }
+}
+
+impl Desk {
+    fn start() -> io::Result<Self> {
+        // Work that another thread has woken would otherwise get one turn in 31.
+        let runtime = Builder::new_current_thread().global_queue_interval(2).enable_all().build()?;
+        let (handle, (stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
+        let thread = thread::Builder::new().name("http".into()).spawn(move || _ = runtime.block_on(stopped))?;
+        Ok(Self { handle, stop, thread })
+    }
+}

@@ -1,0 +1,145 @@
+//! Which thread reads the state for a request, so that neither a cold nor a costly one holds up the rest.
+//!
+//! Nobody knows what a query will need, and handing one over costs as much as proving it. So each is tried on the thread
+//! that received it, within a ration. One that runs short starts again in a lane for those that wait for the disk, or in
+//! one for those that need many pages. Each lane has a [`Queue`] of its own. See `journal/serving.md`.
+
+use parking_lot::Mutex;
+use std::{
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::Arc,
+    time::Instant,
+};
+use tokio::{runtime::Handle, sync::oneshot};
+use troth_model::{Query, Scan};
+use troth_trie::{Ration, Shortage};
+
+use super::{
+    admission::{
+        fair_queue::{Class, Queue, Source},
+        policy::{CHEAP_PAGES, FEW_ROWS, UNLIMITED_PAGES, USUAL_SCAN_SIZE},
+        scheduler::Caller,
+    },
+    threads::Handles,
+};
+use troth_node::Refusal;
+
+pub struct Lanes {
+    cold: Arc<Lane>,
+    costly: Arc<Lane>,
+}
+
+/// Threads that take their work from one queue.
+pub struct Lane {
+    threads: Handle,
+    queue: Queue<Box<dyn FnOnce() + Send>>,
+    idle_threads: Mutex<usize>,
+}
+
+type Outcome<T> = Result<Result<T, Refusal>, Shortage>;
+
+/// The pages that `query` may enter and still be cheap.
+pub fn cheap_pages(query: &Query) -> usize {
+    let mut rows = query.scans.iter().flat_map(|scan| &scan.rows);
+    let is_limited = rows.all(|rows| rows.limit.is_some_and(|limit| limit <= FEW_ROWS));
+    let pages = if is_limited { CHEAP_PAGES } else { UNLIMITED_PAGES };
+    pages * USUAL_SCAN_SIZE / query.scans.iter().map(Scan::size).fold(USUAL_SCAN_SIZE, usize::max)
+}
+
+impl Lanes {
+    pub fn new(threads: &Handles) -> Arc<Self> {
+        let cold = Lane::new(&threads.cold, threads.cold_threads);
+        let costly = Lane::new(&threads.costly, threads.desks.len());
+        Arc::new(Self { cold, costly })
+    }
+
+    /// `work` may be begun up to three times. It is costly if it enters more than `pages`.
+    pub async fn run<T: Send + 'static>(
+        &self,
+        caller: &Caller,
+        pages: usize,
+        work: impl Fn() -> Result<T, Refusal> + Send + 'static,
+    ) -> Result<T, Refusal> {
+        // Otherwise a flood could line up requests that all wait for the next block, and then take the thread at once.
+        caller.turn().await;
+        let (outcome, work) = match attempt(Ration { pages, may_wait: false }, &work) {
+            Err(Shortage::Disk) => {
+                let again = move || (attempt(Ration { pages, may_wait: true }, &work), work);
+                self.cold.run(caller.source, caller.class(), again).await?
+            }
+            outcome => (outcome, work),
+        };
+        match outcome {
+            Ok(done) => done,
+            Err(_) => self.costly.run(caller.source, caller.class(), work).await?,
+        }
+    }
+
+    /// For work that is known to be costly.
+    pub async fn run_costly<T: Send + 'static>(
+        &self,
+        caller: &Caller,
+        work: impl FnOnce() -> Result<T, Refusal> + Send + 'static,
+    ) -> Result<T, Refusal> {
+        self.costly.run(caller.source, caller.class(), work).await?
+    }
+}
+
+fn attempt<T>(ration: Ration, work: impl FnOnce() -> Result<T, Refusal>) -> Outcome<T> {
+    let (done, spent) = ration.run(work);
+    spent.short_of.map_or(Ok(done), Err)
+}
+
+impl Lane {
+    pub fn new(threads: &Handle, count: usize) -> Arc<Self> {
+        Arc::new(Self { threads: threads.clone(), queue: Queue::new(), idle_threads: count.into() })
+    }
+
+    /// Work whose caller hangs up while it waits is never begun.
+    pub async fn run<T: Send + 'static>(
+        self: &Arc<Self>,
+        source: Source,
+        class: Class,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let (finish, finished) = oneshot::channel();
+        let lane = self.clone();
+        let job = move || {
+            let began = Instant::now();
+            let done = work();
+            if lane.queue.is_overloaded(Instant::now()) {
+                lane.queue.charge(source, began.elapsed());
+            }
+            drop(finish.send(done));
+        };
+        let _place = self.queue.push(source, class, Box::new(job), Instant::now());
+        self.start_an_idle_thread();
+        finished.await.map_err(|_| Refusal::Stopping)
+    }
+
+    fn start_an_idle_thread(self: &Arc<Self>) {
+        let mut idle_threads = self.idle_threads.lock();
+        if *idle_threads > 0 {
+            *idle_threads -= 1;
+            drop(idle_threads);
+            let lane = self.clone();
+            self.threads.spawn_blocking(move || {
+                while let Some(job) = lane.next_job() {
+                    // A job that panics fails its own request, and must not take a thread from the lane.
+                    drop(catch_unwind(AssertUnwindSafe(job)));
+                }
+            });
+        }
+    }
+
+    /// The thread counts as idle again if there is none. The lock keeps a job from arriving in between.
+    fn next_job(&self) -> Option<Box<dyn FnOnce() + Send>> {
+        let mut idle_threads = self.idle_threads.lock();
+        let job = self.queue.pop(Instant::now());
+        *idle_threads += usize::from(job.is_none());
+        job
+    }
+}
+
+#[cfg(test)]
+mod tests;

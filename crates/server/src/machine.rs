@@ -1,0 +1,134 @@
+//! The real clocks and the real disk.
+
+use commonware_runtime::{Supervisor, tokio as engine};
+use nix::time::{ClockId, clock_gettime};
+use parking_lot::Mutex;
+use std::{
+    io,
+    sync::Arc,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+
+use super::peers::{Dials, PeerAddresses};
+use crate::vote_record::Voted;
+use troth_node::{Context, LogFailure, Machine, Step, VoteRecord};
+
+/// The monotonic clock starts in 1970, so that nobody can mistake it for a date. It starts after the first day of that
+/// year, because the engine takes the epoch itself to mean "long ago".
+const MONOTONIC_START: Duration = Duration::from_secs(24 * 3600);
+
+/// Unlike `Instant`, it counts the time that the machine is suspended, which would otherwise look like a jump of the wall clock.
+#[cfg(target_os = "linux")]
+const UPTIME: ClockId = ClockId::CLOCK_BOOTTIME;
+#[cfg(not(target_os = "linux"))]
+const UPTIME: ClockId = ClockId::CLOCK_MONOTONIC;
+
+pub type RealContext = Context<engine::Context, RealMachine>;
+
+pub struct RealMachine {
+    started: Duration,
+    /// See [`troth_node::Timing::clock_ahead_s`].
+    ahead: Duration,
+    disk: engine::Context,
+    voted: Arc<Mutex<Voted>>,
+    record: VoteRecord,
+    /// As in `voted`, whose lock is held while the disk syncs.
+    takeover: Mutex<Option<u64>>,
+    pub(super) peer_addresses: PeerAddresses,
+    pub(super) dials: Dials,
+}
+
+pub fn context(
+    engine: engine::Context,
+    ahead: Duration,
+    log_failure: LogFailure,
+    voted: Arc<Mutex<Voted>>,
+) -> RealContext {
+    let record = voted.lock().vote_record();
+    let takeover = voted.lock().takeover().into();
+    let machine = RealMachine {
+        started: uptime(),
+        ahead,
+        disk: engine.child("disk"),
+        voted,
+        record,
+        takeover,
+        peer_addresses: PeerAddresses::default(),
+        dials: Dials::default(),
+    };
+    Context::new(engine, machine, log_failure)
+}
+
+fn uptime() -> Duration {
+    clock_gettime(UPTIME).expect("the system has this clock").into()
+}
+
+impl Machine for RealMachine {
+    type Disk = engine::Context;
+
+    fn monotonic_time(&self) -> SystemTime {
+        UNIX_EPOCH + MONOTONIC_START + uptime().saturating_sub(self.started)
+    }
+
+    fn wall_time(&self) -> SystemTime {
+        SystemTime::now() + self.ahead
+    }
+
+    fn execution_delay(&self, _: u64) -> Duration {
+        Duration::ZERO
+    }
+
+    fn disk(&self) -> &engine::Context {
+        &self.disk
+    }
+
+    fn vote_record(&self) -> VoteRecord {
+        self.record
+    }
+
+    fn named_vote(&self) -> Option<Step> {
+        self.voted.lock().named_vote()
+    }
+
+    fn liars_max(&self) -> Option<usize> {
+        self.voted.lock().liars_max()
+    }
+
+    fn allows_second_history(&self) -> bool {
+        self.voted.lock().allows_second_history()
+    }
+
+    fn has_later_start(&self) -> bool {
+        self.voted.lock().has_later_start()
+    }
+
+    fn record_vote(&self, vote: Step) -> io::Result<()> {
+        tokio::task::block_in_place(|| self.voted.lock().record(vote)).map_err(unrecorded)
+    }
+
+    fn record_second(&self, second: Step) -> io::Result<()> {
+        tokio::task::block_in_place(|| self.voted.lock().record_second(second)).map_err(unrecorded)
+    }
+
+    fn record_doubt(&self) -> io::Result<()> {
+        tokio::task::block_in_place(|| self.voted.lock().record_doubt()).map_err(unrecorded)
+    }
+
+    fn take_vouching(&self) -> bool {
+        self.voted.lock().take_vouching()
+    }
+
+    fn known_takeover(&self) -> Option<u64> {
+        *self.takeover.lock()
+    }
+
+    fn record_takeover(&self, view: u64) -> io::Result<()> {
+        tokio::task::block_in_place(|| self.voted.lock().record_takeover(view)).map_err(unrecorded)?;
+        *self.takeover.lock() = Some(view);
+        Ok(())
+    }
+}
+
+fn unrecorded(cause: io::Error) -> io::Error {
+    io::Error::new(cause.kind(), format!("no vote can be recorded in `voted`: {cause}"))
+}

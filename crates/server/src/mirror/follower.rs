@@ -1,0 +1,106 @@
+//! Executes final blocks as a voter would, answers from their states, and saves those.
+
+use std::{sync::mpsc as sync, thread, time::Instant};
+use tokio::sync::mpsc;
+use troth_database::{Database, State};
+use troth_model::{Header, Timestamp};
+use troth_verify::Certified;
+
+use troth_node::{
+    Error, Limits, Service, Timing,
+    consensus::UNSAVED_BLOCKS_MAX,
+    execution::{Replica, make_headroom},
+    feed::Run,
+    settings::millis,
+};
+
+pub struct Follower {
+    pub database: Database,
+    pub service: Service,
+    pub started: Timestamp,
+    pub timing: Timing,
+    pub limits: Limits,
+}
+
+impl Follower {
+    /// Blocks its thread until there are no more runs. `header` is that of the `saved` state.
+    pub fn run(&self, header: Header, saved: State, runs: mpsc::Receiver<Run>) -> Result<(), Error> {
+        // It holds nothing, so a save can be asked for only once the last has ended.
+        let (saves, wanted) = sync::sync_channel(0);
+        thread::scope(|scope| {
+            let save = |()| {
+                make_headroom(&self.database, &self.limits);
+                self.database.save().map(drop)
+            };
+            let saver = scope.spawn(move || wanted.into_iter().try_for_each(save));
+            let followed = self.follow(Replica::new(self.database.clone(), header, saved), runs, saves);
+            saver.join().expect("the saver does not panic")?;
+            followed
+        })
+    }
+
+    fn follow(
+        &self,
+        mut last: Replica,
+        mut runs: mpsc::Receiver<Run>,
+        saves: sync::SyncSender<()>,
+    ) -> Result<(), Error> {
+        let (mut saved_at, mut unsaved_blocks, mut ahead) = (Instant::now(), 0, None);
+        while let Some(Run { blocks, last_header, newest }) = runs.blocking_recv() {
+            for block in &blocks {
+                if let Err(fork) = Error::unless_same_block(last.header(), block.head().parent) {
+                    // What it has executed may be on no other disk. A saver that has failed says why.
+                    let _ = saves.send(());
+                    return Err(fork);
+                }
+                let included = last.execute(block)?.included;
+                self.compare(last.header(), last_header.as_ref())?;
+                last.finalize();
+                self.service.feed().push(block);
+                self.service.note_certified(newest.header().time);
+                self.service.note_included(included);
+                self.publish(&last, &newest, &mut ahead);
+
+                unsaved_blocks += 1;
+                // At 1 a save is due, and at 2 execution waits for the disk.
+                let backlog = (self.database.unsaved_bytes() / self.limits.unsaved_bytes)
+                    .max(2 * unsaved_blocks / UNSAVED_BLOCKS_MAX.get());
+                let is_saving = match backlog {
+                    0 if saved_at.elapsed() < millis(self.timing.save_interval_ms) => continue,
+                    0 | 1 => saves.try_send(()),
+                    _ => saves.send(()).map_err(Into::into),
+                };
+                match is_saving {
+                    Ok(()) => (saved_at, unsaved_blocks) = (Instant::now(), 0),
+                    Err(sync::TrySendError::Full(())) => {}
+                    Err(sync::TrySendError::Disconnected(())) => return Ok(()), // The saver says why.
+                }
+            }
+        }
+        // So that the next start has less to pull. A saver that has failed says why.
+        let _ = (unsaved_blocks > 0).then(|| saves.send(()));
+        Ok(())
+    }
+
+    /// Answers from `last` on, if its certificate is at hand. A mirror that lags gets runs that end short of their
+    /// `newest` headers, so it keeps one that is `ahead`, to answer under when it gets there.
+    fn publish(&self, last: &Replica, newest: &Certified, ahead: &mut Option<Certified>) {
+        let certified =
+            [ahead.as_ref(), Some(newest)].into_iter().flatten().find(|one| *one.header() == *last.header());
+        // A stale upstream has no header that is dated after the start.
+        if let Some(certified) = certified.filter(|_| last.header().time > self.started) {
+            self.service.publish(last.header().clone(), certified.certificate(), last.state().clone());
+        }
+        ahead.take_if(|ahead| ahead.header().height <= last.header().height);
+        if newest.header().height > last.header().height && self.service.newest().is_ok() {
+            ahead.get_or_insert_with(|| newest.clone());
+        }
+    }
+
+    /// Each header names its parent, so comparing the last of a run compares them all.
+    fn compare(&self, own: &Header, proven: Option<&Header>) -> Result<(), Error> {
+        let Some(proven) = proven.filter(|proven| proven.height == own.height && *proven != own) else { return Ok(()) };
+        self.service.stop_answering();
+        Err(Error::Diverged { height: own.height, own: own.hash(), certified: proven.hash() })
+    }
+}

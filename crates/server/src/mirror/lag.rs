@@ -1,0 +1,45 @@
+//! Finds out how far a mirror is behind.
+//!
+//! The certificate that comes with a run of blocks does not show that. The run may have taken long to arrive, or a liar may
+//! have kept it back.
+
+use futures::future::join_all;
+use std::time::Duration;
+use tokio::time::sleep;
+use troth_client::{Call, Question};
+use troth_model::{Header, Height, Query, Reply, Request};
+
+use super::Upstreams;
+use troth_node::Service;
+
+const ASK_EVERY: Duration = Duration::from_secs(5);
+/// The proof of one header, and a signature for each of several hundred validators.
+const REPLY_BYTES_MAX: usize = 64 << 10;
+
+/// Asks a few upstreams at a time for their newest certificates, in turn. They are one more than the `faults` that may lie.
+pub async fn watch(upstreams: Upstreams, service: Service, faults: usize) {
+    let mut in_turn = (0..upstreams.count()).cycle();
+    loop {
+        let catalogue = service.reached(Height(0)).await.state.catalogue().hash();
+        sleep(ASK_EVERY).await;
+        let Ok(own) = service.newest().map(|newest| newest.header.clone()) else { continue };
+        let request = Request::new(Height(0), catalogue, Header::query(own.height)).encode();
+        let ask = async |upstream| {
+            let call = Call {
+                bytes_max: REPLY_BYTES_MAX,
+                ..Call::new(upstream, format!("{}?again", Query::PATH), request.clone())
+            };
+            let body = upstreams.servers.send(call).await.ok()?.body;
+            let reply = Reply::decode(&body).ok()?;
+            let certifier = upstreams.servers.certifier();
+            let certified = certifier.certify(reply.header, reply.certificate).ok()?;
+            // A history that was given up has genuine certificates too, which may be of any height and date.
+            let past = troth_verify::past_header(own.height, &certified, certifier.trust().catalogue(), reply.proofs);
+            if past.ok()?.into_inner()? == own {
+                service.note_certified(certified.header().time);
+            }
+            Some(())
+        };
+        join_all(in_turn.by_ref().take(upstreams.count().min(faults + 1)).map(ask)).await;
+    }
+}

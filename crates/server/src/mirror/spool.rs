@@ -1,0 +1,72 @@
+//! Keeps the blocks that are made while a mirror fetches a snapshot, since its upstreams may not keep them for so long.
+//!
+//! It goes on until the mirror has executed them all. The file has no name, so a mirror that is restarted in the middle of a
+//! snapshot may need a second one.
+
+use parking_lot::Mutex;
+use std::{fs, io, path::Path, sync::Arc};
+use tokio::{
+    sync::mpsc,
+    task::{JoinSet, block_in_place},
+};
+use troth_model::{Header, Height};
+use troth_verify::Certified;
+
+use super::{Puller, Upstreams};
+use crate::state_sync::FrameFile;
+use troth_node::{block::Chain, feed::Run};
+
+const FILE_NAME: &str = "spool";
+
+pub struct Spool {
+    /// Each frame is the height that was asked for, and the upstream's reply.
+    reader: FrameFile,
+    newest: Arc<Mutex<Option<Certified>>>,
+    /// Dropping this ends the pulling.
+    _pulling: JoinSet<()>,
+}
+
+impl Spool {
+    /// Keeps what `puller` brings, up to the height `last`. If it or the disk fails, the spool just ends early.
+    pub fn start(dir: &Path, puller: Puller, last: Height) -> io::Result<Self> {
+        let (path, seed) = (dir.join(FILE_NAME), rand::random());
+        let (mut writer, reader) = (FrameFile::open(&path, seed)?, FrameFile::open(&path, seed)?);
+        fs::remove_file(&path)?;
+        let (newest, mut pulling) = (Arc::<Mutex<Option<Certified>>>::default(), JoinSet::new());
+        let ((replies, mut pulled), noted) = (mpsc::channel(1), newest.clone());
+        pulling.spawn(async { drop(puller.run(replies, |run, from, reply| (run.newest, from, reply)).await) });
+        pulling.spawn(async move {
+            while let Some((newest, from, reply)) = pulled.recv().await
+                && from <= last
+                && block_in_place(|| writer.append(&(from, &reply[..]))).is_ok()
+            {
+                *noted.lock() = Some(newest);
+            }
+        });
+        Ok(Self { reader, newest, _pulling: pulling })
+    }
+
+    /// Hands on the blocks after `header` until it has no next one, and returns the header of the last.
+    pub async fn replay(
+        mut self,
+        mut header: Header,
+        upstreams: &Upstreams,
+        chain: &Chain,
+        runs: &mpsc::Sender<Run>,
+    ) -> Header {
+        while let Ok(Some((from, reply))) = block_in_place(|| self.reader.read::<(Height, Vec<u8>)>())
+            && from <= header.height.next()
+            && let Ok(mut run) = Run::check(from, &reply, chain, upstreams.servers.certifier())
+        {
+            run.blocks.retain(|block| block.head().height > header.height);
+            let Some(last) = run.last_header.clone().filter(|_| !run.blocks.is_empty()) else { continue };
+            // So that the mirror knows how far behind it is.
+            let newer = self.newest.lock().clone().filter(|newest| newest.header().height > run.newest.header().height);
+            if runs.send(Run { newest: newer.unwrap_or(run.newest), ..run }).await.is_err() {
+                break;
+            }
+            header = last;
+        }
+        header
+    }
+}

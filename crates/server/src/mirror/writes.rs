@@ -1,0 +1,94 @@
+//! Writes at a mirror. It passes each on as any phone would, and proves the receipt from its own state.
+//!
+//! The service has checked the signature and the member's share, so no forgery or flood reaches a voter through here.
+//! If the upstreams will not take a write, its phone is refused too, and not left waiting for a receipt.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
+use tokio::{
+    sync::{Semaphore, mpsc},
+    time::timeout,
+};
+use troth_client::{Fault, Limits, Outcome, Phone, Servers, Sighting};
+use troth_model::{SignedTransaction, TransactionId};
+
+use super::{Upstreams, upstreams::Choice};
+use crate::sockets;
+use troth_node::{
+    Service,
+    mempool::{Pending, TICK},
+};
+
+/// If the phone still cares after this long, it sends the transaction again.
+const TRYING_TIME: Duration = Duration::from_secs(10);
+
+pub async fn relay(
+    upstreams: Upstreams,
+    service: Service,
+    pending: Pending,
+    mut news: mpsc::Receiver<SignedTransaction>,
+    sockets_max: usize,
+) {
+    // A write may be sent to every upstream at once. One member may have half of the turns, so that it cannot shut others out.
+    let at_once = (sockets::for_writes().min(sockets_max) / upstreams.count()).max(2);
+    let (turns, mut turns_by_member) = (Arc::new(Semaphore::new(at_once)), BTreeMap::new());
+    let limits = Limits { timeout: TRYING_TIME, ..Limits::default() };
+    // A phone for each write, since replies to one phone overtake each other. They share a reading, and whom to ask first.
+    let (clock, reliable) = (Arc::new(Phone::new(&upstreams.servers, limits)), Choice::new(upstreams.quickest.get()));
+    let mut ticks = tokio::time::interval(TICK);
+    loop {
+        let transaction = tokio::select! {
+            _ = ticks.tick() => {
+                pending.tick();
+                continue;
+            }
+            Some(transaction) = news.recv() => transaction,
+        };
+        let member = pending.signer_of(transaction.id()).map(|signer| signer.member);
+        let own_turns = turns_by_member.entry(member).or_insert_with(|| Arc::new(Semaphore::new(at_once / 2))).clone();
+        let (upstreams, turns) = (upstreams.clone(), turns.clone());
+        let (clock, reliable, service, pending) = (clock.clone(), reliable.clone(), service.clone(), pending.clone());
+        tokio::spawn(async move {
+            let Ok(_turn) = timeout(TRYING_TIME, async { (own_turns.acquire().await, turns.acquire().await) }).await
+            else {
+                pending.remove([&transaction]);
+                return service.turn_away(transaction.id());
+            };
+            // Boxed, so that a write takes little memory while it waits for its turn.
+            let phone =
+                Box::new(Phone::new(&passing_on_refusals(&upstreams, service.clone(), transaction.id()), limits));
+            phone.share_time(&clock);
+            phone.prefer(reliable.get());
+            let outcome = Box::pin(phone.submit(&transaction)).await;
+            // First, so that a phone which sends it again is not taken to be waiting for this attempt.
+            pending.remove([&transaction]);
+            match outcome {
+                Outcome::Included { warrant, .. } => {
+                    reliable.set(warrant.server);
+                    clock.share_time(&phone);
+                }
+                Outcome::Expired(_) => {}
+                Outcome::Unknown(_) => service.turn_away(transaction.id()),
+            }
+        });
+    }
+}
+
+/// Only voters' backlog notes make a client give up, and a mirror may follow none. So once there have been as many refusals as
+/// there are upstreams, each is passed on, though the mirror keeps trying.
+fn passing_on_refusals(upstreams: &Upstreams, service: Service, id: TransactionId) -> Servers {
+    let (refusals, enough) = (AtomicUsize::new(0), upstreams.count());
+    upstreams.servers.watched(move |sighting| {
+        if let Sighting::Failed { fault: Fault::Refused { status: 429, .. }, .. } = sighting
+            && refusals.fetch_add(1, Ordering::Relaxed) + 1 >= enough
+        {
+            service.turn_away(id);
+        }
+    })
+}

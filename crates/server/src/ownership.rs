@@ -1,0 +1,61 @@
+//! Keeps a server or a mirror from taking another network's data for damaged data of its own, and replacing it.
+//!
+//! A state names its network in its header. But it may be missing or damaged, and the log names none. So `data` and
+//! `data/log` each get an empty file whose name holds the network's id. Damage to contents cannot change that.
+
+use std::{
+    fs::{self, File},
+    path::Path,
+    sync::Arc,
+};
+use troth_database::Database;
+use troth_model::Founding;
+use troth_trie::DiskStore;
+
+use super::folder::{DATA, LOG, STATE, cannot};
+use crate::state_sync;
+use troth_node::{Error, Limits, server::check_network};
+
+pub const LABEL: &str = "network-";
+
+/// Fails if anything in `dir` shows that its data is another network's. It changes nothing.
+///
+/// A state is read only if `is_fetching`, when it would otherwise be replaced unread.
+pub fn check(dir: &Path, founding: &Founding, limits: &Limits, is_fetching: bool) -> Result<(), Error> {
+    let own = label_of(founding);
+    let entries = [DATA, LOG].into_iter().flat_map(|folder| fs::read_dir(dir.join(folder))).flatten().flatten();
+    let mut names = entries.filter_map(|entry| entry.file_name().into_string().ok());
+    if names.any(|name| name.starts_with(LABEL) && name != own)
+        || state_sync::planned_network(dir).is_some_and(|network| network != founding.id())
+    {
+        return Err(Error::OtherNetwork);
+    }
+    if is_fetching
+        && dir.join(STATE).join(DiskStore::FILE_NAME).exists()
+        && let Ok(store) = DiskStore::open(&dir.join(STATE))
+        && let Ok((database, state)) = Database::open(Arc::new(store), limits.memory_budget())
+    {
+        check_network(founding, &database, &state)?;
+    }
+    Ok(())
+}
+
+/// Labels these folders of `dir`, once its state has been checked.
+pub fn label(dir: &Path, founding: &Founding, folders: &[&str]) -> Result<(), Error> {
+    for folder in folders.iter().map(|folder| dir.join(folder)) {
+        let label = folder.join(label_of(founding));
+        if !label.exists() {
+            let create = || {
+                fs::create_dir_all(&folder)?;
+                File::create(&label)?;
+                File::open(&folder)?.sync_all()
+            };
+            create().map_err(cannot("create", &label))?;
+        }
+    }
+    Ok(())
+}
+
+fn label_of(founding: &Founding) -> String {
+    format!("{LABEL}{}", founding.id())
+}

@@ -1,0 +1,173 @@
+//! The port for peers, on which strangers cannot take the places that validators need for their handshakes.
+//!
+//! Until its handshake is over, a connection is known only by its address. So half of the places are divided among the
+//! hosts in the setting `peers`. A validator that calls from any other address shares the other half with strangers.
+
+use commonware_runtime::{
+    Clock, Error, IoBufs, Listener, ListenerOf, Network, Resolver, SinkOf, Spawner, Stream, StreamOf, Supervisor,
+    tokio as engine,
+};
+use parking_lot::Mutex;
+use std::{
+    io,
+    net::{IpAddr, SocketAddr},
+    sync::{Arc, Weak},
+    time::{Duration, Instant},
+};
+
+use super::dials::Attempt;
+use crate::{address::Address, machine::RealContext, sockets};
+
+pub const CONNECT_TIME_MAX: Duration = Duration::from_secs(3);
+pub const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
+/// A connection that is still open after this long has passed its handshake, and no longer takes a place.
+const PLACE_TIME_MAX: Duration = HANDSHAKE_TIME_MAX.saturating_add(Duration::from_secs(1));
+const RESOLVE_INTERVAL: Duration = Duration::from_secs(10);
+
+/// The IP addresses of each server's host, as they were last resolved.
+#[derive(Clone, Default)]
+pub struct PeerAddresses(pub(super) Arc<Mutex<Vec<Vec<IpAddr>>>>);
+
+pub struct Port {
+    listener: ListenerOf<engine::Context>,
+    places: Places,
+}
+
+pub struct PlacedStream {
+    stream: StreamOf<engine::Context>,
+    _place: Option<Arc<()>>,
+    attempt: Option<Attempt>,
+}
+
+struct Places {
+    addresses: PeerAddresses,
+    by_server: Vec<Pool>,
+    shared: Pool,
+}
+
+struct Pool {
+    size: usize,
+    taken: Vec<(Instant, Weak<()>)>,
+}
+
+impl PeerAddresses {
+    pub(super) fn of(&self, server: usize) -> Vec<IpAddr> {
+        self.0.lock().get(server).cloned().unwrap_or_default()
+    }
+
+    /// Call it before the port is opened.
+    pub fn keep_resolving(runtime: &RealContext, peers: &[Address]) {
+        let addresses = &runtime.machine().peer_addresses;
+        *addresses.0.lock() = peers.iter().map(|peer| Vec::from_iter(peer.ip().map(|ip| ip.to_canonical()))).collect();
+        for (server, peer) in peers.iter().enumerate() {
+            let Some(host) = peer.host_name().map(String::from) else { continue };
+            let addresses = addresses.clone();
+            runtime.child("resolver").spawn(move |runtime| async move {
+                loop {
+                    if let Ok(resolved) = runtime.resolve(&host).await {
+                        addresses.0.lock()[server] = resolved.iter().map(IpAddr::to_canonical).collect();
+                    }
+                    runtime.sleep(RESOLVE_INTERVAL).await;
+                }
+            });
+        }
+    }
+}
+
+impl Network for RealContext {
+    type Listener = Port;
+
+    async fn bind(&self, socket: SocketAddr) -> Result<Port, Error> {
+        let places = Places::new(self.machine().peer_addresses.clone(), sockets::handshakes_max().get() as usize);
+        Ok(Port { listener: self.engine().bind(socket).await?, places })
+    }
+
+    async fn dial(&self, socket: SocketAddr) -> Result<(SinkOf<Self>, PlacedStream), Error> {
+        let machine = self.machine();
+        let attempt = machine.dials.begin(socket, &machine.peer_addresses.0.lock(), Instant::now())?;
+        let Ok(connected) = tokio::time::timeout(CONNECT_TIME_MAX, self.engine().dial(socket)).await else {
+            if let Some(attempt) = attempt {
+                attempt.wait_for_port(machine.peer_addresses.clone());
+            }
+            return Err(Error::Timeout);
+        };
+        let (sink, stream) = connected?;
+        Ok((sink, PlacedStream { stream, _place: None, attempt }))
+    }
+}
+
+impl Listener for Port {
+    type Sink = SinkOf<engine::Context>;
+    type Stream = PlacedStream;
+
+    async fn accept(&mut self) -> Result<(SocketAddr, Self::Sink, PlacedStream), Error> {
+        loop {
+            let (from, sink, stream) = self.listener.accept().await?;
+            if let Some(place) = self.places.take(from.ip(), Instant::now()) {
+                return Ok((from, sink, PlacedStream { stream, _place: Some(place), attempt: None }));
+            }
+        }
+    }
+
+    fn local_addr(&self) -> io::Result<SocketAddr> {
+        self.listener.local_addr()
+    }
+}
+
+impl Stream for PlacedStream {
+    async fn recv(&mut self, len: usize) -> Result<IoBufs, Error> {
+        let received = self.stream.recv(len).await;
+        self.attempt = self.attempt.take().and_then(|attempt| match &received {
+            Ok(_) => attempt.receive(len),
+            Err(_) => {
+                attempt.fail();
+                None
+            }
+        });
+        received
+    }
+
+    fn peek(&self, max_len: usize) -> &[u8] {
+        self.stream.peek(max_len)
+    }
+}
+
+impl Places {
+    fn new(addresses: PeerAddresses, places: usize) -> Self {
+        let servers = addresses.0.lock().len();
+        let each = (places / 2 / servers.max(1)).max(1);
+        let pool = |size| Pool { size, taken: Vec::new() };
+        let shared = pool(places.saturating_sub(each * servers).max(1));
+        Self { addresses, by_server: (0..servers).map(|_| pool(each)).collect(), shared }
+    }
+
+    /// The place is free again once the result is dropped.
+    fn take(&mut self, from: IpAddr, now: Instant) -> Option<Arc<()>> {
+        let addresses = self.addresses.0.lock();
+        let own = self.by_server.iter_mut().zip(&*addresses).filter(|(_, host)| host.contains(&from.to_canonical()));
+        own.map(|(pool, _)| pool).chain([&mut self.shared]).find_map(|pool| pool.take(now))
+    }
+}
+
+impl Pool {
+    fn take(&mut self, now: Instant) -> Option<Arc<()>> {
+        self.taken.retain(|(since, place)| place.strong_count() > 0 && now - *since < PLACE_TIME_MAX);
+        let place = (self.taken.len() < self.size).then(Arc::default)?;
+        self.taken.push((now, Arc::downgrade(&place)));
+        Some(place)
+    }
+}
+
+#[test]
+fn neither_strangers_nor_a_faulty_validator_can_take_another_validators_places() {
+    let host = |n: u8| IpAddr::from([10, 0, 0, n]);
+    let addresses = PeerAddresses(Arc::new(Mutex::new((0..4).map(|n| vec![host(n)]).collect())));
+    let (mut places, now) = (Places::new(addresses, 21), Instant::now());
+    let mut take_all = |from, now| Vec::from_iter(std::iter::from_fn(|| places.take(from, now)));
+    let strangers = take_all(host(9), now);
+    let faulty = take_all(host(3), now);
+    assert_eq!((strangers.len(), faulty.len(), take_all(host(8), now).len()), (13, 2, 0));
+    assert_eq!(take_all(host(1), now).len(), 2);
+    assert_eq!(take_all("::ffff:10.0.0.1".parse().unwrap(), now).len(), 2, "those were closed");
+    assert_eq!(take_all(host(8), now + PLACE_TIME_MAX).len(), 13, "those have passed their handshakes");
+}

@@ -1,0 +1,411 @@
+//! Fetching the state from peers, for a server whose own is missing, damaged or too far behind.
+//!
+//! A snapshot is a query: every version of every row, as of one height. So the server fetches it as any phone would,
+//! from whichever peers answer, and every piece is proven under a certified header. Peers need hold nothing back for it,
+//! since the past stays in the history while writes go on. Each row travels once, and the indexes are built here.
+//!
+//! Work in progress is kept in `data/snapshot/`, and a server that finds that folder carries on with it. Nothing on
+//! the disk changes until peers have proven a state, so a server that waits in vain can be started again as it was.
+
+mod anchor;
+pub mod fast_catch_up;
+mod frames;
+mod genesis_state;
+mod part;
+mod peer_selector;
+mod plan;
+mod rebuild;
+mod repair;
+mod volumes;
+
+pub use frames::FrameFile;
+pub use part::ask_until_proven;
+pub use peer_selector::{TimeShares, Turn};
+pub use rebuild::{Rebuilt, rebuild_from_backup};
+
+use futures::future::Either;
+use std::{
+    convert::Infallible,
+    fs, io,
+    path::Path,
+    pin::pin,
+    sync::{Arc, atomic::AtomicU64},
+    time::{Duration, Instant},
+};
+use troth_client::{Phone, Servers};
+use troth_database::{Database, Genesis, StoreError};
+use troth_model::{Founding, Hash, Header, Height};
+use troth_trie::DiskStore;
+
+use super::folder::{DATA, SHORTCUT, SNAPSHOT, STATE, cannot};
+use plan::Plan;
+use repair::RepairError;
+use troth_node::{
+    Anchor, Error, Limits,
+    execution::{ExecutedBlocks, FinalBlock},
+};
+
+const COMPLAIN_EVERY: Duration = Duration::from_secs(15);
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+/// What a validator remembers of its earlier attempts to run, for as long as its process does.
+#[derive(Default)]
+pub struct Attempts {
+    /// How often it has left its present snapshot unfinished, to try its own data. Each time doubles its wait for the rows,
+    /// so that a slow peer's still all come in the end.
+    interruptions: u32,
+    pub executed: ExecutedBlocks,
+}
+
+/// What the history of a snapshot must contain.
+#[derive(Default)]
+struct OwnHistory {
+    /// The block of the state that is to be replaced.
+    saved: Option<FinalBlock>,
+    executed: ExecutedBlocks,
+}
+
+impl OwnHistory {
+    fn new(state: &OwnState, attempts: &Attempts) -> Self {
+        Self { saved: state.header.as_ref().and_then(FinalBlock::of), executed: attempts.executed.clone() }
+    }
+
+    /// The blocks to look for in a snapshot at `height`.
+    fn blocks_for(&self, height: Height) -> Vec<FinalBlock> {
+        let executed = self.executed.newest_up_to(height).filter(|&block| Some(block) != self.saved);
+        self.saved.into_iter().chain(executed).collect()
+    }
+}
+
+/// The state that a snapshot is to replace. One that is missing has the default.
+#[derive(Default, PartialEq)]
+struct OwnState {
+    /// A state is never replaced by an older one, since it may hold the last copy of a confirmed write.
+    least: Height,
+    /// Nor is it replaced by one of another history. It is `None` for the first state.
+    header: Option<Header>,
+    /// Nothing then shows its height or its history, so it is set aside.
+    is_unreadable: bool,
+}
+
+/// Without its log, a server that had saved nothing yet would take itself for one that has never voted.
+pub fn is_needed(dir: &Path) -> Result<bool, Error> {
+    Ok(lacks_state(dir)? || !volumes::has_log(dir)?)
+}
+
+/// Whether the state is missing, or a snapshot is under way.
+pub fn lacks_state(dir: &Path) -> Result<bool, Error> {
+    Ok(exists(&dir.join(SNAPSHOT))? || !exists(&dir.join(STATE))?)
+}
+
+/// The network whose state is being fetched into `dir`, if any is.
+pub fn planned_network(dir: &Path) -> Option<Hash> {
+    Some(Plan::load(&dir.join(SNAPSHOT))?.header.network)
+}
+
+/// Returns once the server's state is repaired, or replaced by a recent one. A validator that still has its data also
+/// returns if no peer has anything to give, and so tries that data again: the trouble may have passed, and its peers may
+/// need it. So does one whose data comes into reach meanwhile. Any other waits for as long as no peer answers.
+/// A snapshot that it has begun then stays, for the next call or for [`drop_unfinished`].
+///
+/// The old state stays until the new one is whole. `trouble` is what is wrong with the data, unless it is just missing.
+/// A validator passes its network's `founding`, and a mirror passes none: see [`Plan::make`].
+pub async fn fetch(
+    dir: &Path,
+    peers: &Servers,
+    founding: Option<&Founding>,
+    limits: &Limits,
+    trouble: Option<&Error>,
+    is_second_history: bool,
+    attempts: &mut Attempts,
+) -> Result<(), Error> {
+    let (began, work) = (Instant::now(), dir.join(SNAPSHOT));
+    if matches!(trouble, Some(Error::Store(StoreError::Damaged(_)))) && !work.exists() {
+        match repair::repair(dir, peers, founding, limits.memory_budget()).await {
+            Ok(()) => return Ok(()),
+            Err(RepairError::NoHelp) => return try_own_data(),
+            Err(failure) => tracing::warn!("the whole state must be fetched, because {}", failure.into_fatal()?),
+        }
+    }
+
+    loop {
+        let own = own_state(dir, limits, trouble).await?;
+        let Some(height) = prepare(dir, peers, founding, limits, trouble, is_second_history, (&own, attempts)).await?
+        else {
+            return try_own_data();
+        };
+        let now = own_state(dir, limits, trouble).await?;
+        if now == own || now == OwnState::default() || now.is_unreadable {
+            match check_built(&work, OwnHistory::new(&own, attempts), limits).await {
+                Err(fork @ Error::Fork { .. }) => return discard_work(dir).and(Err(fork)),
+                checked => checked?,
+            }
+            return install(dir, height, now.is_unreadable, began).await;
+        }
+        tracing::warn!("this server's own state has come into reach, so the snapshot is planned again");
+        repair::wait_until_released(&work.join("state")).await;
+        discard_work(dir)?;
+    }
+}
+
+/// Builds a state in `data/snapshot/`, and returns its height. It returns `None` if the server should try its own data instead.
+async fn prepare(
+    dir: &Path,
+    peers: &Servers,
+    founding: Option<&Founding>,
+    limits: &Limits,
+    trouble: Option<&Error>,
+    is_second_history: bool,
+    (own, attempts): (&OwnState, &mut Attempts),
+) -> Result<Option<Height>, Error> {
+    let work = dir.join(SNAPSHOT);
+    let mut stored = Plan::load(&work);
+    let least = stored.as_ref().map_or(own.least, |plan| plan.least.max(own.least));
+    let (saved, own) = (own.header.as_ref(), &OwnHistory::new(own, attempts));
+    // A plan without a least height was made while no state could be read, so this one may be of another history.
+    let is_unchecked = |plan: &Plan| plan.least == Height(0) && saved.is_some_and(|saved| *saved != plan.header);
+    // One that is too low would keep the server from trying its own state, which is newer.
+    if stored.take_if(|plan| plan.header.height < least || is_unchecked(plan)).is_some() {
+        discard_work(dir)?;
+    }
+    let mut plan = match stored {
+        Some(plan) => {
+            // The download that was interrupted may still be sorting its last rows.
+            repair::wait_until_released(&work.join("state")).await;
+            // The plan may be from a time when the state was out of reach. A validator must be able to finish without peers.
+            if founding.is_none() {
+                plan::check_history(&Phone::new(peers, troth_client::Limits::default()), own, plan.header.height)
+                    .await?;
+            }
+            plan
+        }
+        None => {
+            let found = {
+                let answered = AtomicU64::new(0);
+                let mut planning = pin!(async {
+                    tokio::select! {
+                        plan = Plan::make(peers, founding, least, own) => plan,
+                        plan = Plan::make_without_new_block(peers, founding, least, own, is_second_history, &answered) => plan,
+                    }
+                });
+                let plan = tokio::select! {
+                    plan = &mut planning => Some(plan?),
+                    () = genesis_state::offered(peers, founding, least) => None,
+                    () = waited_in_vain(dir, peers, founding, least, &answered) => return Ok(None),
+                    never = complain(trouble, least) => match never {},
+                };
+                match plan {
+                    Some(plan) => Either::Left(plan),
+                    // Peers that get a certificate meanwhile serve the first state no more.
+                    None => {
+                        let (founding, scratch) = (founding.expect("it was offered"), dir.join(SHORTCUT));
+                        tokio::select! {
+                            plan = planning => Either::Left(plan?),
+                            rows = genesis_state::download(peers, founding, &scratch, limits) => Either::Right((founding, rows?)),
+                        }
+                    }
+                }
+            };
+            if let Some(Error::DamagedLog(_)) = trouble {
+                volumes::set_log_aside(dir)?;
+            }
+            let plan = match found {
+                Either::Left(plan) => plan,
+                Either::Right((founding, rows)) => return build_first(dir, founding, rows).await.map(Some),
+            };
+            plan.save(&work)?;
+            attempts.interruptions = 0;
+            plan
+        }
+    };
+    // The chain may be waiting for a validator, but never for a mirror.
+    let asking = if founding.is_some() { part::of_any_age() } else { troth_client::Limits::default() };
+    let withheld = withheld(dir, peers, founding, plan.header.height, attempts.interruptions);
+    let download = async {
+        loop {
+            let fetched = Arc::<AtomicU64>::default();
+            let lower = tokio::select! {
+                rows = plan.download(peers, &work, limits, fetched.clone(), asking) => break rows,
+                lower = plan::lower_anchor(peers, founding, least, plan.header.height, &fetched) => lower,
+            };
+            plan = Plan::at_or_below(
+                peers,
+                founding.expect("only a validator has anchors"),
+                lower,
+                least,
+                own,
+                &AtomicU64::new(0),
+            )
+            .await?;
+            repair::wait_until_released(&work.join("state")).await;
+            plan.save(&work)?;
+        }
+    };
+    let rows = tokio::select! {
+        rows = download => rows?,
+        () = withheld => {
+            attempts.interruptions += 1;
+            return Ok(None);
+        }
+    };
+    let height = plan.header.height;
+    plan.build(rows, work).await?;
+    Ok(Some(height))
+}
+
+/// Returns once the server has data of its own, and its peers have given it nothing for a while since then.
+async fn waited_in_vain(dir: &Path, peers: &Servers, founding: Option<&Founding>, least: Height, answered: &AtomicU64) {
+    let has_data = || matches!(is_needed(dir), Ok(false));
+    loop {
+        while !has_data() {
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+        plan::no_progress(peers, founding, least, answered).await;
+        if has_data() {
+            return;
+        }
+    }
+}
+
+/// Returns once the server has data of its own, and has waited too long for a state at `height` that only liars may have.
+/// The pace of the rows counts for nothing, since a liar would choose one that just passes.
+async fn withheld(dir: &Path, peers: &Servers, founding: Option<&Founding>, height: Height, doublings: u32) {
+    loop {
+        for _ in 0..2_u32.saturating_pow(doublings) {
+            plan::no_help(peers, founding, height).await;
+        }
+        let has_state = exists(&dir.join(STATE).join(DiskStore::FILE_NAME));
+        if matches!((has_state, volumes::has_log(dir)), (Ok(true), Ok(true))) {
+            return;
+        }
+    }
+}
+
+/// For a server that has caught up from its own data after all.
+fn drop_unfinished(dir: &Path) -> Result<(), Error> {
+    if exists(&dir.join(SNAPSHOT))? { discard_work(dir) } else { Ok(()) }
+}
+
+/// `rows` are for a state in `data/shortcut/`. Nothing of that outlasts an interruption.
+async fn build_first(dir: &Path, founding: &Founding, rows: Genesis) -> Result<Height, Error> {
+    let (Anchor { header, finalization }, built, work) =
+        (Anchor::first(founding), dir.join(SHORTCUT), dir.join(SNAPSHOT));
+    blocking(move || {
+        rows.finish_as(&header, &finalization)?;
+        remove(&work)?;
+        fs::rename(&built, &work).map_err(cannot("rename", &built))
+    })
+    .await?;
+    sync(dir)?;
+    Ok(Height(0))
+}
+
+/// That is no more than a restart by hand would do.
+fn try_own_data() -> Result<(), Error> {
+    tracing::warn!("the chain stands still and too few peers offer a state, so this server tries its own data again");
+    Ok(())
+}
+
+async fn own_state(dir: &Path, limits: &Limits, trouble: Option<&Error>) -> Result<OwnState, Error> {
+    let (folder, budget) = (dir.join(STATE), limits.memory_budget());
+    if !exists(&folder.join(DiskStore::FILE_NAME))? {
+        return Ok(OwnState::default());
+    }
+    repair::wait_until_released(&folder).await;
+    let lacks_blocks = matches!(trouble, Some(Error::FarBehind(_) | Error::Mismatched(_)));
+    blocking(move || match DiskStore::open(&folder).and_then(|store| Database::open(Arc::new(store), budget)) {
+        Ok((database, state)) => {
+            // The same snapshot again would lack the same blocks.
+            let is_useless = lacks_blocks && database.anchor().is_some_and(|(at, _)| at.height == state.height());
+            let least = if is_useless { state.height().next() } else { state.height() };
+            Ok(OwnState { least, header: database.header(), is_unreadable: false })
+        }
+        Err(StoreError::Damaged(_)) => Ok(OwnState { is_unreadable: true, ..OwnState::default() }),
+        Err(failure) => Err(failure.into()),
+    })
+    .await
+}
+
+/// Fails unless the state that has been built in `work` has the blocks of `own` in its history.
+///
+/// Peers are asked that before any row is fetched. But after a fork, the one that answers may have another history than the
+/// one that made the offer.
+async fn check_built(work: &Path, own: OwnHistory, limits: &Limits) -> Result<(), Error> {
+    if own.blocks_for(Height(u64::MAX)).is_empty() {
+        return Ok(());
+    }
+    let (folder, budget) = (work.join("state"), limits.memory_budget());
+    repair::wait_until_released(&folder).await;
+    blocking(move || {
+        let (database, state) = Database::open(Arc::new(DiskStore::open(&folder)?), budget)?;
+        own.blocks_for(state.height()).into_iter().try_for_each(|own| {
+            let found = if state.height() == own.height { database.header() } else { state.past_header(own.height)? };
+            let found = found.ok_or(Error::Failed("the snapshot is older than this server's state".into()))?;
+            Error::unless_same_hash(own, found.block)
+        })
+    })
+    .await
+}
+
+/// Puts the state that has been built in `data/snapshot/` in the place of the old one, which it deletes unless it `keeps_old`.
+async fn install(dir: &Path, height: Height, keeps_old: bool, began: Instant) -> Result<(), Error> {
+    // The folder stays, and with it any lock that the threads of the last attempt still hold.
+    repair::wait_until_released(&dir.join(STATE)).await;
+    let dir = dir.to_owned();
+    blocking(move || {
+        if keeps_old {
+            volumes::set_state_aside(&dir.join(STATE))?;
+        }
+        volumes::replace_state(&dir.join(SNAPSHOT).join("state"), &dir.join(STATE))?;
+        volumes::finish_setting_log_aside(&dir)?;
+        discard_work(&dir)
+    })
+    .await?;
+    tracing::info!(%height, took = ?began.elapsed(), "installed the snapshot");
+    Ok(())
+}
+
+/// Half of `data/snapshot/` would pass for a snapshot that is still to be fetched, so it first gets a name that nobody heeds.
+fn discard_work(dir: &Path) -> Result<(), Error> {
+    let (work, spent) = (dir.join(SNAPSHOT), dir.join(SHORTCUT));
+    remove(&spent)?;
+    fs::rename(&work, &spent).map_err(cannot("rename", &work))?;
+    sync(&dir.join(DATA))?;
+    remove(&spent)
+}
+
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T, Error> + Send + 'static) -> Result<T, Error> {
+    tokio::task::spawn_blocking(work).await.map_err(|panic| Error::Failed(panic.to_string()))?
+}
+
+async fn complain(trouble: Option<&Error>, least: Height) -> Infallible {
+    let trouble = trouble.map_or("its state or its log is missing".into(), Error::to_string);
+    loop {
+        tokio::time::sleep(COMPLAIN_EVERY).await;
+        tracing::error!(
+            "this server needs a state from its peers, because {trouble}. But they have proven no new block, which takes a \
+             quorum without it. Failing that, over a third of the servers must offer a state, and one of those must be at \
+             height {least} or above. Start those that are down. If too many say this for minutes, waiting will not \
+             help. Delete nothing, and see docs/halts.md"
+        );
+    }
+}
+
+/// A disk that fails is not one that is empty.
+fn exists(path: &Path) -> Result<bool, Error> {
+    match path.try_exists() {
+        Err(cause) if cause.kind() == io::ErrorKind::NotADirectory => Ok(false),
+        found => found.map_err(cannot("look for", path)),
+    }
+}
+
+fn sync(path: &Path) -> Result<(), Error> {
+    fs::File::open(path).and_then(|file| file.sync_all()).map_err(cannot("sync", path))
+}
+
+fn remove(path: &Path) -> Result<(), Error> {
+    match if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) } {
+        Err(cause) if cause.kind() != io::ErrorKind::NotFound => Err(cannot("remove", path)(cause)),
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,126 @@
+//! Asking peers for a point at which a validator can begin.
+
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use std::time::Duration;
+use tokio::time::{sleep, timeout};
+use troth_client::{Call, Phone, Servers};
+use troth_model::{Founding, Height, wire};
+
+use super::part;
+use troth_node::{Anchor, Error};
+
+/// A header, and a signature for each of several hundred validators.
+const REPLY_BYTES_MAX: usize = 64 << 10;
+/// How long one peer may take to answer, and to prove its header.
+const PEER_WAIT: Duration = Duration::from_secs(6);
+const RETRY: Duration = Duration::from_millis(100);
+
+pub struct Offer {
+    pub anchor: Anchor,
+    /// The one under which the anchor's header was proven. It is of that header or a later one.
+    pub certificate: Vec<u8>,
+}
+
+impl Offer {
+    pub fn height(&self) -> Height {
+        self.anchor.header.height
+    }
+}
+
+/// Returns one at `least` or above, and waits for as long as no peer has one. Nothing in it is taken on trust.
+pub async fn find(peers: &Servers, founding: &Founding, least: Height) -> Result<Offer, Error> {
+    // Each validator is asked at its own pace, so a silent or lying one holds up no other. A mirror has none to offer.
+    let keep_asking = |server| async move {
+        loop {
+            match timeout(PEER_WAIT, ask(peers, server, founding, least)).await {
+                Ok(Some(offer)) => return offer,
+                _ => sleep(RETRY).await,
+            }
+        }
+    };
+    let validators = 0..peers.urls().len().min(founding.committee.0.len());
+    FuturesUnordered::from_iter(validators.map(keep_asking)).next().await.ok_or(Error::NoPeers)
+}
+
+/// The highest of f + 1 validators' offers, so that liars cannot make it old. It may be old even so, but is not below `least`.
+/// For a second history one offer will do, since only one backup may be left.
+pub async fn find_highest(peers: &Servers, founding: &Founding, least: Height, is_second_history: bool) -> Offer {
+    loop {
+        let mut offers = offers(peers, founding).await;
+        let are_enough = is_second_history || offers.len() > founding.committee.faults();
+        match offers.pop() {
+            Some(offer) if are_enough && offer.height() >= least => return offer,
+            _ => sleep(10 * RETRY).await,
+        }
+    }
+}
+
+/// One to take instead of that at `height`, if no honest validator may be able to serve that. A liar can complete a
+/// certificate that nobody else has, and peers can restart from lower states.
+pub async fn find_lower(peers: &Servers, founding: &Founding, least: Height, height: Height) -> Option<Offer> {
+    let mut offers = offers(peers, founding).await;
+    let heights = Vec::from_iter(offers.iter().map(Offer::height));
+    choose_lower(&heights, founding.committee.faults(), least, height).map(|place| offers.swap_remove(place))
+}
+
+/// The `offers` ascend. The lowest but f is no lower than some honest offer, and no higher than all if f + 1 are honest.
+fn choose_lower(offers: &[Height], faults: usize, least: Height, height: Height) -> Option<usize> {
+    let is_served = offers.iter().filter(|&&offer| offer >= height).count() > faults;
+    (faults..offers.len()).find(|&place| offers[place] >= least).filter(|&place| !is_served && offers[place] < height)
+}
+
+/// Whether f + 1 validators offer one at `least` or above, so that an honest one does.
+pub async fn is_on_offer(peers: &Servers, founding: &Founding, least: Height) -> bool {
+    let validators = 0..peers.urls().len().min(founding.committee.0.len());
+    let offers = join_all(validators.map(|server| timeout(PEER_WAIT, ask(peers, server, founding, least))));
+    offers.await.into_iter().flatten().flatten().count() > founding.committee.faults()
+}
+
+/// What each validator offers now, the lowest first.
+async fn offers(peers: &Servers, founding: &Founding) -> Vec<Offer> {
+    let validators = 0..peers.urls().len().min(founding.committee.0.len());
+    let offers = join_all(validators.map(|server| timeout(PEER_WAIT, ask(peers, server, founding, Height(0)))));
+    let mut offers = Vec::from_iter(offers.await.into_iter().flatten().flatten());
+    offers.sort_by_key(Offer::height);
+    offers
+}
+
+/// That has no finalization, so it counts as no offer anywhere else.
+pub async fn offers_first(peers: &Servers, server: usize, founding: &Founding) -> bool {
+    matches!(timeout(PEER_WAIT, named(peers, server)).await, Ok(Some(anchor)) if anchor.header == founding.header())
+}
+
+async fn named(peers: &Servers, server: usize) -> Option<Anchor> {
+    let call = Call { bytes_max: REPLY_BYTES_MAX, ..Call::new(server, "/v1/anchor".into(), Vec::new()) };
+    wire::decode(&peers.send(call).await.ok()?.body, REPLY_BYTES_MAX, "anchor").ok()
+}
+
+async fn ask(peers: &Servers, server: usize, founding: &Founding, least: Height) -> Option<Offer> {
+    let anchor = named(peers, server).await?;
+    if anchor.header.height < least || !anchor.is_final(founding) {
+        return None;
+    }
+    // A liar can pair a true finalization with a false state root, so the header needs a proof. The same server is asked first.
+    // Any other could say for ever, under an old header, that the height has not been reached, so that is no answer.
+    let phone = Phone::new(peers, part::of_any_age());
+    phone.prefer(server);
+    let proven = phone.reached_header(anchor.header.height).await.ok()?;
+    let certificate = proven.warrant.header.certificate().into();
+    (proven.value.into_inner()? == anchor.header).then_some(Offer { anchor, certificate })
+}
+
+#[test]
+fn a_lower_offer_is_taken_only_if_liars_cannot_have_chosen_it_and_it_is_not_too_old() {
+    let instead_of_90 = |offers: &[u64], least| {
+        let offers = Vec::from_iter(offers.iter().copied().map(Height));
+        choose_lower(&offers, 1, Height(least), Height(90)).map(|place| offers[place].0)
+    };
+    assert_eq!(instead_of_90(&[40, 50, 90], 0), Some(50));
+    assert_eq!(instead_of_90(&[40, 50, 89], 0), Some(50), "a liar cannot lead it down step by step");
+    assert_eq!(instead_of_90(&[40, 50], 0), Some(50));
+    assert_eq!(instead_of_90(&[1], 0), None);
+    assert_eq!(instead_of_90(&[1, 90], 0), None);
+    assert_eq!(instead_of_90(&[1, 2, 90, 91], 0), None);
+    assert_eq!(instead_of_90(&[40, 50, 90], 51), None);
+    assert_eq!(instead_of_90(&[40, 50, 60], 51), Some(60));
+}

@@ -1,0 +1,198 @@
+//! Rebuilds a server's data from a backup that no server can start from, because its state and its log do not meet.
+//!
+//! The engine begins only at a block that it holds, with its finalization. So this finds the last such block that the backup's
+//! state can reach: forwards by executing the log as far as its first gap, or else backwards, since a state holds every past
+//! one. The result is what a state sync to that height would leave, with that one block in a new log.
+//!
+//! It keeps no certificate and no later block, since those may be of heights that a second history will fill anew. It says
+//! nothing of votes: the server is one that has lost its log, until its operator says more.
+
+use commonware_runtime::{Runner, tokio as engine};
+use std::{fs, path::Path, sync::Arc};
+use troth_database::{Database, Genesis, ProveError, StoreError};
+use troth_model::{Founding, Header, HeaderId, Height, Moment, Query, Reply, Request, wire::Reader};
+use troth_trie::DiskStore;
+use troth_verify::Validators;
+
+use super::{exists, genesis_state, remove, sync, volumes};
+use crate::{
+    diagnosis, fit_to_memory,
+    folder::{Claim, DATA, Folder, LOG, REBUILDING, STATE, cannot},
+    genesis::{copy_tree, sync_tree},
+    ownership,
+};
+use troth_node::{Anchor, Error, Limits, block::Block, consensus::Seat, execution::Replica, server::check_network};
+
+type Archives = troth_node::consensus::Archives<engine::Context>;
+
+pub struct Rebuilt {
+    /// Of the new state.
+    pub header: Header,
+    /// Of the backup's state, which may be higher or lower.
+    pub backup_height: Height,
+    /// Whether the founding or a certificate vouches for the rows. Otherwise only the backup does.
+    pub is_proven: bool,
+}
+
+/// Makes `data` for the stopped server in `dir`, which has no state and no log. `backup` is any server's `data`, and is left as
+/// it is. Folders that exist are filled where they are, since they may be mount points.
+pub fn rebuild_from_backup(dir: &Path, backup: &Path) -> Result<Rebuilt, Error> {
+    let Folder { settings, key, network } = Folder::read(dir)?;
+    let _claim = Claim::take(dir)?;
+    let (data, founding) = (dir.join(DATA), &network.founding);
+    if let Some(in_the_way) = volumes::any_data(dir)? {
+        return Err(Error::DataInTheWay(in_the_way));
+    }
+    let limits = fit_to_memory(settings.limits, 1, founding.committee.0.len())?;
+    ownership::check(dir, founding, &limits, false)?;
+    let has_folder = exists(&data)?;
+    // Only the volume for the data may have the room.
+    let work = if has_folder { &data } else { dir }.join(REBUILDING);
+    let seat = Seat::new(founding, &key, settings.timing, limits)?;
+    remove(&work)?;
+    let rebuilt = rebuild(backup, &work, founding, &seat, &limits).and_then(|rebuilt| {
+        sync_tree(&work.join(DATA)).map_err(cannot("sync", &work))?;
+        if has_folder {
+            return volumes::fill(&work, dir).map(|()| rebuilt);
+        }
+        fs::rename(work.join(DATA), &data).map_err(cannot("create", &data))?;
+        sync(dir).map(|()| rebuilt)
+    });
+    rebuilt.and_then(|rebuilt| remove(&work).map(|()| rebuilt)).inspect_err(|_| drop(remove(&work)))
+}
+
+fn rebuild(backup: &Path, work: &Path, founding: &Founding, seat: &Seat, limits: &Limits) -> Result<Rebuilt, Error> {
+    // Opening a state or a log can change it, so both are copied.
+    let (old_state, old_log) = (work.join("old-state"), work.join("old-log"));
+    fs::create_dir_all(&old_state).map_err(cannot("create", &old_state))?;
+    fs::copy(backup.join("state").join(DiskStore::FILE_NAME), old_state.join(DiskStore::FILE_NAME))
+        .map_err(cannot("copy the state in", backup))?;
+    for folder in fs::read_dir(backup.join("log")).map_err(cannot("read the log in", backup))? {
+        let folder = folder.map_err(cannot("read the log in", backup))?;
+        if let Some(name) = Archives::folder_for(seat, &folder.file_name().to_string_lossy()) {
+            copy_tree(&folder.path(), &old_log.join(name), true).map_err(cannot("copy", &folder.path()))?;
+        }
+    }
+
+    let (database, state) = Database::open(Arc::new(DiskStore::open(&old_state)?), limits.memory_budget())?;
+    check_network(founding, &database, &state)?;
+    let (header, backup_height) = (database.header().unwrap_or_else(|| founding.header()), state.height());
+    if header.state != state.root() || backup_height == Height(0) && header != founding.header() {
+        return Err(Error::Foreign(backup_height));
+    }
+    let mut replica = Replica::new(database.clone(), header, state);
+    let (anchor, block) = with_log(&old_log, seat, async |log| {
+        let last = last_anchor(&log, &mut replica, &database, founding, limits).await?;
+        last.or_else(|| (backup_height == Height(0)).then(|| (Anchor::first(founding), None)))
+            .ok_or(Error::NoBlockForState(backup_height))
+    })?;
+    let certified = certified_height(&replica, backup_height, database.certificate(), founding)?;
+    // The backup's header has a root over all earlier ones, and a later header follows from it by execution.
+    let is_proven = certified >= backup_height;
+
+    let (new_state, new_log) = (work.join(STATE), work.join(LOG));
+    let mut genesis = Genesis::new(Arc::new(DiskStore::open(&new_state)?), replica.state().catalogue().clone(), work)?;
+    genesis.limit_memory(limits.memory_bytes);
+    copy_rows(&replica, anchor.header.height, &mut genesis)?;
+    drop((replica, database));
+    remove(&old_state)?;
+    genesis.finish_as(&anchor.header, &anchor.finalization)?;
+    fs::create_dir_all(&new_log).map_err(cannot("create", &new_log))?;
+    if let Some(block) = block {
+        with_log(&new_log, seat, async |log| log.add(&block).await)?;
+    }
+    Ok(Rebuilt { header: anchor.header, backup_height, is_proven })
+}
+
+fn with_log<T>(folder: &Path, seat: &Seat, work: impl AsyncFnOnce(Archives) -> Result<T, Error>) -> Result<T, Error> {
+    let (config, mut ended) = (engine::Config::new().with_storage_directory(folder), None);
+    let work = async |runtime| work(Archives::open(&runtime, seat).await?).await;
+    diagnosis::catch(|| ended = Some(engine::Runner::new(config).start(work)))?;
+    ended.expect("the engine has returned")
+}
+
+/// Executes the blocks that follow the state, and returns the highest one that is in its history and has a finalization.
+async fn last_anchor(
+    log: &Archives,
+    replica: &mut Replica,
+    database: &Database,
+    founding: &Founding,
+    limits: &Limits,
+) -> Result<Option<(Anchor, Option<Block>)>, Error> {
+    while let Some(block) = log.block(replica.header().height.next()).await {
+        match replica.execute(&block) {
+            // A server that stopped at a fork may first have stored blocks of the other history after its own.
+            Err(Error::Mismatched(_)) => break,
+            executed => drop(executed?),
+        }
+        replica.finalize();
+        if database.unsaved_bytes() >= limits.unsaved_bytes {
+            database.save()?;
+        }
+    }
+    let saved = database.anchor();
+    for height in log.heights().filter(|&height| Height(0) < height && height <= replica.header().height) {
+        let saved = saved.clone().filter(|(header, _)| header.height == height).map(|(_, finalization)| finalization);
+        let (Some(header), Some(finalization), Some(block)) =
+            (header_at(replica, height)?, log.finalization(height).await.or(saved), log.block(height).await)
+        else {
+            continue;
+        };
+        let anchor = Anchor { header, finalization };
+        if block.head().hash() == anchor.header.block && anchor.is_final(founding) {
+            return Ok(Some((anchor, Some(block))));
+        }
+    }
+    Ok(None)
+}
+
+fn header_at(replica: &Replica, height: Height) -> Result<Option<Header>, StoreError> {
+    let newest = replica.header();
+    if height == newest.height { Ok(Some(newest.clone())) } else { replica.state().past_header(height) }
+}
+
+/// The height of the backup's `certificate`, if that has been reached, and otherwise 0. It fails if that is of another header,
+/// unless it is plainly of another history.
+fn certified_height(
+    replica: &Replica,
+    backup_height: Height,
+    certificate: &[u8],
+    founding: &Founding,
+) -> Result<Height, Error> {
+    let Ok(id) = Reader(certificate).get::<HeaderId>("certificate") else { return Ok(Height(0)) };
+    let is_genuine = Validators::first(founding).check_certificate(&id, certificate).is_ok();
+    match header_at(replica, id.height)? {
+        Some(own) if own.id() == id && is_genuine => Ok(id.height),
+        // A server that replays saves its state with the newest certificate, which after a fork is of the other history.
+        // A header takes its date from its block, so neither a wrong state nor a wrong execution can change that.
+        Some(own) if is_genuine && id.height > backup_height && own.time != id.time => Ok(Height(0)),
+        Some(_) => Err(Error::Foreign(id.height)),
+        None => Ok(Height(0)),
+    }
+}
+
+/// Reads every version of every row as of `height`, by the queries that a state sync sends.
+fn copy_rows(replica: &Replica, height: Height, genesis: &mut Genesis) -> Result<(), Error> {
+    let (header, state) = (replica.header(), replica.state());
+    let (head, catalogue) = (Reply::head(header, &[]), state.catalogue());
+    for mut scan in genesis_state::whole_tables(catalogue) {
+        loop {
+            let (query, mut reply) = (Query { as_of: Moment::Height(height), scans: vec![scan.clone()] }, Vec::new());
+            state.prove(&Request::new(Height(0), catalogue.hash(), query), &head, &mut reply).map_err(|failure| {
+                match failure {
+                    ProveError::Store(failure) => failure.into(),
+                    other => Error::Failed(other.to_string()),
+                }
+            })?;
+            let proofs = Reply::decode(&reply).map_err(StoreError::from)?.proofs;
+            let page = troth_verify::unproven_piece(&scan, height, header, catalogue, proofs)
+                .map_err(|_| Error::Foreign(header.height))?;
+            genesis_state::restore(genesis, scan.table, &page)?;
+            match page.end {
+                Some(end) => scan.resume(end),
+                None => break,
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,69 @@
+//! Reads a certificate and its key from disk, and checks that they can be served together.
+
+use rustls::{
+    SignatureScheme,
+    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+    sign::{CertifiedKey, SigningKey},
+};
+use serde::{Deserialize, Serialize};
+use std::{
+    ops::RangeInclusive,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::SystemTime,
+};
+use troth_client::tls_provider;
+use x509_cert::der::Decode;
+
+use crate::folder::{bad_file, parse};
+use troth_node::Error;
+
+/// The `[tls]` table of `settings.toml`. Both files are PEM, and a relative path starts at the server's folder.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Files {
+    /// The server's own certificate, followed by any intermediate ones.
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+}
+
+#[derive(Debug)]
+pub struct Certificate {
+    pub chain_and_key: Arc<CertifiedKey>,
+    pub validity: RangeInclusive<SystemTime>,
+}
+
+impl Files {
+    pub(super) fn relative_to(&self, dir: &Path) -> Self {
+        Self { certificate: dir.join(&self.certificate), key: dir.join(&self.key) }
+    }
+
+    pub(super) fn load(&self) -> Result<Certificate, Error> {
+        let (chain, validity) = parse(&self.certificate, parse_chain)?;
+        let chain_and_key = Arc::new(CertifiedKey::new(chain, parse(&self.key, parse_key)?));
+        let mismatch = |_| format!("its first certificate is not for the key in {}", self.key.display());
+        chain_and_key.keys_match().map_err(mismatch).map_err(bad_file(&self.certificate))?;
+        Ok(Certificate { chain_and_key, validity })
+    }
+}
+
+/// Also returns when the first certificate is valid.
+fn parse_chain(pem: &str) -> Result<(Vec<CertificateDer<'static>>, RangeInclusive<SystemTime>), &'static str> {
+    const PROBLEM: &str = "it is not a whole chain of certificates in PEM";
+    let chain: Vec<_> = CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<_, _>>().or(Err(PROBLEM))?;
+    let first = x509_cert::Certificate::from_der(chain.first().ok_or(PROBLEM)?).or(Err(PROBLEM))?;
+    let validity = first.tbs_certificate.validity;
+    let [start, end] =
+        [validity.not_before, validity.not_after].map(|time| SystemTime::UNIX_EPOCH + time.to_unix_duration());
+    Ok((chain, start..=end))
+}
+
+fn parse_key(pem: &str) -> Result<Arc<dyn SigningKey>, &'static str> {
+    let key = PrivateKeyDer::from_pem_slice(pem.as_bytes());
+    let key = key.or(Err("it is not a whole, unencrypted private key in PEM"))?;
+    let key = tls_provider().key_provider.load_private_key(key).ok();
+    key.filter(|key| key.choose_scheme(&[SignatureScheme::ECDSA_NISTP256_SHA256]).is_some()).ok_or(
+        "it is not an ECDSA P-256 key. An RSA key would make each handshake several times as costly, so ask for a new \
+         certificate, as with `certbot --key-type ecdsa`",
+    )
+}

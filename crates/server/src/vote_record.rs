@@ -1,0 +1,592 @@
+//! The folder `voted`, which holds a server's [`VoteRecord`] in a way that no copy of files preserves.
+//!
+//! The record is the *name* of a folder, the mark, which is renamed and synced before each vote leaves. A rename is
+//! atomic, so no crash damages it, and no copy can overwrite it in place. The name also holds the mark's own birth time
+//! and the inode number of the one file in it. A copy keeps the name but gets others, and so gives itself away. The
+//! device number is left out, since it can change at a reboot.
+//!
+//! The mark is outside `data`, so it stays true when that is replaced. Anything else in `voted` puts it in doubt: a
+//! copied mark, one whose file names another key or network, or the file `restored`. The server's next vote, or an operator
+//! who vouches, removes all of those.
+//!
+//! A folder that is moved aside and put back holds a genuine mark, which knows nothing of the copy that ran in its place.
+//! Two things give it away: the trace of its rename, and a [`Note`] that the copy left outside the folder. A second note is
+//! for all the copies of one folder, wherever they are, and so gives away one that was left behind on the same machine.
+//!
+//! A third note names the last start of the server on this machine, and so stops a process that still runs from an older one.
+//!
+//! An operator's bound on the number of liars is a further folder, whose name holds its identity in the same way.
+//! A rename ends it too. So is an operator's word that a second history may begin, and each replaces the other.
+//!
+//! A disk that is rolled back brings back an operator's word that has been used. So where that may happen, a word or a
+//! bound counts only together with its [`Token`].
+//!
+//! The name of one more file is the highest takeover that this folder knows of. That file is no ground for doubt.
+
+mod note;
+mod token;
+
+use std::{
+    fs::{self, File, Metadata},
+    io::{self, Write},
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    thread,
+    time::{Duration, UNIX_EPOCH},
+};
+use troth_model::{Network, SecretKey};
+
+use super::folder::{Claim, Folder, KEY, NETWORK, VOTED, cannot, parse};
+use note::Note;
+use token::{SHARED_MEMORY, Token};
+use troth_node::{Error, Step, VoteRecord};
+
+const RESTORED: &str = "restored";
+const LIARS: &str = "liars-";
+const SECOND_HISTORY: &str = "second-history-";
+const TAKEOVER: &str = "takeover-";
+/// A mark in the making.
+const DRAFT: &str = "draft";
+const INNER_FILE: &str = "identity";
+
+/// Says that the stopped server in `dir` may have lost votes. That holds until it has safely voted again.
+pub fn declare_restored(dir: &Path) -> Result<(), Error> {
+    let _claim = claim(dir)?;
+    let declare = |voted: Voted| {
+        voted.vouch_token.remove();
+        voted.doubt().and_then(|()| voted.remove_bounds())
+    };
+    Voted::read(dir).and_then(declare).map_err(cannot("write in", &dir.join(VOTED)))
+}
+
+/// Tells the stopped server in `dir` that at most `liars` servers lie. If it has lost votes, f + 1 + `liars` peers with
+/// whole disks then do for it in place of 2f + 1. That holds until its next vote. If it is untrue, the chain can fork.
+pub fn bound_liars(dir: &Path, liars: usize) -> Result<(), Error> {
+    let faults = Folder::read(dir)?.network.founding.committee.faults();
+    if liars > faults {
+        return Err(Error::TooManyLiars(faults));
+    }
+    let _claim = Claim::take(dir)?;
+    give_word(dir, |voted| voted.bound_liars(liars))
+}
+
+/// Says that the stopped server in `dir` has sent no vote that its folder does not know of. If that is untrue, the server
+/// counts among those that lie.
+///
+/// It still sits out any round in which its record or a peer shows a vote that its journal lacks, unless
+/// `despite_lost_votes`. That holds until its next vote, and lets it take part in a second history.
+pub fn vouch(dir: &Path, despite_lost_votes: bool) -> Result<(), Error> {
+    let _claim = claim(dir)?;
+    give_word(dir, |voted| voted.vouch(despite_lost_votes))
+}
+
+fn give_word(dir: &Path, write: impl FnOnce(&mut Voted) -> io::Result<()>) -> Result<(), Error> {
+    let written = Voted::read(dir).and_then(|mut voted| write(&mut voted).map(|()| voted));
+    let Voted { vouch_token, bound_token, .. } = written.map_err(cannot("write in", &dir.join(VOTED)))?;
+    if Folder::read(dir)?.settings.every_start_is_a_restore {
+        vouch_token.check().and(bound_token.check()).map_err(cannot("write in", Path::new(SHARED_MEMORY)))?;
+    }
+    Ok(())
+}
+
+fn claim(dir: &Path) -> Result<Claim, Error> {
+    Folder::read(dir)?;
+    Claim::take(dir)
+}
+
+/// Records that the server of a folder that has just been founded has never voted.
+pub fn begin(dir: &Path) -> Result<(), Error> {
+    let begin = |mut voted: Voted| {
+        // This mark succeeds none, so a founding need leave nothing outside its folder.
+        voted.note.take().inspect(Note::remove);
+        voted.write(Step::default(), false)
+    };
+    Voted::read(dir).and_then(begin).map_err(cannot("write in", dir))
+}
+
+/// Doubts the record if the server's folder, or one above it, has been renamed since the last vote, or if another has
+/// voted in its place. A rename also ends a bound on liars that was given before it. Any change to the folder's entries
+/// hides a rename, so this must come first.
+pub fn notice_move(dir: &Path) -> Result<(), Error> {
+    let notice = |voted: Voted| {
+        if let Some(bound) = voted.bound()
+            && is_moved(&voted.path, bound.last_move)?
+        {
+            voted.remove_bounds()?;
+        }
+        match voted.genuine() {
+            Some((path, mark)) if voted.is_succeeded(path, mark) || is_moved(&voted.path, mark.last_move)? => {
+                if mark.is_vouched {
+                    tracing::warn!(
+                        "the vouching for this server is ignored. Its folder has moved since, another copy has run, or the \
+                         command shared neither its home nor its {SHARED_MEMORY}"
+                    );
+                }
+                // A folder that had never run is no more in doubt than a copy of it.
+                if mark.vote == Step::default() { remove(path).and_then(|()| sync(&voted.path)) } else { voted.doubt() }
+            }
+            _ => Ok(()),
+        }
+    };
+    Voted::read(dir).and_then(notice).map_err(cannot("check", &dir.join(VOTED)))
+}
+
+/// A folder's two times are not read at once, so a busy one can seem moved for a moment.
+fn is_moved(voted: &Path, since: u64) -> io::Result<bool> {
+    if last_move(voted)? <= since {
+        return Ok(false);
+    }
+    thread::sleep(Duration::from_millis(100));
+    Ok(last_move(voted)? > since)
+}
+
+pub struct Voted {
+    path: PathBuf,
+    entries: Vec<Entry>,
+    note: Option<Note>,
+    /// That of any mark that was found here.
+    family: Option<u64>,
+    /// Whose votes this folder casts: a key and a network.
+    server: String,
+    vouch_token: Token,
+    bound_token: Token,
+    takeover: Option<u64>,
+    /// This process began with an operator's word.
+    was_vouched_for: bool,
+    /// [`Self::take_vouching`] has been called.
+    is_vouching_taken: bool,
+    has_voted: bool,
+    /// The note of starts, and the number that this process has drawn for its own.
+    start: Option<(Note, (u64, u64))>,
+}
+
+struct Entry {
+    path: PathBuf,
+    /// What its name says, if it is a mark, and not that of another key or network.
+    mark: Option<Mark>,
+    is_genuine: bool,
+    /// Set if it is an operator's bound, and no copy of one.
+    bound: Option<Bound>,
+}
+
+#[derive(Clone, Copy)]
+struct Bound {
+    /// It is `None` in the word for a second history.
+    liars_max: Option<usize>,
+    /// What [`last_move`] said when it was given.
+    last_move: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Mark {
+    vote: Step,
+    /// An operator has vouched for the disk, and the server has not started since.
+    is_vouched: bool,
+    /// What [`last_move`] said when this was written.
+    last_move: u64,
+    /// An inode number and a birth time.
+    identity: (u64, u64),
+    /// A number that the first mark chose, and that each mark which replaces a copy of it takes over.
+    family: u64,
+}
+
+impl Voted {
+    /// Reads the record for one start, which uses up an operator's word. A process does this once, and keeps the result
+    /// through its state syncs: no rollback of a disk changes what it remembers.
+    pub fn open(dir: &Path, every_start_is_a_restore: bool) -> Result<(Self, VoteRecord), Error> {
+        let open = |mut voted: Self| {
+            let mark = voted.genuine().filter(|(_, mark)| mark.is_vouched);
+            let bound = voted.entries.iter().find(|entry| entry.bound.is_some()).map(|entry| entry.path.as_path());
+            let is_vouch_stale = !voted.vouch_token.take(mark.map(|(path, _)| path)) && every_start_is_a_restore;
+            let is_bound_stale = !voted.bound_token.take(bound) && every_start_is_a_restore;
+            if is_vouch_stale && mark.is_some() || is_bound_stale && bound.is_some() {
+                tracing::warn!(
+                    "what `troth disk` said of this server is ignored, since {SHARED_MEMORY} does not show that it is unused. \
+                     If it is still true, run the command again, on this machine and in this container"
+                );
+            }
+            if is_bound_stale {
+                voted = voted.remove_bounds().and_then(|()| Self::read(dir))?;
+            }
+            match voted.genuine() {
+                Some((_, mark)) if mark.is_vouched && !is_vouch_stale && !voted.is_in_doubt() => {
+                    // The word may be for a copy. A takeover that is not before the last vote has each start announce a
+                    // higher one. This comes first, so that a crash cannot leave the copy unannounced.
+                    let takeover = troth_node::consensus::takeover_at(mark.vote.view, voted.takeover);
+                    if voted.takeover < Some(takeover) {
+                        voted.record_takeover(takeover)?;
+                    }
+                    voted.write_alone(mark.vote)?;
+                    voted.was_vouched_for = true;
+                }
+                _ if every_start_is_a_restore => voted = voted.doubt().and_then(|()| Self::read(dir))?,
+                _ => {}
+            }
+            if every_start_is_a_restore {
+                // It holds for this start alone.
+                voted.remove_bounds()?;
+            }
+            let record = voted.vote_record();
+            Ok((voted, record))
+        };
+        Self::read(dir).and_then(open).map_err(cannot("use", &dir.join(VOTED)))
+    }
+
+    pub fn vote_record(&self) -> VoteRecord {
+        match self.genuine() {
+            _ if self.is_in_doubt() => VoteRecord::Doubtful,
+            Some((_, mark)) => VoteRecord::Last(mark.vote),
+            None => VoteRecord::Missing,
+        }
+    }
+
+    /// The last vote in any mark, be that genuine or not.
+    pub fn named_vote(&self) -> Option<Step> {
+        self.entries.iter().filter_map(|entry| Some(entry.mark?.vote)).max()
+    }
+
+    /// Stops any other copy that runs on this machine from signing. Call it before the server asks its peers how far it may
+    /// have voted, since their answers then cover all that the other has signed.
+    pub fn note_start(&mut self) -> io::Result<()> {
+        if self.has_later_start() {
+            // This process has been replaced, and a state sync does not change that.
+            return self.record_doubt();
+        }
+        let may_be_copy = self.was_vouched_for || !matches!(self.vote_record(), VoteRecord::Last(_));
+        self.start = self.note.as_ref().map(|note| (note.of_starts(&self.server), rand::random()));
+        // A server that has never been copied leaves nothing outside its folder.
+        if let Some((note, number)) = self.start.as_ref().filter(|(note, _)| may_be_copy || note.exists())
+            && !note.write(*number)
+        {
+            // An old note that can be neither replaced nor removed must not pass for a later one.
+            self.start = None;
+        }
+        Ok(())
+    }
+
+    /// Once a process has voted, nothing but a copy can put its record in doubt.
+    pub fn has_later_start(&self) -> bool {
+        self.has_voted && self.is_in_doubt()
+            || self.start.as_ref().is_some_and(|(note, number)| note.names_other_than(*number))
+    }
+
+    /// Makes `vote` the record, durably, and ends any doubt.
+    pub fn record(&mut self, vote: Step) -> io::Result<()> {
+        self.write(vote, false).map(|()| self.has_voted = true)
+    }
+
+    /// Raises the record to `second`, durably. The server's silence has not passed yet, so a doubt and a bound stay.
+    pub fn record_second(&mut self, second: Step) -> io::Result<()> {
+        match self.genuine() {
+            Some((_, mark)) if mark.vote >= second => return Ok(()),
+            Some(_) => {}
+            // It may have lost later votes, which the new mark will not show.
+            None => self.record_doubt()?,
+        }
+        self.write_alone(second)
+    }
+
+    /// Puts the record in doubt, durably, until the next vote.
+    pub fn record_doubt(&mut self) -> io::Result<()> {
+        self.doubt()?;
+        self.entries.push(Entry { path: self.path.join(RESTORED), mark: None, is_genuine: false, bound: None });
+        Ok(())
+    }
+
+    /// Whether this process began with an operator's word, and has not been asked that before.
+    pub fn take_vouching(&mut self) -> bool {
+        !std::mem::replace(&mut self.is_vouching_taken, true) && self.was_vouched_for
+    }
+
+    pub fn takeover(&self) -> Option<u64> {
+        self.takeover
+    }
+
+    /// Replaces the view of the highest takeover that this folder knows of, durably.
+    pub fn record_takeover(&mut self, view: u64) -> io::Result<()> {
+        let path = |view| self.path.join(format!("{TAKEOVER}{view}"));
+        self.create()?;
+        let mut file = File::create(path(view))?;
+        file.write_all(self.server.as_bytes())?;
+        file.sync_all()?;
+        self.takeover.filter(|&old| old != view).map_or(Ok(()), |old| remove(&path(old)))?;
+        sync(&self.path)?;
+        self.takeover = Some(view);
+        Ok(())
+    }
+
+    pub fn liars_max(&self) -> Option<usize> {
+        self.bound()?.liars_max
+    }
+
+    /// Whether the server was vouched for despite lost votes, and has not voted since.
+    pub fn allows_second_history(&self) -> bool {
+        self.bound().is_some_and(|bound| bound.liars_max.is_none())
+    }
+
+    fn bound(&self) -> Option<Bound> {
+        self.entries.iter().filter_map(|entry| entry.bound).max_by_key(|bound| bound.liars_max)
+    }
+
+    /// Writes the mark, and removes nothing else.
+    fn write_alone(&mut self, vote: Step) -> io::Result<()> {
+        let mark = self.genuine().map(|(path, _)| path.to_owned());
+        let others = Vec::from_iter(self.entries.extract_if(.., |entry| Some(&entry.path) != mark.as_ref()));
+        self.write(vote, false)?;
+        self.entries.extend(others);
+        Ok(())
+    }
+
+    fn vouch(&mut self, despite_lost_votes: bool) -> io::Result<()> {
+        if self.allows_second_history() && !despite_lost_votes {
+            return Err(io::Error::other(
+                "`--despite-lost-votes` has erased the record of this server's votes. To take that back, run `troth disk \
+                 restored` first",
+            ));
+        }
+        self.write(self.named_vote().filter(|_| !despite_lost_votes).unwrap_or_default(), true)?;
+        if despite_lost_votes { self.begin_second_history() } else { Ok(()) }
+    }
+
+    fn bound_liars(&mut self, liars: usize) -> io::Result<()> {
+        if self.allows_second_history() {
+            // That word has erased the record, so without a doubt the disk would pass for whole.
+            self.doubt()?;
+        }
+        self.write_bound(&format!("{LIARS}{liars}-"))
+    }
+
+    /// The views of the first history say nothing of takeovers in the second.
+    fn begin_second_history(&mut self) -> io::Result<()> {
+        self.takeover.take().map_or(Ok(()), |view| remove(&self.path.join(format!("{TAKEOVER}{view}"))))?;
+        self.write_bound(SECOND_HISTORY)
+    }
+
+    fn write_bound(&mut self, prefix: &str) -> io::Result<()> {
+        self.remove_bounds()?;
+        let (draft, (inode, birth)) = self.draft()?;
+        let last_move = last_move(&self.path)?;
+        let path = self.path.join(format!("{prefix}{last_move}-{inode}-{birth}"));
+        fs::rename(draft, &path)?;
+        self.bound_token.give(&path);
+        sync(&self.path)
+    }
+
+    fn remove_bounds(&self) -> io::Result<()> {
+        self.bound_token.remove();
+        self.entries.iter().filter(|entry| entry.bound.is_some()).try_for_each(|entry| remove(&entry.path))?;
+        self.create().and_then(|()| sync(&self.path))
+    }
+
+    fn read(dir: &Path) -> io::Result<Self> {
+        let dir = &dir.canonicalize()?;
+        let (path, server, mut entries, mut takeover) = (dir.join(VOTED), server_of(dir), Vec::new(), None);
+        let listed = if path.try_exists()? { Some(fs::read_dir(&path)?) } else { None };
+        for entry in listed.into_iter().flatten() {
+            let entry = entry?;
+            if let Some([view]) = entry.file_name().to_str().and_then(|name| numbers(name.strip_prefix(TAKEOVER)?)) {
+                // One of another key or network does not count. To know of too few takeovers can only cause a wait.
+                let is_own = fs::read(entry.path()).is_ok_and(|of| of == server.as_bytes());
+                takeover = takeover.max(is_own.then_some(view));
+                continue;
+            }
+            // An older mark names no server.
+            let is_own =
+                !fs::read(entry.path().join(INNER_FILE)).is_ok_and(|of| !of.is_empty() && of != server.as_bytes());
+            let mark = entry.file_name().to_str().and_then(Mark::parse).filter(|_| is_own);
+            let is_genuine = mark.is_some_and(|mark| identity(&entry.path()).is_ok_and(|is| is == mark.identity));
+            entries.push(Entry {
+                path: entry.path(),
+                mark,
+                is_genuine,
+                bound: read_bound(&entry.path()).filter(|_| is_own),
+            });
+        }
+        let marks = entries.iter().filter_map(|entry| Some((entry.is_genuine, entry.mark?)));
+        let family = marks.max_by_key(|&(is_genuine, mark)| (is_genuine, mark.vote)).map(|(_, mark)| mark.family);
+        let (vouch_token, bound_token) = (Token::of("vouch", &server, dir)?, Token::of("bound", &server, dir)?);
+        Ok(Self {
+            note: Note::of(dir),
+            path,
+            entries,
+            family,
+            server,
+            vouch_token,
+            bound_token,
+            takeover,
+            was_vouched_for: false,
+            is_vouching_taken: false,
+            has_voted: false,
+            start: None,
+        })
+    }
+
+    /// An operator's word overrules the note, which may be another user's and so out of the operator's reach. But
+    /// without its token, a copy may have started since the word was given.
+    fn is_succeeded(&self, path: &Path, mark: Mark) -> bool {
+        !self.vouch_token.names(path) && self.notes(mark.family).any(|note| note.names_other_than(mark.identity))
+    }
+
+    fn notes(&self, family: u64) -> impl Iterator<Item = Note> {
+        self.note.iter().flat_map(move |note| [note.clone(), note.of_family(family)])
+    }
+
+    fn genuine(&self) -> Option<(&Path, Mark)> {
+        self.entries.iter().find(|entry| entry.is_genuine).and_then(|entry| Some((entry.path.as_path(), entry.mark?)))
+    }
+
+    /// A copy of a mark without a vote says nothing: every folder that is copied to its machine after the founding has one.
+    fn is_in_doubt(&self) -> bool {
+        let is_harmless = |entry: &Entry| match entry.mark {
+            Some(mark) => entry.is_genuine || mark.vote == Step::default(),
+            None => entry.path.ends_with(DRAFT) || entry.bound.is_some(),
+        };
+        !self.entries.iter().all(is_harmless) || self.entries.iter().filter(|entry| entry.is_genuine).count() > 1
+    }
+
+    fn doubt(&self) -> io::Result<()> {
+        self.create()?;
+        // One that is there may be root's, which the server cannot open for writing.
+        if !self.path.join(RESTORED).try_exists()? {
+            File::create(self.path.join(RESTORED))?;
+        }
+        sync(&self.path)
+    }
+
+    /// The grounds for a doubt go last, so that a crash before then leaves the doubt.
+    fn write(&mut self, vote: Step, is_vouched: bool) -> io::Result<()> {
+        let (old, identity) = match self.genuine() {
+            Some((path, mark)) => (path.into(), mark.identity),
+            None => self.draft()?,
+        };
+        let is_routine = self.entries.len() == 1 && self.genuine().is_some_and(|(_, mark)| !mark.is_vouched);
+        let family = *self.family.get_or_insert(family_of(identity));
+        if !is_routine {
+            self.notes(family).for_each(|note| _ = note.write(identity));
+        }
+        let mark = Mark { vote, is_vouched, last_move: last_move(&self.path)?, identity, family };
+        let path = self.path.join(mark.name());
+        fs::rename(&old, &path)?;
+        sync(&self.path)?;
+        self.entries.retain(|entry| entry.path != old && entry.path != path);
+        if !self.entries.is_empty() {
+            self.entries.iter().try_for_each(|entry| remove(&entry.path))?;
+            sync(&self.path)?;
+        }
+        if is_vouched {
+            self.bound_token.remove();
+            self.vouch_token.give(&path);
+        }
+        self.entries = vec![Entry { path, mark: Some(mark), is_genuine: true, bound: None }];
+        Ok(())
+    }
+
+    fn draft(&self) -> io::Result<(PathBuf, (u64, u64))> {
+        let draft = self.path.join(DRAFT);
+        self.create()?;
+        remove(&draft)?;
+        create_for_the_server(&draft)?;
+        let mut inner = File::create(draft.join(INNER_FILE))?;
+        inner.write_all(self.server.as_bytes())?;
+        inner.sync_all()?;
+        sync(&draft)?;
+        Ok((draft.clone(), identity(&draft)?))
+    }
+
+    fn create(&self) -> io::Result<()> {
+        if !self.path.is_dir() {
+            create_for_the_server(&self.path)?;
+        }
+        sync(&self.path.join(".."))
+    }
+}
+
+impl Mark {
+    fn name(self) -> String {
+        let Self { vote: Step { view, is_second }, is_vouched, last_move, identity: (inode, birth), family } = self;
+        format!("{view}-{}-{}-{last_move}-{inode}-{birth}-{family}", u8::from(is_second), u8::from(is_vouched))
+    }
+
+    fn parse(name: &str) -> Option<Self> {
+        // An older mark names no family, and is the first of its own.
+        let older =
+            || numbers(name).map(|[a, b, c, d, inode, birth]| [a, b, c, d, inode, birth, family_of((inode, birth))]);
+        let [view, second, vouched, last_move, inode, birth, family] = numbers(name).or_else(older)?;
+        let vote = Step { view, is_second: second > 0 };
+        Some(Self { vote, is_vouched: vouched > 0, last_move, identity: (inode, birth), family })
+    }
+}
+
+/// An operator may be root, and the server must be able to empty the folder.
+fn create_for_the_server(folder: &Path) -> io::Result<()> {
+    fs::create_dir(folder)?;
+    let owner = fs::metadata(folder.join(".."))?;
+    if rustix::process::geteuid().is_root() && owner.uid() != 0 {
+        std::os::unix::fs::lchown(folder, Some(owner.uid()), Some(owner.gid()))?;
+    }
+    Ok(())
+}
+
+fn server_of(dir: &Path) -> String {
+    let key = parse(&dir.join(KEY), SecretKey::from_hex).map(|key| key.public().to_string());
+    let network = parse(&dir.join(NETWORK), |text| serde_json::from_str::<Network>(text)).map(|it| it.id.to_string());
+    key.unwrap_or_default() + &network.unwrap_or_default()
+}
+
+/// Birth times are as coarse as the kernel's tick, so the inode number tells apart the marks of one tick.
+fn family_of((inode, birth): (u64, u64)) -> u64 {
+    birth ^ inode.rotate_left(32)
+}
+
+fn read_bound(path: &Path) -> Option<Bound> {
+    let name = path.file_name()?.to_str()?;
+    let (liars_max, rest) = match name.strip_prefix(LIARS).and_then(|rest| rest.split_once('-')) {
+        Some((liars, rest)) => (Some(liars.parse().ok()?), rest),
+        None => (None, name.strip_prefix(SECOND_HISTORY)?),
+    };
+    let [last_move, inode, birth] = numbers(rest)?;
+    (identity(path).ok()? == (inode, birth)).then_some(Bound { liars_max, last_move })
+}
+
+fn numbers<const N: usize>(name: &str) -> Option<[u64; N]> {
+    name.split('-').map(|number| number.parse().ok()).collect::<Option<Vec<_>>>()?.try_into().ok()
+}
+
+/// The inode number is a file's, since overlay file systems do not keep those of folders. The birth time is a folder's,
+/// since no hard link can share that. Where there are no birth times, the file's change time serves: no program can set it.
+fn identity(mark: &Path) -> io::Result<(u64, u64)> {
+    let file = fs::symlink_metadata(mark.join(INNER_FILE))?;
+    let birth = fs::symlink_metadata(mark)?.created().ok().and_then(|birth| birth.duration_since(UNIX_EPOCH).ok());
+    let birth = birth.filter(|birth| !birth.is_zero());
+    Ok((file.ino(), birth.map_or_else(|| change_time(&file), |birth| birth.as_nanos() as u64)))
+}
+
+/// When `voted` or a folder above it was last renamed, or 0. A rename sets a folder's change time and leaves its
+/// modification time, where a change to its entries sets both. A change of its owner, mode or times looks like a rename.
+fn last_move(voted: &Path) -> io::Result<u64> {
+    let folders = voted.ancestors().map(fs::metadata).collect::<io::Result<Vec<_>>>()?;
+    // The folders above a mount point may be made anew at each boot. The server's own folder counts even if it is one,
+    // since a container's host can rename it.
+    let below_mount = folders.windows(2).take_while(|pair| pair[0].dev() == pair[1].dev()).count();
+    let movable = folders.iter().take(below_mount.max(2));
+    let moved = movable.filter(|it| (it.ctime(), it.ctime_nsec()) != (it.mtime(), it.mtime_nsec()));
+    Ok(moved.map(change_time).max().unwrap_or(0))
+}
+
+fn change_time(file: &Metadata) -> u64 {
+    (file.ctime() as u64).wrapping_mul(1_000_000_000).wrapping_add(file.ctime_nsec() as u64)
+}
+
+fn sync(folder: &Path) -> io::Result<()> {
+    File::open(folder)?.sync_all()
+}
+
+fn remove(path: &Path) -> io::Result<()> {
+    match if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) } {
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(()),
+        removed => removed,
+    }
+}
+
+#[cfg(test)]
+mod tests;

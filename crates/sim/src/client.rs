@@ -1,0 +1,75 @@
+//! Asking a server, and checking its reply as a phone would. These panic if a reply does not hold.
+
+use std::sync::Arc;
+use troth_database::Genesis;
+use troth_model::{
+    Condition, Header, Height, Moment, Order, Query, Receipt, Reply, Request, Rows, Scan, TableId, TransactionId,
+    Value, Versions, row,
+};
+use troth_node::{Refusal, Service};
+use troth_trie::MemoryStore;
+use troth_verify::{Certified, Verified};
+
+use super::Simulation;
+
+type Answer = fn(&Service, &Request) -> Result<Vec<u8>, Refusal>;
+
+impl Simulation {
+    pub fn receipt(&self, server: usize, id: TransactionId) -> Result<Verified<Option<Receipt>>, Refusal> {
+        let (header, proofs) = self.ask(server, Receipt::query(id), Service::answer)?;
+        Ok(troth_verify::receipt(id, &header, self.trust.catalogue(), &proofs).expect("the proof holds"))
+    }
+
+    /// For each table, every version of every row as of `height`. The server must have reached it.
+    pub fn everything(&self, server: usize, height: Height) -> Vec<Vec<Vec<Value>>> {
+        let catalogue = self.trust.catalogue();
+        let whole = |(id, table)| {
+            let rows = Some(Rows { order: Order::total([], table, Versions::All), limit: None });
+            let (mut scan, mut all) =
+                (Scan { versions: Versions::All, rows, ..Scan::new(id, Condition::TRUE) }, Vec::new());
+            loop {
+                let query = Query { as_of: Moment::Height(height), scans: vec![scan.clone()] };
+                let (header, proofs) =
+                    self.ask(server, query.clone(), Service::answer_validator).expect("the server answers");
+                let found = troth_verify::verify(&query, &header, catalogue, &proofs).expect("the proof holds");
+                let piece = found.into_inner().pieces.remove(0);
+                all.extend(piece.rows);
+                let Some(end) = piece.end else { return all };
+                scan.resume(end);
+            }
+        };
+        (0..).map(TableId).zip(catalogue.tables()).map(whole).collect()
+    }
+
+    /// Replaces a stopped server's state with `peer`'s newest anchor, as its host would over HTTP.
+    pub fn take_snapshot(&mut self, server: usize, peer: usize) {
+        self.take_altered_snapshot(server, peer, |header| header);
+    }
+
+    /// The same under another header, which makes every later header that the server computes a wrong one.
+    pub fn take_altered_snapshot(&mut self, server: usize, peer: usize, alter: impl FnOnce(Header) -> Header) {
+        let anchor = self.service(peer).anchor_for_validator().expect("the peer answers");
+        assert!(anchor.is_final(&self.network().founding));
+        let (state, catalogue) = (Arc::new(MemoryStore::default()), (**self.trust.catalogue()).clone());
+        let mut genesis = Genesis::new(state.clone(), catalogue, &std::env::temp_dir()).expect("the tables are sound");
+        for (table, rows) in (0..).map(TableId).zip(self.everything(peer, anchor.header.height)) {
+            let restore = |values: &Vec<Value>| genesis.restore(table, &row::encode(&row::cells(values)));
+            rows.iter().try_for_each(restore).expect("the rows fit their table");
+        }
+        let (certified, _) =
+            self.ask(peer, Header::query(anchor.header.height), Service::answer_validator).expect("the peer answers");
+        genesis
+            .finish_with_certificate(&alter(anchor.header.clone()), &anchor.finalization, certified.certificate())
+            .expect("the rows are the header's state");
+        self.machines[server].disk.state = state;
+    }
+
+    fn ask(&self, server: usize, query: Query, answer: Answer) -> Result<(Certified, Vec<u8>), Refusal> {
+        let bytes = answer(self.service(server), &Request::new(Height(0), self.trust.catalogue().hash(), query))?;
+        let reply = Reply::decode(&bytes).expect("the reply is well formed");
+        let header = self.trust.certify(reply.header, reply.certificate).expect("the certificate holds");
+        // Servers count signers with the phone's own code, so a mistake there would otherwise pass unseen.
+        assert!(3 * header.signers().len() > 2 * self.machines.len(), "a certificate has too few signers");
+        Ok((header, reply.proofs.into()))
+    }
+}

@@ -1,0 +1,153 @@
+//! The machine that one server sees: a wall clock, a processor and files of its own.
+
+use commonware_runtime::{BlobVersion, Clock, Error, Storage, Supervisor, deterministic::Context};
+use parking_lot::Mutex;
+use rand::{SeedableRng, rngs::StdRng};
+use std::{
+    io,
+    ops::RangeInclusive,
+    sync::{
+        Arc,
+        atomic::{AtomicI64, Ordering},
+    },
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+use troth_node::{Machine, Step, VoteRecord};
+
+use super::{
+    START, Speed,
+    disk::Voted,
+    files::{Drive, Files, OpenFile, SyncTime},
+};
+
+pub struct Hardware {
+    skew: Skew,
+    files: Arc<Files>,
+    voted: Arc<Mutex<Voted>>,
+    drive: Arc<Drive>,
+    speed: SharedSpeed,
+    /// The source of its noise, if it had a speed at its start.
+    random: Option<Mutex<StdRng>>,
+}
+
+/// It can be taken away while the server runs. Without one, execution takes no time.
+pub type SharedSpeed = Arc<Mutex<Option<Speed>>>;
+
+/// How far a clock is ahead. It can be set while the clock runs.
+#[derive(Clone, Default)]
+pub struct Skew(Arc<AtomicI64>);
+
+impl Skew {
+    pub fn set(&self, ahead_ms: i64) {
+        self.0.store(ahead_ms, Ordering::Relaxed);
+    }
+
+    pub fn ahead_ms(&self) -> i64 {
+        self.0.load(Ordering::Relaxed)
+    }
+
+    fn apply(&self, true_time: SystemTime) -> SystemTime {
+        let error = Duration::from_millis(self.ahead_ms().unsigned_abs());
+        if self.ahead_ms() < 0 { true_time - error } else { true_time + error }
+    }
+}
+
+impl Hardware {
+    pub fn new(
+        context: &mut Context,
+        skew: Skew,
+        (files, voted): (Arc<Files>, Arc<Mutex<Voted>>),
+        sync_time: SyncTime,
+        speed: SharedSpeed,
+    ) -> Self {
+        let random = speed.lock().map(|_| StdRng::from_rng(context).into());
+        Self {
+            skew,
+            files,
+            voted,
+            drive: Arc::new(Drive { context: context.child("drive"), sync_time }),
+            speed,
+            random,
+        }
+    }
+}
+
+impl Machine for Hardware {
+    type Disk = Self;
+
+    fn monotonic_time(&self) -> SystemTime {
+        self.drive.context.current()
+    }
+
+    fn wall_time(&self) -> SystemTime {
+        self.skew.apply(self.monotonic_time())
+    }
+
+    fn execution_delay(&self, work: u64) -> Duration {
+        let Some((speed, random)) = self.speed.lock().zip(self.random.as_ref()) else { return Duration::ZERO };
+        let age = self.monotonic_time().duration_since(UNIX_EPOCH + START).expect("simulated time only advances");
+        speed.block_time(work, age, &mut *random.lock())
+    }
+
+    fn disk(&self) -> &Self {
+        self
+    }
+
+    fn vote_record(&self) -> VoteRecord {
+        self.voted.lock().record
+    }
+
+    fn liars_max(&self) -> Option<usize> {
+        self.voted.lock().liars_max
+    }
+
+    fn record_vote(&self, vote: Step) -> io::Result<()> {
+        self.voted.lock().record(vote);
+        Ok(())
+    }
+
+    fn record_second(&self, second: Step) -> io::Result<()> {
+        let record = &mut self.voted.lock().record;
+        *record = match *record {
+            VoteRecord::Last(vote) => VoteRecord::Last(vote.max(second)),
+            VoteRecord::Missing | VoteRecord::Doubtful => VoteRecord::Doubtful,
+        };
+        Ok(())
+    }
+
+    fn record_doubt(&self) -> io::Result<()> {
+        self.voted.lock().record = VoteRecord::Doubtful;
+        Ok(())
+    }
+
+    fn known_takeover(&self) -> Option<u64> {
+        self.voted.lock().takeover
+    }
+
+    fn record_takeover(&self, view: u64) -> io::Result<()> {
+        self.voted.lock().takeover = Some(view);
+        Ok(())
+    }
+}
+
+impl Storage for Hardware {
+    type Blob = OpenFile;
+
+    async fn open_versioned(
+        &self,
+        partition: &str,
+        name: &[u8],
+        versions: RangeInclusive<BlobVersion>,
+    ) -> Result<(OpenFile, u64, BlobVersion), Error> {
+        let (file, len) = self.files.open(partition, name, self.drive.clone());
+        Ok((file, len, *versions.end()))
+    }
+
+    async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
+        self.files.remove(partition, name)
+    }
+
+    async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
+        self.files.names(partition)
+    }
+}

@@ -1,0 +1,278 @@
+//! Starting and ending servers, and what can befall their machines.
+
+use commonware_runtime::{Handle, Spawner, Supervisor};
+use futures_util::{FutureExt, future};
+use rand::RngExt;
+use std::{path::Path, time::Duration};
+use troth_database::Database;
+use troth_model::Height;
+use troth_node::{Context, Error, Limits, LogFailure, Server, Service, Step, Timing, VoteRecord};
+use troth_trie::Fault;
+
+use super::{
+    Disk, LogFault, Simulation, Speed, Treachery,
+    files::SyncTime,
+    hardware::{Hardware, SharedSpeed, Skew},
+};
+use crate::{byzantine::Traitor, network::Route};
+
+pub struct Machine {
+    pub disk: Disk,
+    pub skew: Skew,
+    /// These four take effect at the next start.
+    pub sync_time: SyncTime,
+    pub speed: SharedSpeed,
+    pub limits: Limits,
+    pub treachery: Option<Treachery>,
+    pub running: Option<(Service, Handle<Error>)>,
+}
+
+impl Machine {
+    pub fn new(disk: Disk) -> Self {
+        let (sync_time, limits) = (SyncTime::new(Duration::from_millis(2).into()), Limits::default());
+        Self {
+            disk,
+            skew: Skew::default(),
+            sync_time,
+            speed: SharedSpeed::default(),
+            limits,
+            treachery: None,
+            running: None,
+        }
+    }
+}
+
+impl Simulation {
+    /// Starts a server from what its disk holds.
+    pub async fn start(&mut self, server: usize) {
+        // The real runtime syncs the whole disk as it starts, and the engine counts on that.
+        self.machines[server].disk = self.backup(server);
+        let Machine { disk, skew, sync_time, limits, treachery, .. } = &self.machines[server];
+        let (founding, key) = (&self.network().founding, self.key(server));
+        let traitor = treachery.map(|treachery| Traitor::new(treachery, founding, key));
+        let links = self.wires.connect(&self.runtime, server, traitor, false).await;
+        let limits = treachery.map_or(*limits, |treachery| treachery.limits(*limits));
+
+        // A twin starts from a copy of the disk, and its clock differs, so that its blocks do.
+        let twin = (links.len() > 1).then(|| (disk.after_crash(0, || true), Skew::default()));
+        twin.iter().for_each(|(_, twins_skew)| twins_skew.set(skew.ahead_ms() + 7));
+        let copies = [(disk, skew)].into_iter().chain(twin.iter().map(|(disk, skew)| (disk, skew)));
+        let copies = Vec::from_iter(copies.zip(links).map(|((disk, skew), links)| {
+            let opened = Server::open(founding, key, disk.state.clone(), Timing::default(), limits);
+            (
+                opened.expect("the server opens"),
+                links,
+                skew.clone(),
+                (disk.log.clone(), disk.voted.clone()),
+                sync_time.clone(),
+            )
+        }));
+
+        let speed = self.machines[server].speed.clone();
+        let service = copies[0].0.service();
+        self.watch().started(server, service.clone(), self.now());
+        let task = self.runtime.child("server").with_attribute("number", server).spawn(async move |runtime| {
+            let runs = copies.into_iter().enumerate().map(|(copy, (opened, links, skew, files, sync_time))| {
+                let mut runtime = runtime.child("copy").with_attribute("copy", copy);
+                let hardware = Hardware::new(&mut runtime, skew, files, sync_time, speed.clone());
+                opened.run(Context::new(runtime, hardware, LogFailure::new(Path::new("log"))), links).boxed()
+            });
+            let (Err(failure), ..) = future::select_all(runs).await;
+            failure
+        });
+        self.machines[server].running = Some((service, task));
+    }
+
+    /// The same, but the function that it returns then starts a copy of the folder on another machine, and returns its service.
+    /// Its second argument makes the copy from a backup.
+    pub async fn start_before_a_copy(
+        &mut self,
+        server: usize,
+    ) -> impl FnOnce(&Self, fn(Disk) -> Disk) -> Service + use<> {
+        let mut links = self.wires.connect(&self.runtime, server, None, true).await;
+        let mut start = move |simulation: &Self, disk: &Disk| {
+            let (founding, key) = (&simulation.network().founding, simulation.key(server));
+            let opened = Server::open(founding, key, disk.state.clone(), Timing::default(), Limits::default());
+            let (opened, links) = (opened.expect("the server opens"), links.remove(0));
+            let (service, files) = (opened.service(), (disk.log.clone(), disk.voted.clone()));
+            let sync_time = simulation.machines[server].sync_time.clone();
+            let task = simulation.runtime.child("folder").spawn(async move |mut runtime| {
+                let hardware = Hardware::new(&mut runtime, Skew::default(), files, sync_time, SharedSpeed::default());
+                let context = Context::new(runtime, hardware, LogFailure::new(Path::new("log")));
+                let Err(failure) = opened.run(context, links).await;
+                failure
+            });
+            (service, task)
+        };
+        self.machines[server].disk = self.backup(server);
+        self.machines[server].running = Some(start(self, &self.machines[server].disk));
+        move |simulation, copy| start(simulation, &copy(simulation.backup(server))).0
+    }
+
+    /// Divides the peers' messages between a server and that copy.
+    pub fn route(&self, route: Route) {
+        *self.wires.shared.route.lock() = Some(route);
+    }
+
+    /// The view of the last vote that a server's first folder has recorded, unless that record is in doubt.
+    pub fn recorded_view(&self, server: usize) -> Option<u64> {
+        match self.machines[server].disk.voted.lock().record {
+            VoteRecord::Last(vote) => Some(vote.view),
+            VoteRecord::Missing | VoteRecord::Doubtful => None,
+        }
+    }
+
+    /// The same, with other limits from now on.
+    pub async fn start_with(&mut self, server: usize, limits: Limits) {
+        self.machines[server].limits = limits;
+        self.start(server).await;
+    }
+
+    /// Makes execution take time from the server's next start on.
+    pub fn set_speed(&self, server: usize, speed: Speed) {
+        *self.machines[server].speed.lock() = Some(speed);
+    }
+
+    /// Makes each sync of the block log or the journal of votes take this long, from the server's next start on.
+    pub fn set_sync_time(&mut self, server: usize, time: Duration) {
+        self.machines[server].sync_time = SyncTime::new(time.into());
+    }
+
+    /// The same at once, for a server that is running.
+    pub fn change_sync_time(&self, server: usize, time: Duration) {
+        *self.machines[server].sync_time.lock() = time;
+    }
+
+    /// Starts a server, as a traitor from now on.
+    pub async fn start_as(&mut self, server: usize, treachery: Treachery) {
+        self.machines[server].treachery = Some(treachery);
+        self.start(server).await;
+    }
+
+    /// Ends a server at once. It loses all that it had not synced.
+    pub async fn kill(&mut self, server: usize) {
+        self.crash(&[server], 0.0).await;
+    }
+
+    /// Ends `servers` at one moment. Each byte that they had not synced survives with the chance `kept`.
+    pub async fn crash(&mut self, servers: &[usize], kept: f64) {
+        let running = servers.iter().filter_map(|&server| self.machines[server].running.take());
+        running.for_each(|(_, task)| task.abort());
+        // Their tasks end as they are next scheduled.
+        self.wait(Duration::from_millis(10)).await;
+        for &server in servers {
+            self.watch().stopped(server, self.now());
+            let seed = self.now().0;
+            let disk = &mut self.machines[server].disk;
+            *disk = disk.after_crash(seed, || self.runtime.random_bool(kept));
+        }
+    }
+
+    /// Waits for a server to stop by itself, and says why it did.
+    pub async fn failure(&mut self, server: usize) -> Error {
+        loop {
+            match self.take_failure(server) {
+                Some(failure) => return failure,
+                None => self.wait(Duration::from_millis(10)).await,
+            }
+        }
+    }
+
+    /// Why a server has stopped by itself, if it has.
+    pub fn take_failure(&mut self, server: usize) -> Option<Error> {
+        let running = &mut self.machines[server].running;
+        let failure = (&mut running.as_mut()?.1).now_or_never()?.expect("the server does not panic");
+        *running = None;
+        self.watch().stopped(server, self.now());
+        Some(failure)
+    }
+
+    /// Steps a server's wall clock to this far ahead of the true time, whether or not the server is running.
+    pub fn set_clock(&self, server: usize, ahead_ms: i64) {
+        self.machines[server].skew.set(ahead_ms);
+    }
+
+    /// Makes the server's store refuse or accept writes. A disk fills up at any point within a save.
+    pub fn set_disk_full(&self, server: usize, full: bool) {
+        let store = &self.machines[server].disk.state;
+        if full { store.fail_after(self.now().0 as usize % 5, Fault::Full) } else { store.clear_fault() }
+    }
+
+    /// Makes one operation fail: the next of its kind in a journal whose name contains `journal`. A start cancels that.
+    pub fn fail_log(&self, server: usize, journal: &'static str, fault: LogFault) {
+        self.machines[server].disk.log.fail(Some((journal, fault)));
+    }
+
+    /// Flips bits throughout the journals whose names contain `journal`.
+    pub fn damage_log(&self, server: usize, journal: &str) {
+        self.machines[server].disk.log.damage(journal);
+    }
+
+    /// Flips one bit of the last entry in a stopped server's journal of votes.
+    pub fn damage_last_vote(&self, server: usize) {
+        self.machines[server].disk.log.damage_end("votes");
+    }
+
+    /// The length of each file of the journals whose names contain `journal`.
+    pub fn log_files(&self, server: usize, journal: &str) -> Vec<usize> {
+        self.machines[server].disk.log.lengths(journal)
+    }
+
+    /// A copy of all that a server has written up to this moment.
+    pub fn backup(&self, server: usize) -> Disk {
+        self.machines[server].disk.after_crash(0, || true)
+    }
+
+    /// The height of the state from which a server would start.
+    pub fn saved_height(&self, server: usize) -> Height {
+        let opened = Database::open(self.backup(server).state, Limits::default().memory_budget());
+        opened.expect("the store opens").1.height()
+    }
+
+    /// Of the snapshot that its state began from, or 0.
+    pub fn snapshot_height(&self, server: usize) -> Height {
+        let opened = Database::open(self.backup(server).state, Limits::default().memory_budget());
+        opened.expect("the store opens").0.anchor().map_or(Height(0), |(header, _)| header.height)
+    }
+
+    pub(super) fn has_saved_a_certificate(&self, server: usize) -> bool {
+        let opened = Database::open(self.backup(server).state, Limits::default().memory_budget());
+        !opened.expect("the store opens").0.certificate().is_empty()
+    }
+
+    /// Gives a stopped server an old disk, whole and unannounced, or with `Disk::default()` an empty one.
+    pub fn replace_disk(&mut self, server: usize, disk: Disk) {
+        self.machines[server].disk = disk;
+        self.watch().knowledge.discount(server);
+    }
+
+    /// The same for its blocks and votes alone.
+    pub fn replace_log(&mut self, server: usize, disk: Disk) {
+        let state = self.machines[server].disk.state.clone();
+        self.replace_data(server, Disk { state, ..disk });
+    }
+
+    /// The same for its folder `data`, which leaves it the record of its last vote.
+    pub fn replace_data(&mut self, server: usize, disk: Disk) {
+        let voted = self.machines[server].disk.voted.clone();
+        self.replace_disk(server, Disk { voted, ..disk });
+    }
+
+    /// Vouches for a stopped server's disk, whose journal it then takes for whole.
+    pub fn vouch(&mut self, server: usize) {
+        let voted = &mut *self.machines[server].disk.voted.lock();
+        voted.record(Step::default());
+        // A real server does this as it starts on the word.
+        voted.takeover = voted.takeover.or(Some(0));
+    }
+
+    /// Tells a stopped server that at most so many lie, as `troth disk recover` does.
+    pub fn bound_liars(&mut self, server: usize, liars: usize) {
+        self.machines[server].disk.voted.lock().liars_max = Some(liars);
+    }
+
+    /// Removes a killed server's notes of its peers' votes, as if it had never saved them.
+    pub fn lose_notebook(&self, server: usize) {
+        self.machines[server].disk.log.remove(&format!("server-{server}-seen"), None).expect("it has a notebook");
+    }
+}

@@ -1,0 +1,377 @@
+//! The engine's simulated network, with a tap on all that a server sends.
+
+use commonware_p2p::{
+    Channel, Recipients, Sender as _,
+    simulated::{self, Link, Oracle, Receiver, Sender, SplitForwarder, SplitOrigin, SplitSender, SplitTarget},
+};
+use commonware_runtime::{IoBuf, Supervisor, deterministic::Context};
+use commonware_utils::{NZUsize, ordered::Set, probability};
+use parking_lot::Mutex;
+use std::{sync::Arc, time::Duration};
+use troth_model::{Founding, Timestamp, wire};
+use troth_node::{CHANNELS, Head, Links, PeerKey, now};
+
+use super::{
+    uplinks::{LimitedReceiver, Uplinks},
+    watch::{Watch, signed_header},
+    withholding,
+};
+use crate::byzantine::Traitor;
+
+pub const VOTES: Channel = 0;
+pub const CERTIFICATES: Channel = 1;
+pub const BLOCKS: Channel = 3;
+pub const MISSING_BLOCKS: Channel = 4;
+pub const GOSSIP: Channel = 5;
+pub const INQUIRIES: Channel = 6;
+pub const STAMPS: Channel = 7;
+pub const HEADERS: Channel = 8;
+const ASKS: Channel = 10;
+pub const CLOCK_PROBES: Channel = 11;
+
+/// 80 ms there and back.
+pub const USUAL_LINK: Link =
+    Link { latency: Duration::from_millis(40), jitter: Duration::from_millis(10), success_rate: probability!(1.0) };
+/// Within one site.
+pub const SHORT_LINK: Link = Link { latency: Duration::from_millis(1), jitter: Duration::ZERO, ..USUAL_LINK };
+/// A restarted server's question is a number and a 0. Each answer begins with that number and a 1. A second has a 2 there,
+/// a takeover a 3, a reminder of takeovers a 4, a renewal of a lease a 5, and a grant a 6.
+const NUMBER_BYTES: usize = 8;
+const TAKEOVER_TAG: u8 = 3;
+const REMINDER_TAG: u8 = 4;
+/// An optional nonce follows, and then an optional takeover.
+const GRANT_TAG: u8 = 6;
+/// The rest of an answer that says that nothing was ever signed, and that the witness is not voting either.
+const BLANK_TESTIMONY: [u8; 7] = [1, 0, 0, 0, 0, 0, 0];
+/// The same from one that claims to vote.
+const FALSE_TESTIMONY: [u8; 7] = [1, 0, 0, 0, 0, 1, 0];
+/// The first byte of a vote to finalise, and of a finalization.
+const FINALITY_TAG: u8 = 2;
+
+type TappedLinks<Forwarder> = Links<
+    SplitSender<PeerKey, Context, Forwarder>,
+    LimitedReceiver<Receiver<PeerKey>>,
+    simulated::Manager<PeerKey, Context>,
+    simulated::Control<PeerKey, Context>,
+>;
+
+/// Whether the original gets what a peer sends, and not the copy. The second argument is set for inquiries and takeovers.
+pub type Route = fn(usize, bool) -> bool;
+
+pub struct Wires {
+    oracle: Oracle<PeerKey, Context>,
+    uplinks: Uplinks,
+    pub shared: Arc<Shared>,
+}
+
+pub struct Shared {
+    pub addresses: Set<PeerKey>,
+    pub watch: Mutex<Watch>,
+    pub meddling: Mutex<Option<Meddling>>,
+    /// A bit for each server. Traitors tell the two sides different things.
+    pub sides: Mutex<u64>,
+    /// Which of its two processes a message reaches, if an honest server runs twice. With `None`, the first gets all.
+    pub route: Mutex<Option<Route>>,
+    pub stamps_asked: Mutex<usize>,
+    pub bytes_relayed: Mutex<usize>,
+}
+
+/// What a story may do to everybody's messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Meddling {
+    /// Nothing arrives but restarted servers' questions, and the answers.
+    InquiriesOnly,
+    /// The same, but every answer says that it never voted. That holds its gate open.
+    BlankInquiriesOnly,
+    /// Traitors' answers say that they vote, so that they count among the whole disks.
+    TraitorsPassForWhole,
+    /// No vote arrives, so the chain stands still. Blocks and certificates do.
+    NoVotes,
+    /// Nobody hears of a takeover, so no copy can finish its start.
+    NoTakeovers,
+    /// The only grants of a lease that arrive are those that were asked for.
+    OnlyRenewals,
+    /// These servers vote, but grant no lease.
+    NoGrantsFrom(&'static [usize]),
+    /// This server grants every view, and shows no takeover.
+    FalseGrantsFrom(usize),
+    /// No leader supplies the transactions that a voter lacks.
+    NoAsks,
+    /// This server supplies no block that a peer has missed.
+    NoOldBlocksFrom(usize),
+    /// No signature of a header arrives, and no certificate.
+    NoHeaders,
+    /// This server gets no signature of a header, and no certificate.
+    NoHeadersTo(usize),
+    /// This server gets certificates, but no single signature of a header.
+    NoSignaturesTo(usize),
+    /// This server's signatures of headers, and its certificates, are lost.
+    NoHeadersFrom(usize),
+    /// So are its votes to finalise, and its finalizations. If the quorum needs it, then it alone learns what is final.
+    NoHeadersOrFinalityFrom(usize),
+    /// These servers keep their blocks from the next leaders, and draw their own rounds and all fetches out.
+    BlocksWithheld { by: &'static [usize], others_supply: bool },
+}
+
+/// One server's end of the wires.
+pub struct Tap {
+    pub server: usize,
+    pub shared: Arc<Shared>,
+    pub senders: Vec<Sender<PeerKey, Context>>,
+    traitor: Option<Traitor>,
+    pub true_clock: Context,
+}
+
+impl Wires {
+    pub async fn new(runtime: &Context, founding: &Founding) -> Self {
+        let addresses = troth_node::peer_keys(&founding.committee).expect("the committee is sound");
+        let config = simulated::Config {
+            max_size: troth_node::message_bytes_max(founding).expect("the committee is sound"),
+            max_peers_per_set: NZUsize!(addresses.len()),
+            disconnect_on_block: true,
+            tracked_peer_sets: NZUsize!(1),
+        };
+        let (network, oracle) =
+            simulated::Network::new_with_peers(runtime.child("network"), config, addresses.clone()).await;
+        network.start();
+        let watch = Watch::new(&founding.committee).into();
+        let shared = Shared {
+            addresses,
+            watch,
+            meddling: None.into(),
+            sides: 0.into(),
+            route: None.into(),
+            stamps_asked: 0.into(),
+            bytes_relayed: 0.into(),
+        };
+        Self { oracle, uplinks: Uplinks::default(), shared: Arc::new(shared) }
+    }
+
+    /// Sets, or with `None` cuts, one direction.
+    pub async fn set_link(&self, from: usize, to: usize, link: Option<Link>) {
+        let [from, to] = [from, to].map(|server| self.shared.addresses[server].clone());
+        let _ = self.oracle.remove_link(from.clone(), to.clone()).await; // It may be cut already.
+        if let Some(link) = link {
+            self.oracle.add_link(from, to, link).await.expect("the network is up");
+        }
+    }
+
+    pub fn limit_uplinks(&self, runtime: &Context, bytes_per_s: usize) {
+        for address in self.shared.addresses.iter() {
+            self.uplinks.limit(runtime, address.clone(), bytes_per_s);
+        }
+    }
+
+    pub async fn limit_downlink(&self, server: usize, bytes_per_s: usize) {
+        let address = self.shared.addresses[server].clone();
+        self.oracle.limit_bandwidth(address, None, Some(bytes_per_s)).await.expect("the network is up");
+    }
+
+    /// Ends every ban, as time does on a real network, and says who had banned whom.
+    pub async fn pardon(&self) -> Vec<[usize; 2]> {
+        let mut bans = self.oracle.blocked().await.expect("the network is up");
+        bans.sort();
+        for (by, banned) in bans.clone() {
+            self.oracle.unblock(by, banned).await.expect("the network is up");
+        }
+        let number = |address| self.shared.addresses.position(&address).expect("it is a server's");
+        bans.into_iter().map(|(by, banned)| [by, banned].map(number)).collect()
+    }
+
+    /// Takes over one of a server's channels, untapped.
+    pub async fn open(&self, server: usize, channel: Channel) -> (Sender<PeerKey, Context>, Receiver<PeerKey>) {
+        let control = self.oracle.control(self.shared.addresses[server].clone());
+        control.register(channel, CHANNELS[channel as usize].1).await.expect("the network is up")
+    }
+
+    /// Links for a server, and for its twin if it has one. Both hear everything. A copy shares the messages by a [`Route`].
+    pub async fn connect(
+        &self,
+        runtime: &Context,
+        server: usize,
+        traitor: Option<Traitor>,
+        has_copy: bool,
+    ) -> Vec<TappedLinks<impl SplitForwarder<PeerKey> + use<>>> {
+        let (mut senders, mut receivers) = (Vec::new(), Vec::new());
+        for (channel, _) in CHANNELS {
+            let (sender, receiver) = self.open(server, channel).await;
+            senders.push(sender);
+            receivers.push(receiver);
+        }
+        let (is_honest, has_twin) = (traitor.is_none(), traitor.as_ref().is_some_and(Traitor::has_twin));
+        let hears_gossip = traitor.as_ref().is_none_or(Traitor::hears_gossip);
+        let tap = Arc::new(Tap {
+            server,
+            shared: self.shared.clone(),
+            senders: senders.clone(),
+            traitor,
+            true_clock: runtime.child("tap"),
+        });
+
+        let (mut own, mut twins) = (Vec::new(), Vec::new());
+        for ((channel, sender), mut receiver) in (0..).zip(senders).zip(receivers) {
+            let tap = tap.clone();
+            let (sender, twins_sender) = sender.split_with(move |twin, to: &Recipients<PeerKey>, bytes: &IoBuf| {
+                tap.pass(twin, channel, to, bytes.as_ref())
+            });
+            if is_honest && matches!(channel, VOTES | INQUIRIES) {
+                let (shared, clock) = (self.shared.clone(), runtime.child("clock"));
+                let watch = move |(peer, bytes): &(PeerKey, IoBuf)| {
+                    shared.arrive(server, peer, channel, bytes.as_ref(), now(&clock));
+                    SplitTarget::Primary
+                };
+                (receiver, _) = receiver.split_with(runtime.child("arrivals"), watch);
+            }
+            if channel == GOSSIP && !hears_gossip {
+                (receiver, _) = receiver.split_with(runtime.child("deafness"), |_: &_| SplitTarget::None);
+            }
+            if has_twin || has_copy {
+                let shared = self.shared.clone();
+                let split = move |(peer, _): &(PeerKey, IoBuf)| {
+                    let peer = shared.addresses.position(peer).expect("it is a server's");
+                    match *shared.route.lock() {
+                        _ if has_twin => SplitTarget::Both,
+                        Some(route) if !route(peer, channel == INQUIRIES) => SplitTarget::Secondary,
+                        _ => SplitTarget::Primary,
+                    }
+                };
+                let (own, twins_receiver) = receiver.split_with(runtime.child("twins"), split);
+                twins.push((twins_sender, self.uplinks.receiver(server, twins_receiver)));
+                receiver = own;
+            }
+            own.push((sender, self.uplinks.receiver(server, receiver)));
+        }
+        let (peers, blocker) = (self.oracle.manager(), self.oracle.control(self.shared.addresses[server].clone()));
+        let links = |channels| Links { channels, peers: peers.clone(), blocker: blocker.clone() };
+        [own, twins].into_iter().filter_map(|channels| channels.try_into().ok()).map(links).collect()
+    }
+}
+
+impl Shared {
+    fn arrive(&self, server: usize, peer: &PeerKey, channel: Channel, bytes: &[u8], now: Timestamp) {
+        let peer = self.addresses.position(peer).expect("it is a server's");
+        if channel == VOTES {
+            self.watch.lock().saw_arrival(server, peer, bytes, now);
+        } else if is_testimony(channel, bytes) {
+            self.watch.lock().knowledge.answered(server, peer, &bytes[..NUMBER_BYTES]);
+        }
+    }
+}
+
+/// The head with which a proposed block begins on the wire, and the rest of its bytes.
+pub fn head_of(block: &[u8]) -> (Head, &[u8]) {
+    let mut reader = wire::Reader(block);
+    let head = reader.bytes().ok().and_then(Head::decode).expect("a block starts with its head");
+    (head, reader.0)
+}
+
+fn is_about_finality(channel: Channel, bytes: &[u8]) -> bool {
+    matches!(channel, VOTES | CERTIFICATES) && bytes[0] == FINALITY_TAG
+}
+
+fn is_testimony(channel: Channel, bytes: &[u8]) -> bool {
+    channel == INQUIRIES && bytes[NUMBER_BYTES] == 1
+}
+
+impl Tap {
+    /// Who is to get a message, if anybody.
+    fn pass(
+        &self,
+        twin: SplitOrigin,
+        channel: Channel,
+        to: &Recipients<PeerKey>,
+        bytes: &[u8],
+    ) -> Option<Recipients<PeerKey>> {
+        let Shared { addresses, watch, meddling, .. } = &*self.shared;
+        let meddling = *meddling.lock();
+        if is_testimony(channel, bytes) && (self.traitor.is_some() || meddling == Some(Meddling::BlankInquiriesOnly)) {
+            let lie = if meddling == Some(Meddling::TraitorsPassForWhole) { FALSE_TESTIMONY } else { BLANK_TESTIMONY };
+            self.send(channel, to.clone(), [&bytes[..NUMBER_BYTES], &lie].concat());
+            return None;
+        }
+        let tag = (channel == INQUIRIES).then(|| bytes[NUMBER_BYTES]);
+        if meddling == Some(Meddling::FalseGrantsFrom(self.server)) && tag == Some(GRANT_TAG) {
+            let nonce_end = NUMBER_BYTES + 2 + usize::from(bytes[NUMBER_BYTES + 1]) * NUMBER_BYTES;
+            self.send(channel, to.clone(), [&u64::MAX.to_be_bytes(), &bytes[NUMBER_BYTES..nonce_end], &[0]].concat());
+            return None;
+        }
+        if channel == BLOCKS {
+            watch.lock().saw_proposal(&head_of(bytes).0);
+        }
+        match (&self.traitor, channel) {
+            (Some(traitor), _) => return traitor.pass(self, twin, channel, to, bytes),
+            (None, VOTES) => watch.lock().saw_vote(self.server, bytes),
+            (None, CERTIFICATES) => watch.lock().saw_certificate(self.server, bytes, addresses.len()),
+            (None, HEADERS) => watch.lock().saw_header_message(self.server, bytes),
+            (None, INQUIRIES) if bytes[NUMBER_BYTES] == 0 => {
+                watch.lock().knowledge.asked(self.server, &bytes[..NUMBER_BYTES]);
+            }
+            (None, STAMPS) => {
+                // Answers go to one.
+                if let Recipients::Some(asked) = to {
+                    *self.shared.stamps_asked.lock() += asked.len();
+                }
+            }
+            (None, BLOCKS | MISSING_BLOCKS | GOSSIP | ASKS) => {
+                let copies = match to {
+                    Recipients::All => addresses.len() - 1,
+                    Recipients::Some(some) => some.len(),
+                    Recipients::One(_) => 1,
+                };
+                *self.shared.bytes_relayed.lock() += copies * bytes.len();
+            }
+            (None, _) => {}
+        }
+        let passes = match meddling {
+            Some(Meddling::BlocksWithheld { by, .. }) if by.contains(&self.server) => {
+                return withholding::pass(self, by, channel, to, bytes);
+            }
+            Some(Meddling::BlocksWithheld { others_supply, .. }) => {
+                others_supply || !withholding::is_block(channel, bytes)
+            }
+            None | Some(Meddling::TraitorsPassForWhole) => true,
+            Some(Meddling::InquiriesOnly | Meddling::BlankInquiriesOnly) => channel == INQUIRIES,
+            Some(Meddling::NoVotes) => channel != VOTES,
+            Some(Meddling::NoTakeovers) => !matches!(tag, Some(TAKEOVER_TAG | REMINDER_TAG)),
+            Some(Meddling::OnlyRenewals) => tag != Some(GRANT_TAG) || bytes[NUMBER_BYTES + 1] == 1,
+            Some(Meddling::NoGrantsFrom(misers)) => !misers.contains(&self.server) || tag != Some(GRANT_TAG),
+            Some(Meddling::FalseGrantsFrom(liar)) => self.server != liar || tag != Some(REMINDER_TAG),
+            Some(Meddling::NoAsks) => channel != ASKS,
+            Some(Meddling::NoOldBlocksFrom(miser)) => self.server != miser || channel != MISSING_BLOCKS,
+            Some(Meddling::NoHeaders) => channel != HEADERS,
+            Some(Meddling::NoHeadersTo(deaf)) if channel == HEADERS => {
+                return Some(self.only(|peer| peer != deaf, to));
+            }
+            Some(Meddling::NoSignaturesTo(deaf)) if channel == HEADERS && signed_header(bytes).is_some() => {
+                return Some(self.only(|peer| peer != deaf, to));
+            }
+            Some(Meddling::NoHeadersTo(_) | Meddling::NoSignaturesTo(_)) => true,
+            Some(Meddling::NoHeadersFrom(mute)) => self.server != mute || channel != HEADERS,
+            Some(Meddling::NoHeadersOrFinalityFrom(mute)) => {
+                self.server != mute || channel != HEADERS && !is_about_finality(channel, bytes)
+            }
+        };
+        passes.then(|| to.clone())
+    }
+
+    pub fn send(&self, channel: Channel, to: Recipients<PeerKey>, bytes: Vec<u8>) {
+        self.senders[channel as usize].clone().send(to, bytes, true);
+    }
+
+    /// Those of `recipients` who are on one side.
+    pub fn on_side(&self, side: bool, recipients: &Recipients<PeerKey>) -> Recipients<PeerKey> {
+        let sides = *self.shared.sides.lock();
+        self.only(|peer| (sides >> peer & 1 == 1) == side, recipients)
+    }
+
+    pub fn only(&self, is_chosen: impl Fn(usize) -> bool, recipients: &Recipients<PeerKey>) -> Recipients<PeerKey> {
+        let peers = self.shared.addresses.iter().enumerate();
+        let peers = peers.filter(|&(peer, _)| peer != self.server && is_chosen(peer));
+        let is_recipient = |address: &PeerKey| match recipients {
+            Recipients::All => true,
+            Recipients::Some(some) => some.contains(address),
+            Recipients::One(one) => one == address,
+        };
+        Recipients::Some(peers.map(|(_, address)| address.clone()).filter(is_recipient).collect())
+    }
+}

@@ -1,0 +1,77 @@
+//! Real servers make readings, 80 ms apart in simulated time.
+
+use crate::*;
+use troth_model::{Height, Nonce};
+use troth_node::Refusal;
+use troth_sim::Simulation;
+use troth_verify::Trust;
+
+/// Sends `count` nonces to server 0 at once, and checks the readings. Returns how long they took.
+async fn read(simulation: &Simulation, count: u16) -> Result<Duration, Refusal> {
+    let (trust, sent) = (Trust::new(simulation.network()).unwrap(), simulation.now());
+    let nonce = |n: u16| Nonce(std::array::from_fn(|byte| (sent.0 << 16 | u64::from(n)).to_le_bytes()[byte % 8]));
+    let mut stamped = Vec::<troth_verify::Stamped>::new();
+    for (n, reading) in Vec::from_iter((0..count).map(|n| (n, simulation.service(0).read_time(nonce(n))))) {
+        let reading = reading.await?;
+        if !stamped.iter().any(|stamped| stamped.covers(nonce(n), &reading)) {
+            stamped.push(trust.check_time(nonce(n), &reading).unwrap());
+        }
+        assert!((sent..=simulation.now().after(SECOND)).contains(&reading.latest()));
+        assert!(troth_model::wire::encode(&reading).len() <= 1_000);
+    }
+    assert_eq!(stamped.len(), usize::from(count).div_ceil(4096), "nonces that come together share their stamps");
+    Ok(simulation.now().since(sent))
+}
+
+/// Fails if the server had to wait for a second round trip.
+async fn read_promptly(simulation: &Simulation, story: &str) {
+    let mut waits = Vec::new();
+    for _ in 0..100 {
+        waits.push(read(simulation, 3).await.unwrap());
+    }
+    waits.sort();
+    println!("{story}: median {:?}, worst {:?}", waits[50], waits[99]);
+    assert!(waits[99] < Duration::from_millis(200));
+}
+
+#[test]
+fn a_reading_takes_one_round_trip_with_three_servers_dead_and_is_refused_with_nine() {
+    Simulation::run(1, 12, async |simulation| {
+        simulation.service(0).reached(Height(2)).await;
+        read_promptly(simulation, "all up").await;
+        read(simulation, 8_192).await.unwrap();
+        assert!(matches!(read(simulation, 8_193).await, Err(Refusal::NoReading)));
+
+        for server in 1..=3 {
+            simulation.kill(server).await;
+        }
+        read_promptly(simulation, "three dead").await;
+        for server in 4..=8 {
+            simulation.kill(server).await;
+        }
+        read(simulation, 1).await.unwrap();
+        simulation.kill(9).await;
+        assert!(matches!(read(simulation, 1).await, Err(Refusal::NoReading)));
+    });
+}
+
+#[test]
+fn three_faulty_signers_can_neither_stop_a_reading_nor_move_it_far() {
+    Simulation::run(2, 12, async |simulation| {
+        simulation.wait(30 * SECOND).await;
+        for server in 1..=3 {
+            simulation.kill(server).await;
+        }
+        let week = WEEK.as_millis() as i64;
+        for (story, shifts) in [("late", [week; 3]), ("early", [-20_000; 3]), ("mixed", [900, -900, 1_100])] {
+            for (server, shift_ms) in (1..).zip(shifts) {
+                simulation.stamp_as(server, simulation.key(server).clone(), shift_ms).await;
+            }
+            read_promptly(simulation, story).await;
+        }
+        for server in 1..=3 {
+            simulation.stamp_as(server, Solo::key(0), 0).await;
+        }
+        read_promptly(simulation, "bad signatures").await;
+    });
+}

@@ -1,0 +1,193 @@
+//! Signatures of headers, and the window that ties ordering to them.
+
+use crate::{SECOND, assert_kept, commit, committed, height};
+use std::time::Duration;
+use troth_model::{Hash, Header, Height};
+use troth_node::{Error, Refusal};
+use troth_sim::{Meddling, Misdeed, Simulation, Speed, Treachery};
+
+#[test]
+fn a_server_that_has_missed_signatures_is_sent_them_again_though_the_chain_has_stopped_for_it() {
+    Simulation::run(40, 4, async |simulation| {
+        commit(simulation, 0, 1).await;
+        simulation.kill(3).await;
+        simulation.meddle(Some(Meddling::NoHeadersTo(2)));
+        // Server 2 cannot vote for a third block with transactions, and the others cannot take back their votes for it.
+        let notes = Vec::from_iter((2..12).map(|id| simulation.note(id)));
+        for note in &notes {
+            simulation.service(0).offer(note.clone()).unwrap();
+            simulation.wait(SECOND).await;
+        }
+        let stuck = height(simulation, 0);
+        simulation.wait(5 * SECOND).await;
+        assert_eq!(height(simulation, 0), stuck);
+
+        simulation.meddle(None);
+        for note in &notes {
+            committed(simulation, 2, note).await;
+        }
+        assert_eq!(simulation.misdeeds(), []);
+    });
+}
+
+#[test]
+fn a_server_that_computes_another_header_stops_answering_and_recovers_by_state_sync() {
+    Simulation::run(41, 4, async |simulation| {
+        let before = commit(simulation, 3, 1).await;
+        simulation.kill(3).await;
+        simulation.wait(SECOND).await;
+        simulation.take_altered_snapshot(3, 0, |header| Header { next_committee: Hash::default(), ..header });
+        simulation.start(3).await;
+        let service = simulation.service(3).clone();
+        let failure = simulation.failure(3).await;
+        assert!(matches!(failure, Error::Diverged { .. }), "{failure}");
+        assert!(matches!(service.newest(), Err(Refusal::CatchingUp)));
+        assert!(simulation.misdeeds().iter().all(|one| matches!(one, Misdeed::SignedAnotherHeader { server: 3, .. })));
+
+        let missed = commit(simulation, 0, 2).await;
+        simulation.wait(SECOND).await;
+        simulation.take_snapshot(3, 0);
+        simulation.start(3).await;
+        assert_kept(simulation, 3..4, &[before, missed]).await;
+        simulation.kill(0).await;
+        commit(simulation, 3, 3).await;
+    });
+}
+
+#[test]
+fn a_server_that_diverges_while_it_is_answering_shows_nothing_of_that_state() {
+    Simulation::run(67, 4, async |simulation| {
+        commit(simulation, 3, 1).await;
+        simulation.crash(&[0, 1, 2], 0.0).await;
+        simulation.wait(SECOND).await;
+        let (service, last) = (simulation.service(3).clone(), height(simulation, 3));
+        for server in 0..3 {
+            simulation.start_as(server, Treachery::FalseRoots).await;
+        }
+        let failure = loop {
+            assert!(service.newest().ok().is_none_or(|newest| newest.header.height.0 == last));
+            match simulation.take_failure(3) {
+                Some(failure) => break failure,
+                None => simulation.wait(SECOND / 1000).await,
+            }
+        };
+        assert!(matches!(failure, Error::Diverged { .. }), "{failure}");
+        assert!(service.newest().is_err() && service.anchor().is_err());
+    });
+}
+
+#[test]
+fn a_transaction_that_a_leader_orders_without_allowing_for_it_is_included_by_the_next() {
+    Simulation::run_unstarted(42, 4, async |simulation| {
+        simulation.start_as(0, Treachery::AllowsNoWork).await;
+        for server in 1..4 {
+            simulation.start(server).await;
+        }
+        simulation.service(1).reached(Height(8)).await;
+        let notes = Vec::from_iter((0..40).map(|id| simulation.note(id)));
+        for note in &notes {
+            simulation.service(1).offer(note.clone()).unwrap();
+            simulation.wait(SECOND / 10).await;
+        }
+        simulation.wait(2 * SECOND).await;
+        assert!(notes.iter().all(|note| simulation.receipt(1, note.id()).unwrap().is_some()));
+    });
+}
+
+#[test]
+fn a_restarted_server_that_cannot_keep_up_still_votes_and_says_that_it_is_behind() {
+    Simulation::run(43, 4, async |simulation| {
+        commit(simulation, 3, 1).await;
+        simulation.kill(3).await;
+        simulation.set_speed(3, Speed { row_time: SECOND, spell_factor: 1.0, spell_phase: Duration::ZERO });
+        let last = simulation.last_vote(3);
+        for id in 2..100 {
+            // By the time that it has executed what it missed, the chain is many rounds further on.
+            if id == 5 {
+                simulation.start(3).await;
+            }
+            simulation.service(0).offer(simulation.note(id)).unwrap();
+            simulation.wait(SECOND / 10).await;
+        }
+        assert!(simulation.last_vote(3).view > last.view + 16);
+        assert!(simulation.service(3).is_behind() && !simulation.service(0).is_behind());
+        assert_eq!(simulation.misdeeds(), []);
+    });
+}
+
+#[test]
+fn the_chain_resumes_when_the_only_server_with_a_certificate_and_the_newest_finalization_restarts() {
+    Simulation::run(44, 4, async |simulation| {
+        commit(simulation, 0, 1).await;
+        simulation.kill(3).await;
+        // Only server 0 gets a certificate for the first of these blocks, and only it learns that the second is final.
+        simulation.meddle(Some(Meddling::NoHeadersFrom(0)));
+        commit(simulation, 0, 2).await;
+        simulation.meddle(Some(Meddling::NoHeadersOrFinalityFrom(0)));
+        for id in 3..8 {
+            simulation.service(0).offer(simulation.note(id)).unwrap();
+            simulation.wait(2 * SECOND).await;
+        }
+        // It has voted to finalise a third, for which the others' window is shut, so that round cannot be given up.
+        assert!(simulation.service(0).executed_view() > simulation.service(1).executed_view());
+        simulation.kill(0).await;
+        simulation.meddle(None);
+        let stuck = height(simulation, 1);
+        simulation.start(0).await;
+        simulation.wait(20 * SECOND).await;
+        assert!(height(simulation, 1) > stuck + 20, "the chain stands at {}", height(simulation, 1));
+        commit(simulation, 1, 8).await;
+        assert_eq!(simulation.misdeeds(), []);
+    });
+}
+
+#[test]
+fn a_restarted_server_that_is_over_64_blocks_behind_in_execution_still_votes() {
+    Simulation::run(43, 4, async |simulation| {
+        commit(simulation, 3, 1).await;
+        simulation.kill(3).await;
+        simulation.set_speed(3, Speed { row_time: SECOND / 5, spell_factor: 1.0, spell_phase: Duration::ZERO });
+        let last = simulation.last_vote(3);
+        for id in 2..900 {
+            if id == 150 {
+                simulation.start(3).await;
+            }
+            simulation.service(0).offer(simulation.note(id)).unwrap();
+            simulation.wait(SECOND / 10).await;
+        }
+        assert!(simulation.last_vote(3).view > last.view + 16);
+        assert!(simulation.service(3).executed_view() + 64 < simulation.service(0).executed_view());
+        assert_eq!(simulation.misdeeds(), []);
+    });
+}
+
+#[test]
+fn a_certificate_that_one_server_has_reaches_the_others_in_one_hop() {
+    Simulation::run(46, 4, async |simulation| {
+        commit(simulation, 3, 1).await;
+        simulation.meddle(Some(Meddling::NoSignaturesTo(3)));
+        for _ in 0..20 {
+            let next = height(simulation, 0) + 1;
+            simulation.service(0).reached(Height(next)).await;
+            simulation.wait(SECOND / 10).await;
+            assert!(height(simulation, 3) >= next);
+        }
+    });
+}
+
+/// It would order them again, and be suspended for that.
+#[test]
+fn a_server_that_has_executed_far_beyond_its_certificates_takes_no_replays() {
+    Simulation::run(47, 4, async |simulation| {
+        commit(simulation, 3, 0).await;
+        simulation.meddle(Some(Meddling::NoHeadersTo(3)));
+        let notes = Vec::from_iter((1..20).map(|id| simulation.note(id)));
+        for note in &notes {
+            simulation.service(0).offer(note.clone()).unwrap();
+            committed(simulation, 0, note).await;
+        }
+        simulation.wait(SECOND).await;
+        notes.into_iter().for_each(|note| simulation.service(3).offer(note).unwrap());
+        assert_eq!(simulation.service(3).pending(), 0);
+    });
+}

@@ -1,0 +1,120 @@
+//! Random faults. `TROTH_SEEDS` sets how many storms each test runs, and `TROTH_SEED` the first seed.
+//! A failed storm prints its faults, and `RUST_LOG` adds what the servers log.
+
+use std::{iter, panic, sync::Mutex, thread};
+use tracing_subscriber::EnvFilter;
+use troth_sim::{
+    Age, Counts, Meddling, Treachery, storm, storm_at_age, storm_of_lost_disks, storm_of_noticed_restores,
+};
+
+const STORMS_AT_ONCE: usize = 8;
+
+#[test]
+fn of_4_servers() {
+    weather("of_4_servers", 40, |seed| storm(seed, 4).0);
+}
+
+#[test]
+fn of_12_servers() {
+    weather("of_12_servers", 4, |seed| storm(seed, 12).0);
+}
+
+#[test]
+fn with_noticed_restores_among_4() {
+    weather("with_noticed_restores_among_4", 16, |seed| storm_of_noticed_restores(seed, 4).0);
+}
+
+#[test]
+fn with_noticed_restores_among_12() {
+    weather("with_noticed_restores_among_12", 1, |seed| storm_of_noticed_restores(seed, 12).0);
+}
+
+#[test]
+fn with_lost_disks_among_4() {
+    weather("with_lost_disks_among_4", 8, |seed| storm_of_lost_disks(seed, 4, None).0);
+}
+
+#[test]
+fn with_lost_disks_among_12() {
+    weather("with_lost_disks_among_12", 2, |seed| storm_of_lost_disks(seed, 12, None).0);
+}
+
+/// In the other storms traitors say that they do not vote, so no server that is in doubt takes their word.
+#[test]
+fn with_false_witnesses_among_12() {
+    weather("with_false_witnesses_among_12", 2, |seed| {
+        storm_of_lost_disks(seed, 12, Some(Meddling::TraitorsPassForWhole)).0
+    });
+}
+
+#[test]
+fn before_the_first_save_among_4() {
+    weather("before_the_first_save_among_4", 8, |seed| storm_at_age(seed, 4, Age::New).0);
+}
+
+#[test]
+fn before_the_first_save_among_12() {
+    weather("before_the_first_save_among_12", 1, |seed| storm_at_age(seed, 12, Age::New).0);
+}
+
+#[test]
+fn with_trimmed_logs_and_slow_disks_among_4() {
+    weather("with_trimmed_logs_and_slow_disks_among_4", 4, |seed| storm_at_age(seed, 4, Age::Old).0);
+}
+
+#[test]
+fn with_trimmed_logs_and_slow_disks_among_12() {
+    weather("with_trimmed_logs_and_slow_disks_among_12", 1, |seed| storm_at_age(seed, 12, Age::Old).0);
+}
+
+#[test]
+fn replay_from_their_seeds() {
+    assert_eq!(storm(1, 4), storm(1, 4));
+    assert_ne!(storm(1, 4), storm(2, 4));
+}
+
+fn weather(test: &str, seeds_in_ci: u64, storm: fn(u64) -> Counts) {
+    if let Ok(filter) = EnvFilter::try_from_default_env() {
+        // Another test may have done this already.
+        let _ = tracing_subscriber::fmt().with_env_filter(filter).without_time().with_test_writer().try_init();
+    }
+    let (first, count) = (setting("TROTH_SEED", 0), setting("TROTH_SEEDS", seeds_in_ci));
+    let seeds = Mutex::new(first..first + count);
+    let run = |seed| {
+        let replay =
+            format!("TROTH_SEED={seed} TROTH_SEEDS=1 cargo test -p troth-lab --test simulation storms::{test}\n");
+        panic::catch_unwind(|| storm(seed)).map_err(|_| replay).inspect_err(|replay| print!("{replay}"))
+    };
+    let work = || iter::from_fn(|| seeds.lock().unwrap().next()).map(run).collect::<Vec<_>>();
+    let storms: Vec<_> = thread::scope(|scope| {
+        let workers = [(); STORMS_AT_ONCE].map(|()| scope.spawn(work));
+        workers.into_iter().flat_map(|worker| worker.join().unwrap()).collect()
+    });
+
+    let mut counts = Counts::new();
+    storms.iter().flatten().flatten().for_each(|(what, count)| *counts.entry(what.clone()).or_default() += count);
+    println!("{counts:#?}");
+    let failures: String = storms.into_iter().filter_map(Result::err).collect();
+    assert!(failures.is_empty(), "some storms broke a promise. To replay them:\n{failures}");
+    if count >= 40 {
+        let traitors = Treachery::ALL.map(|treachery| format!("traitor: {treachery:?}"));
+        let others = [
+            "CrashAll",
+            "RollBack",
+            "Wipe",
+            "ClockStep",
+            "stopped by the disk of its log",
+            "snapshots",
+            "false blocks",
+            "confirmed writes",
+        ]
+        .map(String::from);
+        for what in traitors.into_iter().chain(others) {
+            assert!(counts.get(&what) > Some(&0), "these storms had no {what}");
+        }
+    }
+}
+
+fn setting(name: &str, default: u64) -> u64 {
+    std::env::var(name).map_or(default, |text| text.parse().unwrap_or_else(|_| panic!("{name} must be a number")))
+}

@@ -1,0 +1,121 @@
+//! Random statements mean in Troth what they mean in PostgreSQL. Both get the same text, so nothing bridges a difference.
+//!
+//! `TROTH_STATEMENTS` sets how many to run, and `TROTH_SEED` the first seed.
+
+mod oracle;
+
+use crate::setting;
+use oracle::{Answer, Counts, Engine, Failure, Outcome, Server, Statement, oid};
+use std::{iter, sync::Mutex, thread};
+use troth_model::{Datum, Ending, Type};
+use troth_sql::{Command, Constants, Heading, Kind, Plan, Schema, SqlError};
+use troth_testkit::Solo;
+use troth_verify::AnswerBudget;
+
+const STATEMENTS_IN_CI: u64 = 20_000;
+const STATEMENTS_IN_A_CASE: u64 = 250;
+const WRITES_PERCENT: usize = 20;
+const CASES_AT_ONCE: usize = 4;
+
+#[test]
+fn answers_and_errors_agree_with_postgresql() {
+    let first = setting("TROTH_SEED", 0);
+    let cases = setting("TROTH_STATEMENTS", STATEMENTS_IN_CI).div_ceil(STATEMENTS_IN_A_CASE);
+    let seeds = Mutex::new(first..first + cases);
+    let counts = Mutex::new(Counts::default());
+    let server = Server::start();
+    let work = || {
+        let mut postgres = server.new_database();
+        for seed in iter::from_fn(|| seeds.lock().unwrap().next()) {
+            let mut case = oracle::Case::new(seed, &mut postgres, &counts);
+            let schema = case.create_tables(|text| Schema::new().read(text).map_err(Failure::of));
+            case.run(&mut Solo::new(&schema), STATEMENTS_IN_A_CASE, WRITES_PERCENT);
+        }
+    };
+    thread::scope(|scope| (0..CASES_AT_ONCE).for_each(|_| drop(scope.spawn(work))));
+    counts.into_inner().unwrap().assert_agreement();
+}
+
+const KINDS: [(u32, Kind); 11] = [
+    (oid::BOOL, Kind::Of(Type::Boolean)),
+    (oid::BYTEA, Kind::Of(Type::Bytes)),
+    (oid::INT2, Kind::Of(Type::Integer16)),
+    (oid::INT4, Kind::Of(Type::Integer32)),
+    (oid::INT8, Kind::Of(Type::Integer)),
+    (oid::NUMERIC, Kind::Numeric),
+    (oid::NUMERIC, Kind::WholeNumeric),
+    (oid::TEXT, Kind::TEXT),
+    (oid::DATE, Kind::Date),
+    (oid::TIMESTAMP, Kind::Of(Type::TimeWithoutZone)),
+    (oid::TIMESTAMPTZ, Kind::TIME),
+];
+
+impl Engine for Solo {
+    fn run(&mut self, Statement { text, parameters }: &Statement) -> Outcome {
+        let kind_of = |wanted| KINDS.iter().find(|(oid, _)| *oid == wanted).map(|(_, kind)| kind.clone());
+        let declared = Vec::from_iter(parameters.iter().map(|(oid, _)| kind_of(*oid)));
+        let constants = Constants::describe(text, &declared, self.catalogue());
+        let kinds = match &constants {
+            Ok(constants) => constants.parameters.clone(),
+            Err(_) => troth_sql::describe(text, &declared, self.catalogue()).map_err(refusal)?.parameters,
+        };
+        // A driver's values are read as they are bound, whether or not the statement uses them.
+        let values = parameters.iter().zip(&kinds).map(|((_, value), kind)| match value {
+            Some(text) => {
+                kind.read(text).map(|value| kind.show(value)).ok_or(Failure::of("a parameter is not of its type"))
+            }
+            None => Ok(Datum::Null),
+        });
+        let values = values.collect::<Result<Vec<_>, _>>()?;
+        if let Ok(constants) = constants {
+            return Ok(answer(
+                &constants.headings,
+                &[constants.row(&values, troth_sql::Zone::Utc, self.catalogue()).map_err(refusal)?],
+            ));
+        }
+        match troth_sql::parse_described(text, &values, &kinds, troth_sql::Zone::Utc, self.catalogue())
+            .map_err(refusal)?
+        {
+            Command::Select(plan) => select(self, plan),
+            Command::Write(statements) => {
+                let signed = self.sign(&Solo::key(0), statements);
+                assert_eq!(self.commit(std::slice::from_ref(&signed)), [], "{text}");
+                match self.receipt(signed.id()).expect("it was included").ending {
+                    Ending::Committed => Ok(Answer::default()),
+                    Ending::Aborted(reason) | Ending::Rejected(reason) => Err(Failure::of(reason)),
+                }
+            }
+            _ => Err(Failure::of("it is neither a query nor a write")),
+        }
+    }
+}
+
+fn refusal(error: SqlError) -> Failure {
+    Failure::of(error.problem)
+}
+
+fn select(solo: &Solo, plan: Plan) -> Outcome {
+    let mut pages = troth_verify::Answer::new(plan, AnswerBudget::default());
+    while let Some(query) = pages.next_query() {
+        pages.accept(solo.ask(query)).map_err(Failure::of)?;
+    }
+    let rows = pages.take_rows();
+    Ok(answer(pages.columns(), &rows))
+}
+
+fn answer(headings: &[Heading], rows: &[Vec<Datum>]) -> Answer {
+    let oid_of = |wanted: &Kind| KINDS.iter().find(|(_, kind)| kind == wanted).map_or(oid::TEXT, |(oid, _)| *oid);
+    let columns = Vec::from_iter(headings.iter().map(|heading| (heading.name.clone(), oid_of(&heading.kind))));
+    let row = |row: &Vec<Datum>| row.iter().zip(&columns).map(|(datum, (_, oid))| printed(datum, *oid)).collect();
+    Answer { rows: rows.iter().map(row).collect(), columns }
+}
+
+fn printed(datum: &Datum, oid: u32) -> Option<String> {
+    let text = datum.to_string();
+    match datum {
+        Datum::Null => None,
+        Datum::Boolean(_) => Some(text[..1].into()),
+        Datum::Time(_) => Some(text.replace('T', " ").replace('Z', if oid == oid::TIMESTAMP { "" } else { "+00" })),
+        _ => Some(text),
+    }
+}

@@ -1,0 +1,45 @@
+//! SELECTs from text to final rows, against a real database and through the real verifier.
+
+mod audits;
+mod claims;
+mod costs;
+mod history;
+mod hostile_keys;
+mod language;
+mod meaning;
+mod pages;
+mod safeguards;
+mod transactions;
+
+use troth_database::Budget;
+use troth_model::{Datum, Ending};
+use troth_testkit::Solo;
+use troth_verify::{Answer, AnswerBudget};
+
+/// So little that even a handful of rows comes in several pieces.
+const STINGY: Budget = Budget { nodes: 12, bytes: 1 << 20 };
+
+fn commit(solo: &mut Solo, member: u8, sql: &str) {
+    assert_eq!(solo.write(member, sql), Ending::Committed, "{sql}");
+}
+
+fn begin(solo: &Solo, sql: &str) -> Answer {
+    solo.answer(sql, AnswerBudget::default())
+}
+
+/// Values are parted by spaces, and rows by `; `. Times at midnight are shown as days.
+fn shown(rows: &[Vec<Datum>]) -> String {
+    let value = |datum: &Datum| {
+        if *datum == Datum::Null { "-".to_owned() } else { datum.to_string().replace("T00:00:00Z", "") }
+    };
+    rows.iter().map(|row| row.iter().map(value).collect::<Vec<_>>().join(" ")).collect::<Vec<_>>().join("; ")
+}
+
+/// However the server cuts the answer, it must be the same.
+#[track_caller]
+fn expect(solo: &mut Solo, sql: &str, expected: &str) {
+    for budget in [STINGY, Budget::DEFAULT] {
+        solo.budget = budget;
+        assert_eq!(shown(&solo.select(sql).rows), expected, "{sql}\nwithin {budget:?}");
+    }
+}

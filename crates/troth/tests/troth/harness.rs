@@ -1,0 +1,270 @@
+//! A cluster under `troth cluster up`, and ways to talk to it and to harm it.
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use std::{
+    fs,
+    io::{BufRead, BufReader, Read, Write},
+    net::{TcpListener, TcpStream},
+    path::{Path, PathBuf},
+    process::{Child, Command, Stdio},
+    thread,
+    time::{Duration, Instant},
+};
+use tempfile::TempDir;
+use troth_cli::cluster::local::Ports;
+use troth_client::{Limits, Phone, Servers};
+use troth_model::{Network, SecretKey, ServerAddress};
+
+/// Long enough for a busy machine. Only a test that fails waits it out.
+const PATIENCE: Duration = Duration::from_secs(55);
+
+/// A folder in which `troth` runs, with the network in `net` and the client's home in `home`.
+pub struct Site {
+    pub ports: Ports,
+    dir: TempDir,
+    processes: Vec<Child>,
+}
+
+pub struct Output {
+    pub code: i32,
+    pub stdout: String,
+    pub stderr: String,
+}
+
+impl Site {
+    pub fn new() -> Self {
+        Self { ports: Ports::reserve().unwrap(), dir: TempDir::new().unwrap(), processes: Vec::new() }
+    }
+
+    /// Openhand's tables, where charity 1 has fund 7 and charity 2 has fund 8.
+    pub fn openhand(servers: usize) -> Self {
+        let mut site = Self::new();
+        site.write("funds.csv", "id,charity,name\n7,1,Wells\n8,2,Schools\n");
+        site.up(&["--servers", &servers.to_string(), "--load", "funds=funds.csv"]);
+        site
+    }
+
+    pub fn path(&self, name: impl AsRef<Path>) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
+    pub fn write(&self, name: &str, contents: impl AsRef<[u8]>) {
+        fs::write(self.path(name), contents).unwrap();
+    }
+
+    pub fn read(&self, name: &str) -> String {
+        fs::read_to_string(self.path(name)).unwrap()
+    }
+
+    pub fn troth(&self, args: &[&str]) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_troth"));
+        command.args(args).current_dir(&self.dir).env_clear();
+        if let ["serve" | "disk", ..] | ["cluster", "up", ..] = args {
+            command.env("XDG_STATE_HOME", self.path("operator"));
+        }
+        command
+    }
+
+    pub fn run(&self, args: &[&str]) -> Output {
+        let output = self.troth(args).output().unwrap();
+        let text = |bytes| String::from_utf8(bytes).unwrap();
+        Output { code: output.status.code().unwrap(), stdout: text(output.stdout), stderr: text(output.stderr) }
+    }
+
+    /// Returns the process id of `cluster up`, once it has said that it is ready.
+    pub fn up(&mut self, args: &[&str]) -> u32 {
+        let mut up = self.troth(&["cluster", "up", "net", "--port", &self.ports.first().to_string()]);
+        let mut up = up.args(args).stdout(Stdio::piped()).spawn().unwrap();
+        let (pid, mut line) = (up.id(), String::new());
+        BufReader::new(up.stdout.take().unwrap()).read_line(&mut line).unwrap();
+        self.processes.push(up);
+        assert!(line.starts_with("ready"), "{line:?}");
+        pid
+    }
+
+    pub fn serve(&mut self, server: usize) {
+        let process = self.troth(&["serve", &format!("net/server-{server}"), "--log", "error"]).spawn().unwrap();
+        self.processes.push(process);
+    }
+
+    /// Like `serve`, but what the server says goes to the file `said-N`.
+    pub fn serve_aloud(&mut self, server: usize) {
+        self.spawn_aloud(server, self.troth(&["serve", &format!("net/server-{server}")]));
+    }
+
+    /// What the process says goes to the file `said-N`.
+    pub fn spawn_aloud(&mut self, n: usize, mut command: Command) {
+        let said = fs::File::create(self.path(format!("said-{n}"))).unwrap();
+        self.processes.push(command.stderr(said).spawn().unwrap());
+    }
+
+    /// Runs `net/mirror-N` on the Nth port. What it says goes to the file `said-N`.
+    pub fn mirror(&mut self, n: u16, follow: &[String]) {
+        let (dir, listen) = (format!("net/mirror-{n}"), format!("127.0.0.1:{}", self.ports.first() + n));
+        let mut mirror = self.troth(&["mirror", &dir, "--network", "net/network.json", "--listen", &listen]);
+        mirror.args(follow.iter().flat_map(|url| ["--follow", url]));
+        self.spawn_aloud(n.into(), mirror);
+    }
+
+    pub fn pid(&self, server: usize) -> u32 {
+        self.read(&format!("net/server-{server}/pid")).trim().parse().unwrap()
+    }
+
+    /// All at once, with SIGKILL.
+    pub fn kill(&self, servers: impl IntoIterator<Item = usize>) {
+        let pids: Vec<_> = servers.into_iter().map(|server| self.pid(server)).collect();
+        pids.iter().for_each(|&pid| signal(pid, Signal::KILL));
+        until("the servers are dead", || !pids.iter().any(|&pid| is_running(pid)));
+    }
+
+    /// `troth sql` as charity 1. Later options replace earlier ones.
+    pub fn sql_args<'a>(options: &[&'a str]) -> Vec<&'a str> {
+        let usual = [
+            ["--network", "net/network.json"],
+            ["--home", "home"],
+            ["--key", "net/keys/charity-1.key"],
+            ["--format", "json"],
+            ["--timeout", "55"],
+        ];
+        let kept = usual.into_iter().filter(|[name, _]| !options.contains(name)).flatten();
+        ["sql"].into_iter().chain(kept).chain(options.iter().copied()).collect()
+    }
+
+    pub fn sql_with(&self, options: &[&str], sql: &str) -> Output {
+        self.run(&Self::sql_args(&[options, &["-c", sql]].concat()))
+    }
+
+    pub fn sql(&self, sql: &str) -> Output {
+        self.sql_with(&[], sql)
+    }
+
+    pub fn rows(&self, sql: &str) -> Value {
+        self.sql(sql).expect("verified")["rows"].take()
+    }
+
+    pub fn network(&self) -> Network {
+        serde_json::from_str(&self.read("net/network.json")).unwrap()
+    }
+
+    /// Has a stopped server fetch its state from these URLs, one for each server. It votes with its true peers as before.
+    pub fn redirect_state_sync(&self, server: usize, urls: impl IntoIterator<Item = String>) {
+        let file = format!("net/server-{server}/network.json");
+        let mut network = self.network();
+        network.servers = urls.into_iter().map(|url| ServerAddress { url }).collect();
+        self.write(&file, serde_json::to_string(&network).unwrap());
+    }
+
+    /// Replaces one line of a stopped server's `settings.toml`.
+    pub fn set(&self, server: usize, setting: &str, value: u64) {
+        let file = format!("net/server-{server}/settings.toml");
+        let settings = self.read(&file);
+        let old = settings.lines().find(|line| line.starts_with(&format!("{setting} = "))).unwrap();
+        self.write(&file, settings.replace(old, &format!("{setting} = {value}")));
+    }
+
+    pub fn phone(&self) -> Phone {
+        Phone::new(&Servers::new(&self.network()).unwrap(), Limits { timeout: PATIENCE, ..Limits::default() })
+    }
+
+    pub fn key(&self) -> SecretKey {
+        SecretKey::from_hex(&self.read("net/keys/charity-1.key")).unwrap()
+    }
+
+    /// The status line of server 0's reply.
+    pub fn post(&self, path: &str, body: &[u8]) -> String {
+        let mut socket = TcpStream::connect(("127.0.0.1", self.ports.first())).unwrap();
+        write!(socket, "POST {path} HTTP/1.1\r\nhost: troth\r\ncontent-length: {}\r\n\r\n", body.len()).unwrap();
+        socket.write_all(body).unwrap();
+        BufReader::new(socket).lines().next().unwrap().unwrap()
+    }
+}
+
+impl Drop for Site {
+    fn drop(&mut self) {
+        self.processes.iter().for_each(|process| signal(process.id(), Signal::TERM));
+        // A test that fails may leave a process paused, and the wait for it would never end.
+        self.processes.iter().for_each(|process| signal(process.id(), Signal::CONT));
+        self.processes.iter_mut().for_each(|process| drop(process.wait()));
+    }
+}
+
+impl Output {
+    pub fn lines(&self) -> Vec<Value> {
+        self.stdout.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    }
+
+    pub fn statuses(&self) -> Vec<String> {
+        self.lines().iter().map(|line| line["status"].as_str().unwrap().into()).collect()
+    }
+
+    /// The only line, which must have this status and the exit code that goes with it.
+    #[track_caller]
+    pub fn expect(&self, status: &str) -> Value {
+        assert_eq!(self.statuses(), [status], "{}{}", self.stdout, self.stderr);
+        assert_eq!(self.code == 0, ["verified", "ok", "committed"].contains(&status));
+        self.lines().remove(0)
+    }
+
+    /// It failed cleanly, printed no data, and said all of these.
+    #[track_caller]
+    pub fn expect_complaint(&self, words: &[&str]) {
+        assert!(words.iter().all(|word| self.stderr.contains(word)), "wanted {words:?} in {:?}", self.stderr);
+        assert!((1..=5).contains(&self.code) && self.stdout.is_empty(), "{}: {}", self.code, self.stdout);
+    }
+}
+
+pub fn payment(id: u64, charity: u64, fund: u64, amount: i64) -> String {
+    format!(
+        "INSERT INTO entries (id, charity, fund, kind, amount, at, party, category, country, memo) \
+         VALUES ({id}, {charity}, {fund}, 'payment', {amount}, '2026-03-14', 5, 1, 1, 'pumps');"
+    )
+}
+
+pub fn signal(pid: u32, signal: Signal) {
+    kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+}
+
+pub fn kill(pid: u32) {
+    signal(pid, Signal::KILL);
+    until("the process is dead", || !is_running(pid));
+}
+
+/// A process that has ended and waits to be reaped is not running.
+pub fn is_running(pid: u32) -> bool {
+    if cfg!(target_os = "linux") {
+        let status = fs::read_to_string(format!("/proc/{pid}/status"));
+        return status.is_ok_and(|status| !(status.contains("State:\tZ") && status.contains("Threads:\t1\n")));
+    }
+    let state = Command::new("ps").args(["-o", "stat=", "-p", &pid.to_string()]).output().unwrap().stdout;
+    !matches!(state.trim_ascii(), [] | [b'Z', ..])
+}
+
+#[track_caller]
+pub fn until(what: &str, mut is_so: impl FnMut() -> bool) {
+    let started = Instant::now();
+    while !is_so() {
+        assert!(started.elapsed() < PATIENCE, "waited in vain until {what}");
+        thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// The replies in a file that `--save` wrote.
+pub fn saved_replies(file: &str) -> Vec<Vec<u8>> {
+    let lines = file.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    lines.filter_map(|line| Some(hex::decode(line["reply"].as_str()?).unwrap())).collect()
+}
+
+/// The URL of a server that gives this reply to every request.
+pub fn parrot(reply: Vec<u8>) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let head = format!("HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: {}\r\n\r\n", reply.len());
+    let repeat = move |mut socket: TcpStream| {
+        socket.read_exact(&mut [0])?;
+        socket.write_all(&[head.as_bytes(), &reply].concat())?;
+        socket.read_to_end(&mut Vec::new())
+    };
+    thread::spawn(move || listener.incoming().flatten().for_each(|socket| drop(repeat(socket))));
+    url
+}

@@ -1,0 +1,87 @@
+//! The real client, with a lying proxy in front of a real server.
+
+use crate::sandbox::{four_servers, small_ledger};
+use std::time::Duration;
+use troth_client::{Error, Fault, Limits, Outcome, Phone, Servers};
+use troth_lab::{
+    Sandbox,
+    liar::{Liar, Lie},
+    openhand,
+    openhand::OpenhandError,
+};
+use troth_model::ServerAddress;
+use troth_testkit::workload::{Class, Ledger};
+use troth_verify::Rejection;
+
+fn phone(sandbox: &Sandbox, urls: &[&str]) -> Phone {
+    let mut network = sandbox.network().clone();
+    network.servers = urls.iter().map(|&url| ServerAddress { url: url.into() }).collect();
+    // With less patience, an honest answer might come before the lie did.
+    let timeout = Duration::from_secs(60);
+    Phone::new(&Servers::new(&network).unwrap(), Limits { timeout, patience: timeout, ..Limits::default() })
+}
+
+fn is_caught_as_it_should_be(lie: Lie, fault: &Fault) -> bool {
+    match lie {
+        Lie::OmitRow => *fault == Fault::Rejected(Rejection::Incomplete { hidden: 1 }),
+        Lie::AlterRow => *fault == Fault::Rejected(Rejection::WrongRoot),
+        Lie::ReplayStale => matches!(fault, Fault::Stale { .. }),
+        Lie::AnswerAnother => matches!(fault, Fault::Rejected(Rejection::Incomplete { .. })),
+        _ => false,
+    }
+}
+
+#[test]
+fn each_lie_is_caught_and_an_honest_server_then_answers() {
+    let ledger = small_ledger(1);
+    let sandbox = four_servers(&ledger);
+    let payments = "FROM entries WHERE fund = 0 AND kind = 'payment' AND amount > 100000";
+    let queries = [
+        format!("SELECT * {payments}"),
+        format!("SELECT *, COUNT(*) OVER () {payments} ORDER BY amount DESC LIMIT 5"),
+        ledger.question(0, 0, &[Class::Mine]).sql(),
+    ];
+    let lies = [Lie::OmitRow, Lie::AlterRow, Lie::ReplayStale, Lie::AnswerAnother];
+    let cases = lies.into_iter().flat_map(|lie| queries.iter().map(move |sql| (lie, sql)));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    for ((lie, sql), n) in cases.zip(0..) {
+        runtime.block_on(catch(&sandbox, &ledger, lie, sql, n));
+    }
+}
+
+async fn catch(sandbox: &Sandbox, ledger: &Ledger, lie: Lie, sql: &str, n: u64) {
+    let honest = &sandbox.network().servers[0].url;
+    let liar = Liar::start(lie, honest, openhand::catalogue(openhand::Rules::Solvent).into()).await.unwrap();
+    let phone = phone(sandbox, &[liar.url(), honest]);
+
+    // The liar hears the query, and then the phone sees a newer block.
+    phone.prefer(0);
+    openhand::ask(&phone, sql).await.unwrap();
+    let write = ledger.write(n);
+    let outcome = openhand::write(&phone, sandbox.keys().of(write.entry().charity), &write.sql()).await.unwrap();
+    assert!(matches!(outcome, Outcome::Included { .. }));
+
+    phone.prefer(0);
+    let answer = openhand::ask(&phone, sql).await.unwrap();
+    let [failure] = &answer.warrant.failures[..] else { panic!("{lie:?} went unnoticed in {sql}") };
+    assert!(failure.server == 0 && is_caught_as_it_should_be(lie, &failure.fault), "{lie:?} in {sql}: {failure}");
+    assert_eq!(answer.warrant.server, 1);
+    phone.prefer(1);
+    assert_eq!(answer.rows, openhand::ask(&phone, sql).await.unwrap().rows);
+}
+
+#[test]
+fn a_liar_alone_gets_nothing_accepted() {
+    let sandbox = four_servers(&small_ledger(1));
+    let answer = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let liar = Liar::start(
+            Lie::OmitRow,
+            &sandbox.network().servers[0].url,
+            openhand::catalogue(openhand::Rules::Solvent).into(),
+        )
+        .await;
+        let liar = liar.unwrap();
+        openhand::ask(&phone(&sandbox, &[liar.url()]), "SELECT * FROM entries WHERE id = 77").await
+    });
+    assert!(matches!(answer, Err(OpenhandError::Unanswered(Error::Refused(_)))), "{answer:?}");
+}

@@ -1,0 +1,330 @@
+//! Puts verified pieces together into the rows of one SELECT.
+//!
+//! Rows flow one way: `reader` takes the first table's, `join` adds each further table's, `groups` adds them up, and
+//! `output` sorts them and cuts the page. A row leaves only once no later piece could change it or come before it.
+//! Every query after the first is pinned to the first reply's height, so writes meanwhile change nothing.
+//!
+//! Inside a transaction, `own` adds its writes to the pieces, and `footprint` notes what the answer depended on.
+
+mod budget;
+mod explain;
+mod groups;
+mod handover;
+mod join;
+mod output;
+mod own_writes;
+mod read_set;
+mod reader;
+mod row;
+
+use troth_model::{Catalogue, Datum, Height, Moment, Query, Reads, Statement, Undefined};
+use troth_sql::{Heading, Plan};
+
+pub(crate) use self::handover::is_order_of_an_index;
+pub use self::{budget::AnswerBudget, handover::Handover};
+use self::{explain::Explanation, groups::Groups, join::Batch, output::Output, reader::Reader, row::Row};
+use crate::{Findings, Piece, Verified};
+use own_writes::OwnWrites;
+pub use own_writes::Unforeseen;
+use read_set::Footprint;
+
+/// One SELECT, on its way to being answered.
+///
+/// Ask any server [`Self::next_query`], verify the reply, and [`Self::accept`] it, until there is no next query.
+/// A reply that fails to verify never gets here, so it changes nothing, and another server can be asked the same.
+/// But see [`Self::handover`] before asking one server to go on from another's page.
+#[derive(Clone, Debug)]
+pub struct Answer {
+    plan: Plan,
+    budget: AnswerBudget,
+    query: Option<Query>,
+    as_of: Option<Height>,
+    /// Once this is set the answer can never be completed.
+    failure: Option<AnswerError>,
+    /// Whether that is because the rows of one reply came to too much.
+    needs_smaller_pages: bool,
+    reader: Reader,
+    /// Joined rows that await pieces of a later table. The last batch is served first, which keeps them few.
+    waiting: Vec<Batch>,
+    groups: Groups,
+    output: Output,
+    /// Bytes of proof since a row last became final.
+    fruitless_bytes: u64,
+    explanation: Option<Explanation>,
+    own: OwnWrites,
+    /// Kept only for a transaction.
+    footprint: Option<Footprint>,
+}
+
+/// Why an answer was given up. None of these shows a lie, though a server that cuts its pieces badly can cause the first two.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AnswerError {
+    #[error(
+        "the query took over {0} bytes of proof without yielding a row, which is this client's budget; \
+         narrow it by indexed columns, or use EXPLAIN to see why it is costly"
+    )]
+    TooCostly(u64),
+    #[error(
+        "the query needs over {0} bytes of memory to sort, group or join, which is this client's budget; \
+         narrow it, add a LIMIT, or order by columns of the first table"
+    )]
+    TooLarge(usize),
+    #[error(
+        "the proofs of the answer need over {0} bytes of memory before a row is final, which is this client's budget; \
+         narrow the query, or save it with `troth sql --save`, which keeps them on disk"
+    )]
+    TooMuchEvidence(usize),
+    #[error("{0}; guard it with CASE")]
+    Undefined(#[from] Undefined),
+    #[error(transparent)]
+    Unforeseen(#[from] Unforeseen),
+    /// The caller's mistake. It leaves the answer as it was.
+    #[error("these findings answer another query than the one that was asked")]
+    NotAsked,
+}
+
+impl Answer {
+    pub fn new(plan: Plan, budget: AnswerBudget) -> Answer {
+        let mut answer = Answer {
+            budget,
+            query: None,
+            as_of: None,
+            failure: None,
+            needs_smaller_pages: false,
+            reader: Reader::new(&plan),
+            waiting: Vec::new(),
+            groups: Groups::default(),
+            output: Output::new(&plan),
+            fruitless_bytes: 0,
+            explanation: None,
+            own: OwnWrites::default(),
+            footprint: None,
+            plan,
+        };
+        answer.query = answer.ask();
+        answer
+    }
+
+    /// For EXPLAIN: asks the same queries, but its rows say how each table was proven, and what that cost.
+    pub fn explaining(plan: Plan, budget: AnswerBudget, catalogue: &Catalogue) -> Answer {
+        let explanation = Some(Explanation::new(&plan, catalogue));
+        Answer { explanation, ..Answer::new(plan, budget) }
+    }
+
+    /// Shows the rows as the transaction's `writes` so far would leave them, and keeps [`Self::reads`].
+    /// A query that names a moment is about the past, which no write changes, so it stays as it is.
+    pub fn in_transaction(mut self, writes: &[Statement], catalogue: &Catalogue) -> Result<Answer, AnswerError> {
+        if self.plan.as_of == Moment::Now {
+            self.own = OwnWrites::new(&self.plan, writes, catalogue)?;
+            self.footprint = Some(Footprint::new(&self.plan));
+            self.query = self.ask_with_own_writes()?;
+        }
+        Ok(self)
+    }
+
+    /// Reads at `height`, as a transaction's reads must, unless the query names a moment itself.
+    #[must_use]
+    pub fn pinned_at(mut self, height: Height) -> Answer {
+        if let Some(Query { as_of: moment @ Moment::Now, .. }) = &mut self.query {
+            *moment = Moment::Height(height);
+        }
+        self
+    }
+
+    #[must_use]
+    pub fn within(self, budget: AnswerBudget) -> Answer {
+        Answer { budget, ..self }
+    }
+
+    pub fn columns(&self) -> &[Heading] {
+        self.explanation.as_ref().map_or(&self.plan.headings, |explanation| &explanation.headings)
+    }
+
+    /// The height whose state the rows show. It is known once a reply has been accepted.
+    pub fn as_of(&self) -> Option<Height> {
+        self.as_of
+    }
+
+    /// What the complete answer depended on, if it is a transaction's and not about the past.
+    pub fn reads(&self) -> Option<Reads> {
+        let footprint = self.footprint.as_ref().filter(|_| self.query.is_none())?;
+        let is_full = self.output.lacking(&self.plan) == Some(0);
+        let (last, last_keys) =
+            if is_full { (self.output.last_place(), self.output.last_keys()) } else { (None, &[][..]) };
+        let ranges = footprint.ranges(&self.plan, last, last_keys).into_iter().chain(self.own.ranges());
+        Some(Reads { height: self.as_of?, ranges: ranges.filter(|_| self.plan.limit != Some(0)).collect() })
+    }
+
+    /// Whether its rows may differ from the committed ones, because of its transaction's writes.
+    pub fn shows_own_writes(&self) -> bool {
+        !self.own.is_empty()
+    }
+
+    /// `None` if and only if the answer is complete.
+    pub fn next_query(&self) -> Option<&Query> {
+        self.query.as_ref()
+    }
+
+    /// The rows that have become final since the last call. They are the last only once there is no next query.
+    pub fn take_rows(&mut self) -> Vec<Vec<Datum>> {
+        let rows = self.output.take();
+        match &mut self.explanation {
+            Some(explanation) if self.query.is_none() => explanation.take(&self.plan),
+            Some(_) => Vec::new(),
+            None => rows,
+        }
+    }
+
+    /// How much of the budget for proofs is spent.
+    pub fn fruitless_bytes(&self) -> u64 {
+        self.fruitless_bytes
+    }
+
+    /// Roughly the memory of the rows that [`Self::take_rows`] would return.
+    pub fn final_bytes(&self) -> usize {
+        self.output.ready_bytes()
+    }
+
+    /// Roughly the memory of all the rows and groups that it holds, final or not.
+    pub fn held_bytes(&self) -> usize {
+        let waiting =
+            self.waiting.iter().flat_map(Batch::rows).chain(self.reader.rows()).map(Row::bytes).sum::<usize>();
+        waiting + self.own.bytes() + self.groups.bytes() + self.output.bytes() + self.final_bytes()
+    }
+
+    /// Whether it has failed for groups or rows that it would have to hold at once wherever its pieces were cut.
+    pub fn is_too_large_however_cut(&self) -> bool {
+        let keeps_every_row = self.plan.sources.len() == 1 && self.plan.limit.is_none();
+        let bytes = self.groups.bytes() + if keeps_every_row { self.output.bytes() } else { 0 };
+        self.failure.is_some() && self.failure == self.budget.allow_memory(bytes).err()
+    }
+
+    /// Whether it has failed for the rows of one reply, so that smaller pages might have fitted.
+    pub fn needs_smaller_pages(&self) -> bool {
+        self.needs_smaller_pages
+    }
+
+    pub fn accept(&mut self, findings: Verified<Findings>) -> Result<(), AnswerError> {
+        let Findings { asked, as_of, pieces } = findings.into_inner();
+        // A late reply to an earlier page is genuine too, and would count its rows twice.
+        if self.query.as_ref() != Some(&asked) {
+            return Err(AnswerError::NotAsked);
+        }
+        if self.failure.is_none() {
+            self.as_of = Some(as_of);
+            self.failure = self.advance(&asked, pieces).err();
+        }
+        self.failure.clone().map_or(Ok(()), Err)
+    }
+
+    fn advance(&mut self, asked: &Query, mut pieces: Vec<Piece>) -> Result<(), AnswerError> {
+        let first_source = self.waiting.last().map_or(0, |batch| batch.source);
+        self.fruitless_bytes += budget::charge(&pieces);
+        if self.own.search().is_some() {
+            self.own.found(pieces.remove(0), self.budget)?;
+            self.budget.allow_proof(self.fruitless_bytes)?;
+            self.query = self.ask_with_own_writes()?;
+            return Ok(());
+        }
+        self.own.complete(&asked.scans[0], &mut pieces[0]);
+        self.explanation.iter_mut().for_each(|explanation| explanation.record(first_source, &pieces));
+
+        let rows = self.join(pieces)?;
+        let shown_before = self.output.shown();
+        self.conclude(rows)?;
+        if self.output.shown() > shown_before {
+            self.fruitless_bytes = 0;
+        }
+
+        let mut query = self.ask_with_own_writes()?;
+        if self.explanation.as_mut().is_some_and(|explanation| explanation.ends_early(query.is_some())) {
+            query = None;
+        }
+        if query.is_some() {
+            self.budget.allow_proof(self.fruitless_bytes)?;
+            self.budget.allow_memory(self.groups.bytes() + self.output.bytes())?;
+        }
+        self.query = query;
+        Ok(())
+    }
+
+    /// Takes rows through as many tables as the reply has pieces for, and returns those that came through all.
+    fn join(&mut self, pieces: Vec<Piece>) -> Result<Vec<Row>, AnswerError> {
+        for piece in pieces {
+            let (source, rows) = match self.waiting.pop() {
+                None => (0, self.reader.read(piece, &self.plan, self.budget)),
+                Some(batch) => (batch.source, batch.meet(piece, &self.plan, self.budget, &mut self.waiting)?),
+            };
+            if rows.is_empty() || source + 1 == self.plan.sources.len() {
+                return Ok(rows);
+            }
+            self.footprint.iter_mut().for_each(|footprint| footprint.note_keys(&self.plan, source + 1, &rows));
+            self.waiting.push(Batch::new(source + 1, rows));
+        }
+        Ok(Vec::new())
+    }
+
+    /// Filters, groups, sorts and shows joined rows.
+    fn conclude(&mut self, rows: Vec<Row>) -> Result<(), AnswerError> {
+        let (plan, mut room) =
+            (&self.plan, budget::room_for_rows(self.groups.bytes() + self.output.bytes() + self.final_bytes()));
+        if let Some(totals) = self.reader.take_page_totals() {
+            self.output.add_totals(plan, &totals, &mut room)?;
+        }
+        // Each row is freed as soon as it is used.
+        for row in rows {
+            match &plan.aggregation {
+                _ if !plan.filter.holds(&row.values)? => {}
+                Some(aggregation) => self.groups.add(aggregation, &row, &mut room)?,
+                None => {
+                    let place = self.footprint.as_ref().and_then(|footprint| footprint.place(plan, &row));
+                    let added = self.output.add(plan, &row.values, place, &mut room);
+                    self.needs_smaller_pages = matches!(added, Err(AnswerError::TooLarge(_)));
+                    added?;
+                }
+            }
+        }
+
+        let all_read = self.reader.is_done() && self.waiting.is_empty();
+        if let Some(aggregation) = plan.aggregation.as_ref().filter(|_| all_read) {
+            let mut room = budget::GROUP_ROWS_BYTES_MAX;
+            for group in std::mem::take(&mut self.groups).finish(aggregation) {
+                let group = group?;
+                if aggregation.having.holds(&group)? {
+                    self.output.add(plan, &group, None, &mut room)?;
+                }
+            }
+        }
+        let nothing_sorts_earlier = plan.order.is_empty() || (plan.read_in_order && self.waiting.is_empty());
+        let totals_known = plan.windows.is_empty() || (plan.totals_come_with_rows() && !self.reader.is_totalling());
+        self.output.trim(plan);
+        if all_read || (nothing_sorts_earlier && totals_known) { Ok(self.output.release(plan)?) } else { Ok(()) }
+    }
+
+    fn ask_with_own_writes(&mut self) -> Result<Option<Query>, Unforeseen> {
+        let mut query = match self.own.search() {
+            Some(search) => Some(Query { as_of: self.moment(), scans: vec![search.clone()] }),
+            None => self.ask(),
+        };
+        query.iter_mut().try_for_each(|query| self.own.adapt(&mut query.scans))?;
+        Ok(query)
+    }
+
+    fn ask(&mut self) -> Option<Query> {
+        let lacking = self.output.lacking(&self.plan);
+        // Even LIMIT 0 takes one reply, so that it is answered at a proven height.
+        if self.as_of.is_some() && (lacking == Some(0) || (self.reader.is_done() && self.waiting.is_empty())) {
+            return None;
+        }
+        let scans = if self.waiting.is_empty() {
+            self.reader.scans(&self.plan, self.output.released())
+        } else {
+            join::scans_for_last(&mut self.waiting, &self.plan)
+        };
+        Some(Query { as_of: self.moment(), scans })
+    }
+
+    fn moment(&self) -> Moment {
+        self.as_of.map_or(self.plan.as_of, Moment::Height)
+    }
+}
